@@ -1,0 +1,74 @@
+// Package codec is the one binary encoding of kalcount: deterministic CBOR (RFC 8949, section 4.2.1).
+package codec
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// maxArrayLength bounds every decoded array. The longest legitimate array has one element per relay.
+const maxArrayLength = 1 << 20
+
+// ErrNotCanonical reports input that decodes but is not the encoding that Encode produces.
+var ErrNotCanonical = errors.New("encoding is not canonical")
+
+var encoder, decoder = newModes()
+
+func newModes() (cbor.EncMode, cbor.DecMode) {
+	encodeOptions := cbor.CoreDetEncOptions()
+	encodeOptions.NilContainers = cbor.NilContainerAsEmpty
+	encodeMode, encodeErr := encodeOptions.EncMode()
+	decodeMode, decodeErr := cbor.DecOptions{
+		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
+		IndefLength:       cbor.IndefLengthForbidden,
+		TagsMd:            cbor.TagsForbidden,
+		MaxArrayElements:  maxArrayLength,
+		FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
+	}.DecMode()
+	if err := errors.Join(encodeErr, decodeErr); err != nil {
+		panic(err)
+	}
+	return encodeMode, decodeMode
+}
+
+// Encode returns the canonical encoding of value. It panics on a type that CBOR cannot represent.
+func Encode(value any) []byte {
+	data, err := encoder.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}
+
+// Decode parses data into the value that target points to. The value does not alias data.
+func Decode(data []byte, target any) error {
+	return decoder.Unmarshal(data, target)
+}
+
+// DecodeCanonical is Decode for signed data: it also requires that the value encodes to exactly data.
+func DecodeCanonical(data []byte, target any) error {
+	if err := Decode(data, target); err != nil {
+		return err
+	}
+	if !bytes.Equal(Encode(target), data) {
+		return ErrNotCanonical
+	}
+	return nil
+}
+
+// Digest is a SHA-256 hash.
+type Digest [sha256.Size]byte
+
+// HashBytes returns the digest of data.
+func HashBytes(data []byte) Digest { return sha256.Sum256(data) }
+
+// HashValue returns the digest of the canonical encoding of value.
+func HashValue(value any) Digest { return HashBytes(Encode(value)) }
+
+// String returns the digest in hexadecimal.
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
