@@ -1,0 +1,43 @@
+package measurement
+
+import (
+	"fmt"
+	"math/big"
+	"strconv"
+)
+
+// Decimal is a number in its shortest decimal form, such as "0.3", "400000" or "1e-11". Signed
+// messages carry it instead of a float, and thresholds such as 0.85 * 20 are exact in Rat.
+type Decimal string
+
+// NewDecimal returns the shortest decimal form that parses back to value.
+func NewDecimal(value float64) Decimal { return Decimal(strconv.FormatFloat(value, 'g', -1, 64)) }
+
+// Float returns the nearest float64, and 0 for the empty Decimal of an omitted parameter.
+func (d Decimal) Float() float64 {
+	value, _ := strconv.ParseFloat(string(d), 64)
+	return value
+}
+
+// Rat returns the exact value, and 0 for the empty Decimal of an omitted parameter.
+func (d Decimal) Rat() *big.Rat {
+	if value, ok := new(big.Rat).SetString(string(d)); ok {
+		return value
+	}
+	return new(big.Rat)
+}
+
+// validateRange requires the shortest form of a number from low to high, both included.
+func (d Decimal) validateRange(key string, low, high float64) error {
+	if d == "" {
+		return fmt.Errorf("%s is missing", key)
+	}
+	value := d.Float()
+	if isInRange := value >= low && value <= high; !isInRange {
+		return fmt.Errorf("%s = %.40s must be a positive number from %g to %g", key, d, low, high)
+	}
+	if NewDecimal(value) != d {
+		return fmt.Errorf("%s = %.40q must be written %q", key, d, NewDecimal(value))
+	}
+	return nil
+}

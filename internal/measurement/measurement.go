@@ -1,0 +1,84 @@
+// Package measurement defines what a round measures: its schedule, privacy budget, statistics and
+// distinct counts, and the TOML file that states them.
+package measurement
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// RejectedEventsName names the last statistic of every measurement, which counts bad event lines.
+const RejectedEventsName = "rejected_events"
+
+// Measurement is the canonical form of a measurement file: equivalent files give equal values.
+// Call Validate on a decoded value before any other method.
+type Measurement struct {
+	Schedule Schedule `cbor:"schedule"`
+	Privacy  Privacy  `cbor:"privacy"`
+	// Statistics are in file order, followed by rejected_events. Their bins, in this order, are the counters.
+	Statistics []Statistic `cbor:"statistics"`
+	// Distincts are in file order. Their sketches follow one another in 64-bit words.
+	Distincts []Distinct `cbor:"distincts,omitempty"`
+}
+
+// Schedule holds the durations of a round's phases.
+type Schedule struct {
+	// RoundDuration is a whole number of seconds.
+	RoundDuration time.Duration `cbor:"round_duration"`
+	// EnrollWindow runs from the opening of enrollment to the round's start.
+	EnrollWindow time.Duration `cbor:"enroll_window"`
+	// ReportGrace runs from the round's end to the report deadline.
+	ReportGrace time.Duration `cbor:"report_grace"`
+	// PublishTimeout runs from the report deadline to expiry.
+	PublishTimeout time.Duration `cbor:"publish_timeout"`
+}
+
+// NewSchedule returns a schedule with the default enroll window: the lesser of 1h and half a round.
+func NewSchedule(roundDuration, reportGrace, publishTimeout time.Duration) Schedule {
+	return Schedule{roundDuration, min(time.Hour, roundDuration/2), reportGrace, publishTimeout}
+}
+
+// Privacy holds the counters' budget for one round and the thresholds for the included set.
+type Privacy struct {
+	Epsilon              Decimal `cbor:"epsilon"`
+	Delta                Decimal `cbor:"delta"`
+	MinIncludedFraction  Decimal `cbor:"min_included_fraction"`
+	MinRoleFraction      Decimal `cbor:"min_role_fraction"`
+	MaxColludingFraction Decimal `cbor:"max_colluding_fraction"`
+}
+
+// Distinct estimates the number of different values of one event field, over all relays.
+type Distinct struct {
+	Name  string `cbor:"name"`
+	Event string `cbor:"event"`
+	// Role is the one role whose relays see Event, or 0 if any relay does.
+	Role          roster.Role `cbor:"role,omitempty"`
+	Field         string      `cbor:"field"`
+	Epsilon       Decimal     `cbor:"epsilon"`
+	ExpectedTotal Decimal     `cbor:"expected_total"`
+	// Bits is the size of the sketch, a multiple of 64.
+	Bits int `cbor:"bits"`
+}
+
+// Digest returns the digest of the canonical encoding.
+func (m *Measurement) Digest() codec.Digest { return codec.HashValue(m) }
+
+// CounterCount returns the number of bins of all statistics.
+func (m *Measurement) CounterCount() int {
+	counterCount := 0
+	for index := range m.Statistics {
+		counterCount += m.Statistics[index].BinCount()
+	}
+	return counterCount
+}
+
+// SketchWordCount returns the number of 64-bit words of all sketches.
+func (m *Measurement) SketchWordCount() int {
+	wordCount := 0
+	for index := range m.Distincts {
+		wordCount += m.Distincts[index].Bits / 64
+	}
+	return wordCount
+}

@@ -1,0 +1,35 @@
+// Package roster defines the list of relays that take part in a measurement, and its CSV file.
+package roster
+
+import (
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+)
+
+// Relay is one row of a roster.
+type Relay struct {
+	_         struct{} `cbor:",toarray"`
+	Name      string
+	PublicKey identity.PublicKey
+	Operator  string
+	Roles     Role
+	// Weight is the relay's share of traffic, relative to the other relays' weights.
+	Weight uint64
+}
+
+// Roster lists the relays in the order of CompareNames. Equivalent files give equal values.
+type Roster struct {
+	Relays []Relay `cbor:"relays"`
+}
+
+// Digest returns the digest of the canonical encoding.
+func (r *Roster) Digest() codec.Digest { return codec.HashValue(r) }
+
+// IndexByKey maps each public key to its index in Relays.
+func (r *Roster) IndexByKey() map[identity.PublicKey]int {
+	indexes := make(map[identity.PublicKey]int, len(r.Relays))
+	for index := range r.Relays {
+		indexes[r.Relays[index].PublicKey] = index
+	}
+	return indexes
+}
