@@ -1,0 +1,218 @@
+// Package client sends a daemon's events to the kalcount relay on the same machine.
+//
+// A daemon calls Open once, Send or a typed helper from any goroutine, and Close before it exits.
+// The client groups events into ticks of one second and keeps each tick in memory until the relay
+// acknowledges it, so a relay restart neither loses nor repeats an event. That buffer holds raw
+// events; Options bounds its age and size. docs/event-protocol.md specifies the protocol.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+var (
+	// ErrClosed is returned by Send after Close.
+	ErrClosed = errors.New("event client is closed")
+	// ErrBlockTimeout is returned by Send in blocking mode. The event was not recorded.
+	ErrBlockTimeout = errors.New("the event buffer is full and the relay acknowledged nothing within the timeout")
+	// ErrDiscarded reports events that left the buffer without an acknowledgment.
+	ErrDiscarded = errors.New("discarded without an acknowledgment")
+	// ErrUncounted reports events that are not in a round that the relay can report.
+	ErrUncounted = errors.New("not counted in a round")
+	// ErrRefused reports that the relay refused this client permanently. The client has stopped.
+	ErrRefused = errors.New("the relay refused the source")
+)
+
+// Status is a snapshot of a Client. Its counts are exact and not noised: do not log or export
+// them from a production daemon.
+type Status struct {
+	// Connected reports whether the relay has welcomed the current connection.
+	Connected bool
+	// Counting reports whether that welcome said that events would count in a round.
+	Counting bool
+	// Reason says why Connected or Counting is false.
+	Reason string
+
+	// SentCount is the number of events passed to Send and filed under a tick. It is the sum of
+	// the next four counts.
+	SentCount int64
+	// PendingCount is the number of events that await an acknowledgment.
+	PendingCount int64
+	// CountedCount is the number of events in ticks that were acknowledged as counted.
+	CountedCount int64
+	// UncountedCount is the number of events in ticks that were acknowledged as not counted. One
+	// acknowledgment covers many events, so this is an upper bound.
+	UncountedCount int64
+	// DiscardedCount is the number of events that left the buffer without an acknowledgment.
+	DiscardedCount int64
+	// RejectedCount is the number of lines that the relay rejected. The other counts include them.
+	RejectedCount int64
+}
+
+// Client is an event source. Its methods are safe for concurrent use.
+type Client struct {
+	socketPath string
+	options    Options
+
+	stop       context.CancelFunc // ends the background goroutines
+	goroutines sync.WaitGroup
+	writable   chan struct{} // wakes the connection's writer
+	flushTimer *time.Timer   // signals writable
+
+	mutex sync.Mutex
+	// streams holds the sources that have not received a bye, oldest first. Only streams[0] is
+	// connected, and only the last records events. There are several only after a clock step.
+	streams         []*stream
+	session         *session // the connection of streams[0], or nil
+	status          Status
+	uncountedReason string
+	bufferedBytes   int           // chunk memory of all streams
+	unflushedBytes  int           // recorded since the writer last ran
+	attemptCount    int           // connection attempts that were welcomed or failed
+	stopCause       error         // ErrClosed or ErrRefused; nil while events are accepted
+	changed         chan struct{} // closed by notifyWaiters; nil without a waiter
+}
+
+// Open starts a source for the relay that listens on socketPath. It waits for the outcome of one
+// connection attempt, at most options.ConnectTimeout, so that a running relay knows the source
+// before its first event. An absent relay is not an error: the client buffers and reconnects.
+func Open(socketPath string, options Options) (*Client, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{
+		socketPath: socketPath,
+		options:    options,
+		stop:       stop,
+		writable:   make(chan struct{}, 1),
+		streams:    []*stream{newStream(toTick(options.Now()))},
+		status:     Status{Reason: "the relay has not answered"},
+	}
+	c.flushTimer = time.AfterFunc(flushDelay, c.wakeWriter)
+	c.goroutines.Go(func() { c.runClock(ctx) })
+	c.goroutines.Go(func() { c.runSessions(ctx) })
+
+	connectContext, cancel := context.WithTimeout(ctx, options.ConnectTimeout)
+	defer cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.waitUntil(connectContext, func() bool { return c.attemptCount > 0 })
+	return c, nil
+}
+
+// GetStatus returns the connection's state and the event counts.
+func (c *Client) GetStatus() Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status := c.status
+	status.PendingCount = status.SentCount - status.CountedCount - status.UncountedCount - status.DiscardedCount
+	return status
+}
+
+// WaitUntilCounting returns once the relay is connected and says that events would count in a
+// round. If ctx ends first, the error says why they would not.
+func (c *Client) WaitUntilCounting(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isDone := func() bool { return c.status.Counting || c.stopCause != nil }
+	for !isDone() {
+		if ctx.Err() != nil {
+			return fmt.Errorf("%s: %w", c.status.Reason, context.Cause(ctx))
+		}
+		if c.status.Connected {
+			c.session.cancel(errPolling) // Only a welcome carries the relay's state.
+		}
+		pollContext, cancel := context.WithTimeout(ctx, pollInterval)
+		c.waitUntil(pollContext, isDone)
+		cancel()
+	}
+	return c.stopCause
+}
+
+// Close says goodbye, waits until the relay has acknowledged every tick or ctx ends, and zeroes
+// the buffer. It returns nil only if every event was acknowledged as counted; otherwise the error
+// wraps ErrUncounted, ErrDiscarded, ErrRefused or the cause of ctx. Rejected lines are reported
+// only to Options.OnRejected.
+//
+// Without a goodbye the relay cannot tell that no event was lost, and sits out the round.
+func (c *Client) Close(ctx context.Context) error {
+	c.mutex.Lock()
+	if c.stopCause == nil {
+		c.advanceClock(c.options.Now())
+		c.stopCause = ErrClosed
+		c.getRecordingStream().finished = true
+		c.wakeWriter()
+		c.notifyWaiters()
+	}
+	var errs []error
+	// A relay that never heard of a source without events needs no goodbye.
+	isDone := func() bool { return len(c.streams) == 0 || (c.status.SentCount == 0 && !c.streams[0].announced) }
+	if !c.waitUntil(ctx, isDone) {
+		reason := c.status.Reason
+		if c.status.Connected {
+			reason = "the relay is connected but has not answered"
+		}
+		errs = append(errs, fmt.Errorf("goodbye was not acknowledged: %s: %w", reason, context.Cause(ctx)))
+	}
+	c.mutex.Unlock()
+
+	c.stop()
+	c.goroutines.Wait()
+	c.flushTimer.Stop()
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.abandonStreams()
+	if errors.Is(c.stopCause, ErrRefused) {
+		errs = append(errs, c.stopCause)
+	}
+	// The messages omit the counts because a daemon is likely to log them.
+	if c.status.UncountedCount > 0 {
+		errs = append(errs, fmt.Errorf("events were %w: %s", ErrUncounted, c.uncountedReason))
+	}
+	if c.status.DiscardedCount > 0 {
+		errs = append(errs, fmt.Errorf("events were %w", ErrDiscarded))
+	}
+	return errors.Join(errs...)
+}
+
+// waitUntil reports whether condition became true before ctx ended. The caller holds c.mutex,
+// which is released while waiting.
+func (c *Client) waitUntil(ctx context.Context, condition func() bool) bool {
+	for !condition() {
+		if ctx.Err() != nil {
+			return false
+		}
+		if c.changed == nil {
+			c.changed = make(chan struct{})
+		}
+		changed := c.changed
+		c.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+	}
+	return true
+}
+
+// notifyWaiters makes every waitUntil evaluate its condition. The caller holds c.mutex.
+func (c *Client) notifyWaiters() {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+func (c *Client) wakeWriter() {
+	select {
+	case c.writable <- struct{}{}:
+	default:
+	}
+}

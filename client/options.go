@@ -1,0 +1,81 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"time"
+)
+
+// Defaults and limits of Options.
+const (
+	DefaultRetention      = 15 * time.Minute
+	DefaultBufferBytes    = 192 << 20
+	DefaultConnectTimeout = 2 * time.Second
+	// MinBufferBytes leaves room for a line of the largest size.
+	MinBufferBytes = 128 << 10
+)
+
+// Options configures a Client. The zero value suits a daemon.
+type Options struct {
+	// Retention is the longest time that an unacknowledged event stays in memory. It must exceed
+	// the relay's downtime during a restart plus its checkpoint_interval. Default: DefaultRetention.
+	Retention time.Duration
+	// BufferBytes bounds the memory for unacknowledged events, which is allocated on demand. It
+	// must exceed one second of events. Default: DefaultBufferBytes.
+	BufferBytes int
+	// BlockTimeout, if positive, selects blocking mode: when the buffer is full, Send waits up to
+	// this long for an acknowledgment and does not discard the oldest tick. It lets a batch job
+	// send any amount without loss. It is off by default because it lets the relay stall the
+	// caller, which a daemon must not allow. See journal/event-ticks.md.
+	BlockTimeout time.Duration
+	// ConnectTimeout bounds the wait in Open. Default: DefaultConnectTimeout.
+	ConnectTimeout time.Duration
+	// OnRejected, if set, is called once for each line that the relay rejects, in order, from one
+	// goroutine. No acknowledgment is read until it returns, so it must not call Close or block.
+	OnRejected func(Rejection)
+
+	// Now reads the clock, which must advance at the rate of real time between steps. It must not
+	// call the Client. Default: time.Now.
+	Now func() time.Time
+	// Dial connects to the relay. Default: a Unix stream socket.
+	Dial func(ctx context.Context, socketPath string) (net.Conn, error)
+}
+
+// Rejection identifies a line that the relay rejected.
+type Rejection struct {
+	// Tick is the tick that Send returned for the line.
+	Tick int64
+	// EventIndex is the value of Status.SentCount before the line was sent, or -1 if its tick has
+	// left the buffer.
+	EventIndex int64
+	// Cause is the relay's explanation.
+	Cause string
+}
+
+func (o *Options) applyDefaults() error {
+	o.Retention = cmp.Or(o.Retention, DefaultRetention)
+	o.BufferBytes = cmp.Or(o.BufferBytes, DefaultBufferBytes)
+	o.ConnectTimeout = cmp.Or(o.ConnectTimeout, DefaultConnectTimeout)
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.Dial == nil {
+		o.Dial = dialUnix
+	}
+	switch {
+	case o.Retention < 2*time.Second:
+		return fmt.Errorf("option Retention is %v, expected at least 2s", o.Retention)
+	case o.BufferBytes < MinBufferBytes:
+		return fmt.Errorf("option BufferBytes is %d, expected at least %d", o.BufferBytes, MinBufferBytes)
+	case o.BlockTimeout < 0 || o.ConnectTimeout < 0:
+		return fmt.Errorf("options BlockTimeout (%v) and ConnectTimeout (%v) must not be negative", o.BlockTimeout, o.ConnectTimeout)
+	}
+	return nil
+}
+
+func dialUnix(ctx context.Context, socketPath string) (net.Conn, error) {
+	var dialer net.Dialer
+	return dialer.DialContext(ctx, "unix", socketPath)
+}

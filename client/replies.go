@@ -1,0 +1,103 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// readReplies handles the relay's lines and returns the cause of the connection's end.
+func (c *Client) readReplies(connection io.Reader, current *session) error {
+	scanner := bufio.NewScanner(connection)
+	for scanner.Scan() {
+		m, err := tick.Parse(scanner.Bytes())
+		if err != nil {
+			return fmt.Errorf("invalid reply from the relay: %w", err)
+		}
+		if rejected, ok := m.(tick.EventError); ok {
+			c.reportRejection(current.stream, rejected)
+		} else if err := c.handleReply(current, m); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the connection to the relay ended: %w", cmp.Or(scanner.Err(), io.EOF))
+}
+
+// handleReply applies m. An error ends the session.
+func (c *Client) handleReply(current *session, m tick.Message) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s := current.stream
+	switch m := m.(type) {
+	case tick.Welcome:
+		if !s.finished {
+			s.open = max(s.open, m.Next)
+		}
+		current.welcomed = true
+		c.attemptCount++
+		c.status.Connected, c.status.Counting, c.status.Reason = true, m.Counting, ""
+		if !m.Counting {
+			c.status.Reason = "the relay is not counting: " + m.Reason
+		}
+		c.wakeWriter()
+		c.notifyWaiters()
+		return nil
+	case tick.Ack:
+		// Only a goodbye, possibly on an earlier connection, closes the open tick.
+		lastClosed := s.open - 1
+		if s.finished {
+			lastClosed = s.open
+		}
+		m.Tick = min(m.Tick, lastClosed)
+		c.acknowledgeTicks(current, m)
+		return nil
+	case tick.Bye:
+		if s.finished {
+			c.acknowledgeTicks(current, tick.Ack{Tick: s.open, Counted: m.Counted, Reason: m.Reason})
+			return errBye
+		}
+	case tick.Refused:
+		if m.Retry {
+			return fmt.Errorf("the relay refused the connection: %s", m.Cause)
+		}
+		return fmt.Errorf("%w: %s", ErrRefused, m.Cause)
+	}
+	return fmt.Errorf("unexpected %T from the relay", m)
+}
+
+// acknowledgeTicks releases the ticks that ack covers. The caller holds c.mutex.
+func (c *Client) acknowledgeTicks(current *session, ack tick.Ack) {
+	eventCount := c.releaseTicks(current.stream, ack.Tick)
+	// The ticks of unbuffered events are no longer known, so any failure applies to all of them.
+	if ack.Tick >= current.unbufferedTick || !ack.Counted {
+		eventCount += current.unbufferedCount
+		current.unbufferedCount = 0
+	}
+	if ack.Counted {
+		c.status.CountedCount += eventCount
+	} else if eventCount > 0 {
+		c.status.UncountedCount += eventCount
+		c.uncountedReason = ack.Reason
+	}
+}
+
+// reportRejection calls Options.OnRejected unless m repeats an earlier error after a resend.
+func (c *Client) reportRejection(s *stream, m tick.EventError) {
+	rejection := Rejection{Tick: m.Tick, EventIndex: -1, Cause: m.Cause}
+	c.mutex.Lock()
+	isNew := cmp.Or(cmp.Compare(m.Tick, s.lastRejected.Tick), cmp.Compare(m.Line, s.lastRejected.Line)) > 0
+	if isNew {
+		s.lastRejected = m
+		c.status.RejectedCount++
+		if b := s.findBatch(m.Tick); b != nil && b.tick == m.Tick {
+			rejection.EventIndex = b.firstEventIndex + int64(m.Line)
+		}
+	}
+	c.mutex.Unlock()
+	if isNew && c.options.OnRejected != nil {
+		c.options.OnRejected(rejection)
+	}
+}

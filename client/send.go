@@ -1,0 +1,112 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+const (
+	// flushDelay is the longest time that an event waits for others to share its write.
+	flushDelay = 50 * time.Millisecond
+	// flushBytes is the amount of event data that is written without waiting for flushDelay.
+	flushBytes = 64 << 10
+	// truncatedLineBytes is over the relay's limit even if its last byte is a carriage return.
+	truncatedLineBytes = tick.MaxLineBytes + 2
+)
+
+// Send records one event, a JSON object, and returns the tick that it is filed under: the Unix
+// second that decides its round. It copies line, does no I/O and, unless Options.BlockTimeout is
+// set, does not wait.
+//
+// The relay validates the line; see Options.OnRejected. Whatever line holds, it is exactly one
+// event line on the socket. The error is ErrClosed, ErrBlockTimeout, one that wraps ErrRefused,
+// or ErrDiscarded if the current tick alone has outgrown Options.BufferBytes.
+func (c *Client) Send(line []byte) (int64, error) {
+	line = bytes.TrimSuffix(line, []byte("\n"))
+	line = line[:min(len(line), truncatedLineBytes)]
+	// The line, a possible leading space and the newline may also begin a new chunk.
+	requiredBytes := len(line) + 2 + chunkBytes
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.options.BlockTimeout > 0 && !c.hasSpace(requiredBytes) && !c.waitForSpace(requiredBytes) {
+		return 0, ErrBlockTimeout
+	}
+	if c.stopCause != nil {
+		return 0, c.stopCause
+	}
+	now := c.options.Now()
+	c.advanceClock(now)
+	for !c.hasSpace(requiredBytes) {
+		c.discardOldestBatch()
+	}
+
+	s := c.getRecordingStream()
+	eventIndex := c.status.SentCount
+	c.status.SentCount++
+	if s.open <= s.released {
+		c.status.DiscardedCount++
+		return s.open, ErrDiscarded
+	}
+	c.bufferedBytes += s.getOpenBatch(now, eventIndex).appendEvent(line)
+
+	if c.unflushedBytes == 0 {
+		c.flushTimer.Reset(flushDelay)
+	}
+	if c.unflushedBytes < flushBytes {
+		c.unflushedBytes += len(line) + 1
+		if c.unflushedBytes >= flushBytes {
+			c.wakeWriter()
+		}
+	}
+	return s.open, nil
+}
+
+func (c *Client) hasSpace(requiredBytes int) bool {
+	return c.bufferedBytes+requiredBytes <= c.options.BufferBytes
+}
+
+// waitForSpace reports whether there is space, or the client has stopped, within BlockTimeout.
+func (c *Client) waitForSpace(requiredBytes int) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), c.options.BlockTimeout)
+	defer cancel()
+	return c.waitUntil(ctx, func() bool { return c.hasSpace(requiredBytes) || c.stopCause != nil })
+}
+
+// SendExitStream sends the exit_stream event of a stream that has ended. It returns as Send does.
+func (c *Client) SendExitStream(port uint16, bytesRead, bytesWritten uint64) (int64, error) {
+	var buffer [128]byte
+	defer clear(buffer[:])
+	line := strconv.AppendUint(append(buffer[:0], `{"type":"exit_stream","port":`...), uint64(port), 10)
+	line = strconv.AppendUint(append(line, `,"bytes_read":`...), bytesRead, 10)
+	line = strconv.AppendUint(append(line, `,"bytes_written":`...), bytesWritten, 10)
+	return c.Send(append(line, '}'))
+}
+
+// SendExitCircuit sends an exit_circuit event. It returns as Send does.
+func (c *Client) SendExitCircuit() (int64, error) {
+	return c.Send([]byte(`{"type":"exit_circuit"}`))
+}
+
+// SendGuardCircuit sends a guard_circuit event. It returns as Send does.
+func (c *Client) SendGuardCircuit() (int64, error) {
+	return c.Send([]byte(`{"type":"guard_circuit"}`))
+}
+
+// SendGuardConnection sends a guard_connection event for the client at address, without its IPv6
+// zone. It returns as Send does, or an error for the zero address.
+func (c *Client) SendGuardConnection(address netip.Addr) (int64, error) {
+	if !address.IsValid() {
+		return 0, errors.New("address is the zero netip.Addr")
+	}
+	var buffer [128]byte
+	defer clear(buffer[:])
+	line := address.WithZone("").AppendTo(append(buffer[:0], `{"type":"guard_connection","client":"`...))
+	return c.Send(append(line, `"}`...))
+}

@@ -1,0 +1,127 @@
+package tick
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+)
+
+// Parse decodes one control line, with or without its newline. It accepts JSON whitespace and
+// ignores unknown object fields. Its errors never quote the line, which could hold an event.
+func Parse(line []byte) (Message, error) {
+	line = bytes.TrimRight(line, "\r\n")
+	if tick, ok := matchTick(line, beginPrefix, "]"); ok {
+		return Begin(tick), nil
+	}
+	if tick, ok := matchTick(line, endPrefix, "]"); ok {
+		return End(tick), nil
+	}
+	if tick, ok := matchTick(line, ackPrefix, countedAckSuffix); ok {
+		return Ack{Tick: tick, Counted: true}, nil
+	}
+	return parseJSON(line)
+}
+
+// matchTick is the fast path of Parse. It matches prefix, a valid nonzero tick, and suffix.
+func matchTick(line []byte, prefix, suffix string) (int64, bool) {
+	digits, hasPrefix := bytes.CutPrefix(line, []byte(prefix))
+	digits, hasSuffix := bytes.CutSuffix(digits, []byte(suffix))
+	if !hasPrefix || !hasSuffix || len(digits) == 0 || digits[0] == '0' {
+		return 0, false
+	}
+	tick, err := strconv.ParseUint(string(digits), 10, 64)
+	return int64(tick), err == nil && tick <= MaxTick
+}
+
+func parseJSON(line []byte) (Message, error) {
+	var elements []json.RawMessage
+	var name string
+	if json.Unmarshal(line, &elements) != nil || len(elements) == 0 || json.Unmarshal(elements[0], &name) != nil {
+		return nil, errors.New("control line is not a JSON array that starts with a message name")
+	}
+	arguments := elements[1:]
+	var m Message
+	var err error
+	// A required number starts at -1, so that validate reports its absence.
+	switch name {
+	case "hello":
+		m, err = decodeArgument(arguments, Hello{Start: -1, Acknowledged: -1})
+	case "welcome":
+		m, err = decodeArgument(arguments, Welcome{Next: -1})
+	case "tick":
+		m, err = decodeArgument(arguments, Begin(-1))
+	case "end":
+		m, err = decodeArgument(arguments, End(-1))
+	case "ack":
+		m, err = decodeArgument(arguments, Ack{Tick: -1})
+	case "error":
+		m, err = decodeArgument(arguments, EventError{Tick: -1, Line: -1})
+	case "bye":
+		m, err = decodeArgument(arguments, Bye{})
+	case "refused":
+		m, err = decodeArgument(arguments, Refused{})
+	case "goodbye":
+		m, err = Goodbye{}, checkArgumentCount(arguments, 0)
+	default:
+		return nil, errors.New("control line has an unknown message name")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s line: %w", name, err)
+	}
+	return m, nil
+}
+
+func checkArgumentCount(arguments []json.RawMessage, expected int) error {
+	if len(arguments) != expected {
+		return fmt.Errorf("argument count is %d, expected %d", len(arguments), expected)
+	}
+	return nil
+}
+
+// decodeArgument decodes the only element of arguments over the initial value m.
+func decodeArgument[M Message](arguments []json.RawMessage, m M) (Message, error) {
+	if err := checkArgumentCount(arguments, 1); err != nil {
+		return nil, err
+	}
+	if string(arguments[0]) == "null" || json.Unmarshal(arguments[0], &m) != nil {
+		return nil, errors.New("the argument or one of its fields has the wrong JSON type")
+	}
+	return m, validate(m)
+}
+
+func validate(m Message) error {
+	switch m := m.(type) {
+	case Hello:
+		if len(m.Source) == 0 || len(m.Source) > MaxSourceBytes {
+			return fmt.Errorf("source has %d bytes, expected 1 to %d", len(m.Source), MaxSourceBytes)
+		}
+		if err := checkRange("start", m.Start, MaxTick); err != nil {
+			return err
+		}
+		return checkRange("acknowledged", m.Acknowledged, MaxTick)
+	case Welcome:
+		return checkRange("next", m.Next, MaxTick)
+	case Begin:
+		return checkRange("tick", int64(m), MaxTick)
+	case End:
+		return checkRange("tick", int64(m), MaxTick)
+	case Ack:
+		return checkRange("tick", m.Tick, MaxTick)
+	case EventError:
+		if err := checkRange("line", int64(m.Line), math.MaxInt); err != nil {
+			return err
+		}
+		return checkRange("tick", m.Tick, MaxTick)
+	}
+	return nil
+}
+
+func checkRange(field string, value, limit int64) error {
+	if value < 0 || value > limit {
+		return fmt.Errorf("%s is missing or outside 0 to %d", field, limit)
+	}
+	return nil
+}

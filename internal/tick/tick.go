@@ -1,0 +1,138 @@
+// Package tick encodes and parses the control lines of the event socket protocol, which
+// docs/event-protocol.md specifies. Sources and relays both use it.
+//
+// A tick is one second of Unix time, named by its timestamp.
+package tick
+
+import (
+	"encoding/json"
+	"strconv"
+)
+
+const (
+	// Version is the protocol version that a source declares in Hello.
+	Version = 1
+	// MaxTick is the largest tick that Parse accepts. The smallest is 0.
+	MaxTick = 1 << 40
+	// MaxSourceBytes is the largest length of Hello.Source.
+	MaxSourceBytes = 64
+	// MaxLineBytes is the largest length of a valid line, without its newline.
+	MaxLineBytes = 64 << 10
+)
+
+// Message is a control line. Its implementations are the value types of this package.
+type Message interface {
+	appendLine(buffer []byte) []byte
+}
+
+// Hello is a source's first line on every connection.
+type Hello struct {
+	Version int `json:"version"`
+	// Source is a random ID that is constant for one run of the source.
+	Source string `json:"source"`
+	// Start is the source's first tick.
+	Start int64 `json:"start"`
+	// Acknowledged is the last tick that the source can no longer send, because it was
+	// acknowledged or discarded. It is Start-1 at first.
+	Acknowledged int64 `json:"acknowledged"`
+}
+
+// Welcome is the relay's answer to Hello.
+type Welcome struct {
+	// Next is the smallest tick for events that the source records from now on.
+	Next int64 `json:"next"`
+	// Counting reports whether an event sent now would count in a round. If not, Reason says why.
+	Counting bool   `json:"counting"`
+	Reason   string `json:"reason"`
+}
+
+// Begin opens a tick. Its event lines follow.
+type Begin int64
+
+// End closes the open tick and declares the later ticks up to its own value empty.
+type End int64
+
+// Goodbye closes the open tick, if any, and declares all later time empty.
+type Goodbye struct{}
+
+// Ack acknowledges every tick up to and including Tick.
+type Ack struct {
+	Tick int64 `json:"tick"`
+	// Counted is false if an event of the newly acknowledged ticks is not in a round that the
+	// relay can report. Reason then says why.
+	Counted bool   `json:"counted"`
+	Reason  string `json:"reason"`
+}
+
+// Bye answers Goodbye and acknowledges every tick. Its fields are those of Ack.
+type Bye struct {
+	Counted bool   `json:"counted"`
+	Reason  string `json:"reason"`
+}
+
+// EventError reports that the relay rejected an event line. It may repeat after a resend.
+type EventError struct {
+	Tick int64 `json:"tick"`
+	// Line is the index of the event line in its tick, from 0.
+	Line  int    `json:"line"`
+	Cause string `json:"cause"`
+}
+
+// Refused is the relay's last line before it closes a connection that it will not serve.
+type Refused struct {
+	Cause string `json:"cause"`
+	// Retry reports whether a later connection from the same source can succeed.
+	Retry bool `json:"retry"`
+}
+
+// IsControl reports whether line is a control line and not an event line.
+func IsControl(line []byte) bool {
+	return len(line) > 0 && line[0] == '['
+}
+
+// Append appends the line that encodes m, with its newline, to buffer.
+func Append(buffer []byte, m Message) []byte {
+	return append(m.appendLine(buffer), '\n')
+}
+
+// The encodings of the lines that every source exchanges once a second, up to the tick.
+const (
+	beginPrefix      = `["tick",`
+	endPrefix        = `["end",`
+	ackPrefix        = `["ack",{"tick":`
+	countedAckSuffix = `,"counted":true,"reason":""}]`
+)
+
+func (m Hello) appendLine(buffer []byte) []byte      { return appendObject(buffer, "hello", m) }
+func (m Welcome) appendLine(buffer []byte) []byte    { return appendObject(buffer, "welcome", m) }
+func (m Bye) appendLine(buffer []byte) []byte        { return appendObject(buffer, "bye", m) }
+func (m EventError) appendLine(buffer []byte) []byte { return appendObject(buffer, "error", m) }
+func (m Refused) appendLine(buffer []byte) []byte    { return appendObject(buffer, "refused", m) }
+func (Goodbye) appendLine(buffer []byte) []byte      { return append(buffer, `["goodbye"]`...) }
+
+func (m Begin) appendLine(buffer []byte) []byte {
+	return appendTick(buffer, beginPrefix, int64(m), "]")
+}
+
+func (m End) appendLine(buffer []byte) []byte {
+	return appendTick(buffer, endPrefix, int64(m), "]")
+}
+
+func (m Ack) appendLine(buffer []byte) []byte {
+	if m.Counted && m.Reason == "" {
+		return appendTick(buffer, ackPrefix, m.Tick, countedAckSuffix)
+	}
+	return appendObject(buffer, "ack", m)
+}
+
+func appendTick(buffer []byte, prefix string, tick int64, suffix string) []byte {
+	return append(strconv.AppendInt(append(buffer, prefix...), tick, 10), suffix...)
+}
+
+func appendObject(buffer []byte, name string, body any) []byte {
+	line, err := json.Marshal([]any{name, body})
+	if err != nil {
+		panic(err) // Unreachable: every field is a string, an integer or a boolean.
+	}
+	return append(buffer, line...)
+}
