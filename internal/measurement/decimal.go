@@ -1,7 +1,6 @@
 package measurement
 
 import (
-	"fmt"
 	"math/big"
 	"strconv"
 )
@@ -27,17 +26,17 @@ func (d Decimal) Rat() *big.Rat {
 	return new(big.Rat)
 }
 
-// validateRange requires the shortest form of a number from low to high, both included.
-func (d Decimal) validateRange(key string, low, high float64) error {
+// checkRange requires the shortest form of a number from low to high, both included.
+func (d Decimal) checkRange(key string, low, high float64) *keyError {
 	if d == "" {
-		return fmt.Errorf("%s is missing", key)
+		return failKey(key, "is missing")
 	}
 	value := d.Float()
 	if isInRange := value >= low && value <= high; !isInRange {
-		return fmt.Errorf("%s = %.40s must be a positive number from %g to %g", key, d, low, high)
+		return failKey(key, "must be a positive number from %g to %g, not %.40s", low, high, d)
 	}
 	if NewDecimal(value) != d {
-		return fmt.Errorf("%s = %.40q must be written %q", key, d, NewDecimal(value))
+		return failKey(key, "%.40q must be encoded as %q", d, NewDecimal(value))
 	}
 	return nil
 }

@@ -1,10 +1,21 @@
 package measurement
 
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
 // ValueSet is a set of values of an event field.
 type ValueSet struct {
 	// Ranges holds the integers, in ascending order. Two ranges neither overlap nor adjoin.
 	Ranges []Range `cbor:"ranges,omitempty"`
-	// Strings holds the other values, in ascending order.
+	// Strings holds the other values, in ascending order. ParseInteger accepts none of them.
 	Strings []string `cbor:"strings,omitempty"`
 }
 
@@ -12,4 +23,123 @@ type ValueSet struct {
 type Range struct {
 	_         struct{} `cbor:",toarray"`
 	Low, High int64
+}
+
+// String returns "80" or "6881-6999".
+func (r Range) String() string {
+	if r.Low == r.High {
+		return strconv.FormatInt(r.Low, 10)
+	}
+	return fmt.Sprintf("%d-%d", r.Low, r.High)
+}
+
+// ParseInteger parses an integer of magnitude at most MaxInteger, with no plus sign or leading zero.
+// Such a string and its integer are one value, in measurement files and in events.
+func ParseInteger[Text string | []byte](text Text) (value int64, ok bool) {
+	sign := int64(1)
+	if len(text) > 1 && text[0] == '-' && text[1] != '0' {
+		sign, text = -1, text[1:]
+	}
+	if len(text) == 0 || len(text) > 18 || (text[0] == '0' && len(text) > 1) {
+		return 0, false
+	}
+	for index := range len(text) {
+		digit := text[index] - '0'
+		if digit > 9 {
+			return 0, false
+		}
+		value = value*10 + int64(digit)
+	}
+	return sign * value, true
+}
+
+// parseRange parses "80" or "6881-6999", with optional spaces around each integer.
+func parseRange(text string) (Range, bool) {
+	text = strings.TrimSpace(text)
+	lowText, highText := text, text
+	if index := strings.IndexByte(strings.TrimPrefix(text, "-"), '-'); index >= 0 {
+		if text[0] == '-' {
+			index++
+		}
+		lowText, highText = text[:index], text[index+1:]
+	}
+	low, isLowValid := ParseInteger(strings.TrimSpace(lowText))
+	high, isHighValid := ParseInteger(strings.TrimSpace(highText))
+	return Range{Low: low, High: high}, isLowValid && isHighValid
+}
+
+func (v *ValueSet) isEmpty() bool { return len(v.Ranges) == 0 && len(v.Strings) == 0 }
+
+// addItems adds the items of a TOML array. With hasRanges, a string such as "6881-6999" is a range.
+func (v *ValueSet) addItems(items []any, hasRanges bool) error {
+	for _, item := range items {
+		switch item := item.(type) {
+		case int64:
+			v.Ranges = append(v.Ranges, Range{Low: item, High: item})
+		case string:
+			_, isInteger := ParseInteger(item)
+			if integers, isRange := parseRange(item); isInteger || (isRange && hasRanges) {
+				v.Ranges = append(v.Ranges, integers)
+			} else {
+				v.Strings = append(v.Strings, item)
+			}
+		default:
+			return fmt.Errorf("item %.40s is neither a string nor an integer", fmt.Sprint(item))
+		}
+	}
+	return nil
+}
+
+// normalize sorts the set and merges adjoining ranges. It leaves overlaps and reversed ranges for validate.
+func (v *ValueSet) normalize() {
+	slices.Sort(v.Strings)
+	slices.SortFunc(v.Ranges, compareRanges)
+	merged := v.Ranges[:0]
+	for _, next := range v.Ranges {
+		last := len(merged) - 1
+		if last >= 0 && merged[last].High+1 == next.Low && next.Low <= next.High {
+			merged[last].High = next.High
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	v.Ranges = merged
+}
+
+func compareRanges(a, b Range) int { return cmp.Compare(a.Low, b.Low) }
+
+func (v *ValueSet) validate() error {
+	if v.isEmpty() {
+		return errors.New("the list is empty")
+	}
+	for index, integers := range v.Ranges {
+		switch {
+		case integers.Low > integers.High:
+			return fmt.Errorf("range %s ends before it starts", integers)
+		case integers.Low < -MaxInteger || integers.High > MaxInteger:
+			return fmt.Errorf("%s has more than 18 digits", integers)
+		case index > 0 && integers.Low <= v.Ranges[index-1].High:
+			return fmt.Errorf("%s overlaps %s", integers, v.Ranges[index-1])
+		case index > 0 && integers.Low == v.Ranges[index-1].High+1:
+			return fmt.Errorf("%s must be merged with %s", integers, v.Ranges[index-1])
+		}
+	}
+	for _, text := range v.Strings {
+		if _, isInteger := ParseInteger(text); isInteger {
+			return fmt.Errorf("%q must be encoded as a range", text)
+		}
+	}
+	return validateSortedNames(v.Strings)
+}
+
+func validateSortedNames(names []string) error {
+	for index, name := range names {
+		if err := textfile.ValidateName(name, MaxNameBytes); err != nil {
+			return fmt.Errorf("an item %w", err)
+		}
+		if index > 0 && name <= names[index-1] {
+			return fmt.Errorf("%q is listed twice or out of order", name)
+		}
+	}
+	return nil
 }

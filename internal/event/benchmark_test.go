@@ -1,0 +1,78 @@
+package event
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+// generateLines returns enough different events that the branch predictor cannot learn their order.
+func generateLines(generate func(random *rand.Rand) string) [][]byte {
+	random := rand.New(rand.NewPCG(1, 2))
+	lines := make([][]byte, 1<<14)
+	for index := range lines {
+		lines[index] = []byte(generate(random))
+	}
+	return lines
+}
+
+func generateStream(random *rand.Rand) string {
+	port := []int{443, 443, 80, random.IntN(1024), random.IntN(65536)}[random.IntN(5)]
+	return fmt.Sprintf(`{"type":"exit_stream","port":%d,"bytes_read":%d,"bytes_written":%d}`,
+		port, random.IntN(16<<random.IntN(20)), random.IntN(16<<random.IntN(12)))
+}
+
+func generateConnection(random *rand.Rand) string {
+	return fmt.Sprintf(`{"type":"guard_connection","client":"10.%d.%d.%d"}`, random.IntN(256), random.IntN(256), random.IntN(256))
+}
+
+func generateCircuit(*rand.Rand) string { return `{"type":"guard_circuit"}` }
+
+// generateMixed follows the expected totals of the default measurement.
+func generateMixed(random *rand.Rand) string {
+	switch percentile := random.IntN(100); {
+	case percentile < 53:
+		return generateStream(random)
+	case percentile < 96:
+		return generateCircuit(random)
+	}
+	return generateConnection(random)
+}
+
+func BenchmarkCountEvent(b *testing.B) {
+	for _, workload := range []struct {
+		name     string
+		generate func(*rand.Rand) string
+	}{{"stream", generateStream}, {"connection", generateConnection}, {"circuit", generateCircuit}, {"mixed", generateMixed}} {
+		b.Run(workload.name, func(b *testing.B) {
+			lines, state := generateLines(workload.generate), newTestState(measurement.Default())
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index++ {
+				if err := state.countEvent(lines[index&(len(lines)-1)]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkPrepareRound is a relay's work on the measurement in one descriptor.
+func BenchmarkPrepareRound(b *testing.B) {
+	state := newTestState(measurement.Default())
+	encoded := codec.Encode(state.measurement)
+	b.ReportAllocs()
+	for b.Loop() {
+		var decoded measurement.Measurement
+		if err := codec.DecodeCanonical(encoded, &decoded); err != nil {
+			b.Fatal(err)
+		}
+		if err := decoded.Validate(); err != nil {
+			b.Fatal(err)
+		}
+		NewClassifier(&decoded, state.sketches)
+	}
+	b.ReportMetric(float64(len(encoded)), "encoded-bytes")
+}

@@ -1,0 +1,217 @@
+// Package event turns one line of JSON into increments of a measurement's counters and sketches.
+//
+// It keeps no state between events, allocates nothing for a valid one, and never copies an
+// identifier except into stack memory that it erases. docs/measurement.md specifies the format.
+package event
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/sketch"
+)
+
+// MaxLineBytes is the length limit of an event, without its line terminator.
+const MaxLineBytes = 64 << 10
+
+// ErrLineTooLong is the cause of rejection for a line of more than MaxLineBytes.
+var ErrLineTooLong = errors.New("event line is longer than 64 KiB")
+
+// typeField is the index of "type" in Classifier.fields.
+const typeField = 0
+
+// Classifier is a compiled measurement. It is immutable and safe for concurrent use.
+type Classifier struct {
+	fields nameIndex
+	types  nameIndex
+	// plans holds the plan of each name in types.
+	plans           []typePlan
+	rejectedCounter int
+}
+
+// typePlan is everything that the measurement does with the events of one type.
+type typePlan struct {
+	rules      []fieldRule
+	statistics []statisticCounter
+	distincts  []distinctCounter
+}
+
+// statisticCounter adds events to one statistic.
+type statisticCounter struct {
+	sumFields    []int
+	firstCounter int
+	groupField   int
+	// bins is nil without group_by.
+	bins *binTable
+}
+
+// NewClassifier compiles a valid measurement. sketches holds the parameters of each of m.Distincts.
+func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters) *Classifier {
+	c := &Classifier{}
+	c.fields.addName("type")
+	// ruleIndexes maps a plan and a field to the index of their rule.
+	ruleIndexes := map[[2]int]int{}
+	addUse := func(planIndex int, fieldName string, use fieldUse) int {
+		plan, field := &c.plans[planIndex], c.fields.addName(fieldName)
+		ruleIndex, hasRule := ruleIndexes[[2]int{planIndex, field}]
+		if !hasRule {
+			ruleIndex = len(plan.rules)
+			plan.rules, ruleIndexes[[2]int{planIndex, field}] = append(plan.rules, fieldRule{field: field}), ruleIndex
+		}
+		plan.rules[ruleIndex].uses |= use
+		return field
+	}
+
+	firstCounter := 0
+	for index := range len(m.Statistics) - 1 {
+		statistic := &m.Statistics[index]
+		planIndex := c.addPlan(statistic.Event)
+		counter := statisticCounter{firstCounter: firstCounter}
+		for _, fieldName := range statistic.Sum {
+			counter.sumFields = append(counter.sumFields, addUse(planIndex, fieldName, useSum))
+		}
+		if statistic.GroupBy != "" {
+			counter.bins = newBinTable(statistic, firstCounter)
+			use := useGroup
+			if len(statistic.Edges) > 0 {
+				use = useEdges
+			} else if len(counter.bins.stringCounters) > 0 {
+				use |= useGroupByString
+			}
+			counter.groupField = addUse(planIndex, statistic.GroupBy, use)
+		}
+		c.plans[planIndex].statistics = append(c.plans[planIndex].statistics, counter)
+		firstCounter += statistic.BinCount()
+	}
+	c.rejectedCounter = firstCounter
+
+	firstWord := 0
+	for index, distinct := range m.Distincts {
+		planIndex := c.addPlan(distinct.Event)
+		counter := distinctCounter{addUse(planIndex, distinct.Field, useDistinct), firstWord, sketch.NewHasher(sketches[index], distinct.Bits)}
+		c.plans[planIndex].distincts = append(c.plans[planIndex].distincts, counter)
+		firstWord += distinct.Bits / 64
+	}
+	return c
+}
+
+// addPlan returns the index of eventType's plan, which it creates if needed.
+func (c *Classifier) addPlan(eventType string) int {
+	index := c.types.addName(eventType)
+	if index == len(c.plans) {
+		c.plans = append(c.plans, typePlan{})
+	}
+	return index
+}
+
+// CountRejected counts a line that the caller has discarded, such as one that overflowed its buffer.
+func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCounter]++ }
+
+// CountEvent adds the event in line to counters, and sets the bit of each sampled identifier in touched.
+// Their lengths are the measurement's CounterCount and SketchWordCount. line may end in CR, LF or both.
+//
+// A blank line and an event of an unused type change nothing. A bad line changes only rejected_events,
+// and gets an error that names the cause and quotes nothing from line.
+func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) (err error) {
+	if len(line) > MaxLineBytes {
+		line = trimSuffix(trimSuffix(line, '\n'), '\r')
+	}
+	// The field values are on the stack, in the smallest of three arrays that fits the measurement.
+	switch fieldCount := len(c.fields.names); {
+	case len(line) > MaxLineBytes:
+		err = ErrLineTooLong
+	case fieldCount <= 16:
+		var values [16]fieldValue
+		err = c.countLine(line, values[:fieldCount], counters, touched)
+		erase(values[:fieldCount])
+	case fieldCount <= 256:
+		var values [256]fieldValue
+		err = c.countLine(line, values[:fieldCount], counters, touched)
+		erase(values[:fieldCount])
+	default:
+		err = c.countLineWithMaxFields(line, counters, touched)
+	}
+	if err != nil {
+		c.CountRejected(counters)
+	}
+	return err
+}
+
+// countLineWithMaxFields is not inlined, so that other measurements do not pay for its stack frame.
+//
+//go:noinline
+func (c *Classifier) countLineWithMaxFields(line []byte, counters, touched []uint64) error {
+	var values [measurement.MaxFieldCount + 1]fieldValue
+	defer erase(values[:len(c.fields.names)])
+	return c.countLine(line, values[:], counters, touched)
+}
+
+func trimSuffix(line []byte, suffix byte) []byte {
+	if hasByte(line, len(line)-1, suffix) {
+		return line[:len(line)-1]
+	}
+	return line
+}
+
+// countLine checks the whole event before it changes a counter.
+func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touched []uint64) error {
+	offset := skipSpace(line, 0)
+	if offset == len(line) {
+		return nil
+	}
+	if line[offset] != '{' {
+		return errors.New("malformed event: the line is not a JSON object")
+	}
+	if offset = scanObject(line, offset, 1, &c.fields, values); offset < 0 {
+		return fmt.Errorf("malformed event: invalid JSON, invalid UTF-8 or nesting beyond %d levels at byte %d", maxDepth, ^offset+1)
+	}
+	if offset = skipSpace(line, offset); offset < len(line) {
+		return fmt.Errorf("malformed event: text follows the JSON object at byte %d", offset+1)
+	}
+
+	eventType := &values[typeField]
+	if !eventType.isString() {
+		return fmt.Errorf(`malformed event: field "type" %w`, fieldRule{uses: useDistinct}.checkValue(line, eventType))
+	}
+	planIndex := c.types.findText(line[eventType.start:eventType.end], eventType.kind)
+	if planIndex < 0 {
+		return nil
+	}
+	plan := &c.plans[planIndex]
+	for _, rule := range plan.rules {
+		if err := rule.checkValue(line, &values[rule.field]); err != nil {
+			return fmt.Errorf("%s event: field %q %w", c.types.names[planIndex], c.fields.names[rule.field], err)
+		}
+	}
+	plan.addEvent(line, values, counters, touched)
+	return nil
+}
+
+func (p *typePlan) addEvent(line []byte, values []fieldValue, counters, touched []uint64) {
+	for index := range p.statistics {
+		statistic := &p.statistics[index]
+		var increment uint64
+		if len(statistic.sumFields) == 0 {
+			increment = 1
+		}
+		for _, field := range statistic.sumFields {
+			increment += uint64(values[field].integer)
+		}
+		counter := statistic.firstCounter
+		if statistic.bins != nil {
+			counter = statistic.bins.findCounter(line, &values[statistic.groupField])
+		}
+		counters[counter] += increment
+	}
+	for index := range p.distincts {
+		distinct := &p.distincts[index]
+		value := &values[distinct.field]
+		// The kind is kindInteger if a statistic also groups by this field and the string spells an integer.
+		if text := line[value.start:value.end]; value.kind == kindString {
+			distinct.markIdentifier(text, touched)
+		} else {
+			distinct.markEscapedIdentifier(text, touched)
+		}
+	}
+}

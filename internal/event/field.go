@@ -1,0 +1,76 @@
+package event
+
+import (
+	"errors"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+// maxSummedValue is the largest value of a summed field.
+const maxSummedValue = 1 << 48
+
+// fieldUse is the set of ways in which the statistics of one event type read a field.
+type fieldUse uint8
+
+const (
+	useSum fieldUse = 1 << iota
+	useEdges
+	// useGroup is grouping by classes or values. useGroupByString is set too if any of them is a string.
+	useGroup
+	useGroupByString
+	useDistinct
+)
+
+// fieldRule is what the events of one type must satisfy in one field.
+type fieldRule struct {
+	field int
+	uses  fieldUse
+}
+
+// The causes of rejection never quote a value, which could identify a user.
+var (
+	errMissing       = errors.New("is missing or null")
+	errDuplicate     = errors.New("occurs more than once")
+	errNotSummable   = errors.New("is not an integer from 0 to 2^48")
+	errNotNumber     = errors.New("is not a number")
+	errNotString     = errors.New("is not a string")
+	errNotInteger    = errors.New("is not an integer")
+	errNotGroupValue = errors.New("is not a string, an integer or a boolean")
+)
+
+// checkValue returns why value does not satisfy every use. For grouping, it turns "443" into 443.
+func (r fieldRule) checkValue(line []byte, value *fieldValue) error {
+	kind := value.kind
+	switch {
+	case kind == kindDuplicate:
+		return errDuplicate
+	case kind <= kindNull && r.uses&(useSum|useEdges|useDistinct) != 0:
+		return errMissing
+	case r.uses&useSum != 0 && (kind != kindInteger || uint64(value.integer) > maxSummedValue):
+		return errNotSummable
+	case r.uses&useEdges != 0 && kind != kindInteger && kind != kindFraction:
+		return errNotNumber
+	case r.uses&useDistinct != 0 && !value.isString():
+		return errNotString
+	case r.uses&useGroup == 0 || kind <= kindInteger || (value.isString() && value.convertToInteger(line)):
+		return nil
+	case r.uses&useGroupByString == 0:
+		return errNotInteger
+	case kind == kindFraction || kind == kindComposite:
+		return errNotGroupValue
+	}
+	return nil
+}
+
+func (v *fieldValue) isString() bool { return v.kind == kindString || v.kind == kindEscapedString }
+
+// convertToInteger makes a string that spells an integer that integer. It keeps start and end.
+func (v *fieldValue) convertToInteger(line []byte) (ok bool) {
+	var scratch nameScratch
+	v.integer, ok = measurement.ParseInteger(unescapeText(scratch[:], line[v.start:v.end]))
+	erase(scratch[:])
+	if ok {
+		v.kind = kindInteger
+	}
+	return ok
+}

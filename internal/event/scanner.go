@@ -1,0 +1,187 @@
+package event
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"unicode/utf8"
+)
+
+// maxDepth bounds the nesting of arrays and objects in a line, and with it the scanner's recursion.
+const maxDepth = 100
+
+// Each scan function takes the offset at which a JSON production starts and returns the offset after
+// it. If the syntax is invalid, it returns the bitwise complement of the offending offset, which is negative.
+
+type valueKind uint8
+
+const (
+	kindAbsent valueKind = iota
+	kindNull
+	kindInteger
+	kindFraction
+	kindString
+	kindEscapedString
+	kindBoolean
+	kindComposite
+	// kindDuplicate marks a field that occurs more than once.
+	kindDuplicate
+)
+
+// fieldValue is the value of one field. Text stays in the line, so scanning copies no identifier.
+type fieldValue struct {
+	// integer is the floor of a number, saturated just beyond measurement.MaxInteger.
+	integer int64
+	// start and end delimit a string's contents, or true or false, in the line.
+	start, end uint16
+	kind       valueKind
+}
+
+// scanObject scans the object at offset. It stores the members that fields names, if not nil, in values.
+func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fieldValue) int {
+	offset = skipSpace(line, offset+1)
+	if hasByte(line, offset, '}') {
+		return offset + 1
+	}
+	var ignored fieldValue
+	for {
+		if !hasByte(line, offset, '"') {
+			return ^offset
+		}
+		keyEnd, keyKind := scanString(line, offset)
+		if keyEnd < 0 {
+			return keyEnd
+		}
+		value := &ignored
+		if fields != nil {
+			if index := fields.findText(line[offset+1:keyEnd-1], keyKind); index >= 0 {
+				value = &values[index]
+			}
+		}
+		if offset = skipSpace(line, keyEnd); !hasByte(line, offset, ':') {
+			return ^offset
+		}
+		isDuplicate := value.kind != kindAbsent
+		if offset = scanValue(line, skipSpace(line, offset+1), depth, value); offset < 0 {
+			return offset
+		}
+		if isDuplicate {
+			value.kind = kindDuplicate
+		}
+		if offset = skipSpace(line, offset); !hasByte(line, offset, ',') {
+			return scanByte(line, offset, '}')
+		}
+		offset = skipSpace(line, offset+1)
+	}
+}
+
+func scanArray(line []byte, offset, depth int) int {
+	offset = skipSpace(line, offset+1)
+	if hasByte(line, offset, ']') {
+		return offset + 1
+	}
+	var ignored fieldValue
+	for {
+		if offset = scanValue(line, offset, depth, &ignored); offset < 0 {
+			return offset
+		}
+		if offset = skipSpace(line, offset); !hasByte(line, offset, ',') {
+			return scanByte(line, offset, ']')
+		}
+		offset = skipSpace(line, offset+1)
+	}
+}
+
+// scanValue scans a value that lies inside depth arrays and objects.
+func scanValue(line []byte, offset, depth int, value *fieldValue) (end int) {
+	if offset >= len(line) {
+		return ^offset
+	}
+	switch first := line[offset]; first {
+	case '"':
+		end, value.kind = scanString(line, offset)
+		value.start, value.end = uint16(offset+1), uint16(end-1)
+	case '{', '[':
+		value.kind = kindComposite
+		if depth == maxDepth {
+			return ^offset
+		}
+		if first == '[' {
+			return scanArray(line, offset, depth+1)
+		}
+		return scanObject(line, offset, depth+1, nil, nil)
+	case 't':
+		end = scanLiteral(line, offset, "true")
+		value.kind, value.start, value.end = kindBoolean, uint16(offset), uint16(end)
+	case 'f':
+		end = scanLiteral(line, offset, "false")
+		value.kind, value.start, value.end = kindBoolean, uint16(offset), uint16(end)
+	case 'n':
+		end, value.kind = scanLiteral(line, offset, "null"), kindNull
+	default:
+		end = scanNumber(line, offset, value)
+	}
+	return end
+}
+
+func scanString(line []byte, offset int) (end int, kind valueKind) {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	kind = kindString
+	for offset++; offset < len(line); {
+		// Skip to the first quote, backslash, control or non-ASCII byte, eight bytes at a time.
+		// A borrow can set a false bit only above a true one.
+		if offset+8 <= len(line) {
+			word := binary.LittleEndian.Uint64(line[offset:])
+			special := (word | (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)) & highBits
+			if special == 0 {
+				offset += 8
+				continue
+			}
+			offset += bits.TrailingZeros64(special) / 8
+		}
+		size := 1
+		switch character := line[offset]; {
+		case character == '"':
+			return offset + 1, kind
+		case character == '\\':
+			kind = kindEscapedString
+			_, size = decodeEscape(line[offset:])
+		case character < ' ':
+			size = 0
+		case character >= utf8.RuneSelf:
+			if _, size = utf8.DecodeRune(line[offset:]); size == 1 {
+				size = 0
+			}
+		}
+		if size == 0 {
+			break
+		}
+		offset += size
+	}
+	return ^offset, kind
+}
+
+func scanLiteral(line []byte, offset int, literal string) int {
+	if end := offset + len(literal); end <= len(line) && string(line[offset:end]) == literal {
+		return end
+	}
+	return ^offset
+}
+
+func scanByte(line []byte, offset int, expected byte) int {
+	if hasByte(line, offset, expected) {
+		return offset + 1
+	}
+	return ^offset
+}
+
+func hasByte(line []byte, offset int, expected byte) bool {
+	return uint(offset) < uint(len(line)) && line[offset] == expected
+}
+
+func skipSpace(line []byte, offset int) int {
+	const spaceBits uint64 = 1<<' ' | 1<<'\t' | 1<<'\r' | 1<<'\n'
+	for uint(offset) < uint(len(line)) && line[offset] <= ' ' && spaceBits>>(line[offset]&63)&1 != 0 {
+		offset++
+	}
+	return offset
+}

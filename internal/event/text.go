@@ -1,0 +1,131 @@
+package event
+
+import (
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+// maxLinearSearchCount is the number of names up to which a linear search beats a map.
+const maxLinearSearchCount = 8
+
+// nameIndex numbers a set of strings from 0. Looking one up does not allocate.
+type nameIndex struct {
+	names   []string
+	indexes map[string]int
+}
+
+// addName returns the index of name, which is the previous number of names if name is new.
+func (n *nameIndex) addName(name string) int {
+	index, isListed := n.indexes[name]
+	if !isListed {
+		if n.indexes == nil {
+			n.indexes = map[string]int{}
+		}
+		index = len(n.names)
+		n.names, n.indexes[name] = append(n.names, name), index
+	}
+	return index
+}
+
+// findText returns the index of a scanned string's contents, or -1.
+func (n *nameIndex) findText(text []byte, kind valueKind) int {
+	if kind == kindEscapedString {
+		return n.findEscapedText(text)
+	}
+	if len(n.names) <= maxLinearSearchCount {
+		for index, name := range n.names {
+			if name == string(text) {
+				return index
+			}
+		}
+	} else if index, isListed := n.indexes[string(text)]; isListed {
+		return index
+	}
+	return -1
+}
+
+//go:noinline
+func (n *nameIndex) findEscapedText(text []byte) int {
+	var scratch nameScratch
+	index, isListed := n.indexes[string(unescapeText(scratch[:], text))]
+	erase(scratch[:])
+	if !isListed {
+		return -1
+	}
+	return index
+}
+
+// nameScratch is long enough that text which unescapeText cuts short is longer than any name.
+type nameScratch [measurement.MaxNameBytes + 2*utf8.UTFMax]byte
+
+// unescapeText decodes a scanned string's contents into scratch. It stops when fewer than utf8.UTFMax bytes are free.
+func unescapeText(scratch, text []byte) []byte {
+	length := 0
+	for len(text) > 0 && length+utf8.UTFMax <= len(scratch) {
+		if text[0] == '\\' {
+			character, size := decodeEscape(text)
+			length, text = length+utf8.EncodeRune(scratch[length:], character), text[size:]
+		} else {
+			scratch[length] = text[0]
+			length, text = length+1, text[1:]
+		}
+	}
+	return scratch[:length]
+}
+
+// decodeEscape decodes the escape sequence that starts text. Its size is 0 if it is invalid.
+// An unpaired surrogate decodes to U+FFFD.
+func decodeEscape(text []byte) (character rune, size int) {
+	if len(text) >= 2 {
+		if index := strings.IndexByte(`"\/bfnrt`, text[1]); index >= 0 {
+			return rune("\"\\/\b\f\n\r\t"[index]), 2
+		}
+	}
+	character = decodeCodeUnit(text)
+	if character < 0 {
+		return 0, 0
+	}
+	if !utf16.IsSurrogate(character) {
+		return character, 6
+	}
+	if character = utf16.DecodeRune(character, decodeCodeUnit(text[6:])); character == utf8.RuneError {
+		return character, 6
+	}
+	return character, 12
+}
+
+// decodeCodeUnit decodes the \uXXXX that starts text, or returns -1.
+func decodeCodeUnit(text []byte) rune {
+	if len(text) < 6 || text[0] != '\\' || text[1] != 'u' {
+		return -1
+	}
+	unit, digitCount := parseHexDigits(text[2:])
+	if digitCount < 4 {
+		return -1
+	}
+	return rune(unit)
+}
+
+// parseHexDigits parses up to four hexadecimal digits at the start of text.
+func parseHexDigits(text []byte) (value uint16, digitCount int) {
+	for ; digitCount < min(4, len(text)); digitCount++ {
+		digit := text[digitCount] - '0'
+		if digit > 9 {
+			if digit = text[digitCount] | 0x20 - 'a'; digit > 5 {
+				break
+			}
+			digit += 10
+		}
+		value = value<<4 | uint16(digit)
+	}
+	return value, digitCount
+}
+
+// erase clears stack memory that held part of an event. It is not inlined, so that the compiler
+// cannot remove its stores as dead.
+//
+//go:noinline
+func erase[Element any](scratch []Element) { clear(scratch) }

@@ -1,0 +1,198 @@
+package measurement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// Limits of a measurement.
+const (
+	MaxCounterCount   = 1 << 17
+	MaxStatisticCount = 4096
+	MaxDistinctCount  = 16
+	// MaxSketchBits applies to all distinct counts together.
+	MaxSketchBits = 1 << 24
+	// MaxFieldCount bounds the different event fields that a measurement reads, besides "type".
+	MaxFieldCount = 4095
+	// MaxNameBytes applies to statistic names, class names, event types, fields and string values.
+	MaxNameBytes = 128
+	// MaxInteger bounds the magnitude of values and edges.
+	MaxInteger   = 999_999_999_999_999_999
+	MaxUserBound = 1 << 48
+
+	maxSumFieldCount = 16
+	maxDuration      = 366 * 24 * time.Hour
+	// minParameter and maxParameter keep the noise calibration within the range of a float64.
+	minParameter, maxParameter = 1e-9, 1e18
+)
+
+// keyError is a defect of one key. Parse finds its line from table, index and key.
+type keyError struct {
+	table string
+	index int
+	// name is the name of the statistic or distinct count, if any.
+	name  string
+	key   string
+	cause error
+}
+
+func (e *keyError) Error() string {
+	if e.name != "" {
+		return fmt.Sprintf("%s %.128q: %s: %v", e.table, e.name, e.key, e.cause)
+	}
+	return fmt.Sprintf("%s.%s: %v", e.table, e.key, e.cause)
+}
+
+// checkKey attributes cause to key. It returns nil if cause is nil.
+func checkKey(key string, cause error) *keyError {
+	if cause == nil {
+		return nil
+	}
+	return &keyError{key: key, cause: cause}
+}
+
+func failKey(key, format string, arguments ...any) *keyError {
+	return checkKey(key, fmt.Errorf(format, arguments...))
+}
+
+func (e *keyError) setTable(table string, index int, name string) error {
+	e.table, e.index, e.name = table, index, name
+	return e
+}
+
+// Validate checks the parameters, the limits and the canonical form. It is safe on any decoded value.
+func (m *Measurement) Validate() error {
+	switch {
+	case m == nil || len(m.Statistics) == 0 || len(m.Statistics)+len(m.Distincts) == 1:
+		return errors.New("measurement has no [[statistic]] and no [[distinct]]")
+	case len(m.Statistics) > MaxStatisticCount:
+		return fmt.Errorf("measurement has %d statistics, more than the limit of %d", len(m.Statistics), MaxStatisticCount)
+	case len(m.Distincts) > MaxDistinctCount:
+		return fmt.Errorf("measurement has %d distinct counts, more than the limit of %d", len(m.Distincts), MaxDistinctCount)
+	}
+	if err := m.Schedule.Validate(); err != nil {
+		return err
+	}
+	if err := m.Privacy.validate(); err != nil {
+		return err.setTable("privacy", 0, "")
+	}
+	names := map[string]bool{}
+	lastIndex := len(m.Statistics) - 1
+	for index := range m.Statistics[:lastIndex] {
+		statistic := &m.Statistics[index]
+		if err := cmp.Or(addName(names, statistic.Name), statistic.validate()); err != nil {
+			return err.setTable("statistic", index, statistic.Name)
+		}
+	}
+	if err := m.Statistics[lastIndex].validateRejectedEvents(); err != nil {
+		return err.setTable(RejectedEventsName, 0, "")
+	}
+	for index := range m.Distincts {
+		distinct := &m.Distincts[index]
+		if err := cmp.Or(addName(names, distinct.Name), distinct.validate()); err != nil {
+			return err.setTable("distinct", index, distinct.Name)
+		}
+	}
+	return m.validateSize()
+}
+
+// validateSize checks the limits on totals. No total overflows, because each term has been checked.
+func (m *Measurement) validateSize() error {
+	if count := m.CounterCount(); count > MaxCounterCount {
+		return fmt.Errorf("measurement has %d counters, more than the limit of %d", count, MaxCounterCount)
+	}
+	if bits := m.SketchWordCount() * 64; bits > MaxSketchBits {
+		return fmt.Errorf("distinct counts have %d bits together, more than the limit of %d", bits, MaxSketchBits)
+	}
+	fields := map[string]bool{}
+	for index := range m.Statistics {
+		fields[m.Statistics[index].GroupBy] = true
+		for _, field := range m.Statistics[index].Sum {
+			fields[field] = true
+		}
+	}
+	for index := range m.Distincts {
+		fields[m.Distincts[index].Field] = true
+	}
+	if delete(fields, ""); len(fields) > MaxFieldCount {
+		return fmt.Errorf("measurement reads %d event fields, more than the limit of %d", len(fields), MaxFieldCount)
+	}
+	return nil
+}
+
+func addName(names map[string]bool, name string) *keyError {
+	switch {
+	case name == RejectedEventsName:
+		return failKey("name", "is reserved: every measurement already has this statistic")
+	case names[name]:
+		return failKey("name", "is used twice")
+	}
+	names[name] = true
+	return checkName("name", name)
+}
+
+func checkName(key, name string) *keyError {
+	return checkKey(key, textfile.ValidateName(name, MaxNameBytes))
+}
+
+func checkRole(role roster.Role) *keyError {
+	if role != 0 && role != roster.Guard && role != roster.Exit {
+		return failKey("role", "must be one of guard and exit, not %q", role)
+	}
+	return nil
+}
+
+// Validate checks the durations.
+func (s Schedule) Validate() error {
+	err := cmp.Or(
+		checkDuration("round_duration", s.RoundDuration, 2*time.Second, maxDuration),
+		checkDuration("enroll_window", s.EnrollWindow, time.Millisecond, s.RoundDuration),
+		checkDuration("report_grace", s.ReportGrace, time.Millisecond, maxDuration),
+		checkDuration("publish_timeout", s.PublishTimeout, time.Millisecond, maxDuration),
+	)
+	if err == nil && s.RoundDuration%time.Second != 0 {
+		err = failKey("round_duration", "%v is not a whole number of seconds", s.RoundDuration)
+	}
+	if err != nil {
+		return err.setTable("schedule", 0, "")
+	}
+	return nil
+}
+
+func checkDuration(key string, value, low, high time.Duration) *keyError {
+	if value < low || value > high {
+		return failKey(key, "must be from %v to %v, not %v", low, high, value)
+	}
+	return nil
+}
+
+func (p *Privacy) validate() *keyError {
+	err := cmp.Or(
+		p.Epsilon.checkRange("epsilon", minParameter, maxParameter),
+		p.Delta.checkRange("delta", 1e-100, 0.5),
+		p.MinIncludedFraction.checkRange("min_included_fraction", minParameter, 1),
+		p.MinRoleFraction.checkRange("min_role_fraction", minParameter, 1),
+		p.MaxColludingFraction.checkRange("max_colluding_fraction", minParameter, 1),
+	)
+	if err == nil && p.MaxColludingFraction.Float() >= p.MinIncludedFraction.Float() {
+		return failKey("max_colluding_fraction", "%s must be less than min_included_fraction, %s, or no relay's noise is secret",
+			p.MaxColludingFraction, p.MinIncludedFraction)
+	}
+	return err
+}
+
+func (d *Distinct) validate() *keyError {
+	if d.Bits < 64 || d.Bits > MaxSketchBits || d.Bits%64 != 0 {
+		return failKey("bits", "must be a multiple of 64 from 64 to %d, not %d", MaxSketchBits, d.Bits)
+	}
+	return cmp.Or(
+		checkName("event", d.Event), checkRole(d.Role), checkName("field", d.Field),
+		d.Epsilon.checkRange("epsilon", minParameter, maxParameter),
+		d.ExpectedTotal.checkRange("expected_total", 1, maxParameter),
+	)
+}

@@ -1,0 +1,53 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// Sort puts the relays in canonical order. Call it after adding relays.
+func (r *Roster) Sort() {
+	slices.SortFunc(r.Relays, func(a, b Relay) int { return CompareNames(a.Name, b.Name) })
+}
+
+// CompareNames orders relay names bytewise, except that it ignores ASCII letter case and compares
+// runs of digits as numbers: relay-2 precedes relay-10, and relay-2 precedes relay-02.
+func CompareNames(a, b string) int {
+	for a != "" && b != "" {
+		length, order := 1, 0
+		if isDigit(a[0]) && isDigit(b[0]) {
+			length = countDigits(a)
+			order = compareNumbers(a[:length], b[:countDigits(b)])
+		} else if a[0] != b[0] {
+			order = cmp.Compare(toLower(a[0]), toLower(b[0]))
+		}
+		if order != 0 {
+			return order
+		}
+		a, b = a[length:], b[length:]
+	}
+	return cmp.Compare(len(a), len(b))
+}
+
+func compareNumbers(a, b string) int {
+	trimmedA, trimmedB := strings.TrimLeft(a, "0"), strings.TrimLeft(b, "0")
+	return cmp.Or(cmp.Compare(len(trimmedA), len(trimmedB)), strings.Compare(trimmedA, trimmedB), cmp.Compare(len(a), len(b)))
+}
+
+func countDigits(text string) int {
+	count := 0
+	for count < len(text) && isDigit(text[count]) {
+		count++
+	}
+	return count
+}
+
+func isDigit(character byte) bool { return character >= '0' && character <= '9' }
+
+func toLower(character byte) byte {
+	if character >= 'A' && character <= 'Z' {
+		return character + 'a' - 'A'
+	}
+	return character
+}

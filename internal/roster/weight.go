@@ -1,0 +1,62 @@
+package roster
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+)
+
+// weightParser parses the cells of one weight column.
+type weightParser struct {
+	// separator is the decimal separator of the cells so far, or "".
+	separator string
+}
+
+func (p *weightParser) parseWeight(cell string) (float64, error) {
+	text := cell
+	if index := strings.IndexAny(cell, ".,"); index >= 0 {
+		separator, fraction := cell[index:index+1], cell[index+1:]
+		if separator == "," && len(fraction) == 3 && index <= 3 && cell[0] != '0' {
+			return 0, fmt.Errorf("weight %.40q is ambiguous: write a decimal point and no thousands separator", cell)
+		}
+		if p.separator != "" && p.separator != separator {
+			return 0, fmt.Errorf("weight %.40q has the separator %q, but an earlier weight has %q", cell, separator, p.separator)
+		}
+		p.separator = separator
+		text = cell[:index] + "." + fraction
+	}
+	weight, err := strconv.ParseFloat(text, 64)
+	if isInRange := weight == 0 || (weight >= 1e-30 && weight <= 1e30); err != nil || !isInRange {
+		return 0, fmt.Errorf("weight %.40q is not 0 or a positive number such as 1500 or 0.25", cell)
+	}
+	return weight, nil
+}
+
+// scaleWeights sets each relay's weight to its row's, times the least power of ten that makes all of
+// them integers. If the total would then exceed MaxTotalWeight, it takes a lower power and rounds.
+func scaleWeights(rows []row) {
+	exponent := 0
+	for _, row := range rows {
+		if row.weight != math.Trunc(row.weight) {
+			_, fraction, _ := strings.Cut(strconv.FormatFloat(row.weight, 'f', -1, 64), ".")
+			exponent = max(exponent, len(fraction))
+		}
+	}
+	for !applyWeightFactor(rows, math.Pow10(exponent)) {
+		exponent--
+	}
+}
+
+// applyWeightFactor reports whether the scaled weights fit MaxTotalWeight.
+func applyWeightFactor(rows []row, factor float64) bool {
+	totalWeight := 0.0
+	for index := range rows {
+		weight := math.Round(rows[index].weight * factor)
+		if totalWeight += weight; totalWeight > MaxTotalWeight {
+			return false
+		}
+		rows[index].relay.Weight = uint64(weight)
+	}
+	return true
+}

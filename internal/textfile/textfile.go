@@ -1,0 +1,37 @@
+// Package textfile reads the text files that people edit: TOML documents and CSV cells.
+package textfile
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read returns the text of the file at path, as DecodeText does. It refuses more than maxBytes bytes.
+func Read(path string, maxBytes int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(data)) > maxBytes {
+		return nil, fmt.Errorf("%s: file is larger than the limit of %d bytes", path, maxBytes)
+	}
+	return DecodeText(path, data)
+}
+
+// DecodeText removes a byte order mark, and converts from UTF-16 if the mark says so. Errors cite name.
+func DecodeText(name string, data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return text, nil
+}
