@@ -124,11 +124,10 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return fmt.Errorf("%s: %w", c.status.Reason, context.Cause(ctx))
 		}
-		if c.status.Connected {
+		pollContext, cancel := context.WithTimeout(ctx, pollInterval)
+		if !c.waitUntil(pollContext, isDone) && ctx.Err() == nil && c.status.Connected {
 			c.session.cancel(errPolling) // Only a welcome carries the relay's state.
 		}
-		pollContext, cancel := context.WithTimeout(ctx, pollInterval)
-		c.waitUntil(pollContext, isDone)
 		cancel()
 	}
 	return c.stopCause
@@ -159,9 +158,9 @@ func (c *Client) Close(ctx context.Context) error {
 		}
 		errs = append(errs, fmt.Errorf("goodbye was not acknowledged: %s: %w", reason, context.Cause(ctx)))
 	}
+	c.stop() // Under the mutex, so that no hello follows the decision that none was sent.
 	c.mutex.Unlock()
 
-	c.stop()
 	c.goroutines.Wait()
 	c.flushTimer.Stop()
 

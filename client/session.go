@@ -72,6 +72,10 @@ func (c *Client) runSession(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { connection.Close() })
 
 	c.mutex.Lock()
+	if ctx.Err() != nil {
+		c.mutex.Unlock()
+		return ErrClosed
+	}
 	s := c.streams[0]
 	s.announced = true
 	current := &session{stream: s, cancel: cancel, next: s.released + 1}

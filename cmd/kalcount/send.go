@@ -1,0 +1,210 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// sendShutdownTimeout bounds the wait for the relay's bye after a signal or a failed start.
+const sendShutdownTimeout = 5 * time.Second
+
+func newSendCommand() *cobra.Command {
+	var socketPath string
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "send --socket PATH [FILE]",
+		Short: "Send JSON Lines events from a file or a pipe to a relay",
+		Long: `Send JSON Lines events from FILE, or from standard input if FILE is absent or "-", to a relay.
+
+The command first waits until the relay is counting. It exits 0 only once the relay has counted
+every event in a round. A rejected line is reported on standard error and affects no other line.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if timeout <= 0 {
+				return fmt.Errorf("--timeout is %v, expected a positive duration", timeout)
+			}
+			s := &eventSender{inputName: "stdin", stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), timeout: timeout}
+			if len(arguments) == 1 && arguments[0] != "-" {
+				s.inputName, s.stdin = arguments[0], nil
+				// Stat, because opening a FIFO blocks until it has a writer.
+				if _, err := os.Stat(s.inputName); err != nil {
+					return err
+				}
+			}
+			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			defer stop()
+			return s.run(ctx, socketPath)
+		},
+	}
+	command.Flags().StringVar(&socketPath, "socket", "", "path of the relay's event socket (required)")
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute,
+		"longest wait for the relay: to start counting, to free buffer space, and to acknowledge the last event")
+	cobra.CheckErr(command.MarkFlagRequired("socket"))
+	return command
+}
+
+// eventSender is one run of the send command.
+type eventSender struct {
+	inputName string
+	stdin     io.Reader // nil if inputName is a path
+	stderr    io.Writer
+	timeout   time.Duration
+	source    *client.Client
+	lines     lineNumberIndex
+}
+
+func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
+	s.source, err = client.Open(socketPath, client.Options{
+		BlockTimeout:   s.timeout,
+		ConnectTimeout: min(s.timeout, client.DefaultConnectTimeout),
+		Retention:      max(s.timeout, client.DefaultRetention),
+		OnRejected:     s.printRejection,
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.waitUntilCounting(ctx); err != nil {
+		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
+		return fmt.Errorf("no event was sent: %w", err)
+	}
+
+	// A read from a pipe cannot be interrupted, so a signal abandons this goroutine.
+	inputDone := make(chan error, 1)
+	go func() { inputDone <- s.sendInput() }()
+	select {
+	case err = <-inputDone:
+	case <-ctx.Done():
+		err = fmt.Errorf("stopped before the end of %s: %w", s.inputName, context.Cause(ctx))
+	}
+	if errors.Is(err, client.ErrRefused) {
+		err = nil // Close returns it too.
+	}
+	err = errors.Join(err, s.closeSource(ctx, s.timeout))
+
+	status := s.source.GetStatus()
+	if err == nil && status.RejectedCount == 0 {
+		return nil
+	}
+	return errors.Join(err, fmt.Errorf("%s: of %d events sent, %d were rejected, up to %d were not counted and %d were not acknowledged",
+		s.inputName, status.SentCount, status.RejectedCount, status.UncountedCount, status.DiscardedCount))
+}
+
+func (s *eventSender) waitUntilCounting(ctx context.Context) error {
+	if status := s.source.GetStatus(); !status.Counting {
+		fmt.Fprintf(s.stderr, "waiting up to %v: %s\n", s.timeout, status.Reason)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("--timeout %v expired", s.timeout))
+	defer cancel()
+	return s.source.WaitUntilCounting(ctx)
+}
+
+// closeSource says goodbye and waits for timeout, or for sendShutdownTimeout once ctx has ended.
+func (s *eventSender) closeSource(ctx context.Context, timeout time.Duration) error {
+	closeContext, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("--timeout %v expired", timeout))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(sendShutdownTimeout, cancel) })()
+	return s.source.Close(closeContext)
+}
+
+func (s *eventSender) sendInput() error {
+	if s.stdin != nil {
+		return s.sendLines(s.stdin)
+	}
+	file, err := os.Open(s.inputName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return s.sendLines(file)
+}
+
+func (s *eventSender) sendLines(input io.Reader) error {
+	// The start of a line that overflows this buffer is enough for the relay to reject it.
+	reader := bufio.NewReaderSize(input, 4*tick.MaxLineBytes)
+	var eventIndex, previousLineNumber int64
+	for lineNumber := int64(1); ; lineNumber++ {
+		line, readErr := reader.ReadSlice('\n')
+		isTruncated := errors.Is(readErr, bufio.ErrBufferFull)
+		if readErr != nil && !isTruncated && !errors.Is(readErr, io.EOF) {
+			return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, readErr)
+		}
+		if !isTruncated {
+			line = bytes.TrimRight(bytes.TrimPrefix(line, []byte("\ufeff")), " \t\r\n")
+		}
+		if len(line) > 0 {
+			if eventIndex == 0 || lineNumber != previousLineNumber+1 {
+				status := s.source.GetStatus()
+				s.lines.addRun(lineRun{eventIndex, lineNumber}, status.SentCount-status.PendingCount)
+			}
+			if _, err := s.source.Send(line); err != nil {
+				return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, err)
+			}
+			eventIndex, previousLineNumber = eventIndex+1, lineNumber
+		}
+		for errors.Is(readErr, bufio.ErrBufferFull) {
+			_, readErr = reader.ReadSlice('\n')
+		}
+		if errors.Is(readErr, io.EOF) {
+			return nil
+		}
+		if readErr != nil {
+			return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, readErr)
+		}
+	}
+}
+
+func (s *eventSender) printRejection(rejection client.Rejection) {
+	if lineNumber, ok := s.lines.findLineNumber(rejection.EventIndex); ok {
+		fmt.Fprintf(s.stderr, "%s:%d: %s\n", s.inputName, lineNumber, rejection.Cause)
+	} else {
+		fmt.Fprintf(s.stderr, "%s: a line that is no longer buffered: %s\n", s.inputName, rejection.Cause)
+	}
+}
+
+// lineRun is the start of a sequence of events on consecutive lines.
+type lineRun struct{ eventIndex, lineNumber int64 }
+
+// lineNumberIndex maps unacknowledged events to their input lines, which blank lines shift.
+type lineNumberIndex struct {
+	mutex sync.Mutex
+	runs  []lineRun
+}
+
+// addRun appends run and removes the runs that end before firstPendingIndex.
+func (x *lineNumberIndex) addRun(run lineRun, firstPendingIndex int64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for len(x.runs) > 1 && x.runs[1].eventIndex <= firstPendingIndex {
+		x.runs = x.runs[1:]
+	}
+	x.runs = append(x.runs, run)
+}
+
+func (x *lineNumberIndex) findLineNumber(eventIndex int64) (int64, bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	following, _ := slices.BinarySearchFunc(x.runs, eventIndex+1, func(run lineRun, index int64) int {
+		return cmp.Compare(run.eventIndex, index)
+	})
+	if following == 0 {
+		return 0, false
+	}
+	run := x.runs[following-1]
+	return run.lineNumber + eventIndex - run.eventIndex, true
+}

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/tick/ticktest"
+)
+
+// runSendCommand returns the command's standard error and its error.
+func runSendCommand(ctx context.Context, relay *ticktest.Relay, stdin io.Reader, arguments ...string) (string, error) {
+	var stderr strings.Builder
+	command := newSendCommand()
+	command.SilenceErrors, command.SilenceUsage = true, true
+	command.SetArgs(append([]string{"--socket", relay.SocketPath}, arguments...))
+	command.SetIn(stdin)
+	command.SetErr(&stderr)
+	err := command.ExecuteContext(ctx)
+	return stderr.String(), err
+}
+
+func TestSendReadsOrdinarySpellingsAlike(t *testing.T) {
+	t.Parallel()
+	largest := `{"b":"` + strings.Repeat("x", tick.MaxLineBytes-8) + `"}`
+	for name, input := range map[string]string{
+		"clean":           "{\"a\":1}\n" + largest + "\n",
+		"BOM and CRLF":    "\ufeff{\"a\":1}\r\n" + largest + "\r\n",
+		"blank lines":     "\ufeff\n{\"a\":1}\n \t\r\n\n" + largest + "\n\n",
+		"no last newline": "{\"a\":1}\n" + largest,
+	} {
+		relay := ticktest.StartRelay(t, ticktest.Behavior{})
+		_, err := runSendCommand(t.Context(), relay, strings.NewReader(input))
+		if record := relay.GetRecord(); err != nil || !slices.Equal(record.Events, []string{`{"a":1}`, largest}) || record.GoodbyeCount != 1 {
+			t.Errorf("%s: error %v, %d events, %d goodbyes", name, err, len(record.Events), record.GoodbyeCount)
+		}
+	}
+}
+
+func TestSendNamesRejectedLines(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	input := "\n{\"a\":1}\n[\"goodbye\"]\n\n\n" + strings.Repeat("x", 1<<20) + "\n{\"a\":2}\n{"
+	if err := os.WriteFile(path, []byte(input), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	stderr, err := runSendCommand(t.Context(), relay, nil, path)
+	if err == nil || !strings.Contains(err.Error(), "of 5 events sent, 3 were rejected") {
+		t.Errorf("error is %v", err)
+	}
+	if expected := path + ":3: not a JSON object\n" + path + ":6: line is too long\n" + path + ":8: not a JSON object\n"; !strings.HasSuffix(stderr, expected) {
+		t.Errorf("stderr is %q, expected %q", stderr, expected)
+	}
+	if events := relay.GetRecord().Events; !slices.Equal(events, []string{`{"a":1}`, `{"a":2}`}) {
+		t.Errorf("events are %q", events)
+	}
+}
+
+func TestSendFailsUnlessEventsAreCounted(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		behavior  ticktest.Behavior
+		arguments []string
+		expected  string
+	}{
+		{ticktest.Behavior{UncountedReason: "round aborted"}, nil, "not counted in a round: round aborted"},
+		{ticktest.Behavior{NotCountingReason: "no round"}, []string{"--timeout=1s"}, "no event was sent"},
+		{ticktest.Behavior{OmitAcks: true}, []string{"--timeout=1s"}, "--timeout 1s expired"},
+		{ticktest.Behavior{}, []string{"absent.jsonl"}, "absent.jsonl"},
+		{ticktest.Behavior{}, []string{"."}, "is a directory"},
+		{ticktest.Behavior{}, []string{"--timeout=0"}, "expected a positive duration"},
+	} {
+		_, err := runSendCommand(t.Context(), ticktest.StartRelay(t, test.behavior), strings.NewReader("{}"), test.arguments...)
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("error is %v, expected %q", err, test.expected)
+		}
+	}
+}
+
+func TestSendWaitsThenStreamsAPipeUntilStopped(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{NotCountingReason: "no round"})
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		stderr, err := runSendCommand(ctx, relay, io.MultiReader(strings.NewReader("{}\n"), reader))
+		if err == nil || !strings.Contains(err.Error(), "stopped before the end of stdin") || !strings.Contains(stderr, "waiting up to 1m0s: the relay") {
+			t.Errorf("error is %v, stderr is %q", err, stderr)
+		}
+	}()
+	relay.WaitUntil(func(r ticktest.Record) bool { return r.HelloCount >= 2 })
+	relay.SetBehavior(ticktest.Behavior{})
+	relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) == 1 })
+	stop()
+	<-done
+	relay.WaitUntil(func(r ticktest.Record) bool { return r.GoodbyeCount == 1 && r.GapCount == 0 })
+}
+
+// BenchmarkSendCommand measures one 72-byte line from the input to its acknowledgment.
+func BenchmarkSendCommand(b *testing.B) {
+	const blockLineCount = 1000
+	block := strings.Repeat(`{"type":"exit_stream","port":443,"bytes_read":1234,"bytes_written":567}`+"\n", blockLineCount)
+	blocks := make([]io.Reader, (b.N+blockLineCount-1)/blockLineCount)
+	for index := range blocks {
+		blocks[index] = strings.NewReader(block)
+	}
+	relay := ticktest.StartRelay(b, ticktest.Behavior{IgnoreEvents: true})
+	if _, err := runSendCommand(b.Context(), relay, io.MultiReader(blocks...)); err != nil {
+		b.Fatal(err)
+	}
+}

@@ -1,0 +1,175 @@
+"""A kalcount event source with reconnect and resend. See docs/event-protocol.md.
+
+As a program, it sends the JSON objects on standard input, one a line:
+
+    python3 kalcount_source.py relay-0/events.sock < events.jsonl
+
+Unlike the Go client, it sends a tick only once the tick is closed, waits out a
+backward clock step of any size, and cannot zero the events that it releases.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import logging
+import secrets
+import sys
+import time
+from collections.abc import Mapping
+
+RECONNECT_SECONDS = 0.25
+RETENTION_SECONDS = 900
+BUFFER_BYTES = 64 << 20
+
+logger = logging.getLogger("kalcount_source")
+
+
+def encode_line(value: object) -> bytes:
+    """Encode value as one line of JSON."""
+    return json.dumps(value, separators=(",", ":")).encode() + b"\n"
+
+
+class Source:
+    """An event source. Create and use it in one running event loop."""
+
+    def __init__(self, socket_path: str) -> None:
+        self._socket_path = socket_path
+        self._source_id = secrets.token_hex(16)
+        self._start = int(time.time())
+        self._open = self._start  # The tick of new events; earlier ticks are closed.
+        self._released = self._start - 1  # The last acknowledged or discarded tick.
+        self._ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
+        self._buffered_bytes = 0
+        self._all_counted = True
+        self._closing = asyncio.Event()
+        self._task = asyncio.create_task(self._run_connections())
+
+    def send_event(self, event: Mapping[str, object]) -> int:
+        """Record event without waiting, and return the tick that it is filed under."""
+        if self._closing.is_set() or self._task.done():
+            raise RuntimeError("the source is closed or the relay has refused it")
+        line = encode_line(dict(event))
+        self._advance_clock()
+        if self._open > self._released:  # Otherwise the open tick was discarded.
+            self._ticks.setdefault(self._open, bytearray()).extend(line)
+            self._buffered_bytes += len(line)
+        return self._open
+
+    async def close(self, timeout_seconds: float = 60) -> bool:
+        """Say goodbye, and return whether the relay counted every event."""
+        self._closing.set()
+        try:
+            await asyncio.wait_for(self._task, timeout_seconds)
+        except asyncio.TimeoutError:
+            self._report_loss(f"no bye within {timeout_seconds} seconds")
+        return self._all_counted
+
+    def _report_loss(self, cause: str) -> None:
+        self._all_counted = False
+        logger.error("events were not counted: %s", cause)
+
+    def _advance_clock(self) -> None:
+        if not self._closing.is_set():
+            self._open = max(self._open, int(time.time()))
+        while self._ticks:
+            oldest = next(iter(self._ticks))
+            is_expired = oldest <= time.time() - RETENTION_SECONDS
+            if not is_expired and self._buffered_bytes <= BUFFER_BYTES:
+                break
+            self._release_ticks(oldest)
+            self._report_loss(f"tick {oldest} was discarded from the buffer")
+
+    def _release_ticks(self, last: int) -> None:
+        for tick in [tick for tick in self._ticks if tick <= last]:
+            self._buffered_bytes -= len(self._ticks.pop(tick))
+        self._released = max(self._released, last)
+
+    async def _run_connections(self) -> None:
+        while True:
+            self._advance_clock()
+            with contextlib.suppress(OSError):
+                if await self._run_connection():
+                    return
+            await asyncio.sleep(RECONNECT_SECONDS)
+
+    async def _run_connection(self) -> bool:
+        """Serve one connection, and return whether the source has finished."""
+        reader, writer = await asyncio.open_unix_connection(self._socket_path)
+        hello = {
+            "version": 1,
+            "source": self._source_id,
+            "start": self._start,
+            "acknowledged": self._released,
+        }
+        writer.write(encode_line(["hello", hello]))
+        writing: asyncio.Task[None] | None = None
+        try:
+            while (line := await reader.readline()).endswith(b"\n"):
+                name, body = json.loads(line)
+                if name == "welcome":
+                    if not self._closing.is_set():
+                        self._open = max(self._open, body["next"])
+                    writing = asyncio.create_task(self._write_ticks(writer))
+                elif name == "error":
+                    self._report_loss(f"line rejected: {body['cause']}")
+                elif name in ("ack", "bye"):
+                    if not body["counted"]:
+                        self._report_loss(body["reason"])
+                    self._release_ticks(body.get("tick", self._open))
+                    if name == "bye":
+                        return True
+                elif name == "refused" and not body["retry"]:
+                    self._report_loss(f"source refused: {body['cause']}")
+                    return True
+            return False
+        finally:
+            if writing:
+                writing.cancel()
+            writer.transport.abort()
+
+    async def _write_ticks(self, writer: asyncio.StreamWriter) -> None:
+        """Write each unacknowledged tick once it is closed, and finally a goodbye."""
+        tick = 0
+        while not writer.is_closing():
+            self._advance_clock()
+            tick = max(tick, self._released + 1)  # The relay sees a discard as a gap.
+            lines = encode_line(["tick", tick]) + self._ticks.get(tick, b"")
+            if tick < self._open:
+                following = next((t for t in self._ticks if t > tick), self._open)
+                writer.write(lines + encode_line(["end", following - 1]))
+                tick = following
+                with contextlib.suppress(OSError):  # The reader reconnects.
+                    await writer.drain()
+            elif self._closing.is_set():
+                writer.write(lines + encode_line(["goodbye"]))
+                return
+            else:
+                with contextlib.suppress(asyncio.TimeoutError):
+                    await asyncio.wait_for(self._closing.wait(), 1 - time.time() % 1)
+
+
+async def send_standard_input(socket_path: str) -> bool:
+    """Send every line of standard input, and return whether all were counted."""
+    source = Source(socket_path)
+    all_valid = True
+    line_number = 0
+    while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+        line_number += 1
+        try:
+            if text := line.decode("utf-8-sig").strip():
+                event = json.loads(text)
+                if not isinstance(event, dict):
+                    raise TypeError("not a JSON object")
+                source.send_event(event)
+        except (TypeError, ValueError) as error:
+            all_valid = False
+            logger.error("stdin:%d: %s", line_number, error)
+    return await source.close() and all_valid
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description="Send JSON Lines events to a relay.")
+    parser.add_argument("socket_path", help="path of the relay's event socket")
+    arguments = parser.parse_args()
+    sys.exit(0 if asyncio.run(send_standard_input(arguments.socket_path)) else 1)

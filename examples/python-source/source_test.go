@@ -1,0 +1,58 @@
+package pythonsource_test
+
+import (
+	"io"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/tick/ticktest"
+)
+
+func newSourceCommand(t *testing.T, relay *ticktest.Relay) (*exec.Cmd, *strings.Builder) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("python3 is not installed")
+	}
+	var stderr strings.Builder
+	command := exec.CommandContext(t.Context(), "python3", "kalcount_source.py", relay.SocketPath)
+	command.Stderr = &stderr
+	return command, &stderr
+}
+
+func TestSourceResendsAfterRelayRestart(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{OmitAcks: true})
+	command, stderr := newSourceCommand(t, relay)
+	stdin, err := command.StdinPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.WriteString(stdin, "{\"a\": 1}\n") // A failure shows in the record.
+	relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) == 1 })
+	relay.Stop()
+	_, _ = io.WriteString(stdin, "{\"a\": 2}\n")
+	relay.Start()
+	relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) >= 2 })
+	relay.SetBehavior(ticktest.Behavior{})
+	stdin.Close()
+	if err := command.Wait(); err != nil {
+		t.Errorf("%v: %s", err, stderr)
+	}
+	if r := relay.GetRecord(); !slices.Equal(r.Events, []string{`{"a":1}`, `{"a":2}`}) || r.GapCount != 0 || r.GoodbyeCount != 1 {
+		t.Errorf("record is %+v", r)
+	}
+}
+
+func TestSourceReportsInvalidAndUncountedEvents(t *testing.T) {
+	t.Parallel()
+	command, stderr := newSourceCommand(t, ticktest.StartRelay(t, ticktest.Behavior{UncountedReason: "no round"}))
+	command.Stdin = strings.NewReader("{}\n\n[\"goodbye\"]\n")
+	err := command.Run()
+	if output := stderr.String(); err == nil || !strings.Contains(output, "stdin:3: not a JSON object") || !strings.Contains(output, "not counted: no round") {
+		t.Errorf("error is %v, stderr is %q", err, output)
+	}
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/tick/ticktest"
+)
+
+func startListener(t *testing.T) net.Listener {
+	listener, err := listenOnLoopback("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// exchangeBytes writes request, closes its direction, and returns the whole response.
+func exchangeBytes(t *testing.T, proxy net.Listener, request string) string {
+	connection, err := net.DialTCP("tcp", nil, proxy.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	_, _ = io.WriteString(connection, request) // A failure shows in the response.
+	_ = connection.CloseWrite()
+	response, err := io.ReadAll(connection)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(response)
+}
+
+func TestExitReportsCircuitsAndStreams(t *testing.T) {
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	proxy, destination := startListener(t), startListener(t)
+	go func() { // Answers each request with three copies of it.
+		for {
+			connection, err := destination.Accept()
+			if err != nil {
+				return
+			}
+			request, _ := io.ReadAll(connection)
+			_, _ = connection.Write(bytes.Repeat(request, 3))
+			connection.Close()
+		}
+	}()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	done := make(chan error)
+	go func() { done <- runExit(ctx, proxy, relay.SocketPath) }()
+
+	port := destination.Addr().(*net.TCPAddr).Port
+	portBytes := string([]byte{byte(port >> 8), byte(port)})
+	const greeting, bound = "\x05\x01\x00", "\x00\x01\x00\x00\x00\x00\x00\x00"
+	for request, expected := range map[string]string{
+		greeting + "\x05\x01\x00\x01\x7f\x00\x00\x01" + portBytes + "ab": "\x05\x00\x05\x00" + bound + "ababab",
+		greeting + "\x05\x01\x00\x03\x09127.0.0.1" + portBytes + "cd":    "\x05\x00\x05\x00" + bound + "cdcdcd",
+		greeting + "\x05\x02\x00\x01\x7f\x00\x00\x01" + portBytes:        "\x05\x00\x05\x07" + bound,
+		"\x05\x01\x02": "\x05\xff",
+	} {
+		if response := exchangeBytes(t, proxy, request); response != expected {
+			t.Errorf("response to %q is %q, expected %q", request, response, expected)
+		}
+	}
+	stop()
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+	stream := fmt.Sprintf(`{"type":"exit_stream","port":%d,"bytes_read":6,"bytes_written":2}`, port)
+	expected := append(slices.Repeat([]string{`{"type":"exit_circuit"}`}, 4), stream, stream)
+	record := relay.GetRecord()
+	if slices.Sort(record.Events); !slices.Equal(record.Events, expected) || record.GoodbyeCount != 1 {
+		t.Errorf("record is %+v, expected events %q and a goodbye", record, expected)
+	}
+}
+
+func TestListenRefusesOtherAddresses(t *testing.T) {
+	if _, err := listenOnLoopback("0.0.0.0:0"); err == nil || !strings.Contains(err.Error(), "loopback") {
+		t.Errorf("error is %v", err)
+	}
+}
