@@ -1,0 +1,49 @@
+package mask
+
+import (
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// LayerRequest holds the public inputs of one mask layer.
+type LayerRequest struct {
+	// RoundStart is the start of the round in Unix seconds.
+	RoundStart int64
+	Context    Context
+	// RoundKeys holds each keeper's public round key.
+	RoundKeys [][]byte
+	Shape     vector.Shape
+	// Slice is set for the first layer of a vector, which also carries the relay's noise.
+	Slice *NoiseSlice
+}
+
+// NoiseSlice determines the distribution of one relay's noise.
+type NoiseSlice struct {
+	Measurement *measurement.Measurement
+	Parameters  privacy.Parameters
+}
+
+// CreateLayer overwrites output with the sum of one fresh mask per keeper and, if the request has a slice, the
+// noise that noiseSeed determines. It returns the keepers' encapsulations, concatenated in keeper order.
+func CreateLayer(request *LayerRequest, noiseSeed [32]byte, output vector.Vector) ([]byte, error) {
+	output.Clear()
+	if slice := request.Slice; slice != nil {
+		slice.Parameters.AddSlice(noiseSeed, slice.Measurement, output.Counters(), output.Sketch())
+		output.SetChecksums()
+	}
+	share := vector.New(request.Shape)
+	defer share.Clear()
+	encapsulations := make([]byte, 0, len(request.RoundKeys)*EncapsulationSize)
+	for keeperIndex, publicKey := range request.RoundKeys {
+		encapsulation, seed, err := Encapsulate(publicKey, request.Context, keeperIndex)
+		if err != nil {
+			output.Clear()
+			return nil, err
+		}
+		seed.Expand(share)
+		output.Add(share)
+		encapsulations = append(encapsulations, encapsulation...)
+	}
+	return encapsulations, nil
+}

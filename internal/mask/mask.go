@@ -1,0 +1,111 @@
+// Package mask creates mask layers for a relay and recomputes their sums for a keeper.
+//
+// Its functions leave seeds, key schedules and masks on the Go heap, where they cannot be erased. The daemons
+// therefore call them only inside the short-lived processes of package worker.
+package mask
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hpke"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+const (
+	// PublicKeySize is the length of the public half of a round key (ML-KEM-768 and X25519).
+	PublicKeySize = 1216
+	// EncapsulationSize is the length of one keeper's part of a layer: the HPKE encapsulated key, followed by
+	// the authentication tag of an empty message, which confirms that both sides derived the same key.
+	EncapsulationSize = encapsulatedKeySize + 16
+
+	encapsulatedKeySize = 1120
+	infoLabel           = "kalcount/v1/layer\x00"
+	exporterContext     = "mask seed"
+)
+
+// Seed expands to one keeper's share of one layer's mask.
+type Seed [32]byte
+
+// Context binds a layer to its position. A layer that is copied to another round or relay, or repeated in one
+// enrollment, fails key confirmation; otherwise it would multiply the victim's weight in the total.
+type Context struct {
+	Descriptor codec.Digest
+	Relay      identity.PublicKey
+	// Preceding is the digest of the relay's earlier layers on the same vector.
+	Preceding codec.Digest
+}
+
+func (c Context) encodeInfo(keeperIndex int) []byte {
+	info := slices.Concat([]byte(infoLabel), c.Descriptor[:], c.Relay[:], c.Preceding[:])
+	return binary.BigEndian.AppendUint16(info, uint16(keeperIndex))
+}
+
+// RoundKey is a keeper's private key for one round.
+type RoundKey struct {
+	key hpke.PrivateKey
+}
+
+// NewRoundKey expands a uniformly random secret into a round key.
+func NewRoundKey(secret [32]byte) (RoundKey, error) {
+	key, err := hpke.MLKEM768X25519().NewPrivateKey(secret[:])
+	return RoundKey{key}, err
+}
+
+// Public returns the public key, of PublicKeySize bytes.
+func (k RoundKey) Public() []byte { return k.key.PublicKey().Bytes() }
+
+// Encapsulate draws a seed that only the holder of the round key with the given public half can recover.
+func Encapsulate(publicKey []byte, context Context, keeperIndex int) ([]byte, Seed, error) {
+	recipient, err := hpke.MLKEM768X25519().NewPublicKey(publicKey)
+	if err != nil {
+		return nil, Seed{}, fmt.Errorf("round key of keeper %d: %w", keeperIndex, err)
+	}
+	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.AES256GCM(), context.encodeInfo(keeperIndex))
+	if err != nil {
+		return nil, Seed{}, fmt.Errorf("encapsulate to keeper %d: %w", keeperIndex, err)
+	}
+	confirmation, err := sender.Seal(nil, nil)
+	if err != nil {
+		return nil, Seed{}, err
+	}
+	seed, err := sender.Export(exporterContext, len(Seed{}))
+	if err != nil {
+		return nil, Seed{}, err
+	}
+	return append(encapsulatedKey, confirmation...), Seed(seed), nil
+}
+
+// Decapsulate recovers the seed of an encapsulation that was made for this key, context and keeperIndex.
+func (k RoundKey) Decapsulate(encapsulation []byte, context Context, keeperIndex int) (Seed, error) {
+	if len(encapsulation) != EncapsulationSize {
+		return Seed{}, fmt.Errorf("encapsulation has %d bytes, expected %d", len(encapsulation), EncapsulationSize)
+	}
+	recipient, err := hpke.NewRecipient(encapsulation[:encapsulatedKeySize], k.key, hpke.HKDFSHA256(), hpke.AES256GCM(), context.encodeInfo(keeperIndex))
+	if err != nil {
+		return Seed{}, fmt.Errorf("decapsulate: %w", err)
+	}
+	if _, err := recipient.Open(nil, encapsulation[encapsulatedKeySize:]); err != nil {
+		return Seed{}, fmt.Errorf("key confirmation failed: %w", err)
+	}
+	seed, err := recipient.Export(exporterContext, len(Seed{}))
+	if err != nil {
+		return Seed{}, err
+	}
+	return Seed(seed), nil
+}
+
+// Expand overwrites output with the AES-256-CTR key stream of the seed, from counter block zero.
+func (s *Seed) Expand(output vector.Vector) {
+	block, err := aes.NewCipher(s[:])
+	if err != nil {
+		panic(err) // Only a wrong key length fails.
+	}
+	output.Clear()
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output.Bytes(), output.Bytes())
+}

@@ -1,0 +1,139 @@
+// Package network defines the pinned collectors of a network and how one set of them succeeds another.
+package network
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+)
+
+// Limits on the number of keepers in one generation.
+const (
+	MinKeeperCount = 2
+	MaxKeeperCount = 32
+)
+
+// Collector is the tally or a keeper.
+type Collector struct {
+	Name string `cbor:"name"`
+	// Address is the host and port of the collector's TLS listener.
+	Address   string             `cbor:"address"`
+	PublicKey identity.PublicKey `cbor:"public_key"`
+}
+
+// Generation is one set of collectors. It is immutable once it is part of a chain.
+type Generation struct {
+	Name string `cbor:"name"`
+	// Start is in Unix seconds. The generation runs the rounds that start from then until its successor's Start.
+	Start int64 `cbor:"start"`
+	// Previous is the digest of the preceding generation, and zero in the first.
+	Previous codec.Digest `cbor:"previous"`
+	Tally    Collector    `cbor:"tally"`
+	Keepers  []Collector  `cbor:"keepers"`
+	// Endorsements holds the signatures of the preceding generation's collectors, in the order of its
+	// ListCollectors. An element is empty until that collector has signed.
+	Endorsements [][]byte `cbor:"endorsements"`
+}
+
+// ListCollectors returns the tally followed by the keepers.
+func (g *Generation) ListCollectors() []Collector {
+	return append([]Collector{g.Tally}, g.Keepers...)
+}
+
+// FindKeeper returns the index of the keeper with the given key, or -1.
+func (g *Generation) FindKeeper(key identity.PublicKey) int {
+	return slices.IndexFunc(g.Keepers, func(keeper Collector) bool { return keeper.PublicKey == key })
+}
+
+// HasCollector reports whether key belongs to the tally or to a keeper.
+func (g *Generation) HasCollector(key identity.PublicKey) bool {
+	return g.Tally.PublicKey == key || g.FindKeeper(key) >= 0
+}
+
+// Majority returns the least number of keepers that is more than half of them.
+func (g *Generation) Majority() int { return len(g.Keepers)/2 + 1 }
+
+// Digest identifies the generation in every signature. It omits addresses, so that a collector can move.
+func (g *Generation) Digest() codec.Digest {
+	var keys []identity.PublicKey
+	for _, collector := range g.ListCollectors() {
+		keys = append(keys, collector.PublicKey)
+	}
+	return codec.HashValue([]any{g.Name, g.Start, g.Previous, keys})
+}
+
+// Validate checks the number of keepers, and that collectors have distinct names and keys.
+func (g *Generation) Validate() error {
+	if g.Name == "" {
+		return errors.New("name is empty")
+	}
+	if count := len(g.Keepers); count < MinKeeperCount || count > MaxKeeperCount {
+		return fmt.Errorf("network has %d keepers, expected %d to %d", count, MinKeeperCount, MaxKeeperCount)
+	}
+	collectors := g.ListCollectors()
+	for index, collector := range collectors {
+		if collector.Name == "" || collector.Address == "" || collector.PublicKey == (identity.PublicKey{}) {
+			return fmt.Errorf("collector %d (%q) needs a name, an address and a public_key", index, collector.Name)
+		}
+		for _, earlier := range collectors[:index] {
+			if earlier.Name == collector.Name || earlier.PublicKey == collector.PublicKey {
+				return fmt.Errorf("collectors %q and %q have the same name or public_key", earlier.Name, collector.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Generation) encodeEndorsedMessage() []byte {
+	return append([]byte("kalcount/v1/successor\x00"), codec.Encode([]any{g.Digest(), g.ListCollectors()})...)
+}
+
+// Endorse returns the signature by which a collector of the preceding generation accepts g, addresses included.
+func (g *Generation) Endorse(key identity.PrivateKey) []byte {
+	return ed25519.Sign(key.Ed25519(), g.encodeEndorsedMessage())
+}
+
+// VerifyEndorsements checks that every collector of previous has endorsed g.
+func (g *Generation) VerifyEndorsements(previous *Generation) error {
+	message := g.encodeEndorsedMessage()
+	for index, collector := range previous.ListCollectors() {
+		if index >= len(g.Endorsements) || !ed25519.Verify(collector.PublicKey[:], message, g.Endorsements[index]) {
+			return fmt.Errorf("successor lacks a valid endorsement by %s", collector.Name)
+		}
+	}
+	return nil
+}
+
+// Chain lists the generations of a network, oldest first. It is never empty.
+type Chain []*Generation
+
+// At returns the generation that runs the round with the given start time.
+func (c Chain) At(roundStart int64) *Generation {
+	index := len(c) - 1
+	for index > 0 && c[index].Start > roundStart {
+		index--
+	}
+	return c[index]
+}
+
+// Latest returns the last generation, which may not have started yet.
+func (c Chain) Latest() *Generation { return c[len(c)-1] }
+
+// Append returns a new chain that ends in successor. It does not check endorsements: a file that the operator
+// installed needs none, and a successor received from a peer must pass VerifyEndorsements first.
+func (c Chain) Append(successor *Generation) (Chain, error) {
+	if err := successor.Validate(); err != nil {
+		return nil, err
+	}
+	if successor.Previous != c.Latest().Digest() {
+		return nil, errors.New("successor does not continue the latest generation")
+	}
+	if successor.Start <= c.Latest().Start {
+		return nil, fmt.Errorf("successor starts at %d, not after its predecessor at %d", successor.Start, c.Latest().Start)
+	}
+	return append(slices.Clone(c), successor), nil
+}

@@ -1,0 +1,55 @@
+package node
+
+// Problem is a condition that puts a round at risk. Neither its presence nor its text depends on events.
+type Problem struct {
+	// Kind is a stable name for alert rules.
+	Kind ProblemKind `json:"kind"`
+	// Description says what is wrong, and Action what the operator does about it.
+	Description string `json:"description"`
+	Action      string `json:"action"`
+}
+
+// ProblemKind classifies problems.
+type ProblemKind string
+
+// The values of ProblemKind.
+const (
+	CollectorUnreachable ProblemKind = "collector_unreachable"
+	CatchingUp           ProblemKind = "catching_up"
+	ClockSkew            ProblemKind = "clock_skew"
+	NoDescriptor         ProblemKind = "no_descriptor"
+	RoundKeyLost         ProblemKind = "round_key_lost"
+	TooFewRelays         ProblemKind = "too_few_relays"
+	RoundOverdue         ProblemKind = "round_overdue"
+	NoSource             ProblemKind = "no_source"
+	RoundIncomplete      ProblemKind = "round_incomplete"
+	StorageFailing       ProblemKind = "storage_failing"
+)
+
+// ProblemKinds lists every kind, so that metrics can report zero for those that are absent.
+var ProblemKinds = []ProblemKind{
+	CollectorUnreachable, CatchingUp, ClockSkew, NoDescriptor, RoundKeyLost,
+	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing,
+}
+
+// Health is a node's account of itself for its operator.
+type Health struct {
+	// Headline is one sentence on what the node is doing. On a relay it says whether this round will count.
+	Headline string          `json:"headline"`
+	Problems []Problem       `json:"problems"`
+	Rounds   []RoundProgress `json:"rounds"`
+}
+
+// RoundProgress describes a round that has no outcome yet.
+type RoundProgress struct {
+	ID string `json:"id"`
+	// State is scheduled, counting, closing or unconfirmed.
+	State string `json:"state"`
+	// Detail says in a few words what the node has done or is waiting for.
+	Detail string `json:"detail"`
+	// The counts are numbers of relays. A keeper does not know ReportedCount, and a relay knows none.
+	ListedCount   int `json:"listed_count"`
+	RequiredCount int `json:"required_count"`
+	EnrolledCount int `json:"enrolled_count"`
+	ReportedCount int `json:"reported_count"`
+}

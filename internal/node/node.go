@@ -1,0 +1,96 @@
+// Package node defines what the relay, keeper and tally state machines take from their surroundings: clock,
+// network, storage and settings. The daemon provides real ones, and the simulation deterministic ones.
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Runtime schedules the work of one state machine. A state machine starts no goroutine that outlives a call,
+// reads no clock and draws no scheduling randomness except through its Runtime.
+//
+// No method runs a callback before it returns, so a state machine may call them while it holds its locks.
+type Runtime interface {
+	// Now returns the wall clock, which may step in either direction.
+	Now() time.Time
+	// Random returns a uniformly random value.
+	Random() uint64
+	// Call sends request to peer and later calls done exactly once, with the answer or with an error. After an
+	// error the peer may or may not have handled the request. Neither side may modify request afterwards.
+	Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error))
+	// Go runs task later, concurrently with other work.
+	Go(task func())
+	// Wake makes the runtime call the state machine's Step soon.
+	Wake()
+	// Fail stops the node after a write whose outcome is unknown. It does not return.
+	Fail(err error)
+}
+
+// Machine is the state machine of a role. Its methods are safe for concurrent use.
+type Machine interface {
+	// Step does whatever is due and returns the time at which to call it again. Extra calls are harmless.
+	Step() time.Time
+}
+
+// Server is the part of a collector that answers peers.
+type Server interface {
+	// GetRequestLimit returns the size in bytes of the largest request of peer, or 0 if peer is not listed.
+	GetRequestLimit(peer identity.PublicKey) int
+	// Handle processes the request of an authenticated peer. It may block on storage but never on the network.
+	// It calls respond at most once, possibly after it has returned and while it holds locks; respond must not block.
+	Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message))
+}
+
+// Environment is the set of dependencies that every role has.
+type Environment struct {
+	Runtime
+	Key    identity.PrivateKey
+	Store  Store
+	Logger *slog.Logger
+	// GetSettings returns the files that the operator has installed. Their contents are immutable.
+	GetSettings func() *Settings
+}
+
+// Request is Runtime.Call for an answer of type *Response. A refusal or an answer of another type is an error.
+func Request[Response any](runtime Runtime, peer network.Collector, request protocol.Message, timeout time.Duration, done func(*Response, error)) {
+	runtime.Call(peer, request, timeout, func(message protocol.Message, err error) {
+		response, isExpected := message.(*Response)
+		if refusal, isRefusal := message.(*protocol.Refusal); isRefusal {
+			err = refusal
+		} else if err == nil && !isExpected {
+			err = fmt.Errorf("%s answered %T with %T", peer.Name, request, message)
+		}
+		done(response, err)
+		runtime.Wake()
+	})
+}
+
+// Alarm collects the earliest time at which a state machine needs its next Step.
+type Alarm struct {
+	// Now is the time of the current Step.
+	Now time.Time
+	// Next is the earliest future time passed to IsDue.
+	Next time.Time
+}
+
+// NewAlarm returns an alarm that fires after maxDelay unless an earlier time is set.
+func NewAlarm(now time.Time, maxDelay time.Duration) *Alarm {
+	return &Alarm{Now: now, Next: now.Add(maxDelay)}
+}
+
+// IsDue reports whether instant has been reached. If not, it schedules a Step for then.
+func (a *Alarm) IsDue(instant time.Time) bool {
+	if !a.Now.Before(instant) {
+		return true
+	}
+	if instant.Before(a.Next) {
+		a.Next = instant
+	}
+	return false
+}

@@ -1,0 +1,50 @@
+package node
+
+import "time"
+
+const (
+	firstRetryDelay = 50 * time.Millisecond
+	// Retry delays double up to promptRetryDelay, and beyond it stay below the duration of the outage divided by
+	// outageDivisor. A short outage is thus noticed within a second, and a long one draws few requests.
+	promptRetryDelay = 800 * time.Millisecond
+	outageDivisor    = 20
+)
+
+// Retry allows one attempt at a time, and spaces attempts after failures. The zero value is ready.
+type Retry struct {
+	// LastError is the error of the latest attempt, or nil.
+	LastError error
+
+	isRunning   bool
+	firstFailed time.Time
+	lastFailed  time.Time
+	delay       time.Duration
+}
+
+// Begin reports whether an attempt may start now and, if so, records that it has.
+func (r *Retry) Begin(alarm *Alarm) bool {
+	// After a backward clock step, the delay would otherwise last as long as the step.
+	isDelayed := r.LastError != nil && !alarm.Now.Before(r.lastFailed) && !alarm.IsDue(r.lastFailed.Add(r.delay))
+	if r.isRunning || isDelayed {
+		return false
+	}
+	r.isRunning = true
+	return true
+}
+
+// IsRunning reports whether an attempt has begun and not ended.
+func (r *Retry) IsRunning() bool { return r.isRunning }
+
+// End records the outcome of an attempt. After a failure the next attempt waits at most maxDelay.
+func (r *Retry) End(runtime Runtime, err error, maxDelay time.Duration) {
+	now := runtime.Now()
+	if r.LastError == nil {
+		r.firstFailed = now
+	}
+	r.isRunning, r.LastError, r.lastFailed = false, err, now
+	if err != nil {
+		outage := max(now.Sub(r.firstFailed), 0)
+		limit := max(min(max(min(firstRetryDelay+outage, promptRetryDelay), outage/outageDivisor), maxDelay), 2)
+		r.delay = limit/2 + time.Duration(runtime.Random()%uint64(limit/2))
+	}
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// Settings holds the parsed files that an operator has installed.
+type Settings struct {
+	Chain network.Chain
+	// Measurements and Rosters are the files that a collector approves, oldest approval first.
+	Measurements []Approved[*measurement.Measurement]
+	Rosters      []Approved[*Roster]
+}
+
+// Approved is the content of a file with its canonical digest.
+type Approved[Content any] struct {
+	Digest  codec.Digest
+	Content Content
+}
+
+// Roster is a roster with an index by public key.
+type Roster struct {
+	*roster.Roster
+	Indexes map[identity.PublicKey]int
+}
+
+// ApproveMeasurement returns m as an element of Settings.Measurements.
+func ApproveMeasurement(m *measurement.Measurement) Approved[*measurement.Measurement] {
+	return Approved[*measurement.Measurement]{m.Digest(), m}
+}
+
+// ApproveRoster returns r as an element of Settings.Rosters.
+func ApproveRoster(r *roster.Roster) Approved[*Roster] {
+	return Approved[*Roster]{r.Digest(), &Roster{r, r.IndexByKey()}}
+}
+
+// FindApproved returns the content with the given digest, or nil.
+func FindApproved[Content any](files []Approved[*Content], digest codec.Digest) *Content {
+	if index := slices.IndexFunc(files, func(file Approved[*Content]) bool { return file.Digest == digest }); index >= 0 {
+		return files[index].Content
+	}
+	return nil
+}
+
+// ListDigests returns the digests of files.
+func ListDigests[Content any](files []Approved[Content]) (digests []codec.Digest) {
+	for _, file := range files {
+		digests = append(digests, file.Digest)
+	}
+	return digests
+}
+
+// RetireOlder returns the file in use followed by the files that were approved after it. The file in use stays
+// approved even if the operator has removed it, so that no round is lost while collectors change files.
+func RetireOlder[Content any](files []Approved[Content], inUse Approved[Content]) []Approved[Content] {
+	index := slices.IndexFunc(files, func(file Approved[Content]) bool { return file.Digest == inUse.Digest })
+	return append([]Approved[Content]{inUse}, files[index+1:]...)
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/kalvane/kalcount/internal/codec"
+)
+
+// ErrCorrupt reports stored bytes that fail their checksum.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// Store is a node's state directory. Names have the form "file" or "directory/file". It is safe for concurrent
+// use on different names. After an error from a method that writes, the write may or may not have happened.
+type Store interface {
+	// Read returns what Write stored, or an error that wraps fs.ErrNotExist or ErrCorrupt.
+	Read(name string) ([]byte, error)
+	// Write replaces a file atomically and durably.
+	Write(name string, data []byte) error
+	// Remove durably deletes a file or log. A missing one is no error.
+	Remove(name string) error
+	// List returns the sorted file names in a directory, without the directory. A missing directory is empty.
+	List(directory string) ([]string, error)
+	// OpenLog opens or creates a log and calls visit for each record, which is valid only during the call.
+	// The log is truncated before the first record that is torn or corrupt.
+	OpenLog(name string, visit func(position int64, record []byte)) (Log, error)
+}
+
+// Log is an append-only sequence of records. It is safe for concurrent use.
+type Log interface {
+	// Append durably adds records and returns their positions.
+	Append(records [][]byte) ([]int64, error)
+	// Read returns the record at a position that Append or OpenLog gave.
+	Read(position int64) ([]byte, error)
+	// Close releases the log. Later calls fail with an error that wraps fs.ErrClosed.
+	Close() error
+}
+
+// Check stops the node if err, the error of a storage operation, is not nil. A restart then recovers from what
+// the disk really holds.
+func (e *Environment) Check(err error) {
+	if err != nil {
+		e.Fail(fmt.Errorf("storage failed: %w", err))
+	}
+}
+
+// Save durably stores the encoding of value, or stops the node.
+func (e *Environment) Save(name string, value any) { e.Check(e.Store.Write(name, codec.Encode(value))) }
+
+// Delete durably removes a file, or stops the node.
+func (e *Environment) Delete(name string) { e.Check(e.Store.Remove(name)) }
+
+// ListFiles returns the sorted file names in directory, or stops the node.
+func (e *Environment) ListFiles(directory string) []string {
+	names, err := e.Store.List(directory)
+	e.Check(err)
+	return names
+}
+
+// LoadBytes returns the contents of a file. A corrupt file counts as missing: every role tolerates an old disk,
+// and that is what a disk without the file looks like.
+func (e *Environment) LoadBytes(name string) (data []byte, found bool) {
+	data, err := e.Store.Read(name)
+	switch {
+	case errors.Is(err, ErrCorrupt):
+		e.Logger.Error("ignoring corrupt state file", "file", name, "error", err)
+	case !errors.Is(err, fs.ErrNotExist):
+		e.Check(err)
+	}
+	return data, err == nil
+}
+
+// Load decodes what Save stored into target, and reports whether the file was found.
+func (e *Environment) Load(name string, target any) bool {
+	data, found := e.LoadBytes(name)
+	if found {
+		if err := codec.Decode(data, target); err != nil {
+			e.Fail(fmt.Errorf("state file %s has a valid checksum but an unknown format: %w", name, err))
+		}
+	}
+	return found
+}

@@ -1,0 +1,151 @@
+package protocol
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/sketch"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// maxRoundID is a time in the year 3000. It keeps arithmetic on times from overflowing.
+const maxRoundID = 1 << 35
+
+// Descriptor fixes everything about a round before it starts.
+type Descriptor struct {
+	Round RoundID `cbor:"round"`
+	// Revision starts at 1. A higher revision replaces a lower one until the round has a proposal.
+	Revision    int                     `cbor:"revision"`
+	Measurement measurement.Measurement `cbor:"measurement"`
+	Roster      codec.Digest            `cbor:"roster"`
+	Noise       privacy.Parameters      `cbor:"noise"`
+	// Sketches has one element per distinct count.
+	Sketches []sketch.Parameters `cbor:"sketches"`
+	// RoundKeys holds each keeper's public round key.
+	RoundKeys [][]byte `cbor:"round_keys"`
+}
+
+// SignedDescriptor is a descriptor with the signatures of the tally and then of each keeper.
+type SignedDescriptor struct {
+	// Body is the canonical encoding of the Descriptor.
+	Body       []byte      `cbor:"body"`
+	Signatures []Signature `cbor:"signatures"`
+}
+
+// Round is a well-formed descriptor with the values derived from it. It is immutable once it is shared.
+type Round struct {
+	Scope
+	Descriptor
+	Times  Times
+	Shape  vector.Shape
+	Digest codec.Digest
+	Signed SignedDescriptor
+}
+
+// ParseDescriptor decodes and validates a descriptor without looking at its signatures.
+func ParseDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, error) {
+	round := &Round{Digest: codec.HashBytes(signed.Body), Signed: signed}
+	if err := codec.DecodeCanonical(signed.Body, &round.Descriptor); err != nil {
+		return nil, fmt.Errorf("descriptor: %w", err)
+	}
+	round.Scope = NewScope(chain, round.Round)
+	if err := round.validate(); err != nil {
+		return nil, fmt.Errorf("descriptor of round %s: %w", round.ID, err)
+	}
+	round.Times = ComputeTimes(round.ID, round.Measurement.Schedule)
+	round.Shape = vector.Shape{CounterCount: round.Measurement.CounterCount(), SketchWordCount: round.Measurement.SketchWordCount()}
+	return round, nil
+}
+
+func (r *Round) validate() error {
+	if err := r.Measurement.Validate(); err != nil {
+		return err
+	}
+	if err := r.Noise.Validate(&r.Measurement); err != nil {
+		return err
+	}
+	if duration := r.Measurement.Schedule.RoundDuration; r.ID <= 0 || r.ID > maxRoundID || int64(r.ID)%int64(duration/time.Second) != 0 {
+		return fmt.Errorf("start is not a multiple of round_duration %s", duration)
+	}
+	if r.Revision < 1 {
+		return fmt.Errorf("revision is %d, expected at least 1", r.Revision)
+	}
+	if len(r.Sketches) != len(r.Measurement.Distincts) {
+		return fmt.Errorf("%d sketches for %d distinct counts", len(r.Sketches), len(r.Measurement.Distincts))
+	}
+	for _, parameters := range r.Sketches {
+		if err := parameters.Validate(); err != nil {
+			return err
+		}
+	}
+	if len(r.RoundKeys) != len(r.Network.Keepers) {
+		return fmt.Errorf("%d round keys for %d keepers", len(r.RoundKeys), len(r.Network.Keepers))
+	}
+	for index, key := range r.RoundKeys {
+		if len(key) != mask.PublicKeySize {
+			return fmt.Errorf("round key %d has %d bytes, expected %d", index, len(key), mask.PublicKeySize)
+		}
+	}
+	return nil
+}
+
+// VerifyDescriptor is ParseDescriptor, and also requires the signature of every collector.
+func VerifyDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, error) {
+	round, err := ParseDescriptor(chain, signed)
+	if err != nil {
+		return nil, err
+	}
+	collectors := round.Network.ListCollectors()
+	if len(signed.Signatures) != len(collectors) {
+		return nil, fmt.Errorf("descriptor of round %s has %d signatures for %d collectors", round.ID, len(signed.Signatures), len(collectors))
+	}
+	errs := make([]error, len(collectors))
+	for index, collector := range collectors {
+		errs[index] = round.VerifyDescriptorSignature(collector, signed.Signatures[index])
+	}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	return round, nil
+}
+
+// SignDescriptor returns a collector's signature on the descriptor.
+func (r *Round) SignDescriptor(key identity.PrivateKey) Signature {
+	return r.sign(key, purposeDescriptor, r.Digest)
+}
+
+// VerifyDescriptorSignature checks one collector's signature on the descriptor.
+func (r *Round) VerifyDescriptorSignature(collector network.Collector, signature Signature) error {
+	return r.verify(collector.Name, collector.PublicKey, purposeDescriptor, r.Digest, signature)
+}
+
+// EnrollTime returns the instant at which the enroll window opens.
+func (r *Round) EnrollTime() time.Time {
+	return r.ID.Time().Add(-r.Measurement.Schedule.EnrollWindow)
+}
+
+// ReportDeadline returns the scheduled report deadline.
+func (r *Round) ReportDeadline() time.Time {
+	return r.Times.EndTime().Add(r.Measurement.Schedule.ReportGrace)
+}
+
+// Supersedes reports whether r replaces other, a descriptor of the same round.
+func (r *Round) Supersedes(other *Round) bool {
+	return isLaterRevision(r.Revision, r.Digest, other.Revision, other.Digest)
+}
+
+// isLaterRevision orders descriptors totally, so that all nodes choose alike between those of two tallies.
+func isLaterRevision(revision int, digest codec.Digest, otherRevision int, otherDigest codec.Digest) bool {
+	if revision != otherRevision {
+		return revision > otherRevision
+	}
+	return bytes.Compare(digest[:], otherDigest[:]) > 0
+}

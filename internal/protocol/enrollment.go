@@ -1,0 +1,159 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/mask"
+)
+
+const (
+	// MaxLayerCount limits the layers of one enrollment. Each restart from a checkpoint adds two.
+	MaxLayerCount = 32
+	// MaxEnrollmentCount limits the enrollments that a collector stores for one relay and round.
+	MaxEnrollmentCount = 64
+)
+
+// Layer lists the digest of each keeper's encapsulation, so that a keeper can verify its part alone.
+type Layer []codec.Digest
+
+// NewLayer returns the layer for the concatenated encapsulations that mask.CreateLayer returned.
+func NewLayer(encapsulations []byte) (layer Layer) {
+	for encapsulation := range slices.Chunk(encapsulations, mask.EncapsulationSize) {
+		layer = append(layer, codec.HashBytes(encapsulation))
+	}
+	return layer
+}
+
+// Downtime is a relay's claim that it did not run between two of its epochs.
+type Downtime struct {
+	_        struct{} `cbor:",toarray"`
+	From, To int64
+}
+
+// Lineage lets collectors detect a relay that resumed from an outdated checkpoint.
+type Lineage struct {
+	// Epoch increases whenever the relay may acknowledge events that an earlier checkpoint knows nothing of.
+	Epoch int64 `cbor:"epoch"`
+	// Downtimes has one element for each time that the relay resumed this round from a checkpoint.
+	Downtimes []Downtime `cbor:"downtimes"`
+}
+
+// Contradicts reports whether other, the lineage of a known enrollment of the same relay and round, shows that
+// the relay ran during one of the downtimes of l. The vector of l would then lack the events of that run.
+func (l Lineage) Contradicts(other Lineage) bool {
+	return slices.ContainsFunc(l.Downtimes, func(downtime Downtime) bool {
+		return downtime.From < other.Epoch && other.Epoch < downtime.To ||
+			slices.ContainsFunc(other.Downtimes, func(known Downtime) bool { return known.From == downtime.From && known.To != downtime.To })
+	})
+}
+
+// CheckLineage decides whether a collector accepts a further enrollment of a relay, given those that it holds.
+func CheckLineage(candidate Lineage, known []Lineage) error {
+	if len(known) >= MaxEnrollmentCount {
+		return fmt.Errorf("relay has reached the limit of %d enrollments in one round", MaxEnrollmentCount)
+	}
+	if slices.ContainsFunc(known, candidate.Contradicts) {
+		return fmt.Errorf("relay resumed from an outdated checkpoint in epoch %d", candidate.Epoch)
+	}
+	return nil
+}
+
+// EnrollmentHeader is the signed part of an enrollment. Its digest identifies the enrollment.
+type EnrollmentHeader struct {
+	Descriptor codec.Digest       `cbor:"descriptor"`
+	Relay      identity.PublicKey `cbor:"relay"`
+	Layers     []Layer            `cbor:"layers"`
+	Lineage    Lineage            `cbor:"lineage"`
+}
+
+// Digest returns the identifier of the enrollment.
+func (h *EnrollmentHeader) Digest() codec.Digest { return codec.HashValue(h) }
+
+// ComputeContext returns the context of the layer with the given index, which may be len(h.Layers).
+func (h *EnrollmentHeader) ComputeContext(layerIndex int) mask.Context {
+	return mask.Context{Descriptor: h.Descriptor, Relay: h.Relay, Preceding: codec.HashValue(h.Layers[:layerIndex])}
+}
+
+// Enrollment lists the mask layers on a relay's vector.
+type Enrollment struct {
+	Header    EnrollmentHeader `cbor:"header"`
+	Signature Signature        `cbor:"signature"`
+	// Encapsulations is ordered by layer and then by keeper. A keeper's part holds only that keeper's.
+	Encapsulations []byte `cbor:"encapsulations"`
+}
+
+// SignEnrollment sets the signature of enrollment and returns its digest.
+func (r *Round) SignEnrollment(key identity.PrivateKey, enrollment *Enrollment) codec.Digest {
+	digest := enrollment.Header.Digest()
+	enrollment.Signature = r.sign(key, purposeEnrollment, digest)
+	return digest
+}
+
+// VerifyEnrollment checks a whole enrollment, as the tally receives it, and returns its digest.
+func (r *Round) VerifyEnrollment(enrollment *Enrollment) (codec.Digest, error) {
+	return r.verifyEncapsulations(enrollment, 0, len(r.RoundKeys))
+}
+
+// VerifyPart checks one keeper's part of an enrollment and returns the enrollment's digest.
+func (r *Round) VerifyPart(part *Enrollment, keeperIndex int) (codec.Digest, error) {
+	return r.verifyEncapsulations(part, keeperIndex, 1)
+}
+
+func (r *Round) verifyEncapsulations(enrollment *Enrollment, firstKeeper, keeperCount int) (codec.Digest, error) {
+	header := &enrollment.Header
+	layerCount := len(header.Layers)
+	switch {
+	case header.Descriptor != r.Digest:
+		return codec.Digest{}, fmt.Errorf("enrollment is for descriptor %s, expected %s", header.Descriptor, r.Digest)
+	case layerCount < 1 || layerCount > MaxLayerCount || len(header.Lineage.Downtimes) > MaxLayerCount:
+		return codec.Digest{}, fmt.Errorf("enrollment has %d layers and %d downtimes, limit %d", layerCount, len(header.Lineage.Downtimes), MaxLayerCount)
+	case len(enrollment.Encapsulations) != layerCount*keeperCount*mask.EncapsulationSize:
+		return codec.Digest{}, fmt.Errorf("enrollment has %d bytes of encapsulations for %d layers", len(enrollment.Encapsulations), layerCount)
+	}
+	const size = mask.EncapsulationSize
+	for layerIndex, layer := range header.Layers {
+		actual := NewLayer(enrollment.Encapsulations[layerIndex*keeperCount*size:][:keeperCount*size])
+		if len(layer) != len(r.RoundKeys) || !slices.Equal(actual, layer[firstKeeper:][:keeperCount]) {
+			return codec.Digest{}, fmt.Errorf("encapsulations of layer %d do not match the signed digests", layerIndex)
+		}
+	}
+	digest := header.Digest()
+	return digest, r.verify("the relay", header.Relay, purposeEnrollment, digest, enrollment.Signature)
+}
+
+// ExtractPart returns what the keeper with the given index needs of a verified whole enrollment.
+func (e *Enrollment) ExtractPart(keeperIndex int) Enrollment {
+	part := Enrollment{Header: e.Header, Signature: e.Signature}
+	for layerIndex, layer := range e.Header.Layers {
+		offset := (layerIndex*len(layer) + keeperIndex) * mask.EncapsulationSize
+		part.Encapsulations = append(part.Encapsulations, e.Encapsulations[offset:][:mask.EncapsulationSize]...)
+	}
+	return part
+}
+
+// Report is a relay's sealed, masked vector.
+type Report struct {
+	Round      RoundID      `cbor:"round"`
+	Enrollment codec.Digest `cbor:"enrollment"`
+	Vector     []byte       `cbor:"vector"`
+	Signature  Signature    `cbor:"signature"`
+}
+
+func (r *Report) computeDigest() codec.Digest {
+	return codec.HashValue([]codec.Digest{r.Enrollment, codec.HashBytes(r.Vector)})
+}
+
+// SignReport returns the signed report of a masked vector. The report shares the memory of maskedVector.
+func (r *Round) SignReport(key identity.PrivateKey, enrollment codec.Digest, maskedVector []byte) *Report {
+	report := &Report{Round: r.ID, Enrollment: enrollment, Vector: maskedVector}
+	report.Signature = r.sign(key, purposeReport, report.computeDigest())
+	return report
+}
+
+// VerifyReport checks the signature of the given relay on report.
+func (r *Round) VerifyReport(relay identity.PublicKey, report *Report) error {
+	return r.verify("the relay", relay, purposeReport, report.computeDigest(), report.Signature)
+}

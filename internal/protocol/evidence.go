@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// Evidence holds signed facts about one round. Every part is optional, and verifies without trust in the sender.
+type Evidence struct {
+	Round      RoundID           `cbor:"round"`
+	Descriptor *SignedDescriptor `cbor:"descriptor,omitempty"`
+	Roster     *roster.Roster    `cbor:"roster,omitempty"`
+	Proposal   *Proposal         `cbor:"proposal,omitempty"`
+	// Votes, Aborts and Receipts are indexed by keeper.
+	Votes    []Signature `cbor:"votes,omitempty"`
+	Aborts   []Abort     `cbor:"aborts,omitempty"`
+	Result   []byte      `cbor:"result,omitempty"`
+	Receipts []Signature `cbor:"receipts,omitempty"`
+}
+
+// Outline says which evidence a collector holds for one round. A digest is zero if its subject is absent.
+type Outline struct {
+	_          struct{} `cbor:",toarray"`
+	Times      Times
+	Revision   int
+	Descriptor codec.Digest
+	HasRoster  bool
+	Proposal   codec.Digest
+	Votes      KeeperSet
+	Aborts     KeeperSet
+	Summary    codec.Digest
+	Receipts   KeeperSet
+}
+
+// HasDescriptor reports whether the holder knows the round at all.
+func (o Outline) HasDescriptor() bool { return o.Descriptor != codec.Digest{} }
+
+// HasProposal reports whether the holder has a proposal, with or without votes.
+func (o Outline) HasProposal() bool { return o.Proposal != codec.Digest{} }
+
+// HasResult reports whether the holder has stored the result, which need not be published yet.
+func (o Outline) HasResult() bool { return o.Summary != codec.Digest{} }
+
+// LacksProposal reports whether the holder of o would adopt the proposal of other. Keeper 0 votes first and
+// once, so a proposal with a vote displaces one without, and only a certificate displaces one with a vote.
+func (o Outline) LacksProposal(other Outline, allKeepers KeeperSet) bool {
+	return other.Votes != 0 && o.Proposal != other.Proposal && (o.Votes == 0 || other.Votes == allKeepers && o.Votes != allKeepers)
+}
+
+// LacksDescriptor reports whether the holder of o would adopt the descriptor of other for its revision alone.
+func (o Outline) LacksDescriptor(other Outline) bool {
+	return !o.HasProposal() && isLaterRevision(other.Revision, other.Descriptor, o.Revision, o.Descriptor)
+}
+
+// Lacks reports whether the holder of other has evidence that the holder of o would adopt.
+func (o Outline) Lacks(other Outline, scope Scope) bool {
+	switch {
+	case o.HasResult():
+		return other.Summary == o.Summary && other.Receipts&^o.Receipts != 0
+	case other.HasResult() || other.Aborts&^o.Aborts != 0:
+		return true
+	case scope.IsMajority(o.Aborts) || scope.IsMajority(other.Aborts):
+		return false
+	}
+	return o.LacksDescriptor(other) || o.LacksProposal(other, scope.AllKeepers()) ||
+		o.Descriptor == other.Descriptor && other.HasRoster && !o.HasRoster ||
+		o.Proposal == other.Proposal && other.Votes&^o.Votes != 0
+}

@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// StatusRequest asks the tally for the open rounds. The tally answers once its status differs from Token's.
+type StatusRequest struct {
+	Token uint64 `cbor:"token"`
+	// Descriptors lists the descriptors that the relay holds, and Network is its latest generation.
+	Descriptors []codec.Digest `cbor:"descriptors"`
+	Network     codec.Digest   `cbor:"network"`
+}
+
+// Status answers StatusRequest.
+type Status struct {
+	Token uint64 `cbor:"token"`
+	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.
+	Incarnation uint64                `cbor:"incarnation"`
+	Successors  []*network.Generation `cbor:"successors,omitempty"`
+	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
+	Rounds      []RoundStatus         `cbor:"rounds"`
+}
+
+// RoundStatus is what the tally knows of one relay in one round.
+type RoundStatus struct {
+	Round RoundID `cbor:"round"`
+	// Closed is set once the round is published or aborted.
+	Closed bool `cbor:"closed,omitempty"`
+	// Enrollments lists the relay's enrollments that the tally has stored.
+	Enrollments []codec.Digest `cbor:"enrollments,omitempty"`
+	Reported    bool           `cbor:"reported,omitempty"`
+}
+
+// EnrollRequest carries a relay's enrollment to the tally. The answer is a Confirmation.
+type EnrollRequest struct {
+	Round      RoundID    `cbor:"round"`
+	Enrollment Enrollment `cbor:"enrollment"`
+	// StoreOnly asks for the answer once the tally has stored the enrollment, without waiting for the keepers.
+	StoreOnly bool `cbor:"store_only,omitempty"`
+}
+
+// Confirmation tells a relay that its enrollment or Report is durable.
+type Confirmation struct {
+	Incarnation uint64 `cbor:"incarnation"`
+}
+
+// SyncRequest asks a collector for the outlines that changed after Cursor. The zero cursor asks for all.
+type SyncRequest struct {
+	Cursor SyncCursor `cbor:"cursor"`
+}
+
+// SyncCursor is a position in the sequence of changes of one run of a collector.
+type SyncCursor struct {
+	Incarnation uint64 `cbor:"incarnation"`
+	Sequence    uint64 `cbor:"sequence"`
+}
+
+// SyncResponse answers SyncRequest.
+type SyncResponse struct {
+	Cursor   SyncCursor   `cbor:"cursor"`
+	Outlines []Outline    `cbor:"outlines"`
+	Keeper   KeeperStatus `cbor:"keeper"`
+	// Time is the sender's clock in Unix milliseconds, for diagnostics.
+	Time int64 `cbor:"time"`
+}
+
+// KeeperStatus lists the digests of the files that a keeper approves and of the public round keys that it holds.
+type KeeperStatus struct {
+	Measurements []codec.Digest `cbor:"measurements"`
+	Rosters      []codec.Digest `cbor:"rosters"`
+	RoundKeys    []codec.Digest `cbor:"round_keys"`
+}
+
+// FetchRequest asks a collector for the Evidence that the holder of Outline lacks.
+type FetchRequest struct {
+	Outline Outline `cbor:"outline"`
+}
+
+// RoundKeyRequest asks a keeper for its key for a future round. The keeper creates the key if it has none.
+type RoundKeyRequest struct {
+	Round RoundID `cbor:"round"`
+	// Measurement names an approved measurement, whose schedule sets the key's expiry.
+	Measurement codec.Digest `cbor:"measurement"`
+}
+
+// RoundKeyResponse answers RoundKeyRequest.
+type RoundKeyResponse struct {
+	PublicKey []byte `cbor:"public_key"`
+}
+
+// DescribeRequest asks a keeper to sign a descriptor that has the tally's signature as its only one.
+type DescribeRequest struct {
+	Draft SignedDescriptor `cbor:"draft"`
+}
+
+// DescribeResponse answers DescribeRequest.
+type DescribeResponse struct {
+	Signature Signature `cbor:"signature"`
+}
+
+// PartsRequest carries a keeper's parts of enrollments.
+type PartsRequest struct {
+	Round      RoundID      `cbor:"round"`
+	Descriptor codec.Digest `cbor:"descriptor"`
+	Parts      []Enrollment `cbor:"parts"`
+}
+
+// PartsResponse answers PartsRequest with one tag per part, once the parts are durable.
+type PartsResponse struct {
+	Tags []mask.Tag `cbor:"tags"`
+}
+
+// AdvanceRequest gives a keeper the evidence that it lacks and asks it to take its next step: to vote, to
+// release, to sign a receipt or to abort.
+type AdvanceRequest struct {
+	// Outline describes what the tally holds.
+	Outline  Outline  `cbor:"outline"`
+	Evidence Evidence `cbor:"evidence"`
+}
+
+// AdvanceResponse answers AdvanceRequest.
+type AdvanceResponse struct {
+	// Outline describes what the keeper holds, and Evidence is the part of it that the tally lacks.
+	Outline  Outline  `cbor:"outline"`
+	Evidence Evidence `cbor:"evidence"`
+	Release  *Release `cbor:"release,omitempty"`
+	// Missing lists enrollments of the proposal whose parts the keeper needs before it can vote.
+	Missing []codec.Digest `cbor:"missing,omitempty"`
+}

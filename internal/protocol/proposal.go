@@ -1,0 +1,160 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// Inclusion says whether a relay is in a round's total and, if not, why.
+type Inclusion uint8
+
+// The values of Inclusion.
+const (
+	NotEnrolled Inclusion = iota
+	NoReport
+	InvalidReport
+	Included
+)
+
+// String returns the name that results use.
+func (i Inclusion) String() string {
+	if i > Included {
+		return fmt.Sprintf("inclusion(%d)", uint8(i))
+	}
+	return [...]string{"not_enrolled", "no_report", "invalid_report", "included"}[i]
+}
+
+// Proposal is the tally's statement of a round's included set. Its layout cannot list a relay twice.
+type Proposal struct {
+	Descriptor codec.Digest `cbor:"descriptor"`
+	// Deadline is the report deadline that the tally applied, in Unix milliseconds.
+	Deadline int64 `cbor:"deadline"`
+	// Inclusions has one element per relay of the roster.
+	Inclusions []Inclusion `cbor:"inclusions"`
+	// Enrollments is the concatenation of the included relays' enrollment digests, in roster order.
+	Enrollments []byte `cbor:"enrollments"`
+	// MaskedSum is the sum of the included relays' reports.
+	MaskedSum []byte    `cbor:"masked_sum"`
+	Signature Signature `cbor:"signature"`
+}
+
+// Digest returns the digest of every field but the signature.
+func (p *Proposal) Digest() codec.Digest {
+	return codec.HashValue([]any{p.Descriptor, p.Deadline, p.Inclusions, codec.HashBytes(p.Enrollments), codec.HashBytes(p.MaskedSum)})
+}
+
+// ListEnrollments returns the included relays' enrollment digests, in roster order.
+func (p *Proposal) ListEnrollments() []codec.Digest {
+	digests := make([]codec.Digest, 0, len(p.Enrollments)/len(codec.Digest{}))
+	for digest := range slices.Chunk(p.Enrollments, len(codec.Digest{})) {
+		digests = append(digests, codec.Digest(digest))
+	}
+	return digests
+}
+
+// SignProposal sets the tally's signature on proposal.
+func (r *Round) SignProposal(key identity.PrivateKey, proposal *Proposal) {
+	proposal.Signature = r.sign(key, purposeProposal, proposal.Digest())
+}
+
+// VerifyProposal checks the form of proposal and the tally's signature, and returns the proposal's digest.
+func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
+	includedCount := 0
+	for index, inclusion := range proposal.Inclusions {
+		if inclusion > Included {
+			return codec.Digest{}, fmt.Errorf("proposal has the unknown %s for relay %d", inclusion, index)
+		} else if inclusion == Included {
+			includedCount++
+		}
+	}
+	switch {
+	case proposal.Descriptor != r.Digest:
+		return codec.Digest{}, fmt.Errorf("proposal is for descriptor %s, expected %s", proposal.Descriptor, r.Digest)
+	case len(proposal.Enrollments) != includedCount*len(codec.Digest{}):
+		return codec.Digest{}, fmt.Errorf("proposal has %d bytes of enrollment digests for %d included relays", len(proposal.Enrollments), includedCount)
+	case len(proposal.MaskedSum) != r.Shape.ByteCount():
+		return codec.Digest{}, fmt.Errorf("masked sum has %d bytes, expected %d", len(proposal.MaskedSum), r.Shape.ByteCount())
+	}
+	digest := proposal.Digest()
+	return digest, r.verify(r.Network.Tally.Name, r.Network.Tally.PublicKey, purposeProposal, digest, proposal.Signature)
+}
+
+// CheckInclusions checks that the included relays carry the full noise without those that may collude.
+func (r *Round) CheckInclusions(relays *roster.Roster, inclusions []Inclusion) error {
+	if len(inclusions) != len(relays.Relays) {
+		return fmt.Errorf("proposal covers %d relays, but the roster has %d", len(inclusions), len(relays.Relays))
+	}
+	included := make([]bool, len(inclusions))
+	for index, inclusion := range inclusions {
+		included[index] = inclusion == Included
+	}
+	return privacy.CheckIncluded(&r.Measurement, relays, included)
+}
+
+// SignVote returns a keeper's vote for a proposal. The votes of all keepers are the certificate.
+func (s Scope) SignVote(key identity.PrivateKey, proposal codec.Digest) Signature {
+	return s.sign(key, purposeVote, proposal)
+}
+
+// VerifyVote checks one keeper's vote for a proposal.
+func (s Scope) VerifyVote(keeperIndex int, proposal codec.Digest, vote Signature) error {
+	return s.verifyKeeper(keeperIndex, purposeVote, proposal, vote)
+}
+
+// Release is a keeper's sum of masks over the included set.
+type Release struct {
+	MaskSum   []byte    `cbor:"mask_sum"`
+	Signature Signature `cbor:"signature"`
+}
+
+func computeReleaseDigest(proposal codec.Digest, maskSum []byte) codec.Digest {
+	return codec.HashValue([]codec.Digest{proposal, codec.HashBytes(maskSum)})
+}
+
+// SignRelease returns a keeper's release for a certified proposal.
+func (s Scope) SignRelease(key identity.PrivateKey, proposal codec.Digest, maskSum []byte) *Release {
+	return &Release{MaskSum: maskSum, Signature: s.sign(key, purposeRelease, computeReleaseDigest(proposal, maskSum))}
+}
+
+// VerifyRelease checks one keeper's release.
+func (s Scope) VerifyRelease(keeperIndex int, proposal codec.Digest, release *Release) error {
+	return s.verifyKeeper(keeperIndex, purposeRelease, computeReleaseDigest(proposal, release.MaskSum), release.Signature)
+}
+
+// AbortCause says why a keeper gave up a round.
+type AbortCause string
+
+// The values of AbortCause.
+const (
+	AbortExpired  AbortCause = "expired"
+	AbortKeyLost  AbortCause = "key_lost"
+	AbortFollowed AbortCause = "followed"
+)
+
+// Abort is a keeper's promise never to release a sum for a round. An absent abort has an empty signature.
+type Abort struct {
+	Cause AbortCause `cbor:"cause"`
+	// Unreachable is the set of keepers that did not answer the aborting keeper at the time.
+	Unreachable KeeperSet `cbor:"unreachable"`
+	Signature   Signature `cbor:"signature"`
+}
+
+func (a *Abort) computeDigest() codec.Digest { return codec.HashValue([]any{a.Cause, a.Unreachable}) }
+
+// SignAbort sets a keeper's signature on abort.
+func (s Scope) SignAbort(key identity.PrivateKey, abort *Abort) {
+	abort.Signature = s.sign(key, purposeAbort, abort.computeDigest())
+}
+
+// VerifyAbort checks one keeper's abort vote.
+func (s Scope) VerifyAbort(keeperIndex int, abort *Abort) error {
+	if !slices.Contains([]AbortCause{AbortExpired, AbortKeyLost, AbortFollowed}, abort.Cause) {
+		return fmt.Errorf("round %s: abort vote has the unknown cause %.40q", s.ID, abort.Cause)
+	}
+	return s.verifyKeeper(keeperIndex, purposeAbort, abort.computeDigest(), abort.Signature)
+}

@@ -1,0 +1,94 @@
+// Package protocol defines the messages of a round, their signatures, and the verification of results.
+// It does no I/O. docs/protocol.md is its specification.
+package protocol
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// Version is the version of the wire protocol and of the result format.
+const Version = 1
+
+// Signature is an Ed25519 signature. In a list that is indexed by signer, an absent signature is empty.
+type Signature = []byte
+
+// purpose separates the domains of the signatures that one key makes.
+type purpose string
+
+const (
+	purposeDescriptor purpose = "descriptor"
+	purposeEnrollment purpose = "enrollment"
+	purposeReport     purpose = "report"
+	purposeProposal   purpose = "proposal"
+	purposeVote       purpose = "vote"
+	purposeRelease    purpose = "release"
+	purposeReceipt    purpose = "receipt"
+	purposeAbort      purpose = "abort"
+)
+
+// Scope binds signatures to one round of one generation of a network.
+type Scope struct {
+	ID      RoundID
+	Network *network.Generation
+
+	networkDigest codec.Digest
+}
+
+// NewScope returns the scope of round id.
+func NewScope(chain network.Chain, id RoundID) Scope {
+	generation := chain.At(int64(id))
+	return Scope{ID: id, Network: generation, networkDigest: generation.Digest()}
+}
+
+func (s Scope) encodeSignedMessage(purpose purpose, payload codec.Digest) []byte {
+	return slices.Concat([]byte("kalcount/v1/"+purpose+"\x00"), s.networkDigest[:],
+		binary.BigEndian.AppendUint64(nil, uint64(s.ID)), payload[:])
+}
+
+func (s Scope) sign(key identity.PrivateKey, purpose purpose, payload codec.Digest) Signature {
+	return ed25519.Sign(key.Ed25519(), s.encodeSignedMessage(purpose, payload))
+}
+
+func (s Scope) verify(signerName string, key identity.PublicKey, purpose purpose, payload codec.Digest, signature Signature) error {
+	if !ed25519.Verify(key[:], s.encodeSignedMessage(purpose, payload), signature) {
+		return fmt.Errorf("round %s: %s signature of %s is missing or invalid", s.ID, purpose, signerName)
+	}
+	return nil
+}
+
+func (s Scope) verifyKeeper(keeperIndex int, purpose purpose, payload codec.Digest, signature Signature) error {
+	if keeperIndex >= len(s.Network.Keepers) {
+		return fmt.Errorf("round %s: %s signature of keeper %d, but the network has %d keepers", s.ID, purpose, keeperIndex, len(s.Network.Keepers))
+	}
+	keeper := s.Network.Keepers[keeperIndex]
+	return s.verify(keeper.Name, keeper.PublicKey, purpose, payload, signature)
+}
+
+// KeeperSet is a set of keeper indexes, one bit each.
+type KeeperSet uint32
+
+// Has reports whether keeperIndex is in the set.
+func (s KeeperSet) Has(keeperIndex int) bool { return s>>keeperIndex&1 != 0 }
+
+// Add puts keeperIndex in the set.
+func (s *KeeperSet) Add(keeperIndex int) { *s |= 1 << keeperIndex }
+
+// AllKeepers returns the set of all keepers of the scope.
+func (s Scope) AllKeepers() KeeperSet { return KeeperSet(uint64(1)<<len(s.Network.Keepers) - 1) }
+
+// CollectSigners returns the indexes of the signatures that are present.
+func CollectSigners(signatures []Signature) (signers KeeperSet) {
+	for index, signature := range signatures {
+		if len(signature) > 0 {
+			signers.Add(index)
+		}
+	}
+	return signers
+}

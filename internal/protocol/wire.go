@@ -1,0 +1,92 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+)
+
+// Message is a pointer to one of the types in messageTypes.
+type Message any
+
+// messageTypes assigns each message its kind byte, the index. New types go at the end.
+var messageTypes = []reflect.Type{
+	reflect.TypeFor[*Refusal](),
+	reflect.TypeFor[*StatusRequest](),
+	reflect.TypeFor[*Status](),
+	reflect.TypeFor[*EnrollRequest](),
+	reflect.TypeFor[*Report](),
+	reflect.TypeFor[*Confirmation](),
+	reflect.TypeFor[*SyncRequest](),
+	reflect.TypeFor[*SyncResponse](),
+	reflect.TypeFor[*FetchRequest](),
+	reflect.TypeFor[*Evidence](),
+	reflect.TypeFor[*RoundKeyRequest](),
+	reflect.TypeFor[*RoundKeyResponse](),
+	reflect.TypeFor[*DescribeRequest](),
+	reflect.TypeFor[*DescribeResponse](),
+	reflect.TypeFor[*PartsRequest](),
+	reflect.TypeFor[*PartsResponse](),
+	reflect.TypeFor[*AdvanceRequest](),
+	reflect.TypeFor[*AdvanceResponse](),
+}
+
+// MaxCollectorMessageSize bounds a message between collectors. The largest carries a result.
+const MaxCollectorMessageSize = MaxResultSize + 1<<20
+
+// EncodeMessage returns the kind byte of message followed by its encoding.
+func EncodeMessage(message Message) []byte {
+	kind := slices.Index(messageTypes, reflect.TypeOf(message))
+	if kind < 0 {
+		panic(fmt.Sprintf("%T is not a protocol message", message))
+	}
+	return append([]byte{byte(kind)}, codec.Encode(message)...)
+}
+
+// DecodeMessage is the inverse of EncodeMessage. The message does not alias data.
+func DecodeMessage(data []byte) (Message, error) {
+	if len(data) == 0 || int(data[0]) >= len(messageTypes) {
+		return nil, errors.New("message has no known kind")
+	}
+	message := reflect.New(messageTypes[data[0]].Elem()).Interface()
+	if err := codec.Decode(data[1:], message); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", message, err)
+	}
+	return message, nil
+}
+
+// RefusalCode tells the sender of a request what to do next.
+type RefusalCode string
+
+// The values of RefusalCode.
+const (
+	// Unavailable means that the same request may succeed later.
+	Unavailable RefusalCode = "unavailable"
+	// Rejected means that the same request will not succeed.
+	Rejected RefusalCode = "rejected"
+	// EnrollFirst means that the tally holds no confirmed enrollment for the report.
+	EnrollFirst RefusalCode = "enroll_first"
+)
+
+// Refusal is the negative answer to any request.
+type Refusal struct {
+	Code   RefusalCode `cbor:"code"`
+	Reason string      `cbor:"reason"`
+}
+
+// Refuse returns a refusal with a formatted reason.
+func Refuse(code RefusalCode, format string, arguments ...any) *Refusal {
+	return &Refusal{Code: code, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// Error implements error. It quotes and shortens the reason, which comes from a peer.
+func (r *Refusal) Error() string { return fmt.Sprintf("%.20s: %.300q", r.Code, r.Reason) }
+
+// HasRefusalCode reports whether err is a refusal with the given code.
+func HasRefusalCode(err error, code RefusalCode) bool {
+	refusal, isRefusal := errors.AsType[*Refusal](err)
+	return isRefusal && refusal.Code == code
+}

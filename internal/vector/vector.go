@@ -1,0 +1,127 @@
+//go:build !(mips || mips64 || ppc64 || s390x)
+
+// Package vector defines the array that a relay counts into and that masks, reports and sums share.
+//
+// A vector has two segments of little-endian 64-bit words. The counter segment is added modulo 2^64 and the
+// sketch segment by XOR. The last word of each segment is a checksum that is linear in the other words.
+package vector
+
+import (
+	"fmt"
+	"math/bits"
+	"unsafe"
+)
+
+const wordSize = 8
+
+// Shape gives the lengths of a vector's segments, without their checksum words.
+type Shape struct {
+	CounterCount    int `cbor:"counter_count"`
+	SketchWordCount int `cbor:"sketch_word_count"`
+}
+
+// ByteCount returns the length of the encoding of a vector of this shape.
+func (s Shape) ByteCount() int { return (s.CounterCount + s.SketchWordCount + 2) * wordSize }
+
+// Vector refers to its words like a slice: copies of the value share them.
+type Vector struct {
+	words        []uint64
+	counterCount int
+}
+
+// New returns a vector of zeros.
+func New(shape Shape) Vector {
+	return Vector{make([]uint64, shape.ByteCount()/wordSize), shape.CounterCount}
+}
+
+// FromBytes returns a vector that shares its memory with data.
+func FromBytes(shape Shape, data []byte) (Vector, error) {
+	if len(data) != shape.ByteCount() {
+		return Vector{}, fmt.Errorf("vector has %d bytes, expected %d", len(data), shape.ByteCount())
+	}
+	return Vector{unsafe.Slice((*uint64)(unsafe.Pointer(&data[0])), len(data)/wordSize), shape.CounterCount}, nil
+}
+
+// Bytes returns the encoding of v, which shares its memory. No copy is made, so that none has to be erased.
+func (v Vector) Bytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&v.words[0])), len(v.words)*wordSize)
+}
+
+// IsAllocated reports whether v differs from the zero value of Vector.
+func (v Vector) IsAllocated() bool { return v.words != nil }
+
+// Counters returns the counter words.
+func (v Vector) Counters() []uint64 { return v.words[:v.counterCount:v.counterCount] }
+
+// Sketch returns the sketch words.
+func (v Vector) Sketch() []uint64 { return v.words[v.counterCount+1 : len(v.words)-1] }
+
+// Clear sets every word to zero.
+func (v Vector) Clear() { clear(v.words) }
+
+// Add adds other, which must have the same shape, to v.
+func (v Vector) Add(other Vector) {
+	source := other.words[:v.counterCount+1]
+	target := v.words[:len(source)]
+	for index, word := range source {
+		target[index] += word
+	}
+	v.xorSketch(other)
+}
+
+// Subtract subtracts other, which must have the same shape, from v.
+func (v Vector) Subtract(other Vector) {
+	for index, word := range other.words[:v.counterCount+1] {
+		v.words[index] -= word
+	}
+	v.xorSketch(other)
+}
+
+func (v Vector) xorSketch(other Vector) {
+	source := other.words[v.counterCount+1:]
+	target := v.words[v.counterCount+1:][:len(source)]
+	for index, word := range source {
+		target[index] ^= word
+	}
+}
+
+// Residue is the difference between a vector's checksum words and the checksums of its contents. It is linear
+// in the vector and zero for an unmasked one, so the residue of a report is the sum of its masks' residues.
+type Residue struct {
+	_        struct{} `cbor:",toarray"`
+	Counters uint64
+	Sketch   uint64
+}
+
+// Add returns the residue of the sum of two vectors with residues r and other.
+func (r Residue) Add(other Residue) Residue {
+	return Residue{Counters: r.Counters + other.Counters, Sketch: r.Sketch ^ other.Sketch}
+}
+
+// ComputeResidue returns the residue of v.
+//
+// The coefficients must never change: a keeper discloses the residue of a mask, and a second linear function
+// of the same mask would no longer be hidden by the mask's checksum word.
+func (v Vector) ComputeResidue() Residue {
+	var counterSum, sketchSum uint64
+	for index, word := range v.Counters() {
+		counterSum += word * computeCoefficient(index)
+	}
+	for index, word := range v.Sketch() {
+		sketchSum ^= bits.RotateLeft64(word, index)
+	}
+	return Residue{Counters: v.words[v.counterCount] - counterSum, Sketch: v.words[len(v.words)-1] ^ sketchSum}
+}
+
+// SetChecksums sets the checksum words so that the residue of v is zero.
+func (v Vector) SetChecksums() {
+	residue := v.ComputeResidue()
+	v.words[v.counterCount] -= residue.Counters
+	v.words[len(v.words)-1] ^= residue.Sketch
+}
+
+// computeCoefficient returns an odd, hence invertible, multiplier: a change of one counter always changes the checksum.
+func computeCoefficient(index int) uint64 {
+	product := uint64(index+1) * 0x9e3779b97f4a7c15
+	return product ^ product>>32 | 1
+}
