@@ -8,7 +8,7 @@ import (
 // MaxFlipThreshold is the flip probability 1/2, which makes every bit uniform.
 const MaxFlipThreshold = 1 << 63
 
-// denseFlipThreshold is the probability 1/256, near which both methods cost the same.
+// denseFlipThreshold is the probability 1/256. Below it, flipSparse is the faster method.
 const denseFlipThreshold = 1 << 56
 
 // FlipBits inverts each bit of words independently with probability threshold/2^64. It panics

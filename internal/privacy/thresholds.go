@@ -35,7 +35,8 @@ type Threshold struct {
 // ComputeThresholds returns the threshold for all relays, followed by one for each role that a
 // statistic or distinct count names. It returns ErrRosterTooSmall if no set can be published.
 func ComputeThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshold, error) {
-	all := computeThreshold(r, 0, m.Privacy.MinIncludedFraction, m.Privacy.MaxColludingFraction)
+	operatorIndexes := indexOperators(r)
+	all := computeThreshold(r, operatorIndexes, 0, m.Privacy.MinIncludedFraction, m.Privacy.MaxColludingFraction)
 	if all.FractionCount <= all.ColludingCount {
 		return nil, fmt.Errorf("%w: min_included_fraction %s of %d relays is %d, expected more than the %d that may collude "+
 			"(max_colluding_fraction %s or the largest operator)", ErrRosterTooSmall,
@@ -44,7 +45,7 @@ func ComputeThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshol
 	thresholds := []Threshold{all}
 	for remaining := collectNamedRoles(m); remaining != 0; remaining &= remaining - 1 {
 		role := remaining & -remaining
-		threshold := computeThreshold(r, role, m.Privacy.MinRoleFraction, m.Privacy.MaxColludingFraction)
+		threshold := computeThreshold(r, operatorIndexes, role, m.Privacy.MinRoleFraction, m.Privacy.MaxColludingFraction)
 		threshold.MinIncludedCount = max(threshold.FractionCount, threshold.ColludingCount+minHonestPerRole)
 		if threshold.ListedCount < threshold.MinIncludedCount {
 			return nil, fmt.Errorf("%w: it lists %d %s relays, expected %s",
@@ -102,17 +103,30 @@ func (t Threshold) describeMinimum(m *measurement.Measurement) string {
 	}
 }
 
-func computeThreshold(r *roster.Roster, role roster.Role, includedFraction, colludingFraction measurement.Decimal) Threshold {
-	listedCount, largestOperatorCount := 0, 0
-	countByOperator := make(map[string]int, len(r.Relays)/2)
+// indexOperators returns, for each relay, the index of the first relay with the same operator.
+func indexOperators(r *roster.Roster) []int {
+	operatorIndexes := make([]int, len(r.Relays))
+	indexByOperator := make(map[string]int, len(r.Relays))
 	for index := range r.Relays {
-		if relay := &r.Relays[index]; relay.Roles&role == role {
-			listedCount++
-			countByOperator[relay.Operator]++
+		firstIndex, isKnown := indexByOperator[r.Relays[index].Operator]
+		if !isKnown {
+			firstIndex = index
+			indexByOperator[r.Relays[index].Operator] = index
 		}
+		operatorIndexes[index] = firstIndex
 	}
-	for _, count := range countByOperator {
-		largestOperatorCount = max(largestOperatorCount, count)
+	return operatorIndexes
+}
+
+func computeThreshold(r *roster.Roster, operatorIndexes []int, role roster.Role, includedFraction, colludingFraction measurement.Decimal) Threshold {
+	listedCount, largestOperatorCount := 0, 0
+	countByOperator := make([]int, len(r.Relays))
+	for index, operatorIndex := range operatorIndexes {
+		if r.Relays[index].Roles&role == role {
+			listedCount++
+			countByOperator[operatorIndex]++
+			largestOperatorCount = max(largestOperatorCount, countByOperator[operatorIndex])
+		}
 	}
 	fractionCount := multiplyRoundingUp(includedFraction, listedCount)
 	return Threshold{

@@ -64,7 +64,7 @@ func (h *Hasher) Locate(identifier []byte) (bitIndex uint32, sampled bool) {
 func Randomize(touched []uint64) {
 	var state randomState
 	defer state.erase()
-	cryptorand.Read(state.seed[:]) //nolint:errcheck // It terminates the process instead of failing.
+	cryptorand.Read(state.seed[:]) // terminates the process instead of returning an error
 	state.generator.Seed(state.seed)
 	for index, word := range touched {
 		if word != 0 {

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/privacy"
+)
+
+const planTestMeasurementPath = "../../internal/measurement/default.toml"
+
+// runPlanCommand runs plan for the default measurement on a new roster of relayCount relays.
+func runPlanCommand(t *testing.T, relayCount int, arguments ...string) (string, error) {
+	t.Helper()
+	rows := "name,public_key,operator,roles\n"
+	for index := range relayCount {
+		rows += fmt.Sprintf("relay-%d,%s,operator-%d,guard exit\n", index, identity.NewPrivateKey([32]byte{byte(index)}).Public(), index)
+	}
+	rosterPath := filepath.Join(t.TempDir(), "roster.csv")
+	if err := os.WriteFile(rosterPath, []byte(rows), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var output strings.Builder
+	command := newPlanCommand()
+	command.SetArgs(append([]string{"--measurement", planTestMeasurementPath, "--roster", rosterPath}, arguments...))
+	command.SetOut(&output)
+	command.SetErr(io.Discard)
+	err := command.Execute()
+	return output.String(), err
+}
+
+func TestPlanPrintsDocumentedJSONFields(t *testing.T) {
+	output, err := runPlanCommand(t, 4, "--format", "json")
+	var document struct{ Statistics []map[string]any }
+	if err := errors.Join(err, json.Unmarshal([]byte(output), &document)); err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range []string{"name", "counter_count", "sigma_required", "sigma_expected", "relative_error"} {
+		if document.Statistics[0][key] == nil {
+			t.Errorf("first statistic lacks %q: %v", key, document.Statistics[0])
+		}
+	}
+}
+
+func TestPlanComparesTwoFiles(t *testing.T) {
+	if output, err := runPlanCommand(t, 4, "--compare", planTestMeasurementPath); err != nil || !strings.Contains(output, "sigma of guard_clients") {
+		t.Errorf("error is %v, expected a comparison in:\n%s", err, output)
+	}
+}
+
+func TestPlanRefusesBadInput(t *testing.T) {
+	if _, err := runPlanCommand(t, 3); !errors.Is(err, privacy.ErrRosterTooSmall) || !strings.Contains(err.Error(), "roster.csv") {
+		t.Errorf("error is %v, expected ErrRosterTooSmall with the file name", err)
+	}
+	for flag, value := range map[string]string{"--format": "yaml", "--compare": "missing.toml"} {
+		if _, err := runPlanCommand(t, 4, flag, value); err == nil || !strings.Contains(err.Error(), value) {
+			t.Errorf("%s %s: error is %v, expected one that names the value", flag, value, err)
+		}
+	}
+}

@@ -1,0 +1,157 @@
+// Package plan predicts the noise, the error and the privacy loss of a measurement on a roster.
+package plan
+
+import (
+	"math"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/noise"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/sketch"
+)
+
+// Plan describes a round in which every relay reports, which has the most noise.
+// A nil field is a figure that needs an expected_total which the measurement omits.
+type Plan struct {
+	RelayCount  int `json:"relay_count"`
+	HonestCount int `json:"honest_count"`
+	// Epsilon covers the counters and the distinct counts of one round.
+	Epsilon     float64       `json:"epsilon"`
+	Delta       float64       `json:"delta"`
+	Thresholds  []Threshold   `json:"thresholds"`
+	Statistics  []Statistic   `json:"statistics"`
+	Distincts   []Distinct    `json:"distinct"`
+	PrivacyLoss []PrivacyLoss `json:"privacy_loss"`
+	Comparison  *Comparison   `json:"comparison,omitempty"`
+}
+
+// Threshold is the least number of relays of one group that a published round includes.
+type Threshold struct {
+	Group            string `json:"group"`
+	ListedCount      int    `json:"listed_count"`
+	ColludingCount   int    `json:"colluding_count"`
+	MinIncludedCount int    `json:"min_included_count"`
+}
+
+// Statistic is the predicted noise of one statistic. Each sigma is per counter.
+type Statistic struct {
+	Name         string  `json:"name"`
+	CounterCount int     `json:"counter_count"`
+	UserBound    uint64  `json:"user_bound"`
+	BudgetWeight float64 `json:"budget_weight"`
+	BudgetShare  float64 `json:"budget_share"`
+	// SigmaRequired is the least total noise that the budget demands.
+	SigmaRequired float64 `json:"sigma_required"`
+	// SigmaExpected is the noise of all relays' slices.
+	SigmaExpected float64 `json:"sigma_expected"`
+	// IsAtFloor reports that noise.MinSliceVariance, and not the budget, determines SigmaExpected.
+	IsAtFloor bool `json:"at_slice_floor"`
+	// RelativeError is SigmaExpected divided by expected_total.
+	RelativeError *float64 `json:"relative_error"`
+	// SuggestedWeight is the budget_weight that equalizes the relative errors.
+	SuggestedWeight        *float64 `json:"suggested_weight"`
+	SuggestedRelativeError *float64 `json:"suggested_relative_error"`
+}
+
+// Distinct is the predicted error of one distinct count at its expected_total.
+type Distinct struct {
+	Name           string   `json:"name"`
+	Bits           int      `json:"bits"`
+	Epsilon        float64  `json:"epsilon"`
+	SampleFraction float64  `json:"sample_fraction"`
+	Saturated      bool     `json:"saturated"`
+	StandardError  *float64 `json:"standard_error"`
+	RelativeError  *float64 `json:"relative_error"`
+}
+
+// PrivacyLoss is the epsilon, at the plan's delta, of a user who is at every bound in every round.
+type PrivacyLoss struct {
+	DayCount   int     `json:"days"`
+	RoundCount int     `json:"rounds"`
+	Epsilon    float64 `json:"epsilon"`
+}
+
+// Compute returns the plan for m on r, or the error with which the collectors would refuse them.
+func Compute(m *measurement.Measurement, r *roster.Roster) (*Plan, error) {
+	parameters, err := privacy.Calibrate(m, r)
+	if err != nil {
+		return nil, err
+	}
+	thresholds, err := privacy.ComputeThresholds(m, r)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{
+		RelayCount:  len(r.Relays),
+		HonestCount: parameters.HonestCount,
+		Epsilon:     privacy.TotalEpsilon(m),
+		Delta:       m.Privacy.Delta.Float(),
+		Distincts:   predictDistincts(m, parameters, len(r.Relays)),
+	}
+	if p.Statistics, err = predictStatistics(m, parameters, p.RelayCount); err != nil {
+		return nil, err
+	}
+	p.addSuggestions(m, r)
+	for _, t := range thresholds {
+		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount})
+	}
+	for _, dayCount := range []int{30, 365} {
+		period := time.Duration(dayCount) * 24 * time.Hour
+		roundCount := int((period-1)/m.Schedule.RoundDuration + 1)
+		p.PrivacyLoss = append(p.PrivacyLoss, PrivacyLoss{dayCount, roundCount, privacy.ComposeEpsilon(m, roundCount)})
+	}
+	return p, nil
+}
+
+func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters, relayCount int) ([]Statistic, error) {
+	requiredVariances, err := privacy.ComputeRequiredVariances(m, parameters.HonestCount)
+	if err != nil {
+		return nil, err
+	}
+	statistics := make([]Statistic, len(m.Statistics))
+	for index, share := range privacy.ComputeBudgetShares(m) {
+		source, sigma := &m.Statistics[index], parameters.Sigma(index, relayCount)
+		statistics[index] = Statistic{
+			Name:          source.Name,
+			CounterCount:  source.BinCount(),
+			UserBound:     source.UserBound,
+			BudgetWeight:  source.BudgetWeight.Float(),
+			BudgetShare:   share,
+			SigmaRequired: math.Sqrt(requiredVariances[index]),
+			SigmaExpected: sigma,
+			IsAtFloor:     requiredVariances[index] < noise.MinSliceVariance*float64(parameters.HonestCount),
+			RelativeError: computeRelativeError(sigma, source.ExpectedTotal),
+		}
+	}
+	return statistics, nil
+}
+
+func predictDistincts(m *measurement.Measurement, parameters privacy.Parameters, relayCount int) []Distinct {
+	distincts := make([]Distinct, len(m.Distincts))
+	for index, source := range m.Distincts {
+		total := source.ExpectedTotal.Float()
+		sampleRate := sketch.ChooseSampleRate(source.Bits, total)
+		estimate := sketch.PredictEstimate(total, source.Bits, sampleRate, parameters.FlipThresholds[index], relayCount)
+		distincts[index] = Distinct{
+			Name:           source.Name,
+			Bits:           source.Bits,
+			Epsilon:        source.Epsilon.Float(),
+			SampleFraction: float64(sampleRate) / sketch.FullSampleRate,
+			Saturated:      estimate.Saturated,
+		}
+		if !estimate.Saturated {
+			distincts[index].StandardError = &estimate.StandardError
+			distincts[index].RelativeError = computeRelativeError(estimate.StandardError, source.ExpectedTotal)
+		}
+	}
+	return distincts
+}
+
+func computeRelativeError(sigma float64, expectedTotal measurement.Decimal) *float64 {
+	if total := expectedTotal.Float(); total > 0 {
+		return new(sigma / total)
+	}
+	return nil
+}

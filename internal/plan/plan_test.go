@@ -1,0 +1,143 @@
+package plan
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+func newRoster(relayCount int) *roster.Roster {
+	r := &roster.Roster{}
+	for index := range relayCount {
+		r.Relays = append(r.Relays, roster.Relay{Operator: strconv.Itoa(index), Roles: roster.Guard | roster.Exit})
+	}
+	return r
+}
+
+// computePlan returns the plan and its table, with single spaces between cells.
+func computePlan(t *testing.T, m *measurement.Measurement, relayCount int) (*Plan, string) {
+	t.Helper()
+	p, err := Compute(m, newRoster(relayCount))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p, renderTable(t, p)
+}
+
+func renderTable(t *testing.T, p *Plan) string {
+	t.Helper()
+	var table strings.Builder
+	_, jsonErr := json.Marshal(p) // fails on NaN and infinity
+	if err := errors.Join(jsonErr, p.WriteTable(&table)); err != nil {
+		t.Fatal(err)
+	}
+	return strings.Join(strings.Fields(table.String()), " ")
+}
+
+func requireText(t *testing.T, table string, expectedTexts ...string) {
+	t.Helper()
+	for _, expected := range expectedTexts {
+		if !strings.Contains(table, expected) {
+			t.Errorf("table lacks %q: %s", expected, table)
+		}
+	}
+}
+
+func TestTwentyUnitStatisticsNeedSigma94(t *testing.T) {
+	m := measurement.Default()
+	m.Statistics, m.Distincts = nil, nil
+	for index := range 20 {
+		m.Statistics = append(m.Statistics, measurement.Statistic{Name: "s" + strconv.Itoa(index), UserBound: 1, BudgetWeight: "1"})
+	}
+	m.Statistics = append(m.Statistics, measurement.NewRejectedEventsStatistic(1))
+	p, table := computePlan(t, m, 6500)
+	if s := p.Statistics[0]; math.Abs(s.SigmaRequired-93.55) > 0.01 || s.SigmaExpected != math.Sqrt(4*6500) || s.RelativeError != nil {
+		t.Errorf("statistic is %+v, expected sigma 93.55 required and 161.2 at the floor", s)
+	}
+	requireText(t, table, "s0 1 93.6 161 -", "1.72 (floor)", "Set expected_total")
+}
+
+func TestDefaultMeasurementPlan(t *testing.T) {
+	m := measurement.Default()
+	p, table := computePlan(t, m, 6500)
+	s := p.Statistics[1]
+	if factor := s.SigmaExpected / s.SigmaRequired; math.Abs(factor-math.Sqrt(6500.0/3900)) > 1e-6 ||
+		*s.RelativeError != s.SigmaExpected/m.Statistics[1].ExpectedTotal.Float() {
+		t.Errorf("statistic is %+v with slice factor %g, expected 1.291", s, factor)
+	}
+	if relativeError := *p.Distincts[0].RelativeError; relativeError < 0.017 || relativeError > 0.019 {
+		t.Errorf("relative error of the distinct count is %g, expected 0.018", relativeError)
+	}
+	requireText(t, table, "relays 6500 1625 5525 975", "exit relays 6500 1625 3900 2600", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
+}
+
+func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
+	m := measurement.Default()
+	m.Statistics[0].ExpectedTotal = ""
+	p, _ := computePlan(t, m, 100)
+	for index, s := range p.Statistics {
+		if s.SuggestedWeight != nil {
+			m.Statistics[index].BudgetWeight = measurement.NewDecimal(*s.SuggestedWeight)
+		}
+	}
+	adopted, _ := computePlan(t, m, 100)
+	if ratio := adopted.Statistics[0].SigmaRequired / p.Statistics[0].SigmaRequired; math.Abs(ratio-1) > 0.005 {
+		t.Errorf("sigma of a statistic without expected_total changed by the factor %g", ratio)
+	}
+	for index, s := range adopted.Statistics {
+		if s.RelativeError == nil {
+			continue
+		}
+		promised, common := *p.Statistics[index].SuggestedRelativeError, *adopted.Statistics[1].RelativeError
+		if *s.RelativeError != promised || math.Abs(promised/common-1) > 0.01 {
+			t.Errorf("%s: relative error is %g, expected %g and about %g", s.Name, *s.RelativeError, promised, common)
+		}
+	}
+}
+
+func TestPrivacyLossCountsEveryRound(t *testing.T) {
+	m := measurement.Default()
+	m.Schedule.RoundDuration = 7 * time.Hour
+	p, _ := computePlan(t, m, 10)
+	if expected := (PrivacyLoss{30, 103, privacy.ComposeEpsilon(m, 103)}); p.PrivacyLoss[0] != expected {
+		t.Errorf("privacy loss is %+v, expected %+v", p.PrivacyLoss[0], expected)
+	}
+}
+
+func TestSmallSketchIsReportedAsSaturated(t *testing.T) {
+	m := measurement.Default()
+	m.Distincts[0].Bits = 256
+	_, table := computePlan(t, m, 6500)
+	requireText(t, table, "saturated no estimate")
+}
+
+func TestComparisonMatchesByName(t *testing.T) {
+	m := measurement.Default()
+	p, _ := computePlan(t, m, 6500)
+	m.Statistics[0].Name = "renamed"
+	m.Statistics[1].UserBound *= 2
+	other, _ := computePlan(t, m, 6500)
+	p.AddComparison(other)
+	rows := p.Comparison.Rows
+	if first, last := rows[0], rows[len(rows)-1]; first.OtherSigma != nil || last.Sigma != nil || *last.OtherSigma != *first.Sigma {
+		t.Errorf("rows are %+v and %+v, expected a removed and an added statistic of equal sigma", first, last)
+	}
+	requireText(t, renderTable(t, p), formatNumber(rows[1].OtherSigma)+" 2 sigma of", "sigma of renamed -", "epsilon of 1 round 0.8 0.8 1")
+}
+
+func BenchmarkCompute100000Relays(b *testing.B) {
+	m, r := measurement.Default(), newRoster(100_000)
+	for b.Loop() {
+		if _, err := Compute(m, r); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

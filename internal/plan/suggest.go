@@ -1,0 +1,51 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// minSuggestedShare is the least suggested fraction of the weight. Less would benefit no other statistic.
+const minSuggestedShare = 1e-6
+
+// addSuggestions redistributes the weight of the statistics that have an expected_total, in
+// proportion to (user_bound / expected_total)^2, which equalizes their relative errors. The other
+// statistics keep their share. Weights that collectors would refuse are not suggested.
+func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster) {
+	demands := make([]float64, len(m.Statistics))
+	var totalDemand, totalWeight float64
+	for index := range m.Statistics {
+		if statistic := &m.Statistics[index]; statistic.ExpectedTotal.Float() > 0 {
+			demands[index] = math.Pow(float64(statistic.UserBound)/statistic.ExpectedTotal.Float(), 2)
+			totalDemand += demands[index]
+			totalWeight += statistic.BudgetWeight.Float()
+		}
+	}
+	suggested := *m
+	suggested.Statistics = slices.Clone(m.Statistics)
+	for index, demand := range demands {
+		if demand > 0 {
+			suggested.Statistics[index].BudgetWeight = roundWeight(totalWeight * max(demand/totalDemand, minSuggestedShare))
+		}
+	}
+	parameters, err := privacy.Calibrate(&suggested, r)
+	if err != nil || suggested.Validate() != nil {
+		return
+	}
+	for index, demand := range demands {
+		if statistic := &suggested.Statistics[index]; demand > 0 {
+			p.Statistics[index].SuggestedWeight = new(statistic.BudgetWeight.Float())
+			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.Sigma(index, p.RelayCount), statistic.ExpectedTotal)
+		}
+	}
+}
+
+// roundWeight returns weight with three significant digits.
+func roundWeight(weight float64) measurement.Decimal {
+	return measurement.NewDecimal(measurement.Decimal(strconv.FormatFloat(weight, 'g', 3, 64)).Float())
+}

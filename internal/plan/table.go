@@ -1,0 +1,149 @@
+package plan
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteTable writes the plan as text for a terminal.
+func (p *Plan) WriteTable(output io.Writer) error {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, writeSection := range []func(io.Writer){
+		p.writeStatistics, p.writeDistincts, p.writeExplanations, p.writeSuggestions,
+		p.writeThresholds, p.writePrivacyLoss, p.writeComparison,
+	} {
+		writeSection(table)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}
+
+func (p *Plan) writeStatistics(table io.Writer) {
+	fmt.Fprintf(table, "Noise per counter when all %d relays report\n", p.RelayCount)
+	fmt.Fprintln(table, "STATISTIC\tCOUNTERS\tSIGMA REQUIRED\tSIGMA EXPECTED\tRELATIVE ERROR")
+	for _, s := range p.Statistics {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", s.Name, s.CounterCount,
+			formatNumber(&s.SigmaRequired), formatNumber(&s.SigmaExpected), formatPercent(s.RelativeError))
+	}
+	fmt.Fprintln(table, "The relative error is sigma expected / expected_total. A bin with 1% of the total has 100 times that error.")
+}
+
+func (p *Plan) writeDistincts(table io.Writer) {
+	if len(p.Distincts) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "\nDistinct counts at their expected_total")
+	fmt.Fprintln(table, "DISTINCT\tBITS\tEPSILON\tSAMPLED\tSTANDARD ERROR\tRELATIVE ERROR")
+	for _, d := range p.Distincts {
+		errorCells := formatNumber(d.StandardError) + "\t" + formatPercent(d.RelativeError)
+		if d.Saturated {
+			errorCells = "saturated\tno estimate: raise bits or epsilon"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%g\t%s\t%s\n", d.Name, d.Bits, d.Epsilon, formatPercent(&d.SampleFraction), errorCells)
+	}
+}
+
+func (p *Plan) writeExplanations(table io.Writer) {
+	fmt.Fprintln(table, "\nSources of the noise: sigma expected = user bound x budget factor x slice factor")
+	fmt.Fprintln(table, "STATISTIC\tUSER BOUND\tBUDGET SHARE\tBUDGET FACTOR\tSLICE FACTOR")
+	for _, s := range p.Statistics {
+		floorNote := ""
+		if s.IsAtFloor {
+			floorNote = " (floor)"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s%s\n", s.Name, s.UserBound, formatPercent(&s.BudgetShare),
+			formatNumber(new(s.SigmaRequired/float64(s.UserBound))), formatNumber(new(s.SigmaExpected/s.SigmaRequired)), floorNote)
+	}
+	fmt.Fprintln(table, "Four times the budget share halves the budget factor.")
+	fmt.Fprintf(table, "The slice factor covers dropouts and collusion: %d relays add noise, and any %d add enough.\n", p.RelayCount, p.HonestCount)
+	if slices.ContainsFunc(p.Statistics, func(s Statistic) bool { return s.IsAtFloor }) {
+		fmt.Fprintln(table, "At the floor each relay adds the minimum slice, so more budget does not lower the noise.")
+	}
+}
+
+func (p *Plan) writeSuggestions(table io.Writer) {
+	if !slices.ContainsFunc(p.Statistics, func(s Statistic) bool { return s.RelativeError != nil }) {
+		fmt.Fprintln(table, "\nSet expected_total on a statistic to get its relative error and a suggested budget_weight.")
+	}
+	if !slices.ContainsFunc(p.Statistics, func(s Statistic) bool { return s.SuggestedWeight != nil }) {
+		return
+	}
+	fmt.Fprintln(table, "\nBudget weights that equalize the relative errors")
+	fmt.Fprintln(table, "STATISTIC\tWEIGHT\tRELATIVE ERROR\tSUGGESTED WEIGHT\tRESULTING ERROR")
+	for _, s := range p.Statistics {
+		if s.SuggestedWeight != nil {
+			fmt.Fprintf(table, "%s\t%g\t%s\t%g\t%s\n", s.Name, s.BudgetWeight, formatPercent(s.RelativeError),
+				*s.SuggestedWeight, formatPercent(s.SuggestedRelativeError))
+		}
+	}
+	fmt.Fprintln(table, "One rare statistic can take most of the weight, so compare both error columns before adopting these.")
+}
+
+func (p *Plan) writeThresholds(table io.Writer) {
+	fmt.Fprintln(table, "\nRelays that a published round must include")
+	fmt.Fprintln(table, "GROUP\tLISTED\tMAY COLLUDE\tMUST REPORT\tMAY DROP OUT")
+	for _, t := range p.Thresholds {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\n", t.Group, t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.ListedCount-t.MinIncludedCount)
+	}
+}
+
+func (p *Plan) writePrivacyLoss(table io.Writer) {
+	fmt.Fprintf(table, "\nPrivacy loss of a user who is at every bound in every round, at delta %g\n", p.Delta)
+	fmt.Fprintln(table, "PERIOD\tROUNDS\tEPSILON")
+	fmt.Fprintf(table, "1 round\t1\t%g\n", p.Epsilon)
+	for _, loss := range p.PrivacyLoss {
+		fmt.Fprintf(table, "%d days\t%d\t%s\n", loss.DayCount, loss.RoundCount, formatNumber(&loss.Epsilon))
+	}
+}
+
+func (p *Plan) writeComparison(table io.Writer) {
+	if p.Comparison == nil {
+		return
+	}
+	other := p.Comparison.Other
+	fmt.Fprintln(table, "\nComparison with the other measurement")
+	fmt.Fprintln(table, "FIGURE\tTHIS\tOTHER\tOTHER / THIS")
+	writeRow := func(figure string, value, otherValue *float64) {
+		var ratio *float64
+		if value != nil && otherValue != nil {
+			ratio = new(*otherValue / *value)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", figure, formatNumber(value), formatNumber(otherValue), formatNumber(ratio))
+	}
+	for _, row := range p.Comparison.Rows {
+		writeRow("sigma of "+row.Name, row.Sigma, row.OtherSigma)
+	}
+	writeRow("relays that must report", new(float64(p.Thresholds[0].MinIncludedCount)), new(float64(other.Thresholds[0].MinIncludedCount)))
+	writeRow("delta", &p.Delta, &other.Delta)
+	writeRow("epsilon of 1 round", &p.Epsilon, &other.Epsilon)
+	for index, loss := range p.PrivacyLoss {
+		writeRow(fmt.Sprintf("epsilon of %d days", loss.DayCount), &loss.Epsilon, &other.PrivacyLoss[index].Epsilon)
+	}
+}
+
+// formatNumber returns at least three significant digits, or "-" for nil.
+func formatNumber(value *float64) string {
+	switch {
+	case value == nil:
+		return "-"
+	case math.Round(*value) >= 100 && *value < 1e7:
+		return fmt.Sprintf("%.0f", *value)
+	default:
+		return fmt.Sprintf("%.3g", *value)
+	}
+}
+
+func formatPercent(fraction *float64) string {
+	if fraction == nil {
+		return "-"
+	}
+	return formatNumber(new(100**fraction)) + "%"
+}

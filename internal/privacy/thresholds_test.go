@@ -1,0 +1,117 @@
+package privacy
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// newRoster returns guards with one operator each, of which the first exitCount are also exits.
+func newRoster(relayCount, exitCount int) *roster.Roster {
+	r := &roster.Roster{Relays: make([]roster.Relay, relayCount)}
+	for index := range r.Relays {
+		r.Relays[index] = roster.Relay{Operator: "operator-" + strconv.Itoa(index), Roles: roster.Guard, Weight: 1}
+		if index < exitCount {
+			r.Relays[index].Roles |= roster.Exit
+		}
+	}
+	return r
+}
+
+func mergeOperators(r *roster.Roster, startIndex, endIndex int) *roster.Roster {
+	for index := startIndex; index < endIndex; index++ {
+		r.Relays[index].Operator = "large"
+	}
+	return r
+}
+
+func excludeRange(relayCount, startIndex, endIndex int) []bool {
+	included := slices.Repeat([]bool{true}, relayCount)
+	clear(included[startIndex:endIndex])
+	return included
+}
+
+func requireError(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Errorf("error is %v, expected one that contains %q", err, expectedText)
+	}
+}
+
+func TestCheckIncludedAtEachBoundary(t *testing.T) {
+	for name, test := range map[string]struct {
+		roster                     *roster.Roster
+		startIndex, maxAbsentCount int
+		expectedText               string
+	}{
+		"all relays":            {newRoster(6500, 1500), 2000, 975, "5524 of 6500 relays, expected at least 5525 (min_included_fraction 0.85)"},
+		"role fraction":         {newRoster(100, 20), 0, 8, "11 of 20 exit relays, expected at least 12 (min_role_fraction 0.6)"},
+		"role collusion":        {newRoster(100, 5), 0, 0, "4 of 5 exit relays, expected at least 5 (3 more than the 2 that may collude"},
+		"role largest operator": {mergeOperators(newRoster(100, 20), 8, 22), 0, 5, "expected at least 15 (3 more than the 12 that may collude"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, relayCount, endIndex := measurement.Default(), len(test.roster.Relays), test.startIndex+test.maxAbsentCount
+			if err := CheckIncluded(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex)); err != nil {
+				t.Error(err)
+			}
+			err := CheckIncluded(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex+1))
+			requireError(t, err, test.expectedText)
+			if !errors.Is(err, ErrTooFewIncluded) {
+				t.Errorf("error is %v, expected ErrTooFewIncluded", err)
+			}
+		})
+	}
+	requireError(t, CheckIncluded(measurement.Default(), newRoster(10, 10), make([]bool, 9)), "9 entries")
+}
+
+func TestFractionsAreExact(t *testing.T) {
+	m := measurement.Default()
+	m.Privacy.MinIncludedFraction, m.Privacy.MaxColludingFraction = "0.55", "0.07"
+	thresholds, err := ComputeThresholds(m, newRoster(100, 100))
+	if err != nil || thresholds[0].MinIncludedCount != 55 || thresholds[0].ColludingCount != 7 {
+		t.Errorf("thresholds are %+v with error %v, expected 55 included and 7 colluding", thresholds, err)
+	}
+}
+
+func TestOnlyNamedRolesHaveThresholds(t *testing.T) {
+	m, r := newUnitMeasurement(1), newRoster(10, 0)
+	if err := CheckIncluded(m, r, excludeRange(10, 0, 0)); err != nil {
+		t.Error(err)
+	}
+	m.Distincts = []measurement.Distinct{{Role: roster.Exit}}
+	requireError(t, CheckIncluded(m, r, excludeRange(10, 0, 0)), "0 exit relays")
+}
+
+func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
+	for expectedText, r := range map[string]*roster.Roster{
+		"of 0 relays":                       newRoster(0, 0),
+		"of 1 relays":                       newRoster(1, 1),
+		"3 guard relays":                    newRoster(3, 3),
+		"3 exit relays":                     newRoster(100, 3),
+		"more than the 85 that may collude": mergeOperators(newRoster(100, 100), 0, 85),
+	} {
+		_, err := Calibrate(measurement.Default(), r)
+		requireError(t, err, expectedText)
+		if !errors.Is(err, ErrRosterTooSmall) {
+			t.Errorf("error is %v, expected ErrRosterTooSmall", err)
+		}
+	}
+}
+
+func BenchmarkCheckIncluded(b *testing.B) {
+	for _, relayCount := range []int{6500, 100_000} {
+		b.Run(strconv.Itoa(relayCount), func(b *testing.B) {
+			m, r, included := measurement.Default(), newRoster(relayCount, relayCount/4), excludeRange(relayCount, 0, 10)
+			for b.Loop() {
+				if err := CheckIncluded(m, r, included); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
