@@ -1,6 +1,7 @@
 package event
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -75,4 +76,27 @@ func BenchmarkPrepareRound(b *testing.B) {
 		NewClassifier(&decoded, state.sketches)
 	}
 	b.ReportMetric(float64(len(encoded)), "encoded-bytes")
+}
+
+// BenchmarkReadStream compares only the reading of fields: see journal/event-scanner.md.
+func BenchmarkReadStream(b *testing.B) {
+	lines, fields := generateLines(generateStream), &newTestState(measurement.Default()).classifier.fields
+	b.Run("scanner", func(b *testing.B) {
+		b.ReportAllocs()
+		for index := 0; b.Loop(); index++ {
+			var values [16]fieldValue
+			if offset := scanObject(lines[index&(len(lines)-1)], 0, 1, fields, values[:]); offset < 0 {
+				b.Fatalf("invalid JSON at offset %d", ^offset)
+			}
+		}
+	})
+	b.Run("encoding-json", func(b *testing.B) {
+		b.ReportAllocs()
+		for index := 0; b.Loop(); index++ {
+			var values map[string]any
+			if err := json.Unmarshal(lines[index&(len(lines)-1)], &values); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 }

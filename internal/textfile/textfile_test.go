@@ -1,0 +1,69 @@
+package textfile
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestReadDecodesByteOrderMarksAndRefusesLargeFiles(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	for _, data := range []string{"é\n", "\ufeffé\n", "\xff\xfe\xe9\x00\n\x00", "\xfe\xff\x00\xe9\x00\n"} {
+		if err := os.WriteFile(path, []byte(data), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if text, err := Read(path, int64(len(data))); err != nil || string(text) != "é\n" {
+			t.Errorf("%q: text %q, error %v", data, text, err)
+		}
+		if _, err := Read(path, int64(len(data)-1)); err == nil || !strings.Contains(err.Error(), "limit") {
+			t.Errorf("%q: error %v, expected the size limit", data, err)
+		}
+	}
+}
+
+func TestParseTOMLNamesFileLineAndKey(t *testing.T) {
+	for text, expected := range map[string]string{
+		"[node]\r\n\r\ntimout = '1s'":  `a.toml:3: unknown key "node.timout"`,
+		"\n[nod]\ntimeout = '1s'":      `a.toml:2: unknown key "nod"`,
+		"[node]\ntimeout = 24":         `a.toml:2: node.timeout: "24" is not a duration`,
+		"[node]\ntimeout = 'soon'":     `a.toml:2: node.timeout: "soon" is not a duration`,
+		"\ufeff[node]\ntimeout = [1]":  `a.toml:2: node.timeout: `,
+		"[node]\n\ntimeout = 'no end ": `a.toml:3: `,
+	} {
+		var target struct{ Node struct{ Timeout Duration } }
+		if err := ParseTOML("a.toml", []byte(text), &target); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("%q: error %v, expected %q", text, err, expected)
+		}
+	}
+}
+
+func TestDurationRoundTrips(t *testing.T) {
+	for text, expected := range map[string]time.Duration{
+		"24h": 24 * time.Hour, "1d": 24 * time.Hour, "1D 12h": 36 * time.Hour, "0.5d": 12 * time.Hour,
+		"10m": 10 * time.Minute, "1h0m5s": time.Hour + 5*time.Second, "250ms": 250 * time.Millisecond, "0s": 0,
+	} {
+		var parsed, reparsed Duration
+		err := parsed.UnmarshalText([]byte(text))
+		written, _ := parsed.MarshalText()
+		if err != nil || parsed.Duration != expected || reparsed.UnmarshalText(written) != nil || reparsed != parsed {
+			t.Errorf("%q: parsed %v, written %q, error %v", text, parsed, written, err)
+		}
+	}
+	for _, text := range []string{"", "24", "-1s", "-1d", "1d-1h", "nand", "1e9d", "100000d2000000h", "1day"} {
+		if err := new(Duration).UnmarshalText([]byte(text)); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+}
+
+func TestEscapeCSVCellIsReversible(t *testing.T) {
+	for text, expected := range map[string]string{
+		"": "", "relay-1": "relay-1", "'a": "'a", "=1+1": "'=1+1", "+a": "'+a", "-a": "'-a", "@a": "'@a", "'=a": "''=a", " =a": "' =a",
+	} {
+		if cell := EscapeCSVCell(text); cell != expected || UnescapeCSVCell(cell) != text {
+			t.Errorf("%q: cell %q, unescaped %q; expected %q", text, cell, UnescapeCSVCell(cell), expected)
+		}
+	}
+}
