@@ -1,0 +1,220 @@
+// Package config reads and writes the files that an operator installs: a node's configuration, its identity key,
+// the network file, and approved measurements and rosters.
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// Role is the kind of a node.
+type Role string
+
+// The values of Role.
+const (
+	Relay  Role = "relay"
+	Keeper Role = "keeper"
+	Tally  Role = "tally"
+)
+
+// Config is a node's configuration file. In a value that Load returns, defaults are applied, paths are absolute,
+// and the fields of other roles are empty. docs/configuration.md describes each key.
+type Config struct {
+	// Path is the file that Load read.
+	Path string `toml:"-"`
+
+	Role           Role       `toml:"role"`
+	IdentityKey    string     `toml:"identity_key,omitempty"`
+	Network        string     `toml:"network,omitempty"`
+	StateDirectory string     `toml:"state_directory,omitempty"`
+	LogLevel       slog.Level `toml:"log_level,omitempty"`
+	// MetricsListen adds a listener for /metrics and /healthz alone. It is off by default because a relay
+	// otherwise accepts no TCP connection; set it where Prometheus runs. See journal/relay-footprint.md.
+	MetricsListen string `toml:"metrics_listen,omitempty"`
+
+	Listen            string `toml:"listen,omitempty"`
+	HTTPListen        string `toml:"http_listen,omitempty"`
+	Measurement       string `toml:"measurement,omitempty"`
+	Roster            string `toml:"roster,omitempty"`
+	ApprovedDirectory string `toml:"approved_directory,omitempty"`
+	RoundKeyDirectory string `toml:"round_key_directory,omitempty"`
+
+	EventSocket string `toml:"event_socket,omitempty"`
+	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
+	EventSocketGroup string `toml:"event_socket_group,omitempty"`
+	// CheckpointInterval is relay.Options.CheckpointInterval.
+	CheckpointInterval textfile.Duration `toml:"checkpoint_interval,omitempty"`
+}
+
+// stringKey describes a key of Config that has a string value.
+type stringKey struct {
+	name         string
+	value        *string
+	roles        []Role
+	defaultValue string
+	isOptional   bool
+	resolve      func(value string) (string, error)
+}
+
+func (c *Config) listStringKeys() []stringKey {
+	all, collectors := []Role{Relay, Keeper, Tally}, []Role{Keeper, Tally}
+	return []stringKey{
+		{"identity_key", &c.IdentityKey, all, "identity.key", false, c.resolvePath},
+		{"network", &c.Network, all, "network.toml", false, c.resolvePath},
+		{"state_directory", &c.StateDirectory, all, "state", false, c.resolvePath},
+		{"metrics_listen", &c.MetricsListen, all, "", true, parseAddress},
+		{"listen", &c.Listen, collectors, "", false, parseAddress},
+		{"http_listen", &c.HTTPListen, collectors, "", false, parseAddress},
+		{"measurement", &c.Measurement, collectors, "measurement.toml", false, c.resolvePath},
+		{"roster", &c.Roster, collectors, "roster.csv", false, c.resolvePath},
+		{"approved_directory", &c.ApprovedDirectory, collectors, "approved", false, c.resolvePath},
+		{"round_key_directory", &c.RoundKeyDirectory, []Role{Keeper}, "round-keys", false, c.resolvePath},
+		{"event_socket", &c.EventSocket, []Role{Relay}, "events.sock", false, c.resolvePath},
+		{"event_socket_group", &c.EventSocketGroup, []Role{Relay}, "", true, nil},
+	}
+}
+
+// Load reads and validates a configuration file. It does not open the files that the configuration names.
+func Load(path string) (*Config, error) {
+	text, err := textfile.Read(path, textfile.MaxTOMLBytes)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text)
+}
+
+// Parse is Load for the text of the file at path.
+func Parse(path string, text []byte) (*Config, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	c := &Config{Path: absolutePath}
+	if err := textfile.ParseTOML(path, text, c); err != nil {
+		return nil, err
+	}
+	if key, err := c.resolve(); err != nil {
+		// The header lets FindTOMLLine locate top-level keys; it shifts every line by one.
+		if line := textfile.FindTOMLLine(append([]byte("[root]\n"), text...), "root", 0, key) - 1; line > 0 {
+			path += ":" + strconv.Itoa(line)
+		}
+		return nil, fmt.Errorf("%s: %s %w", path, key, err)
+	}
+	return c, nil
+}
+
+// resolve applies defaults and makes paths absolute. An error is a predicate of the returned key.
+func (c *Config) resolve() (key string, err error) {
+	c.Role = Role(strings.ToLower(string(c.Role)))
+	if c.Role != Relay && c.Role != Keeper && c.Role != Tally {
+		return "role", fmt.Errorf("is %.40q, expected relay, keeper or tally", c.Role)
+	}
+	if c.Role != Relay && c.CheckpointInterval.Duration != 0 {
+		return "checkpoint_interval", fmt.Errorf("does not apply to a %s", c.Role)
+	}
+	for _, key := range c.listStringKeys() {
+		value := cmp.Or(*key.value, key.defaultValue)
+		switch applies := slices.Contains(key.roles, c.Role); {
+		case !applies && *key.value != "":
+			err = fmt.Errorf("does not apply to a %s", c.Role)
+		case applies && value == "" && !key.isOptional:
+			err = errors.New("is missing")
+		case applies && value != "" && key.resolve != nil:
+			*key.value, err = key.resolve(value)
+		}
+		if err != nil {
+			return key.name, err
+		}
+	}
+	return c.checkLayout()
+}
+
+func (c *Config) resolvePath(path string) (string, error) {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path), nil
+	}
+	return filepath.Join(filepath.Dir(c.Path), path), nil
+}
+
+func parseAddress(address string) (string, error) {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return "", fmt.Errorf(`is %.80q, expected HOST:PORT such as "192.0.2.1:7300"`, address)
+	}
+	return address, nil
+}
+
+// checkLayout keeps apart the directories that have different lifetimes: the state directory is copied and may
+// be discarded, the round key directory is never copied, and installed files are in neither.
+func (c *Config) checkLayout() (key string, err error) {
+	paths := []struct{ key, path string }{
+		{"round_key_directory", c.RoundKeyDirectory}, {"state_directory", c.StateDirectory},
+		{"approved_directory", c.ApprovedDirectory}, {"identity_key", c.IdentityKey}, {"network", c.Network},
+		{"measurement", c.Measurement}, {"roster", c.Roster},
+	}
+	for _, directory := range paths[:3] {
+		for _, other := range paths {
+			if other.key != directory.key && other.path != "" && directory.path != "" && IsInside(other.path, directory.path) {
+				return other.key, fmt.Errorf("%s must be outside %s %s", other.path, directory.key, directory.path)
+			}
+		}
+	}
+	return "", nil
+}
+
+// IsInside reports whether the absolute path is directory or lies below it, after following symbolic links.
+func IsInside(path, directory string) bool {
+	relativePath, err := filepath.Rel(resolveLinks(directory), resolveLinks(path))
+	return err == nil && filepath.IsLocal(relativePath)
+}
+
+// resolveLinks follows the symbolic links in the longest prefix of path that exists.
+func resolveLinks(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	}
+	return path
+}
+
+// Encode returns the text of a file with the fields that are set. Paths are written as they are.
+func (c *Config) Encode() ([]byte, error) { return toml.Marshal(c) }
+
+// Write validates the configuration and stores it at path, replacing any file there.
+func (c *Config) Write(path string) error {
+	text, err := c.Encode()
+	if err != nil {
+		return err
+	}
+	if _, err := Parse(path, text); err != nil {
+		return err
+	}
+	return ReplaceFile(path, text)
+}
+
+// RequireRole returns an error unless the node has one of roles.
+func (c *Config) RequireRole(roles ...Role) error {
+	if slices.Contains(roles, c.Role) {
+		return nil
+	}
+	return fmt.Errorf("%s: role is %q, but this command applies to %q", c.Path, c.Role, roles)
+}
+
+// GetStatusSocket returns the path of the socket on which a running node reports its status.
+func (c *Config) GetStatusSocket() string { return filepath.Join(c.StateDirectory, "status.sock") }

@@ -1,0 +1,42 @@
+package config
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// ReplaceFile writes a public file atomically and durably, so that a running node never reads a part of it.
+// If path is a symbolic link, it replaces the target.
+func ReplaceFile(path string, data []byte) error {
+	path = resolveLinks(path)
+	directory := filepath.Dir(path)
+	if err := renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return syncDirectory(directory)
+}
+
+// CreateFile durably writes a file that must not exist. It leaves no file behind if writing fails.
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

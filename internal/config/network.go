@@ -1,0 +1,206 @@
+package config
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+const maxNameBytes = 128
+
+// networkFile has the first generation at its top level.
+type networkFile struct {
+	generationTable
+	Successors []generationTable `toml:"successor,omitempty"`
+}
+
+type generationTable struct {
+	Name    string           `toml:"name,omitempty"`
+	Start   string           `toml:"start,omitempty"`
+	Tally   collectorTable   `toml:"tally"`
+	Keepers []collectorTable `toml:"keeper"`
+	// Endorsements maps the names of the preceding generation's collectors to signatures in hexadecimal.
+	Endorsements map[string]string `toml:"endorsements,omitempty"`
+}
+
+type collectorTable struct {
+	Name      string             `toml:"name"`
+	Address   string             `toml:"address"`
+	PublicKey identity.PublicKey `toml:"public_key"`
+}
+
+// LoadNetwork reads a network file. It does not verify endorsements: the operator who installs a file trusts it.
+func LoadNetwork(path string) (network.Chain, error) {
+	var file networkFile
+	if err := textfile.DecodeTOML(path, &file); err != nil {
+		return nil, err
+	}
+	first, err := file.buildGeneration(nil)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	chain := network.Chain{first}
+	for index, table := range file.Successors {
+		successor, err := table.buildGeneration(chain.Latest())
+		if err == nil {
+			chain, err = chain.Append(successor)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: successor %d: %w", path, index+1, err)
+		}
+	}
+	return chain, nil
+}
+
+func (t *generationTable) buildGeneration(previous *network.Generation) (*network.Generation, error) {
+	generation := &network.Generation{Name: t.Name, Tally: network.Collector(t.Tally)}
+	for _, keeper := range t.Keepers {
+		generation.Keepers = append(generation.Keepers, network.Collector(keeper))
+	}
+	if t.Start != "" || previous != nil {
+		start, err := ParseStart(t.Start)
+		if err != nil {
+			return nil, fmt.Errorf("start: %w", err)
+		}
+		generation.Start = start.Unix()
+	}
+	var endorsers []network.Collector
+	if previous != nil {
+		generation.Name, generation.Previous = cmp.Or(t.Name, previous.Name), previous.Digest()
+		endorsers = previous.ListCollectors()
+		generation.Endorsements = make([][]byte, len(endorsers))
+	}
+	for name, text := range t.Endorsements {
+		index := slices.IndexFunc(endorsers, func(endorser network.Collector) bool { return endorser.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("endorsements: %.80q is not a collector of the preceding generation", name)
+		}
+		signature, err := hex.DecodeString(text)
+		if err != nil {
+			return nil, fmt.Errorf("endorsements: signature of %q: %w", name, err)
+		}
+		generation.Endorsements[index] = signature
+	}
+	return generation, ValidateGeneration(generation)
+}
+
+// ParseStart parses the start of a generation: an RFC 3339 time in whole seconds, or a date, which means 00:00 UTC.
+func ParseStart(text string) (time.Time, error) {
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if start, err := time.Parse(layout, strings.Replace(strings.ToUpper(text), " ", "T", 1)); err == nil && start.Nanosecond() == 0 {
+			return start.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf(`%.40q is not a time such as "2027-01-06T00:00:00Z" or a date such as "2027-01-06"`, text)
+}
+
+// ValidateGeneration adds the rules for names and addresses in a file to Generation.Validate.
+func ValidateGeneration(generation *network.Generation) error {
+	if err := textfile.ValidateName(generation.Name, maxNameBytes); err != nil {
+		return fmt.Errorf("name %w", err)
+	}
+	if generation.Tally == (network.Collector{}) {
+		return errors.New("tally is missing")
+	}
+	if err := generation.Validate(); err != nil {
+		return err
+	}
+	for _, collector := range generation.ListCollectors() {
+		if err := ValidateCollector(collector); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ValidateCollector checks the name and the address of a collector.
+func ValidateCollector(collector network.Collector) error {
+	if err := textfile.ValidateName(collector.Name, maxNameBytes); err != nil {
+		return fmt.Errorf("collector name %w", err)
+	}
+	if _, err := parseAddress(collector.Address); err != nil {
+		return fmt.Errorf("address of %q %w", collector.Name, err)
+	}
+	return nil
+}
+
+// WriteNetwork stores chain at path, replacing any file there.
+func WriteNetwork(path string, chain network.Chain) error {
+	text, err := EncodeNetwork(chain)
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(path, text)
+}
+
+// EncodeNetwork returns the text of a network file that LoadNetwork reads as chain.
+func EncodeNetwork(chain network.Chain) ([]byte, error) {
+	var tables []generationTable
+	for index, generation := range chain {
+		if err := ValidateGeneration(generation); err != nil {
+			return nil, err
+		}
+		table := generationTable{Name: generation.Name, Tally: collectorTable(generation.Tally), Endorsements: map[string]string{}}
+		if generation.Start != 0 {
+			table.Start = FormatStart(generation)
+		}
+		for _, keeper := range generation.Keepers {
+			table.Keepers = append(table.Keepers, collectorTable(keeper))
+		}
+		for endorserIndex, signature := range generation.Endorsements {
+			if index > 0 && len(signature) > 0 {
+				table.Endorsements[chain[index-1].ListCollectors()[endorserIndex].Name] = hex.EncodeToString(signature)
+			}
+		}
+		tables = append(tables, table)
+	}
+	return toml.Marshal(networkFile{tables[0], tables[1:]})
+}
+
+// FormatStart returns the start of a generation in RFC 3339 form.
+func FormatStart(generation *network.Generation) string {
+	return time.Unix(generation.Start, 0).UTC().Format(time.RFC3339)
+}
+
+// CountCommonGenerations returns the length of the longest common prefix of two chains, ignoring addresses,
+// collector names and endorsements.
+func CountCommonGenerations(a, b network.Chain) int {
+	count := 0
+	for count < min(len(a), len(b)) && a[count].Digest() == b[count].Digest() {
+		count++
+	}
+	return count
+}
+
+// CheckHistory returns an error if replacement changes or omits a generation of installed that has started.
+// The results of that generation would no longer verify.
+func CheckHistory(installed, replacement network.Chain, now time.Time) error {
+	commonCount := CountCommonGenerations(installed, replacement)
+	if commonCount == 0 || commonCount < len(installed) && installed[commonCount].Start <= now.Unix() {
+		return fmt.Errorf("the file changes or omits generation %d, which has started: change collectors with kalcount network propose", commonCount+1)
+	}
+	return nil
+}
+
+// CheckMembership returns an error unless some generation lists key in the role of a collector.
+func (c *Config) CheckMembership(chain network.Chain, key identity.PublicKey) error {
+	if c.Role == Relay {
+		return nil
+	}
+	for _, generation := range chain {
+		if c.Role == Tally && generation.Tally.PublicKey == key || c.Role == Keeper && generation.FindKeeper(key) >= 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("network file does not list the public key %s of %s as a %s", key, c.IdentityKey, c.Role)
+}
