@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
+)
+
+type resultsFlags struct {
+	url, networkPath, round, from, to, format string
+	statistics                                []string
+	verifyFully                               bool
+}
+
+func newResultsCommand() *cobra.Command {
+	var options resultsFlags
+	command := &cobra.Command{
+		Use:   "results --url URL --network FILE [--round ID | --from DATE --to DATE]",
+		Short: "Fetch, verify and print totals",
+		Long: `Fetch results from the tally or a keeper, verify them against the collectors that the network file
+pins, and print their totals. The default is the latest published round.
+
+--from and --to print a time series with a row for each round that has no result. A series is read
+from summaries that a majority of the keepers have signed, unless --verify-full is set.`,
+		Example: `  kalcount results --url https://tally.example.org --network network.toml
+  kalcount results --url https://tally.example.org --network network.toml --round 20270106T000000Z --format json
+  kalcount results --url https://tally.example.org --network network.toml \
+      --from 2027-01-01 --to 2027-01-31 --statistic exit_bytes,guard_clients --format csv`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return options.printResults(command.Context(), command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.url, "url", "", "`URL` of the public HTTP API of the tally or a keeper")
+	flags.StringVar(&options.round, "round", "", "round `ID`, such as 20270106T000000Z")
+	flags.StringVar(&options.from, "from", "", "first `DATE` (UTC) of a series, such as 2027-01-06, or a time or round ID (default: the first round)")
+	flags.StringVar(&options.to, "to", "", "last `DATE` of a series, inclusive (default: now)")
+	flags.StringVar(&options.format, "format", "table", "output format: table, csv or json")
+	flags.StringSliceVar(&options.statistics, "statistic", nil, "print only these statistics, with all their bins (comma-separated `NAMES`)")
+	flags.BoolVar(&options.verifyFully, "verify-full", false, "verify the whole result of each round of a series, which downloads much more")
+	addNetworkFlag(command, &options.networkPath)
+	cobra.CheckErr(command.MarkFlagRequired("url"))
+	command.MarkFlagsMutuallyExclusive("round", "from")
+	command.MarkFlagsMutuallyExclusive("round", "to")
+	return command
+}
+
+func (f *resultsFlags) printResults(ctx context.Context, output io.Writer) error {
+	format, err := results.ParseFormat(f.format)
+	if err != nil {
+		return err
+	}
+	chain, err := config.LoadNetwork(f.networkPath)
+	if err != nil {
+		return err
+	}
+	client, err := results.NewClient(f.url, chain)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if f.from != "" || f.to != "" {
+		return f.printSeries(ctx, client, output, format)
+	}
+	view, err := f.fetchRound(ctx, client)
+	if err != nil {
+		return err
+	}
+	for _, name := range f.statistics {
+		if view.FindStatistic(name) == nil {
+			var names []string
+			for _, statistic := range view.Statistics {
+				names = append(names, statistic.Name)
+			}
+			return fmt.Errorf("round %s has no statistic %q, expected one of %s", view.Round.ID, name, strings.Join(names, ", "))
+		}
+	}
+	view.KeepStatistics(f.statistics)
+	return view.Write(output, format, len(f.statistics) > 0)
+}
+
+func (f *resultsFlags) fetchRound(ctx context.Context, client *results.Client) (*results.View, error) {
+	if f.round == "" {
+		return client.FetchLatestResult(ctx)
+	}
+	id, err := protocol.ParseRoundID(f.round)
+	if err != nil {
+		return nil, err
+	}
+	view, err := client.FetchResult(ctx, id)
+	return view, client.ExplainError(ctx, id, err)
+}
+
+func (f *resultsFlags) printSeries(ctx context.Context, client *results.Client, output io.Writer, format results.Format) error {
+	from, _, err := parsePeriod("--from", f.from)
+	if err != nil {
+		return err
+	}
+	_, to, err := parsePeriod("--to", f.to)
+	if err != nil {
+		return err
+	}
+	if !to.IsZero() && !from.Before(to) {
+		return fmt.Errorf("--from %s is after --to %s", f.from, f.to)
+	}
+	return client.WriteSeries(ctx, output, results.SeriesOptions{From: from, To: to, Format: format, Statistics: f.statistics, VerifyFully: f.verifyFully})
+}
+
+// parsePeriod returns the day or the second [start, end) that text names, and zero times for "".
+func parsePeriod(flagName, text string) (start, end time.Time, err error) {
+	if text == "" {
+		return start, end, nil
+	}
+	if start, err := time.Parse(time.DateOnly, text); err == nil {
+		return start, start.AddDate(0, 0, 1), nil
+	}
+	if id, err := protocol.ParseRoundID(text); err == nil {
+		return id.Time(), id.Time().Add(time.Second), nil
+	}
+	if start, err := time.Parse(time.RFC3339, text); err == nil {
+		return start.UTC(), start.UTC().Add(time.Second), nil
+	}
+	return start, end, fmt.Errorf("%s is %q, expected a date such as 2027-01-06, an RFC 3339 time or a round ID", flagName, text)
+}

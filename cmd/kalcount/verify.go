@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
+)
+
+const verifiedParts = `Verified  the descriptor, signed by the tally and all %[1]d keepers, and its noise against the privacy budget
+          the included set, proposed by the tally, certified by all %[1]d keepers and large enough to publish
+          the masks, released by all %[1]d keepers for that set, which cancel
+          the totals, recomputed from the signed parts (counters: %[2]d, distinct counts: %[3]d)
+SHA-256   %[4]s
+`
+
+func newVerifyCommand() *cobra.Command {
+	var networkPath string
+	command := &cobra.Command{
+		Use:   "verify --network FILE RESULT_FILE",
+		Short: "Verify a result offline",
+		Long: `Verify every signature in a result against the collectors that the network file pins, and recompute
+its totals. The exit status is 0 only if the result is valid.`,
+		Example: `  curl -o round.result https://tally.example.org/v1/rounds/20270106T000000Z/result
+  kalcount verify --network network.toml round.result`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			chain, err := config.LoadNetwork(networkPath)
+			if err != nil {
+				return err
+			}
+			data, err := readResultFile(arguments[0])
+			if err != nil {
+				return err
+			}
+			view, err := results.VerifyResult(chain, data)
+			if err != nil {
+				return fmt.Errorf("%s does not verify against %s: %w", arguments[0], networkPath, err)
+			}
+			details := fmt.Sprintf(verifiedParts, len(view.Round.Network.Keepers), len(view.Totals.Counters), len(view.Round.Sketches), codec.HashBytes(data))
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n%s%s", arguments[0], view.DescribeRound(), details)
+			return err
+		},
+	}
+	addNetworkFlag(command, &networkPath)
+	return command
+}
+
+func addNetworkFlag(command *cobra.Command, networkPath *string) {
+	command.Flags().StringVar(networkPath, "network", "", "network `FILE` (TOML) that pins the collectors")
+	cobra.CheckErr(command.MarkFlagRequired("network"))
+}
+
+func readResultFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, protocol.MaxResultSize+1))
+	if len(data) > protocol.MaxResultSize {
+		return nil, fmt.Errorf("%s: file is larger than the limit of %d bytes for a result", path, protocol.MaxResultSize)
+	}
+	return data, err
+}

@@ -1,0 +1,221 @@
+package results
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// fetchConcurrency is the number of rounds of a series that are in progress at once.
+	fetchConcurrency = 16
+	requestTimeout   = 5 * time.Minute
+	headerTimeout    = time.Minute
+	// maxRetryDuration limits the sum of the Retry-After delays that one request follows.
+	maxRetryDuration = 30 * time.Second
+	maxListSize      = 128 << 20
+	maxSummarySize   = 32 << 20
+	// maxPreallocation limits the memory that a Content-Length header alone can claim.
+	maxPreallocation = 4 << 20
+)
+
+// ErrNotPublished reports that the collector has no published result for a round.
+var ErrNotPublished = errors.New("not published")
+
+// Client fetches from one collector's public HTTP API, and verifies results and summaries against the pinned
+// collectors. The list of rounds is not signed. A Client is safe for concurrent use.
+type Client struct {
+	baseURL    *url.URL
+	chain      network.Chain
+	httpClient *http.Client
+}
+
+// NewClient returns a client for the collector at baseURL.
+func NewClient(baseURL string, chain network.Chain) (*Client, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+		return nil, fmt.Errorf("URL %q is not of the form http://HOST:PORT or https://HOST", baseURL)
+	}
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: fetchConcurrency,
+		IdleConnTimeout: 10 * time.Second, ResponseHeaderTimeout: headerTimeout,
+	}
+	// Redirects are not followed, so that a collector cannot direct requests at another host.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{parsed, chain, &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: refuseRedirect}}, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// fetch returns the body at path. It retries after status 503, and returns ErrNotPublished for status 404.
+func (c *Client) fetch(ctx context.Context, path string, maxSize int64) ([]byte, error) {
+	address := c.baseURL.JoinPath(path)
+	for waited := time.Duration(0); ; {
+		body, retryAfter, err := c.fetchOnce(ctx, address, maxSize)
+		if waited += retryAfter; retryAfter == 0 || waited > maxRetryDuration {
+			return body, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(err, ctx.Err())
+		case <-time.After(retryAfter):
+		}
+	}
+}
+
+func (c *Client) fetchOnce(ctx context.Context, address *url.URL, maxSize int64) (body []byte, retryAfter time.Duration, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		explanation, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		if response.StatusCode == http.StatusNotFound {
+			return nil, 0, ErrNotPublished
+		}
+		if response.StatusCode == http.StatusServiceUnavailable {
+			seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
+			retryAfter = time.Duration(max(seconds, 1)) * time.Second
+		}
+		if location := response.Header.Get("Location"); location != "" {
+			explanation = []byte("redirect to " + location)
+		}
+		return nil, retryAfter, fmt.Errorf("GET %s: status %d: %q", address.Redacted(), response.StatusCode, bytes.TrimSpace(explanation))
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxPreallocation)+bytes.MinRead))
+	if response.ContentLength <= maxSize {
+		if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxSize+1)); err != nil {
+			return nil, 0, fmt.Errorf("GET %s: %w", address.Redacted(), err)
+		}
+	}
+	if max(response.ContentLength, int64(buffer.Len())) > maxSize {
+		return nil, 0, fmt.Errorf("GET %s: response is larger than the limit of %d bytes", address.Redacted(), maxSize)
+	}
+	return buffer.Bytes(), 0, nil
+}
+
+// ListRounds returns the collector's rounds, oldest first. States and reasons contain only printable characters.
+func (c *Client) ListRounds(ctx context.Context) ([]RoundEntry, error) {
+	body, err := c.fetch(ctx, "v1/rounds", maxListSize)
+	if errors.Is(err, ErrNotPublished) {
+		return nil, fmt.Errorf("%s has no /v1/rounds: expected the public HTTP address of the tally or a keeper", c.baseURL.Redacted())
+	} else if err != nil {
+		return nil, err
+	}
+	var entries []RoundEntry
+	if err := json.Unmarshal(body, &entries); err != nil {
+		return nil, fmt.Errorf("list of rounds: %w", err)
+	}
+	for index, entry := range entries {
+		id := entry.RoundID()
+		if entry.ID != id.String() || entry.End.Unix() <= int64(id) || index > 0 && id <= entries[index-1].RoundID() {
+			return nil, fmt.Errorf("list of rounds: element %d (%.40q) is out of order or has inconsistent times", index, entry.ID)
+		}
+		entries[index] = NewRoundEntry(protocol.Times{ID: id, End: entry.End.Unix()}, replaceUnprintable(entry.State), replaceUnprintable(entry.Reason))
+	}
+	return entries, nil
+}
+
+func replaceUnprintable(text string) string {
+	return strings.Map(func(character rune) rune {
+		if !unicode.IsPrint(character) {
+			return ' '
+		}
+		return character
+	}, text)
+}
+
+// FetchResultBytes returns the encoded result of a round without verifying it, or ErrNotPublished.
+func (c *Client) FetchResultBytes(ctx context.Context, id protocol.RoundID) ([]byte, error) {
+	data, err := c.fetch(ctx, "v1/rounds/"+id.String()+"/result", protocol.MaxResultSize)
+	if err != nil {
+		return nil, fmt.Errorf("round %s: %w", id, err)
+	}
+	return data, nil
+}
+
+// FetchResult verifies the whole result of a round and returns its view, or ErrNotPublished.
+func (c *Client) FetchResult(ctx context.Context, id protocol.RoundID) (*View, error) {
+	data, err := c.FetchResultBytes(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	view, err := VerifyResult(c.chain, data)
+	if err != nil {
+		return nil, fmt.Errorf("result of round %s is invalid: %w", id, err)
+	}
+	return requireRound(view, id)
+}
+
+// FetchSummary verifies the attested summary of a round and returns its view, or ErrNotPublished.
+func (c *Client) FetchSummary(ctx context.Context, id protocol.RoundID) (*View, error) {
+	data, err := c.fetch(ctx, "v1/rounds/"+id.String()+"/summary", maxSummarySize)
+	if err != nil {
+		return nil, fmt.Errorf("round %s: %w", id, err)
+	}
+	attested := new(protocol.AttestedSummary)
+	if err := codec.Decode(data, attested); err != nil {
+		return nil, fmt.Errorf("summary of round %s is invalid: %w", id, err)
+	}
+	round, summary, err := protocol.VerifySummary(c.chain, attested)
+	if err != nil {
+		return nil, fmt.Errorf("summary of round %s is invalid: %w", id, err)
+	}
+	return requireRound(NewView(round, &summary.Totals), id)
+}
+
+func requireRound(view *View, expected protocol.RoundID) (*View, error) {
+	if view.Round.ID != expected {
+		return nil, fmt.Errorf("collector returned round %s, expected round %s", view.Round.ID, expected)
+	}
+	return view, nil
+}
+
+// FetchLatestResult is FetchResult for the last round that the collector lists as published.
+func (c *Client) FetchLatestResult(ctx context.Context) (*View, error) {
+	entries, err := c.ListRounds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range slices.Backward(entries) {
+		if entry.State == StatePublished {
+			return c.FetchResult(ctx, entry.RoundID())
+		}
+	}
+	return nil, fmt.Errorf("the collector has %w any of its %d rounds yet", ErrNotPublished, len(entries))
+}
+
+// ExplainError adds the listed state and reason of round id to an ErrNotPublished. It returns other errors unchanged.
+func (c *Client) ExplainError(ctx context.Context, id protocol.RoundID, err error) error {
+	if !errors.Is(err, ErrNotPublished) {
+		return err
+	}
+	entries, listErr := c.ListRounds(ctx)
+	if listErr != nil {
+		return errors.Join(err, listErr)
+	}
+	if index := slices.IndexFunc(entries, func(entry RoundEntry) bool { return entry.RoundID() == id }); index >= 0 {
+		return fmt.Errorf("%w (%s): %s", err, entries[index].State, entries[index].ExplainAbsence())
+	}
+	return fmt.Errorf("%w: the collector lists no such round", err)
+}

@@ -1,0 +1,68 @@
+package results
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// Document is the content of totals.json. No list is nil.
+type Document struct {
+	Round string    `json:"round"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// Epsilon and Delta are the budget of the counters. TotalEpsilon adds that of the distinct counts.
+	Epsilon      float64            `json:"epsilon"`
+	Delta        float64            `json:"delta"`
+	TotalEpsilon float64            `json:"total_epsilon"`
+	Included     []string           `json:"included"`
+	Excluded     []Exclusion        `json:"excluded"`
+	Coverage     DocumentCoverage   `json:"coverage"`
+	Counters     []DocumentCounter  `json:"counters"`
+	Distinct     []DocumentDistinct `json:"distinct"`
+}
+
+// DocumentCoverage holds the included share of each role's weight.
+type DocumentCoverage struct {
+	Guard float64 `json:"guard"`
+	Exit  float64 `json:"exit"`
+}
+
+// DocumentCounter is one bin of a statistic. Value is not clamped to zero.
+type DocumentCounter struct {
+	Statistic string  `json:"statistic"`
+	Bin       string  `json:"bin"`
+	Value     int64   `json:"value"`
+	Sigma     float64 `json:"sigma"`
+}
+
+// DocumentDistinct is a distinct count. If Saturated is set, Estimate is a lower bound.
+type DocumentDistinct struct {
+	Statistic     string  `json:"statistic"`
+	Estimate      float64 `json:"estimate"`
+	StandardError float64 `json:"standard_error"`
+	Saturated     bool    `json:"saturated"`
+}
+
+// BuildDocument returns the content of totals.json. It requires v.Result.
+func (v *View) BuildDocument() *Document {
+	budget := v.Round.Measurement.Privacy
+	document := &Document{
+		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.EndTime(),
+		Epsilon: budget.Epsilon.Float(), Delta: budget.Delta.Float(), TotalEpsilon: v.ComputeTotalEpsilon(),
+		Coverage: DocumentCoverage{v.ComputeCoverage(roster.Guard), v.ComputeCoverage(roster.Exit)},
+		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{},
+	}
+	document.Included, document.Excluded = v.ListRelays()
+	for _, statistic := range v.Statistics {
+		if statistic.Kind != KindCounter {
+			document.Distinct = append(document.Distinct,
+				DocumentDistinct{statistic.Name, float64(statistic.Values[0]), statistic.Sigma, statistic.Kind == KindLowerBound})
+			continue
+		}
+		for index, bin := range statistic.ListBins() {
+			document.Counters = append(document.Counters, DocumentCounter{statistic.Name, bin, statistic.Values[index], statistic.Sigma})
+		}
+	}
+	return document
+}

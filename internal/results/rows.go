@@ -1,0 +1,158 @@
+package results
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// Format is an output format.
+type Format string
+
+// The values of Format.
+const (
+	FormatTable Format = "table"
+	FormatCSV   Format = "csv"
+	FormatJSON  Format = "json"
+)
+
+// ParseFormat parses the name of a format.
+func ParseFormat(text string) (Format, error) {
+	if format := Format(text); format == FormatTable || format == FormatCSV || format == FormatJSON {
+		return format, nil
+	}
+	return "", fmt.Errorf("format is %q, expected table, csv or json", text)
+}
+
+// rowEncoder produces the rows of a time series. Its methods are safe for concurrent use.
+type rowEncoder interface {
+	// getFraming returns the text before and after all rows, and the separator. Each appended row starts with the
+	// separator, which the caller omits from the first.
+	getFraming() (header, separator, footer string)
+	appendRound(text []byte, view *View) []byte
+	appendMissing(text []byte, entry RoundEntry) []byte
+}
+
+func newRowEncoder(format Format, showsAllBins bool) rowEncoder {
+	switch format {
+	case FormatCSV:
+		return csvEncoder
+	case FormatJSON:
+		return jsonEncoder
+	}
+	return tableEncoder{showsAllBins: showsAllBins}
+}
+
+// Write writes one round: the table, or the content of totals.csv or totals.json. It requires v.Result. Unless
+// showsAllBins is set, the table has only the largest bins of a statistic with many.
+func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
+	switch format {
+	case FormatJSON:
+		return json.NewEncoder(output).Encode(v.BuildDocument())
+	case FormatCSV:
+		header, _, _ := csvEncoder.getFraming()
+		_, err := output.Write(csvEncoder.appendRound([]byte(header), v))
+		return err
+	}
+	return v.writeTable(output, showsAllBins)
+}
+
+// tidyEncoder writes the same columns as CSV or as JSON objects. A decade has 7 million rows, so it encodes the
+// cells that a statistic's rows share once, and appends only bin and values per row.
+type tidyEncoder struct {
+	header, separator, footer string
+	// labels has the text before each of the 11 cells, and then the end of the row.
+	labels [12]string
+	// null is the cell of an absent number.
+	null         string
+	appendQuoted func(text []byte, cell string) []byte
+}
+
+var csvEncoder = &tidyEncoder{
+	header:       "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason\n",
+	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
+	appendQuoted: appendCSVCell,
+}
+
+var jsonEncoder = &tidyEncoder{
+	header: "[", separator: ",", footer: "\n]\n", null: "null",
+	labels: [...]string{",\n" + `{"round":`, `,"start":`, `,"statistic":`, `,"bin":`, `,"value":`, `,"sigma":`,
+		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, "}"},
+	appendQuoted: appendJSONString,
+}
+
+func (e *tidyEncoder) getFraming() (header, separator, footer string) {
+	return e.header, e.separator, e.footer
+}
+
+// appendCells appends text cells from the column with index firstColumn on, and the label that follows them.
+func (e *tidyEncoder) appendCells(text []byte, firstColumn int, cells ...string) []byte {
+	for index, cell := range cells {
+		text = e.appendQuoted(append(text, e.labels[firstColumn+index]...), cell)
+	}
+	return append(text, e.labels[firstColumn+len(cells)]...)
+}
+
+func (e *tidyEncoder) appendRound(text []byte, view *View) []byte {
+	id, start := view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339)
+	for _, statistic := range view.Statistics {
+		beforeBin := e.appendCells(nil, 0, id, start, statistic.Name)
+		afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
+		afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, "")
+		for index, bin := range statistic.ListBins() {
+			value := statistic.Values[index]
+			text = append(e.appendQuoted(append(text, beforeBin...), bin), e.labels[4]...)
+			text = append(strconv.AppendInt(text, value, 10), afterValue...)
+			if estimate, ok := statistic.Scale(value); ok {
+				text = strconv.AppendFloat(text, estimate, 'f', -1, 64)
+			} else {
+				text = append(text, e.null...)
+			}
+			text = append(text, afterEstimate...)
+		}
+	}
+	return text
+}
+
+func (e *tidyEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
+	text = append(e.appendCells(text, 0, entry.ID, entry.Start.Format(time.RFC3339), "", ""), e.null...)
+	for _, label := range e.labels[5:8] {
+		text = append(append(text, label...), e.null...)
+	}
+	return e.appendCells(text, 8, string(KindMissing), entry.State, entry.ExplainAbsence())
+}
+
+func formatFloat(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+
+// isPlain reports whether cell needs no quoting or escaping in CSV, JSON or a spreadsheet.
+func isPlain(cell string) bool {
+	for _, character := range []byte(cell) {
+		if (character < '0' || character > '9') && (character < 'a' || character > 'z') && character != '_' {
+			return false
+		}
+	}
+	return true
+}
+
+func appendCSVCell(text []byte, cell string) []byte {
+	if isPlain(cell) {
+		return append(text, cell...)
+	}
+	buffer := bytes.NewBuffer(text)
+	_ = csv.NewWriter(buffer).WriteAll([][]string{{textfile.EscapeCSVCell(cell)}}) // A bytes.Buffer cannot fail.
+	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
+}
+
+func appendJSONString(text []byte, cell string) []byte {
+	if isPlain(cell) {
+		return append(append(append(text, '"'), cell...), '"')
+	}
+	quoted, _ := json.Marshal(cell) // Every string has an encoding.
+	return append(text, quoted...)
+}

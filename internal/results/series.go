@@ -1,0 +1,132 @@
+package results
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// SeriesOptions selects the rows of a time series.
+type SeriesOptions struct {
+	// The series has the rounds that start in [From, To). A zero From is the first round, and a zero To is now.
+	From, To time.Time
+	Format   Format
+	// Statistics names the statistics and distinct counts to print. If it is empty, all are printed.
+	Statistics []string
+	// VerifyFully fetches and verifies whole results, which gives a guarantee that rests on the signatures of all
+	// collectors instead of a majority of keepers. It is off by default because a result grows with the roster and a
+	// summary does not. Turn it on for an audit. See journal/results-from-summaries.md.
+	VerifyFully bool
+}
+
+// seriesChunk is the text of one round.
+type seriesChunk struct {
+	text []byte
+	// statistics is the selected statistics of a published round.
+	statistics []Statistic
+}
+
+// WriteSeries writes one row per value of each published round, and one row for each round without a result. Memory
+// does not grow with the range. After an error, output ends before the round that failed.
+func (c *Client) WriteSeries(ctx context.Context, output io.Writer, options SeriesOptions) error {
+	entries, err := c.ListRounds(ctx)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	if options.To.IsZero() {
+		options.To = now
+	}
+	if options.From.IsZero() {
+		options.From = options.To
+		if len(entries) > 0 {
+			options.From = entries[0].Start
+		}
+	}
+	encoder := newRowEncoder(options.Format, len(options.Statistics) > 0)
+	buffers := sync.Pool{New: func() any { return new(seriesChunk) }}
+	// pending holds the rounds in progress in output order. Its capacity limits their number.
+	pending := make(chan chan *seriesChunk, fetchConcurrency-1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(pending)
+		for entry := range FillTimeline(entries, options.From, options.To, now) {
+			done := make(chan *seriesChunk, 1)
+			select {
+			case pending <- done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			group.Go(func() error {
+				defer close(done)
+				chunk := buffers.Get().(*seriesChunk)
+				if err := c.encodeRound(ctx, entry, options, encoder, chunk); err != nil {
+					return err
+				}
+				done <- chunk
+				return nil
+			})
+		}
+		return nil
+	})
+	group.Go(func() error { return writeChunks(output, pending, &buffers, encoder, options.Statistics) })
+	return group.Wait()
+}
+
+func (c *Client) encodeRound(ctx context.Context, entry RoundEntry, options SeriesOptions, encoder rowEncoder, chunk *seriesChunk) error {
+	if entry.State != StatePublished {
+		*chunk = seriesChunk{text: encoder.appendMissing(chunk.text[:0], entry)}
+		return nil
+	}
+	fetchView := c.FetchSummary
+	if options.VerifyFully {
+		fetchView = c.FetchResult
+	}
+	view, err := fetchView(ctx, entry.RoundID())
+	if err != nil {
+		return err
+	}
+	view.KeepStatistics(options.Statistics)
+	*chunk = seriesChunk{encoder.appendRound(chunk.text[:0], view), view.Statistics}
+	for _, name := range options.Statistics {
+		if view.FindStatistic(name) == nil {
+			entry.Reason = name + " is not in this round's measurement"
+			chunk.text = encoder.appendMissing(chunk.text, entry)
+		}
+	}
+	return nil
+}
+
+func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sync.Pool, encoder rowEncoder, names []string) error {
+	header, separator, footer := encoder.getFraming()
+	if _, err := io.WriteString(output, header); err != nil {
+		return err
+	}
+	isFound, hasResult := map[string]bool{}, false
+	skippedCount := len(separator)
+	for done := range pending {
+		chunk, ok := <-done
+		if !ok {
+			return nil // The goroutine of that round returns the error.
+		}
+		if _, err := output.Write(chunk.text[skippedCount:]); err != nil {
+			return err
+		}
+		skippedCount, hasResult = 0, hasResult || chunk.statistics != nil
+		for _, statistic := range chunk.statistics {
+			isFound[statistic.Name] = true
+		}
+		buffers.Put(chunk)
+	}
+	for _, name := range names {
+		if hasResult && !isFound[name] {
+			return fmt.Errorf("no published round in the range has the statistic %q", name)
+		}
+	}
+	_, err := io.WriteString(output, footer)
+	return err
+}

@@ -1,0 +1,102 @@
+package results
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+const (
+	// maxTableBinCount is the number of bins of one statistic that a table shows by default.
+	maxTableBinCount   = 12
+	maxTableRelayCount = 10
+	// Columns have fixed widths, because a series is written before its last row is known.
+	tableRowLayout = "%-50s %20s %14s %9s | %15s  %s"
+	tableLegend    = `
+TOTAL is the exact sum over the included relays, with noise of standard deviation SIGMA; a distinct count is an estimate.
+SCALED ESTIMATE is TOTAL / COVERAGE: an extrapolation to the excluded relays, not a measurement.
+`
+)
+
+// tableEncoder writes the rows of a series, and those of a single round, for a terminal.
+type tableEncoder struct {
+	showsAllBins bool
+	omitsRound   bool
+}
+
+func (e tableEncoder) appendRow(text []byte, round string, cells ...any) []byte {
+	if !e.omitsRound {
+		text = fmt.Appendf(text, "%-18s", round)
+	}
+	return append(append(text, strings.TrimRight(fmt.Sprintf(tableRowLayout, cells...), " ")...), '\n')
+}
+
+func (e tableEncoder) getFraming() (header, separator, footer string) {
+	return string(e.appendRow(nil, "ROUND", "STATISTIC", "TOTAL", "SIGMA", "COVERAGE", "SCALED ESTIMATE", "")), "", tableLegend
+}
+
+func (e tableEncoder) appendRound(text []byte, view *View) []byte {
+	id := view.Round.ID.String()
+	for _, statistic := range view.Statistics {
+		bins, limit := statistic.ListBins(), maxTableBinCount
+		if e.showsAllBins {
+			limit = len(bins)
+		}
+		sigma, coverage := FormatInteger(int64(math.Ceil(statistic.Sigma))), FormatPercent(statistic.Coverage)
+		for _, index := range statistic.SelectLargestBins(limit) {
+			value, scaled, note := statistic.Values[index], "", ""
+			if estimate, ok := statistic.Scale(value); ok {
+				scaled = FormatQuantity(estimate, statistic.SumsBytes())
+			}
+			if statistic.Kind == KindLowerBound {
+				note = "lower bound: the sketch is saturated"
+			} else if statistic.IsLostInNoise(value) {
+				note = "lost in the noise"
+			}
+			text = e.appendRow(text, id, statistic.Name+" "+bins[index], FormatInteger(value), sigma, coverage, scaled, note)
+		}
+		if omittedCount := len(bins) - limit; omittedCount > 0 {
+			text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", statistic.Name, omittedCount), "", "", "", "", "select with --statistic")
+		}
+	}
+	return text
+}
+
+func (tableEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
+	return fmt.Appendf(text, "%-18sno result (%s): %s\n", entry.ID, entry.State, entry.ExplainAbsence())
+}
+
+func (v *View) writeTable(output io.Writer, showsAllBins bool) error {
+	encoder := tableEncoder{showsAllBins: showsAllBins, omitsRound: true}
+	header, _, footer := encoder.getFraming()
+	_, err := fmt.Fprintf(output, "%s\n%s%s%s", v.DescribeRound(), header, encoder.appendRound(nil, v), footer)
+	return err
+}
+
+// DescribeRound returns a few lines on the round's times, privacy budget and relays. It requires v.Result.
+func (v *View) DescribeRound() string {
+	var text strings.Builder
+	budget := v.Round.Measurement.Privacy
+	fmt.Fprintf(&text, "Round     %s of %s, %s to %s\n", v.Round.ID, v.Round.Network.Name,
+		v.Round.ID.Time().Format(time.RFC3339), v.Round.Times.EndTime().Format(time.RFC3339))
+	fmt.Fprintf(&text, "Privacy   epsilon %g and delta %g for the counters; epsilon %g with the distinct counts\n",
+		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
+	fmt.Fprintf(&text, "Included  %d of %d relays: %s of the guard weight, %s of the exit weight\n", v.Totals.IncludedCount,
+		v.Totals.RelayCount, FormatPercent(v.ComputeCoverage(roster.Guard)), FormatPercent(v.ComputeCoverage(roster.Exit)))
+	_, excluded := v.ListRelays()
+	var names []string
+	for _, exclusion := range excluded[:min(len(excluded), maxTableRelayCount)] {
+		names = append(names, fmt.Sprintf("%s (%s)", exclusion.Relay, exclusion.Reason))
+	}
+	if len(excluded) > len(names) {
+		names = append(names, fmt.Sprintf("and %d more", len(excluded)-len(names)))
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(&text, "Excluded  %s\n", strings.Join(names, ", "))
+	}
+	return text.String()
+}

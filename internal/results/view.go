@@ -1,0 +1,228 @@
+// Package results turns verified results and summaries into tables, CSV and JSON, and fetches and verifies them
+// from a collector's public HTTP API.
+package results
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/sketch"
+)
+
+const (
+	// ConfidenceSigmas is the half-width of a 95% confidence interval, in standard deviations.
+	ConfidenceSigmas = 1.96
+	// NoiseSigmas is the threshold below which a value is lost in the noise. Of 2,000 empty bins about 3 exceed it
+	// by chance, whereas 50 would exceed ConfidenceSigmas.
+	NoiseSigmas = 3
+)
+
+// Kind says how a value was obtained.
+type Kind string
+
+// The values of Kind.
+const (
+	// KindCounter is the exact sum of the included relays' counts and noise.
+	KindCounter Kind = "counter"
+	// KindDistinct is an estimate of a distinct count.
+	KindDistinct Kind = "distinct"
+	// KindLowerBound is the lower bound that a saturated sketch gives.
+	KindLowerBound Kind = "lower_bound"
+	// KindMissing marks the row of a round without a result.
+	KindMissing Kind = "missing"
+)
+
+// Statistic holds the values of one statistic or distinct count in one round.
+type Statistic struct {
+	Name string
+	Kind Kind
+	// Values has one element per bin. A distinct count has one, rounded to an integer.
+	Values []int64
+	// Sigma is the standard deviation of the error of each value, and 0 for KindLowerBound.
+	Sigma float64
+	// Coverage is the included share of the weight of the relays that see the statistic's events.
+	Coverage float64
+	// Exactly one of Counter and Distinct is set.
+	Counter  *measurement.Statistic
+	Distinct *measurement.Distinct
+}
+
+// ListBins returns the name of each value.
+func (s *Statistic) ListBins() []string {
+	if s.Counter == nil {
+		return []string{""}
+	}
+	return s.Counter.BinNames()
+}
+
+// SumsBytes reports whether the names of the summed fields indicate that the values are in bytes.
+func (s *Statistic) SumsBytes() bool {
+	return s.Counter != nil && len(s.Counter.Sum) > 0 &&
+		!slices.ContainsFunc(s.Counter.Sum, func(field string) bool { return !strings.Contains(field, "bytes") })
+}
+
+// IsLostInNoise reports whether value cannot be distinguished from zero.
+func (s *Statistic) IsLostInNoise(value int64) bool { return float64(value) < NoiseSigmas*s.Sigma }
+
+// Scale extrapolates value to the excluded relays, on the assumption that their traffic is proportional to their
+// weight. ok is false for a distinct count, which is not linear in the set of relays, and if Coverage is 0.
+func (s *Statistic) Scale(value int64) (estimate float64, ok bool) {
+	if s.Kind != KindCounter || s.Coverage == 0 {
+		return 0, false
+	}
+	return math.Round(float64(value) / s.Coverage), true
+}
+
+// SelectLargestBins returns the indexes of the limit largest values, largest first. If there are no more than
+// limit bins, it returns all in their own order.
+func (s *Statistic) SelectLargestBins(limit int) []int {
+	indexes := make([]int, len(s.Values))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	if len(indexes) <= limit {
+		return indexes
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(s.Values[b], s.Values[a]), a-b) })
+	return indexes[:limit]
+}
+
+// View is the readable form of a published round.
+type View struct {
+	Round  *protocol.Round
+	Totals *protocol.Totals
+	// Result is nil in the view of a summary.
+	Result *protocol.Result
+	// Statistics lists the measurement's statistics and then its distinct counts.
+	Statistics []Statistic
+}
+
+// NewView returns the view of totals, which must have the shape of round.
+func NewView(round *protocol.Round, totals *protocol.Totals) *View {
+	view := &View{Round: round, Totals: totals}
+	counters := totals.Counters
+	for index := range round.Measurement.Statistics {
+		counter := &round.Measurement.Statistics[index]
+		binCount := counter.BinCount()
+		view.Statistics = append(view.Statistics, Statistic{
+			Name: counter.Name, Kind: KindCounter, Values: counters[:binCount], Counter: counter,
+			Sigma: round.Noise.Sigma(index, totals.IncludedCount), Coverage: view.ComputeCoverage(counter.Role),
+		})
+		counters = counters[binCount:]
+	}
+	for index := range round.Measurement.Distincts {
+		distinct := &round.Measurement.Distincts[index]
+		estimate := sketch.EstimateDistinct(totals.SketchOneCounts[index], distinct.Bits,
+			round.Sketches[index].SampleRate, round.Noise.FlipThresholds[index], totals.IncludedCount)
+		kind := KindDistinct
+		if estimate.Saturated {
+			kind = KindLowerBound
+		}
+		view.Statistics = append(view.Statistics, Statistic{
+			Name: distinct.Name, Kind: kind, Values: []int64{int64(math.Round(estimate.Value))}, Distinct: distinct,
+			Sigma: estimate.StandardError, Coverage: view.ComputeCoverage(distinct.Role),
+		})
+	}
+	return view
+}
+
+func newResultView(round *protocol.Round, result *protocol.Result) *View {
+	view := NewView(round, &result.Totals)
+	view.Result = result
+	return view
+}
+
+// VerifyResult verifies an encoded result against chain and returns its view.
+func VerifyResult(chain network.Chain, data []byte) (*View, error) {
+	round, result, err := protocol.VerifyResult(chain, data)
+	if err != nil {
+		return nil, err
+	}
+	return newResultView(round, result), nil
+}
+
+// ParseStoredResult returns the view of a result that this node has verified before, without checking signatures.
+func ParseStoredResult(chain network.Chain, data []byte) (*View, error) {
+	result := new(protocol.Result)
+	if err := codec.Decode(data, result); err != nil {
+		return nil, fmt.Errorf("stored result: %w", err)
+	}
+	round, err := protocol.ParseDescriptor(chain, result.Descriptor)
+	if err != nil {
+		return nil, err
+	}
+	if result.Roster == nil || result.Proposal == nil {
+		return nil, errors.New("stored result lacks its roster or proposal")
+	}
+	return newResultView(round, result), nil
+}
+
+// ComputeCoverage returns the included share of the weight of role, or of all relays if role is 0. It is 1 if the
+// roster lists no weight for role.
+func (v *View) ComputeCoverage(role roster.Role) float64 {
+	coverage := v.Totals.All
+	switch role {
+	case roster.Guard:
+		coverage = v.Totals.Guard
+	case roster.Exit:
+		coverage = v.Totals.Exit
+	}
+	if coverage.ListedWeight == 0 {
+		return 1
+	}
+	return float64(coverage.IncludedWeight) / float64(coverage.ListedWeight)
+}
+
+// ComputeTotalEpsilon returns the sum of the counters' epsilon and that of each distinct count.
+func (v *View) ComputeTotalEpsilon() float64 {
+	total := v.Round.Measurement.Privacy.Epsilon.Rat()
+	for _, distinct := range v.Round.Measurement.Distincts {
+		total.Add(total, distinct.Epsilon.Rat())
+	}
+	epsilon, _ := total.Float64()
+	return epsilon
+}
+
+// FindStatistic returns the statistic or distinct count with the given name, or nil.
+func (v *View) FindStatistic(name string) *Statistic {
+	index := slices.IndexFunc(v.Statistics, func(statistic Statistic) bool { return statistic.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &v.Statistics[index]
+}
+
+// KeepStatistics removes the statistics that are not in names. An empty list keeps all.
+func (v *View) KeepStatistics(names []string) {
+	if len(names) > 0 {
+		v.Statistics = slices.DeleteFunc(v.Statistics, func(statistic Statistic) bool { return !slices.Contains(names, statistic.Name) })
+	}
+}
+
+// Exclusion names a relay that is not in a round's total.
+type Exclusion struct {
+	Relay  string `json:"relay"`
+	Reason string `json:"reason"`
+}
+
+// ListRelays returns the included and the excluded relays in roster order. It requires v.Result.
+func (v *View) ListRelays() (included []string, excluded []Exclusion) {
+	included, excluded = make([]string, 0, v.Totals.IncludedCount), []Exclusion{}
+	for index, inclusion := range v.Result.Proposal.Inclusions {
+		if name := v.Result.Roster.Relays[index].Name; inclusion == protocol.Included {
+			included = append(included, name)
+		} else {
+			excluded = append(excluded, Exclusion{name, inclusion.String()})
+		}
+	}
+	return included, excluded
+}

@@ -1,0 +1,113 @@
+package web
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"hash/maphash"
+	"net/http"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
+)
+
+const (
+	typeJSON = "application/json"
+	typeCBOR = "application/cbor"
+	typeCSV  = "text/csv; charset=utf-8"
+)
+
+var hashSeed = maphash.MakeSeed()
+
+func (h *handler) addAPIRoutes() {
+	writeError := func(writer http.ResponseWriter, status int, message string) { http.Error(writer, message, status) }
+	h.addRoute("/v1/rounds", h.resolveRoundList, writeError)
+	h.addRoute("/v1/rounds/{id}/{file}", h.resolveRoundFile, writeError)
+	h.addRoute("/v1/", resolveNothing, writeError)
+}
+
+func resolveNothing(*http.Request) (resource, error) { return resource{}, errNotFound }
+
+// hashValues returns a part of a cache key that changes whenever values do.
+func hashValues[Value comparable](values []Value) string {
+	var hash maphash.Hash
+	hash.SetSeed(hashSeed)
+	for _, value := range values {
+		maphash.WriteComparable(&hash, value)
+	}
+	return fmt.Sprintf("%016x", hash.Sum64())
+}
+
+func convertRounds(rounds []ledger.RoundInfo) []results.RoundEntry {
+	entries := make([]results.RoundEntry, len(rounds))
+	for index, round := range rounds {
+		entries[index] = results.NewRoundEntry(round.Times, string(round.State), round.Reason)
+	}
+	return entries
+}
+
+func (h *handler) resolveRoundList(*http.Request) (resource, error) {
+	rounds, err := h.Ledger.ListRounds()
+	return resource{
+		key: "/v1/rounds " + hashValues(rounds), contentType: typeJSON, cacheControl: cacheNever,
+		build: func() ([]byte, error) { return json.Marshal(convertRounds(rounds)) },
+	}, err
+}
+
+func parseRoundID(text string) (protocol.RoundID, error) {
+	id, err := protocol.ParseRoundID(text)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", errNotFound, err)
+	}
+	return id, nil
+}
+
+func (h *handler) resolveRoundFile(request *http.Request) (resource, error) {
+	id, err := parseRoundID(request.PathValue("id"))
+	if err != nil {
+		return resource{}, err
+	}
+	file := request.PathValue("file")
+	target := resource{key: id.String() + "/" + file, contentType: typeCBOR, cacheControl: cacheForever}
+	switch file {
+	case "result":
+		target.fileName = id.String() + ".result"
+		target.build = func() ([]byte, error) { return h.Ledger.ReadResult(id) }
+	case "summary":
+		target.fileName = id.String() + ".summary"
+		target.build = func() ([]byte, error) {
+			attested, err := h.Ledger.ReadSummary(id)
+			return codec.Encode(attested), err
+		}
+	case "totals.json":
+		target.contentType, target.cacheControl, target.isRendered = typeJSON, cacheOneHour, true
+		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatJSON) }
+	case "totals.csv":
+		target.fileName = id.String() + ".csv"
+		target.contentType, target.cacheControl, target.isRendered = typeCSV, cacheOneHour, true
+		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatCSV) }
+	default:
+		return resource{}, errNotFound
+	}
+	return target, nil
+}
+
+func (h *handler) loadResult(id protocol.RoundID) (*results.View, error) {
+	data, err := h.Ledger.ReadResult(id)
+	if err != nil {
+		return nil, err
+	}
+	return results.ParseStoredResult(h.GetChain(), data)
+}
+
+func (h *handler) renderTotals(id protocol.RoundID, format results.Format) ([]byte, error) {
+	view, err := h.loadResult(id)
+	if err != nil {
+		return nil, err
+	}
+	var buffer bytes.Buffer
+	err = view.Write(&buffer, format, true)
+	return buffer.Bytes(), err
+}

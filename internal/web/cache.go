@@ -1,0 +1,89 @@
+package web
+
+import (
+	"container/list"
+	"sync"
+)
+
+const (
+	maxCacheSize = 16 << 20
+	// entryOverhead approximates the memory of an entry besides its key and data.
+	entryOverhead = 256
+)
+
+// cachedBody is a response body. All requests for it share one copy.
+type cachedBody struct {
+	key  string
+	data []byte
+	// readerCount is the number of responses in progress. idleElement is set if and only if it is 0.
+	readerCount int
+	idleElement *list.Element
+}
+
+func (b *cachedBody) getSize() int { return len(b.key) + cap(b.data) + entryOverhead }
+
+// bodyCache is a least-recently-used cache that never evicts a body while it is being sent, so that its size also
+// covers the memory that slow clients hold. If callers test isFull before insert, the size exceeds maxSize by at
+// most one body per concurrent caller.
+type bodyCache struct {
+	mutex   sync.Mutex
+	bodies  map[string]*cachedBody
+	idle    list.List
+	size    int
+	maxSize int
+}
+
+func newBodyCache(maxSize int) *bodyCache {
+	return &bodyCache{bodies: map[string]*cachedBody{}, maxSize: maxSize}
+}
+
+// acquire pins and returns the body with the given key, or returns nil.
+func (c *bodyCache) acquire(key string) *cachedBody {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	body := c.bodies[key]
+	if body == nil {
+		return nil
+	}
+	if body.readerCount++; body.idleElement != nil {
+		c.idle.Remove(body.idleElement)
+		body.idleElement = nil
+	}
+	return body
+}
+
+// insert adds and pins a body. The cache must not hold key.
+func (c *bodyCache) insert(key string, data []byte) *cachedBody {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	body := &cachedBody{key: key, data: data, readerCount: 1}
+	c.bodies[key] = body
+	c.size += body.getSize()
+	c.evictIdle()
+	return body
+}
+
+// release undoes one acquire or insert.
+func (c *bodyCache) release(body *cachedBody) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if body.readerCount--; body.readerCount == 0 {
+		body.idleElement = c.idle.PushBack(body)
+		c.evictIdle()
+	}
+}
+
+// isFull reports whether the pinned bodies alone exceed maxSize.
+func (c *bodyCache) isFull() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.size > c.maxSize
+}
+
+func (c *bodyCache) evictIdle() {
+	for c.size > c.maxSize && c.idle.Len() > 0 {
+		body := c.idle.Remove(c.idle.Front()).(*cachedBody)
+		delete(c.bodies, body.key)
+		c.size -= body.getSize()
+	}
+}

@@ -1,0 +1,195 @@
+// Package web serves a collector's public HTTP API and results site. docs/results.md describes both.
+//
+// Requests come from anyone, and share a process with the rounds. Every response is therefore built by one of two
+// workers, is held in a cache of fixed size until it has been sent, and is charged to a CPU budget.
+package web
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	maxRequestCount = 512
+	maxQueueTime    = 10 * time.Second
+	// A client has minWriteTime, plus the time that its response takes at minBytesPerSecond.
+	minWriteTime      = 20 * time.Second
+	minBytesPerSecond = 32 << 10
+
+	securityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+	// A published round never changes. Any other response must be fetched again, a 404 above all.
+	cacheForever = "public, max-age=31536000, immutable"
+	cacheOneHour = "public, max-age=3600"
+	cacheNever   = "no-store"
+)
+
+var (
+	errNotFound   = errors.New("not found")
+	errOverloaded = errors.New("collector is serving too many requests")
+)
+
+// Ledger is the part of *ledger.Ledger that is public.
+type Ledger interface {
+	ListRounds() ([]ledger.RoundInfo, error)
+	ReadResult(id protocol.RoundID) ([]byte, error)
+	ReadSummary(id protocol.RoundID) (*protocol.AttestedSummary, error)
+}
+
+// Source is what the handler reads. Its functions must be safe for concurrent use.
+type Source struct {
+	Ledger    Ledger
+	GetChain  func() network.Chain
+	GetHealth func() node.Health
+}
+
+// resource is a response before its body is built.
+type resource struct {
+	// key identifies the body: it includes everything that the body depends on.
+	key          string
+	contentType  string
+	cacheControl string
+	// fileName is set for a download.
+	fileName string
+	// isRendered selects the worker, so that pages do not delay the stored bytes that clients verify.
+	isRendered bool
+	build      func() ([]byte, error)
+}
+
+type handler struct {
+	Source
+	mux    *http.ServeMux
+	cache  *bodyCache
+	budget *cpuBudget
+	// Each channel is a semaphore.
+	requests, readWorker, renderWorker chan struct{}
+}
+
+// NewHandler returns the handler of the API under /v1/ and of the site.
+func NewHandler(source Source) http.Handler {
+	h := &handler{
+		Source: source, mux: http.NewServeMux(), cache: newBodyCache(maxCacheSize), budget: new(cpuBudget),
+		requests: make(chan struct{}, maxRequestCount), readWorker: make(chan struct{}, 1), renderWorker: make(chan struct{}, 1),
+	}
+	h.addAPIRoutes()
+	return h
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	header := writer.Header()
+	header.Set("Content-Security-Policy", securityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Cache-Control", cacheNever)
+	h.mux.ServeHTTP(writer, request)
+}
+
+// addRoute serves GET requests that match pattern with the resource that resolve returns.
+func (h *handler) addRoute(pattern string, resolve func(*http.Request) (resource, error), writeError func(http.ResponseWriter, int, string)) {
+	h.mux.HandleFunc("GET "+pattern, func(writer http.ResponseWriter, request *http.Request) {
+		switch err := h.serveResource(writer, request, resolve); {
+		case err == nil:
+		case errors.Is(err, errNotFound), errors.Is(err, ledger.ErrNotPublished):
+			writeError(writer, http.StatusNotFound, err.Error())
+		case errors.Is(err, errOverloaded), errors.Is(err, ledger.ErrCatchingUp):
+			writer.Header().Set("Retry-After", "1")
+			writeError(writer, http.StatusServiceUnavailable, err.Error())
+		default:
+			// The error can name local paths, so only the log has it.
+			slog.Error("public request failed", "route", pattern, "error", err)
+			writeError(writer, http.StatusInternalServerError, "collector cannot read its stored results")
+		}
+	})
+}
+
+func (h *handler) serveResource(writer http.ResponseWriter, request *http.Request, resolve func(*http.Request) (resource, error)) error {
+	select {
+	case h.requests <- struct{}{}:
+		defer func() { <-h.requests }()
+	default:
+		return errOverloaded
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), maxQueueTime)
+	defer cancel()
+	var target resource
+	var body *cachedBody
+	err := h.runWorker(ctx, h.readWorker, func() (err error) {
+		if target, err = resolve(request); err == nil {
+			body, err = h.acquireBody(target, !target.isRendered)
+		}
+		return err
+	})
+	if err == nil && body == nil {
+		err = h.runWorker(ctx, h.renderWorker, func() (err error) {
+			body, err = h.acquireBody(target, true)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	defer h.cache.release(body)
+	writeBody(writer, target, body.data)
+	return nil
+}
+
+// runWorker calls work while it holds worker and the CPU budget is not exhausted.
+func (h *handler) runWorker(ctx context.Context, worker chan struct{}, work func() error) error {
+	select {
+	case worker <- struct{}{}:
+		defer func() { <-worker }()
+	case <-ctx.Done():
+		return errOverloaded
+	}
+	if delay := h.budget.getDelay(time.Now()); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return errOverloaded
+		}
+	}
+	start := time.Now()
+	defer func() { h.budget.charge(start, time.Since(start)+requestCost) }()
+	return work()
+}
+
+// acquireBody returns the pinned body of target. If it is not cached and mayBuild is false, it returns nil.
+func (h *handler) acquireBody(target resource, mayBuild bool) (*cachedBody, error) {
+	body := h.cache.acquire(target.key)
+	if body == nil {
+		if !mayBuild {
+			return nil, nil
+		}
+		if h.cache.isFull() {
+			return nil, errOverloaded
+		}
+		data, err := target.build()
+		if err != nil {
+			return nil, err
+		}
+		body = h.cache.insert(target.key, data)
+	}
+	h.budget.charge(time.Now(), time.Duration(len(body.data))*byteCost)
+	return body, nil
+}
+
+func writeBody(writer http.ResponseWriter, target resource, data []byte) {
+	header := writer.Header()
+	header.Set("Content-Type", target.contentType)
+	header.Set("Content-Length", strconv.Itoa(len(data)))
+	header.Set("Cache-Control", target.cacheControl)
+	if target.fileName != "" {
+		header.Set("Content-Disposition", `attachment; filename="`+target.fileName+`"`)
+	}
+	// Errors mean that the client is gone, or that writer is not a connection and has no deadline.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(minWriteTime + time.Duration(len(data)/minBytesPerSecond)*time.Second))
+	_, _ = writer.Write(data)
+}
