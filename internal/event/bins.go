@@ -26,7 +26,7 @@ type segment struct {
 
 func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
 	table := &binTable{otherCounter: firstCounter + statistic.BinCount() - 1}
-	// Half of the int64 range, so that the differences in findInteger do not overflow.
+	// Half of the int64 range, so that the difference in findInteger does not overflow.
 	const lowest = math.MinInt64 / 2
 	if len(statistic.Edges) > 0 {
 		table.segments = []segment{{lowest, int32(firstCounter), 0}}
@@ -87,14 +87,15 @@ func (t *binTable) findCounter(line []byte, value *fieldValue) int {
 	return t.otherCounter
 }
 
-// findInteger is a binary search for the last segment that starts at or below integer. It has no
-// data-dependent branch, which ports would mispredict: see journal/event-scanner.md.
+// findInteger is a binary search for the last segment that starts at or below integer.
 func (t *binTable) findInteger(integer int64) int {
 	segments, first := t.segments, 0
-	for count := len(segments); count > 1; {
-		half := count >> 1
-		first += half &^ int((integer-segments[first+half].low)>>63)
-		count -= half
+	for end := len(segments); end-first > 1; {
+		if middle := (first + end) >> 1; segments[middle].low <= integer {
+			first = middle
+		} else {
+			end = middle
+		}
 	}
 	found := &segments[first]
 	return int(found.counter) + int((integer-found.low)*int64(found.stride))

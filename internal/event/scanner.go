@@ -36,7 +36,10 @@ type fieldValue struct {
 	kind       valueKind
 }
 
-// scanObject scans the object at offset. It stores the members that fields names, if not nil, in values.
+// noFields is the empty set of fields, for nested objects.
+var noFields nameIndex
+
+// scanObject scans the object at offset. It stores the members that fields names in values.
 func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fieldValue) int {
 	offset = skipSpace(line, offset+1)
 	if hasByte(line, offset, '}') {
@@ -44,24 +47,18 @@ func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fiel
 	}
 	var ignored fieldValue
 	for {
-		if !hasByte(line, offset, '"') {
-			return ^offset
-		}
-		keyEnd, keyKind := scanString(line, offset)
-		if keyEnd < 0 {
-			return keyEnd
-		}
-		value := &ignored
-		if fields != nil {
-			if index := fields.findText(line[offset+1:keyEnd-1], keyKind); index >= 0 {
-				value = &values[index]
+		index, keyLength := fields.matchKey(line[offset:])
+		if offset += keyLength; keyLength == 0 {
+			if offset, index = scanKey(line, offset, fields); offset < 0 {
+				return offset
 			}
 		}
-		if offset = skipSpace(line, keyEnd); !hasByte(line, offset, ':') {
-			return ^offset
+		value := &ignored
+		if index >= 0 {
+			value = &values[index]
 		}
 		isDuplicate := value.kind != kindAbsent
-		if offset = scanValue(line, skipSpace(line, offset+1), depth, value); offset < 0 {
+		if offset = scanValue(line, skipSpace(line, offset), depth, value); offset < 0 {
 			return offset
 		}
 		if isDuplicate {
@@ -72,6 +69,18 @@ func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fiel
 		}
 		offset = skipSpace(line, offset+1)
 	}
+}
+
+// scanKey scans a key and its colon. index is the key's index in fields, or -1.
+func scanKey(line []byte, offset int, fields *nameIndex) (end, index int) {
+	if !hasByte(line, offset, '"') {
+		return ^offset, -1
+	}
+	end, kind := scanString(line, offset)
+	if end < 0 {
+		return end, -1
+	}
+	return scanByte(line, skipSpace(line, end), ':'), fields.findText(line[offset+1:end-1], kind)
 }
 
 func scanArray(line []byte, offset, depth int) int {
@@ -108,7 +117,7 @@ func scanValue(line []byte, offset, depth int, value *fieldValue) (end int) {
 		if first == '[' {
 			return scanArray(line, offset, depth+1)
 		}
-		return scanObject(line, offset, depth+1, nil, nil)
+		return scanObject(line, offset, depth+1, &noFields, nil)
 	case 't':
 		end = scanLiteral(line, offset, "true")
 		value.kind, value.start, value.end = kindBoolean, uint16(offset), uint16(end)

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"encoding/binary"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -15,6 +16,45 @@ const maxLinearSearchCount = 8
 type nameIndex struct {
 	names   []string
 	indexes map[string]int
+	// keyPatterns holds the pattern of each of the first maxLinearSearchCount names.
+	keyPatterns []keyPattern
+}
+
+// keyPattern matches the text "name": in two little-endian words, or nothing if length is 0.
+type keyPattern struct {
+	words, masks [2]uint64
+	length       int
+}
+
+func newKeyPattern(name string) keyPattern {
+	var text, mask [16]byte
+	key := `"` + name + `":`
+	if len(key) > len(text) || strings.ContainsAny(name, `"\`) {
+		return keyPattern{words: [2]uint64{1}}
+	}
+	for index := range copy(text[:], key) {
+		mask[index] = 0xff
+	}
+	return keyPattern{loadWords(text[:]), loadWords(mask[:]), len(key)}
+}
+
+func loadWords(text []byte) [2]uint64 {
+	return [2]uint64{binary.LittleEndian.Uint64(text), binary.LittleEndian.Uint64(text[8:])}
+}
+
+// matchKey is a shortcut for scanString and findText on a short key that is followed by its colon.
+// It returns the key's index and the length of both, which is 0 if the shortcut does not apply.
+func (n *nameIndex) matchKey(text []byte) (index, length int) {
+	if len(text) < 16 {
+		return -1, 0
+	}
+	first, second := binary.LittleEndian.Uint64(text), binary.LittleEndian.Uint64(text[8:])
+	for index := range n.keyPatterns {
+		if pattern := &n.keyPatterns[index]; first&pattern.masks[0] == pattern.words[0] && second&pattern.masks[1] == pattern.words[1] {
+			return index, pattern.length
+		}
+	}
+	return -1, 0
 }
 
 // addName returns the index of name, which is the previous number of names if name is new.
@@ -26,6 +66,9 @@ func (n *nameIndex) addName(name string) int {
 		}
 		index = len(n.names)
 		n.names, n.indexes[name] = append(n.names, name), index
+		if index < maxLinearSearchCount {
+			n.keyPatterns = append(n.keyPatterns, newKeyPattern(name))
+		}
 	}
 	return index
 }

@@ -54,7 +54,7 @@ func (r *Roster) Validate() error {
 		indexByKey[relay.PublicKey] = int32(index)
 
 		// Two spellings of one operator would understate the largest operator, and with it the noise.
-		operator := strings.ReplaceAll(strings.ToLower(relay.Operator), " ", "")
+		operator := foldOperator(relay.Operator)
 		if other, isListed := indexByOperator[operator]; !isListed {
 			indexByOperator[operator] = int32(index)
 		} else if spelling := r.Relays[other].Operator; spelling != relay.Operator {
@@ -78,7 +78,27 @@ func (r *Relay) validate() error {
 	return nil
 }
 
+// isPlainName reports whether name is visible ASCII without capitals, which needs no further check or folding.
+func isPlainName(name string) bool {
+	for index := range len(name) {
+		if character := name[index]; character <= ' ' || character > '~' || character != toLower(character) {
+			return false
+		}
+	}
+	return name != "" && len(name) <= MaxNameBytes
+}
+
+func foldOperator(operator string) string {
+	if isPlainName(operator) {
+		return operator
+	}
+	return strings.ReplaceAll(strings.ToLower(operator), " ", "")
+}
+
 func validateName(name string) error {
+	if isPlainName(name) {
+		return nil
+	}
 	if err := textfile.ValidateName(name, MaxNameBytes); err != nil {
 		return err
 	}

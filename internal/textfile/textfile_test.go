@@ -29,7 +29,7 @@ func TestParseTOMLNamesFileLineAndKey(t *testing.T) {
 		"\n[nod]\ntimeout = '1s'":      `a.toml:2: unknown key "nod"`,
 		"[node]\ntimeout = 24":         `a.toml:2: node.timeout: "24" is not a duration`,
 		"[node]\ntimeout = 'soon'":     `a.toml:2: node.timeout: "soon" is not a duration`,
-		"\ufeff[node]\ntimeout = [1]":  `a.toml:2: node.timeout: `,
+		"\ufeff[node]\ntimeout = [1]":  `a.toml:2: node.timeout: cannot decode TOML array as textfile.Duration`,
 		"[node]\n\ntimeout = 'no end ": `a.toml:3: `,
 	} {
 		var target struct{ Node struct{ Timeout Duration } }

@@ -42,6 +42,11 @@ func ParseTOML(name string, data []byte, target any) error {
 		return fmt.Errorf("%s:%d: unknown key %.80q", name, line, key)
 	}
 	cause := strings.TrimPrefix(decodeErr.Error(), "toml: ")
+	// The names of Go structs mean nothing to the author of the file.
+	if found, field, isMismatch := strings.Cut(cause, " into struct field "); isMismatch {
+		_, expectedType, _ := strings.Cut(field, " of type ")
+		cause = found + " as " + expectedType
+	}
 	if key != "" {
 		cause = fmt.Sprintf("%.80s: %s", key, cause)
 	}

@@ -1,0 +1,51 @@
+# Reading events: a purpose-written JSON scanner
+
+## Problem
+
+A relay should take 2 million events per second through its socket on one core, which is 500 ns each; the aim for parsing and counting
+was 150 ns. It must also refuse malformed lines, allocate nothing, and leave no copy of a client identifier in memory. The fields come from
+the measurement file, so generated code for a fixed struct is no option.
+
+## Method
+
+16,384 different random events, default measurement (1,932 counters; a stream feeds 7 statistics, 5 of them binned). AMD EPYC VM, Go 1.26,
+with other work running: one binary varied by a factor of two between runs. Figures are the median and minimum of 30 interleaved runs, in ns.
+`BenchmarkReadStream` and `BenchmarkCountEvent` are in `internal/event`. The three third-party readers ran in a scratch copy of the module,
+to keep them out of `go.mod`.
+
+## Options: reading the four fields of a stream event, no counting
+
+| reader | median | minimum | allocations | other findings |
+|---|---|---|---|---|
+| `encoding/json` into a map | 3,030 | 2,592 | 21 | copies identifiers to the heap |
+| tidwall/gjson 1.21, `Valid` and `ForEach` | 610 | 376 | 2 | |
+| valyala/fastjson 1.6.10 | 344 | 189 | 0 | its reusable parser keeps a copy of the last line |
+| buger/jsonparser 1.6.1, `ObjectEach` | 260 | 232 | 0 | accepted `{"a":1,}`, `{"a":01}`, `{"a":[1 2]}` and `{"a":1} x` |
+| own scanner | 119 | 101 | 0 | |
+
+The own scanner is twice as fast as the best library, and the only reader here that validates, allocates nothing and copies nothing. It
+records offsets into the line. Its cost is code that we must keep right, so `FuzzCountEventMatchesReference` compares whole outcomes with a
+reference built on `encoding/json`, `math/big` and `net/netip`. About 1.5 million inputs found no difference.
+
+IP addresses have their own parser for the same reason: `netip.ParseAddr` takes a string and puts any other identifier into an error on the
+heap. `FuzzParseAddressMatchesNetip` ran 1.5 million inputs.
+
+## Attempts, whole `CountEvent`: median (minimum)
+
+| version | stream | connection | circuit | mix of 53, 4 and 43% |
+|---|---|---|---|---|
+| first: strings 8 bytes at a time, branch-free binary search | 343 (260) | 187 (108) | 85 (73) | 248 (199) |
+| + known keys matched as two masked words | 284 (226) | 181 (159) | 75 (57) | 227 (110) |
+| + ordinary binary search (kept) | 283 (180) | 176 (118) | 73 (68) | 206 (108) |
+
+The branch-free search was a wrong guess. Ports were expected to mispredict, but it measured no better than the plain loop, which is simpler.
+
+The 150 ns aim is missed at the median on this machine and met only in its quietest runs. Of a stream's 283 ns, reading takes about 119,
+and the rest is checks and five bin searches. One search per field instead of one per statistic is the next step if the socket path needs it.
+A table indexed by port was not built: at 2 bytes per port it is 128 KiB per statistic, to be filled every round.
+
+## What a missing field means
+
+Treating an absent summed field as 0 would turn a misspelled `bytes_read` into a plausible, wrong total, so the line is rejected and shows
+in `rejected_events`. An absent `group_by` field counts in `other`: the total stays right, and a new breakdown does not discard the events of
+sources that lack its field. Histograms have no such bin, so they reject.
