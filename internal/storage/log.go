@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// appendLog is a file of consecutive records. A position is the offset of a record.
+type appendLog struct {
+	store *Store
+	name  string
+	file  *os.File
+	// sync is syncData, except in tests.
+	sync func(*os.File) error
+	// size is the length of the durable prefix of the file. Read does not wait for an Append.
+	size atomic.Int64
+
+	mutex sync.Mutex
+	// failure is the error of the first failed Append.
+	failure error
+}
+
+// OpenLog implements node.Store. A record of an unknown version is an error, and truncates nothing.
+func (s *Store) OpenLog(name string, visit func(position int64, record []byte)) (node.Log, error) {
+	log := &appendLog{store: s, name: name, sync: syncData}
+	err := s.withPath(name, func(path string) (err error) {
+		if err = s.createParent(path); err == nil {
+			log.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := log.replay(visit); err != nil {
+		return nil, errors.Join(err, log.file.Close())
+	}
+	return log, nil
+}
+
+// replay visits the valid prefix of the file and removes the rest. It syncs first, because a crashed process may
+// have written records without syncing them, and the caller acknowledges whatever it is shown.
+func (l *appendLog) replay(visit func(position int64, record []byte)) error {
+	fileSize, err := l.file.Seek(0, io.SeekEnd)
+	if err = errors.Join(err, l.file.Sync(), syncDirectory(filepath.Dir(l.file.Name()))); err != nil {
+		return err
+	}
+	var buffer []byte
+	for position := int64(0); position < fileSize; position = l.size.Add(int64(len(buffer))) {
+		payload, err := l.readRecord(position, fileSize, &buffer)
+		if errors.Is(err, node.ErrCorrupt) {
+			return l.truncate()
+		} else if err != nil {
+			return err
+		}
+		visit(position, payload)
+	}
+	return nil
+}
+
+// truncate durably removes everything after the durable prefix.
+func (l *appendLog) truncate() error {
+	return errors.Join(l.file.Truncate(l.size.Load()), l.file.Sync())
+}
+
+// readRecord reads the record at position, which must lie before end, into *buffer and returns its payload.
+func (l *appendLog) readRecord(position, end int64, buffer *[]byte) (payload []byte, err error) {
+	read := func(size int64) error {
+		if position < 0 || size > min(end-position, RecordHeaderSize+maxPayloadSize) {
+			return fmt.Errorf("%w: %d bytes exceed the log's size of %d", node.ErrCorrupt, size, end)
+		}
+		*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
+		_, err := l.file.ReadAt(*buffer, position)
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: the file was truncated", node.ErrCorrupt)
+		}
+		return err
+	}
+	if err = read(RecordHeaderSize); err == nil {
+		err = read(getRecordSize(*buffer))
+	}
+	if err == nil {
+		payload, err = ParseRecord(*buffer)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s at position %d: %w", l.file.Name(), position, err)
+	}
+	return payload, nil
+}
+
+// Append implements node.Log.
+func (l *appendLog) Append(records [][]byte) ([]int64, error) {
+	positions := make([]int64, len(records))
+	batchSize := 0
+	for index, record := range records {
+		if err := checkPayloadSize(record); err != nil {
+			return nil, err
+		}
+		positions[index] = int64(batchSize)
+		batchSize += RecordHeaderSize + len(record)
+	}
+	batch := make([]byte, 0, batchSize)
+	for _, record := range records {
+		batch = AppendRecord(batch, record)
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	start := l.size.Load()
+	if l.failure == nil {
+		l.failure = l.store.withPath(l.name, func(string) error { return l.writeBatch(batch) })
+	}
+	if l.failure != nil {
+		return nil, l.failure
+	}
+	for index := range positions {
+		positions[index] += start
+	}
+	return positions, nil
+}
+
+func (l *appendLog) writeBatch(batch []byte) error {
+	_, err := l.file.WriteAt(batch, l.size.Load())
+	if err == nil {
+		err = l.sync(l.file)
+	}
+	if err != nil {
+		// After a failed sync, Linux keeps the unwritten pages in its cache and marks them clean. Without the
+		// truncation, the next process would read them and its own sync would not write them.
+		return errors.Join(fmt.Errorf("append to %s: %w", l.file.Name(), err), l.truncate())
+	}
+	l.size.Add(int64(len(batch)))
+	return nil
+}
+
+// Read implements node.Log.
+func (l *appendLog) Read(position int64) ([]byte, error) {
+	return l.readRecord(position, l.size.Load(), new([]byte))
+}
+
+// Close implements node.Log.
+func (l *appendLog) Close() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failure = fmt.Errorf("append to %s: %w", l.file.Name(), os.ErrClosed)
+	return l.file.Close()
+}

@@ -1,0 +1,98 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+const layerTimeout = time.Minute
+
+// layerEnvironment avoids threads and collections that a process of a few milliseconds cannot use.
+var layerEnvironment = []string{"GOMAXPROCS=1", "GOGC=off"}
+
+// errWorkerFailed reports a worker that ended, or was killed at its timeout, before it had answered.
+var errWorkerFailed = errors.New("worker process ended without an answer")
+
+// layerResponse is followed on the pipe by the bytes of the vector, unless Error is set.
+type layerResponse struct {
+	_              struct{} `cbor:",toarray"`
+	Error          string
+	Encapsulations []byte
+}
+
+// Masker creates each layer in a new child process. It implements node.Masker and is safe for concurrent use.
+type Masker struct {
+	timeout time.Duration
+}
+
+var _ node.Masker = (*Masker)(nil)
+
+// NewMasker returns a masker. The executable must call RunIfRequested.
+func NewMasker() *Masker { return &Masker{layerTimeout} }
+
+// CreateLayer implements node.Masker. The child has been reaped when it returns. After an error, output is zero.
+func (m *Masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	if len(output.Bytes()) != request.Shape.ByteCount() {
+		return nil, fmt.Errorf("output has %d bytes, expected %d", len(output.Bytes()), request.Shape.ByteCount())
+	}
+	encapsulations, err := m.runChild(request, output)
+	if errors.Is(err, errWorkerFailed) {
+		// A service manager signals all processes of a service at once, just when the relay needs a layer for
+		// its shutdown checkpoint.
+		encapsulations, err = m.runChild(request, output)
+	}
+	if err != nil {
+		output.Clear()
+		return nil, fmt.Errorf("create mask layer: %w", err)
+	}
+	return encapsulations, nil
+}
+
+func (m *Masker) runChild(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	child, err := startChild(layerArgument, layerEnvironment)
+	if err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(m.timeout, child.kill)
+	defer timer.Stop()
+	var response layerResponse
+	if err = writeMessage(child.input, request); err == nil {
+		err = readMessage(child.output, &response)
+	}
+	if err == nil && response.Error == "" {
+		// The kernel copies from the pipe into output, so this process holds no other copy.
+		_, err = io.ReadFull(child.output, output.Bytes())
+	}
+	if state := child.reap(); err != nil {
+		return nil, fmt.Errorf("%w (%s, timeout %s): %w", errWorkerFailed, state, m.timeout, err)
+	}
+	if response.Error != "" {
+		return nil, errors.New(response.Error)
+	}
+	return response.Encapsulations, nil
+}
+
+// serveLayer is the child's side of runChild.
+func serveLayer(noiseSeed func(*mask.LayerRequest) [32]byte) error {
+	var request mask.LayerRequest
+	if err := readMessage(os.Stdin, &request); err != nil {
+		return err
+	}
+	output := vector.New(request.Shape)
+	encapsulations, err := mask.CreateLayer(&request, noiseSeed(&request), output)
+	if err != nil {
+		return writeMessage(os.Stdout, layerResponse{Error: err.Error()})
+	}
+	if err := writeMessage(os.Stdout, layerResponse{Encapsulations: encapsulations}); err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(output.Bytes())
+	return err
+}
