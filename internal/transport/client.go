@@ -1,0 +1,223 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// The dial timeout is dialPeriodCount keepalive periods, up to maxDialTimeout. It is short because the kernel
+	// doubles the interval between SYN segments, so a long dial would notice late that the peer is back.
+	dialPeriodCount = 3
+	maxDialTimeout  = 10 * time.Second
+	// clientHandshakeTimeout includes the wait in the accept queue of a server that all relays dial at once.
+	clientHandshakeTimeout = 30 * time.Second
+)
+
+// DialFunc opens a connection, like net.Dialer.DialContext. It must return soon after ctx is done. Keepalive
+// applies only to a connection that has the methods of *net.TCPConn.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Client calls collectors, over one connection per collector. It is safe for concurrent use.
+type Client struct {
+	certificate tls.Certificate
+	dial        DialFunc
+
+	// mutex also guards the mutable fields of the connections.
+	mutex sync.Mutex
+	// connections is nil after Close.
+	connections map[endpoint]*clientConnection
+}
+
+type endpoint struct {
+	key     identity.PublicKey
+	address string
+}
+
+type clientConnection struct {
+	client *Client
+	peer   network.Collector
+	sender sender
+	// cancel ends the dial, the handshake and the connection.
+	cancel context.CancelFunc
+
+	// socket is nil until the dial has succeeded, and calls is nil once the connection has failed.
+	socket          net.Conn
+	calls           map[uint64]*call
+	lastRequestID   uint64
+	keepalivePeriod time.Duration
+}
+
+type call struct {
+	done    func(protocol.Message, error)
+	timeout time.Duration
+	timer   *time.Timer
+}
+
+// NewClient returns a client that authenticates with key. If dial is nil, it uses TCP.
+func NewClient(key identity.PrivateKey, dial DialFunc) *Client {
+	if dial == nil {
+		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	return &Client{certificate: createCertificate(key), dial: dial, connections: map[endpoint]*clientConnection{}}
+}
+
+// Call is node.Runtime.Call. It never blocks, and calls done exactly once, on another goroutine.
+//
+// A timeout, whose error wraps os.ErrDeadlineExceeded, closes the connection and fails its other calls: some
+// wait for hours, and would otherwise stay on a path that no longer works.
+func (c *Client) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connections == nil {
+		go done(nil, fmt.Errorf("call %s: %w", peer.Name, net.ErrClosed))
+		return
+	}
+	connection := c.connections[endpoint{peer.PublicKey, peer.Address}]
+	if connection == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		connection = &clientConnection{client: c, peer: peer, cancel: cancel, calls: map[uint64]*call{}}
+		c.connections[endpoint{peer.PublicKey, peer.Address}] = connection
+		go connection.connect(ctx, min(dialPeriodCount*computeKeepalivePeriod(timeout), maxDialTimeout))
+	}
+	connection.lastRequestID++
+	requestID := connection.lastRequestID
+	timer := time.AfterFunc(timeout, func() { connection.expireCall(requestID) })
+	connection.calls[requestID] = &call{done, timeout, timer}
+	connection.updateKeepalive()
+	connection.sender.send(outgoingFrame{requestID: requestID, message: request})
+}
+
+// Close closes all connections. Pending and later calls fail with an error that wraps net.ErrClosed.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.connections {
+		connection.failLocked(net.ErrClosed)
+	}
+	c.connections = nil
+	return nil
+}
+
+func (c *clientConnection) connect(ctx context.Context, dialTimeout time.Duration) {
+	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	socket, err := c.client.dial(dialContext, "tcp", c.peer.Address)
+	cancelDial()
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	c.client.mutex.Lock()
+	c.socket = socket
+	c.updateKeepalive()
+	c.client.mutex.Unlock()
+
+	stream := &stream{records: recordConn{Conn: socket}}
+	stream.tls = tls.Client(&stream.records, newTLSConfig(c.client.certificate, c.checkPeer))
+	if err := stream.handshake(clientHandshakeTimeout); err != nil {
+		c.fail(err)
+		return
+	}
+	c.sender.start(stream)
+	// A new goroutine does not keep the large stack of the handshake.
+	go func() { c.fail(c.readResponses(stream)) }()
+}
+
+func (c *clientConnection) checkPeer(key identity.PublicKey) error {
+	if key != c.peer.PublicKey {
+		return fmt.Errorf("peer has public key %s, expected %s", key, c.peer.PublicKey)
+	}
+	return nil
+}
+
+// readResponses returns the error that ends the connection.
+func (c *clientConnection) readResponses(stream *stream) error {
+	for {
+		header, err := stream.readHeader()
+		if alert, isNetError := errors.AsType[*net.OpError](err); isNetError && alert.Op == "remote error" {
+			// In TLS 1.3 the client finishes its handshake before the server has checked its certificate.
+			return fmt.Errorf("peer refused this node's key, which its roster or network file may not list: %w", err)
+		} else if err != nil {
+			return fmt.Errorf("connection lost: %w", err)
+		}
+		if header.payloadSize > protocol.MaxCollectorMessageSize {
+			return fmt.Errorf("response of %d bytes exceeds the limit of %d", header.payloadSize, protocol.MaxCollectorMessageSize)
+		}
+		response, err := stream.readPayload(header)
+		if err != nil {
+			return fmt.Errorf("read response: %w", err)
+		}
+		if !c.completeCall(header.requestID, response) {
+			return fmt.Errorf("response to request %d, which is not pending", header.requestID)
+		}
+	}
+}
+
+func (c *clientConnection) completeCall(requestID uint64, response protocol.Message) (isPending bool) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	call, isPending := c.calls[requestID]
+	if isPending {
+		delete(c.calls, requestID)
+		call.timer.Stop()
+		c.updateKeepalive()
+		go call.done(response, nil)
+	}
+	return isPending
+}
+
+func (c *clientConnection) expireCall(requestID uint64) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	if call := c.calls[requestID]; call != nil {
+		c.failLocked(fmt.Errorf("no response within %s: %w", call.timeout, os.ErrDeadlineExceeded))
+	}
+}
+
+// updateKeepalive adopts the period of the pending call with the shortest timeout. The caller holds the mutex.
+func (c *clientConnection) updateKeepalive() {
+	if c.socket == nil || len(c.calls) == 0 {
+		return
+	}
+	period := maxKeepalivePeriod
+	for _, call := range c.calls {
+		period = min(period, computeKeepalivePeriod(call.timeout))
+	}
+	if period != c.keepalivePeriod {
+		c.keepalivePeriod = period
+		setKeepalive(c.socket, period)
+	}
+}
+
+func (c *clientConnection) fail(cause error) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.failLocked(cause)
+}
+
+// failLocked closes the connection and fails its calls. Only the first cause counts.
+func (c *clientConnection) failLocked(cause error) {
+	if c.calls == nil {
+		return
+	}
+	delete(c.client.connections, endpoint{c.peer.PublicKey, c.peer.Address})
+	c.sender.stop()
+	c.cancel()
+	err := fmt.Errorf("call %s at %s: %w", c.peer.Name, c.peer.Address, cause)
+	for _, call := range c.calls {
+		call.timer.Stop()
+		go call.done(nil, err)
+	}
+	c.calls = nil
+}

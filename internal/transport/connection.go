@@ -1,0 +1,211 @@
+package transport
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+var errSlowSender = errors.New("peer sends its request too slowly")
+
+// serverConnection is the server's side of a connection. One goroutine at a time reads it. Before each long wait
+// that goroutine passes the connection to a new one, because a stack that has grown shrinks only at collections.
+// The last one calls close.
+type serverConnection struct {
+	server *Server
+	stream stream
+	sender *sender
+	peer   identity.PublicKey
+
+	budget *budget
+	// handlerSlots is nil for a relay, whose handlers run on the goroutine that reads.
+	handlerSlots chan struct{}
+	// nextRequest is when the next request of a relay is read at the earliest.
+	nextRequest time.Time
+
+	// The server's mutex guards these fields. group is nil once the connection is closed.
+	group   *list.List
+	element *list.Element
+	joined  time.Time
+}
+
+func (c *serverConnection) authenticate() {
+	server, socket := c.server, c.stream.records.Conn
+	defer func() { <-server.handshakeSlots }()
+	setKeepalive(socket, serverKeepalivePeriod)
+	c.stream.tls = tls.Server(&c.stream.records, server.tlsConfig)
+	err := c.stream.handshake(serverHandshakeTimeout)
+	if err == nil {
+		c.peer, err = getPeerKey(c.stream.tls.ConnectionState())
+	}
+	if err != nil {
+		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+			server.logWarning("refused a connection", "address", socket.RemoteAddr(), "error", err)
+		}
+		c.close()
+		return
+	}
+	isCollector := isCollectorLimit(server.handler.GetRequestLimit(c.peer))
+	if c.budget = server.relayBudget; isCollector {
+		c.budget, c.handlerSlots = newBudget(collectorBudgetSize), make(chan struct{}, maxCollectorHandlers)
+	}
+	if !server.admit(c, isCollector) {
+		c.close()
+		return
+	}
+	c.sender.start(&c.stream)
+	go c.waitForRequest()
+}
+
+func (c *serverConnection) close() {
+	c.server.mutex.Lock()
+	c.server.evict(c)
+	c.server.mutex.Unlock()
+	c.server.running.Done()
+}
+
+// waitForRequest is all that runs for an idle connection.
+func (c *serverConnection) waitForRequest() {
+	if c.stream.records.waitForRecord() != nil {
+		c.close()
+		return
+	}
+	c.beginRequest()
+}
+
+// beginRequest reads a frame header and reserves memory for the payload.
+func (c *serverConnection) beginRequest() {
+	if c.handlerSlots == nil {
+		c.limitRequestRate()
+	}
+	c.limitReadTime(0, false)
+	header, err := c.stream.readHeader()
+	requestLimit := c.server.handler.GetRequestLimit(c.peer)
+	if err != nil || requestLimit == 0 || isCollectorLimit(requestLimit) != (c.handlerSlots != nil) {
+		c.close()
+		return
+	}
+	cost := c.budget.computeCost(header.payloadSize)
+	switch {
+	case header.payloadSize > int64(requestLimit):
+		c.endRequest(c.refuseOversized(header, requestLimit))
+	case header.payloadSize <= recordPayloadSize-frameHeaderSize:
+		// The payload is in memory already, so a status request need not wait behind reports.
+		c.serveRequest(header, 0)
+	case c.budget.semaphore.TryAcquire(cost):
+		c.serveRequest(header, cost)
+	default:
+		go c.waitForBudget(header, cost)
+	}
+}
+
+// waitForBudget leaves the payload in the kernel, where TCP flow control bounds it.
+func (c *serverConnection) waitForBudget(header frameHeader, cost int64) {
+	if c.budget.acquire(c.server.ctx, cost) != nil {
+		c.close()
+		return
+	}
+	c.serveRequest(header, cost)
+}
+
+// serveRequest reads and handles a request, and then releases cost bytes of the budget.
+func (c *serverConnection) serveRequest(header frameHeader, cost int64) {
+	c.limitReadTime(header.payloadSize, cost > 0 && c.handlerSlots == nil)
+	request, err := c.stream.readPayload(header)
+	// The call is deferred because node.Runtime.Fail may end the handler's goroutine.
+	defer func() { c.endRequest(err) }()
+	respond := c.createResponder(header.requestID)
+	handle := func() {
+		defer c.budget.semaphore.Release(cost)
+		c.server.handler.Handle(c.peer, request, respond)
+	}
+	switch {
+	case err != nil:
+		c.budget.semaphore.Release(cost)
+		if errors.Is(err, errUndecodable) {
+			respond(protocol.Refuse(protocol.Rejected, "%.300v", err))
+			err = nil
+		}
+	case c.handlerSlots == nil:
+		handle()
+	default:
+		c.handlerSlots <- struct{}{}
+		c.server.running.Go(func() {
+			defer func() { <-c.handlerSlots }()
+			handle()
+		})
+	}
+}
+
+// endRequest closes the connection after an error, and otherwise waits for the next request.
+func (c *serverConnection) endRequest(err error) {
+	if errors.Is(err, errSlowSender) {
+		c.server.logWarning("closed the connection of a slow peer", "peer", c.peer)
+	}
+	c.stream.records.onTimeout = nil
+	if err != nil || c.stream.records.SetReadDeadline(time.Time{}) != nil {
+		c.close()
+		return
+	}
+	go c.waitForRequest()
+}
+
+// refuseOversized answers before the payload has arrived, and then discards the payload.
+func (c *serverConnection) refuseOversized(header frameHeader, requestLimit int) error {
+	c.server.logWarning("refused an oversized request", "peer", c.peer, "size", header.payloadSize, "limit", requestLimit)
+	// The refusal is not final, because the limit rises when the collector learns of a larger measurement.
+	refusal := protocol.Refuse(protocol.Unavailable, "request of %d bytes exceeds the limit of %d", header.payloadSize, requestLimit)
+	c.createResponder(header.requestID)(refusal)
+	c.stream.records.onTimeout = nil
+	if err := c.stream.records.SetReadDeadline(time.Now().Add(discardTimeout)); err != nil {
+		return err
+	}
+	_, err := io.CopyN(io.Discard, c.stream.tls, header.payloadSize)
+	return err
+}
+
+// createResponder returns the respond function of a request. A handler may keep it for hours or drop it.
+func (c *serverConnection) createResponder(requestID uint64) func(protocol.Message) {
+	sender, isCollector := c.sender, c.handlerSlots != nil
+	return func(response protocol.Message) {
+		frame := outgoingFrame{requestID: requestID, message: response}
+		// The tally answers all relays at once while it holds a lock, so those responses are encoded later.
+		if isCollector {
+			frame = outgoingFrame{requestID: requestID, payload: protocol.EncodeMessage(response)}
+		}
+		if count, size := sender.send(frame); count > maxQueuedResponseCount || size > maxQueuedResponseSize {
+			sender.abort()
+		}
+	}
+}
+
+func (c *serverConnection) limitRequestRate() {
+	now := time.Now()
+	if earliest := now.Add(-relayRequestBurst * relayRequestInterval); c.nextRequest.Before(earliest) {
+		c.nextRequest = earliest
+	}
+	c.nextRequest = c.nextRequest.Add(relayRequestInterval)
+	time.Sleep(c.nextRequest.Sub(now))
+}
+
+// limitReadTime bounds the time to read payloadSize bytes. It counts intervals instead of setting one deadline,
+// so that a pause of this process does not count against the peer.
+func (c *serverConnection) limitReadTime(payloadSize int64, holdsSharedBudget bool) {
+	records := &c.stream.records
+	extendDeadline := func() error { return records.SetReadDeadline(time.Now().Add(c.server.limits.stallInterval)) }
+	remainingCount := baseStallCount + payloadSize/bytesPerStallInterval
+	records.onTimeout = func(hasProgressed bool) error {
+		remainingCount--
+		if remainingCount == 0 || holdsSharedBudget && !hasProgressed && c.budget.waiterCount.Load() > 0 {
+			return errSlowSender
+		}
+		return extendDeadline()
+	}
+	_ = extendDeadline() // This fails only on a closed socket, which the read reports.
+}

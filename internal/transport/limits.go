@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// maxConnectionsPerKey leaves room for two copies of a node, each with a dead connection that the server has
+	// not noticed yet. One more closes the oldest.
+	maxConnectionsPerKey = 4
+	// maxCollectorHandlers is the number of handlers that run at once for a collector's connection. For a relay's
+	// it is one. A handler that has returned does not count, whether or not it has responded.
+	maxCollectorHandlers = 64
+	// collectorBudgetSize bounds the requests that are being read or handled for one connection of a collector.
+	collectorBudgetSize = 2 * protocol.MaxCollectorMessageSize
+	// A connection with more unsent responses than this is closed: its peer is not reading.
+	maxQueuedResponseCount = 1024
+	maxQueuedResponseSize  = 4 * protocol.MaxCollectorMessageSize
+	// A relay's connection is read at one request per relayRequestInterval, after a burst of relayRequestBurst.
+	relayRequestInterval = 5 * time.Millisecond
+	relayRequestBurst    = 200
+
+	serverHandshakeTimeout = 10 * time.Second
+	// A frame may take baseStallCount stall intervals to arrive, and one more for each bytesPerStallInterval.
+	baseStallCount        = 20
+	bytesPerStallInterval = 16 << 10
+	// discardTimeout bounds the time for which the payload of an oversized frame is read and discarded.
+	discardTimeout = time.Second
+)
+
+// limits holds the limits that depend on the machine, or that tests lower.
+type limits struct {
+	// maxHandshakes bounds the connections that are not authenticated yet. At the limit, the next one waits until
+	// a handshake ends, or until the oldest has run for minHandshakeTime and is closed.
+	maxHandshakes    int
+	minHandshakeTime time.Duration
+	// maxRelayConnections keeps file descriptors for storage, handshakes and collectors. At the limit, a new
+	// connection replaces the oldest if that has lasted minRelayConnectionTime, so that relays take turns.
+	maxRelayConnections    int
+	minRelayConnectionTime time.Duration
+	// relayBudgetSize bounds the requests of all relays that are being read or handled.
+	relayBudgetSize int64
+	// A relay that holds part of the budget and sends nothing for stallInterval is disconnected if others wait.
+	stallInterval time.Duration
+}
+
+func computeLimits() limits {
+	descriptorCount := 1024
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
+		descriptorCount = int(min(limit.Cur, 1<<30))
+	}
+	maxHandshakes := min(1024, descriptorCount/8)
+	return limits{
+		maxHandshakes:          maxHandshakes,
+		minHandshakeTime:       2 * time.Second,
+		maxRelayConnections:    descriptorCount - maxHandshakes - min(512, descriptorCount/4),
+		minRelayConnectionTime: 5 * time.Second,
+		relayBudgetSize:        32 << 20,
+		stallInterval:          3 * time.Second,
+	}
+}
+
+// isCollectorLimit reports whether a request limit is that of a collector. Collectors share no limit with relays.
+func isCollectorLimit(requestLimit int) bool { return requestLimit >= protocol.MaxCollectorMessageSize }
+
+// budget is a number of bytes that frames reserve in order of arrival.
+type budget struct {
+	size        int64
+	semaphore   *semaphore.Weighted
+	waiterCount atomic.Int64
+}
+
+func newBudget(size int64) *budget {
+	return &budget{size: size, semaphore: semaphore.NewWeighted(size)}
+}
+
+// computeCost returns the memory that a payload occupies: its encoded and its decoded form.
+func (b *budget) computeCost(payloadSize int64) int64 { return min(2*payloadSize, b.size) }
+
+func (b *budget) acquire(ctx context.Context, cost int64) error {
+	b.waiterCount.Add(1)
+	defer b.waiterCount.Add(-1)
+	return b.semaphore.Acquire(ctx, cost)
+}

@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	recordHeaderSize = 5
+	// socketBufferSize is the size of the pooled buffers that batch records into system calls.
+	socketBufferSize = 32 << 10
+	// writeTimeout bounds the write of one socket buffer.
+	writeTimeout = time.Minute
+)
+
+// recordConn lies between crypto/tls and the socket, and holds no buffer while the connection is idle.
+//
+// A tls.Conn keeps its input buffer forever, and doubles it whenever a read has left part of the next record in
+// it. recordConn never returns bytes of two records from one Read, so that buffer stays at the size of one record.
+// It also means that between frames no byte waits inside crypto/tls, so waitForRecord can bypass it.
+type recordConn struct {
+	net.Conn
+
+	// header is that of the current record. headerCount bytes of it have been received, and offset bytes of the
+	// record have been returned by Read.
+	header              [recordHeaderSize]byte
+	headerCount, offset int
+	// readAhead is the number of bytes that are known to follow and may be read into input.
+	readAhead int
+	input     *[]byte
+	unread    []byte
+	// onTimeout, if set, runs when the read deadline passes. It moves the deadline or returns an error.
+	onTimeout func(hasProgressed bool) error
+	// hasProgressed is set if a byte has arrived since the last timeout.
+	hasProgressed bool
+
+	// writeMutex is needed because crypto/tls also writes alerts from the goroutine that reads.
+	writeMutex sync.Mutex
+	// output collects records between beginBatch and endBatch.
+	output *[]byte
+}
+
+// waitForRecord blocks until the header of the next record has arrived. It needs only a small stack.
+func (c *recordConn) waitForRecord() error {
+	for c.headerCount < recordHeaderSize {
+		count, err := c.readBuffered(c.header[c.headerCount:])
+		if c.headerCount += count; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read returns bytes of either the header or the body of one record.
+func (c *recordConn) Read(target []byte) (count int, err error) {
+	if err := c.waitForRecord(); err != nil {
+		return 0, err
+	}
+	recordSize := recordHeaderSize + int(binary.BigEndian.Uint16(c.header[3:]))
+	if c.offset < recordHeaderSize {
+		count = copy(target, c.header[c.offset:])
+	} else {
+		count, err = c.readBuffered(target[:min(len(target), recordSize-c.offset)])
+	}
+	if c.offset += count; c.offset == recordSize {
+		c.headerCount, c.offset = 0, 0
+	}
+	return count, err
+}
+
+func (c *recordConn) readBuffered(target []byte) (count int, err error) {
+	if c.input == nil {
+		if c.readAhead <= len(target) {
+			return c.readSocket(target)
+		}
+		c.input = acquireBuffer(socketBufferSize)
+		count, err = c.readSocket((*c.input)[:min(c.readAhead, socketBufferSize)])
+		c.unread = (*c.input)[:count]
+	}
+	count = copy(target, c.unread)
+	if c.unread = c.unread[count:]; len(c.unread) == 0 {
+		releaseBuffer(c.input)
+		c.input, c.unread = nil, nil
+	}
+	return count, err
+}
+
+func (c *recordConn) readSocket(target []byte) (int, error) {
+	for {
+		count, err := c.Conn.Read(target)
+		if count > 0 {
+			c.readAhead, c.hasProgressed = max(c.readAhead-count, 0), true
+			return count, nil // The next read repeats any error.
+		}
+		if c.onTimeout == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, err
+		}
+		if err := c.onTimeout(c.hasProgressed); err != nil {
+			return 0, err
+		}
+		c.hasProgressed = false
+	}
+}
+
+// beginBatch makes Write collect records until endBatch.
+func (c *recordConn) beginBatch() {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.output = acquireBuffer(socketBufferSize)
+	*c.output = (*c.output)[:0]
+}
+
+// endBatch writes the records that remain.
+func (c *recordConn) endBatch() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	err := c.flush()
+	releaseBuffer(c.output)
+	c.output = nil
+	return err
+}
+
+// Write takes one record while a batch is open.
+func (c *recordConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.output == nil {
+		return c.Conn.Write(data)
+	}
+	if len(*c.output)+len(data) > socketBufferSize {
+		if err := c.flush(); err != nil {
+			return 0, err
+		}
+	}
+	*c.output = append(*c.output, data...)
+	return len(data), nil
+}
+
+func (c *recordConn) flush() error {
+	data := *c.output
+	*c.output = data[:0]
+	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	_, err := c.Conn.Write(data)
+	return err
+}

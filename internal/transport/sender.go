@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"sync"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// outgoingFrame holds either a message or its encoding.
+type outgoingFrame struct {
+	requestID uint64
+	message   protocol.Message
+	payload   []byte
+}
+
+// sender writes frames in order without blocking its callers. It has a goroutine only while frames are queued.
+type sender struct {
+	mutex sync.Mutex
+	// stream is nil before start and after stop, so that a respond function that a handler keeps retains no
+	// closed connection.
+	stream               *stream
+	queue                []outgoingFrame
+	queuedSize           int
+	isWriting, isStopped bool
+}
+
+// start begins to write to stream. After a write error the sender closes stream, which the reader then reports.
+func (s *sender) start(stream *stream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStopped {
+		s.stream = stream
+		s.wakeWriter()
+	}
+}
+
+// stop discards the queued frames and all later ones.
+func (s *sender) stop() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stream, s.queue, s.queuedSize, s.isStopped = nil, nil, 0, true
+}
+
+// send queues frame, and returns the number of queued frames and the size of those that are encoded.
+func (s *sender) send(frame outgoingFrame) (queuedCount, queuedSize int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStopped {
+		s.queue = append(s.queue, frame)
+		s.queuedSize += len(frame.payload)
+		s.wakeWriter()
+	}
+	return len(s.queue), s.queuedSize
+}
+
+// abort stops the sender and closes its stream without blocking.
+func (s *sender) abort() {
+	s.mutex.Lock()
+	stream := s.stream
+	s.mutex.Unlock()
+	s.stop()
+	if stream != nil {
+		go stream.records.Close()
+	}
+}
+
+func (s *sender) wakeWriter() {
+	if !s.isWriting && s.stream != nil && len(s.queue) > 0 {
+		s.isWriting = true
+		go s.writeQueue(s.stream)
+	}
+}
+
+func (s *sender) writeQueue(stream *stream) {
+	for frame, found := s.takeFrame(); found; frame, found = s.takeFrame() {
+		if frame.payload == nil {
+			frame.payload = protocol.EncodeMessage(frame.message)
+		}
+		if stream.writeFrame(frame.requestID, frame.payload) != nil {
+			s.abort()
+		}
+	}
+}
+
+func (s *sender) takeFrame() (frame outgoingFrame, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == 0 {
+		s.queue, s.isWriting = nil, false
+		return frame, false
+	}
+	frame, s.queue[0] = s.queue[0], outgoingFrame{}
+	s.queue = s.queue[1:]
+	s.queuedSize -= len(frame.payload)
+	return frame, true
+}
