@@ -92,8 +92,13 @@ func (s *Statistic) SelectLargestBins(limit int) []int {
 	if len(indexes) <= limit {
 		return indexes
 	}
-	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(s.Values[b], s.Values[a]), a-b) })
+	s.SortBins(indexes)
 	return indexes[:limit]
+}
+
+// SortBins sorts the indexes of bins by descending value.
+func (s *Statistic) SortBins(indexes []int) {
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(s.Values[b], s.Values[a]), a-b) })
 }
 
 // View is the readable form of a published round.

@@ -80,6 +80,7 @@ func NewHandler(source Source) http.Handler {
 		requests: make(chan struct{}, maxRequestCount), readWorker: make(chan struct{}, 1), renderWorker: make(chan struct{}, 1),
 	}
 	h.addAPIRoutes()
+	h.addSiteRoutes()
 	return h
 }
 

@@ -1,0 +1,221 @@
+package web
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+const (
+	// The overview opens with leadCardCount trends and leadBreakdownCount breakdowns, and shows a limited number of others.
+	leadCardCount, maxCardCount           = 4, 12
+	leadBreakdownCount, maxBreakdownCount = 2, 8
+	// maxBarCount is the number of bins up to which a breakdown shows all, in their own order.
+	maxBarCount = 12
+	// largestBarCount is the number of bars of a longer breakdown on the overview.
+	largestBarCount  = 6
+	maxBinChartCount = 4
+)
+
+// card shows the latest value of one bin and its trend.
+type card struct {
+	heading
+	Latest figure
+	Chart  *chart
+	trend  *trend
+}
+
+func newCard(query url.Values, statistic *results.Statistic, binIndex int) *card {
+	bin := statistic.ListBins()[binIndex]
+	c := &card{heading: newHeading(query, statistic), Latest: newFigure(statistic, binIndex), trend: &trend{name: statistic.Name, bin: bin}}
+	if bin != "" {
+		c.Title, c.Link = c.Title+": "+bin, buildStatisticLink(query, statistic.Name, bin)
+	}
+	return c
+}
+
+func (p *pageRequest) addCharts(w *window, cards []*card) error {
+	var trends []*trend
+	for _, c := range cards {
+		trends = append(trends, c.trend)
+	}
+	if err := p.loadTrends(w, trends); err != nil {
+		return err
+	}
+	for _, c := range cards {
+		c.Chart = newChart(c.Title, c.trend)
+	}
+	return nil
+}
+
+// breakdown shows the bins of one statistic in one round.
+type breakdown struct {
+	heading
+	Bars     []bar
+	BinCount int
+}
+
+// published describes a published round.
+type published struct {
+	*results.View
+	Entry                       results.RoundEntry
+	GuardCoverage, ExitCoverage float64
+}
+
+func newPublished(view *results.View) *published {
+	entry := results.NewRoundEntry(view.Round.Times, results.StatePublished, "")
+	return &published{view, entry, view.ComputeCoverage(roster.Guard), view.ComputeCoverage(roster.Exit)}
+}
+
+// section is one group of the overview.
+type section struct {
+	Cards      []*card
+	Breakdowns []breakdown
+}
+
+type overviewPage struct {
+	page
+	Window     *window
+	Latest     *published
+	Open       []results.RoundEntry
+	Lead, More section
+}
+
+func (p *pageRequest) buildOverview() (any, error) {
+	w, err := p.selectChartWindow()
+	if err != nil {
+		return nil, err
+	}
+	data := overviewPage{page: p.newPage("Overview", "/"), Window: w}
+	for _, entry := range p.entries {
+		if isInProgress(entry) {
+			data.Open = append(data.Open, entry)
+		}
+	}
+	view, err := p.loadLatestSummary(w.end)
+	if err != nil || view == nil {
+		data.RefreshSeconds = 10
+		return data, err
+	}
+	data.Latest = newPublished(view)
+	var cards []*card
+	var breakdowns []breakdown
+	for _, statistic := range sortStatistics(view.Statistics) {
+		if binCount := len(statistic.Values); binCount > 1 && len(breakdowns) < maxBreakdownCount {
+			barCount := binCount
+			if binCount > maxBarCount {
+				barCount = largestBarCount
+			}
+			breakdowns = append(breakdowns, breakdown{newHeading(p.query, &statistic), newBars(p.query, &statistic, statistic.SelectLargestBins(barCount)), binCount})
+		} else if binCount == 1 && len(cards) < maxCardCount && statistic.Name != measurement.RejectedEventsName {
+			cards = append(cards, newCard(p.query, &statistic, 0))
+		}
+	}
+	cardCount, breakdownCount := min(len(cards), leadCardCount), min(len(breakdowns), leadBreakdownCount)
+	data.Lead, data.More = section{cards[:cardCount], breakdowns[:breakdownCount]}, section{cards[cardCount:], breakdowns[breakdownCount:]}
+	return data, p.addCharts(w, cards)
+}
+
+// statisticRow is a statistic in a list. Figure is nil if it has several bins.
+type statisticRow struct {
+	heading
+	BinCount int
+	Figure   *figure
+}
+
+// statisticTable is one page of the statistics of a round.
+type statisticTable struct {
+	Rows  []statisticRow
+	Pager pager
+}
+
+func (p *pageRequest) buildStatisticTable(view *results.View, query url.Values) statisticTable {
+	statistics, links := selectPage(p, sortStatistics(view.Statistics))
+	table := statisticTable{Pager: links}
+	for _, statistic := range statistics {
+		row := statisticRow{heading: newHeading(query, &statistic), BinCount: len(statistic.Values)}
+		if row.BinCount == 1 {
+			row.Figure = new(newFigure(&statistic, 0))
+		}
+		table.Rows = append(table.Rows, row)
+	}
+	return table
+}
+
+func (p *pageRequest) buildStatisticList() (any, error) {
+	data := struct {
+		page
+		Latest *published
+		Table  statisticTable
+	}{page: p.newPage("Statistics", "/statistics")}
+	view, err := p.loadLatestSummary(p.now)
+	if view != nil {
+		data.Latest, data.Table = newPublished(view), p.buildStatisticTable(view, nil)
+	}
+	return data, err
+}
+
+// statisticPage shows either one trend with Points, or the largest bins' trends with Breakdown.
+type statisticPage struct {
+	page
+	Window    *window
+	Heading   heading
+	Latest    *published
+	Statistic *results.Statistic
+	Cards     []*card
+	Points    []point
+	Breakdown *breakdown
+	Pager     pager
+}
+
+// findLatestWithBin returns the last round of w that has the statistic, and the bin unless it is empty.
+func (p *pageRequest) findLatestWithBin(w *window, name, bin string) (*results.View, *results.Statistic, error) {
+	for end := w.end; len(w.Entries) > 0 && end.After(w.Entries[0].Start); {
+		view, err := p.loadLatestSummary(end)
+		if err != nil {
+			return nil, nil, err
+		} else if view == nil {
+			break
+		}
+		if statistic := view.FindStatistic(name); statistic != nil && (bin == "" || slices.Contains(statistic.ListBins(), bin)) {
+			return view, statistic, nil
+		}
+		end = view.Round.ID.Time()
+	}
+	return nil, nil, fmt.Errorf("%w: no published round in this period has such a statistic or bin", errNotFound)
+}
+
+func (p *pageRequest) buildStatisticPage() (any, error) {
+	w, err := p.selectChartWindow()
+	if err != nil {
+		return nil, err
+	}
+	bin := p.query.Get("bin")
+	view, statistic, err := p.findLatestWithBin(w, p.query.Get("name"), bin)
+	if err != nil {
+		return nil, err
+	}
+	data := statisticPage{Window: w, Heading: newHeading(p.query, statistic), Latest: newPublished(view), Statistic: statistic}
+	data.page = p.newPage(data.Heading.Title, "/statistics")
+	if binIndex := slices.Index(statistic.ListBins(), bin); binIndex >= 0 {
+		data.Cards = []*card{newCard(p.query, statistic, binIndex)}
+		err := p.addCharts(w, data.Cards)
+		data.Points = data.Cards[0].trend.points
+		slices.Reverse(data.Points)
+		return data, err
+	}
+	for _, binIndex := range statistic.SelectLargestBins(maxBinChartCount) {
+		data.Cards = append(data.Cards, newCard(p.query, statistic, binIndex))
+	}
+	binIndexes := statistic.SelectLargestBins(len(statistic.Values))
+	if len(binIndexes) > maxBarCount && len(statistic.Counter.Edges) == 0 {
+		statistic.SortBins(binIndexes)
+	}
+	binIndexes, data.Pager = selectPage(p, binIndexes)
+	data.Breakdown = &breakdown{data.Heading, newBars(p.query, statistic, binIndexes), len(statistic.Values)}
+	return data, p.addCharts(w, data.Cards)
+}

@@ -1,0 +1,183 @@
+package web
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/results"
+)
+
+// windowLengths lists the numbers of rounds that a chart can show. The last bounds the work of one page.
+var windowLengths = []int{30, 90, 365}
+
+// window is the period of a page's charts, which the query parameters "rounds" and "until" select.
+type window struct {
+	Entries []results.RoundEntry
+	Lengths []windowLink
+	// Earlier and Later link to the adjacent windows. An absent link is empty.
+	Earlier, Later string
+	// end is the instant before which the rounds of the window start.
+	end time.Time
+}
+
+type windowLink struct {
+	Length    int
+	Link      string
+	IsCurrent bool
+}
+
+func isInProgress(entry results.RoundEntry) bool {
+	return entry.IsOpen() && entry.State != string(ledger.Unconfirmed)
+}
+
+// listTimeline returns the last maxCount rounds that start before end, including those that never started.
+func (p *pageRequest) listTimeline(end time.Time, maxCount int) []results.RoundEntry {
+	endIndex, _ := slices.BinarySearchFunc(p.entries, end, func(entry results.RoundEntry, end time.Time) int { return entry.Start.Compare(end) })
+	entries := p.entries[max(endIndex-maxCount, 0):endIndex]
+	if len(entries) == 0 {
+		return nil
+	}
+	// An outage can be millions of short rounds long, so the walk starts no earlier than it has to.
+	longestSeconds, lastStart := int64(0), max(min(end.Unix(), p.now.Unix()), entries[len(entries)-1].Start.Unix())
+	for _, entry := range entries {
+		longestSeconds = max(longestSeconds, entry.End.Unix()-entry.Start.Unix())
+	}
+	from := time.Unix(max(entries[0].Start.Unix(), lastStart-int64(maxCount)*longestSeconds), 0)
+	var timeline []results.RoundEntry
+	for entry := range results.FillTimeline(p.entries, from, end, p.now) {
+		timeline = append(timeline[max(len(timeline)-maxCount+1, 0):], entry)
+	}
+	return timeline
+}
+
+// selectWindow returns the requested window of the given length. It drops the rounds in progress at its end unless
+// keepsOpenRounds is set.
+func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, error) {
+	w := &window{end: p.now.AddDate(10, 0, 0)}
+	if until := p.query.Get("until"); until != "" {
+		id, err := parseRoundID(until)
+		if err != nil {
+			return nil, err
+		}
+		w.end = id.Time().Add(time.Second)
+	}
+	for _, entry := range slices.Backward(p.entries) {
+		if keepsOpenRounds || !isInProgress(entry) {
+			break
+		} else if entry.Start.Before(w.end) {
+			w.end = entry.Start
+		}
+	}
+	if w.Entries = p.listTimeline(w.end, length); len(w.Entries) == 0 {
+		return w, nil
+	}
+	first, last := w.Entries[0], w.Entries[len(w.Entries)-1]
+	if p.entries[0].Start.Before(first.Start) {
+		w.Earlier = p.buildLink("until", (first.RoundID() - 1).String())
+	}
+	if later := last.Start.Add(last.End.Sub(first.Start)); p.query.Has("until") && later.Before(p.now) {
+		w.Later = p.buildLink("until", results.RoundEntry{Start: later}.RoundID().String())
+	} else if p.query.Has("until") {
+		w.Later = p.buildLink("until", "")
+	}
+	return w, nil
+}
+
+func (p *pageRequest) selectChartWindow() (*window, error) {
+	length, _ := strconv.Atoi(p.query.Get("rounds"))
+	if !slices.Contains(windowLengths, length) {
+		length = windowLengths[0]
+	}
+	w, err := p.selectWindow(length, false)
+	if err != nil {
+		return nil, err
+	}
+	for _, option := range windowLengths {
+		w.Lengths = append(w.Lengths, windowLink{option, p.buildLink("rounds", strconv.Itoa(option)), option == length})
+	}
+	return w, nil
+}
+
+// point is one round of a trend. It has a figure if Absence is empty.
+type point struct {
+	figure
+	Entry   results.RoundEntry
+	Absence string
+	// margin is the half-width of the 95% interval.
+	margin float64
+	// definition differs between rounds whose values are not comparable.
+	definition codec.Digest
+}
+
+// trend is one bin of one statistic over a window.
+type trend struct {
+	name, bin string
+	isBytes   bool
+	points    []point
+}
+
+// loadTrends fills in the points of trends. It reads each summary once and keeps none.
+func (p *pageRequest) loadTrends(w *window, trends []*trend) error {
+	for _, entry := range w.Entries {
+		var view *results.View
+		if entry.State == results.StatePublished {
+			var err error
+			if view, err = p.loadSummary(entry.RoundID()); err != nil {
+				return err
+			}
+		}
+		for _, t := range trends {
+			t.points = append(t.points, t.extractPoint(entry, view))
+		}
+	}
+	return nil
+}
+
+func (t *trend) extractPoint(entry results.RoundEntry, view *results.View) point {
+	if view == nil {
+		return point{Entry: entry, Absence: entry.ExplainAbsence()}
+	}
+	statistic, binIndex := view.FindStatistic(t.name), -1
+	if statistic != nil {
+		binIndex = slices.Index(statistic.ListBins(), t.bin)
+	}
+	if binIndex < 0 {
+		return point{Entry: entry, Absence: "not in this round's measurement"}
+	}
+	t.isBytes = statistic.SumsBytes()
+	definition := []any{view.Round.Measurement.Schedule.RoundDuration}
+	if counter := statistic.Counter; counter == nil {
+		definition = append(definition, statistic.Distinct.Event, statistic.Distinct.Field)
+	} else if definition = append(definition, counter.Event, counter.Sum, counter.GroupBy); binIndex < len(counter.Classes) {
+		definition = append(definition, counter.Classes[binIndex])
+	} else if t.bin == measurement.OtherBinName {
+		definition = append(definition, counter.Classes, counter.Values)
+	}
+	return point{figure: newFigure(statistic, binIndex), Entry: entry, margin: results.ConfidenceSigmas * statistic.Sigma, definition: codec.HashValue(definition)}
+}
+
+// gap is a run of consecutive rounds that have no result for the same reason.
+type gap struct {
+	First, Last results.RoundEntry
+	Count       int
+}
+
+// ListGaps returns the window's gaps, latest first.
+func (w *window) ListGaps() (gaps []gap) {
+	for index, entry := range slices.Backward(w.Entries) {
+		if entry.State == results.StatePublished {
+			continue
+		}
+		if next := index + 1; next < len(w.Entries) && w.Entries[next].State == entry.State && w.Entries[next].Reason == entry.Reason {
+			gaps[len(gaps)-1].First = entry
+			gaps[len(gaps)-1].Count++
+		} else {
+			gaps = append(gaps, gap{entry, entry, 1})
+		}
+	}
+	return gaps
+}
