@@ -18,6 +18,9 @@ import (
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
+// FileName is the name that set-up commands give to a configuration file.
+const FileName = "config.toml"
+
 // Role is the kind of a node.
 type Role string
 
@@ -26,6 +29,12 @@ const (
 	Relay  Role = "relay"
 	Keeper Role = "keeper"
 	Tally  Role = "tally"
+)
+
+// Sets of roles.
+var (
+	AllRoles       = []Role{Relay, Keeper, Tally}
+	CollectorRoles = []Role{Keeper, Tally}
 )
 
 // Config is a node's configuration file. In a value that Load returns, defaults are applied, paths are absolute,
@@ -68,7 +77,7 @@ type stringKey struct {
 }
 
 func (c *Config) listStringKeys() []stringKey {
-	all, collectors := []Role{Relay, Keeper, Tally}, []Role{Keeper, Tally}
+	all, collectors := AllRoles, CollectorRoles
 	return []stringKey{
 		{"identity_key", &c.IdentityKey, all, "identity.key", false, c.resolvePath},
 		{"network", &c.Network, all, "network.toml", false, c.resolvePath},
@@ -117,7 +126,7 @@ func Parse(path string, text []byte) (*Config, error) {
 // resolve applies defaults and makes paths absolute. An error is a predicate of the returned key.
 func (c *Config) resolve() (key string, err error) {
 	c.Role = Role(strings.ToLower(string(c.Role)))
-	if c.Role != Relay && c.Role != Keeper && c.Role != Tally {
+	if !slices.Contains(AllRoles, c.Role) {
 		return "role", fmt.Errorf("is %.40q, expected relay, keeper or tally", c.Role)
 	}
 	if c.Role != Relay && c.CheckpointInterval.Duration != 0 {

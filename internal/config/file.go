@@ -40,3 +40,19 @@ func syncDirectory(path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// CreateDirectory creates a directory that must not exist, and calls populate. If that fails, it removes the
+// directory again.
+func CreateDirectory(path string, populate func() error) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := os.MkdirAll(parent, 0o755); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o755); err != nil {
+		return err
+	}
+	if err := populate(); err != nil {
+		return errors.Join(err, os.RemoveAll(path))
+	}
+	return syncDirectory(parent)
+}

@@ -1,0 +1,149 @@
+// Package daemon runs a relay, keeper or tally on the real clock, disk and network.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+)
+
+// Options lets the test network inject faults. The kalcount command passes the zero value.
+type Options struct {
+	// Logger replaces the default, which writes text to standard error at the configured level.
+	Logger *slog.Logger
+	// Dial opens connections to collectors.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// WrapListener receives a collector's TLS listener, and no other.
+	WrapListener func(net.Listener) net.Listener
+	WrapStore    func(node.Store) node.Store
+	// WrapRuntime receives a runtime whose Fail exits the process with status 1.
+	WrapRuntime func(node.Runtime) node.Runtime
+	WrapServer  func(node.Server) node.Server
+	// Settings is the result of Config.LoadSettings, for nodes that share their files. Later changes are reloaded.
+	Settings *node.Settings
+}
+
+// daemon is one running node.
+type daemon struct {
+	config      *config.Config
+	options     Options
+	logger      *slog.Logger
+	settings    *settingsWatcher
+	runtime     *systemRuntime
+	environment *node.Environment
+
+	// cancel ends the node's context. Its cause is the error of a service that failed.
+	cancel context.CancelCauseFunc
+	// closers run in reverse order when the node stops.
+	closers  []func() error
+	services sync.WaitGroup
+}
+
+// Run runs one node until ctx ends, and returns nil after a clean stop. One process may run many nodes.
+func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
+	d := &daemon{config: cfg, options: options, logger: options.Logger}
+	if d.logger == nil {
+		d.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.LogLevel}))
+	}
+	// Start-up is not interrupted: a relay that has consumed its checkpoint must get to write the next one.
+	nodeContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	d.cancel = cancel
+	defer func() { err = errors.Join(err, d.stop()) }()
+
+	if err := d.openEnvironment(); err != nil {
+		return err
+	}
+	start := d.startCollector
+	if cfg.Role == config.Relay {
+		start = d.startRelay
+	}
+	machine, err := start(nodeContext)
+	if err != nil {
+		return err
+	}
+	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
+
+	defer context.AfterFunc(ctx, func() { cancel(nil) })()
+	d.services.Go(func() { d.settings.run(nodeContext, d.environment.Wake) })
+	d.runtime.runSteps(nodeContext, machine, d.environment.Now)
+	d.logger.Info("stopping")
+	if cause := context.Cause(nodeContext); !errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	return nil
+}
+
+func (d *daemon) addCloser(closer func() error) { d.closers = append(d.closers, closer) }
+
+func (d *daemon) stop() (err error) {
+	d.cancel(nil)
+	for _, closer := range slices.Backward(d.closers) {
+		if closeErr := closer(); !errors.Is(closeErr, net.ErrClosed) {
+			err = errors.Join(err, closeErr)
+		}
+	}
+	d.services.Wait()
+	return err
+}
+
+// startService runs serve until the node stops and calls closer. If serve returns earlier, the node stops.
+func (d *daemon) startService(name string, serve, closer func() error) {
+	d.addCloser(closer)
+	d.services.Go(func() {
+		if err := serve(); err != nil {
+			d.cancel(fmt.Errorf("%s: %w", name, err))
+		}
+	})
+}
+
+// statusListeners are opened before a role's state machine is created, and served afterwards.
+type statusListeners struct{ socket, metrics net.Listener }
+
+func (d *daemon) listenForStatus(ctx context.Context) (listeners statusListeners, err error) {
+	if listeners.socket, err = unixsocket.Listen(ctx, d.config.GetStatusSocket(), 0o600, -1); err != nil {
+		return listeners, fmt.Errorf("status socket: %w", err)
+	}
+	d.addCloser(listeners.socket.Close)
+	if d.config.MetricsListen != "" {
+		listeners.metrics, err = d.listenTCP(ctx, "metrics_listen", d.config.MetricsListen)
+	}
+	return listeners, err
+}
+
+func (d *daemon) serveStatus(listeners statusListeners, getReport func() *status.Report) {
+	d.serveConnections(listeners.socket, func(connection net.Conn) { status.Send(connection, getReport()) })
+	if listeners.metrics != nil {
+		mux := http.NewServeMux()
+		status.RegisterHandlers(mux, getReport)
+		d.serveHTTP("metrics_listen", listeners.metrics, mux)
+	}
+}
+
+// buildReport adds what the daemon knows to a role's health.
+func (d *daemon) buildReport(health node.Health) *status.Report {
+	health.Problems = append([]node.Problem{}, health.Problems...)
+	health.Rounds = append([]node.RoundProgress{}, health.Rounds...)
+	if problem := d.settings.problem.Load(); problem != nil {
+		health.Problems = append(health.Problems, *problem)
+	}
+	return &status.Report{Role: d.config.Role, PublicKey: d.environment.Key.Public(), Version: status.GetVersion(), Health: health}
+}
+
+// wrap returns value itself if wrapper is nil.
+func wrap[Value any](wrapper func(Value) Value, value Value) Value {
+	if wrapper == nil {
+		return value
+	}
+	return wrapper(value)
+}

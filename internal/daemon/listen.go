@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os/user"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	acceptRetryDelay = 100 * time.Millisecond
+	// maxHTTPConnections keeps readers of the public site from using up the descriptors that relays need.
+	maxHTTPConnections = 512
+	maxHTTPHeaderBytes = 16 << 10
+	httpReadTimeout    = 10 * time.Second
+	httpIdleTimeout    = 30 * time.Second
+	// httpWriteTimeout lets a slow reader download the result of a large network.
+	httpWriteTimeout = 5 * time.Minute
+)
+
+// serveConnections calls serve on a new goroutine for each connection, until the node stops.
+func (d *daemon) serveConnections(listener net.Listener, serve func(net.Conn)) {
+	d.addCloser(listener.Close)
+	d.services.Go(func() {
+		for {
+			connection, err := listener.Accept()
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				d.logger.Warn("cannot accept a connection", "error", err)
+				time.Sleep(acceptRetryDelay)
+			default:
+				go serve(connection)
+			}
+		}
+	})
+}
+
+// listenTCP opens a listener that is closed when the node stops.
+func (d *daemon) listenTCP(ctx context.Context, configKey, address string) (net.Listener, error) {
+	var listenConfig net.ListenConfig
+	listener, err := listenConfig.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", configKey, err)
+	}
+	d.addCloser(listener.Close)
+	return listener, nil
+}
+
+// serveHTTP serves handler until the node stops.
+func (d *daemon) serveHTTP(configKey string, listener net.Listener, handler http.Handler) {
+	server := &http.Server{
+		Handler:     handler,
+		ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, IdleTimeout: httpIdleTimeout,
+		MaxHeaderBytes: maxHTTPHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn),
+	}
+	d.startService(configKey, func() error { return server.Serve(netutil.LimitListener(listener, maxHTTPConnections)) }, server.Close)
+}
+
+// lookUpGroup returns the ID of a group given by name or number, and -1 for the empty string.
+func lookUpGroup(name string) (int, error) {
+	if name == "" {
+		return -1, nil
+	}
+	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
+		return int(id), nil
+	}
+	group, err := user.LookupGroup(name)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(group.Gid)
+}

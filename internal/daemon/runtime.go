@@ -1,0 +1,124 @@
+package daemon
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// maxSleep bounds the time for which a step of the wall clock, or a suspended machine, goes unnoticed.
+const maxSleep = time.Second
+
+// caller is the part of transport.Client that the runtime uses.
+type caller interface {
+	Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error))
+}
+
+// systemRuntime is the node.Runtime of a real process.
+type systemRuntime struct {
+	client caller
+	logger *slog.Logger
+	// wakeups has capacity 1, so that any number of Wake calls during a Step cause one more Step.
+	wakeups chan struct{}
+	tasks   taskGroup
+}
+
+func newRuntime(client caller, logger *slog.Logger) *systemRuntime {
+	return &systemRuntime{client: client, logger: logger, wakeups: make(chan struct{}, 1)}
+}
+
+// Now strips the monotonic reading, with which comparisons would ignore steps of the wall clock.
+func (r *systemRuntime) Now() time.Time { return time.Now().Round(0) }
+
+func (r *systemRuntime) Random() uint64 {
+	var data [8]byte
+	_, _ = rand.Read(data[:])
+	return binary.LittleEndian.Uint64(data[:])
+}
+
+func (r *systemRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	r.client.Call(peer, request, timeout, func(response protocol.Message, err error) {
+		r.tasks.run(func() { done(response, err) })
+	})
+}
+
+func (r *systemRuntime) Go(task func()) { r.tasks.start(task) }
+
+func (r *systemRuntime) Wake() {
+	select {
+	case r.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// Fail exits without cleanup: the caller may hold locks, and no other goroutine may act on unsaved state.
+func (r *systemRuntime) Fail(err error) {
+	r.logger.Error("stopping after a fatal error", "error", err)
+	os.Exit(1)
+}
+
+// runSteps calls machine.Step until ctx ends. getTime is the clock that machine reads.
+func (r *systemRuntime) runSteps(ctx context.Context, machine node.Machine, getTime func() time.Time) {
+	timer := time.NewTimer(maxSleep)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		next := machine.Step()
+		timer.Reset(min(next.Sub(getTime()), maxSleep))
+		select {
+		case <-ctx.Done():
+		case <-r.wakeups:
+		case <-timer.C:
+		}
+	}
+}
+
+// taskGroup tracks the callbacks of a state machine. Once stopped it drops new ones, which to the state machine
+// is the same as a crash.
+type taskGroup struct {
+	mutex     sync.RWMutex
+	isStopped bool
+	running   sync.WaitGroup
+}
+
+func (g *taskGroup) admit() bool {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	if !g.isStopped {
+		g.running.Add(1)
+	}
+	return !g.isStopped
+}
+
+// run calls task on the calling goroutine.
+func (g *taskGroup) run(task func()) {
+	if g.admit() {
+		defer g.running.Done()
+		task()
+	}
+}
+
+// start calls task on a new goroutine.
+func (g *taskGroup) start(task func()) {
+	if g.admit() {
+		go func() {
+			defer g.running.Done()
+			task()
+		}()
+	}
+}
+
+// stop waits for the tasks that have been admitted.
+func (g *taskGroup) stop() {
+	g.mutex.Lock()
+	g.isStopped = true
+	g.mutex.Unlock()
+	g.running.Wait()
+}

@@ -1,0 +1,117 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// RegisterHandlers adds /healthz and /metrics to mux. Both may be public, so they give the kind of each problem
+// but not its description, which can name local files.
+func RegisterHandlers(mux *http.ServeMux, getReport func() *Report) {
+	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		response.Header().Set("Cache-Control", "no-store")
+		problems := getReport().Problems
+		if len(problems) == 0 {
+			fmt.Fprintln(response, "ok")
+			return
+		}
+		response.WriteHeader(http.StatusServiceUnavailable)
+		for _, problem := range problems {
+			fmt.Fprintln(response, problem.Kind)
+		}
+	})
+	mux.HandleFunc("GET /metrics", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		response.Header().Set("Cache-Control", "no-store")
+		getReport().WriteMetrics(response)
+	})
+}
+
+// gauge writes one metric family in the Prometheus text format. Every label value is an ASCII identifier, for
+// which %q gives the format's quoting.
+type gauge struct {
+	output io.Writer
+	name   string
+}
+
+func declareGauge(output io.Writer, name, help string) gauge {
+	fmt.Fprintf(output, "# HELP kalcount_%s %s\n# TYPE kalcount_%[1]s gauge\n", name, help)
+	return gauge{output, "kalcount_" + name}
+}
+
+func (g gauge) writeValue(value int64) { fmt.Fprintf(g.output, "%s %d\n", g.name, value) }
+
+func (g gauge) writeSample(value int, labelFormat string, labelValues ...any) {
+	fmt.Fprintf(g.output, "%s{%s} %d\n", g.name, fmt.Sprintf(labelFormat, labelValues...), value)
+}
+
+// WriteMetrics writes the report in the Prometheus text format. It has no process or Go runtime metrics: on a
+// relay, CPU time and allocations would reveal the number of events.
+func (r *Report) WriteMetrics(output io.Writer) {
+	declareGauge(output, "node_info", "Role and version of the node.").writeSample(1, "role=%q,version=%q", r.Role, r.Version)
+
+	problemCounts := map[node.ProblemKind]int{SettingsInvalid: 0}
+	for _, kind := range node.ProblemKinds {
+		problemCounts[kind] = 0
+	}
+	for _, problem := range r.Problems {
+		problemCounts[problem.Kind]++
+	}
+	problems := declareGauge(output, "problems", "Conditions that put a round at risk; kalcount status describes them.")
+	for _, kind := range slices.Sorted(maps.Keys(problemCounts)) {
+		problems.writeSample(problemCounts[kind], "kind=%q", kind)
+	}
+
+	rounds := declareGauge(output, "open_round_start_timestamp_seconds", "Start of each round that has no outcome yet.")
+	for _, round := range r.Rounds {
+		if id, err := protocol.ParseRoundID(round.ID); err == nil {
+			rounds.writeSample(int(id), "round=%q,state=%q", round.ID, round.State)
+		}
+	}
+	if r.Role != config.Relay {
+		r.writeRelayCounts(output)
+	}
+	if r.History != nil {
+		r.History.writeMetrics(output)
+	}
+}
+
+func (r *Report) writeRelayCounts(output io.Writer) {
+	relays := declareGauge(output, "open_round_relays", "Relays that are listed, required, enrolled or have reported in a round that has no outcome yet.")
+	for _, round := range r.Rounds {
+		writeCount := func(set string, count int) {
+			relays.writeSample(count, "round=%q,set=%q,state=%q", round.ID, set, round.State)
+		}
+		writeCount("listed", round.ListedCount)
+		writeCount("required", round.RequiredCount)
+		writeCount("enrolled", round.EnrolledCount)
+		if r.Role == config.Tally {
+			writeCount("reported", round.ReportedCount)
+		}
+	}
+}
+
+func (h *History) writeMetrics(output io.Writer) {
+	rounds := declareGauge(output, "rounds", "Rounds in the ledger by state.")
+	for _, state := range slices.Sorted(maps.Keys(h.RoundCounts)) {
+		rounds.writeSample(h.RoundCounts[state], "state=%q", state)
+	}
+	getEnd := func(round *Round) int64 {
+		if round == nil {
+			return 0
+		}
+		return round.End.Unix()
+	}
+	declareGauge(output, "latest_closed_round_end_timestamp_seconds",
+		"End of the latest round that is published, aborted or unconfirmed; 0 if there is none.").writeValue(getEnd(h.LatestClosed))
+	declareGauge(output, "latest_published_round_end_timestamp_seconds",
+		"End of the latest published round; 0 if there is none.").writeValue(getEnd(h.LatestPublished))
+}
