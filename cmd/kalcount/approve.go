@@ -1,0 +1,41 @@
+package main
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+func newMeasurementCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "measurement",
+		Short:   "Print the default measurement file",
+		Example: "  kalcount measurement > measurement.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := io.WriteString(command.OutOrStdout(), measurement.DefaultTOML)
+			return err
+		},
+	}
+}
+
+func newApproveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "approve --config FILE NEW_FILE",
+		Short: "Approve a measurement or roster at this collector, and show what it changes",
+		Long: `Approve a measurement (a .toml file) or a roster (any other file) at this collector, and show how it differs
+from the previous approval. Rounds go on with the previous file until every collector has approved the new one.`,
+		Example: `  kalcount approve --config mykeeper/config.toml --dry-run roster.csv
+  kalcount approve --config mykeeper/config.toml roster.csv
+  kalcount approve --config mykeeper/config.toml measurement.toml`,
+		Args: cobra.ExactArgs(1),
+	}
+	isDryRun := command.Flags().Bool("dry-run", false, "show the changes and approve nothing")
+	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, arguments []string) error {
+		return admin.Approve(command.OutOrStdout(), cfg, arguments[0], *isDryRun)
+	})
+}

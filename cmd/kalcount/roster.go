@@ -1,0 +1,133 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+func newRosterCommand() *cobra.Command {
+	return newParentCommand("roster", "Add, compare and prune the relays of a roster",
+		newRosterAddCommand(), newRosterCompareCommand(), newRosterPruneCommand())
+}
+
+func newRosterAddCommand() *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use:   "add --roster FILE [LINES_FILE]...",
+		Short: "Add the lines that kalcount init relay printed",
+		Long: `Add roster lines from files, or from standard input, to a roster, which is created if it does not exist.
+The roster is rewritten in sorted order. A new relay gets the median weight of the listed ones.`,
+		Example: `  kalcount roster add --roster roster.csv alice.csv bob.csv
+  cat relays/*/roster-line.csv | kalcount roster add --roster roster.csv`,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			before, err := admin.LoadOptionalRoster(path)
+			if err != nil {
+				return err
+			}
+			if len(arguments) == 0 {
+				arguments = []string{"-"}
+			}
+			var additions []roster.Relay
+			for _, name := range arguments {
+				relays, err := readRosterLines(name, command.InOrStdin())
+				if err != nil {
+					return err
+				}
+				additions = append(additions, relays...)
+			}
+			return replaceRoster(command.OutOrStdout(), path, before, admin.AddRelays(before, additions))
+		},
+	}
+	addRequiredFlag(command, &path, "roster", "roster `FILE` to change")
+	return command
+}
+
+func readRosterLines(name string, stdin io.Reader) ([]roster.Relay, error) {
+	if name != "-" {
+		text, err := textfile.Read(name, admin.MaxInputBytes)
+		if err != nil {
+			return nil, err
+		}
+		return admin.ParseRosterLines(name, text)
+	}
+	data, err := io.ReadAll(io.LimitReader(stdin, admin.MaxInputBytes+1))
+	if len(data) > admin.MaxInputBytes {
+		return nil, fmt.Errorf("stdin: input is larger than the limit of %d bytes", admin.MaxInputBytes)
+	}
+	text, decodeErr := textfile.DecodeText("stdin", data)
+	if err := cmp.Or(err, decodeErr); err != nil {
+		return nil, err
+	}
+	return admin.ParseRosterLines("stdin", text)
+}
+
+func replaceRoster(output io.Writer, path string, before, after *roster.Roster) error {
+	if err := admin.WriteRoster(path, after); err != nil {
+		return err
+	}
+	admin.CompareRosters(output, before, after)
+	return nil
+}
+
+func newRosterCompareCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "compare OLD_FILE NEW_FILE",
+		Short:   "List the relays that a roster adds, removes or changes",
+		Example: "  kalcount roster compare roster.csv proposed.csv",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			before, beforeErr := roster.Load(arguments[0])
+			after, afterErr := roster.Load(arguments[1])
+			if err := cmp.Or(beforeErr, afterErr); err != nil {
+				return err
+			}
+			admin.CompareRosters(command.OutOrStdout(), before, after)
+			return nil
+		},
+	}
+}
+
+func newRosterPruneCommand() *cobra.Command {
+	var path, outputPath, url, networkPath string
+	var roundCount int
+	command := &cobra.Command{
+		Use:   "prune --roster FILE --url URL --network FILE --output FILE",
+		Short: "Remove the relays that have been absent for N rounds",
+		Long: `Write a roster without the relays that each of the latest N published results lists and excludes.
+Every result is verified. Prune regularly: rounds publish only while min_included_fraction of the roster reports.`,
+		Example: "  kalcount roster prune --roster roster.csv --url https://stats.example.org --network network.toml --absent-rounds 7 --output pruned.csv",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			before, rosterErr := roster.Load(path)
+			chain, networkErr := config.LoadNetwork(networkPath)
+			if err := cmp.Or(rosterErr, networkErr); err != nil {
+				return err
+			}
+			client, err := results.NewClient(url, chain)
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			after, err := admin.PruneRoster(command.Context(), before, client, roundCount)
+			if err != nil {
+				return err
+			}
+			return replaceRoster(command.OutOrStdout(), outputPath, before, after)
+		},
+	}
+	addRequiredFlag(command, &path, "roster", "roster `FILE` to read")
+	addRequiredFlag(command, &outputPath, "output", "roster `FILE` to write, which may be the same")
+	addRequiredFlag(command, &url, "url", "`URL` of the tally's or a keeper's results site")
+	addNetworkFlag(command, &networkPath)
+	command.Flags().IntVar(&roundCount, "absent-rounds", 7, "remove a relay after `N` successive published rounds without it")
+	return command
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// MaxInputBytes bounds a file that an operator command reads whole. It admits the largest roster.
+const MaxInputBytes = 80 << 20
+
+// approval is a collector's latest approved file of each kind. Either is nil until its first approval.
+type approval struct {
+	measurement *measurement.Measurement
+	roster      *roster.Roster
+}
+
+// Approve writes what the measurement (*.toml) or roster at path changes, and unless isDryRun is set, makes it
+// the collector's latest approval. It refuses a file with which no round could be published.
+func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) error {
+	// The text that is compared is the text that is stored.
+	text, err := textfile.Read(path, MaxInputBytes)
+	if err != nil {
+		return err
+	}
+	before, err := loadLatestApproval(cfg)
+	if err != nil {
+		return err
+	}
+	after, kind, firstPath := before, config.RosterKind, cfg.Roster
+	if strings.EqualFold(filepath.Ext(path), ".toml") {
+		kind, firstPath = config.MeasurementKind, cfg.Measurement
+		after.measurement, err = measurement.Parse(path, text)
+	} else {
+		after.roster, err = roster.Parse(path, text)
+	}
+	if err != nil {
+		return err
+	}
+	if after.measurement != nil && after.roster != nil {
+		if _, err := privacy.Calibrate(after.measurement, after.roster); err != nil {
+			return fmt.Errorf("%s is not approved: %w", path, err)
+		}
+	}
+	isChanged, err := compareApprovals(output, kind, before, after)
+	switch {
+	case err != nil:
+		return err
+	case !isChanged:
+		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
+		return nil
+	case isDryRun:
+		fmt.Fprintln(output, "Nothing was approved (dry run).")
+		return nil
+	}
+	storedPath := firstPath
+	if isMissing(firstPath) {
+		err = config.ReplaceFile(firstPath, text)
+	} else {
+		storedPath, err = cfg.AddApproved(kind, text)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n", storedPath)
+	return nil
+}
+
+func compareApprovals(output io.Writer, kind config.Kind, before, after approval) (isChanged bool, err error) {
+	switch {
+	case kind == config.MeasurementKind:
+		if before.measurement != nil && before.measurement.Digest() == after.measurement.Digest() {
+			return false, nil
+		}
+		return true, compareMeasurements(output, before.measurement, after.measurement)
+	case before.roster == nil:
+		fmt.Fprintf(output, "First roster: %s\n", summarizeRoster(after.roster))
+	case before.roster.Digest() == after.roster.Digest():
+		return false, nil
+	default:
+		CompareRosters(output, before.roster, after.roster)
+	}
+	return true, nil
+}
+
+func loadLatestApproval(cfg *config.Config) (latest approval, err error) {
+	if latest.measurement, err = loadLatest(cfg, config.MeasurementKind, measurement.Load); err != nil {
+		return latest, err
+	}
+	latest.roster, err = loadLatest(cfg, config.RosterKind, roster.Load)
+	return latest, err
+}
+
+// loadLatest returns nil if the collector has approved no file of this kind.
+func loadLatest[Content any](cfg *config.Config, kind config.Kind, load func(string) (*Content, error)) (*Content, error) {
+	paths, err := cfg.ListApproved(kind)
+	switch {
+	case err != nil:
+		return nil, err
+	case !isMissing(paths[0]):
+		return load(paths[len(paths)-1])
+	case len(paths) > 1:
+		return nil, fmt.Errorf("%s is missing, but later approvals exist: restore it", paths[0])
+	}
+	return nil, nil
+}

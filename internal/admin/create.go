@@ -1,0 +1,142 @@
+// Package admin implements the operator commands that create and change installed files.
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// EntryFileName and RosterLineFileName hold a copy of what CreateCollector and CreateRelays return.
+const (
+	EntryFileName      = "entry.toml"
+	RosterLineFileName = "roster-line.csv"
+)
+
+const maxRelaysPerMachine = 1000
+
+// RelayOptions describes the relays that CreateRelays sets up.
+type RelayOptions struct {
+	Directory, NetworkPath string
+	// Name defaults to the last element of Directory.
+	Name, Operator   string
+	Roles            roster.Role
+	EventSocketGroup string
+	// Count is the number of relays. If it exceeds 1, their directories and names get the suffixes -1, -2 and so on.
+	Count int
+}
+
+// CreateRelays creates a directory with a key, a configuration and the network file for each relay, and returns
+// the relays' roster lines. After an error, no directory has been created.
+func CreateRelays(options RelayOptions) (lines []byte, err error) {
+	if options.Count < 1 || options.Count > maxRelaysPerMachine {
+		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", options.Count, maxRelaysPerMachine)
+	}
+	chain, err := config.LoadNetwork(options.NetworkPath)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	var created []string
+	for number := 1; number <= options.Count; number++ {
+		suffix := ""
+		if options.Count > 1 {
+			suffix = "-" + strconv.Itoa(number)
+		}
+		relay := roster.Relay{Name: cmp.Or(options.Name, filepath.Base(directory)) + suffix, Operator: options.Operator, Roles: options.Roles, Weight: 1}
+		cfg := config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup}
+		line, err := createNode(directory+suffix, cfg, chain, RosterLineFileName, func(key identity.PublicKey) ([]byte, error) {
+			relay.PublicKey = key
+			return encodeRosterLine(relay)
+		})
+		if err != nil {
+			for _, path := range created {
+				err = errors.Join(err, os.RemoveAll(path))
+			}
+			return nil, err
+		}
+		created, lines = append(created, directory+suffix), append(lines, line...)
+	}
+	return lines, nil
+}
+
+func encodeRosterLine(relay roster.Relay) ([]byte, error) {
+	text, err := encodeRoster(&roster.Roster{Relays: []roster.Relay{relay}})
+	_, line, _ := bytes.Cut(text, []byte("\n"))
+	return line, err
+}
+
+// CollectorOptions describes the collector that CreateCollector sets up.
+type CollectorOptions struct {
+	Role      config.Role
+	Directory string
+	// Name defaults to the last element of Directory, and Listen to the port of Address on every interface.
+	Name, Address, Listen, HTTPListen string
+}
+
+// CreateCollector creates a directory with a key and a configuration, and returns the collector's entry.
+func CreateCollector(options CollectorOptions) (entry []byte, err error) {
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	collector := network.Collector{Name: cmp.Or(options.Name, filepath.Base(directory)), Address: options.Address}
+	if err := config.ValidateCollector(collector); err != nil {
+		return nil, err
+	}
+	_, port, _ := net.SplitHostPort(options.Address)
+	cfg := config.Config{Role: options.Role, Listen: cmp.Or(options.Listen, ":"+port), HTTPListen: options.HTTPListen}
+	return createNode(directory, cfg, nil, EntryFileName, func(key identity.PublicKey) ([]byte, error) {
+		collector.PublicKey = key
+		return config.Entry{Role: options.Role, Collector: collector}.Encode()
+	})
+}
+
+// createNode creates a node's directory in the default layout, and returns and stores the text that announces
+// its public key. chain is nil if the network file comes later.
+func createNode(directory string, cfg config.Config, chain network.Chain, announcementName string, announce func(identity.PublicKey) ([]byte, error)) (announcement []byte, err error) {
+	err = config.CreateDirectory(directory, func() error {
+		path := filepath.Join(directory, config.FileName)
+		if err := cfg.Write(path); err != nil {
+			return err
+		}
+		loaded, err := config.Load(path)
+		if err != nil {
+			return err
+		}
+		key, err := config.GenerateKey(loaded.IdentityKey)
+		if err != nil {
+			return err
+		}
+		if announcement, err = announce(key.Public()); err != nil {
+			return err
+		}
+		if chain != nil {
+			if err := config.WriteNetwork(loaded.Network, chain); err != nil {
+				return err
+			}
+		}
+		return config.CreateFile(filepath.Join(directory, announcementName), announcement, 0o644)
+	})
+	return announcement, err
+}
+
+// isMissing reports whether no file exists at path.
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,176 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// MinRoundsAhead is the least lead time of a proposed generation. Rounds are described up to 1.5 rounds ahead, so
+// it leaves at least one round for endorsing.
+const MinRoundsAhead = 3
+
+// CreateNetwork writes a network file with one generation at path, which must not exist.
+func CreateNetwork(output io.Writer, path, name string, entries []config.Entry) error {
+	generation := &network.Generation{Name: name}
+	if err := addEntries(generation, entries); err != nil {
+		return err
+	}
+	chain := network.Chain{generation}
+	if err := createNetworkFile(path, chain); err != nil {
+		return err
+	}
+	DescribeChain(output, chain)
+	return nil
+}
+
+func createNetworkFile(path string, chain network.Chain) error {
+	text, err := config.EncodeNetwork(chain)
+	if err != nil {
+		return err
+	}
+	return config.CreateFile(path, text, 0o644)
+}
+
+// addEntries lets each entry replace the tally, or the keeper of the same name if there is one.
+func addEntries(generation *network.Generation, entries []config.Entry) error {
+	for index, entry := range entries {
+		for _, earlier := range entries[:index] {
+			if earlier.Name == entry.Name || earlier.Role == config.Tally && entry.Role == config.Tally {
+				return fmt.Errorf("entries %q and %q are both the tally or have the same name", earlier.Name, entry.Name)
+			}
+		}
+		switch keeperIndex := findByName(generation.Keepers, entry.Name); {
+		case entry.Role == config.Tally:
+			generation.Tally = entry.Collector
+		case keeperIndex >= 0:
+			generation.Keepers[keeperIndex] = entry.Collector
+		default:
+			generation.Keepers = append(generation.Keepers, entry.Collector)
+		}
+	}
+	return nil
+}
+
+func findByName(collectors []network.Collector, name string) int {
+	return slices.IndexFunc(collectors, func(collector network.Collector) bool { return collector.Name == name })
+}
+
+// Proposal describes how a successor differs from the latest generation.
+type Proposal struct {
+	Entries      []config.Entry
+	RemovedNames []string
+	// RoundsAhead is the least number of rounds from now to the successor's start.
+	RoundsAhead int
+}
+
+// ProposeSuccessor writes the collector's network file, extended by a successor, to path, which must not exist.
+func ProposeSuccessor(output io.Writer, cfg *config.Config, path string, proposal Proposal, now time.Time) error {
+	if proposal.RoundsAhead < MinRoundsAhead || proposal.RoundsAhead > 10_000 {
+		return fmt.Errorf("successor would start %d rounds ahead, expected %d to 10000", proposal.RoundsAhead, MinRoundsAhead)
+	}
+	settings, err := cfg.LoadSettings()
+	if err != nil {
+		return err
+	}
+	previous := settings.Chain.Latest()
+	if previous.Start > now.Unix() {
+		return fmt.Errorf("generation %d starts at %s: propose the next change after that", len(settings.Chain), config.FormatStart(previous))
+	}
+	roundSeconds := int64(findLongestRound(settings) / time.Second)
+	successor := &network.Generation{
+		Name: previous.Name, Previous: previous.Digest(), Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
+		Start: (now.Unix()/roundSeconds + 1 + int64(proposal.RoundsAhead)) * roundSeconds,
+	}
+	for _, name := range proposal.RemovedNames {
+		index := findByName(successor.Keepers, name)
+		if index < 0 {
+			return fmt.Errorf("cannot remove %q: no keeper has that name", name)
+		}
+		successor.Keepers = slices.Delete(successor.Keepers, index, index+1)
+	}
+	if err := addEntries(successor, proposal.Entries); err != nil {
+		return err
+	}
+	if slices.Equal(successor.ListCollectors(), previous.ListCollectors()) {
+		return errors.New("successor has the same collectors as the latest generation")
+	}
+	chain, err := settings.Chain.Append(successor)
+	if err != nil {
+		return err
+	}
+	if err := checkTransition(chain); err != nil {
+		return err
+	}
+	if err := createNetworkFile(path, chain); err != nil {
+		return err
+	}
+	describeSuccessor(output, chain)
+	return nil
+}
+
+// checkTransition checks that processes can serve the last two generations of chain at once: each process has
+// one key, one role and its own address.
+func checkTransition(chain network.Chain) error {
+	previous, successor := chain[len(chain)-2], chain.Latest()
+	for oldIndex, oldCollector := range previous.ListCollectors() {
+		for newIndex, newCollector := range successor.ListCollectors() {
+			switch hasSameKey := oldCollector.PublicKey == newCollector.PublicKey; {
+			case hasSameKey && (oldIndex == 0) != (newIndex == 0):
+				return fmt.Errorf("%s has the key of %s: a key keeps its role", describeCollector(newIndex, newCollector), describeCollector(oldIndex, oldCollector))
+			case !hasSameKey && oldCollector.Address == newCollector.Address:
+				return fmt.Errorf("%s has a new key but the address %s, at which %s must run until its last round closes: choose another port",
+					describeCollector(newIndex, newCollector), newCollector.Address, describeCollector(oldIndex, oldCollector))
+			}
+		}
+	}
+	return nil
+}
+
+// DescribeChain writes every generation with its collectors and endorsements.
+func DescribeChain(output io.Writer, chain network.Chain) {
+	for index, generation := range chain {
+		fmt.Fprintf(output, "Generation %d of %s, digest %s\n", index+1, generation.Name, generation.Digest())
+		for collectorIndex, collector := range generation.ListCollectors() {
+			fmt.Fprintf(output, "  %s at %s, public key %s\n", describeCollector(collectorIndex, collector), collector.Address, collector.PublicKey)
+		}
+		if index > 0 {
+			fmt.Fprintf(output, "  Starts at %s. %s\n", config.FormatStart(generation), describeEndorsements(chain[:index+1]))
+		}
+	}
+}
+
+func describeSuccessor(output io.Writer, chain network.Chain) {
+	successor := chain.Latest()
+	fmt.Fprintf(output, "Generation %d of %s starts at %s, digest %s\n", len(chain), successor.Name, config.FormatStart(successor), successor.Digest())
+	compareGenerations(output, chain[len(chain)-2], successor)
+	fmt.Fprintln(output, describeEndorsements(chain))
+}
+
+func describeEndorsements(chain network.Chain) string {
+	if names := listMissingEndorsers(chain); len(names) > 0 {
+		return fmt.Sprintf("Not endorsed by %q, so relays do not accept it by themselves.", names)
+	}
+	return "Endorsed by every previous collector, so relays accept it by themselves."
+}
+
+// listMissingEndorsers returns the names of the collectors without a valid endorsement of the latest generation.
+func listMissingEndorsers(chain network.Chain) (names []string) {
+	if len(chain) < 2 {
+		return nil
+	}
+	for index, collector := range chain[len(chain)-2].ListCollectors() {
+		// Checking against a generation of this collector alone isolates its signature.
+		successor := *chain.Latest()
+		successor.Endorsements = successor.Endorsements[min(index, len(successor.Endorsements)):]
+		if successor.VerifyEndorsements(&network.Generation{Tally: collector}) != nil {
+			names = append(names, collector.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/config"
+)
+
+// maxMemberBytes bounds one file of an archive. It is several times the result of the largest network.
+const maxMemberBytes = 512 << 20
+
+// Restore unpacks a backup into directory, which must not exist, and returns the node's configuration.
+// After an error, the directory does not exist.
+func Restore(archivePath, directory string) (cfg *config.Config, err error) {
+	file, err := os.Open(archivePath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	err = config.CreateDirectory(directory, func() (err error) {
+		if err := extractArchive(file, directory); err != nil {
+			return fmt.Errorf("%s: %w", archivePath, err)
+		}
+		if cfg, err = config.Load(filepath.Join(directory, config.FileName)); err != nil {
+			return err
+		}
+		_, keyErr := config.LoadKey(cfg.IdentityKey)
+		_, settingsErr := cfg.LoadSettings()
+		return errors.Join(keyErr, settingsErr)
+	})
+	return cfg, err
+}
+
+func extractArchive(input io.Reader, directory string) error {
+	decompressor, err := gzip.NewReader(input)
+	if err != nil {
+		return err
+	}
+	reader := tar.NewReader(decompressor)
+	if header, err := reader.Next(); err != nil || header.Name != formatName {
+		return fmt.Errorf("archive does not start with %s", formatName)
+	}
+	for {
+		header, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			// The checksum of the archive follows the last member.
+			_, err := io.Copy(io.Discard, io.LimitReader(decompressor, maxMemberBytes))
+			return err
+		}
+		if err != nil {
+			return err
+		}
+		if err := extractMember(header, reader, directory); err != nil {
+			return err
+		}
+	}
+}
+
+func extractMember(header *tar.Header, content io.Reader, directory string) error {
+	name := header.Name
+	isLedgerFile := slices.Contains(ledgerDirectories, path.Dir(name)) && isLedgerName(path.Base(name))
+	isInstalledFile := path.Dir(name) == approvedDirectory ||
+		slices.Contains([]string{config.FileName, keyName, networkName, string(config.MeasurementKind), string(config.RosterKind)}, name)
+	if !fs.ValidPath(name) || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes || !isLedgerFile && !isInstalledFile {
+		return fmt.Errorf("member %.80q does not belong in a backup", name)
+	}
+	data, err := io.ReadAll(content)
+	if err != nil {
+		return err
+	}
+	fileMode, directoryMode := fs.FileMode(0o644), fs.FileMode(0o755)
+	if isLedgerFile || name == keyName {
+		fileMode, directoryMode = 0o600, 0o700
+	}
+	target := filepath.Join(directory, name)
+	if err := os.MkdirAll(filepath.Dir(target), directoryMode); err != nil {
+		return err
+	}
+	return config.CreateFile(target, data, fileMode)
+}
