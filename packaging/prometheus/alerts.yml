@@ -1,0 +1,53 @@
+# Alert rules for rounds of 24 hours. Scrape every node under the job name "kalcount".
+groups:
+  - name: kalcount
+    rules:
+      - alert: KalcountNodeDown
+        expr: up{job="kalcount"} == 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: Start it. A round is lost if a collector is still down at the round's expiry.
+
+      # Each of these costs a round unless an operator acts.
+      - alert: KalcountRoundAtRisk
+        expr: kalcount_problems{kind=~"collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}."
+          description: Run kalcount status on it for the cause and the action.
+
+      # Every other kind, so that a kind of a later release alerts too.
+      - alert: KalcountNodeNeedsAttention
+        expr: kalcount_problems{kind!~"collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}."
+          description: Run kalcount status on it for the cause and the action.
+
+      # About 3% of relays drop out during a round.
+      - alert: KalcountEnrollmentMarginLow
+        expr: >-
+          kalcount_open_round_relays{set="enrolled",state="counting"}
+          / ignoring (set) kalcount_open_round_relays{set="required",state="counting"} < 1.06
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Round {{ $labels.round }} has less than 6% more enrolled relays than it requires."
+          description: Remove absent relays with kalcount roster prune, and have every collector approve the roster.
+
+      - alert: KalcountRoundNotPublished
+        expr: kalcount_latest_closed_round_end_timestamp_seconds > kalcount_latest_published_round_end_timestamp_seconds
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The latest closed round at {{ $labels.instance }} has no result."
+          description: kalcount status and /v1/rounds give the reason.
