@@ -51,7 +51,7 @@ func (c *serverConnection) authenticate() {
 		c.close()
 		return
 	}
-	isCollector := isCollectorLimit(server.handler.GetRequestLimit(c.peer))
+	isCollector := server.isCollector(c.peer)
 	if c.budget = server.relayBudget; isCollector {
 		c.budget, c.handlerSlots = newBudget(collectorBudgetSize), make(chan struct{}, maxCollectorHandlers)
 	}
@@ -87,7 +87,7 @@ func (c *serverConnection) beginRequest() {
 	c.limitReadTime(0, false)
 	header, err := c.stream.readHeader()
 	requestLimit := c.server.handler.GetRequestLimit(c.peer)
-	if err != nil || requestLimit == 0 || isCollectorLimit(requestLimit) != (c.handlerSlots != nil) {
+	if err != nil || requestLimit == 0 {
 		c.close()
 		return
 	}

@@ -2,9 +2,13 @@ package transport
 
 import (
 	"sync"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 )
+
+// abortDelay lets the reader receive the TLS alert that explains a failed write before the socket closes.
+const abortDelay = 200 * time.Millisecond
 
 // outgoingFrame holds either a message or its encoding.
 type outgoingFrame struct {
@@ -60,7 +64,7 @@ func (s *sender) abort() {
 	s.mutex.Unlock()
 	s.stop()
 	if stream != nil {
-		go stream.records.Close()
+		time.AfterFunc(abortDelay, func() { stream.records.Close() })
 	}
 }
 

@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+var benchmarkRelayCount = flag.Int("relays", 6500, "number of connections in BenchmarkReportBurst")
+
+const relaysArgument = "--benchmark-relays"
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == relaysArgument {
+		runRelays(os.Args[2], os.Args[3])
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// runRelays connects the relays, and then sends one report per relay for each line on its standard input.
+// It prints a line after each phase.
+func runRelays(address, countText string) {
+	relayCount, _ := strconv.Atoi(countText)
+	peer := network.Collector{Address: address, PublicKey: createKey(serverIndex).Public()}
+	clients := make([]*Client, relayCount)
+	for index := range clients {
+		clients[index] = NewClient(createKey(firstRelayIndex+index), nil)
+	}
+	var request protocol.Message = &protocol.SyncRequest{}
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); request = createReport(reportVectorSize) {
+		var calls sync.WaitGroup
+		for _, client := range clients {
+			calls.Add(1)
+			client.Call(peer, request, 10*time.Minute, func(_ protocol.Message, err error) {
+				if err != nil {
+					panic(err)
+				}
+				calls.Done()
+			})
+		}
+		calls.Wait()
+		fmt.Println()
+	}
+}
+
+func readUsage(b *testing.B) (cpuTime time.Duration, peakResidentKiB int64) {
+	var usage syscall.Rusage
+	checkError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), int64(usage.Maxrss) //nolint:unconvert // It is int32 on some platforms.
+}
+
+func measureLiveMemory() (heapSize, stackSize float64) {
+	runtime.GC()
+	runtime.GC() // The second collection empties the buffer pools.
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc), float64(statistics.StackInuse)
+}
+
+// BenchmarkReportBurst measures a server alone: the relays run in a child process. One operation is one report
+// from every relay, all sent at once.
+func BenchmarkReportBurst(b *testing.B) {
+	_, peer := startServer(b, func(_ identity.PublicKey, _ protocol.Message, respond func(protocol.Message)) {
+		respond(&protocol.Confirmation{})
+	})
+	command := exec.Command(os.Args[0], relaysArgument, peer.Address, strconv.Itoa(*benchmarkRelayCount))
+	command.Stderr = os.Stderr
+	input, err := command.StdinPipe()
+	checkError(b, err)
+	output, err := command.StdoutPipe()
+	checkError(b, err)
+	checkError(b, command.Start())
+	defer func() { input.Close(); checkError(b, command.Wait()) }()
+	runPhase := func() {
+		_, err := fmt.Fprintln(input)
+		checkError(b, err)
+		_, err = output.Read(make([]byte, 1))
+		checkError(b, err)
+	}
+
+	relayCount := float64(*benchmarkRelayCount)
+	initialHeap, initialStack := measureLiveMemory()
+	initialCPU, _ := readUsage(b)
+	runPhase()
+	connectedCPU, _ := readUsage(b)
+	for b.Loop() {
+		runPhase()
+	}
+	finalCPU, peakResidentKiB := readUsage(b)
+	heap, stack := measureLiveMemory()
+	b.ReportMetric(float64((connectedCPU-initialCPU).Microseconds())/relayCount, "cpu-us/handshake")
+	b.ReportMetric(float64((finalCPU-connectedCPU).Microseconds())/relayCount/float64(b.N), "cpu-us/report")
+	b.ReportMetric((heap-initialHeap)/relayCount, "heap-B/conn")
+	b.ReportMetric((stack-initialStack)/relayCount, "stack-B/conn")
+	b.ReportMetric(float64(peakResidentKiB)/1024, "peak-MiB")
+}
