@@ -9,9 +9,11 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 func main() {
+	worker.RunIfRequested(worker.DrawNoiseSeed)
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "kalcount:", err)
 		os.Exit(1)

@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/daemon"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 func newNodeCommand(role config.Role) *cobra.Command {
@@ -28,6 +29,9 @@ func newNodeCommand(role config.Role) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return runWithConfig(command, []config.Role{role}, func(cfg *config.Config, _ []string) error {
+		if err := worker.ForbidCoreDumps(); err != nil {
+			return err
+		}
 		signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 		// A closed terminal must not cost a relay its round, and nohup must keep its effect.
 		if !signal.Ignored(syscall.SIGHUP) {

@@ -25,8 +25,9 @@ type networkFile struct {
 }
 
 type generationTable struct {
-	Name    string           `toml:"name,omitempty"`
-	Start   string           `toml:"start,omitempty"`
+	Name string `toml:"name,omitempty"`
+	// Start is a string, or a TOML date or time.
+	Start   any              `toml:"start,omitempty"`
 	Tally   collectorTable   `toml:"tally"`
 	Keepers []collectorTable `toml:"keeper"`
 	// Endorsements maps the names of the preceding generation's collectors to signatures in hexadecimal.
@@ -67,10 +68,10 @@ func (t *generationTable) buildGeneration(previous *network.Generation) (*networ
 	for _, keeper := range t.Keepers {
 		generation.Keepers = append(generation.Keepers, network.Collector(keeper))
 	}
-	if t.Start != "" || previous != nil {
-		start, err := ParseStart(t.Start)
+	if t.Start != nil || previous != nil {
+		start, err := parseStart(t.Start)
 		if err != nil {
-			return nil, fmt.Errorf("start: %w", err)
+			return nil, err
 		}
 		generation.Start = start.Unix()
 	}
@@ -94,14 +95,18 @@ func (t *generationTable) buildGeneration(previous *network.Generation) (*networ
 	return generation, ValidateGeneration(generation)
 }
 
-// ParseStart parses the start of a generation: an RFC 3339 time in whole seconds, or a date, which means 00:00 UTC.
-func ParseStart(text string) (time.Time, error) {
+// parseStart accepts an RFC 3339 time in whole seconds, or a date, which means 00:00 UTC.
+func parseStart(value any) (time.Time, error) {
+	text := fmt.Sprint(value)
+	if instant, isTime := value.(time.Time); isTime {
+		text = instant.Format(time.RFC3339Nano)
+	}
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
 		if start, err := time.Parse(layout, strings.Replace(strings.ToUpper(text), " ", "T", 1)); err == nil && start.Nanosecond() == 0 {
-			return start.UTC(), nil
+			return start, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf(`%.40q is not a time such as "2027-01-06T00:00:00Z" or a date such as "2027-01-06"`, text)
+	return time.Time{}, errors.New(`start is missing or is not a time such as "2027-01-06T00:00:00Z" or a date such as "2027-01-06"`)
 }
 
 // ValidateGeneration adds the rules for names and addresses in a file to Generation.Validate.

@@ -7,6 +7,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-func (d *daemon) openEnvironment() error                               { return errors.New("daemon: roles are not linked yet") }
-func (d *daemon) startCollector(context.Context) (node.Machine, error) { return nil, nil }
-func (d *daemon) startRelay(context.Context) (node.Machine, error)     { return nil, nil }
+func (d *daemon) startRelay(context.Context) (node.Machine, error) {
+	return nil, errors.New("daemon: the relay is not linked yet")
+}

@@ -115,10 +115,11 @@ func (g *taskGroup) start(task func()) {
 	}
 }
 
-// stop waits for the tasks that have been admitted.
-func (g *taskGroup) stop() {
+// stop waits for the tasks that have been admitted. It never fails.
+func (g *taskGroup) stop() error {
 	g.mutex.Lock()
 	g.isStopped = true
 	g.mutex.Unlock()
 	g.running.Wait()
+	return nil
 }

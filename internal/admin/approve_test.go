@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	approve := func(name, text string, isDryRun bool, expected ...string) {
+		t.Helper()
+		var output strings.Builder
+		configtest.Check(t, Approve(&output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), isDryRun))
+		configtest.ExpectText(t, output.String(), expected...)
+	}
+	rosterText := strings.NewReplacer("operator-3,guard exit", "operator-4,guard", "relay-5,", "relay-55,").Replace(configtest.FormatRoster(13))
+	approve("roster.csv", rosterText, true, "+ relay-12:", "- relay-5:", `~ relay-3: roles "guard exit" -> "guard"`,
+		"2 added, 1 removed, 1 changed", "the largest runs 2", "dry run")
+	approve("roster.csv", rosterText, false, "000001-roster.csv")
+	approve("roster.csv", strings.ReplaceAll(rosterText, "\n", "\r\n"), false, "latest approval already")
+
+	measurementText := strings.Replace(measurement.DefaultTOML, "epsilon = 0.3", "epsilon = 0.4", 1) +
+		"\n[[statistic]]\nname = 'lookups'\nevent = 'lookup'\nuser_bound = 7\n"
+	approve("new.TOML", measurementText, false, "~ privacy: epsilon 0.3 -> 0.4", `+ statistic lookups:`, "user_bound=7", "000001-measurement.toml")
+
+	smallPath := configtest.WriteFile(t, filepath.Join(t.TempDir(), "small.csv"), configtest.FormatRoster(2))
+	configtest.ExpectError(t, Approve(io.Discard, cfg, smallPath, false), "too small")
+	settings, err := cfg.LoadSettings()
+	configtest.Check(t, err)
+	if len(settings.Rosters) != 2 || len(settings.Measurements) != 2 {
+		t.Errorf("%d rosters and %d measurements are approved, expected 2 and 2", len(settings.Rosters), len(settings.Measurements))
+	}
+}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+)
+
+// A successor that is proposed at proposalTime with the least lead time starts on 2027-01-10.
+var proposalTime = time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
+
+func newKeeperEntry(name string, keyNumber int) config.Entry {
+	return config.Entry{Role: config.Keeper, Collector: configtest.NewCollector(name, keyNumber)}
+}
+
+func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "next.toml")
+	var output strings.Builder
+	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RemovedNames: []string{"keeper-b"}, RoundsAhead: MinRoundsAhead}
+	configtest.Check(t, ProposeSuccessor(&output, cfg, path, proposal, proposalTime))
+	configtest.ExpectText(t, output.String(), "starts at 2027-01-10T00:00:00Z", "- keeper keeper-b", "+ keeper keeper-c")
+	return path
+}
+
+func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
+	tally, keeperA, keeperB := configtest.NewNode(t, config.Tally, 0), configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 2)
+	originalPath := configtest.NewNode(t, config.Relay, 100).Network
+	path := proposeReplacementOfKeeperB(t, keeperA)
+	endorse := func(cfg *config.Config) error {
+		return EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime)
+	}
+	install := func(cfg *config.Config, path string) error {
+		return InstallNetwork(t.Context(), io.Discard, cfg, path, proposalTime)
+	}
+
+	configtest.Check(t, endorse(keeperA))
+	partialPath := configtest.WriteFile(t, path+".partial", configtest.ReadFile(t, path))
+	configtest.ExpectError(t, endorse(tally), `["keeper-b"] have not endorsed`)
+	if configtest.ReadFile(t, tally.Network) != configtest.ReadFile(t, originalPath) {
+		t.Error("a refused endorsement changed the tally's network file")
+	}
+	configtest.Check(t, install(keeperA, originalPath))
+	configtest.Check(t, endorse(keeperA))
+	configtest.Check(t, endorse(keeperB))
+	configtest.Check(t, endorse(tally))
+
+	chain, err := config.LoadNetwork(tally.Network)
+	configtest.Check(t, err)
+	configtest.Check(t, chain[1].VerifyEndorsements(chain[0]))
+	configtest.ExpectError(t, install(tally, originalPath), "cannot be withdrawn")
+	configtest.ExpectError(t, install(tally, partialPath), "lacks endorsements")
+	configtest.ExpectError(t, InstallNetwork(t.Context(), io.Discard, keeperA, originalPath, proposalTime.AddDate(0, 0, 4)), "which has started")
+
+	keeperC := configtest.NewNode(t, config.Keeper, 3)
+	configtest.ExpectError(t, endorse(keeperC), "has nothing to endorse")
+	configtest.ExpectError(t, install(keeperC, originalPath), "does not list the public key")
+	configtest.Check(t, install(keeperC, path))
+
+	chain[1].Keepers[1].Address = "127.0.0.99:0"
+	var output strings.Builder
+	DescribeChain(&output, chain)
+	configtest.ExpectText(t, output.String(), `Not endorsed by ["tally" "keeper-a" "keeper-b"]`)
+}
+
+func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
+	keeper := configtest.NewNode(t, config.Keeper, 1)
+	path := proposeReplacementOfKeeperB(t, keeper)
+	endorse := func() error {
+		return EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime.AddDate(0, 0, 3))
+	}
+	configtest.ExpectError(t, endorse(), "less than 2 rounds ahead")
+
+	configtest.Check(t, os.Mkdir(keeper.StateDirectory, 0o700))
+	listener, err := unixsocket.Listen(t.Context(), keeper.GetStatusSocket(), 0o600, -1)
+	configtest.Check(t, err)
+	defer listener.Close()
+	go func() {
+		for _, id := range []string{"20270110T000000Z", "20270109T000000Z"} {
+			if connection, err := listener.Accept(); err == nil {
+				status.Send(connection, &status.Report{History: &status.History{LatestID: id}})
+			}
+		}
+	}()
+	configtest.ExpectError(t, endorse(), "round 20270110T000000Z already belongs to its predecessor")
+	configtest.Check(t, endorse())
+}
+
+func TestProposeRefusesUnworkableSuccessors(t *testing.T) {
+	keeper := configtest.NewNode(t, config.Keeper, 1)
+	sameAddress := newKeeperEntry("keeper-b", 3)
+	sameAddress.Address = configtest.NewChain()[0].Keepers[1].Address
+	newTally := config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4)}
+	for expected, proposal := range map[string]Proposal{
+		"2 rounds ahead":       {Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RoundsAhead: 2},
+		"the same collectors":  {RoundsAhead: 3},
+		"has 1 keepers":        {RemovedNames: []string{"keeper-a"}, RoundsAhead: 3},
+		"no keeper has that":   {RemovedNames: []string{"tally"}, RoundsAhead: 3},
+		"choose another port":  {Entries: []config.Entry{sameAddress}, RoundsAhead: 3},
+		"a key keeps its role": {Entries: []config.Entry{newTally, newKeeperEntry("keeper-c", 0)}, RoundsAhead: 3},
+		"are both the tally":   {Entries: []config.Entry{newTally, newTally}, RoundsAhead: 3},
+	} {
+		path := filepath.Join(t.TempDir(), "next.toml")
+		configtest.ExpectError(t, ProposeSuccessor(io.Discard, keeper, path, proposal, proposalTime), expected)
+		if !isMissing(path) {
+			t.Errorf("refusal %q left a file", expected)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+func parseTestRoster(t *testing.T, relayCount int) *roster.Roster {
+	t.Helper()
+	parsed, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(relayCount)))
+	configtest.Check(t, err)
+	return parsed
+}
+
+func TestAddRelaysSkipsRepeatsAndRefusesConflicts(t *testing.T) {
+	before := parseTestRoster(t, 3)
+	before.Relays[0].Weight, before.Relays[1].Weight, before.Relays[2].Weight = 900, 10, 40
+	additions, err := ParseRosterLines("lines", []byte(strings.ReplaceAll(configtest.FormatRoster(4), "\n", "\r\n\r\n")))
+	configtest.Check(t, err)
+	after := AddRelays(before, append(additions, additions...))
+	if len(after.Relays) != 4 || !slices.Equal(after.Relays[:3], before.Relays) || after.Relays[3].Weight != 40 {
+		t.Errorf("relays are %v, expected one more with weight 40", after.Relays)
+	}
+
+	additions[3].Name = "relay-1"
+	configtest.ExpectError(t, WriteRoster(filepath.Join(t.TempDir(), "roster.csv"), AddRelays(before, additions)), "duplicate name")
+	_, err = ParseRosterLines("lines", []byte("\n\nrelay-9,abc,alice,guard\n"))
+	configtest.ExpectError(t, err, "lines:3: public key")
+}
+
+// resultStub serves one round per element. Character I of an element is "+" if relay I is included; an empty
+// element is an aborted round, and "invalid" a result that does not verify.
+type resultStub struct {
+	t      *testing.T
+	rounds []string
+}
+
+func (s resultStub) ListRounds(context.Context) (entries []results.RoundEntry, err error) {
+	for index, inclusions := range s.rounds {
+		state := results.StatePublished
+		if inclusions == "" {
+			state = "aborted"
+		}
+		entries = append(entries, results.NewRoundEntry(protocol.Times{ID: protocol.RoundID(index)}, state, ""))
+	}
+	return entries, nil
+}
+
+func (s resultStub) FetchResult(_ context.Context, id protocol.RoundID) (*results.View, error) {
+	if s.rounds[id] == "invalid" {
+		return nil, errors.New("invalid signature")
+	}
+	result := &protocol.Result{Roster: parseTestRoster(s.t, len(s.rounds[id])), Proposal: &protocol.Proposal{}}
+	for _, mark := range s.rounds[id] {
+		inclusion := protocol.NotEnrolled
+		if mark == '+' {
+			inclusion = protocol.Included
+		}
+		result.Proposal.Inclusions = append(result.Proposal.Inclusions, inclusion)
+	}
+	return &results.View{Result: result}, nil
+}
+
+func TestPruneRemovesOnlyRelaysAbsentFromEveryLatestResult(t *testing.T) {
+	before := parseTestRoster(t, 5)
+	before.Relays[3].PublicKey = configtest.NewKey(999).Public()
+	source := resultStub{t, []string{"invalid", "++++", "+-+-", "", "+----"}}
+	after, err := PruneRoster(t.Context(), before, source, 2)
+	configtest.Check(t, err)
+	if expected := slices.Delete(slices.Clone(before.Relays), 1, 2); !slices.Equal(after.Relays, expected) {
+		t.Errorf("relays are %v, expected all but relay-1", after.Relays)
+	}
+	for roundCount, expected := range map[int]string{0: "at least 1", 4: "invalid signature", 5: "lists 4 published rounds"} {
+		_, err := PruneRoster(t.Context(), before, source, roundCount)
+		configtest.ExpectError(t, err, expected)
+	}
+}

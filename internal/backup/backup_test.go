@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+const (
+	roundName  = "20270106T000000Z"
+	secretText = "distinctive secret"
+)
+
+func createArchive(t *testing.T, cfg *config.Config) (path, content string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "backup.tar.gz")
+	configtest.Check(t, Create(cfg, path))
+	reader, err := gzip.NewReader(strings.NewReader(configtest.ReadFile(t, path)))
+	configtest.Check(t, err)
+	data, err := io.ReadAll(reader)
+	configtest.Check(t, err)
+	return path, string(data)
+}
+
+func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	for size := range config.MaxApprovedCount + 1 {
+		_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13+size)))
+		configtest.Check(t, err)
+	}
+	configtest.WriteFile(t, cfg.StateDirectory+"/results/"+roundName, "published result")
+	roundKey := configtest.WriteFile(t, cfg.RoundKeyDirectory+"/"+roundName, secretText)
+	configtest.WriteFile(t, cfg.StateDirectory+"/sums/"+roundName, secretText)
+	configtest.WriteFile(t, cfg.StateDirectory+"/results/copied.key", secretText)
+	configtest.Check(t, os.Symlink(cfg.RoundKeyDirectory, cfg.StateDirectory+"/rounds"))
+	configtest.Check(t, os.Symlink(roundKey, cfg.StateDirectory+"/results/20270107T000000Z"))
+
+	path, content := createArchive(t, cfg)
+	configtest.ExpectText(t, content, "published result")
+	if strings.Contains(content, secretText) {
+		t.Error("archive contains a secret")
+	}
+	configtest.ExpectError(t, Create(cfg, path), "file exists")
+
+	directory := filepath.Join(t.TempDir(), "restored")
+	restored, err := Restore(path, directory)
+	configtest.Check(t, err)
+	expected, _ := cfg.LoadSettings()
+	if actual, err := restored.LoadSettings(); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("restored settings differ (error %v)", err)
+	}
+	configtest.ExpectText(t, configtest.ReadFile(t, restored.IdentityKey), configtest.ReadFile(t, cfg.IdentityKey))
+	configtest.ExpectText(t, configtest.ReadFile(t, restored.StateDirectory+"/results/"+roundName), "published result")
+	configtest.ExpectText(t, restored.RoundKeyDirectory, directory)
+	_, err = Restore(path, directory)
+	configtest.ExpectError(t, err, "file exists")
+
+	configtest.Check(t, os.Remove(cfg.Roster))
+	configtest.Check(t, os.Symlink(roundKey, cfg.ApprovedDirectory+"/000099-roster.csv"))
+	configtest.ExpectError(t, Create(cfg, path+".2"), "000099-roster.csv")
+}
+
+func TestRelayBackupHoldsNoState(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Relay, 100)
+	configtest.WriteFile(t, cfg.StateDirectory+"/rounds/"+roundName, secretText)
+	path, content := createArchive(t, cfg)
+	if strings.Contains(content, secretText) {
+		t.Error("archive contains the relay's state")
+	}
+	directory := filepath.Join(t.TempDir(), "restored")
+	restored, err := Restore(path, directory)
+	configtest.Check(t, err)
+	configtest.ExpectText(t, restored.EventSocket, directory)
+}
+
+func encodeArchive(t *testing.T, names ...string) string {
+	t.Helper()
+	var data bytes.Buffer
+	compressor := gzip.NewWriter(&data)
+	writer := archiveWriter{tar.NewWriter(compressor)}
+	for _, name := range names {
+		configtest.Check(t, writer.addData(name, []byte("text")))
+	}
+	configtest.Check(t, errors.Join(writer.Close(), compressor.Close()))
+	return data.String()
+}
+
+func TestRestoreRefusesBadArchivesAndLeavesNothing(t *testing.T) {
+	path, _ := createArchive(t, configtest.NewNode(t, config.Tally, 0))
+	valid := configtest.ReadFile(t, path)
+	for _, test := range []struct{ archive, expected string }{
+		{valid[:len(valid)/2], "unexpected EOF"},
+		{valid[:len(valid)-8] + "12345678", "invalid checksum"},
+		{encodeArchive(t, config.FileName), "does not start with"},
+		{encodeArchive(t, formatName), "config.toml: no such file"},
+		{encodeArchive(t, formatName, "round-keys/"+roundName), "does not belong"},
+		{encodeArchive(t, formatName, "approved/../../outside"), "does not belong"},
+	} {
+		directory := filepath.Join(t.TempDir(), "restored")
+		_, err := Restore(configtest.WriteFile(t, path, test.archive), directory)
+		configtest.ExpectError(t, err, test.expected)
+		if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("directory remains after %q", test.expected)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+// Package configtest writes the installed files of a small network for tests.
+package configtest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// RelayCount is the number of relays in the roster that NewNode writes.
+const RelayCount = 12
+
+// NewKey returns the key with the given number: 0 is the tally's, 1 and 2 the keepers', and 100+I that of relay I.
+func NewKey(number int) identity.PrivateKey {
+	return identity.NewPrivateKey([32]byte{byte(number), byte(number >> 8)})
+}
+
+// NewCollector returns a collector with the key of the given number, at a loopback address with port 0.
+func NewCollector(name string, keyNumber int) network.Collector {
+	return network.Collector{Name: name, Address: fmt.Sprintf("127.0.0.%d:0", keyNumber+1), PublicKey: NewKey(keyNumber).Public()}
+}
+
+// NewChain returns the network that NewNode installs.
+func NewChain() network.Chain {
+	return network.Chain{{Name: "test", Tally: NewCollector("tally", 0), Keepers: []network.Collector{NewCollector("keeper-a", 1), NewCollector("keeper-b", 2)}}}
+}
+
+// FormatRoster returns a roster file with relayCount relays of different operators.
+func FormatRoster(relayCount int) string {
+	lines := []string{"name,public_key,operator,roles"}
+	for index := range relayCount {
+		lines = append(lines, fmt.Sprintf("relay-%d,%s,operator-%[1]d,guard exit", index, NewKey(100+index).Public()))
+	}
+	return strings.Join(lines, "\n") + "\n"
+}
+
+// NewNode writes a node's files, in the default layout and with the default measurement, to a temporary directory.
+func NewNode(t *testing.T, role config.Role, keyNumber int) *config.Config {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), config.FileName)
+	file := config.Config{Role: role}
+	if role != config.Relay {
+		file.Listen, file.HTTPListen = "127.0.0.1:0", "127.0.0.1:0"
+	}
+	Check(t, file.Write(path))
+	cfg, err := config.Load(path)
+	Check(t, err)
+	Check(t, config.WriteKey(cfg.IdentityKey, NewKey(keyNumber)))
+	Check(t, config.WriteNetwork(cfg.Network, NewChain()))
+	if role != config.Relay {
+		WriteFile(t, cfg.Measurement, measurement.DefaultTOML)
+		WriteFile(t, cfg.Roster, FormatRoster(RelayCount))
+	}
+	return cfg
+}
+
+// WriteFile writes text to path, creating its directory, and returns path.
+func WriteFile(t *testing.T, path, text string) string {
+	t.Helper()
+	Check(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	Check(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// ReadFile returns the text of the file at path.
+func ReadFile(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	Check(t, err)
+	return string(data)
+}
+
+// Check ends the test if err is not nil.
+func Check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ExpectError fails the test unless the text of err contains expected.
+func ExpectError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected one that contains %q", err, expected)
+	}
+}
+
+// ExpectText fails the test unless text contains every element of expected.
+func ExpectText(t *testing.T, text string, expected ...string) {
+	t.Helper()
+	for _, part := range expected {
+		if !strings.Contains(text, part) {
+			t.Errorf("text lacks %q:\n%s", part, text)
+		}
+	}
+}

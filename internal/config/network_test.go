@@ -1,0 +1,86 @@
+package config_test
+
+import (
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+var successorStart = time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
+
+func newChainWithSuccessor(t *testing.T) (chain network.Chain, text string) {
+	t.Helper()
+	first := configtest.NewChain()[0]
+	successor := &network.Generation{
+		Name: first.Name, Start: successorStart.Unix(), Previous: first.Digest(), Tally: first.Tally,
+		Keepers: []network.Collector{first.Keepers[1], configtest.NewCollector("keeper-c", 3)},
+	}
+	successor.Endorsements = [][]byte{nil, successor.Endorse(configtest.NewKey(1)), nil}
+	chain = network.Chain{first, successor}
+	encoded, err := config.EncodeNetwork(chain)
+	configtest.Check(t, err)
+	return chain, string(encoded)
+}
+
+func loadNetworkText(t *testing.T, text string) (network.Chain, error) {
+	t.Helper()
+	return config.LoadNetwork(configtest.WriteFile(t, filepath.Join(t.TempDir(), "network.toml"), text))
+}
+
+func TestNetworkReadsOrdinarySpellingsAlike(t *testing.T) {
+	expected, text := newChainWithSuccessor(t)
+	key := expected[0].Tally.PublicKey.String()
+	for _, spelling := range []string{
+		text,
+		"\uFEFF# comment\r\n" + strings.ReplaceAll(text, "\n", "\r\n\r\n"),
+		strings.ReplaceAll(text, key, strings.ToUpper(key)),
+		strings.Replace(text, "2027-02-01T00:00:00Z", "2027-02-01 01:00:00+01:00", 1),
+		strings.Replace(text, "2027-02-01T00:00:00Z", "2027-02-01", 1),
+		strings.Replace(text, "'2027-02-01T00:00:00Z'", "2027-02-01T00:00:00Z", 1),
+		strings.Replace(text, "'2027-02-01T00:00:00Z'", "2027-02-01", 1),
+		strings.Replace(text, "[[successor]]\nname = 'test'", "[[successor]]", 1),
+	} {
+		if actual, err := loadNetworkText(t, spelling); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("chain differs (error %v) for:\n%s", err, spelling)
+		}
+	}
+}
+
+func TestNetworkRefusesBadFiles(t *testing.T) {
+	chain, text := newChainWithSuccessor(t)
+	for _, test := range []struct{ before, after, expected string }{
+		{"address", "adress", `network.toml:5: unknown key`},
+		{chain[0].Tally.PublicKey.String(), "abc", "network.toml:6:"},
+		{chain[0].Tally.PublicKey.String(), chain[0].Keepers[0].PublicKey.String(), "same name or public_key"},
+		{"127.0.0.1:0", "127.0.0.1", `address of "tally"`},
+		{"2027-02-01T00:00:00Z", "2027-02-01T00:00:00", "is not a time such as"},
+		{"2027-02-01T00:00:00Z", "1969-02-01", "not after its predecessor"},
+		{"start = '2027-02-01T00:00:00Z'", "", "successor 1: start"},
+		{"keeper-a = ", "keeper-x = ", "not a collector of the preceding generation"},
+	} {
+		_, err := loadNetworkText(t, strings.Replace(text, test.before, test.after, 1))
+		configtest.ExpectError(t, err, test.expected)
+	}
+}
+
+func TestCheckHistoryProtectsGenerationsThatHaveStarted(t *testing.T) {
+	chain, _ := newChainWithSuccessor(t)
+	configtest.Check(t, config.CheckHistory(chain[:1], chain, successorStart))
+	configtest.Check(t, config.CheckHistory(chain, chain[:1], successorStart.Add(-time.Second)))
+	configtest.ExpectError(t, config.CheckHistory(chain, chain[:1], successorStart), "generation 2")
+	configtest.ExpectError(t, config.CheckHistory(chain, chain[1:], successorStart.Add(-time.Second)), "generation 1")
+}
+
+func TestCheckMembershipRequiresTheConfiguredRole(t *testing.T) {
+	chain, _ := newChainWithSuccessor(t)
+	keeper := config.Config{Role: config.Keeper}
+	configtest.Check(t, keeper.CheckMembership(chain, configtest.NewKey(1).Public()))
+	configtest.Check(t, keeper.CheckMembership(chain, configtest.NewKey(3).Public()))
+	configtest.ExpectError(t, keeper.CheckMembership(chain, chain[0].Tally.PublicKey), "as a keeper")
+}

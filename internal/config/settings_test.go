@@ -1,0 +1,44 @@
+package config_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
+	for _, test := range []struct{ approvedSizes, expectedSizes []int }{
+		{nil, []int{12}},
+		{[]int{14, 13}, []int{12, 14, 13}},
+		{[]int{13, 12}, []int{13, 12}},
+		{[]int{13, 14, 15, 16, 17, 18, 19, 20, 21, 22}, []int{15, 16, 17, 18, 19, 20, 21, 22}},
+	} {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		for _, size := range test.approvedSizes {
+			fingerprint := cfg.FingerprintSettings()
+			_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(size)))
+			configtest.Check(t, err)
+			if cfg.FingerprintSettings() == fingerprint {
+				t.Errorf("approval of %d relays left the fingerprint unchanged", size)
+			}
+		}
+		settings, err := cfg.LoadSettings()
+		configtest.Check(t, err)
+		var sizes []int
+		for _, approved := range settings.Rosters {
+			sizes = append(sizes, len(approved.Content.Relays))
+		}
+		if !slices.Equal(sizes, test.expectedSizes) || len(settings.Measurements) != 1 {
+			t.Errorf("roster sizes are %v with %d measurements, expected %v with 1", sizes, len(settings.Measurements), test.expectedSizes)
+		}
+	}
+}
+
+func TestSettingsRefuseAFileCopiedIntoTheApprovedDirectory(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	configtest.WriteFile(t, cfg.ApprovedDirectory+"/roster.csv", configtest.FormatRoster(13))
+	_, err := cfg.LoadSettings()
+	configtest.ExpectError(t, err, "run kalcount approve")
+}

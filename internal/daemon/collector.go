@@ -1,0 +1,100 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/tally"
+	"github.com/kalvane/kalcount/internal/transport"
+	"github.com/kalvane/kalcount/internal/web"
+	"github.com/kalvane/kalcount/internal/worker"
+)
+
+// collector is a keeper or the tally.
+type collector interface {
+	node.Machine
+	node.Server
+	GetHealth() node.Health
+	Ledger() *ledger.Ledger
+}
+
+// startCollector creates the state machine before it listens, because that is when a keeper erases expired keys.
+func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
+	var machine collector
+	if d.config.Role == config.Tally {
+		machine = tally.New(d.environment)
+	} else {
+		keys, err := worker.OpenRoundKeys(d.config.RoundKeyDirectory)
+		if err != nil {
+			return nil, err
+		}
+		d.addCloser(keys.Close)
+		machine = keeper.New(d.environment, keys)
+	}
+	d.addCloser(d.runtime.tasks.stop)
+
+	peerListener, peerErr := d.listenTCP(ctx, "listen", d.config.Listen)
+	httpListener, httpErr := d.listenTCP(ctx, "http_listen", d.config.HTTPListen)
+	listeners, statusErr := d.listenForStatus(ctx)
+	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
+		return nil, err
+	}
+	server := transport.NewServer(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger)
+	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
+
+	getReport := func() *status.Report { return d.buildCollectorReport(machine) }
+	d.serveStatus(listeners, getReport)
+	mux := http.NewServeMux()
+	status.RegisterHandlers(mux, getReport)
+	mux.Handle("/", web.NewHandler(web.Source{
+		Ledger: machine.Ledger(), GetHealth: machine.GetHealth,
+		GetChain: func() network.Chain { return d.environment.GetSettings().Chain },
+	}))
+	d.serveHTTP("http_listen", httpListener, mux)
+	return machine, nil
+}
+
+func (d *daemon) buildCollectorReport(machine collector) *status.Report {
+	report := d.buildReport(machine.GetHealth())
+	approvals := machine.Ledger().GetApprovals()
+	for _, digest := range node.ListDigests(approvals.Measurements) {
+		report.Measurements = append(report.Measurements, digest.String())
+	}
+	for _, digest := range node.ListDigests(approvals.Rosters) {
+		report.Rosters = append(report.Rosters, digest.String())
+	}
+	if rounds, err := machine.Ledger().ListRounds(); err == nil {
+		report.History = summarizeRounds(rounds)
+	}
+	return report
+}
+
+func summarizeRounds(rounds []ledger.RoundInfo) *status.History {
+	history := &status.History{RoundCounts: map[string]int{string(ledger.Published): 0, string(ledger.Aborted): 0, string(ledger.Unconfirmed): 0}}
+	if len(rounds) > 0 {
+		history.LatestID = rounds[len(rounds)-1].Times.ID.String()
+	}
+	for _, round := range slices.Backward(rounds) {
+		history.RoundCounts[string(round.State)]++
+		isClosed := round.State == ledger.Published || round.State == ledger.Aborted || round.State == ledger.Unconfirmed
+		if isClosed && history.LatestClosed == nil {
+			history.LatestClosed = describeRound(round)
+		}
+		if round.State == ledger.Published && history.LatestPublished == nil {
+			history.LatestPublished = describeRound(round)
+		}
+	}
+	return history
+}
+
+func describeRound(round ledger.RoundInfo) *status.Round {
+	return &status.Round{ID: round.Times.ID.String(), End: round.Times.EndTime(), State: string(round.State), Reason: round.Reason}
+}

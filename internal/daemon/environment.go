@@ -1,0 +1,56 @@
+package daemon
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/transport"
+)
+
+// ownerFileName is the state file that holds the public key of the node that created the state directory.
+const ownerFileName = "owner"
+
+// openEnvironment loads the installed files and locks the state directory.
+func (d *daemon) openEnvironment() error {
+	key, err := config.LoadKey(d.config.IdentityKey)
+	if err != nil {
+		return err
+	}
+	if d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings); err != nil {
+		return err
+	}
+	store, err := storage.Open(d.config.StateDirectory)
+	if err != nil {
+		return err
+	}
+	d.addCloser(store.Close)
+	if err := claimStore(store, key.Public()); err != nil {
+		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
+	}
+	client := transport.NewClient(key, d.options.Dial)
+	d.addCloser(client.Close)
+	d.runtime = newRuntime(client, d.logger)
+	d.environment = &node.Environment{
+		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),
+		Key: key, Logger: d.logger, GetSettings: d.settings.current.Load,
+	}
+	return nil
+}
+
+// claimStore refuses the state of another node, whose votes or checkpoint this node would take for its own.
+func claimStore(store node.Store, key identity.PublicKey) error {
+	owner, err := store.Read(ownerFileName)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, node.ErrCorrupt):
+		return store.Write(ownerFileName, key[:])
+	case err == nil && !bytes.Equal(owner, key[:]):
+		return fmt.Errorf("it belongs to the public key %x, but identity_key has %s: use that key or an empty directory", owner, key)
+	}
+	return err
+}

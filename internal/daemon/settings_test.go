@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
+	configtest.Check(t, err)
+	pollAndExpect := func(expectedRelayCount int, expectedProblem string) {
+		t.Helper()
+		watcher.poll(time.Now())
+		if count := len(watcher.current.Load().Rosters[0].Content.Relays); count != expectedRelayCount {
+			t.Errorf("roster has %d relays, expected %d", count, expectedRelayCount)
+		}
+		if problem := watcher.problem.Load(); (problem != nil) != (expectedProblem != "") {
+			t.Errorf("problem is %v, expected %q", problem, expectedProblem)
+		} else if problem != nil {
+			configtest.ExpectText(t, problem.Description, expectedProblem)
+		}
+	}
+
+	// The first 5 rows of the new roster are a valid roster.
+	configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(5))
+	pollAndExpect(12, "")
+	configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(20))
+	pollAndExpect(12, "")
+	pollAndExpect(20, "")
+
+	configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(13)+"relay-x,abc")
+	pollAndExpect(20, "")
+	pollAndExpect(20, "roster.csv:15")
+	configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(14))
+	pollAndExpect(20, "roster.csv:15")
+	pollAndExpect(14, "")
+
+	rewritten := configtest.NewChain()
+	rewritten[0].Keepers[1] = configtest.NewCollector("keeper-c", 30)
+	configtest.Check(t, config.WriteNetwork(cfg.Network, rewritten))
+	pollAndExpect(14, "")
+	pollAndExpect(14, "changes or omits generation 1")
+	if watcher.current.Load().Chain[0].Digest() != configtest.NewChain()[0].Digest() {
+		t.Error("the rewritten network file was loaded")
+	}
+}

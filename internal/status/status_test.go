@@ -1,0 +1,109 @@
+package status
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+)
+
+func newTallyReport() *Report {
+	closed := &Round{ID: "20270105T000000Z", End: time.Unix(1799193600, 0).UTC(), State: "aborted", Reason: "keeper-a lost its key"}
+	return &Report{
+		Role: config.Tally, PublicKey: configtest.NewKey(0).Public(), Version: "v1.0.0",
+		Health: node.Health{
+			Headline: "The tally is counting.",
+			Problems: []node.Problem{{Kind: SettingsInvalid, Description: "/private/roster.csv:3: bad", Action: "correct it"}},
+			Rounds:   []node.RoundProgress{{ID: "20270106T000000Z", State: "counting", ListedCount: 12, RequiredCount: 11, EnrolledCount: 10}},
+		},
+		History: &History{RoundCounts: map[string]int{"aborted": 1}, LatestClosed: closed},
+	}
+}
+
+func requestPath(report *Report, path string) *httptest.ResponseRecorder {
+	mux, response := http.NewServeMux(), httptest.NewRecorder()
+	RegisterHandlers(mux, func() *Report { return report })
+	mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+	return response
+}
+
+func TestFetchDistinguishesStoppedSilentAndRunningNodes(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Tally, 0)
+	fetchText := func() (*Report, string) {
+		report, err := Fetch(t.Context(), cfg)
+		configtest.Check(t, err)
+		var text strings.Builder
+		configtest.Check(t, report.WriteText(&text))
+		return report, text.String()
+	}
+	_, text := fetchText()
+	configtest.ExpectText(t, text, "The tally is not running", "kalcount tally --config "+cfg.Path)
+
+	configtest.Check(t, os.Mkdir(cfg.StateDirectory, 0o700))
+	listener, err := unixsocket.Listen(t.Context(), cfg.GetStatusSocket(), 0o600, -1)
+	configtest.Check(t, err)
+	defer listener.Close()
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			connection.Close()
+		}
+		if connection, err := listener.Accept(); err == nil {
+			Send(connection, newTallyReport())
+		}
+	}()
+	_, text = fetchText()
+	configtest.ExpectText(t, text, "The tally does not respond")
+
+	report, text := fetchText()
+	if !reflect.DeepEqual(report, newTallyReport()) {
+		t.Errorf("report is %+v, expected %+v", report, newTallyReport())
+	}
+	configtest.ExpectText(t, text, "The tally is counting.\n", "Action: correct it", "keeper-a lost its key", "12 listed, 11 required, 10 enrolled, 0 reported")
+}
+
+func TestHealthzGivesProblemKindsOnly(t *testing.T) {
+	if response := requestPath(newTallyReport(), "/healthz"); response.Code != http.StatusServiceUnavailable || response.Body.String() != "settings_invalid\n" {
+		t.Errorf("response is %d %q, expected 503 and the kind", response.Code, response.Body)
+	}
+	if response := requestPath(&Report{}, "/healthz"); response.Code != http.StatusOK {
+		t.Errorf("status without problems is %d, expected 200", response.Code)
+	}
+}
+
+func TestMetricsHaveTheSeriesThatAlertRulesUse(t *testing.T) {
+	metrics := requestPath(newTallyReport(), "/metrics").Body.String()
+	configtest.ExpectText(t, metrics,
+		`kalcount_problems{kind="settings_invalid"} 1`, `kalcount_problems{kind="no_descriptor"} 0`,
+		`kalcount_open_round_relays{round="20270106T000000Z",set="enrolled",state="counting"} 10`,
+		`kalcount_open_round_relays{round="20270106T000000Z",set="required",state="counting"} 11`,
+		"kalcount_latest_closed_round_end_timestamp_seconds 1799193600\n", "kalcount_latest_published_round_end_timestamp_seconds 0\n")
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not installed")
+	}
+	command := exec.CommandContext(t.Context(), "promtool", "check", "metrics")
+	command.Stdin = strings.NewReader(metrics)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("promtool check metrics: %v\n%s", err, output)
+	}
+}
+
+func TestRelayMetricsAreOnlyThoseKnownToBeIndependentOfEvents(t *testing.T) {
+	var families []string
+	for line := range strings.Lines(requestPath(&Report{Role: config.Relay}, "/metrics").Body.String()) {
+		if strings.HasPrefix(line, "# TYPE") {
+			families = append(families, strings.Fields(line)[2])
+		}
+	}
+	if expected := []string{"kalcount_node_info", "kalcount_problems", "kalcount_open_round_start_timestamp_seconds"}; !reflect.DeepEqual(families, expected) {
+		t.Errorf("metric families are %v, expected %v", families, expected)
+	}
+}

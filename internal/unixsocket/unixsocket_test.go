@@ -1,0 +1,48 @@
+package unixsocket
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+func TestListenServesALongPathAndRemovesItsSocket(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("long socket paths need Linux")
+	}
+	path := filepath.Join(t.TempDir(), strings.Repeat("d", 200), "events.sock")
+	configtest.Check(t, os.Mkdir(filepath.Dir(path), 0o700))
+	socket, err := Listen(t.Context(), path, 0o660, os.Getgid())
+	configtest.Check(t, err)
+	if info, err := os.Stat(path); err != nil || info.Mode() != os.ModeSocket|0o660 {
+		t.Errorf("socket is %v (error %v), expected mode 0660", info, err)
+	}
+	_, err = Listen(t.Context(), path, 0o660, -1)
+	configtest.ExpectError(t, err, "another process is listening")
+	configtest.Check(t, socket.Close())
+	_, err = Dial(t.Context(), path)
+	configtest.ExpectError(t, err, path+": connect: no such file")
+
+	_, err = Listen(t.Context(), path+strings.Repeat("s", 100), 0o660, -1)
+	configtest.ExpectError(t, err, "more than the system's limit")
+}
+
+func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
+	t.Chdir(t.TempDir())
+	stale, err := net.ListenUnix("unix", &net.UnixAddr{Name: "events.sock", Net: "unix"})
+	configtest.Check(t, err)
+	stale.SetUnlinkOnClose(false)
+	configtest.Check(t, stale.Close())
+	socket, err := Listen(t.Context(), "events.sock", 0o600, -1)
+	configtest.Check(t, err)
+	configtest.Check(t, socket.Close())
+
+	_, err = Listen(t.Context(), configtest.WriteFile(t, "notes", "text"), 0o600, -1)
+	configtest.ExpectError(t, err, "is not a socket")
+	configtest.ExpectText(t, configtest.ReadFile(t, "notes"), "text")
+}
