@@ -30,6 +30,12 @@ type Roster struct {
 	Indexes map[identity.PublicKey]int
 }
 
+// HasRelay reports whether the roster lists key.
+func (r *Roster) HasRelay(key identity.PublicKey) bool {
+	_, isListed := r.Indexes[key]
+	return isListed
+}
+
 // ApproveMeasurement returns m as an element of Settings.Measurements.
 func ApproveMeasurement(m *measurement.Measurement) Approved[*measurement.Measurement] {
 	return Approved[*measurement.Measurement]{m.Digest(), m}

@@ -48,6 +48,10 @@ type Round struct {
 	Shape  vector.Shape
 	Digest codec.Digest
 	Signed SignedDescriptor
+	// MeasurementDigest is the digest by which collectors approve the measurement.
+	MeasurementDigest codec.Digest
+	// RoundKeyDigests holds the digest by which each keeper lists its round key.
+	RoundKeyDigests []codec.Digest
 }
 
 // ParseDescriptor decodes and validates a descriptor without looking at its signatures.
@@ -59,6 +63,10 @@ func ParseDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, erro
 	round.Scope = NewScope(chain, round.Round)
 	if err := round.validate(); err != nil {
 		return nil, fmt.Errorf("descriptor of round %s: %w", round.ID, err)
+	}
+	round.MeasurementDigest = round.Measurement.Digest()
+	for _, key := range round.RoundKeys {
+		round.RoundKeyDigests = append(round.RoundKeyDigests, codec.HashBytes(key))
 	}
 	round.Times = ComputeTimes(round.ID, round.Measurement.Schedule)
 	round.Shape = vector.Shape{CounterCount: round.Measurement.CounterCount(), SketchWordCount: round.Measurement.SketchWordCount()}

@@ -9,12 +9,18 @@ import (
 // StatusRequest asks the tally for the open rounds. The tally answers once its status differs from Token's.
 type StatusRequest struct {
 	Token uint64 `cbor:"token"`
-	// Descriptors lists the descriptors that the relay holds, and Network is its latest generation.
-	Descriptors []codec.Digest `cbor:"descriptors"`
-	Network     codec.Digest   `cbor:"network"`
+	// Rounds lists the rounds that the relay holds, and Network is the digest of its latest generation.
+	Rounds  []HeldRound  `cbor:"rounds"`
+	Network codec.Digest `cbor:"network"`
 }
 
-// Status answers StatusRequest.
+// HeldRound names a round and the descriptor that a relay holds for it.
+type HeldRound struct {
+	Round      RoundID      `cbor:"round"`
+	Descriptor codec.Digest `cbor:"descriptor"`
+}
+
+// Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round that it holds.
 type Status struct {
 	Token uint64 `cbor:"token"`
 	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.
@@ -119,6 +125,9 @@ type AdvanceRequest struct {
 	// Outline describes what the tally holds.
 	Outline  Outline  `cbor:"outline"`
 	Evidence Evidence `cbor:"evidence"`
+	// NeedsRelease is set while the tally has neither this keeper's release nor the result. A keeper that has
+	// lost its key and its sum aborts only then, because otherwise the round can be published without it.
+	NeedsRelease bool `cbor:"needs_release,omitempty"`
 }
 
 // AdvanceResponse answers AdvanceRequest.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -55,6 +56,11 @@ func (p *Proposal) ListEnrollments() []codec.Digest {
 		digests = append(digests, codec.Digest(digest))
 	}
 	return digests
+}
+
+// Includes reports whether the proposal includes the relay with the given index by the given enrollment.
+func (p *Proposal) Includes(relayIndex int, enrollment codec.Digest) bool {
+	return relayIndex < len(p.Inclusions) && p.Inclusions[relayIndex] == Included && bytes.Contains(p.Enrollments, enrollment[:])
 }
 
 // SignProposal sets the tally's signature on proposal.

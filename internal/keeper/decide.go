@@ -1,0 +1,161 @@
+package keeper
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.AdvanceRequest) protocol.Message {
+	id := request.Evidence.Round
+	keeperIndex, refusal := k.authorizeTally(peer, id)
+	if refusal != nil {
+		return refusal
+	}
+	if request.Outline.Times.ID != id {
+		return protocol.Refuse(protocol.Rejected, "outline is for round %s, but evidence for round %s", request.Outline.Times.ID, id)
+	}
+	if err := k.ledger.Merge(&request.Evidence); err != nil {
+		// The tally may be a second one, with another proposal. The answer shows it the proposal that has votes.
+		k.env.Logger.Warn("the tally sent evidence that does not verify", "round", id, "error", err)
+	}
+	response := new(protocol.AdvanceResponse)
+	if request.NeedsRelease {
+		if refusal := k.decide(keeperIndex, request, response); refusal != nil {
+			return refusal
+		}
+	}
+	response.Outline, response.Evidence = k.ledger.Answer(request.Outline)
+	return response
+}
+
+// decide takes every step towards a release that the evidence allows, or aborts.
+func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, response *protocol.AdvanceResponse) *protocol.Refusal {
+	id := request.Evidence.Round
+	k.decisionMutex.Lock()
+	defer k.decisionMutex.Unlock()
+	entry := k.ledger.Get(id)
+	if entry == nil || !entry.NeedsMasks() || entry.Outline.Aborts.Has(keeperIndex) {
+		return nil
+	}
+	if !k.ledger.IsCaughtUp(id) {
+		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
+	}
+	now := k.env.Now()
+	if cause, isDue := k.findAbortCause(entry, !now.Before(entry.Times.ExpiryTime())); isDue {
+		k.abort(entry, cause)
+		return nil
+	}
+	if k.findBallot(id) == nil {
+		if !k.hasKey(entry.Round, keeperIndex) {
+			// Before the start a revision can still replace the key, and so can a descriptor that the tally has
+			// and this keeper has not adopted.
+			if !now.Before(id.Time()) && entry.Outline.Descriptor == request.Outline.Descriptor {
+				k.abort(entry, protocol.AbortKeyLost)
+			}
+			return nil
+		}
+		var refusal *protocol.Refusal
+		if response.Missing, refusal = k.vote(entry, keeperIndex, request.Evidence.Proposal); refusal != nil {
+			return refusal
+		}
+		entry = k.ledger.Get(id)
+	}
+	// The ledger has saved the certificate, so this keeper will not abort after a restart either.
+	if b := k.findBallot(id); b != nil && entry != nil && entry.IsCertified() && entry.Outline.Proposal == b.Proposal {
+		response.Release = entry.SignRelease(k.env.Key, b.Proposal, b.MaskSum)
+	}
+	return nil
+}
+
+// vote casts a ballot for the proposal in entry, which has the vote of keeper 0. Keeper 0 itself may vote for the
+// offered one. It returns the enrollments whose parts it needs first, if any.
+func (k *Keeper) vote(entry *ledger.Entry, keeperIndex int, offered *protocol.Proposal) ([]codec.Digest, *protocol.Refusal) {
+	round, proposal, digest := entry.Round, entry.Proposal, entry.Outline.Proposal
+	if proposal == nil && keeperIndex == 0 && offered != nil {
+		var err error
+		if digest, err = round.VerifyProposal(offered); err != nil {
+			return nil, protocol.Refuse(protocol.Rejected, "%v", err)
+		}
+		proposal = offered
+	}
+	if proposal == nil || entry.Roster == nil {
+		return nil, nil
+	}
+	if err := round.CheckInclusions(entry.Roster.Roster, proposal.Inclusions); err != nil {
+		return nil, protocol.Refuse(protocol.Rejected, "%v", err)
+	}
+	hasVoted := func(other *ledger.Entry) bool { return other.Outline.HasResult() || k.findBallot(other.ID) != nil }
+	if slices.ContainsFunc(k.ledger.ListOverlapping(round.Times), hasVoted) {
+		return nil, protocol.Refuse(protocol.Rejected, "round %s overlaps a round in which this keeper has voted", round.ID)
+	}
+	log := k.openPartLog(round, entry.Roster, keeperIndex)
+	if log == nil {
+		return nil, protocol.Refuse(protocol.Unavailable, "the key for round %s has just expired", round.ID)
+	}
+	missing, err := log.findMissing(proposal)
+	if err != nil {
+		return nil, protocol.Refuse(protocol.Rejected, "%v", err)
+	}
+	if len(missing) > 0 {
+		return missing, nil
+	}
+	maskSum, err := k.sumMasks(log, keeperIndex, proposal.ListEnrollments())
+	if err != nil {
+		return nil, k.refuseAfterKeyError(round.Times, err)
+	}
+	k.castBallot(&ballot{
+		Evidence: protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes},
+		Proposal: digest,
+		MaskSum:  maskSum,
+	})
+	k.env.Logger.Info("voted and erased the round key", "round", round.ID)
+	return nil, nil
+}
+
+// mayAbort reports whether this keeper is free to abort entry of its own accord. With a certificate it may have
+// released, and before it has caught up it may have forgotten a certificate.
+func (k *Keeper) mayAbort(entry *ledger.Entry) bool {
+	keeperIndex := entry.Network.FindKeeper(k.env.Key.Public())
+	return keeperIndex >= 0 && entry.NeedsMasks() && !entry.Outline.Aborts.Has(keeperIndex) && !entry.IsCertified() && k.ledger.IsCaughtUp(entry.ID)
+}
+
+// findAbortCause applies the abort rule. A keeper that has voted aborts only after another keeper has: its vote may
+// be part of a certificate that it has not seen.
+func (k *Keeper) findAbortCause(entry *ledger.Entry, isExpired bool) (protocol.AbortCause, bool) {
+	switch {
+	case !k.mayAbort(entry):
+		return "", false
+	case isExpired && k.findBallot(entry.ID) == nil:
+		return protocol.AbortExpired, true
+	}
+	return protocol.AbortFollowed, entry.Outline.Aborts != 0
+}
+
+func (k *Keeper) abortIfDue(id protocol.RoundID, isExpired bool) {
+	k.decisionMutex.Lock()
+	defer k.decisionMutex.Unlock()
+	if entry := k.ledger.Get(id); entry != nil {
+		if cause, isDue := k.findAbortCause(entry, isExpired); isDue {
+			k.abort(entry, cause)
+		}
+	}
+}
+
+// abort erases the round key before it signs, so that no abort vote exists beside the key.
+func (k *Keeper) abort(entry *ledger.Entry, cause protocol.AbortCause) {
+	k.eraseRoundKeys(entry.ID)
+	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
+	own := &aborts[entry.Network.FindKeeper(k.env.Key.Public())]
+	if own.Cause = cause; cause == protocol.AbortExpired {
+		own.Unreachable = k.ledger.ListUnreachable(entry.Network)
+	}
+	entry.SignAbort(k.env.Key, own)
+	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {
+		k.env.Fail(err)
+	}
+	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", cause)
+}

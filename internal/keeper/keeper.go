@@ -1,0 +1,161 @@
+// Package keeper is the state machine of a share keeper. For each round it holds a key that recovers its share of
+// every relay's masks, and it releases one sum of them, for a set that every keeper has signed.
+package keeper
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Keeper implements node.Machine and node.Server.
+type Keeper struct {
+	env    *node.Environment
+	keys   node.RoundKeys
+	ledger *ledger.Ledger
+
+	// decisionMutex serializes the creation of keys, votes, releases and aborts. It is taken before mutex.
+	decisionMutex sync.Mutex
+
+	mutex    sync.Mutex
+	keyInfos []node.RoundKeyInfo
+	ballots  []*ballot
+	partLogs []*partLog
+}
+
+// New restores a keeper from its store. It erases every round key that has expired or been used.
+func New(env *node.Environment, keys node.RoundKeys) *Keeper {
+	k := &Keeper{env: env, keys: keys}
+	var err error
+	k.keyInfos, err = keys.List()
+	env.Check(err)
+	// Expired keys go first: their erasure must not depend on a readable or writable state directory.
+	k.eraseKeys(func(times protocol.Times) bool { return !env.Now().Before(times.ExpiryTime()) })
+	k.ledger = ledger.Open(env)
+	k.restoreBallots()
+	k.eraseKeys(k.isKeyUsed)
+	k.deleteOrphanedPartLogs()
+	return k
+}
+
+// Ledger returns the keeper's evidence, from which it serves results.
+func (k *Keeper) Ledger() *ledger.Ledger { return k.ledger }
+
+// Step implements node.Machine.
+func (k *Keeper) Step() time.Time {
+	alarm := node.NewAlarm(k.env.Now(), time.Minute)
+	k.eraseKeys(func(times protocol.Times) bool { return alarm.IsDue(times.ExpiryTime()) || k.isKeyUsed(times) })
+	k.ledger.Step(alarm)
+	for _, entry := range k.ledger.ListOpen() {
+		isExpired := alarm.IsDue(entry.Times.ExpiryTime())
+		if (isExpired || entry.Outline.Aborts != 0) && k.mayAbort(entry) {
+			k.abortIfDue(entry.ID, isExpired)
+		}
+	}
+	k.closeUnusedPartLogs()
+	k.deleteUnusedBallots()
+	return alarm.Next
+}
+
+// GetRequestLimit implements node.Server.
+func (k *Keeper) GetRequestLimit(peer identity.PublicKey) int {
+	if k.ledger.IsCollector(peer) {
+		return protocol.MaxCollectorMessageSize
+	}
+	return 0
+}
+
+// Handle implements node.Server.
+func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+	respond(k.answer(peer, request))
+}
+
+func (k *Keeper) answer(peer identity.PublicKey, request protocol.Message) protocol.Message {
+	if !k.ledger.IsCollector(peer) {
+		return protocol.Refuse(protocol.Rejected, "key %s is not that of a collector", peer)
+	}
+	switch request := request.(type) {
+	case *protocol.SyncRequest:
+		response := k.ledger.HandleSync(request)
+		response.Keeper = k.getStatus()
+		return response
+	case *protocol.FetchRequest:
+		return k.ledger.HandleFetch(request)
+	case *protocol.RoundKeyRequest:
+		return k.handleRoundKey(peer, request)
+	case *protocol.DescribeRequest:
+		return k.handleDescribe(peer, request)
+	case *protocol.PartsRequest:
+		return k.handleParts(peer, request)
+	case *protocol.AdvanceRequest:
+		return k.handleAdvance(peer, request)
+	}
+	return protocol.Refuse(protocol.Rejected, "a keeper does not handle %T", request)
+}
+
+// authorizeTally returns this keeper's index in a round, provided that peer is the round's tally.
+func (k *Keeper) authorizeTally(peer identity.PublicKey, id protocol.RoundID) (int, *protocol.Refusal) {
+	generation := k.env.GetSettings().Chain.At(int64(id))
+	keeperIndex := generation.FindKeeper(k.env.Key.Public())
+	if generation.Tally.PublicKey != peer || keeperIndex < 0 {
+		return 0, protocol.Refuse(protocol.Rejected, "round %s does not have %s as its tally and this node as a keeper", id, peer)
+	}
+	return keeperIndex, nil
+}
+
+func (k *Keeper) getStatus() protocol.KeeperStatus {
+	approvals := k.ledger.GetApprovals()
+	status := protocol.KeeperStatus{Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
+	for _, info := range k.listKeys() {
+		status.RoundKeys = append(status.RoundKeys, codec.HashBytes(info.PublicKey))
+	}
+	return status
+}
+
+// GetHealth returns the keeper's account of itself.
+func (k *Keeper) GetHealth() node.Health {
+	var problems []node.Problem
+	health := k.ledger.GetHealth(func(entry *ledger.Entry, progress *node.RoundProgress) {
+		keeperIndex := entry.Network.FindKeeper(k.env.Key.Public())
+		switch {
+		case keeperIndex < 0:
+			progress.Detail = "run by other keepers"
+		case entry.Outline.HasResult():
+			progress.Detail = "result stored; waiting for the other keepers' receipts"
+		case entry.Outline.Aborts.Has(keeperIndex):
+			progress.Detail = "voted to abort"
+		case k.findBallot(entry.ID) != nil:
+			progress.Detail = "voted and erased the round key; waiting for the other collectors"
+		case k.hasKey(entry.Round, keeperIndex):
+			progress.Detail = "holding the round key; waiting for the tally's proposal"
+			if entry.Roster != nil {
+				progress.EnrolledCount = k.countEnrolled(entry.Round, entry.Roster, keeperIndex)
+			}
+		default:
+			progress.Detail = "round key lost"
+			problems = append(problems, node.Problem{
+				Kind:        node.RoundKeyLost,
+				Description: fmt.Sprintf("This keeper does not hold its key for round %s.", entry.ID),
+				Action:      "Keep the keeper running: a round that has not started gets a new key, and one that has is aborted. Find out what removed the key.",
+			})
+		}
+	})
+	health.Problems = append(health.Problems, problems...)
+	if !slices.ContainsFunc(health.Rounds, func(round node.RoundProgress) bool {
+		return round.State == string(ledger.Scheduled) || round.State == string(ledger.Counting)
+	}) {
+		health.Problems = append(health.Problems, node.Problem{
+			Kind:        node.NoDescriptor,
+			Description: "No round is scheduled or counting.",
+			Action:      "Check that every collector is running and that all approve one measurement file and one roster.",
+		})
+	}
+	return health
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// record is the stored form of an entry. The result and its summary have files of their own.
+type record struct {
+	Times protocol.Times `cbor:"times"`
+	// Descriptor, Proposal and Votes are dropped once the result, which contains them, is stored.
+	Descriptor *protocol.SignedDescriptor `cbor:"descriptor,omitempty"`
+	Proposal   *protocol.Proposal         `cbor:"proposal,omitempty"`
+	Votes      []protocol.Signature       `cbor:"votes,omitempty"`
+	Aborts     []protocol.Abort           `cbor:"aborts,omitempty"`
+	Summary    codec.Digest               `cbor:"summary"`
+	Receipts   []protocol.Signature       `cbor:"receipts,omitempty"`
+}
+
+// Entry is an immutable snapshot of the verified evidence for one round. A round moves through
+//
+//	described -> proposed -> certified -> result stored -> published
+//
+// and can be aborted until it has a result. Published and aborted are final.
+type Entry struct {
+	record
+	protocol.Scope
+	Outline protocol.Outline
+	// Round is nil once the entry has a result. Roster is nil then too, and until this collector has the roster.
+	Round  *protocol.Round
+	Roster *node.Roster
+
+	// sequence orders the changes of one run of the collector. DescribedSequence is that of the change that set Round.
+	sequence          uint64
+	DescribedSequence uint64
+}
+
+// IsCertified reports whether every keeper has voted for the entry's proposal.
+func (e *Entry) IsCertified() bool { return e.Outline.Votes == e.AllKeepers() }
+
+// IsPublished reports whether a majority of keepers have stored the entry's result.
+func (e *Entry) IsPublished() bool { return e.IsMajority(e.Outline.Receipts) }
+
+// IsAborted reports whether a majority of keepers have promised never to release.
+func (e *Entry) IsAborted() bool { return e.IsMajority(e.Outline.Aborts) }
+
+// IsClosed reports whether the round has its outcome.
+func (e *Entry) IsClosed() bool { return e.IsPublished() || e.IsAborted() }
+
+// NeedsMasks reports whether enrollments, reports and mask sums can still contribute to a result.
+func (e *Entry) NeedsMasks() bool { return !e.Outline.HasResult() && !e.IsAborted() }
+
+// clone returns a copy whose signature lists have one element per keeper and may be modified.
+func (e *Entry) clone() *Entry {
+	clone := *e
+	keeperCount := len(e.Network.Keepers)
+	clone.Votes = resize(e.Votes, keeperCount)
+	clone.Aborts = resize(e.Aborts, keeperCount)
+	clone.Receipts = resize(e.Receipts, keeperCount)
+	return &clone
+}
+
+func resize[Element any](elements []Element, length int) []Element {
+	resized := make([]Element, length)
+	copy(resized, elements)
+	return resized
+}
+
+// updateOutline derives the outline from the other fields, except for the digest of the proposal, which is
+// computed where the proposal is set.
+func (e *Entry) updateOutline() {
+	outline := protocol.Outline{
+		Times:     e.Times,
+		HasRoster: e.Roster != nil,
+		Votes:     protocol.CollectSigners(e.Votes),
+		Summary:   e.Summary,
+		Receipts:  protocol.CollectSigners(e.Receipts),
+	}
+	if e.Round != nil {
+		outline.Revision, outline.Descriptor = e.Round.Revision, e.Round.Digest
+	}
+	if e.Proposal != nil {
+		outline.Proposal = e.Outline.Proposal
+	}
+	for index, abort := range e.Aborts {
+		if len(abort.Signature) > 0 {
+			outline.Aborts.Add(index)
+		}
+	}
+	e.Outline = outline
+}
+
+// selectEvidence returns what the holder of theirs lacks, except for the result, which is on disk.
+func (e *Entry) selectEvidence(theirs protocol.Outline) protocol.Evidence {
+	evidence := protocol.Evidence{Round: e.ID, Receipts: slices.Clone(e.Receipts)}
+	if e.Outline.HasResult() || theirs.HasResult() {
+		return evidence
+	}
+	evidence.Aborts = e.Aborts
+	if theirs.Descriptor != e.Outline.Descriptor {
+		evidence.Descriptor = e.Descriptor
+	} else if !theirs.HasRoster && e.Roster != nil {
+		// A collector normally has the roster among its approved files, so it is sent only on the second exchange.
+		evidence.Roster = e.Roster.Roster
+	}
+	if theirs.LacksProposal(e.Outline, e.AllKeepers()) {
+		evidence.Proposal = e.Proposal
+	}
+	if evidence.Proposal != nil || theirs.Proposal == e.Outline.Proposal {
+		evidence.Votes = e.Votes
+	}
+	return evidence
+}

@@ -1,0 +1,215 @@
+// Package ledger keeps a collector's durable, verified evidence for every round and exchanges it with the other
+// collectors. Evidence only accumulates and verifies by itself, so the order and the source of its parts do not
+// matter, and a collector with an old or empty disk recovers by the same exchange that runs all the time.
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Directories of the store.
+const (
+	recordDirectory  = "rounds"
+	resultDirectory  = "results"
+	summaryDirectory = "summaries"
+	rosterDirectory  = "rosters"
+)
+
+// Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
+type Ledger struct {
+	env         *node.Environment
+	incarnation uint64
+
+	mutex sync.Mutex
+	// entries is ordered by round. open holds those that are not closed, in the same order.
+	entries, open []*Entry
+	sequence      uint64
+	// latest and latestRoster belong to the last entry, also after it has a result. Either may be nil.
+	latest       *protocol.Round
+	latestRoster *node.Roster
+	peers        []*peer
+}
+
+// Open loads the ledger from the store of env.
+func Open(env *node.Environment) *Ledger {
+	l := &Ledger{env: env, incarnation: env.Random() | 1}
+	for _, name := range env.ListFiles(recordDirectory) {
+		var stored record
+		if env.Load(recordDirectory+"/"+name, &stored) {
+			l.putEntry(l.restoreEntry(stored))
+		}
+	}
+	if count := len(l.entries); count > 0 && l.entries[count-1].Round == nil {
+		if round, _ := l.loadSummary(l.entries[count-1].ID); round != nil {
+			l.latest, l.latestRoster = round, l.findRoster(round.Roster)
+		}
+	}
+	return l
+}
+
+func (l *Ledger) restoreEntry(stored record) *Entry {
+	chain := l.env.GetSettings().Chain
+	entry := &Entry{record: stored, Scope: protocol.NewScope(chain, stored.Times.ID)}
+	if stored.Descriptor != nil {
+		round, err := protocol.VerifyDescriptor(chain, *stored.Descriptor)
+		if err != nil {
+			l.env.Fail(fmt.Errorf("the state directory does not belong to the installed network file: %w", err))
+		}
+		entry.Round, entry.Roster = round, l.findRoster(round.Roster)
+	}
+	if stored.Proposal != nil {
+		entry.Outline.Proposal = stored.Proposal.Digest()
+	}
+	entry.updateOutline()
+	return entry
+}
+
+func formatName(directory string, id protocol.RoundID) string { return directory + "/" + id.String() }
+
+func searchEntries(entries []*Entry, id protocol.RoundID) (int, bool) {
+	return slices.BinarySearchFunc(entries, id, func(entry *Entry, id protocol.RoundID) int { return cmp.Compare(entry.ID, id) })
+}
+
+// putEntry makes entry visible. The caller has made it durable.
+func (l *Ledger) putEntry(entry *Entry) {
+	l.sequence++
+	entry.sequence = l.sequence
+	index, found := searchEntries(l.entries, entry.ID)
+	if found {
+		l.entries[index] = entry
+	} else {
+		l.entries = slices.Insert(l.entries, index, entry)
+	}
+	if index == len(l.entries)-1 && entry.Round != nil {
+		l.latest, l.latestRoster = entry.Round, entry.Roster
+	}
+	// Callers of ListOpen keep the old slice.
+	l.open = slices.DeleteFunc(slices.Clone(l.open), func(other *Entry) bool { return other.ID == entry.ID })
+	if !entry.IsClosed() {
+		index, _ = searchEntries(l.open, entry.ID)
+		l.open = slices.Insert(l.open, index, entry)
+	}
+}
+
+func (l *Ledger) findEntry(id protocol.RoundID) *Entry {
+	if index, found := searchEntries(l.entries, id); found {
+		return l.entries[index]
+	}
+	return nil
+}
+
+func (l *Ledger) getOutline(id protocol.RoundID) protocol.Outline {
+	if entry := l.findEntry(id); entry != nil {
+		return entry.Outline
+	}
+	return protocol.Outline{Times: protocol.Times{ID: id}}
+}
+
+// Get returns the entry of a round, or nil.
+func (l *Ledger) Get(id protocol.RoundID) *Entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findEntry(id)
+}
+
+// GetLast returns the entry of the latest round, or nil.
+func (l *Ledger) GetLast() *Entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.entries) == 0 {
+		return nil
+	}
+	return l.entries[len(l.entries)-1]
+}
+
+// ListOpen returns the entries without an outcome, oldest first. The caller must not modify the slice.
+func (l *Ledger) ListOpen() []*Entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.open
+}
+
+// ListOverlapping returns the entries of other rounds that share time with times.
+func (l *Ledger) ListOverlapping(times protocol.Times) (overlapping []*Entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range l.entries {
+		if entry.Times.Overlaps(times) {
+			overlapping = append(overlapping, entry)
+		}
+	}
+	return overlapping
+}
+
+// SelectEvidence returns the evidence of entry that the holder of theirs lacks.
+func (l *Ledger) SelectEvidence(entry *Entry, theirs protocol.Outline) protocol.Evidence {
+	evidence := entry.selectEvidence(theirs)
+	if entry.Outline.HasResult() && !theirs.HasResult() {
+		evidence.Result, _ = l.loadOutcomeFile(resultDirectory, entry.ID)
+	}
+	return evidence
+}
+
+// Answer returns this collector's outline of the round that theirs names, and the evidence that its holder lacks.
+func (l *Ledger) Answer(theirs protocol.Outline) (protocol.Outline, protocol.Evidence) {
+	id := theirs.Times.ID
+	entry := l.Get(id)
+	if entry == nil {
+		return protocol.Outline{Times: protocol.Times{ID: id}}, protocol.Evidence{Round: id}
+	}
+	return entry.Outline, l.SelectEvidence(entry, theirs)
+}
+
+// loadOutcomeFile reads the result or summary of a round whose entry has a result. If the file is corrupt or
+// missing, it drops the entry, which the next Step fetches again from the other collectors.
+func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
+	data, found := l.env.LoadBytes(formatName(directory, id))
+	if found {
+		return data, true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hasID := func(entry *Entry) bool { return entry.ID == id }
+	l.entries, l.open = slices.DeleteFunc(l.entries, hasID), slices.DeleteFunc(slices.Clone(l.open), hasID)
+	for _, peer := range l.peers {
+		peer.restartSync()
+	}
+	l.env.Wake()
+	return nil, false
+}
+
+func (l *Ledger) loadSummary(id protocol.RoundID) (*protocol.Round, *protocol.Summary) {
+	body, found := l.loadOutcomeFile(summaryDirectory, id)
+	if !found {
+		return nil, nil
+	}
+	round, summary, err := protocol.ParseSummary(l.env.GetSettings().Chain, body)
+	if err != nil {
+		l.env.Fail(fmt.Errorf("stored summary of round %s: %w", id, err))
+	}
+	return round, summary
+}
+
+// LoadLatestSummary returns the summary of the latest round with a result, or nils.
+func (l *Ledger) LoadLatestSummary() (*protocol.Round, *protocol.Summary) {
+	l.mutex.Lock()
+	var id protocol.RoundID
+	for _, entry := range slices.Backward(l.entries) {
+		if entry.Summary != (codec.Digest{}) {
+			id = entry.ID
+			break
+		}
+	}
+	l.mutex.Unlock()
+	if id == 0 {
+		return nil, nil
+	}
+	return l.loadSummary(id)
+}

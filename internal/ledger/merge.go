@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Merge verifies evidence and durably adopts the parts that are new. It adopts nothing of a part that is
+// invalid, and ignores parts that refer to a descriptor or proposal that the ledger does not hold.
+func (l *Ledger) Merge(evidence *protocol.Evidence) error {
+	chain := l.env.GetSettings().Chain
+	current := l.Get(evidence.Round)
+	hasResult := current != nil && current.Outline.HasResult()
+	var round *protocol.Round
+	var err error
+	switch {
+	case hasResult:
+	case len(evidence.Result) > 0:
+		var result *protocol.Result
+		if round, result, err = protocol.VerifyResult(chain, evidence.Result); err == nil && round.ID == evidence.Round {
+			return l.storeResult(round, result, evidence.Result, evidence)
+		}
+	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Outline.Descriptor):
+		round, err = protocol.VerifyDescriptor(chain, *evidence.Descriptor)
+	}
+	if err != nil {
+		return err
+	}
+	if round != nil && round.ID != evidence.Round {
+		return fmt.Errorf("evidence for round %s holds a descriptor of round %s", evidence.Round, round.ID)
+	}
+	return l.updateEntry(evidence.Round, round, func(entry *Entry) error {
+		if entry.Outline.HasResult() {
+			return mergeReceipts(entry, evidence)
+		}
+		return errors.Join(l.mergeProposal(entry, round, evidence), mergeVotes(entry, evidence),
+			mergeRoster(entry, evidence), mergeAborts(entry, evidence))
+	})
+}
+
+// updateEntry applies change to a copy of a round's entry and, if the outline changes, saves and installs it.
+// A round without an entry gets one if described is not nil.
+func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, change func(*Entry) error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := l.findEntry(id)
+	if current == nil {
+		if described == nil {
+			return nil
+		}
+		current = &Entry{Scope: described.Scope}
+	}
+	entry := current.clone()
+	if described != nil && entry.NeedsMasks() && entry.Proposal == nil && (entry.Round == nil || described.Supersedes(entry.Round)) {
+		l.setRound(entry, described)
+	}
+	err := change(entry)
+	if entry.updateOutline(); entry.IsAborted() {
+		entry.Proposal, entry.Votes, entry.Roster = nil, nil, nil
+		entry.updateOutline()
+	}
+	if entry.Outline == current.Outline {
+		return err
+	}
+	l.saveRoster(entry)
+	l.env.Save(formatName(recordDirectory, id), entry.record)
+	l.putEntry(entry)
+	if entry.IsClosed() && !current.IsClosed() {
+		info := l.describeEntry(entry, l.env.Now())
+		l.env.Logger.Info("round closed", "round", id, "state", info.State, "reason", info.Reason)
+	}
+	l.env.Wake()
+	return err
+}
+
+func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
+	entry.Times, entry.Descriptor, entry.DescribedSequence = round.Times, &round.Signed, l.sequence+1
+	entry.Round, entry.Roster = round, l.findRoster(round.Roster)
+}
+
+// mergeProposal adopts a proposal only with the vote of keeper 0. described is the descriptor of evidence, or nil.
+func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence *protocol.Evidence) error {
+	offered := protocol.Outline{Votes: protocol.CollectSigners(evidence.Votes)}
+	if evidence.Proposal == nil || !offered.Votes.Has(0) || entry.IsAborted() {
+		return nil
+	}
+	round := entry.Round
+	if described != nil && described.Digest == evidence.Proposal.Descriptor {
+		round = described
+	}
+	var err error
+	if offered.Proposal, err = round.VerifyProposal(evidence.Proposal); err != nil {
+		return err
+	}
+	if !entry.Outline.LacksProposal(offered, entry.AllKeepers()) {
+		return nil
+	}
+	votes := make([]protocol.Signature, len(entry.Votes))
+	if err := addSignatures(votes, evidence.Votes, offered.Proposal, entry.VerifyVote); err != nil {
+		return err
+	}
+	if round != entry.Round {
+		l.setRound(entry, round)
+	}
+	entry.Proposal, entry.Outline.Proposal, entry.Votes = evidence.Proposal, offered.Proposal, votes
+	return nil
+}
+
+func mergeVotes(entry *Entry, evidence *protocol.Evidence) error {
+	if entry.Proposal == nil || len(evidence.Votes) == 0 || len(entry.Votes[0]) == 0 && len(evidence.Votes[0]) == 0 {
+		return nil
+	}
+	return addSignatures(entry.Votes, evidence.Votes, entry.Outline.Proposal, entry.VerifyVote)
+}
+
+func mergeReceipts(entry *Entry, evidence *protocol.Evidence) error {
+	return addSignatures(entry.Receipts, evidence.Receipts, entry.Summary, entry.VerifyReceipt)
+}
+
+// addSignatures copies into held each offered signature on subject that it lacks, up to the first invalid one.
+func addSignatures(held, offered []protocol.Signature, subject codec.Digest, verify func(int, codec.Digest, protocol.Signature) error) error {
+	for index, signature := range offered {
+		if len(signature) == 0 || index < len(held) && len(held[index]) > 0 {
+			continue
+		}
+		if err := verify(index, subject, signature); err != nil {
+			return err
+		}
+		held[index] = signature
+	}
+	return nil
+}
+
+func mergeRoster(entry *Entry, evidence *protocol.Evidence) error {
+	if evidence.Roster == nil || entry.Roster != nil {
+		return nil
+	}
+	approved := node.ApproveRoster(evidence.Roster)
+	if approved.Digest != entry.Round.Roster {
+		return fmt.Errorf("roster %s is not that of round %s", approved.Digest, entry.ID)
+	}
+	entry.Roster = approved.Content
+	return nil
+}
+
+func mergeAborts(entry *Entry, evidence *protocol.Evidence) error {
+	for index, abort := range evidence.Aborts {
+		if len(abort.Signature) == 0 || entry.Outline.Aborts.Has(index) {
+			continue
+		}
+		if err := entry.VerifyAbort(index, &abort); err != nil {
+			return err
+		}
+		entry.Aborts[index] = abort
+	}
+	return nil
+}
+
+// Propose durably records the tally's own signed proposal, which has no vote yet. It does nothing if the round
+// has a proposal or another descriptor: the masked sums of two sets would differ by single relays' reports.
+func (l *Ledger) Propose(id protocol.RoundID, proposal *protocol.Proposal) {
+	digest := proposal.Digest()
+	_ = l.updateEntry(id, nil, func(entry *Entry) error {
+		if entry.NeedsMasks() && entry.Proposal == nil && entry.Round.Digest == proposal.Descriptor {
+			entry.Proposal, entry.Outline.Proposal = proposal, digest
+		}
+		return nil
+	})
+}
+
+// AddResult durably records a result that the caller has assembled from verified parts.
+func (l *Ledger) AddResult(round *protocol.Round, result *protocol.Result) error {
+	return l.storeResult(round, result, codec.Encode(result), &protocol.Evidence{})
+}
+
+// storeResult writes the result and its summary before the record that refers to them. After a crash in between,
+// the files are unreferenced and are written again. A keeper adds its receipt in the same write as the reference.
+func (l *Ledger) storeResult(round *protocol.Round, result *protocol.Result, encoded []byte, evidence *protocol.Evidence) error {
+	summary := codec.Encode(result.Summarize(encoded))
+	return l.updateEntry(round.ID, round, func(entry *Entry) error {
+		if entry.IsAborted() {
+			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
+		}
+		if !entry.Outline.HasResult() {
+			l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded))
+			l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), summary))
+			if len(l.entries) == 0 || round.ID > l.entries[len(l.entries)-1].ID {
+				l.latest, l.latestRoster = round, l.findRoster(round.Roster)
+			}
+			entry.record = record{Times: round.Times, Summary: codec.HashBytes(summary), Receipts: entry.Receipts}
+			entry.Round, entry.Roster = nil, nil
+			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {
+				entry.Receipts[index] = entry.SignReceipt(l.env.Key, entry.Summary)
+			}
+		}
+		return mergeReceipts(entry, evidence)
+	})
+}

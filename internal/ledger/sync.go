@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Step polls each other collector for its outlines, and fetches the evidence that they show to be missing.
+func (l *Ledger) Step(alarm *node.Alarm) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updatePeers(alarm.Now)
+	timing := l.computeTiming()
+	for _, p := range l.peers {
+		if p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) {
+			p.nextSync = alarm.Now
+		}
+		if alarm.IsDue(p.nextSync) && p.sync.Begin(alarm) {
+			l.requestOutlines(p, timing)
+		}
+		if id, found := l.choosePending(p); found && p.fetch.Begin(alarm) {
+			l.requestEvidence(p, id, timing)
+		}
+	}
+}
+
+func (l *Ledger) requestOutlines(p *peer, timing Timing) {
+	request, sent, sequence := &protocol.SyncRequest{Cursor: p.cursor}, l.env.Now(), l.sequence
+	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		now := l.env.Now()
+		wasReachable := p.isReachable(now, timing)
+		if err != nil && p.sync.LastError == nil {
+			l.env.Logger.Warn("collector is unreachable", "collector", p.Name, "error", err)
+		} else if err == nil && p.sync.LastError != nil {
+			l.env.Logger.Info("collector is reachable", "collector", p.Name)
+		}
+		if p.sync.End(l.env, err, timing.SyncInterval); err != nil || request.Cursor != p.cursor {
+			return
+		}
+		if !wasReachable {
+			p.ReachableSince = now
+		}
+		peerTime := time.UnixMilli(response.Time)
+		p.ClockOffset = max(peerTime.Sub(now), 0) + min(peerTime.Sub(sent), 0)
+		p.Keeper, p.RequestSequence, p.LastContact, p.nextSync = response.Keeper, sequence, now, now.Add(timing.SyncInterval)
+		l.recordOutlines(p, response)
+	})
+}
+
+func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
+	if response.Cursor.Incarnation != p.cursor.Incarnation {
+		// The response is complete, and the peer may have lost what it held before.
+		clear(p.outlines)
+		p.pending = nil
+	}
+	p.cursor = response.Cursor
+	for _, outline := range response.Outlines {
+		if p.outlines[outline.Times.ID] = outline; l.lacksEvidence(outline) {
+			p.pending = append(p.pending, outline.Times.ID)
+		}
+	}
+	slices.Sort(p.pending)
+	p.pending = slices.Compact(p.pending)
+	if !p.isSynced {
+		p.isSynced, p.backlog = true, slices.Clone(p.pending)
+	}
+	p.backlog = slices.DeleteFunc(p.backlog, func(id protocol.RoundID) bool {
+		_, isPending := slices.BinarySearch(p.pending, id)
+		return !isPending
+	})
+}
+
+func (l *Ledger) lacksEvidence(theirs protocol.Outline) bool {
+	if entry := l.findEntry(theirs.Times.ID); entry != nil {
+		return entry.Outline.Lacks(theirs, entry.Scope)
+	}
+	return theirs.HasDescriptor() || theirs.HasResult()
+}
+
+// choosePending returns the latest round to fetch from p that is not being fetched from any peer.
+func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
+	for index := len(p.pending) - 1; index >= 0; index-- {
+		id := p.pending[index]
+		// A peer that has stopped answering must not hold up a round that others can supply.
+		isFetching := func(other *peer) bool {
+			return other.fetch.IsRunning() && other.fetching == id && (other == p || other.fetch.LastError == nil && other.sync.LastError == nil)
+		}
+		if !l.lacksEvidence(p.outlines[id]) {
+			p.removePending(id)
+		} else if !slices.ContainsFunc(l.peers, isFetching) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+func (l *Ledger) requestEvidence(p *peer, id protocol.RoundID, timing Timing) {
+	mine, theirs := l.getOutline(id), p.outlines[id]
+	p.fetching = id
+	node.Request(l.env, p.Collector, &protocol.FetchRequest{Outline: mine}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
+		if err == nil {
+			if mergeErr := l.Merge(evidence); mergeErr != nil {
+				l.env.Logger.Warn("collector sent invalid evidence", "collector", p.Name, "round", id, "error", mergeErr)
+			}
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		p.fetch.End(l.env, err, timing.SyncInterval)
+		// An answer that changes nothing will not improve until the peer's outline does.
+		if err == nil && l.getOutline(id) == mine && p.outlines[id] == theirs {
+			p.removePending(id)
+		}
+	})
+}
+
+// HandleSync answers a SyncRequest. The caller adds its keeper status, if it has one.
+func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	response := &protocol.SyncResponse{
+		Cursor: protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
+		Time:   l.env.Now().UnixMilli(),
+	}
+	if request.Cursor == response.Cursor {
+		return response
+	}
+	for _, entry := range l.entries {
+		if request.Cursor.Incarnation != l.incarnation || entry.sequence > request.Cursor.Sequence {
+			response.Outlines = append(response.Outlines, entry.Outline)
+		}
+	}
+	return response
+}
+
+// HandleFetch answers a FetchRequest.
+func (l *Ledger) HandleFetch(request *protocol.FetchRequest) *protocol.Evidence {
+	_, evidence := l.Answer(request.Outline)
+	return &evidence
+}

@@ -1,0 +1,141 @@
+package tally
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+var errNoProgress = errors.New("keeper answered without taking its next step")
+
+// closing holds the state of the AdvanceRequests of one round. It is volatile: keepers repeat their releases.
+type closing struct {
+	// retries and releases are indexed by keeper. The releases are for proposal.
+	retries  []node.Retry
+	releases []*protocol.Release
+	proposal codec.Digest
+	// isAssembled is set once the result has been attempted, and failure holds why there is none.
+	isAssembled bool
+	failure     error
+}
+
+// advanceKeepers sends an AdvanceRequest to each keeper that has a step to take.
+func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
+	state := &r.closing
+	if state.retries == nil {
+		state.retries = make([]node.Retry, len(entry.Network.Keepers))
+	}
+	if state.releases == nil || entry.NeedsMasks() && state.proposal != entry.Outline.Proposal {
+		state.releases, state.proposal, state.isAssembled = make([]*protocol.Release, len(state.retries)), entry.Outline.Proposal, false
+	}
+	for keeperIndex, keeper := range entry.Network.Keepers {
+		theirs := t.ledger.GetPeerOutline(keeper.PublicKey, r.id)
+		needsRelease := entry.NeedsMasks() && state.releases[keeperIndex] == nil
+		if t.hasStepToTake(entry, keeperIndex, theirs, needsRelease, alarm) && state.retries[keeperIndex].Begin(alarm) {
+			t.env.Go(func() { t.requestAdvance(r, entry, keeperIndex, theirs, needsRelease, timing) })
+		}
+	}
+	if entry.NeedsMasks() && entry.IsCertified() && entry.Roster != nil && !state.isAssembled && !slices.Contains(state.releases, nil) {
+		state.isAssembled = true
+		releases := state.releases
+		t.env.Go(func() { t.assembleResult(r, entry, releases) })
+	}
+}
+
+func (t *Tally) hasStepToTake(entry *ledger.Entry, keeperIndex int, theirs protocol.Outline, needsRelease bool, alarm *node.Alarm) bool {
+	mine := entry.Outline
+	switch {
+	case entry.IsPublished():
+		return !entry.IsMajority(theirs.Receipts)
+	case mine.HasResult():
+		return !mine.Receipts.Has(keeperIndex)
+	case entry.IsAborted():
+		return !entry.IsMajority(theirs.Aborts)
+	case mine.Aborts.Has(keeperIndex):
+		return false
+	case entry.IsCertified():
+		return needsRelease
+	case mine.Aborts != 0:
+		return true
+	case mine.Votes.Has(keeperIndex):
+		return false
+	case mine.Votes != 0 || mine.HasProposal() && keeperIndex == 0:
+		return true
+	case !theirs.HasResult() && (theirs.LacksDescriptor(mine) || theirs.Descriptor == mine.Descriptor && mine.HasRoster && !theirs.HasRoster):
+		return true
+	}
+	return alarm.IsDue(entry.ID.Time()) && t.hasLostKey(entry, keeperIndex)
+}
+
+// hasLostKey reports whether a keeper's status, requested after the descriptor was signed, lacks its round key.
+func (t *Tally) hasLostKey(entry *ledger.Entry, keeperIndex int) bool {
+	status := t.ledger.GetPeerStatus(entry.Network.Keepers[keeperIndex].PublicKey)
+	return status.IsReachable && status.RequestSequence >= entry.DescribedSequence && !slices.Contains(status.Keeper.RoundKeys, entry.Round.RoundKeyDigests[keeperIndex])
+}
+
+func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, theirs protocol.Outline, needsRelease bool, timing ledger.Timing) {
+	evidence := t.ledger.SelectEvidence(entry, theirs)
+	if keeperIndex == 0 && entry.Outline.Votes == 0 {
+		evidence.Proposal = entry.Proposal
+	}
+	keeper := entry.Network.Keepers[keeperIndex]
+	request := &protocol.AdvanceRequest{Outline: entry.Outline, Evidence: evidence, NeedsRelease: needsRelease}
+	node.Request(t.env, keeper, request, timing.RequestTimeout, func(response *protocol.AdvanceResponse, err error) {
+		var release *protocol.Release
+		if err == nil {
+			release, err = t.mergeAdvance(entry, keeperIndex, theirs, response)
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if release != nil && r.closing.proposal == entry.Outline.Proposal && r.closing.releases[keeperIndex] == nil {
+			r.closing.releases[keeperIndex] = release
+		}
+		if response != nil && len(response.Missing) > 0 && r.collection != nil {
+			r.collection.resendParts(keeperIndex, response.Missing)
+		}
+		retry := &r.closing.retries[keeperIndex]
+		if protocol.HasRefusalCode(err, protocol.Rejected) && !protocol.HasRefusalCode(retry.LastError, protocol.Rejected) {
+			t.env.Logger.Error("keeper rejects the round's next step", "round", r.id, "keeper", keeper.Name, "error", err)
+		}
+		retry.End(t.env, err, timing.SyncInterval)
+	})
+}
+
+// mergeAdvance adopts a keeper's answer to a request that was built from entry and theirs.
+func (t *Tally) mergeAdvance(entry *ledger.Entry, keeperIndex int, theirs protocol.Outline, response *protocol.AdvanceResponse) (*protocol.Release, error) {
+	if response.Outline.Times.ID != entry.ID || response.Evidence.Round != entry.ID {
+		return nil, fmt.Errorf("keeper answered for round %s, expected %s", response.Evidence.Round, entry.ID)
+	}
+	t.ledger.SetPeerOutline(entry.Network.Keepers[keeperIndex].PublicKey, response.Outline)
+	if err := t.ledger.Merge(&response.Evidence); err != nil {
+		return nil, err
+	}
+	if response.Release != nil && response.Outline.Proposal == entry.Outline.Proposal {
+		if err := entry.VerifyRelease(keeperIndex, entry.Outline.Proposal, response.Release); err != nil {
+			return nil, err
+		}
+		return response.Release, nil
+	}
+	if merged := t.ledger.Get(entry.ID); response.Outline == theirs && merged != nil && merged.Outline == entry.Outline {
+		return nil, errNoProgress
+	}
+	return nil, nil
+}
+
+func (t *Tally) assembleResult(r *round, entry *ledger.Entry, releases []*protocol.Release) {
+	result, err := entry.Round.AssembleResult(entry.Roster.Roster, entry.Proposal, entry.Votes, releases)
+	if err == nil {
+		err = t.ledger.AddResult(entry.Round, result)
+	}
+	if err != nil {
+		t.env.Logger.Error("the round has no valid result", "round", r.id, "error", err)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		r.closing.failure = err
+	}
+}

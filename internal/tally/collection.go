@@ -1,0 +1,240 @@
+package tally
+
+import (
+	"crypto/subtle"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// Directories of the store. Each holds one file per collection.
+const (
+	enrollmentDirectory = "enrollments"
+	sumDirectory        = "sums"
+)
+
+// collection holds the enrollments and the running sum of reports for one descriptor.
+type collection struct {
+	env          *node.Environment
+	round        *protocol.Round
+	roster       *node.Roster
+	name         string
+	confirmation *protocol.Confirmation
+
+	// fileMutex is held for reading while the files are in use, and for writing to delete them. It is taken
+	// before mutex. log is nil once they are deleted.
+	fileMutex sync.RWMutex
+	log       node.Log
+
+	mutex sync.Mutex
+	// discarded is the answer to every request once the files are deleted.
+	discarded *protocol.Refusal
+	// enrollments is in the order of the log, which the sum file refers to.
+	enrollments   []*enrollment
+	byDigest      map[codec.Digest]*enrollment
+	relays        []relayState
+	enrolledCount int
+	unwritten     []unwrittenRecord
+	isAppending   bool
+	queues        []partQueue
+
+	sum           vector.Vector
+	includedCount int
+	// committedCount is the number of included reports that the sum file holds.
+	committedCount int
+	isCommitting   bool
+	commitWaiters  []func(protocol.Message)
+	// isProposed is set once the set is fixed by this tally's own proposal.
+	isProposed bool
+
+	// lastStall is the latest time at which an enrollment was waiting for a keeper that did not answer.
+	lastStall time.Time
+	// extendedDeadline is set when too few relays have reported, and checkedCount is their number then.
+	extendedDeadline time.Time
+	checkedCount     int
+	shortfall        error
+}
+
+type relayState struct {
+	enrollments []*enrollment
+	// included is the enrollment of the report in the sum, and includedAt its rank among the included, from 1.
+	included         *enrollment
+	includedAt       int
+	isEnrolled       bool
+	hasInvalidReport bool
+}
+
+type enrollment struct {
+	digest     codec.Digest
+	relayIndex int
+	lineage    protocol.Lineage
+	// position is valid once isStored is set.
+	position int64
+	isStored bool
+	// residue is the sum of the tags of the keepers in tagged.
+	tagged  protocol.KeeperSet
+	residue vector.Residue
+	refusal *protocol.Refusal
+	// respond answers the relay's latest request, and is nil if none is waiting.
+	respond   func(protocol.Message)
+	storeOnly bool
+}
+
+// logRecord is an enrollment, or the sum of all keepers' tags for an earlier one.
+type logRecord struct {
+	Digest     codec.Digest         `cbor:"digest"`
+	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
+	Residue    *vector.Residue      `cbor:"residue,omitempty"`
+}
+
+// sumRecord is the content of a sum file.
+type sumRecord struct {
+	Sum []byte `cbor:"sum"`
+	// Included has one bit per enrollment of the log, and Invalid one per relay.
+	Included []byte `cbor:"included"`
+	Invalid  []byte `cbor:"invalid"`
+	// Check is the XOR of the included enrollments' digests. It detects a log that has lost records.
+	Check codec.Digest `cbor:"check"`
+}
+
+func hasBit(bitmap []byte, index int) bool {
+	return index/8 < len(bitmap) && bitmap[index/8]>>(index%8)&1 != 0
+}
+
+func setBit(bitmap []byte, index int) { bitmap[index/8] |= 1 << (index % 8) }
+
+func openCollection(env *node.Environment, round *protocol.Round, roster *node.Roster, incarnation uint64) *collection {
+	c := &collection{
+		env: env, round: round, roster: roster,
+		name:         round.ID.String() + "-" + round.Digest.String()[:16],
+		confirmation: &protocol.Confirmation{Incarnation: incarnation},
+		byDigest:     map[codec.Digest]*enrollment{},
+		relays:       make([]relayState, len(roster.Relays)),
+		queues:       make([]partQueue, len(round.RoundKeys)),
+		sum:          vector.New(round.Shape),
+	}
+	var err error
+	c.log, err = env.Store.OpenLog(enrollmentDirectory+"/"+c.name, c.replayRecord)
+	env.Check(err)
+	for _, e := range c.enrollments {
+		if e.tagged == 0 {
+			c.enqueue(e)
+		}
+	}
+	var stored sumRecord
+	if env.Load(sumDirectory+"/"+c.name, &stored) && !c.restoreSum(&stored) {
+		// Relays see that the tally has forgotten their reports, and send them again.
+		env.Logger.Error("discarding a sum that does not match the enrollment log", "round", round.ID)
+		env.Delete(sumDirectory + "/" + c.name)
+	}
+	return c
+}
+
+func (c *collection) replayRecord(position int64, data []byte) {
+	var record logRecord
+	c.env.Check(codec.Decode(data, &record))
+	if record.Enrollment != nil {
+		header := &record.Enrollment.Header
+		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header.Lineage)
+		e.position, e.isStored = position, true
+	} else if e := c.byDigest[record.Digest]; e != nil {
+		e.tagged, e.residue = c.round.AllKeepers(), *record.Residue
+		c.markEnrolled(e)
+	}
+}
+
+func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, lineage protocol.Lineage) *enrollment {
+	e := &enrollment{digest: digest, relayIndex: relayIndex, lineage: lineage}
+	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
+	c.relays[relayIndex].enrollments = append(c.relays[relayIndex].enrollments, e)
+	return e
+}
+
+func (c *collection) markEnrolled(e *enrollment) {
+	if relay := &c.relays[e.relayIndex]; !relay.isEnrolled {
+		relay.isEnrolled = true
+		c.enrolledCount++
+	}
+}
+
+func (c *collection) markIncluded(e *enrollment) {
+	c.includedCount++
+	c.relays[e.relayIndex].included, c.relays[e.relayIndex].includedAt = e, c.includedCount
+}
+
+// snapshotSum returns a copy of the sum with the set that it covers.
+func (c *collection) snapshotSum() *sumRecord {
+	record := &sumRecord{
+		Sum:      append([]byte(nil), c.sum.Bytes()...),
+		Included: make([]byte, len(c.enrollments)/8+1),
+		Invalid:  make([]byte, len(c.relays)/8+1),
+	}
+	for index, e := range c.enrollments {
+		relay := &c.relays[e.relayIndex]
+		if relay.included == e {
+			setBit(record.Included, index)
+			subtle.XORBytes(record.Check[:], record.Check[:], e.digest[:])
+		} else if relay.hasInvalidReport {
+			setBit(record.Invalid, e.relayIndex)
+		}
+	}
+	return record
+}
+
+func (c *collection) restoreSum(record *sumRecord) bool {
+	var included []*enrollment
+	var check codec.Digest
+	for index, e := range c.enrollments {
+		if hasBit(record.Included, index) {
+			included = append(included, e)
+			subtle.XORBytes(check[:], check[:], e.digest[:])
+		}
+	}
+	sum, err := vector.FromBytes(c.round.Shape, record.Sum)
+	if err != nil || check != record.Check {
+		return false
+	}
+	for _, e := range included {
+		c.markIncluded(e)
+	}
+	for index := range c.relays {
+		c.relays[index].hasInvalidReport = hasBit(record.Invalid, index)
+	}
+	c.sum, c.committedCount = sum, c.includedCount
+	return true
+}
+
+// useFiles calls use unless the files are deleted, and keeps them from being deleted meanwhile.
+func (c *collection) useFiles(use func()) bool {
+	c.fileMutex.RLock()
+	defer c.fileMutex.RUnlock()
+	if c.log == nil {
+		return false
+	}
+	use()
+	return true
+}
+
+// discard deletes the files, and tells the relays that are waiting to ask again.
+func (c *collection) discard() {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	c.env.Check(c.log.Close())
+	c.log = nil
+	c.env.Delete(sumDirectory + "/" + c.name)
+	c.env.Delete(enrollmentDirectory + "/" + c.name)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.discarded = protocol.Refuse(protocol.Unavailable, "the tally has stopped collecting for descriptor %s", c.round.Digest)
+	for _, e := range c.enrollments {
+		e.answer(c.discarded)
+	}
+	for _, respond := range c.commitWaiters {
+		respond(c.discarded)
+	}
+	c.commitWaiters = nil
+}

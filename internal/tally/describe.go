@@ -1,0 +1,124 @@
+package tally
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/sketch"
+)
+
+// describer holds the state of the one descriptor that is being drafted.
+type describer struct {
+	retry node.Retry
+}
+
+func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
+	approvals := t.ledger.GetApprovals()
+	candidates := t.listCandidates(approvals, alarm, timing)
+	if len(candidates) == 0 {
+		if !t.describer.retry.IsRunning() {
+			t.describer = describer{}
+		}
+		return
+	}
+	if !t.ledger.IsCaughtUp(candidates[0].id) || !t.describer.retry.Begin(alarm) {
+		return
+	}
+	t.env.Go(func() {
+		t.describeRound(approvals, candidates, timing, func(err error) {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			if previous := t.describer.retry.LastError; err != nil && (previous == nil || previous.Error() != err.Error()) {
+				t.env.Logger.Warn("cannot describe the next round yet", "error", err)
+			}
+			t.describer.retry.End(t.env, err, timing.SyncInterval)
+			t.env.Wake()
+		})
+	})
+}
+
+// describeRound collects the keepers' round keys, then their signatures, and calls done with the outcome.
+func (t *Tally) describeRound(approvals node.Settings, candidates []candidate, timing ledger.Timing, done func(error)) {
+	descriptor, chosen, err := t.chooseFiles(approvals, candidates)
+	if err != nil {
+		done(err)
+		return
+	}
+	descriptor.Sketches = t.chooseSketches(descriptor)
+	generation := approvals.Chain.At(int64(descriptor.Round))
+	keyRequest := &protocol.RoundKeyRequest{Round: descriptor.Round, Measurement: chosen.measurement.Digest}
+	requestFromAll(t.env, generation.Keepers, keyRequest, timing.RequestTimeout, done, func(keys []*protocol.RoundKeyResponse) {
+		for _, key := range keys {
+			descriptor.RoundKeys = append(descriptor.RoundKeys, key.PublicKey)
+		}
+		round, err := protocol.ParseDescriptor(approvals.Chain, protocol.SignedDescriptor{Body: codec.Encode(descriptor)})
+		if err != nil {
+			done(err)
+			return
+		}
+		signed := protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: []protocol.Signature{round.SignDescriptor(t.env.Key)}}
+		requestFromAll(t.env, generation.Keepers, &protocol.DescribeRequest{Draft: signed}, timing.RequestTimeout, done, func(answers []*protocol.DescribeResponse) {
+			for _, answer := range answers {
+				signed.Signatures = append(signed.Signatures, answer.Signature)
+			}
+			err := t.ledger.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &signed})
+			if err == nil {
+				t.env.Logger.Info("round described", "round", round.ID, "revision", round.Revision)
+			}
+			done(err)
+		})
+	})
+}
+
+// requestFromAll sends request to every keeper. Once all have answered or failed, it calls succeed or fail.
+func requestFromAll[Response any](env *node.Environment, keepers []network.Collector, request protocol.Message, timeout time.Duration, fail func(error), succeed func([]*Response)) {
+	var mutex sync.Mutex
+	responses, errs, remaining := make([]*Response, len(keepers)), make([]error, len(keepers)), len(keepers)
+	for index, keeper := range keepers {
+		node.Request(env, keeper, request, timeout, func(response *Response, err error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if responses[index] = response; err != nil {
+				errs[index] = fmt.Errorf("%s: %w", keeper.Name, err)
+			}
+			if remaining--; remaining > 0 {
+				return
+			}
+			if err := errors.Join(errs...); err != nil {
+				fail(err)
+			} else {
+				succeed(responses)
+			}
+		})
+	}
+}
+
+// chooseSketches draws a salt for each distinct count, and sets its sample rate from the latest published estimate.
+func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Parameters {
+	previous, summary := t.ledger.LoadLatestSummary()
+	sketches := make([]sketch.Parameters, len(descriptor.Measurement.Distincts))
+	for index, distinct := range descriptor.Measurement.Distincts {
+		parameters := &sketches[index]
+		binary.LittleEndian.PutUint64(parameters.Salt[:8], t.env.Random())
+		binary.LittleEndian.PutUint64(parameters.Salt[8:], t.env.Random())
+		parameters.SampleRate = sketch.ChooseSampleRate(distinct.Bits, distinct.ExpectedTotal.Float())
+		if previous == nil {
+			continue
+		}
+		if old := slices.Index(previous.Measurement.Distincts, distinct); old >= 0 {
+			rate := previous.Sketches[old].SampleRate
+			estimate := sketch.EstimateDistinct(summary.Totals.SketchOneCounts[old], distinct.Bits, rate, previous.Noise.FlipThresholds[old], summary.Totals.IncludedCount)
+			parameters.SampleRate = sketch.NextSampleRate(distinct.Bits, rate, estimate)
+		}
+	}
+	return sketches
+}

@@ -1,0 +1,118 @@
+package tally
+
+import (
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// unwrittenRecord waits for the next append. enrollment is nil for a record of tags.
+type unwrittenRecord struct {
+	data       []byte
+	enrollment *enrollment
+}
+
+func (t *Tally) handleEnroll(peer identity.PublicKey, request *protocol.EnrollRequest, respond func(protocol.Message)) {
+	c, relayIndex, refusal := t.findCollection(peer, request.Round)
+	if refusal == nil {
+		refusal = c.enroll(relayIndex, request, respond)
+	}
+	if refusal != nil {
+		respond(refusal)
+	}
+}
+
+// enroll either returns a refusal or arranges for respond to be called. It also takes enrollments after the
+// proposal, because a keeper with an old disk may need their parts.
+func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, respond func(protocol.Message)) *protocol.Refusal {
+	header := &request.Enrollment.Header
+	if header.Descriptor != c.round.Digest {
+		return protocol.Refuse(protocol.Unavailable, "round %s has descriptor %s, not %s", c.round.ID, c.round.Digest, header.Descriptor)
+	}
+	if header.Relay != c.roster.Relays[relayIndex].PublicKey {
+		return protocol.Refuse(protocol.Rejected, "enrollment is that of another relay, %s", header.Relay)
+	}
+	digest, err := c.round.VerifyEnrollment(&request.Enrollment)
+	if err != nil {
+		return protocol.Refuse(protocol.Rejected, "%v", err)
+	}
+	data := codec.Encode(logRecord{Digest: digest, Enrollment: &request.Enrollment})
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.discarded != nil {
+		return c.discarded
+	}
+	e := c.byDigest[digest]
+	if e == nil {
+		var known []protocol.Lineage
+		for _, other := range c.relays[relayIndex].enrollments {
+			known = append(known, other.lineage)
+		}
+		if err := protocol.CheckLineage(header.Lineage, known); err != nil {
+			return protocol.Refuse(protocol.Rejected, "%v", err)
+		}
+		e = c.addEnrollment(digest, relayIndex, header.Lineage)
+		c.appendLater(unwrittenRecord{data, e})
+	}
+	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))
+	e.respond, e.storeOnly = respond, request.StoreOnly
+	c.answerIfSettled(e)
+	return nil
+}
+
+func (e *enrollment) answer(message protocol.Message) {
+	if e.respond != nil {
+		e.respond(message)
+		e.respond = nil
+	}
+}
+
+func (c *collection) isConfirmed(e *enrollment) bool { return e.tagged == c.round.AllKeepers() }
+
+func (c *collection) answerIfSettled(e *enrollment) {
+	if e.refusal != nil {
+		e.answer(e.refusal)
+	} else if c.isConfirmed(e) || e.isStored && e.storeOnly {
+		e.answer(c.confirmation)
+	}
+}
+
+// appendLater adds record to the next group commit of the log.
+func (c *collection) appendLater(record unwrittenRecord) {
+	c.unwritten = append(c.unwritten, record)
+	if !c.isAppending {
+		c.isAppending = true
+		c.env.Go(c.appendUnwritten)
+	}
+}
+
+func (c *collection) appendUnwritten() {
+	c.useFiles(func() {
+		c.mutex.Lock()
+		batch := c.unwritten
+		c.unwritten = nil
+		c.mutex.Unlock()
+
+		records := make([][]byte, len(batch))
+		for index, record := range batch {
+			records[index] = record.data
+		}
+		positions, err := c.log.Append(records)
+		c.env.Check(err)
+
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for index, record := range batch {
+			if e := record.enrollment; e != nil {
+				e.position, e.isStored = positions[index], true
+				c.enqueue(e)
+				c.answerIfSettled(e)
+			}
+		}
+		if c.isAppending = len(c.unwritten) > 0; c.isAppending {
+			c.env.Go(c.appendUnwritten)
+		}
+		c.env.Wake()
+	})
+}

@@ -1,0 +1,106 @@
+package tally
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// findConnectedSince returns the time since which a majority of the keepers have answered without a break.
+// It is the tally's evidence that it has been running and connected itself.
+func (t *Tally) findConnectedSince(generation *network.Generation) (since time.Time, isConnected bool) {
+	var times []time.Time
+	for _, keeper := range generation.Keepers {
+		if status := t.ledger.GetPeerStatus(keeper.PublicKey); status.IsReachable {
+			times = append(times, status.ReachableSince)
+		}
+	}
+	if len(times) < generation.Majority() {
+		return time.Time{}, false
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[generation.Majority()-1], true
+}
+
+// computeLatestDeadline leaves half a grace period to vote, release and publish before the round expires.
+func (c *collection) computeLatestDeadline() time.Time {
+	latest := c.round.Times.ExpiryTime().Add(-c.round.Measurement.Schedule.ReportGrace / 2)
+	return slices.MaxFunc([]time.Time{latest, c.round.ReportDeadline()}, time.Time.Compare)
+}
+
+// computeDeadline gives relays a whole grace period after the last outage of a collector that could have kept
+// their reports out.
+func (c *collection) computeDeadline(connectedSince time.Time) time.Time {
+	if c.includedCount == len(c.relays) {
+		return c.round.ReportDeadline()
+	}
+	grace := c.round.Measurement.Schedule.ReportGrace
+	candidates := []time.Time{c.round.ReportDeadline(), connectedSince.Add(grace), c.lastStall.Add(grace), c.extendedDeadline}
+	return slices.MinFunc([]time.Time{slices.MaxFunc(candidates, time.Time.Compare), c.computeLatestDeadline()}, time.Time.Compare)
+}
+
+// proposeIfDue fixes the included set once the deadline has passed, and reports whether it did.
+func (t *Tally) proposeIfDue(c *collection, entry *ledger.Entry, alarm *node.Alarm) bool {
+	if !entry.NeedsMasks() || entry.Proposal != nil || !alarm.IsDue(c.round.ReportDeadline()) || !t.ledger.IsCaughtUp(entry.ID) {
+		return false
+	}
+	connectedSince, isConnected := t.findConnectedSince(entry.Network)
+	if !isConnected {
+		return false
+	}
+	proposal := c.draftProposal(connectedSince, alarm)
+	if proposal == nil {
+		return false
+	}
+	c.round.SignProposal(t.env.Key, proposal)
+	t.ledger.Propose(entry.ID, proposal)
+	return true
+}
+
+// draftProposal returns nil before the deadline, and while the set would not carry enough noise.
+func (c *collection) draftProposal(connectedSince time.Time, alarm *node.Alarm) *protocol.Proposal {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	deadline := c.computeDeadline(connectedSince)
+	if c.isProposed || !alarm.IsDue(deadline) {
+		return nil
+	}
+	if c.shortfall != nil && c.checkedCount == c.includedCount {
+		c.extendDeadline(alarm)
+		return nil
+	}
+	proposal := &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: make([]protocol.Inclusion, len(c.relays))}
+	for index := range c.relays {
+		switch relay := &c.relays[index]; {
+		case relay.included != nil:
+			proposal.Inclusions[index] = protocol.Included
+			proposal.Enrollments = append(proposal.Enrollments, relay.included.digest[:]...)
+		case relay.hasInvalidReport:
+			proposal.Inclusions[index] = protocol.InvalidReport
+		case relay.isEnrolled:
+			proposal.Inclusions[index] = protocol.NoReport
+		}
+	}
+	wasShort := c.shortfall != nil
+	if c.shortfall = c.round.CheckInclusions(c.roster.Roster, proposal.Inclusions); c.shortfall != nil {
+		c.extendDeadline(alarm)
+		if !wasShort {
+			c.env.Logger.Warn("extending the report deadline", "round", c.round.ID, "reason", c.shortfall)
+		}
+		return nil
+	}
+	c.isProposed, proposal.MaskedSum = true, bytes.Clone(c.sum.Bytes())
+	c.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", c.includedCount, "listed", len(c.relays))
+	return proposal
+}
+
+// extendDeadline waits a further grace period, so that relays that return together are included together.
+func (c *collection) extendDeadline(alarm *node.Alarm) {
+	c.checkedCount, c.extendedDeadline = c.includedCount, alarm.Now.Add(c.round.Measurement.Schedule.ReportGrace)
+	alarm.IsDue(c.computeDeadline(time.Time{}))
+}

@@ -1,0 +1,122 @@
+package tally
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// candidate is a round that is due to be described, with one of the measurements that it could use.
+type candidate struct {
+	id          protocol.RoundID
+	revision    int
+	measurement node.Approved[*measurement.Measurement]
+}
+
+// listCandidates returns the ways to describe the most urgent round, newest measurement first.
+func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timing ledger.Timing) (candidates []candidate) {
+	// A descriptor must leave time to collect signatures and to reach the relays.
+	earliest := alarm.Now.Add(2 * timing.SyncInterval)
+	revised, last := t.findRoundToRevise(earliest), t.ledger.GetLast()
+	for _, approved := range slices.Backward(approvals.Measurements) {
+		schedule := approved.Content.Schedule
+		if revised != nil {
+			if schedule.RoundDuration == revised.Round.Measurement.Schedule.RoundDuration {
+				candidates = append(candidates, candidate{revised.ID, revised.Round.Revision + 1, approved})
+			}
+			continue
+		}
+		from := earliest.Add(schedule.EnrollWindow)
+		if last != nil {
+			from = slices.MaxFunc([]time.Time{earliest, last.Times.EndTime()}, time.Time.Compare)
+		}
+		id, found := t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
+		// Half an enroll window before a boundary, neither enrollments nor reports are arriving.
+		lead := schedule.RoundDuration + schedule.EnrollWindow/2
+		if last == nil {
+			lead = 3 * schedule.RoundDuration
+		}
+		if found && alarm.IsDue(id.Time().Add(-lead)) {
+			candidates = append(candidates, candidate{id, 1, approved})
+		} else if found && t.checkApproval(approvals.Chain.At(int64(id)), approved.Digest, "measurement") == nil {
+			// An older schedule must not take the next round only because it would describe it sooner.
+			break
+		}
+	}
+	return candidates
+}
+
+// findRoundToRevise returns the first round that starts after earliest and whose key a keeper has lost.
+func (t *Tally) findRoundToRevise(earliest time.Time) *ledger.Entry {
+	for _, entry := range t.ledger.ListOpen() {
+		if entry.Round == nil || entry.ID.Time().Before(earliest) || entry.Outline.Aborts != 0 || entry.Proposal != nil ||
+			entry.Network.Tally.PublicKey != t.env.Key.Public() {
+			continue
+		}
+		for keeperIndex := range entry.Network.Keepers {
+			if t.hasLostKey(entry, keeperIndex) {
+				return entry
+			}
+		}
+	}
+	return nil
+}
+
+// findNextStart returns the first multiple of duration, not before from, in a generation that has this tally.
+func (t *Tally) findNextStart(chain network.Chain, from time.Time, duration time.Duration) (protocol.RoundID, bool) {
+	seconds := int64(duration / time.Second)
+	for _, generation := range chain {
+		start := (max(from.Add(time.Second-1).Unix(), generation.Start) + seconds - 1) / seconds * seconds
+		if chain.At(start) == generation && generation.Tally.PublicKey == t.env.Key.Public() {
+			return protocol.RoundID(start), true
+		}
+	}
+	return 0, false
+}
+
+// checkApproval returns an error that names the first keeper that is not known to approve the given file.
+func (t *Tally) checkApproval(generation *network.Generation, digest codec.Digest, fileKind string) error {
+	for _, keeper := range generation.Keepers {
+		status := t.ledger.GetPeerStatus(keeper.PublicKey)
+		if status.LastContact.IsZero() {
+			return fmt.Errorf("%s has not answered", keeper.Name)
+		}
+		if !slices.Contains(status.Keeper.Measurements, digest) && !slices.Contains(status.Keeper.Rosters, digest) {
+			return fmt.Errorf("%s has not approved %s %.16s", keeper.Name, fileKind, digest)
+		}
+	}
+	return nil
+}
+
+// chooseFiles returns a descriptor, without sketches and round keys, for the newest measurement and roster that
+// every collector approves and that can publish together.
+func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*protocol.Descriptor, candidate, error) {
+	err := errors.New("the tally approves no roster")
+	for _, chosen := range candidates {
+		generation := approvals.Chain.At(int64(chosen.id))
+		for _, relays := range slices.Backward(approvals.Rosters) {
+			if err = t.checkApproval(generation, chosen.measurement.Digest, "measurement"); err != nil {
+				break
+			}
+			if err = t.checkApproval(generation, relays.Digest, "roster"); err != nil {
+				continue
+			}
+			var noise privacy.Parameters
+			if noise, err = privacy.Calibrate(chosen.measurement.Content, relays.Content.Roster); err == nil {
+				return &protocol.Descriptor{
+					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
+				}, chosen, nil
+			}
+		}
+	}
+	return nil, candidate{}, err
+}

@@ -1,0 +1,134 @@
+package tally
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// maxHeldPerRelay allows for a second copy of a relay, and for requests whose connections have closed.
+	maxHeldPerRelay = 4
+	// A change reaches announceBatchLength relays per announceInterval, which bounds the answers in memory.
+	announceBatchLength = 256
+	announceInterval    = 10 * time.Millisecond
+)
+
+// announcer holds the relays' StatusRequests until there is something new to tell them.
+type announcer struct {
+	// token changes whenever rounds or generation does.
+	token      uint64
+	rounds     []protocol.HeldRound
+	generation *network.Generation
+
+	held map[identity.PublicKey][]heldRequest
+	// waiting lists the keys of held in order of arrival. The first dueCount of them predate token.
+	waiting   []identity.PublicKey
+	dueCount  int
+	lastBatch time.Time
+}
+
+type heldRequest struct {
+	request *protocol.StatusRequest
+	respond func(protocol.Message)
+}
+
+func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRequest, respond func(protocol.Message)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	a := &t.announcer
+	if request.Token != a.token {
+		respond(t.buildStatus(peer, request))
+		return
+	}
+	held, isWaiting := a.held[peer]
+	if !isWaiting {
+		a.waiting = append(a.waiting, peer)
+	}
+	if len(held) == maxHeldPerRelay {
+		held[0].respond(protocol.Refuse(protocol.Unavailable, "relay has more than %d open status requests", maxHeldPerRelay))
+		held = held[1:]
+	}
+	a.held[peer] = append(held, heldRequest{request, respond})
+}
+
+func (t *Tally) stepAnnouncer(alarm *node.Alarm) {
+	a := &t.announcer
+	rounds := make([]protocol.HeldRound, len(t.rounds))
+	for index, r := range t.rounds {
+		if rounds[index].Round = r.id; r.collection != nil {
+			rounds[index].Descriptor = r.collection.round.Digest
+		} else if oldIndex := slices.IndexFunc(a.rounds, func(old protocol.HeldRound) bool { return old.Round == r.id }); oldIndex >= 0 {
+			// The end of a collection is no news until the round leaves the list.
+			rounds[index] = a.rounds[oldIndex]
+		}
+	}
+	if generation := t.env.GetSettings().Chain.Latest(); !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
+		a.token, a.rounds, a.generation, a.dueCount = a.token+1, rounds, generation, len(a.waiting)
+	}
+	if a.dueCount == 0 || !alarm.Now.Before(a.lastBatch) && !alarm.IsDue(a.lastBatch.Add(announceInterval)) {
+		return
+	}
+	batchLength := min(a.dueCount, announceBatchLength)
+	for _, peer := range a.waiting[:batchLength] {
+		for _, held := range a.held[peer] {
+			held.respond(t.buildStatus(peer, held.request))
+		}
+		delete(a.held, peer)
+	}
+	a.waiting, a.dueCount, a.lastBatch = a.waiting[batchLength:], a.dueCount-batchLength, alarm.Now
+	if a.dueCount > 0 {
+		alarm.IsDue(a.lastBatch.Add(announceInterval))
+	}
+}
+
+// isSameGeneration also compares endorsements, since relays can adopt a successor only once it has them all.
+func isSameGeneration(generation, other *network.Generation) bool {
+	return generation == other || other != nil && codec.HashValue(generation) == codec.HashValue(other)
+}
+
+func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusRequest) *protocol.Status {
+	status := &protocol.Status{Token: t.announcer.token, Incarnation: t.incarnation}
+	chain := t.env.GetSettings().Chain
+	if index := slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Previous == request.Network }); index > 0 {
+		status.Successors = chain[index:]
+	}
+	now := t.env.Now()
+	for _, r := range t.rounds {
+		c := r.collection
+		if c != nil && c.roster.HasRelay(peer) && now.Before(c.round.Times.EndTime()) &&
+			!slices.Contains(request.Rounds, protocol.HeldRound{Round: r.id, Descriptor: c.round.Digest}) {
+			status.Descriptors = append(status.Descriptors, c.round.Signed)
+		}
+	}
+	for _, held := range request.Rounds {
+		entry := t.ledger.Get(held.Round)
+		roundStatus := protocol.RoundStatus{Round: held.Round, Closed: entry != nil && entry.IsClosed()}
+		if r := t.findRound(held.Round); r != nil && r.collection != nil {
+			r.collection.describeRelay(peer, &roundStatus)
+		}
+		status.Rounds = append(status.Rounds, roundStatus)
+	}
+	return status
+}
+
+func (c *collection) describeRelay(peer identity.PublicKey, status *protocol.RoundStatus) {
+	relayIndex, isListed := c.roster.Indexes[peer]
+	if !isListed {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	relay := &c.relays[relayIndex]
+	for _, e := range relay.enrollments {
+		if e.isStored {
+			status.Enrollments = append(status.Enrollments, e.digest)
+		}
+	}
+	status.Reported = relay.included != nil && relay.includedAt <= c.committedCount
+}
