@@ -1,0 +1,139 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// maxEpochsPerRound leaves half of protocol.MaxEnrollmentCount for restarts.
+const maxEpochsPerRound = protocol.MaxEnrollmentCount / 2
+
+// checkpointRecord holds the unsealed rounds with the sources' cursors, in one atomic write.
+type checkpointRecord struct {
+	Relay           identity.PublicKey `cbor:"relay"`
+	Epoch           int64              `cbor:"epoch"`
+	Rounds          []checkpointRound  `cbor:"rounds"`
+	Sources         []*source          `cbor:"sources"`
+	HasSource       bool               `cbor:"has_source"`
+	ConsumedThrough int64              `cbor:"consumed_through"`
+}
+
+type checkpointRound struct {
+	Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
+	Exclusion  string                    `cbor:"exclusion,omitempty"`
+	Downtimes  []protocol.Downtime       `cbor:"downtimes"`
+	// Vector is empty if no tick of the round has arrived. It has one layer more than the live vector, so that
+	// neither their difference nor that of two checkpoints is a count.
+	Vector     []byte              `cbor:"vector"`
+	Enrollment protocol.Enrollment `cbor:"enrollment"`
+}
+
+func (r *Relay) writeCheckpoint() error {
+	record := checkpointRecord{Relay: r.env.Key.Public(), Epoch: r.epoch, Sources: r.sources, HasSource: r.hasSource, ConsumedThrough: r.consumedThrough}
+	for _, held := range r.rounds {
+		if held.report != nil {
+			continue
+		}
+		saved := checkpointRound{Descriptor: held.Signed, Exclusion: held.exclusion, Downtimes: held.downtimes}
+		switch {
+		case held.exclusion != "":
+		case len(held.enrollment.Header.Layers)+2 > protocol.MaxLayerCount || len(held.downtimes) >= protocol.MaxLayerCount || held.enrollmentCount >= maxEpochsPerRound:
+			saved.Exclusion = "the relay or its source has restarted too often in this round to be resumed"
+		case held.masked.IsAllocated() && held.ID <= r.startedRound:
+			layered, enrollment, err := r.addLayer(held, held.masked, held.enrollment)
+			if err != nil {
+				return err
+			}
+			saved.Vector, saved.Enrollment = layered.Bytes(), enrollment
+		}
+		record.Rounds = append(record.Rounds, saved)
+	}
+	if err := r.env.Store.Write(checkpointName, codec.Encode(record)); err != nil {
+		return err
+	}
+	r.releaseTicks()
+	return nil
+}
+
+func (r *Relay) releaseTicks() {
+	for _, from := range r.sources {
+		from.checkpointed = from.Cursor
+	}
+}
+
+// writePeriodicCheckpoint replaces the checkpoint. If it cannot, it deletes the old one, which would otherwise
+// claim to account for ticks and sources that it does not know.
+func (r *Relay) writePeriodicCheckpoint() {
+	r.lastCheckpoint = r.env.Now()
+	if !r.noteStorage(r.writeCheckpoint()) {
+		r.env.Delete(checkpointName)
+		r.releaseTicks()
+	}
+}
+
+// beginEpoch makes every earlier checkpoint detectably outdated. A new source needs that: unlike the source that a
+// checkpoint knows, it may be gone by the time the checkpoint is restored, leaving nobody to show the gap.
+func (r *Relay) beginEpoch() {
+	r.epoch = max(r.epoch+1, r.env.Now().UnixNano())
+	for _, held := range r.rounds {
+		if held.report == nil && held.exclusion == "" && held.enrollmentCount < maxEpochsPerRound {
+			if held.mustRegister = true; held.masked.IsAllocated() {
+				r.signEnrollment(held)
+			}
+		}
+	}
+	r.writePeriodicCheckpoint()
+}
+
+// resume continues from the checkpoint, if there is one, and removes or replaces it before any tick arrives.
+func (r *Relay) resume() {
+	var record checkpointRecord
+	if !r.env.Load(checkpointName, &record) || record.Relay != r.env.Key.Public() {
+		return
+	}
+	now := r.env.Now()
+	r.epoch, r.sources, r.hasSource, r.consumedThrough = max(r.epoch, record.Epoch+1), record.Sources, record.HasSource, record.ConsumedThrough
+	for _, from := range r.sources {
+		if from.checkpointed = from.Cursor; from.DisconnectedAt == 0 {
+			from.DisconnectedAt = max(now.Unix(), from.Cursor+1)
+			r.hasSource = r.hasSource && from.HasSaidGoodbye
+		}
+	}
+	for _, saved := range record.Rounds {
+		if described := r.verifyStoredDescriptor(saved.Descriptor); described != nil {
+			held := &round{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, mustRegister: true}
+			r.insertRound(held)
+			if !now.Before(held.ID.Time()) || held.ID <= r.startedRound || len(saved.Vector) > 0 {
+				held.downtimes = append(slices.Clip(held.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})
+			}
+			r.resumeVector(held, saved)
+		}
+	}
+	if r.options.CheckpointInterval > 0 {
+		r.writePeriodicCheckpoint()
+	} else {
+		r.env.Delete(checkpointName)
+	}
+	r.env.Logger.Info("resumed from the checkpoint")
+}
+
+// resumeVector adds a fresh layer, because the checkpoint may still be readable from the disk.
+func (r *Relay) resumeVector(held *round, saved checkpointRound) {
+	if len(saved.Vector) == 0 {
+		return
+	}
+	r.startedRound = max(r.startedRound, held.ID)
+	base, err := vector.FromBytes(held.Shape, saved.Vector)
+	if err == nil {
+		held.masked, held.enrollment, err = r.addLayer(held, base, saved.Enrollment)
+	}
+	if err != nil {
+		r.exclude(held, "the checkpoint cannot be resumed: %v", err)
+		return
+	}
+	r.signEnrollment(held)
+}

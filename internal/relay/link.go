@@ -1,0 +1,203 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// minPollInterval keeps a faulty tally from making the relay poll in a loop.
+	minPollInterval = 20 * time.Millisecond
+	// idleTimeout and idleRetryLimit apply while the relay knows no schedule.
+	idleTimeout    = 2 * time.Minute
+	idleRetryLimit = time.Minute
+	// minReportTimeout keeps a short grace period from cutting off an upload that is making progress.
+	minReportTimeout = 30 * time.Second
+)
+
+var errTallyChanged = errors.New("confirmation and status come from different runs of the tally")
+
+// link is the relay's long poll at one tally. There are two only while the tally's key changes.
+type link struct {
+	network.Collector
+	retry node.Retry
+	// token and incarnation are those of the latest status. token is zero after a failure.
+	token, incarnation uint64
+	lastPoll           time.Time
+}
+
+// updateChain extends the installed chain by the successors that continue it with every endorsement.
+func (r *Relay) updateChain() {
+	if settings := r.env.GetSettings(); settings != r.settings {
+		received := r.successors
+		r.settings, r.chain, r.successors = settings, settings.Chain, nil
+		r.adoptSuccessors(received)
+	}
+}
+
+func (r *Relay) adoptSuccessors(successors []*network.Generation) (isChanged bool) {
+	for _, successor := range successors {
+		if successor == nil || successor.VerifyEndorsements(r.chain.Latest()) != nil {
+			continue
+		}
+		if extended, err := r.chain.Append(successor); err == nil {
+			r.chain, r.successors, isChanged = extended, append(r.successors, successor), true
+			r.env.Logger.Info("following a successor network", "start", protocol.RoundID(successor.Start))
+		}
+	}
+	return isChanged
+}
+
+// updateLinks keeps one link to the tally of each generation that has a round here or still to come.
+func (r *Relay) updateLinks(now time.Time) {
+	oldest := now.Unix()
+	if len(r.rounds) > 0 {
+		oldest = min(oldest, int64(r.rounds[0].ID))
+	}
+	generations := r.chain[slices.Index(r.chain, r.chain.At(oldest)):]
+	r.links = slices.DeleteFunc(r.links, func(l *link) bool {
+		return !slices.ContainsFunc(generations, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.PublicKey })
+	})
+	for _, generation := range generations {
+		if l := r.findLink(generation); l != nil {
+			l.Collector = generation.Tally
+		} else {
+			r.links = append(r.links, &link{Collector: generation.Tally})
+		}
+	}
+}
+
+func (r *Relay) findLink(generation *network.Generation) *link {
+	if index := slices.IndexFunc(r.links, func(l *link) bool { return l.PublicKey == generation.Tally.PublicKey }); index >= 0 {
+		return r.links[index]
+	}
+	return nil
+}
+
+// computeHoldTimeout bounds a request that the tally holds. Its status changes at least once per round.
+func (h *round) computeHoldTimeout() time.Duration {
+	return max(2*h.Measurement.Schedule.RoundDuration, minReportTimeout)
+}
+
+func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
+	if l.retry.IsRunning() || !alarm.Now.Before(l.lastPoll) && !alarm.IsDue(l.lastPoll.Add(minPollInterval)) || !l.retry.Begin(alarm) {
+		return
+	}
+	request := &protocol.StatusRequest{Token: l.token, Network: r.chain.Latest().Digest()}
+	timeout, retryLimit := idleTimeout, idleRetryLimit
+	for _, held := range r.rounds {
+		if held.Network.Tally.PublicKey == l.PublicKey {
+			request.Rounds = append(request.Rounds, protocol.HeldRound{Round: held.ID, Descriptor: held.Digest})
+			timeout, retryLimit = held.computeHoldTimeout(), min(retryLimit, held.computeRetryLimit())
+		}
+	}
+	l.lastPoll = alarm.Now
+	node.Request(r.env, l.Collector, request, timeout, func(status *protocol.Status, err error) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if err != nil && l.retry.LastError == nil && !r.isStopped {
+			r.env.Logger.Warn("the tally is unreachable", "address", l.Address, "error", err)
+		}
+		// Without a token the next poll is answered at once, which shows when the tally is back.
+		l.token = 0
+		if l.retry.End(r.env, err, retryLimit); err == nil && !r.isStopped {
+			l.token, l.incarnation = status.Token, status.Incarnation
+			r.applyStatus(l, status)
+		}
+	})
+}
+
+func (r *Relay) applyStatus(l *link, status *protocol.Status) {
+	isChanged := r.adoptSuccessors(status.Successors)
+	for _, roundStatus := range status.Rounds {
+		held := r.findRound(int64(roundStatus.Round))
+		if held == nil || held.Network.Tally.PublicKey != l.PublicKey {
+			continue
+		}
+		if !roundStatus.Closed {
+			held.submission.forgetIfLost(status.Incarnation, roundStatus)
+		} else if r.env.Now().Before(held.Times.EndTime()) {
+			r.exclude(held, "the collectors have aborted the round")
+		} else {
+			r.dropRounds(func(other *round) bool { return other == held })
+		}
+	}
+	for _, signed := range status.Descriptors {
+		described, err := protocol.VerifyDescriptor(r.chain, signed)
+		if err != nil {
+			r.env.Logger.Error("refusing a descriptor", "error", err)
+		} else if r.adoptDescriptor(described) {
+			isChanged = true
+		}
+		r.descriptorError = err
+	}
+	if isChanged {
+		r.saveSchedule()
+	}
+}
+
+// forgetIfLost makes the relay repeat what a restarted or replaced tally no longer holds.
+func (s *submission) forgetIfLost(incarnation uint64, status protocol.RoundStatus) {
+	if s == nil {
+		return
+	}
+	if s.enrolledAt != incarnation && !slices.Contains(status.Enrollments, s.enrollment) {
+		s.enrolledAt = 0
+	}
+	if s.reportedTo != incarnation && !status.Reported {
+		s.reportedTo = 0
+	}
+	if !s.retry.IsRunning() {
+		s.retry = node.Retry{}
+	}
+}
+
+// submit sends the enrollment and then the report. While the tally is down, only the status poll tries to reach it.
+func (r *Relay) submit(held *round, alarm *node.Alarm) {
+	s, l := held.submission, r.findLink(held.Network)
+	isDone := s.enrolledAt != 0 && (held.report == nil || s.reportedTo != 0)
+	if isDone || l == nil || l.retry.LastError != nil || !s.retry.Begin(alarm) {
+		return
+	}
+	if s.enrolledAt == 0 {
+		request := &protocol.EnrollRequest{Round: held.ID, Enrollment: held.enrollment, StoreOnly: held.mustRegister}
+		r.requestConfirmation(held, l, request, held.computeHoldTimeout(), func(incarnation uint64) {
+			if held.mustRegister = false; !request.StoreOnly {
+				s.enrolledAt = incarnation
+			}
+		})
+		return
+	}
+	r.requestConfirmation(held, l, held.report, max(held.Measurement.Schedule.ReportGrace, minReportTimeout), func(incarnation uint64) {
+		s.reportedTo = incarnation
+		r.env.Logger.Info("report confirmed", "round", held.ID)
+	})
+}
+
+func (r *Relay) requestConfirmation(held *round, l *link, request protocol.Message, timeout time.Duration, confirm func(incarnation uint64)) {
+	s := held.submission
+	node.Request(r.env, l.Collector, request, timeout, func(confirmation *protocol.Confirmation, err error) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		s.retry.End(r.env, err, held.computeRetryLimit())
+		switch {
+		case r.isStopped || held.submission != s:
+		case err == nil:
+			// If the status of a later run of the tally has overtaken this answer, no other status would correct it.
+			if l.incarnation == confirmation.Incarnation || l.token == 0 {
+				confirm(confirmation.Incarnation)
+			} else {
+				s.retry.End(r.env, errTallyChanged, held.computeRetryLimit())
+			}
+		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
+			s.enrolledAt = 0
+		case protocol.HasRefusalCode(err, protocol.Rejected):
+			r.exclude(held, "the tally answered %v", err)
+		}
+	})
+}

@@ -1,0 +1,156 @@
+// Package relay is the state machine of a relay. It counts its sources' events into a masked vector, and reports
+// the vector only for a round of which it can account for every tick.
+//
+// Nothing that it stores, logs, sends or shows depends on events, except masked vectors and the replies to the
+// source that sent them. In particular, whether a round is reported never depends on whether a tick was empty.
+package relay
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// stepInterval is the longest time between two Steps. A Step that is more than pauseThreshold late follows a
+	// pause or a clock step.
+	stepInterval   = time.Second
+	pauseThreshold = time.Second
+	// clockTolerance is how many seconds a source's ticks may be ahead of the relay's clock.
+	clockTolerance = 5
+)
+
+// Options configures a relay.
+type Options struct {
+	Masker node.Masker
+	// CheckpointInterval, if positive, makes the relay survive a crash without losing the round. It is off by
+	// default because the source then holds raw events for this long, and only one source can be connected.
+	// Turn it on where the relay process is killed more often than the relay daemon. See journal/relay-restarts.md.
+	CheckpointInterval time.Duration
+}
+
+// Relay implements node.Machine.
+type Relay struct {
+	env     *node.Environment
+	options Options
+
+	mutex     sync.Mutex
+	isStopped bool
+	// chain is the installed chain of settings, extended by the successors that tallies have sent.
+	settings   *node.Settings
+	successors []*network.Generation
+	chain      network.Chain
+	links      []*link
+	// rounds is ordered by start, and no two overlap.
+	rounds []*round
+
+	sources  []*source
+	sessions []*Session
+	// hasSource is set while a source is connected, or the latest one has declared the time after it empty.
+	hasSource bool
+
+	startedAt time.Time
+	// epoch is protocol.Lineage.Epoch.
+	epoch int64
+	// consumedThrough is the latest tick that a source has sent or lost. A round that starts by then cannot be
+	// counted from its beginning any more. startedRound is the durable, coarser form of the same fact.
+	consumedThrough int64
+	startedRound    protocol.RoundID
+	// interruptedAt is the end of the relay's latest downtime or pause.
+	interruptedAt  time.Time
+	nextStep       time.Time
+	lastCheckpoint time.Time
+	// storageError and descriptorError are those of the latest write and the latest descriptor received.
+	storageError, descriptorError error
+}
+
+// New restores a relay from its store. If it resumes from a checkpoint, that checkpoint is gone when it returns.
+func New(env *node.Environment, options Options) *Relay {
+	now := env.Now()
+	r := &Relay{env: env, options: options, startedAt: now, interruptedAt: now, nextStep: now, epoch: now.UnixNano()}
+	r.restore()
+	return r
+}
+
+// Step implements node.Machine.
+func (r *Relay) Step() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	alarm := node.NewAlarm(r.env.Now(), stepInterval)
+	if r.isStopped {
+		return alarm.Next
+	}
+	if alarm.Now.Sub(r.nextStep) > pauseThreshold {
+		r.interruptedAt = alarm.Now
+	}
+	// Both bounds matter only after the clock has stepped back.
+	r.interruptedAt = slices.MinFunc([]time.Time{r.interruptedAt, alarm.Now}, time.Time.Compare)
+	r.startedAt = slices.MinFunc([]time.Time{r.startedAt, alarm.Now}, time.Time.Compare)
+	r.consumedThrough = min(r.consumedThrough, alarm.Now.Unix()+clockTolerance)
+
+	r.updateChain()
+	r.dropRounds(func(held *round) bool { return alarm.IsDue(held.Times.ExpiryTime()) })
+	r.updateLinks(alarm.Now)
+	for _, held := range r.rounds {
+		r.stepRound(held, alarm)
+	}
+	for _, l := range r.links {
+		r.pollStatus(l, alarm)
+	}
+	if interval := r.options.CheckpointInterval; interval > 0 && (alarm.Now.Before(r.lastCheckpoint) || alarm.IsDue(r.lastCheckpoint.Add(interval))) {
+		r.writePeriodicCheckpoint()
+	}
+	for _, session := range slices.Clone(r.sessions) {
+		if session.acknowledge() {
+			session.notify()
+		}
+	}
+	r.nextStep = alarm.Next
+	return alarm.Next
+}
+
+func (r *Relay) stepRound(held *round, alarm *node.Alarm) {
+	if held.exclusion == "" && held.report == nil {
+		r.checkSourceClocks(held, alarm.Now.Unix())
+	}
+	if held.exclusion != "" || !alarm.IsDue(held.EnrollTime()) && !held.masked.IsAllocated() {
+		return
+	}
+	if !held.masked.IsAllocated() {
+		if !held.maskRetry.Begin(alarm) {
+			return
+		}
+		err := r.createVector(held)
+		if held.maskRetry.End(r.env, err, held.computeRetryLimit()); err != nil {
+			return
+		}
+	}
+	if held.report == nil && r.isSealDue(held, alarm) {
+		r.seal(held)
+	}
+	r.submit(held, alarm)
+}
+
+// Shutdown ends all sessions and writes the checkpoint from which the next run resumes.
+func (r *Relay) Shutdown() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return nil
+	}
+	r.isStopped = true
+	for _, held := range r.rounds {
+		r.saveReport(held)
+	}
+	err := r.writeCheckpoint()
+	for _, session := range slices.Clone(r.sessions) {
+		session.acknowledge()
+		session.refuse(true, "the relay is shutting down")
+		session.notify()
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"net"
+	"sync"
+)
+
+const (
+	// A connection's read buffer grows from minBufferSize to maxBufferSize as reads fill it.
+	minBufferSize = 4 << 10
+	maxBufferSize = 256 << 10
+)
+
+// ServeConnection runs a session on connection until either side ends it, and closes the connection.
+// Raw events exist only in its read buffer, from which it erases them as soon as they are counted.
+func (r *Relay) ServeConnection(connection net.Conn) {
+	writer := &replyWriter{connection: connection}
+	writer.mutex.Lock()
+	session := r.OpenSession(func() { go writer.flush() })
+	writer.session = session
+	writer.mutex.Unlock()
+	defer connection.Close()
+	defer session.Close()
+
+	buffer, length := make([]byte, minBufferSize), 0
+	defer func() { clear(buffer) }()
+	for writer.flush() {
+		readCount, err := connection.Read(buffer[length:])
+		filled := length + readCount
+		consumed := session.Consume(buffer[:filled])
+		length = copy(buffer, buffer[consumed:filled])
+		clear(buffer[length:filled])
+		if err != nil {
+			// A source may close its sending side after its goodbye, and still read the replies.
+			writer.flush()
+			return
+		}
+		if filled == len(buffer) && len(buffer) < maxBufferSize {
+			grown := make([]byte, 4*len(buffer))
+			copy(grown, buffer[:length])
+			clear(buffer)
+			buffer = grown
+		}
+	}
+}
+
+// replyWriter moves a session's output to its connection. A source that does not read blocks only itself.
+type replyWriter struct {
+	mutex      sync.Mutex
+	connection net.Conn
+	session    *Session
+	buffer     []byte
+}
+
+// flush returns false once it has closed the connection.
+func (w *replyWriter) flush() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	var isClosing bool
+	if w.buffer, isClosing = w.session.TakeOutput(w.buffer[:0]); len(w.buffer) > 0 {
+		_, err := w.connection.Write(w.buffer)
+		clear(w.buffer)
+		isClosing = isClosing || err != nil
+	}
+	if isClosing {
+		w.connection.Close()
+	}
+	return !isClosing
+}

@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// Names in the store.
+const (
+	scheduleName    = "schedule"
+	checkpointName  = "checkpoint"
+	reportDirectory = "reports"
+)
+
+// scheduleRecord lets a restarted relay count the next round while the tally is down.
+type scheduleRecord struct {
+	Successors   []*network.Generation       `cbor:"successors"`
+	Descriptors  []protocol.SignedDescriptor `cbor:"descriptors"`
+	StartedRound protocol.RoundID            `cbor:"started_round"`
+}
+
+// reportRecord holds what a restarted relay needs to send a sealed round again.
+type reportRecord struct {
+	Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
+	Enrollment protocol.Enrollment       `cbor:"enrollment"`
+	Report     *protocol.Report          `cbor:"report"`
+}
+
+func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
+
+// noteStorage records the outcome of a write that only serves a later restart. Counting goes on without it.
+func (r *Relay) noteStorage(err error) bool {
+	if err != nil && r.storageError == nil {
+		r.env.Logger.Error("cannot write to the state directory", "error", err)
+	}
+	r.storageError = err
+	return err == nil
+}
+
+func (r *Relay) saveSchedule() {
+	record := scheduleRecord{Successors: r.successors, StartedRound: r.startedRound}
+	for _, held := range r.rounds {
+		if held.ID >= r.startedRound {
+			record.Descriptors = append(record.Descriptors, held.Signed)
+		}
+	}
+	r.noteStorage(r.env.Store.Write(scheduleName, codec.Encode(record)))
+}
+
+func (r *Relay) saveReport(held *round) {
+	if held.report != nil && !held.isReportSaved {
+		record := reportRecord{Descriptor: held.Signed, Enrollment: held.enrollment, Report: held.report}
+		held.isReportSaved = r.noteStorage(r.env.Store.Write(formatReportName(held.ID), codec.Encode(record)))
+	}
+}
+
+// restore loads sealed rounds first, then checkpointed ones, then mere descriptors: each takes precedence over
+// the next for the same round.
+func (r *Relay) restore() {
+	var schedule scheduleRecord
+	r.env.Load(scheduleName, &schedule)
+	r.successors, r.startedRound = schedule.Successors, schedule.StartedRound
+	r.updateChain()
+	for _, name := range r.env.ListFiles(reportDirectory) {
+		if !r.restoreReport(reportDirectory + "/" + name) {
+			r.noteStorage(r.env.Store.Remove(reportDirectory + "/" + name))
+		}
+	}
+	r.resume()
+	for _, signed := range schedule.Descriptors {
+		if described := r.verifyStoredDescriptor(signed); described != nil {
+			r.adoptDescriptor(described)
+		}
+	}
+}
+
+// verifyStoredDescriptor returns nil for a round that the relay holds already or can no longer use.
+func (r *Relay) verifyStoredDescriptor(signed protocol.SignedDescriptor) *protocol.Round {
+	described, err := protocol.VerifyDescriptor(r.chain, signed)
+	if err != nil {
+		r.env.Logger.Warn("ignoring a stored round that does not match the network file", "error", err)
+		return nil
+	}
+	if slices.ContainsFunc(r.rounds, func(held *round) bool { return held.ID == described.ID || held.Times.Overlaps(described.Times) }) {
+		return nil
+	}
+	return described
+}
+
+func (r *Relay) restoreReport(name string) bool {
+	var record reportRecord
+	if !r.env.Load(name, &record) {
+		return false
+	}
+	described := r.verifyStoredDescriptor(record.Descriptor)
+	if described == nil || record.Enrollment.Header.Relay != r.env.Key.Public() {
+		return false
+	}
+	masked, err := vector.FromBytes(described.Shape, record.Report.Vector)
+	r.env.Check(err)
+	r.insertRound(&round{
+		Round: described, masked: masked, enrollment: record.Enrollment, report: record.Report, isReportSaved: true,
+		submission: &submission{enrollment: record.Report.Enrollment},
+	})
+	return true
+}
