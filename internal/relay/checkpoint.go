@@ -18,7 +18,7 @@ type checkpointRecord struct {
 	Epoch           int64              `cbor:"epoch"`
 	Rounds          []checkpointRound  `cbor:"rounds"`
 	Sources         []*source          `cbor:"sources"`
-	HasSource       bool               `cbor:"has_source"`
+	CoveredFrom     int64              `cbor:"covered_from"`
 	ConsumedThrough int64              `cbor:"consumed_through"`
 }
 
@@ -33,7 +33,7 @@ type checkpointRound struct {
 }
 
 func (r *Relay) writeCheckpoint() error {
-	record := checkpointRecord{Relay: r.env.Key.Public(), Epoch: r.epoch, Sources: r.sources, HasSource: r.hasSource, ConsumedThrough: r.consumedThrough}
+	record := checkpointRecord{Relay: r.env.Key.Public(), Epoch: r.epoch, Sources: r.sources, CoveredFrom: r.coveredFrom, ConsumedThrough: r.consumedThrough}
 	for _, held := range r.rounds {
 		if held.report != nil {
 			continue
@@ -96,11 +96,13 @@ func (r *Relay) resume() {
 		return
 	}
 	now := r.env.Now()
-	r.epoch, r.sources, r.hasSource, r.consumedThrough = max(r.epoch, record.Epoch+1), record.Sources, record.HasSource, record.ConsumedThrough
+	r.epoch, r.sources, r.coveredFrom, r.consumedThrough = max(r.epoch, record.Epoch+1), record.Sources, record.CoveredFrom, record.ConsumedThrough
 	for _, from := range r.sources {
 		if from.checkpointed = from.Cursor; from.DisconnectedAt == 0 {
 			from.DisconnectedAt = max(now.Unix(), from.Cursor+1)
-			r.hasSource = r.hasSource && from.HasSaidGoodbye
+			if !from.HasSaidGoodbye {
+				r.coveredFrom = 0
+			}
 		}
 	}
 	for _, saved := range record.Rounds {

@@ -50,8 +50,9 @@ type Relay struct {
 
 	sources  []*source
 	sessions []*Session
-	// hasSource is set while a source is connected, or the latest one has declared the time after it empty.
-	hasSource bool
+	// coveredFrom is the first tick of the unbroken series of sources that reaches the present, each connected or
+	// gone with a goodbye. It is zero if there is none.
+	coveredFrom int64
 
 	startedAt time.Time
 	// epoch is protocol.Lineage.Epoch.

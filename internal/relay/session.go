@@ -165,7 +165,10 @@ func (s *Session) handleHello(hello tick.Hello) {
 		previous.notify()
 	}
 	s.source, s.acknowledged = from, hello.Acknowledged
-	from.session, from.DisconnectedAt, r.hasSource = s, 0, true
+	from.session, from.DisconnectedAt = s, 0
+	if r.coveredFrom == 0 || from.Start < r.coveredFrom {
+		r.coveredFrom = from.Start
+	}
 	r.skipTicks(from, hello.Acknowledged)
 
 	now := r.env.Now().Unix()
@@ -271,8 +274,8 @@ func (s *Session) end() {
 		return
 	}
 	from.session, from.DisconnectedAt = nil, r.env.Now().Unix()
-	if !from.HasSaidGoodbye {
-		r.hasSource = slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.source != nil })
+	if !from.HasSaidGoodbye && !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.source != nil }) {
+		r.coveredFrom = 0
 	}
 }
 

@@ -133,7 +133,8 @@ func (r *Relay) explainWait(held *round) string {
 			return fmt.Sprintf("a source has not yet sent its ticks after %s", formatTick(from.Cursor))
 		}
 	}
-	if !r.hasSource && !slices.ContainsFunc(r.sources, func(from *source) bool { return from.Start < held.Times.End && from.Cursor >= held.Times.End-1 }) {
+	isCovered := r.coveredFrom != 0 && r.coveredFrom < held.Times.End
+	if !isCovered && !slices.ContainsFunc(r.sources, func(from *source) bool { return from.Start < held.Times.End && from.Cursor >= held.Times.End-1 }) {
 		return noSourceReason
 	}
 	return ""
