@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"html/template"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -103,6 +104,8 @@ type figure struct {
 	Value int64
 	// Quantity is the value in readable units, and Margin the half-width of its 95% interval.
 	Quantity, Margin string
+	// RelativeMargin is Margin as a percentage of the value. It is empty if the value is lost in the noise.
+	RelativeMargin string
 	// Scaled is the estimate for all listed relays. It is empty if there is none.
 	Scaled              string
 	Coverage            float64
@@ -115,6 +118,10 @@ func newFigure(statistic *results.Statistic, binIndex int) figure {
 		Value: value, Coverage: statistic.Coverage, Quantity: results.FormatQuantity(float64(value), isBytes),
 		Margin: results.FormatQuantity(results.ConfidenceSigmas*statistic.Sigma, isBytes),
 		IsLost: statistic.IsLostInNoise(value), IsSaturated: statistic.Kind == results.KindLowerBound,
+	}
+	if !f.IsLost && !f.IsSaturated && value > 0 {
+		percent := 100 * results.ConfidenceSigmas * statistic.Sigma / float64(value)
+		f.RelativeMargin = fmt.Sprintf("%.*f%%", min(max(1-int(math.Floor(math.Log10(percent))), 0), 9), percent)
 	}
 	if estimate, ok := statistic.Scale(value); ok {
 		f.Scaled = results.FormatQuantity(estimate, isBytes)

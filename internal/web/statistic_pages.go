@@ -14,7 +14,7 @@ const (
 	// The overview opens with leadCardCount trends and leadBreakdownCount breakdowns, and shows a limited number of others.
 	leadCardCount, maxCardCount           = 4, 12
 	leadBreakdownCount, maxBreakdownCount = 2, 8
-	// maxBarCount is the number of bins up to which a breakdown shows all, in their own order.
+	// maxBarCount is the number of bins up to which a breakdown shows all.
 	maxBarCount = 12
 	// largestBarCount is the number of bars of a longer breakdown on the overview.
 	largestBarCount  = 6
@@ -57,6 +57,15 @@ type breakdown struct {
 	heading
 	Bars     []bar
 	BinCount int
+}
+
+// orderBins returns the indexes of the limit largest bins: largest first, but a whole histogram in its own order.
+func orderBins(statistic *results.Statistic, limit int) []int {
+	binIndexes := statistic.SelectLargestBins(limit)
+	if len(statistic.Counter.Edges) == 0 {
+		statistic.SortBins(binIndexes)
+	}
+	return binIndexes
 }
 
 // published describes a published round.
@@ -110,7 +119,7 @@ func (p *pageRequest) buildOverview() (any, error) {
 			if binCount > maxBarCount {
 				barCount = largestBarCount
 			}
-			breakdowns = append(breakdowns, breakdown{newHeading(p.query, &statistic), newBars(p.query, &statistic, statistic.SelectLargestBins(barCount)), binCount})
+			breakdowns = append(breakdowns, breakdown{newHeading(p.query, &statistic), newBars(p.query, &statistic, orderBins(&statistic, barCount)), binCount})
 		} else if binCount == 1 && len(cards) < maxCardCount && statistic.Name != measurement.RejectedEventsName {
 			cards = append(cards, newCard(p.query, &statistic, 0))
 		}
@@ -208,14 +217,11 @@ func (p *pageRequest) buildStatisticPage() (any, error) {
 		slices.Reverse(data.Points)
 		return data, err
 	}
-	for _, binIndex := range statistic.SelectLargestBins(maxBinChartCount) {
+	for _, binIndex := range orderBins(statistic, maxBinChartCount) {
 		data.Cards = append(data.Cards, newCard(p.query, statistic, binIndex))
 	}
-	binIndexes := statistic.SelectLargestBins(len(statistic.Values))
-	if len(binIndexes) > maxBarCount && len(statistic.Counter.Edges) == 0 {
-		statistic.SortBins(binIndexes)
-	}
-	binIndexes, data.Pager = selectPage(p, binIndexes)
+	var binIndexes []int
+	binIndexes, data.Pager = selectPage(p, orderBins(statistic, len(statistic.Values)))
 	data.Breakdown = &breakdown{data.Heading, newBars(p.query, statistic, binIndexes), len(statistic.Values)}
 	return data, p.addCharts(w, data.Cards)
 }

@@ -1,0 +1,114 @@
+package web
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// uniformLedger has a result of the same size for every round. A read takes readDuration.
+type uniformLedger struct {
+	Ledger
+	resultSize   int
+	readDuration time.Duration
+	readCount    atomic.Int64
+}
+
+func (l *uniformLedger) ReadResult(protocol.RoundID) ([]byte, error) {
+	time.Sleep(l.readDuration)
+	l.readCount.Add(1)
+	return make([]byte, l.resultSize), nil
+}
+
+// stalledClient reads nothing of a successful response until resume is closed.
+type stalledClient struct {
+	*httptest.ResponseRecorder
+	resume chan struct{}
+}
+
+func (c stalledClient) Write(data []byte) (int, error) {
+	if c.Code == http.StatusOK {
+		<-c.resume
+	}
+	return len(data), nil
+}
+
+func requestResult(handler http.Handler, id int, resume chan struct{}) int {
+	client := stalledClient{httptest.NewRecorder(), resume}
+	handler.ServeHTTP(client, httptest.NewRequest(http.MethodGet, "/v1/rounds/"+protocol.RoundID(id).String()+"/result", nil))
+	return client.Code
+}
+
+func TestStalledClientsHoldBoundedMemory(t *testing.T) {
+	const resultSize, clientCount = 1 << 20, 2 * maxRequestCount
+	for name, test := range map[string]struct{ roundCount, expectedReadCount, expectedServedCount int }{
+		"different rounds": {clientCount, maxCacheSize / resultSize, maxCacheSize / resultSize},
+		"one round":        {1, 1, maxRequestCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := &uniformLedger{resultSize: resultSize}
+				handler, resume := NewHandler(Source{Ledger: source}), make(chan struct{})
+				var refusedCount atomic.Int64
+				for index := range clientCount {
+					go func() {
+						if requestResult(handler, index%test.roundCount, resume) == http.StatusServiceUnavailable {
+							refusedCount.Add(1)
+						}
+					}()
+				}
+				synctest.Wait()
+				if readCount, servedCount := int(source.readCount.Load()), clientCount-int(refusedCount.Load()); readCount != test.expectedReadCount || servedCount != test.expectedServedCount {
+					t.Errorf("%d results are in memory for %d clients, expected %d for %d", readCount, servedCount, test.expectedReadCount, test.expectedServedCount)
+				}
+				close(resume)
+				synctest.Wait()
+				if status := requestResult(handler, clientCount, resume); status != http.StatusOK {
+					t.Errorf("status is %d after the clients have left", status)
+				}
+			})
+		})
+	}
+}
+
+func TestSustainedLoadGetsItsShareOfOneCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const loadDuration = 10 * time.Minute
+		source := &uniformLedger{resultSize: 1 << 10, readDuration: 100 * time.Millisecond}
+		handler, resume, end := NewHandler(Source{Ledger: source}), make(chan struct{}), time.Now().Add(loadDuration)
+		close(resume)
+		var group sync.WaitGroup
+		var nextID atomic.Int64
+		for range 100 {
+			group.Go(func() {
+				for time.Now().Before(end) {
+					requestResult(handler, int(nextID.Add(1)), resume)
+				}
+			})
+		}
+		time.Sleep(loadDuration)
+		work, expected := time.Duration(source.readCount.Load())*source.readDuration, loadDuration/cpuDivisor+cpuBurst
+		if (work - expected).Abs() > time.Second {
+			t.Errorf("handler worked for %s of %s, expected %s", work, loadDuration, expected)
+		}
+		group.Wait()
+	})
+}
+
+func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
+	cache := newBodyCache(2 * (1 + 100 + entryOverhead))
+	for _, key := range []string{"a", "b"} {
+		cache.release(cache.insert(key, make([]byte, 100)))
+	}
+	cache.release(cache.acquire("a"))
+	cache.release(cache.insert("c", make([]byte, 100)))
+	if cache.acquire("b") != nil || cache.acquire("a") == nil || cache.acquire("c") == nil {
+		t.Errorf("cache holds %v, expected a and c", cache.bodies)
+	}
+}
