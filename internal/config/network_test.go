@@ -55,7 +55,7 @@ func TestNetworkReadsOrdinarySpellingsAlike(t *testing.T) {
 func TestNetworkRefusesBadFiles(t *testing.T) {
 	chain, text := newChainWithSuccessor(t)
 	for _, test := range []struct{ before, after, expected string }{
-		{"address", "adress", `network.toml:5: unknown key`},
+		{"address", "host", `network.toml:5: unknown key`},
 		{chain[0].Tally.PublicKey.String(), "abc", "network.toml:6:"},
 		{chain[0].Tally.PublicKey.String(), chain[0].Keepers[0].PublicKey.String(), "same name or public_key"},
 		{"127.0.0.1:0", "127.0.0.1", `address of "tally"`},

@@ -1,0 +1,36 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+	"github.com/kalvane/kalcount/internal/worker"
+)
+
+// startRelay opens every listener first. Creating the relay consumes its checkpoint, so nothing may fail after that.
+func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
+	groupID, err := lookUpGroup(d.config.EventSocketGroup)
+	if err != nil {
+		return nil, fmt.Errorf("event_socket_group: %w", err)
+	}
+	eventListener, err := unixsocket.Listen(ctx, d.config.EventSocket, 0o660, groupID)
+	if err != nil {
+		return nil, fmt.Errorf("event_socket: %w", err)
+	}
+	d.addCloser(eventListener.Close)
+	listeners, err := d.listenForStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	machine := relay.New(d.environment, relay.Options{Masker: worker.NewMasker(), CheckpointInterval: d.config.CheckpointInterval.Duration})
+	// Closers run in reverse order: the listeners close, the relay writes its checkpoint, and then its tasks end.
+	d.addCloser(d.runtime.tasks.stop)
+	d.addCloser(machine.Shutdown)
+	d.serveConnections(eventListener, machine.ServeConnection)
+	d.serveStatus(listeners, func() *status.Report { return d.buildReport(machine.GetHealth()) })
+	return machine, nil
+}
