@@ -1,0 +1,113 @@
+package nodetest
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// ErrUnreachable is the error of a call that a Responder does not answer.
+var ErrUnreachable = errors.New("peer is unreachable")
+
+// Responder plays the peers of a node. It returns nil for a peer that is unreachable.
+type Responder func(peer network.Collector, request protocol.Message) protocol.Message
+
+// Runtime is a node.Runtime whose clock and tasks advance only when the test says so.
+type Runtime struct {
+	mutex   sync.Mutex
+	now     time.Time
+	tasks   []func(Responder)
+	isAwake bool
+}
+
+// NewEnvironment returns an environment with a new Runtime whose clock shows now. It discards log records.
+func NewEnvironment(key identity.PrivateKey, store node.Store, settings *node.Settings, now time.Time) (*node.Environment, *Runtime) {
+	runtime := &Runtime{now: now}
+	return &node.Environment{
+		Runtime: runtime, Key: key, Store: store, Logger: slog.New(slog.DiscardHandler),
+		GetSettings: func() *node.Settings { return settings },
+	}, runtime
+}
+
+// Now implements node.Runtime.
+func (r *Runtime) Now() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.now
+}
+
+// SetTime sets the clock.
+func (r *Runtime) SetTime(now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.now = now
+}
+
+// Random implements node.Runtime.
+func (r *Runtime) Random() uint64 { return rand.Uint64() }
+
+// Call implements node.Runtime. RunUntilIdle delivers the request and the answer through their wire encoding.
+func (r *Runtime) Call(peer network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
+	r.addTask(func(respond Responder) {
+		if answer := respond(peer, CopyMessage(request)); answer != nil {
+			done(CopyMessage(answer), nil)
+		} else {
+			done(nil, ErrUnreachable)
+		}
+	})
+}
+
+// Go implements node.Runtime.
+func (r *Runtime) Go(task func()) { r.addTask(func(Responder) { task() }) }
+
+func (r *Runtime) addTask(task func(Responder)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.tasks = append(r.tasks, task)
+}
+
+// Wake implements node.Runtime.
+func (r *Runtime) Wake() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isAwake = true
+}
+
+// Fail implements node.Runtime by panicking with err.
+func (r *Runtime) Fail(err error) { panic(err) }
+
+// RunUntilIdle steps machine and runs its tasks and calls, without moving the clock, until none is left.
+// It returns false if the machine is still busy after maxStepCount steps.
+func (r *Runtime) RunUntilIdle(machine node.Machine, respond Responder) bool {
+	const maxStepCount = 200
+	for range maxStepCount {
+		machine.Step()
+		r.mutex.Lock()
+		tasks, isAwake := r.tasks, r.isAwake
+		r.tasks, r.isAwake = nil, false
+		r.mutex.Unlock()
+		if len(tasks) == 0 && !isAwake {
+			return true
+		}
+		for _, task := range tasks {
+			task(respond)
+		}
+	}
+	return false
+}
+
+// CopyMessage returns message as its receiver would decode it.
+func CopyMessage(message protocol.Message) protocol.Message {
+	decoded, err := protocol.DecodeMessage(protocol.EncodeMessage(message))
+	if err != nil {
+		panic(err)
+	}
+	return decoded
+}
