@@ -1,0 +1,83 @@
+package worker
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// readUsage returns the totals of this process and its reaped children.
+func readUsage(b *testing.B) (cpuMicroseconds, faultCount float64) {
+	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+		var usage syscall.Rusage
+		checkError(b, syscall.Getrusage(who, &usage))
+		cpuMicroseconds += float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+		faultCount += float64(usage.Minflt)
+	}
+	return cpuMicroseconds, faultCount
+}
+
+func BenchmarkCreateLayer(b *testing.B) {
+	fullRequest, _ := createFullRequest(b, 6)
+	createInProcess := func(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+		return mask.CreateLayer(request, testNoiseSeed, output)
+	}
+	for _, variant := range []struct {
+		name    string
+		request *mask.LayerRequest
+		create  func(*mask.LayerRequest, vector.Vector) ([]byte, error)
+	}{
+		{"child", fullRequest, NewMasker().CreateLayer},
+		{"empty_child", &mask.LayerRequest{}, NewMasker().CreateLayer},
+		{"in_process", fullRequest, createInProcess},
+	} {
+		b.Run(variant.name, func(b *testing.B) {
+			output := vector.New(variant.request.Shape)
+			initialCPU, initialFaults := readUsage(b)
+			for b.Loop() {
+				_, err := variant.create(variant.request, output)
+				checkError(b, err)
+			}
+			cpu, faults := readUsage(b)
+			b.ReportMetric((cpu-initialCPU)/float64(b.N), "cpu-us/op")
+			b.ReportMetric((faults-initialFaults)/float64(b.N), "faults/op")
+		})
+	}
+}
+
+// BenchmarkKeeperRound measures the life of one key: 6,500 parts in batches of 128, a sum over 97%, and erasure.
+func BenchmarkKeeperRound(b *testing.B) {
+	const relayCount, batchSize = 6500, 128
+	scope := mask.Scope{Shape: vector.Shape{CounterCount: 2000, SketchWordCount: 8192}}
+	keys := openKeys(b, b.TempDir())
+	var cpu float64
+	var sumTime, eraseTime time.Duration
+	for b.Loop() {
+		info, err := keys.Create(testTimes)
+		checkError(b, err)
+		b.StopTimer()
+		parts, _ := createParts(b, info.PublicKey, relayCount)
+		initialCPU, _ := readUsage(b)
+		b.StartTimer()
+		for batch := range slices.Chunk(parts, batchSize) {
+			_, err := keys.Add(testTimes, scope, batch)
+			checkError(b, err)
+		}
+		start := time.Now()
+		_, err = keys.Sum(testTimes, scope, listEnrollments(parts[:relayCount*97/100]))
+		checkError(b, err)
+		sumTime += time.Since(start)
+		start = time.Now()
+		checkError(b, keys.Erase(testTimes))
+		eraseTime += time.Since(start)
+		finalCPU, _ := readUsage(b)
+		cpu += finalCPU - initialCPU
+	}
+	b.ReportMetric(cpu/relayCount/float64(b.N), "cpu-us/relay")
+	b.ReportMetric(sumTime.Seconds()*1000/float64(b.N), "ms/sum")
+	b.ReportMetric(eraseTime.Seconds()*1000/float64(b.N), "ms/erase")
+}

@@ -1,0 +1,81 @@
+package worker
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+func checkNoChildren(t *testing.T) {
+	t.Helper()
+	if pid, err := syscall.Wait4(-1, nil, syscall.WNOHANG, nil); !errors.Is(err, syscall.ECHILD) {
+		t.Errorf("a child process remains: wait4 returned %d, %v", pid, err)
+	}
+}
+
+func TestLayerIsMasksPlusNoise(t *testing.T) {
+	request, keys := createFullRequest(t, 3)
+	output := vector.New(request.Shape)
+	encapsulations, err := NewMasker().CreateLayer(request, output)
+	checkError(t, err)
+	checkNoChildren(t)
+	share := vector.New(request.Shape)
+	for index, key := range keys {
+		seed, err := key.Decapsulate(encapsulations[index*mask.EncapsulationSize:][:mask.EncapsulationSize], request.Context, index)
+		checkError(t, err)
+		seed.Expand(share)
+		output.Subtract(share)
+	}
+	expected := vector.New(request.Shape)
+	_, err = mask.CreateLayer(&mask.LayerRequest{Shape: request.Shape, Slice: request.Slice}, testNoiseSeed, expected)
+	checkError(t, err)
+	if !bytes.Equal(output.Bytes(), expected.Bytes()) || bytes.Equal(expected.Bytes(), vector.New(request.Shape).Bytes()) {
+		t.Error("the layer without its masks is not the noise of the seed")
+	}
+}
+
+func TestInvalidLayerRequestsFail(t *testing.T) {
+	request := &mask.LayerRequest{RoundKeys: [][]byte{{1, 2, 3}}, Shape: smallScope.Shape}
+	output := vector.New(request.Shape)
+	output.Counters()[0] = 1
+	if _, err := NewMasker().CreateLayer(request, output); err == nil || !strings.Contains(err.Error(), "keeper 0") || output.Counters()[0] != 0 {
+		t.Errorf("invalid round key: error %v, first counter %d", err, output.Counters()[0])
+	}
+	if _, err := NewMasker().CreateLayer(&mask.LayerRequest{}, output); err == nil {
+		t.Error("an output of another shape was accepted")
+	}
+	checkNoChildren(t)
+}
+
+func TestHangingChildIsKilled(t *testing.T) {
+	t.Setenv(faultVariable, "hang")
+	_, err := (&Masker{timeout: 50 * time.Millisecond}).CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
+	if !errors.Is(err, errWorkerFailed) {
+		t.Errorf("error is %v, expected errWorkerFailed", err)
+	}
+	checkNoChildren(t)
+}
+
+func TestTerminatedChildIsReplaced(t *testing.T) {
+	marker := filepath.Join(t.TempDir(), "terminated")
+	t.Setenv(faultVariable, "terminate-once")
+	t.Setenv(markerVariable, marker)
+	_, err := NewMasker().CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
+	checkError(t, err)
+	_, err = os.Stat(marker)
+	checkError(t, err)
+}
+
+func TestNoiseSeedsDiffer(t *testing.T) {
+	if first, second := DrawNoiseSeed(nil), DrawNoiseSeed(nil); first == second {
+		t.Error("two noise seeds are equal")
+	}
+}

@@ -1,0 +1,65 @@
+package worker
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// startParent runs runParent in the given executable.
+func startParent(t *testing.T, executable string) (parent *exec.Cmd, input io.Closer, workerPID int) {
+	parent = exec.Command(executable, parentArgument, t.TempDir())
+	parent.Stderr = os.Stderr
+	input, err := parent.StdinPipe()
+	checkError(t, err)
+	output, err := parent.StdoutPipe()
+	checkError(t, err)
+	checkError(t, parent.Start())
+	_, err = fmt.Fscan(output, &workerPID)
+	checkError(t, err)
+	return parent, input, workerPID
+}
+
+func TestStoppedWorkerEndsWithKilledParent(t *testing.T) {
+	parent, _, workerPID := startParent(t, os.Args[0])
+	checkError(t, syscall.Kill(workerPID, syscall.SIGSTOP))
+	checkError(t, parent.Process.Kill())
+	_ = parent.Wait()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", workerPID))
+		if err != nil || bytes.Contains(status, []byte("(zombie)")) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("worker %d outlived its parent", workerPID)
+		}
+	}
+}
+
+func TestWorkersStartAfterExecutableIsReplaced(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "kalcount")
+	content, err := os.ReadFile(os.Args[0])
+	checkError(t, err)
+	checkError(t, os.WriteFile(executable, content, 0o700))
+	parent, input, _ := startParent(t, executable)
+	checkError(t, os.Remove(executable))
+	checkError(t, os.WriteFile(executable, []byte("another release"), 0o700))
+	checkError(t, input.Close())
+	checkError(t, parent.Wait())
+}
+
+func TestWorkerCannotDumpCore(t *testing.T) {
+	keys, _ := createKey(t)
+	limits, err := os.ReadFile(fmt.Sprintf("/proc/%d/limits", getWorkerPID(keys)))
+	checkError(t, err)
+	if !regexp.MustCompile(`Max core file size +0 +0 `).Match(limits) {
+		t.Errorf("the worker's core file size is not limited to 0:\n%s", limits)
+	}
+}

@@ -1,0 +1,191 @@
+package worker
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+func listEnrollments(parts []mask.Part) (digests []codec.Digest) {
+	for _, part := range parts {
+		digests = append(digests, part.Enrollment)
+	}
+	return digests
+}
+
+func createKey(t testing.TB) (*RoundKeys, node.RoundKeyInfo) {
+	keys := openKeys(t, filepath.Join(t.TempDir(), "round-keys"))
+	info, err := keys.Create(testTimes)
+	checkError(t, err)
+	return keys, info
+}
+
+func checkListed(t *testing.T, keys *RoundKeys, expected ...node.RoundKeyInfo) {
+	t.Helper()
+	listed, err := keys.List()
+	checkError(t, err)
+	entries, _ := os.ReadDir(keys.path)
+	if !reflect.DeepEqual(listed, expected) || len(entries) != len(expected) {
+		t.Errorf("%d keys are listed and %d files exist, expected %d of each", len(listed), len(entries), len(expected))
+	}
+}
+
+func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
+	keys, info := createKey(t)
+	parts, seeds := createParts(t, info.PublicKey, 40)
+	expectedSum := vector.New(smallScope.Shape)
+	var group sync.WaitGroup
+	for index := range parts {
+		masks := vector.New(smallScope.Shape)
+		if seeds[index].Expand(masks); index > 0 {
+			expectedSum.Add(masks)
+		}
+		group.Go(func() {
+			if tags, err := keys.Add(testTimes, smallScope, parts[index:index+1]); err != nil || !slices.Equal(tags, []mask.Tag{{Residue: masks.ComputeResidue()}}) {
+				t.Errorf("part %d: tags %v, error %v", index, tags, err)
+			}
+		})
+	}
+	group.Wait()
+	sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[1:]))
+	checkError(t, err)
+	if !bytes.Equal(sum.Vector, expectedSum.Bytes()) {
+		t.Error("the sum differs from the sum of the masks")
+	}
+}
+
+func TestKeysSurviveRestart(t *testing.T) {
+	keys, later := createKey(t)
+	earlier, err := keys.Create(protocol.Times{ID: 900, End: 1000, Expiry: 1100})
+	checkError(t, err)
+	if _, err := keys.Create(testTimes); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("second Create returned %v, expected fs.ErrExist", err)
+	}
+	if _, err := OpenRoundKeys(keys.path); !errors.Is(err, storage.ErrLocked) {
+		t.Errorf("second OpenRoundKeys returned %v, expected ErrLocked", err)
+	}
+	checkError(t, keys.Close())
+	checkNoChildren(t)
+	if _, err := keys.List(); !errors.Is(err, fs.ErrClosed) {
+		t.Errorf("List after Close returned %v", err)
+	}
+	checkListed(t, openKeys(t, keys.path), earlier, later)
+	if info, err := os.Stat(keys.getKeyPath(testTimes)); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("key file: %v, %v", info, err)
+	}
+}
+
+func TestKilledWorkerIsReplaced(t *testing.T) {
+	keys, info := createKey(t)
+	parts, _ := createParts(t, info.PublicKey, 2)
+	expectedTags, err := keys.Add(testTimes, smallScope, parts)
+	checkError(t, err)
+	checkError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
+	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts)); err != nil || len(sum.Missing) != 2 {
+		t.Errorf("%d parts are missing, expected 2; error %v", len(sum.Missing), err)
+	}
+	if tags, err := keys.Add(testTimes, smallScope, parts); err != nil || !slices.Equal(tags, expectedTags) {
+		t.Errorf("tags are %v, expected %v; error %v", tags, expectedTags, err)
+	}
+}
+
+func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
+	keys, info := createKey(t)
+	parts, _ := createParts(t, info.PublicKey, 4)
+	link := filepath.Join(t.TempDir(), "link")
+	checkError(t, os.Link(keys.getKeyPath(testTimes), link))
+	var started, finished sync.WaitGroup
+	for range 8 {
+		started.Add(1)
+		finished.Go(func() {
+			_, err := keys.Add(testTimes, smallScope, parts)
+			for started.Done(); err == nil; {
+				_, err = keys.Add(testTimes, smallScope, parts)
+			}
+			if !errors.Is(err, node.ErrRoundKeyLost) {
+				t.Errorf("Add returned %v, expected ErrRoundKeyLost", err)
+			}
+		})
+	}
+	started.Wait()
+	checkError(t, keys.Erase(testTimes))
+	checkNoChildren(t)
+	finished.Wait()
+	checkListed(t, keys)
+	checkError(t, keys.Erase(testTimes))
+	if content, err := os.ReadFile(link); err != nil || !bytes.Equal(content, make([]byte, publicRecordSize+secretRecordSize)) {
+		t.Errorf("the key file was not overwritten with zeros; error %v", err)
+	}
+}
+
+func TestListErasesCorruptKeys(t *testing.T) {
+	for name, corrupt := range map[string]func([]byte) []byte{
+		"empty":      func([]byte) []byte { return nil },
+		"torn":       func(content []byte) []byte { return content[:len(content)-1] },
+		"public key": func(content []byte) []byte { content[100] ^= 1; return content },
+		"secret":     func(content []byte) []byte { content[len(content)-1] ^= 1; return content },
+		"other secret": func(content []byte) []byte {
+			return storage.AppendRecord(content[:publicRecordSize], make([]byte, secretSize))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			keys, _ := createKey(t)
+			checkError(t, keys.Close())
+			content, err := os.ReadFile(keys.getKeyPath(testTimes))
+			checkError(t, err)
+			checkError(t, os.WriteFile(keys.getKeyPath(testTimes), corrupt(content), 0o600))
+			keys = openKeys(t, keys.path)
+			if _, err := keys.Add(testTimes, smallScope, nil); !errors.Is(err, node.ErrRoundKeyLost) {
+				t.Errorf("Add returned %v, expected ErrRoundKeyLost", err)
+			}
+			checkListed(t, keys)
+			checkNoChildren(t)
+		})
+	}
+}
+
+func TestRenamingDoesNotExtendExpiry(t *testing.T) {
+	keys, _ := createKey(t)
+	laterTimes := testTimes
+	laterTimes.Expiry++
+	checkError(t, os.Rename(keys.getKeyPath(testTimes), keys.getKeyPath(laterTimes)))
+	checkListed(t, keys)
+	checkNoChildren(t)
+}
+
+func TestDeletedDirectoryLosesKey(t *testing.T) {
+	keys, _ := createKey(t)
+	checkError(t, os.RemoveAll(keys.path))
+	checkListed(t, keys)
+	checkNoChildren(t)
+}
+
+func FuzzLoadKey(f *testing.F) {
+	keys, _ := createKey(f)
+	content, err := os.ReadFile(keys.getKeyPath(testTimes))
+	checkError(f, err)
+	f.Add(content)
+	f.Add(storage.AppendRecord(nil, encodeTimes(testTimes)))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		key, err := loadKey(bytes.NewReader(content), testTimes)
+		if err == nil && !bytes.Contains(content, key.Public()) {
+			t.Error("the loaded key is not the file's")
+		} else if err != nil && !errors.Is(err, node.ErrRoundKeyLost) && !errors.Is(err, storage.ErrUnknownVersion) {
+			t.Errorf("unexpected error %v", err)
+		}
+	})
+}
