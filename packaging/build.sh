@@ -13,7 +13,7 @@ export OUTPUT CGO_ENABLED=0
 tools=$(mktemp -d)
 trap 'rm -r "$tools"' EXIT
 GOBIN=$tools go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
-go build -trimpath -o "$tools/kalcount" ./cmd/kalcount
+go build -buildvcs=auto -trimpath -o "$tools/kalcount" ./cmd/kalcount
 for shell in bash zsh fish; do
 	"$tools/kalcount" completion "$shell" >"$OUTPUT/completions/$shell"
 done
@@ -24,7 +24,7 @@ export VERSION
 
 for target in "${targets[@]}"; do
 	os=${target%/*} arch=${target#*/}
-	GOOS=$os GOARCH=$arch go build -trimpath -ldflags='-s -w' -o "$OUTPUT/kalcount-$os-$arch" ./cmd/kalcount
+	GOOS=$os GOARCH=$arch go build -buildvcs=auto -trimpath -ldflags='-s -w' -o "$OUTPUT/kalcount-$os-$arch" ./cmd/kalcount
 	if [[ $os == linux ]]; then
 		GOARCH=$arch "$tools/nfpm" package --config packaging/nfpm.yaml --packager deb --target "$OUTPUT"
 	fi

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -32,6 +34,9 @@ func newNodeCommand(role config.Role) *cobra.Command {
 		if err := worker.ForbidCoreDumps(); err != nil {
 			return err
 		}
+		if role == config.Relay {
+			limitRelayFootprint()
+		}
 		signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 		// A closed terminal must not cost a relay its round, and nohup must keep its effect.
 		if !signal.Ignored(syscall.SIGHUP) {
@@ -41,6 +46,17 @@ func newNodeCommand(role config.Role) *cobra.Command {
 		defer stop()
 		return daemon.Run(ctx, cfg, daemon.Options{})
 	})
+}
+
+// limitRelayFootprint trades parallelism and collection work, which a relay does not need, for resident memory.
+// The environment overrides either setting. See journal/relay-footprint.md.
+func limitRelayFootprint() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(25)
+	}
 }
 
 func newStatusCommand() *cobra.Command {

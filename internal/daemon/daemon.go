@@ -11,12 +11,15 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
+
+const drainTimeout = time.Second
 
 // Options lets the test network inject faults. The kalcount command passes the zero value.
 type Options struct {
@@ -48,6 +51,8 @@ type daemon struct {
 	// closers run in reverse order when the node stops.
 	closers  []func() error
 	services sync.WaitGroup
+	// connections counts the connections of Unix sockets that are being served.
+	connections sync.WaitGroup
 }
 
 // Run runs one node until ctx ends, and returns nil after a clean stop. One process may run many nodes.
@@ -94,6 +99,13 @@ func (d *daemon) stop() (err error) {
 		}
 	}
 	d.services.Wait()
+	// A stopped relay's last acknowledgments are still being written. A source that does not read is not awaited.
+	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	go func() {
+		d.connections.Wait()
+		cancel()
+	}()
+	<-drainContext.Done()
 	return err
 }
 

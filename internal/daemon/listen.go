@@ -38,7 +38,7 @@ func (d *daemon) serveConnections(listener net.Listener, serve func(net.Conn)) {
 				d.logger.Warn("cannot accept a connection", "error", err)
 				time.Sleep(acceptRetryDelay)
 			default:
-				go serve(connection)
+				d.connections.Go(func() { serve(connection) })
 			}
 		}
 	})
