@@ -83,6 +83,10 @@ func serveListener(t testing.TB, server *Server, listener net.Listener) network.
 		checkError(t, server.Close())
 		checkError(t, <-served)
 	})
+	return createPeer(listener)
+}
+
+func createPeer(listener net.Listener) network.Collector {
 	return network.Collector{Name: "tally", Address: listener.Addr().String(), PublicKey: createKey(serverIndex).Public()}
 }
 

@@ -1,0 +1,121 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+const logName = "enrollments.log"
+
+// openLog returns the log with its records, and checks that each can be read at its position.
+func openLog(t testing.TB, store *Store) (log node.Log, records []string) {
+	var positions []int64
+	log, err := store.OpenLog(logName, func(position int64, record []byte) {
+		positions, records = append(positions, position), append(records, string(record))
+	})
+	checkError(t, err)
+	t.Cleanup(func() { log.Close() })
+	for index, position := range positions {
+		if record, err := log.Read(position); err != nil || string(record) != records[index] {
+			t.Errorf("position %d holds %q, expected %q; error %v", position, record, records[index], err)
+		}
+	}
+	return log, records
+}
+
+func TestConcurrentAppendsAreReadable(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	log, _ := openLog(t, store)
+	var group sync.WaitGroup
+	for index := range 10 {
+		group.Go(func() {
+			records := [][]byte{[]byte(strconv.Itoa(index)), {}, bytes.Repeat([]byte{byte(index)}, 7000)}
+			positions, err := log.Append(records)
+			expectError(t, err, nil)
+			for recordIndex, position := range positions {
+				if record, err := log.Read(position); err != nil || !bytes.Equal(record, records[recordIndex]) {
+					t.Errorf("record %d of batch %d differs; error %v", recordIndex, index, err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	for _, position := range []int64{-1, 1, 1 << 40} {
+		_, err := log.Read(position)
+		expectError(t, err, node.ErrCorrupt)
+	}
+	checkError(t, log.Close())
+	_, err := log.Append(nil)
+	expectError(t, err, fs.ErrClosed)
+	_, err = log.Read(0)
+	expectError(t, err, fs.ErrClosed)
+	if _, records := openLog(t, store); len(records) != 30 {
+		t.Errorf("the log has %d records, expected 30", len(records))
+	}
+}
+
+func TestDamagedRecordTruncatesLog(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	first, second := AppendRecord(nil, []byte("a")), AppendRecord(nil, []byte("b"))
+	for offset := range second {
+		flipped := slices.Clone(second)
+		flipped[offset] ^= 0x80
+		for _, tail := range [][]byte{second[:offset], AppendRecord(flipped, []byte("stale"))} {
+			checkError(t, os.WriteFile(filepath.Join(store.path, logName), slices.Concat(first, tail), 0o600))
+			log, _ := openLog(t, store)
+			_, err := log.Append([][]byte{[]byte("c")})
+			checkError(t, err)
+			if _, records := openLog(t, store); !slices.Equal(records, []string{"a", "c"}) {
+				t.Errorf("after damage at offset %d the log holds %q", offset, records)
+			}
+		}
+	}
+}
+
+func TestFailedSyncIsPermanentAndHidesItsRecords(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	log, _ := openLog(t, store)
+	results := []error{nil, syscall.EIO, nil}
+	log.(*appendLog).sync = func(*os.File) (err error) {
+		err, results = results[0], results[1:]
+		return err
+	}
+	for index, expected := range []error{nil, syscall.EIO, syscall.EIO} {
+		_, err := log.Append([][]byte{[]byte(strconv.Itoa(index)), {}})
+		expectError(t, err, expected)
+	}
+	if _, records := openLog(t, store); !slices.Equal(records, []string{"0", ""}) {
+		t.Errorf("the log holds %q", records)
+	}
+}
+
+// FuzzOpenLog checks that the records of any file encode to a prefix of it, and that only this prefix remains.
+func FuzzOpenLog(f *testing.F) {
+	f.Add(AppendRecord(AppendRecord(nil, []byte("first")), nil))
+	f.Add(createFutureRecord())
+	store := openStore(f, f.TempDir())
+	path := filepath.Join(store.path, logName)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		checkError(t, os.WriteFile(path, content, 0o600))
+		var prefix []byte
+		log, err := store.OpenLog(logName, func(_ int64, record []byte) { prefix = AppendRecord(prefix, record) })
+		if errors.Is(err, ErrUnknownVersion) {
+			return
+		}
+		checkError(t, err)
+		checkError(t, log.Close())
+		if remaining, _ := os.ReadFile(path); !bytes.HasPrefix(content, prefix) || !bytes.Equal(remaining, prefix) {
+			t.Errorf("the records encode to %x and the file holds %x", prefix, remaining)
+		}
+	})
+}

@@ -1,0 +1,40 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
+	_, peer := startServer(t, echoUnlessStatus)
+	sockets := make(chan net.Conn, 1)
+	client := startClient(t, firstRelayIndex, func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		sockets <- socket
+		return socket, err
+	})
+	beginCall(client, peer, &protocol.StatusRequest{}, 48*time.Hour)
+	checkError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+	raw, err := (<-sockets).(*net.TCPConn).SyscallConn()
+	checkError(t, err)
+	checkPeriod := func(expectedSeconds int) {
+		checkError(t, raw.Control(func(descriptor uintptr) {
+			idle, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
+			userTimeout, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+			if idle != expectedSeconds || userTimeout != 8000*expectedSeconds {
+				t.Errorf("period %d s and user timeout %d ms, expected a period of %d s", idle, userTimeout, expectedSeconds)
+			}
+		}))
+	}
+	checkPeriod(60)
+	beginCall(client, peer, &protocol.StatusRequest{}, 100*time.Second)
+	checkPeriod(5)
+	beginCall(client, peer, &protocol.StatusRequest{}, 19*time.Second)
+	checkPeriod(1)
+}
