@@ -1,0 +1,100 @@
+package harness
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// writableDirectories are the only directories that a node writes.
+var writableDirectories = []string{"state", "round-keys"}
+
+// GetRoundKeyDirectory returns the directory of a keeper's round keys.
+func (n *Node) GetRoundKeyDirectory() string { return filepath.Join(n.Directory, "round-keys") }
+
+// Wipe deletes the state and round keys of a node that is not running.
+func (n *Node) Wipe() error {
+	var err error
+	for _, name := range writableDirectories {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(n.Directory, name)))
+	}
+	return err
+}
+
+// SaveSnapshot copies the state and round keys of a node that is paused or not running, replacing
+// its previous snapshot.
+func (n *Node) SaveSnapshot() error {
+	if err := os.RemoveAll(n.getSnapshotDirectory()); err != nil {
+		return err
+	}
+	return copyWritableDirectories(n.Directory, n.getSnapshotDirectory())
+}
+
+// RestoreSnapshot replaces the state and round keys of a node that is not running with its snapshot.
+func (n *Node) RestoreSnapshot() error {
+	if _, err := os.Stat(n.getSnapshotDirectory()); err != nil {
+		return err
+	}
+	if err := n.Wipe(); err != nil {
+		return err
+	}
+	return copyWritableDirectories(n.getSnapshotDirectory(), n.Directory)
+}
+
+func (n *Node) getSnapshotDirectory() string { return n.Directory + ".snapshot" }
+
+// copyWritableDirectories skips sockets, which os.CopyFS refuses, and keeps files private.
+func copyWritableDirectories(source, destination string) error {
+	for _, name := range writableDirectories {
+		err := fs.WalkDir(os.DirFS(source), name, func(path string, entry fs.DirEntry, err error) error {
+			switch {
+			case errors.Is(err, fs.ErrNotExist):
+				return nil
+			case err != nil:
+				return err
+			case entry.IsDir():
+				return os.MkdirAll(filepath.Join(destination, path), 0o700)
+			case !entry.Type().IsRegular():
+				return nil
+			}
+			content, err := os.ReadFile(filepath.Join(source, path))
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(filepath.Join(destination, path), content, 0o600)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetConfigValue sets a top-level key of the node's configuration, for its next start.
+func (n *Node) SetConfigValue(key string, value any) error {
+	return rewriteTOML(n.GetConfigFile(), n.GetConfigFile(), func(config map[string]any) error {
+		config[key] = value
+		return nil
+	})
+}
+
+func rewriteTOML(source, destination string, edit func(map[string]any) error) error {
+	content, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	var document map[string]any
+	if err := toml.Unmarshal(content, &document); err != nil {
+		return err
+	}
+	if err := edit(document); err != nil {
+		return err
+	}
+	if content, err = toml.Marshal(document); err != nil {
+		return err
+	}
+	return os.WriteFile(destination, content, 0o600)
+}

@@ -1,0 +1,164 @@
+package harness
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// Options describes a network for NewNetwork.
+type Options struct {
+	RelayCount, KeeperCount                    int
+	RoundDuration, ReportGrace, PublishTimeout time.Duration
+	// Measurement is the text of the measurement file; empty selects the default measurement.
+	Measurement string
+	// Proxied routes every connection between nodes through a proxy, which Node.SetLinkMode needs.
+	Proxied bool
+}
+
+// Network is the output of `kalcount-testnet init` and the processes that run in it.
+type Network struct {
+	Binaries  Binaries
+	Directory string
+	Tally     *Node
+	Keepers   []*Node
+	Relays    []*Node
+}
+
+// NewNetwork writes a network on free ports and starts nothing. When the test ends, its processes
+// are killed and its directory is removed; the directory of a failed test is kept and logged.
+func NewNetwork(t testing.TB, options Options) *Network {
+	t.Helper()
+	network := &Network{Binaries: GetBinaries(t)}
+	// t.TempDir contains the test name, which can exceed the length limit of a Unix socket path.
+	directory, err := os.MkdirTemp("", "kalcount-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network.Directory = filepath.Join(directory, "net")
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("files and logs are kept in %s", network.Directory)
+		} else if err := os.RemoveAll(directory); err != nil {
+			t.Error(err)
+		}
+	})
+	basePort := reservePorts(t)
+	arguments := []string{
+		"init", "--dir", network.Directory, "--base-port", strconv.Itoa(basePort),
+		"--relays", strconv.Itoa(options.RelayCount), "--keepers", strconv.Itoa(options.KeeperCount),
+		"--round-duration", options.RoundDuration.String(), "--report-grace", options.ReportGrace.String(),
+		"--publish-timeout", options.PublishTimeout.String(),
+	}
+	if options.Measurement != "" {
+		path := filepath.Join(directory, "measurement.toml")
+		if err := os.WriteFile(path, []byte(options.Measurement), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		arguments = append(arguments, "--measurement", path)
+	}
+	if output, err := exec.Command(network.Binaries.Testnet, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("kalcount-testnet init: %v\n%s", err, output)
+	}
+
+	network.Tally = network.newNode("tally", "tally", basePort)
+	for index := range options.KeeperCount {
+		network.Keepers = append(network.Keepers, network.newNode("keeper", fmt.Sprint("keeper-", index), basePort+1+index))
+	}
+	for index := range options.RelayCount {
+		network.Relays = append(network.Relays, network.newNode("relay", fmt.Sprint("relay-", index), 0))
+	}
+	t.Cleanup(network.KillAll)
+	if options.Proxied {
+		if err := network.insertProxies(t); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return network
+}
+
+func (n *Network) newNode(role, name string, httpPort int) *Node {
+	node := &Node{Role: role, Name: name, Directory: filepath.Join(n.Directory, name), binary: n.Binaries.Kalcount}
+	if httpPort != 0 {
+		node.URL = fmt.Sprint("http://127.0.0.1:", httpPort)
+	}
+	return node
+}
+
+// GetNetworkFile returns the path of the file that pins the collectors.
+func (n *Network) GetNetworkFile() string { return filepath.Join(n.Directory, "network.toml") }
+
+// ListCollectors returns the tally and then the keepers.
+func (n *Network) ListCollectors() []*Node { return append([]*Node{n.Tally}, n.Keepers...) }
+
+// ListNodes returns the collectors and then the relays.
+func (n *Network) ListNodes() []*Node { return append(n.ListCollectors(), n.Relays...) }
+
+// FindNode returns the node with the given name, or nil.
+func (n *Network) FindNode(name string) *Node {
+	nodes := n.ListNodes()
+	if index := slices.IndexFunc(nodes, func(node *Node) bool { return node.Name == name }); index >= 0 {
+		return nodes[index]
+	}
+	return nil
+}
+
+// StartAll starts every node.
+func (n *Network) StartAll() error {
+	var err error
+	for _, node := range n.ListNodes() {
+		err = errors.Join(err, node.Start())
+	}
+	return err
+}
+
+// KillAll kills and reaps every running node.
+func (n *Network) KillAll() {
+	for _, node := range n.ListNodes() {
+		node.Kill()
+	}
+}
+
+// reservePorts returns the first of 100 free ports. They lie below the ephemeral range, so that no
+// outbound connection takes the port of a node that is down. A listener on the next port reserves
+// the block against other test processes until the test ends.
+func reservePorts(t testing.TB) int {
+	const firstPort, blockSize, blockCount = 10000, 101, 200
+	for _, block := range rand.Perm(blockCount) {
+		basePort := firstPort + block*blockSize
+		lock, err := listenOnLoopback(basePort + blockSize - 1)
+		if err != nil {
+			continue
+		}
+		if arePortsFree(basePort, blockSize-1) {
+			t.Cleanup(func() { _ = lock.Close() })
+			return basePort
+		}
+		_ = lock.Close()
+	}
+	t.Fatalf("no block of %d free ports from port %d", blockSize, firstPort)
+	return 0
+}
+
+func arePortsFree(basePort, portCount int) bool {
+	for port := basePort; port < basePort+portCount; port++ {
+		listener, err := listenOnLoopback(port)
+		if err != nil {
+			return false
+		}
+		_ = listener.Close()
+	}
+	return true
+}
+
+func listenOnLoopback(port int) (net.Listener, error) {
+	return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+}

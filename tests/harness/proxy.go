@@ -1,0 +1,137 @@
+package harness
+
+import (
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+)
+
+// LinkMode is the condition of all connections between one node and the others.
+type LinkMode int32
+
+// The link modes.
+const (
+	// LinkUp forwards everything.
+	LinkUp LinkMode = iota
+	// LinkDown silently discards all bytes in both directions.
+	LinkDown
+	// LinkOutboundOnly delivers what the node sends and discards what is sent to it, so that the
+	// node repeats requests that its peer has already applied.
+	LinkOutboundOnly
+)
+
+// SetLinkMode changes the node's links in a network with Options.Proxied. The public HTTP API is not
+// affected. A connection that has lost bytes is closed as soon as its link forwards again.
+func (n *Node) SetLinkMode(mode LinkMode) {
+	n.linkMode.Store(int32(mode))
+	for _, link := range n.proxies {
+		link.closeDamagedConnections()
+	}
+}
+
+// proxy carries the connections that one node opens to one collector.
+type proxy struct {
+	client, server *Node
+	serverAddress  string
+
+	mutex   sync.Mutex
+	damaged []net.Conn
+}
+
+// insertProxies gives each node its own network file, in which the other collectors' addresses are
+// proxies. Addresses are outside the network's digest.
+func (n *Network) insertProxies(t testing.TB) error {
+	for _, client := range n.ListNodes() {
+		path := filepath.Join(client.Directory, "proxied-network.toml")
+		err := rewriteTOML(n.GetNetworkFile(), path, func(document map[string]any) error {
+			entries := append([]any{document["tally"]}, document["keeper"].([]any)...)
+			for index, server := range n.ListCollectors() {
+				if server == client || (client.Role == "relay" && server.Role == "keeper") {
+					continue
+				}
+				listener, err := listenOnLoopback(0)
+				if err != nil {
+					return err
+				}
+				t.Cleanup(func() { _ = listener.Close() })
+				entry := entries[index].(map[string]any)
+				link := &proxy{client: client, server: server, serverAddress: entry["address"].(string)}
+				entry["address"] = listener.Addr().String()
+				client.proxies, server.proxies = append(client.proxies, link), append(server.proxies, link)
+				go link.acceptConnections(listener)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if err := client.SetConfigValue("network", path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *proxy) acceptConnections(listener net.Listener) {
+	for {
+		downstream, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			upstream, err := net.Dial("tcp", p.serverAddress)
+			if err != nil {
+				_ = downstream.Close()
+				return
+			}
+			go p.forwardBytes(downstream, upstream, p.client, p.server)
+			p.forwardBytes(upstream, downstream, p.server, p.client)
+		}()
+	}
+}
+
+func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
+	defer input.Close()
+	defer output.Close()
+	buffer := make([]byte, 16<<10)
+	isDamaged := false
+	for {
+		byteCount, err := input.Read(buffer)
+		if err != nil {
+			return
+		}
+		if isDamaged = isDamaged || p.markIfBlocked(input, sender, receiver); isDamaged {
+			continue
+		}
+		if _, err := output.Write(buffer[:byteCount]); err != nil {
+			return
+		}
+	}
+}
+
+func (p *proxy) markIfBlocked(connection net.Conn, sender, receiver *Node) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isForwarding(sender, receiver) {
+		return false
+	}
+	p.damaged = append(p.damaged, connection)
+	return true
+}
+
+func (p *proxy) closeDamagedConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !isForwarding(p.client, p.server) || !isForwarding(p.server, p.client) {
+		return
+	}
+	for _, connection := range p.damaged {
+		_ = connection.Close()
+	}
+	p.damaged = nil
+}
+
+func isForwarding(sender, receiver *Node) bool {
+	return LinkMode(sender.linkMode.Load()) != LinkDown && LinkMode(receiver.linkMode.Load()) == LinkUp
+}
