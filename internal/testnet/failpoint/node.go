@@ -1,0 +1,109 @@
+package failpoint
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/record"
+)
+
+// Node wraps the runtime and the server of one node.
+type Node struct {
+	node.Runtime
+	injector *Injector
+	// relayIndex is -1 for a collector.
+	relayIndex  int
+	connectOnce sync.Once
+	history     history
+}
+
+// NewNode returns the wrapper of the node with the given position in the process's NodeSpec.
+func (i *Injector) NewNode(position int) *Node {
+	n := &Node{injector: i, relayIndex: -1}
+	if len(i.spec.RelayIndexes) > 0 {
+		n.relayIndex = i.spec.RelayIndexes[position]
+	}
+	return n
+}
+
+// WrapRuntime makes n the runtime in front of inner. Call it once.
+func (n *Node) WrapRuntime(inner node.Runtime) node.Runtime {
+	n.Runtime = inner
+	n.injector.mutex.Lock()
+	defer n.injector.mutex.Unlock()
+	n.injector.nodes = append(n.injector.nodes, n)
+	return n
+}
+
+// Now implements node.Runtime with the clock offset of the conditions.
+func (n *Node) Now() time.Time { return n.Runtime.Now().Add(n.injector.conditions.Load().ClockOffset) }
+
+// Call implements node.Runtime with holds, and observes the tally's answers to a relay.
+func (n *Node) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	report, isReport := request.(*protocol.Report)
+	if isReport && n.injector.spec.IsCopy {
+		n.injector.events.Send(control.Event{CopyEnrollment: &report.Enrollment})
+	}
+	if isReport && n.injector.conditions.Load().CorruptsMessages && rand.N(2) == 0 {
+		// TLS rejects the bits that Link flips. This one reaches the tally's own checks.
+		corrupted := *report
+		corrupted.Vector = flipBit(report.Vector)
+		request = &corrupted
+	}
+	proceed := func() {
+		if n.injector.spec.KeepsRequests {
+			n.history.addSent(request, func(done func(protocol.Message, error)) { n.Runtime.Call(peer, request, timeout, done) })
+		}
+		n.Runtime.Call(peer, request, timeout, func(response protocol.Message, err error) {
+			n.observeResponse(request, response)
+			done(response, err)
+		})
+	}
+	// A keeper is held when it receives parts. The tally is held when it receives enrollments.
+	if _, isParts := request.(*protocol.PartsRequest); isParts {
+		proceed()
+	} else {
+		n.injector.passHolds(n, request, proceed)
+	}
+}
+
+func (n *Node) observeResponse(request, response protocol.Message) {
+	i := n.injector
+	switch response.(type) {
+	case *protocol.Status:
+		n.connectOnce.Do(func() {
+			if i.connectedCount.Add(1) == int64(len(i.spec.RelayIndexes)) {
+				i.events.Send(control.Event{IsConnected: true})
+			}
+		})
+	case *protocol.Confirmation:
+		if enrollment, isEnrollment := request.(*protocol.EnrollRequest); n.relayIndex < 0 || i.spec.IsCopy || isEnrollment && enrollment.StoreOnly {
+			return
+		}
+		round, step := i.classifyRequest(request)
+		i.events.Send(control.Event{Confirmation: &record.Confirmation{Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, Time: time.Now()}})
+	}
+}
+
+// WrapServer returns a server that applies holds to the requests of inner.
+func (n *Node) WrapServer(inner node.Server) node.Server { return &server{inner, n} }
+
+type server struct {
+	node.Server
+	owner *Node
+}
+
+func (s *server) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+	s.owner.injector.passHolds(s.owner, request, func() {
+		if s.owner.injector.spec.KeepsRequests {
+			s.owner.history.addReceived(request, func() { s.Server.Handle(peer, request, func(protocol.Message) {}) })
+		}
+		s.Server.Handle(peer, request, respond)
+	})
+}

@@ -1,0 +1,108 @@
+// Package record defines what one host observed during a run. The records of all hosts and the workload are the
+// only inputs of the oracle.
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// The states of a round that has closed. StateAbsent is for a round that no collector lists.
+const (
+	StatePublished   = "published"
+	StateAborted     = "aborted"
+	StateUnconfirmed = "unconfirmed"
+	StateAbsent      = "absent"
+)
+
+// Record holds the observations of one host.
+type Record struct {
+	// Workload is the digest of the workload file.
+	Workload             codec.Digest
+	HostIndex, HostCount int
+	Chain                network.Chain
+	FirstRound           protocol.RoundID
+	// Rounds has one element per round of the workload, and Faults one per fault.
+	Rounds        []Round
+	Faults        []FaultSpan
+	Segments      []Segment
+	Confirmations []Confirmation
+	// CopyEnrollments lists the enrollments under which second copies of relays reported. A copy has no events.
+	CopyEnrollments []codec.Digest
+	Processes       []ProcessUsage
+	Violations      []string
+}
+
+// Round is the outcome of a round as an outside client saw it.
+type Round struct {
+	State, Reason string
+	// Result is the verified result, and ClosedAt the time at which the client knew the outcome.
+	Result   []byte
+	ClosedAt time.Time
+}
+
+// FaultSpan holds the time at which a fault began and at which its targets were back. Either may be zero.
+type FaultSpan struct {
+	Began, Ended time.Time
+}
+
+// Segment is a range [Start, End) of a relay's events of one round of the workload, all of which the client filed
+// under ticks of the round with the ID Filed.
+type Segment struct {
+	Relay, Round int
+	Start, End   uint64
+	Filed        protocol.RoundID
+}
+
+// Confirmation is the tally's answer to a relay's enrollment or report.
+type Confirmation struct {
+	Relay    int
+	Round    protocol.RoundID
+	IsReport bool
+	Time     time.Time
+}
+
+// Usage holds the resources that a process has used since its start.
+type Usage struct {
+	// CPU includes the child processes that have ended.
+	CPU               time.Duration
+	PeakResidentBytes int64
+	SentBytes         int64
+}
+
+// ProcessUsage holds three samples of a process that no fault has ended.
+type ProcessUsage struct {
+	Role       string
+	RelayCount int
+	// Connected is from before the first enroll window, FirstRound from the start of round 1, and Final from the
+	// time at which the last round closed.
+	Connected, FirstRound, Final Usage
+}
+
+// Save writes the record as JSON.
+func (r *Record) Save(path string) error {
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// Load reads a file that Save wrote.
+func Load(path string) (*Record, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := new(Record)
+	if err := json.Unmarshal(data, r); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}

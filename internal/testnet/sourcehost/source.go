@@ -1,0 +1,153 @@
+package sourcehost
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/failpoint"
+	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+)
+
+// goodbyeTimeout bounds the clean stop of a source.
+const goodbyeTimeout = 5 * time.Second
+
+// source is the event source of one relay. Faults act on its client and its connection, so that the relay sees
+// what it would see of a failing daemon while the record of sent events survives.
+type source struct {
+	host        *host
+	relayIndex  int
+	socketPath  string
+	link        failpoint.Link
+	clockOffset atomic.Int64
+	// faultMutex serializes faults, which may wait for the relay and must not delay the other sources' events.
+	faultMutex sync.Mutex
+	active     []*workload.Fault
+
+	mutex    sync.Mutex
+	client   *client.Client // nil while the source is down
+	isPaused bool
+	replayer *replayer // nil unless a replay fault selects the source
+	segments []record.Segment
+	line     []byte
+}
+
+func newSource(h *host, relayIndex int, socketPath string) *source {
+	return &source{host: h, relayIndex: relayIndex, socketPath: socketPath}
+}
+
+// open starts a new run of the source.
+func (s *source) open() {
+	var history *replayer
+	if plan := s.host.plan; slices.ContainsFunc(plan.RelayFaults[s.relayIndex], func(index int) bool { return plan.Faults[index].Action == workload.Replay }) {
+		history = newReplayer()
+	}
+	opened, err := client.Open(s.socketPath, client.Options{
+		Now: func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) },
+		Dial: func(ctx context.Context, path string) (net.Conn, error) {
+			connection, err := s.link.Dial(ctx, func() (net.Conn, error) { return unixsocket.Dial(ctx, path) })
+			if err == nil && history != nil {
+				connection = history.wrapConnection(connection)
+			}
+			return connection, err
+		},
+	})
+	if err != nil {
+		panic(err) // Only invalid options fail.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.client, s.replayer = opened, history
+}
+
+// sendEvents sends the events [start, end) of a round and records the round that the client files each under.
+func (s *source) sendEvents(round int, start, end uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	roundSeconds := int64(s.host.plan.RoundDuration.Duration / time.Second)
+	for index := start; index < end && s.client != nil && !s.isPaused; index++ {
+		event := s.host.model.Generate(s.relayIndex, round, index)
+		s.line = event.AppendJSON(s.line[:0])
+		tick, err := s.client.Send(s.line)
+		// A discarded event happened: a relay that reports without it is wrong.
+		if err != nil && !errors.Is(err, client.ErrDiscarded) {
+			return
+		}
+		if s.replayer != nil {
+			s.replayer.addEvent(tick, s.line)
+		}
+		filed := protocol.RoundID(tick - tick%roundSeconds)
+		if last := len(s.segments) - 1; last >= 0 && s.segments[last].Round == round && s.segments[last].End == index && s.segments[last].Filed == filed {
+			s.segments[last].End++
+		} else {
+			s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Round: round, Start: index, End: index + 1, Filed: filed})
+		}
+	}
+}
+
+func (s *source) listSegments() []record.Segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.segments)
+}
+
+func (s *source) beginFault(fault *workload.Fault) {
+	s.mutex.Lock()
+	history := s.replayer
+	s.mutex.Unlock()
+	if fault.Action == workload.Replay {
+		history.replayTicks()
+		return
+	}
+	s.faultMutex.Lock()
+	defer s.faultMutex.Unlock()
+	s.active = append(s.active, fault)
+	s.applyFaults()
+}
+
+func (s *source) endFault(fault *workload.Fault) {
+	s.faultMutex.Lock()
+	defer s.faultMutex.Unlock()
+	s.active = slices.DeleteFunc(s.active, func(other *workload.Fault) bool { return other == fault })
+	s.applyFaults()
+}
+
+// applyFaults puts the source in the state that its active faults imply.
+func (s *source) applyFaults() {
+	isActive := map[workload.Action]bool{}
+	var clockOffset time.Duration
+	for _, fault := range s.active {
+		isActive[fault.Action] = true
+		clockOffset += fault.Amount.Duration
+	}
+	s.clockOffset.Store(int64(clockOffset))
+	// A killed source gets no goodbye through, because its link is down before it closes.
+	s.link.SetPartitioned(isActive[workload.Kill] || isActive[workload.Pause] || isActive[workload.Partition])
+	isDown := isActive[workload.Kill] || isActive[workload.Stop]
+
+	s.mutex.Lock()
+	running := s.client
+	if s.isPaused = isActive[workload.Pause]; isDown {
+		s.client = nil
+	}
+	s.mutex.Unlock()
+	switch {
+	case isDown && running != nil:
+		ctx, cancel := context.WithTimeout(context.Background(), goodbyeTimeout)
+		defer cancel()
+		if isActive[workload.Kill] {
+			cancel()
+		}
+		_ = running.Close(ctx) // The oracle judges the outcome by the result.
+	case !isDown && running == nil:
+		s.open()
+	}
+}

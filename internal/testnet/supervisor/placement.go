@@ -1,0 +1,129 @@
+package supervisor
+
+import (
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
+)
+
+const (
+	// A source process gets at least minSourceCount sources, if there are that many. maxSourceCount keeps it below
+	// 20,000 open files.
+	minSourceCount = 100
+	maxSourceCount = 8000
+	// nodesPerThread is the number of relays or sources of a process that get one more GOMAXPROCS.
+	nodesPerThread = 50
+)
+
+// Placement assigns nodes to machines. Collector I runs on host I modulo the number of hosts, where the tally is
+// collector 0. Relays run on the hosts without a collector, or on all hosts if there is none.
+type Placement struct {
+	// Hosts holds the address of each machine, and HostIndex selects this one.
+	Hosts     []string
+	HostIndex int
+	// BasePort is 0 to choose free ports, and FirstRound 0 to choose the first round that all nodes are ready for.
+	// Several hosts need both.
+	BasePort   int
+	FirstRound protocol.RoundID
+}
+
+// placeProcesses creates the processes of this host, and returns the collector and relay indexes of their nodes.
+func (r *run) placeProcesses() (collectorIndexes, relayIndexes []int) {
+	hosts, hostIndex := r.options.Placement.Hosts, r.options.Placement.HostIndex
+	collectorCount := 1 + r.plan.Network.KeeperCount
+	for index := range collectorCount {
+		r.layout.CollectorHosts = append(r.layout.CollectorHosts, hosts[index%len(hosts)])
+		if index%len(hosts) != hostIndex {
+			continue
+		}
+		collectorIndexes = append(collectorIndexes, index)
+		name, role := layout.FormatCollectorName(index), workload.Keeper
+		if index == 0 {
+			role = workload.Tally
+		}
+		r.addNodeProcess(name, role, []int{max(index-1, 0)}, []string{name})
+	}
+	firstRelayHost := 0
+	if len(hosts) > collectorCount {
+		firstRelayHost = collectorCount
+	}
+	for groupIndex, group := range r.plan.Groups {
+		if firstRelayHost+groupIndex%(len(hosts)-firstRelayHost) != hostIndex {
+			continue
+		}
+		var names []string
+		for _, relayIndex := range group {
+			names = append(names, workload.FormatRelayName(relayIndex))
+		}
+		r.addNodeProcess(names[0], workload.Relay, group, names)
+		relayIndexes = append(relayIndexes, group...)
+	}
+	r.addSourceProcesses(slices.Sorted(slices.Values(relayIndexes)))
+	return collectorIndexes, relayIndexes
+}
+
+func (r *run) addNodeProcess(name string, role workload.Target, indexes []int, nodeNames []string) {
+	spec := new(control.NodeSpec)
+	for _, nodeName := range nodeNames {
+		spec.ConfigPaths = append(spec.ConfigPaths, r.layout.GetPath(nodeName, config.FileName))
+	}
+	if role == workload.Relay {
+		spec.RelayIndexes = indexes
+	}
+	if r.options.WritesProfiles && (role != workload.Relay || len(r.listProcesses(role)) == 0) {
+		spec.ProfilePath = filepath.Join(r.options.OutputDirectory, name+".pprof")
+	}
+	spec.KeepsRequests = r.countFaults(func(fault *workload.Fault) bool {
+		return fault.Action.IsInstant() && fault.Target == role && role.IsCollector()
+	}) > 0 ||
+		role == workload.Relay && slices.ContainsFunc(r.plan.RelayFaults[indexes[0]], func(index int) bool { return r.plan.Faults[index].Action == workload.Resubmit })
+	p := r.newProcess(name, role, indexes, control.Command{Nodes: spec})
+	p.nodeNames = nodeNames
+	r.processes = append(r.processes, p)
+}
+
+func (r *run) addSourceProcesses(relayIndexes []int) {
+	if len(relayIndexes) == 0 {
+		return
+	}
+	processCount := max(min(len(relayIndexes)/minSourceCount, runtime.NumCPU()/2), len(relayIndexes)/maxSourceCount+1)
+	for groupIndex, group := range workload.Distribute(relayIndexes, processCount) {
+		spec := &control.SourceSpec{Workload: r.plan.Text, RelayIndexes: group}
+		for _, relayIndex := range group {
+			spec.SocketPaths = append(spec.SocketPaths, r.layout.GetPath(workload.FormatRelayName(relayIndex), layout.EventSocket))
+		}
+		r.processes = append(r.processes, r.newProcess(fmt.Sprintf("sources-%d", groupIndex), workload.Source, group, control.Command{Sources: spec}))
+	}
+}
+
+// newProcess returns a process that is not running yet. It is retired at the end of the run.
+func (r *run) newProcess(name string, role workload.Target, indexes []int, startCommand control.Command) *process {
+	p := &process{
+		run: r, name: name, role: role, indexes: indexes, startCommand: startCommand, connected: make(chan struct{}),
+		usage: record.ProcessUsage{Role: string(role), RelayCount: len(indexes)},
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.created = append(r.created, p)
+	return p
+}
+
+func (r *run) listProcesses(roles ...workload.Target) (processes []*process) {
+	for _, p := range r.processes {
+		if slices.Contains(roles, p.role) {
+			processes = append(processes, p)
+		}
+	}
+	return processes
+}
+
+// computeThreadCount returns GOMAXPROCS for a process with nodeCount relays or sources.
+func computeThreadCount(nodeCount int) int { return min(1+nodeCount/nodesPerThread, runtime.NumCPU()) }

@@ -1,0 +1,134 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// Phase is a part of a round.
+type Phase string
+
+// The values of Phase.
+const (
+	Enrolling Phase = "enrolling"
+	Counting  Phase = "counting"
+	Reporting Phase = "reporting"
+	Voting    Phase = "voting"
+	Releasing Phase = "releasing"
+	Published Phase = "published"
+)
+
+// Phases lists the phases of a round in order.
+var Phases = []Phase{Enrolling, Counting, Reporting, Voting, Releasing, Published}
+
+// Target is the kind of node that a fault selects.
+type Target string
+
+// The values of Target.
+const (
+	Relay  Target = "relay"
+	Keeper Target = "keeper"
+	Tally  Target = "tally"
+	// Operator selects all relays of the chosen operators.
+	Operator Target = "operator"
+	// Source selects the event sources of the chosen relays.
+	Source Target = "source"
+)
+
+var targets = []Target{Relay, Keeper, Tally, Operator, Source}
+
+// IsCollector reports whether the target is a keeper or the tally.
+func (t Target) IsCollector() bool { return t == Keeper || t == Tally }
+
+// Action is what a fault does to its target.
+type Action string
+
+// The values of Action.
+const (
+	Kill           Action = "kill"
+	Stop           Action = "stop"
+	Pause          Action = "pause"
+	Partition      Action = "partition"
+	Wipe           Action = "wipe"
+	Rollback       Action = "rollback"
+	Replay         Action = "replay"
+	Resubmit       Action = "resubmit"
+	Skew           Action = "skew"
+	DiskFull       Action = "disk_full"
+	FsyncError     Action = "fsync_error"
+	Corrupt        Action = "corrupt"
+	CorruptMessage Action = "corrupt_message"
+	Duplicate      Action = "duplicate"
+)
+
+var (
+	nodeActions = []Action{
+		Kill, Stop, Pause, Partition, Wipe, Rollback, Replay, Resubmit, Skew, DiskFull, FsyncError, Corrupt, CorruptMessage, Duplicate,
+	}
+	// A source has no disk and sends no report.
+	sourceActions = []Action{Kill, Stop, Pause, Partition, Replay, Skew}
+)
+
+// EndsProcess reports whether the target's process does not exist during the fault.
+func (a Action) EndsProcess() bool {
+	return slices.Contains([]Action{Kill, Stop, Wipe, Rollback, Corrupt}, a)
+}
+
+// LosesState reports whether the target returns without some of its files.
+func (a Action) LosesState() bool { return a == Wipe || a == Rollback || a == Corrupt }
+
+// IsInstant reports whether the action has no duration.
+func (a Action) IsInstant() bool { return a == Replay || a == Resubmit }
+
+// Fault is one table [[faults]].
+type Fault struct {
+	Round    int                `toml:"round"`
+	Phase    Phase              `toml:"phase"`
+	Offset   *textfile.Duration `toml:"offset"`
+	Target   Target             `toml:"target"`
+	Fraction float64            `toml:"fraction"`
+	Indexes  []int              `toml:"indexes"`
+	Action   Action             `toml:"action"`
+	// Duration is nil if the target never returns.
+	Duration *textfile.Duration `toml:"duration"`
+	// Amount is the clock offset of the action skew.
+	Amount SignedDuration `toml:"amount"`
+	// Selected holds the ascending indexes of the keepers, of the relays, or of the tally. The plan sets it.
+	Selected []int `toml:"-"`
+}
+
+// GetOffset returns the time from the start of the phase to the fault.
+func (f *Fault) GetOffset() time.Duration {
+	if f.Offset == nil {
+		return 0
+	}
+	return f.Offset.Duration
+}
+
+// String describes the fault in a few words.
+func (f *Fault) String() string {
+	subject := fmt.Sprintf("%d %ss", len(f.Selected), f.Target)
+	switch {
+	case f.Target == Tally:
+		subject = "the tally"
+	case f.Target == Operator:
+		subject = fmt.Sprintf("%d relays of the selected operators", len(f.Selected))
+	case len(f.Selected) == 1:
+		subject = fmt.Sprintf("%s-%d", f.Target, f.Selected[0])
+	}
+	return fmt.Sprintf("%s %s (round %d, %s)", f.Action, subject, f.Round, f.Phase)
+}
+
+// SignedDuration is a duration that may be negative, such as "-3s".
+type SignedDuration struct {
+	time.Duration
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *SignedDuration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
