@@ -110,7 +110,7 @@ func (e *tidyEncoder) appendRound(text []byte, view *View) []byte {
 			text = append(e.appendQuoted(append(text, beforeBin...), bin), e.labels[4]...)
 			text = append(strconv.AppendInt(text, value, 10), afterValue...)
 			if estimate, ok := statistic.Scale(value); ok {
-				text = strconv.AppendFloat(text, estimate, 'f', -1, 64)
+				text = strconv.AppendInt(text, estimate, 10)
 			} else {
 				text = append(text, e.null...)
 			}

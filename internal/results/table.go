@@ -50,7 +50,7 @@ func (e tableEncoder) appendRound(text []byte, view *View) []byte {
 		for _, index := range statistic.SelectLargestBins(limit) {
 			value, scaled, note := statistic.Values[index], "", ""
 			if estimate, ok := statistic.Scale(value); ok {
-				scaled = FormatQuantity(estimate, statistic.SumsBytes())
+				scaled = FormatQuantity(float64(estimate), statistic.SumsBytes())
 			}
 			if statistic.Kind == KindLowerBound {
 				note = "lower bound: the sketch is saturated"

@@ -12,11 +12,13 @@ import (
 var (
 	byteUnits  = []string{" B", " kB", " MB", " GB", " TB", " PB", " EB"}
 	countUnits = []string{"", " thousand", " million", " billion", " trillion", " quadrillion", " quintillion"}
+
+	integerPrinter = message.NewPrinter(language.English)
 )
 
 // FormatInteger returns value with thousands separators.
 func FormatInteger(value int64) string {
-	return message.NewPrinter(language.English).Sprint(value)
+	return integerPrinter.Sprint(value)
 }
 
 // FormatPercent returns a share with one decimal. A share below 1 never appears as 100%.

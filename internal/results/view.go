@@ -74,26 +74,31 @@ func (s *Statistic) SumsBytes() bool {
 func (s *Statistic) IsLostInNoise(value int64) bool { return float64(value) < NoiseSigmas*s.Sigma }
 
 // Scale extrapolates value to the excluded relays, on the assumption that their traffic is proportional to their
-// weight. ok is false for a distinct count, which is not linear in the set of relays, and if Coverage is 0.
-func (s *Statistic) Scale(value int64) (estimate float64, ok bool) {
-	if s.Kind != KindCounter || s.Coverage == 0 {
-		return 0, false
-	}
-	return math.Round(float64(value) / s.Coverage), true
+// weight. ok is false for a distinct count, which is not linear in the set of relays, and if Coverage is
+// so small that the estimate is undefined or overflows.
+func (s *Statistic) Scale(value int64) (estimate int64, ok bool) {
+	scaled := math.Round(float64(value) / s.Coverage)
+	return int64(scaled), s.Kind == KindCounter && math.Abs(scaled) < math.MaxInt64
 }
 
 // SelectLargestBins returns the indexes of the limit largest values, largest first. If there are no more than
 // limit bins, it returns all in their own order.
 func (s *Statistic) SelectLargestBins(limit int) []int {
-	indexes := make([]int, len(s.Values))
+	indexes := make([]int, min(len(s.Values), limit))
 	for index := range indexes {
 		indexes[index] = index
 	}
-	if len(indexes) <= limit {
+	if len(s.Values) <= limit {
 		return indexes
 	}
 	s.SortBins(indexes)
-	return indexes[:limit]
+	for index := limit; index < len(s.Values); index++ {
+		if s.Values[index] > s.Values[indexes[limit-1]] {
+			indexes[limit-1] = index
+			s.SortBins(indexes)
+		}
+	}
+	return indexes
 }
 
 // SortBins sorts the indexes of bins by descending value.

@@ -124,7 +124,7 @@ func newFigure(statistic *results.Statistic, binIndex int) figure {
 		f.RelativeMargin = fmt.Sprintf("%.*f%%", min(max(1-int(math.Floor(math.Log10(percent))), 0), 9), percent)
 	}
 	if estimate, ok := statistic.Scale(value); ok {
-		f.Scaled = results.FormatQuantity(estimate, isBytes)
+		f.Scaled = results.FormatQuantity(float64(estimate), isBytes)
 	}
 	return f
 }

@@ -138,6 +138,7 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	defer h.cache.release(body)
+	target.build = nil // Its closure can hold a list of all rounds, which a slow client must not keep alive.
 	writeBody(writer, target, body.data)
 	return nil
 }

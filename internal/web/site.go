@@ -81,6 +81,12 @@ func (h *handler) addPage(pattern, templateName string, buildData func(*pageRequ
 		// The minute is in the key because a round that never started becomes missing by the passage of time alone.
 		key := fmt.Sprintln(request.URL.RequestURI(), hashValues(rounds), hashValues(p.progress), p.now.Unix()/60)
 		return resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, build: func() ([]byte, error) {
+			// The list is read again so that a queued request does not hold a copy, which is 230 KB for ten years.
+			// A page can therefore be newer than its key, but never older.
+			rounds, err := h.Ledger.ListRounds()
+			if err != nil {
+				return nil, err
+			}
 			p.entries, p.query = convertRounds(rounds), p.url.Query()
 			data, err := buildData(p)
 			if err != nil {
