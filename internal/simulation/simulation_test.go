@@ -1,0 +1,49 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+)
+
+// tracedSeedInterval is the distance between seeds that run twice, to check invariant 7.
+const tracedSeedInterval = 16
+
+var (
+	seedRange = flag.String("seeds", "0:80", "`first:end` range of seeds that TestSchedules runs, end exclusive")
+	isLogged  = flag.Bool("log", false, "print the faults, calls and node logs of each schedule")
+)
+
+// checkSeed runs the schedule of a seed, and returns it with its violation, if any.
+func checkSeed(t *testing.T, seed uint64, defects fakeDefects) *world {
+	options := runOptions{seed: seed, isTraced: seed%tracedSeedInterval == 0, isLogged: *isLogged, defects: defects}
+	w := runSchedule(t, options)
+	if options.isTraced && w.violation == "" {
+		options.eventSeed, options.isLogged = 1, false
+		w.compareTraces(runSchedule(t, options))
+	}
+	return w
+}
+
+func TestSchedules(t *testing.T) {
+	var first, end uint64
+	if _, err := fmt.Sscanf(*seedRange, "%d:%d", &first, &end); err != nil || first >= end {
+		t.Fatalf("-seeds is %q, expected first:end with first < end", *seedRange)
+	}
+	total := statistics{"wrong totals": 0, "violations": 0}
+	for seed := first; seed < end; seed++ {
+		w := checkSeed(t, seed, fakeDefects{})
+		if w.violation != "" {
+			total["violations"]++
+			t.Errorf("seed %d: %s", seed, w.violation)
+		}
+		for name, count := range w.statistics {
+			total[name] += count
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%s = %d", name, total[name])
+	}
+}
