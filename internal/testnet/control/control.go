@@ -48,6 +48,8 @@ type NodeSpec struct {
 	ConfigPaths []string
 	// RelayIndexes is parallel to ConfigPaths, or empty for a collector.
 	RelayIndexes []int
+	// WorkerCount is the number of mask layers that the relays of the process may create at once.
+	WorkerCount int
 	// KeepsRequests makes the nodes retain their latest requests for Repeat.
 	KeepsRequests bool
 	// IsCopy marks second copies of relays. Each gets a source that sends no events.

@@ -76,7 +76,7 @@ func (p *process) copyState(getDestination func(nodeName string) string) (err er
 // startCopy starts a second process with the keys of p and a copy of its state.
 func (p *process) startCopy(faultIndex int) (end func() error, err error) {
 	r, suffix := p.run, fmt.Sprintf("-copy-%d", faultIndex+1)
-	spec := control.NodeSpec{RelayIndexes: p.startCommand.Nodes.RelayIndexes, IsCopy: p.role == workload.Relay}
+	spec := control.NodeSpec{RelayIndexes: p.startCommand.Nodes.RelayIndexes, WorkerCount: 1, IsCopy: p.role == workload.Relay}
 	for position, name := range p.nodeNames {
 		spec.ConfigPaths = append(spec.ConfigPaths, r.layout.GetPath(name+suffix, config.FileName))
 		if spec.IsCopy {

@@ -111,7 +111,7 @@ func (p *process) isResponsive() bool {
 // listKeyHolders returns the running keepers on this host that have a key file of round id.
 func (r *run) listKeyHolders(id protocol.RoundID) (names []string) {
 	isKeyOfRound := func(entry os.DirEntry) bool {
-		return strings.HasPrefix(entry.Name(), id.String()) || strings.HasPrefix(entry.Name(), strconv.FormatInt(int64(id), 10))
+		return strings.HasPrefix(entry.Name(), strconv.FormatInt(int64(id), 10)+"-")
 	}
 	for _, p := range r.listProcesses(workload.Keeper) {
 		entries, _ := os.ReadDir(r.layout.GetPath(p.name, layout.RoundKeyDirectory))

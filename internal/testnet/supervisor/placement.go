@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	maxSourceCount = 8000
 	// nodesPerThread is the number of relays or sources of a process that get one more GOMAXPROCS.
 	nodesPerThread = 50
+	// workersPerCore is the number of concurrent mask workers that keeps a core busy.
+	workersPerCore = 2
 )
 
 // Placement assigns nodes to machines. Collector I runs on host I modulo the number of hosts, where the tally is
@@ -65,6 +68,10 @@ func (r *run) placeProcesses() (collectorIndexes, relayIndexes []int) {
 		}
 		r.addNodeProcess(names[0], workload.Relay, group, names)
 		relayIndexes = append(relayIndexes, group...)
+	}
+	relayProcesses := r.listProcesses(workload.Relay)
+	for _, p := range relayProcesses {
+		p.startCommand.Nodes.WorkerCount = 1 + workersPerCore*runtime.NumCPU()/len(relayProcesses)
 	}
 	r.addSourceProcesses(slices.Sorted(slices.Values(relayIndexes)))
 	return collectorIndexes, relayIndexes
@@ -127,3 +134,16 @@ func (r *run) listProcesses(roles ...workload.Target) (processes []*process) {
 
 // computeThreadCount returns GOMAXPROCS for a process with nodeCount relays or sources.
 func computeThreadCount(nodeCount int) int { return min(1+nodeCount/nodesPerThread, runtime.NumCPU()) }
+
+// checkThreadLimit refuses a network whose threads could use up the machine's process IDs, which would make every
+// program on it fail. A process needs about 10 threads with its worker, and each relay one more during an fsync.
+func checkThreadLimit(processCount, relayCount int) error {
+	const threadsPerProcess = 10
+	text, _ := os.ReadFile("/proc/sys/kernel/pid_max")
+	var limit int
+	if _, err := fmt.Sscan(string(text), &limit); err == nil && threadsPerProcess*processCount+relayCount > limit {
+		return fmt.Errorf("%d processes with %d relays may need more threads than kernel.pid_max (%d) allows: raise relays_per_process or use more machines",
+			processCount, relayCount, limit)
+	}
+	return nil
+}
