@@ -22,6 +22,9 @@ const (
 	pauseThreshold = time.Second
 	// clockTolerance is how many seconds a source's ticks may be ahead of the relay's clock.
 	clockTolerance = 5
+	// maxWaitedStep is the largest backward clock step, in seconds, through which a source stays in its open tick.
+	// That tick was opened without its round, so a descriptor that arrives meanwhile is too late.
+	maxWaitedStep = 60
 )
 
 // Options configures a relay.
@@ -88,10 +91,12 @@ func (r *Relay) Step() time.Time {
 	if alarm.Now.Sub(r.nextStep) > pauseThreshold {
 		r.interruptedAt = alarm.Now
 	}
-	// Both bounds matter only after the clock has stepped back.
+	// These bounds matter only after the clock has stepped back.
 	r.interruptedAt = slices.MinFunc([]time.Time{r.interruptedAt, alarm.Now}, time.Time.Compare)
 	r.startedAt = slices.MinFunc([]time.Time{r.startedAt, alarm.Now}, time.Time.Compare)
-	r.consumedThrough = min(r.consumedThrough, alarm.Now.Unix()+clockTolerance)
+	if r.consumedThrough > alarm.Now.Unix()+maxWaitedStep+clockTolerance {
+		r.consumedThrough = alarm.Now.Unix() + clockTolerance
+	}
 
 	r.updateChain()
 	r.dropRounds(func(held *round) bool { return alarm.IsDue(held.Times.ExpiryTime()) })
