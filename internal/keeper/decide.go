@@ -141,6 +141,8 @@ func (k *Keeper) abortIfDue(id protocol.RoundID, isExpired bool) {
 	if entry := k.ledger.Get(id); entry != nil {
 		if cause, isDue := k.findAbortCause(entry, isExpired); isDue {
 			k.abort(entry, cause)
+		} else if _, isRecorded := k.unreachableAtExpiry[id]; isExpired && !isRecorded {
+			k.unreachableAtExpiry[id] = k.ledger.ListUnreachable(entry.Network)
 		}
 	}
 }
@@ -150,7 +152,8 @@ func (k *Keeper) abort(entry *ledger.Entry, cause protocol.AbortCause) {
 	k.eraseRoundKeys(entry.ID)
 	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
 	own := &aborts[entry.Network.FindKeeper(k.env.Key.Public())]
-	if own.Cause = cause; cause == protocol.AbortExpired {
+	own.Cause, own.Unreachable = cause, k.unreachableAtExpiry[entry.ID]
+	if delete(k.unreachableAtExpiry, entry.ID); cause == protocol.AbortExpired {
 		own.Unreachable = k.ledger.ListUnreachable(entry.Network)
 	}
 	entry.SignAbort(k.env.Key, own)

@@ -23,6 +23,9 @@ type Keeper struct {
 
 	// decisionMutex serializes the creation of keys, votes, releases and aborts. It is taken before mutex.
 	decisionMutex sync.Mutex
+	// unreachableAtExpiry is guarded by decisionMutex. A keeper that has voted aborts only once the missing keeper
+	// is back, and then names those that were missing at expiry.
+	unreachableAtExpiry map[protocol.RoundID]protocol.KeeperSet
 
 	mutex    sync.Mutex
 	keyInfos []node.RoundKeyInfo
@@ -32,7 +35,7 @@ type Keeper struct {
 
 // New restores a keeper from its store. It erases every round key that has expired or been used.
 func New(env *node.Environment, keys node.RoundKeys) *Keeper {
-	k := &Keeper{env: env, keys: keys}
+	k := &Keeper{env: env, keys: keys, unreachableAtExpiry: map[protocol.RoundID]protocol.KeeperSet{}}
 	var err error
 	k.keyInfos, err = keys.List()
 	env.Check(err)
