@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
@@ -119,14 +120,15 @@ func (l *Ledger) Get(id protocol.RoundID) *Entry {
 	return l.findEntry(id)
 }
 
-// GetLast returns the entry of the latest round, or nil.
-func (l *Ledger) GetLast() *Entry {
+// ListTimesFrom returns the times of the rounds that start after instant and of the one before them, oldest first.
+func (l *Ledger) ListTimesFrom(instant time.Time) (times []protocol.Times) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.entries) == 0 {
-		return nil
+	index, _ := searchEntries(l.entries, protocol.RoundID(instant.Unix()+1))
+	for _, entry := range l.entries[max(index-1, 0):] {
+		times = append(times, entry.Times)
 	}
-	return l.entries[len(l.entries)-1]
+	return times
 }
 
 // ListOpen returns the entries without an outcome, oldest first. The caller must not modify the slice.

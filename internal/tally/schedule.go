@@ -26,7 +26,7 @@ type candidate struct {
 func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timing ledger.Timing) (candidates []candidate) {
 	// A descriptor must leave time to collect signatures and to reach the relays.
 	earliest := alarm.Now.Add(2 * timing.SyncInterval)
-	revised, last := t.findRoundToRevise(earliest), t.ledger.GetLast()
+	revised, described := t.findRoundToRevise(earliest), t.ledger.ListTimesFrom(earliest)
 	for _, approved := range slices.Backward(approvals.Measurements) {
 		schedule := approved.Content.Schedule
 		if revised != nil {
@@ -36,13 +36,19 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 			continue
 		}
 		from := earliest.Add(schedule.EnrollWindow)
-		if last != nil {
-			from = slices.MaxFunc([]time.Time{earliest, last.Times.EndTime()}, time.Time.Compare)
+		if len(described) > 0 {
+			from = slices.MaxFunc([]time.Time{earliest, described[0].EndTime()}, time.Time.Compare)
 		}
 		id, found := t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
+		// A successor's tally, or a clock that was ahead, may have described a later round first.
+		for _, times := range described {
+			if found && int64(id) < times.End && times.ID.Time().Before(id.Time().Add(schedule.RoundDuration)) {
+				id, found = t.findNextStart(approvals.Chain, times.EndTime(), schedule.RoundDuration)
+			}
+		}
 		// Half an enroll window before a boundary, neither enrollments nor reports are arriving.
 		lead := schedule.RoundDuration + schedule.EnrollWindow/2
-		if last == nil {
+		if len(described) == 0 && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix()) {
 			lead = 3 * schedule.RoundDuration
 		}
 		if found && alarm.IsDue(id.Time().Add(-lead)) {
