@@ -57,11 +57,12 @@ func TestSeriesFormatsAgree(t *testing.T) {
 	})
 	collector.SetRound(firstRound+webtest.Day, ledger.Aborted, "=key \"lost\",\x1b[2J")
 	collector.Publish(t, firstRound+3*webtest.Day, collector.DrawOutcome(firstRound))
+	collector.SetRound(firstRound+4*webtest.Day, ledger.Scheduled, "")
 	client := newClient(t, collector.StartServer(t), collector)
 	outputs := map[results.Format]string{}
 	for _, format := range []results.Format{results.FormatCSV, results.FormatJSON, results.FormatTable} {
-		output, err := writeSeries(t, client, 4, results.SeriesOptions{Format: format})
-		verifiedOutput, verifiedErr := writeSeries(t, client, 4, results.SeriesOptions{Format: format, VerifyFully: true})
+		output, err := writeSeries(t, client, 5, results.SeriesOptions{Format: format})
+		verifiedOutput, verifiedErr := writeSeries(t, client, 5, results.SeriesOptions{Format: format, VerifyFully: true})
 		if err := errors.Join(err, verifiedErr); err != nil || output != verifiedOutput || strings.Contains(output, "\x1b") {
 			t.Fatalf("%s: summaries and results differ, or an escape sequence remains: %v", format, err)
 		}

@@ -55,6 +55,9 @@ func (c *Client) WriteSeries(ctx context.Context, output io.Writer, options Seri
 	group.Go(func() error {
 		defer close(pending)
 		for entry := range FillTimeline(entries, options.From, options.To, now) {
+			if entry.State == stateScheduled {
+				continue // It is not missing, because it has not started.
+			}
 			done := make(chan *seriesChunk, 1)
 			select {
 			case pending <- done:

@@ -13,7 +13,9 @@ const day = 24 * time.Hour
 const (
 	StatePublished = "published"
 	// StateNotRun is the state of a period that /v1/rounds omits. Only FillTimeline produces it.
-	StateNotRun = "not_run"
+	StateNotRun    = "not_run"
+	stateScheduled = "scheduled"
+	stateAborted   = "aborted"
 )
 
 const (
@@ -40,7 +42,7 @@ func (e RoundEntry) RoundID() protocol.RoundID { return protocol.RoundID(e.Start
 
 // IsOpen reports whether the round has no outcome yet.
 func (e RoundEntry) IsOpen() bool {
-	return e.State != StatePublished && e.State != StateNotRun && e.State != "aborted"
+	return e.State != StatePublished && e.State != StateNotRun && e.State != stateAborted
 }
 
 // ExplainAbsence returns why a round that is not published has no result.
