@@ -61,7 +61,7 @@ func (r *Relay) writeCheckpoint() error {
 
 func (r *Relay) releaseTicks() {
 	for _, from := range r.sources {
-		from.checkpointed = from.Cursor
+		from.checkpointed, from.isSavedAsGone = from.Cursor, from.DisconnectedAt != 0
 	}
 }
 

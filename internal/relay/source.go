@@ -28,6 +28,9 @@ type source struct {
 	session *Session
 	// checkpointed is the cursor of the latest periodic checkpoint.
 	checkpointed int64
+	// isSavedAsGone is set once a checkpoint of this epoch lists the source as disconnected. A relay restored from
+	// that checkpoint would not wait for the source, so its return begins an epoch.
+	isSavedAsGone bool
 }
 
 func formatTick(tick int64) string { return time.Unix(tick, 0).UTC().Format(time.RFC3339) }
@@ -41,7 +44,12 @@ func (r *Relay) admitSource(hello tick.Hello) (*source, error) {
 		return nil, errors.New("checkpoint_interval allows one source at a time, and another is connected")
 	}
 	if index >= 0 {
-		return r.sources[index], nil
+		known := r.sources[index]
+		if known.DisconnectedAt = 0; known.isSavedAsGone && r.options.CheckpointInterval > 0 {
+			known.isSavedAsGone = false
+			r.beginEpoch()
+		}
+		return known, nil
 	}
 	if r.forgetSources(); len(r.sources) >= maxSourceCount {
 		return nil, fmt.Errorf("the limit of %d sources in the open rounds is reached", maxSourceCount)
