@@ -40,7 +40,7 @@ func openStore(t testing.TB, directory string) *Store {
 func createFutureRecord() []byte {
 	record := AppendRecord(nil, []byte("future"))
 	record[versionOffset]++
-	binary.LittleEndian.PutUint32(record, crc32.Checksum(record[lengthOffset:], castagnoli))
+	binary.LittleEndian.PutUint32(record, crc32.Checksum(record[lengthOffset:], getChecksumTable()))
 	return record
 }
 

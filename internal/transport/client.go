@@ -154,7 +154,7 @@ func (c *clientConnection) readResponses(stream *stream) error {
 		if header.payloadSize > protocol.MaxCollectorMessageSize {
 			return fmt.Errorf("response of %d bytes exceeds the limit of %d", header.payloadSize, protocol.MaxCollectorMessageSize)
 		}
-		response, err := stream.readPayload(header)
+		response, err := stream.readResponse(header)
 		if err != nil {
 			return fmt.Errorf("read response: %w", err)
 		}

@@ -117,12 +117,19 @@ func (c *serverConnection) waitForBudget(header frameHeader, cost int64) {
 // serveRequest reads and handles a request, and then releases cost bytes of the budget.
 func (c *serverConnection) serveRequest(header frameHeader, cost int64) {
 	c.limitReadTime(header.payloadSize, cost > 0 && c.handlerSlots == nil)
-	request, err := c.stream.readPayload(header)
+	var request protocol.Message
+	var releaseRequest func()
+	err := c.stream.readPayload(header, func(payload []byte) (err error) {
+		_, isBorrower := c.server.handler.(ReportBorrower)
+		request, releaseRequest, err = decodeRequest(payload, isBorrower)
+		return err
+	})
 	// The call is deferred because node.Runtime.Fail may end the handler's goroutine.
 	defer func() { c.endRequest(err) }()
 	respond := c.createResponder(header.requestID)
 	handle := func() {
 		defer c.budget.semaphore.Release(cost)
+		defer releaseRequest()
 		c.server.handler.Handle(c.peer, request, respond)
 	}
 	switch {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,13 +48,19 @@ func (handlerFunc) GetRequestLimit(peer identity.PublicKey) int {
 	return relayRequestLimit
 }
 
+func (handlerFunc) BorrowsReports() {}
+
 func (f handlerFunc) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	f(peer, request, respond)
 }
 
 // echoUnlessStatus returns each request as its response, except that it never answers a StatusRequest.
 func echoUnlessStatus(_ identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
-	if _, isStatus := request.(*protocol.StatusRequest); !isStatus {
+	switch request := request.(type) {
+	case *protocol.StatusRequest:
+	case *protocol.Report:
+		respond(&protocol.Report{Vector: slices.Clone(request.Vector)})
+	default:
 		respond(request)
 	}
 }

@@ -41,21 +41,29 @@ func (s *stream) readHeader() (frameHeader, error) {
 	return frameHeader{int64(binary.BigEndian.Uint32(s.header[:])), binary.BigEndian.Uint64(s.header[4:])}, err
 }
 
-// readPayload reads the message that follows header. The caller has checked header.payloadSize.
-func (s *stream) readPayload(header frameHeader) (protocol.Message, error) {
+// readPayload passes the payload that follows header to decode, which must not retain it. The caller has checked
+// header.payloadSize.
+func (s *stream) readPayload(header frameHeader, decode func(payload []byte) error) error {
 	buffer := acquireBuffer(int(header.payloadSize))
 	defer releaseBuffer(buffer)
 	// Ciphertext is longer than plaintext, so this many bytes of the same frame are still to come.
 	s.records.readAhead = len(*buffer) - recordPayloadSize
 	_, err := io.ReadFull(s.tls, *buffer)
 	if s.records.readAhead = 0; err != nil {
-		return nil, err
+		return err
 	}
-	message, err := protocol.DecodeMessage(*buffer)
-	if err != nil {
-		return nil, errors.Join(errUndecodable, err)
+	if err := decode(*buffer); err != nil {
+		return fmt.Errorf("%w: %w", errUndecodable, err)
 	}
-	return message, nil
+	return nil
+}
+
+func (s *stream) readResponse(header frameHeader) (response protocol.Message, err error) {
+	err = s.readPayload(header, func(payload []byte) (err error) {
+		response, err = protocol.DecodeMessage(payload)
+		return err
+	})
+	return response, err
 }
 
 func (s *stream) writeFrame(requestID uint64, payload []byte) error {

@@ -34,6 +34,28 @@ func FuzzServerFrames(f *testing.F) {
 	})
 }
 
+// FuzzDecodeRequest checks that the pooled decoder agrees with protocol.DecodeMessage on whatever it accepts.
+func FuzzDecodeRequest(f *testing.F) {
+	report := createReport(100)
+	report.Round, report.Enrollment[3], report.Signature = 1, 2, protocol.Signature{3}
+	f.Add(protocol.EncodeMessage(report))
+	f.Add(protocol.EncodeMessage(&protocol.StatusRequest{Token: 1}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		request, release, err := decodeRequest(payload, true)
+		expected, expectedErr := protocol.DecodeMessage(payload)
+		if err != nil {
+			if expectedErr == nil && bytes.Equal(protocol.EncodeMessage(expected), payload) {
+				t.Errorf("a canonical message was refused: %v", err)
+			}
+			return
+		}
+		defer release()
+		if expectedErr == nil && !bytes.Equal(protocol.EncodeMessage(request), protocol.EncodeMessage(expected)) {
+			t.Errorf("decoded %v, expected %v", request, expected)
+		}
+	})
+}
+
 type readerConn struct {
 	net.Conn
 	reader io.Reader

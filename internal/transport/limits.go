@@ -39,9 +39,9 @@ const (
 // limits holds the limits that depend on the machine, or that tests lower.
 type limits struct {
 	// maxHandshakes bounds the connections that are not authenticated yet. At the limit, the next one waits until
-	// a handshake ends, or until the oldest has run for minHandshakeTime and is closed.
-	maxHandshakes    int
-	minHandshakeTime time.Duration
+	// a handshake ends. If none ends for handshakeStallTime, those that have run for twice as long are closed.
+	maxHandshakes      int
+	handshakeStallTime time.Duration
 	// maxRelayConnections keeps file descriptors for storage, handshakes and collectors. At the limit, a new
 	// connection replaces the oldest if that has lasted minRelayConnectionTime, so that relays take turns.
 	maxRelayConnections    int
@@ -61,7 +61,7 @@ func computeLimits() limits {
 	maxHandshakes := min(1024, descriptorCount/8)
 	return limits{
 		maxHandshakes:          maxHandshakes,
-		minHandshakeTime:       2 * time.Second,
+		handshakeStallTime:     time.Second,
 		maxRelayConnections:    descriptorCount - maxHandshakes - min(512, descriptorCount/4),
 		minRelayConnectionTime: 5 * time.Second,
 		relayBudgetSize:        32 << 20,

@@ -128,25 +128,20 @@ func (s *Server) beginHandshake(socket net.Conn) {
 	go connection.authenticate()
 }
 
+// acquireHandshakeSlot evicts only when handshakes have stopped ending. While they still end, the old ones are
+// more likely slowed by load than silent, and evicting them would add their repetition to that load.
 func (s *Server) acquireHandshakeSlot() {
 	for {
 		select {
 		case s.handshakeSlots <- struct{}{}:
 			return
-		default:
+		case <-time.After(s.limits.handshakeStallTime):
 		}
 		s.mutex.Lock()
-		isEvicted := s.evictOldest(&s.handshakes, s.limits.minHandshakeTime)
+		for isEvicted := true; isEvicted; {
+			isEvicted = s.evictOldest(&s.handshakes, 2*s.limits.handshakeStallTime)
+		}
 		s.mutex.Unlock()
-		if isEvicted {
-			s.handshakeSlots <- struct{}{}
-			return
-		}
-		select {
-		case s.handshakeSlots <- struct{}{}:
-			return
-		case <-time.After(acceptRetryDelay):
-		}
 	}
 }
 

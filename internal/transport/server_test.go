@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -20,7 +22,7 @@ func readResponse(t testing.TB, stream *stream) protocol.Message {
 	t.Helper()
 	header, err := stream.readHeader()
 	checkError(t, err)
-	response, err := stream.readPayload(header)
+	response, err := stream.readResponse(header)
 	checkError(t, err)
 	return response
 }
@@ -99,7 +101,7 @@ func TestRelayConnectionLimitSparesCollectors(t *testing.T) {
 }
 
 func TestSilentSocketsDoNotBlockHandshakes(t *testing.T) {
-	server, peer := startServer(t, echoUnlessStatus, func(l *limits) { l.maxHandshakes, l.minHandshakeTime = 2, 10*time.Millisecond })
+	server, peer := startServer(t, echoUnlessStatus, func(l *limits) { l.maxHandshakes, l.handshakeStallTime = 2, 10*time.Millisecond })
 	for range 6 {
 		socket, err := net.Dial("tcp", peer.Address)
 		checkError(t, err)
@@ -218,6 +220,24 @@ func TestNamedCollectorIsServedAfterAcceptErrorUntilDelisted(t *testing.T) {
 	checkError(t, stream.writeFrame(2, protocol.EncodeMessage(&protocol.Confirmation{})))
 	if _, err := stream.readHeader(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a delisted peer's read returned %v", err)
+	}
+}
+
+func TestHandlerThatDoesNotBorrowMayKeepReports(t *testing.T) {
+	reports := make(chan protocol.Message, 2)
+	handler := struct{ node.Server }{handlerFunc(func(_ identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+		reports <- request
+		respond(&protocol.Confirmation{})
+	})}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	checkError(t, err)
+	peer := serveListener(t, NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler)), listener)
+	client := startClient(t, firstRelayIndex, nil)
+	for _, size := range []int{reportVectorSize, reportVectorSize + 1} {
+		checkError(t, (<-beginCall(client, peer, createReport(size), testTimeout)).err)
+	}
+	if !bytes.Equal((<-reports).(*protocol.Report).Vector, createReport(reportVectorSize).Vector) {
+		t.Error("the first report changed after its handler returned")
 	}
 }
 

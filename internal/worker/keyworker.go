@@ -22,6 +22,9 @@ const (
 	keyFileDescriptor     = 3
 )
 
+// keyWorkerEnvironment makes collections rarer: the live heap is small, and each decapsulation leaves garbage.
+var keyWorkerEnvironment = []string{"GOGC=400"}
+
 // startRequest is the first message to a key worker.
 type startRequest struct {
 	Times    protocol.Times
@@ -66,7 +69,7 @@ type keyWorker struct {
 
 // startKeyWorker returns once a new process has loaded the key in file, after generating it if requested.
 func startKeyWorker(file *os.File, request startRequest) (*keyWorker, error) {
-	child, err := startChild(roundKeyArgument, nil, file)
+	child, err := startChild(roundKeyArgument, keyWorkerEnvironment, file)
 	if err != nil {
 		return nil, err
 	}
