@@ -17,6 +17,8 @@ const maxSourceCount = 16384
 type source struct {
 	ID    string `cbor:"id"`
 	Start int64  `cbor:"start"`
+	// CoveredFrom is Start or, if the source continues an unbroken series of sources, the first tick of that series.
+	CoveredFrom int64 `cbor:"covered_from"`
 	// Cursor is the latest tick that has been applied or is known to be lost.
 	Cursor int64 `cbor:"cursor"`
 	// LateThrough is the latest tick that arrived after its round was sealed.
@@ -54,7 +56,10 @@ func (r *Relay) admitSource(hello tick.Hello) (*source, error) {
 	if r.forgetSources(); len(r.sources) >= maxSourceCount {
 		return nil, fmt.Errorf("the limit of %d sources in the open rounds is reached", maxSourceCount)
 	}
-	admitted := &source{ID: hello.Source, Start: hello.Start, Cursor: hello.Start - 1, checkpointed: hello.Start - 1}
+	admitted := &source{ID: hello.Source, Start: hello.Start, CoveredFrom: hello.Start, Cursor: hello.Start - 1, checkpointed: hello.Start - 1}
+	if r.coveredFrom != 0 {
+		admitted.CoveredFrom = min(r.coveredFrom, hello.Start)
+	}
 	r.sources = append(r.sources, admitted)
 	if r.options.CheckpointInterval > 0 {
 		r.beginEpoch()
@@ -142,7 +147,7 @@ func (r *Relay) explainWait(held *round) string {
 		}
 	}
 	isCovered := r.coveredFrom != 0 && r.coveredFrom < held.Times.End
-	if !isCovered && !slices.ContainsFunc(r.sources, func(from *source) bool { return from.Start < held.Times.End && from.Cursor >= held.Times.End-1 }) {
+	if !isCovered && !slices.ContainsFunc(r.sources, func(from *source) bool { return from.CoveredFrom < held.Times.End && from.Cursor >= held.Times.End-1 }) {
 		return noSourceReason
 	}
 	return ""

@@ -136,7 +136,8 @@ func (w *world) isRecoverable(round *observedRound) bool {
 		closedAt = round.publishedAt
 	}
 	// Before the start a revision replaces a lost key. After the end, the state directory may hold the only mask sum.
-	isSecretLost := w.isDisturbed(nil, keysLost, start-w.schedule.EnrollWindow, closedAt) || slices.ContainsFunc(
+	isSecretLost := w.isDisturbed(nil, keysLost, start-w.schedule.EnrollWindow, closedAt) ||
+		w.isDisturbed(nil, keysLost, start-3*(end-start), start) && !w.isLeadUpQuiet(start) || slices.ContainsFunc(
 		w.listDisturbances(nil, stateLost, end, closedAt), func(d disturbance) bool { return d.host.role == keeperRole })
 	return round.isReplicated && !isSecretLost && !w.isDisturbed(nil, clockWrong, start-w.schedule.EnrollWindow, expiry) &&
 		(!w.isDisturbed(nil, anyEffect, expiry-grace, expiry) || !w.isDisturbed(nil, anyEffect, end-grace, min(end+3*grace, expiry)))
@@ -165,7 +166,8 @@ func (w *world) canReport(h *host, round *observedRound) bool {
 	if isDelivered && w.isDisturbed(h, checkpointResumed, deliveredAt, deliveredAt+h.checkpointInterval+time.Second) {
 		return false
 	}
-	return isDelivered && deliveredAt < start-2*maxClockSkew || w.isLeadUpQuiet(start) && !w.isDisturbed(h, anyEffect, start-w.schedule.EnrollWindow, start+maxClockSkew)
+	isKept := isDelivered && !w.isDisturbed(h, stateLost|storageFailed, deliveredAt, start)
+	return isKept && deliveredAt < start-2*maxClockSkew || w.isLeadUpQuiet(start) && !w.isDisturbed(h, anyEffect, start-w.schedule.EnrollWindow, start+maxClockSkew)
 }
 
 // checkPublication checks the rule that a recoverable round is published with every untouched relay.
