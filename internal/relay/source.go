@@ -74,7 +74,7 @@ func (r *Relay) forgetSources() {
 		oldest = min(oldest, int64(r.rounds[0].ID))
 	}
 	r.sources = slices.DeleteFunc(r.sources, func(known *source) bool {
-		return known.session == nil && known.DisconnectedAt != 0 && max(known.Cursor, known.DisconnectedAt) < oldest
+		return known.session == nil && known.DisconnectedAt != 0 && max(known.Cursor+1, known.DisconnectedAt) < oldest
 	})
 }
 
@@ -134,8 +134,9 @@ func (r *Relay) checkSourceClocks(held *round, now int64) {
 // explainWait says which ticks of a round the relay still lacks, or returns "" if it has them all.
 func (r *Relay) explainWait(held *round) string {
 	for _, from := range r.sources {
-		// A source that was gone before the round began is taken to have ended then.
-		isGone := from.session == nil && from.DisconnectedAt < int64(held.ID)
+		// A source that was gone before the round began is taken to have ended then. After a clock step, its open
+		// tick can be later than its disconnection.
+		isGone := from.session == nil && max(from.DisconnectedAt, from.Cursor+1) < int64(held.ID)
 		if from.HasSaidGoodbye || isGone || from.Cursor >= held.Times.End-1 {
 			continue
 		}
@@ -168,6 +169,8 @@ func (r *Relay) explainUncounted(from *source, first int64) (reason string, thro
 			return fmt.Sprintf("round %s: %s", held.ID, held.exclusion), held.Times.End - 1
 		case first <= from.LateThrough:
 			return fmt.Sprintf("round %s was sealed before the tick arrived", held.ID), min(from.LateThrough, held.Times.End-1)
+		case first > from.Cursor && held.report != nil:
+			return fmt.Sprintf("round %s is sealed, and the clock has stepped back into it", held.ID), held.Times.End - 1
 		default:
 			return "", held.Times.End - 1
 		}

@@ -162,6 +162,10 @@ func (w *world) canReport(h *host, round *observedRound) bool {
 	if h.hasShortSourcesOnly && w.isDisturbed(h, anyEffect, -time.Hour, end) {
 		return false
 	}
+	// A source that only polls until after the round never accounts for its ticks in it.
+	if slices.ContainsFunc(w.sources, func(s *source) bool { return s.host == h && s.start < round.Times.End && s.lastPollAt > end-time.Second }) {
+		return false
+	}
 	deliveredAt, isDelivered := w.observations.deliveries[delivery{h, round.Digest}]
 	if isDelivered && w.isDisturbed(h, checkpointResumed, deliveredAt, deliveredAt+h.checkpointInterval+time.Second) {
 		return false

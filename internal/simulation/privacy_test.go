@@ -46,6 +46,9 @@ func (p *process) observeRequest(request protocol.Message, encoded []byte) {
 		p.world.observations.enrollments[header.Digest()] = header
 		p.checkMasks(header.Layers, nil, false)
 	case *protocol.Report:
+		if round := p.world.observations.findRound(request.Round); round != nil {
+			p.reported = append(p.reported, round.Times)
+		}
 		p.checkMasks(p.world.observations.enrollments[request.Enrollment].Layers, request.Vector, false)
 	}
 	p.recordEncoding("send", encoded[1:])

@@ -49,6 +49,8 @@ type host struct {
 	hasShortSourcesOnly bool
 	// source is the relay's latest long-lived source.
 	source *source
+	// reported lists the rounds for which the relay has sent a report.
+	reported []protocol.Times
 	// isCopy is set on the second of two hosts with one key.
 	isCopy bool
 	// hasOldDisk is set once the disk has been rolled back, wiped or corrupted.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/tick"
 )
@@ -39,7 +40,10 @@ type source struct {
 	connection             *connection
 	isStopping, hasStopped bool
 	onStopped              func()
-	// heardTicks holds the seconds of the relay's clock in which the relay has read from this source.
+	// lastPollAt is when a short source last disconnected, without sending a tick, because the relay was not counting.
+	lastPollAt time.Duration
+	// heardTicks holds the seconds of the relay's clock in which it has read from this source, except those of
+	// rounds that it had already reported, into which only a clock step leads.
 	heardTicks []int64
 }
 
@@ -148,6 +152,7 @@ func (s *source) connect() {
 func (s *source) handleWelcome(welcome tick.Welcome) {
 	s.writeLog("is welcomed: next %s, counting %t %s", convertTick(welcome.Next), welcome.Counting, welcome.Reason)
 	if s.isShort && !s.isStopping && !welcome.Counting {
+		s.lastPollAt = s.host.world.now
 		s.connection.close()
 		return
 	}
@@ -242,8 +247,10 @@ func (c *connection) write(data []byte) {
 			c.session = c.process.relay.OpenSession(func() { c.process.Go(c.flush) })
 		}
 		c.unread = c.unread[c.session.Consume(c.unread):]
-		if c.flush(); c.isWelcomed {
-			c.source.heardTicks = append(c.source.heardTicks, c.process.Now().Unix())
+		now := c.process.Now().Unix()
+		isReported := slices.ContainsFunc(c.process.reported, func(times protocol.Times) bool { return int64(times.ID) <= now && now < times.End })
+		if c.flush(); c.isWelcomed && !isReported {
+			c.source.heardTicks = append(c.source.heardTicks, now)
 		}
 	})
 }
