@@ -1,0 +1,115 @@
+// Package check judges a record against the promises of README.md in the parent directory. It is a
+// pure function of the record.
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// Report is the verdict on a record.
+type Report struct {
+	Violations []record.Failure
+	Rounds     []RoundReport
+	FaultCount int
+	// WrongTotalCount is the number of results with a counter that differs from the sources' record.
+	WrongTotalCount int
+}
+
+// RoundReport describes one of the rounds that the Setup selects.
+type RoundReport struct {
+	ID         string
+	Obligation Obligation
+	// RequiredRelays must be included if the round is published.
+	RequiredRelays []string
+	// Totals is nil if no collector served a result.
+	Totals *api.Totals
+	// Noise describes (value - truth) / sigma over the counters of Totals.
+	Noise NoiseSummary
+}
+
+type checker struct {
+	*record.Record
+	report Report
+
+	roundDuration, grace, publishTimeout, settle time.Duration
+
+	// firstResults and totals are indexed by round ID.
+	firstResults map[string]record.Result
+	totals       map[string]*api.Totals
+}
+
+// VerifyRecord checks every promise.
+func VerifyRecord(input *record.Record) Report {
+	c := &checker{
+		Record:         input,
+		report:         Report{Violations: slices.Clone(input.Failures), FaultCount: len(input.Faults)},
+		roundDuration:  time.Duration(input.Setup.RoundSeconds) * time.Second,
+		grace:          time.Duration(input.Setup.GraceSeconds) * time.Second,
+		publishTimeout: time.Duration(input.Setup.PublishTimeoutSeconds) * time.Second,
+		settle:         time.Duration(input.Setup.SettleSeconds) * time.Second,
+		firstResults:   map[string]record.Result{},
+		totals:         map[string]*api.Totals{},
+	}
+	c.checkOneResult()
+	c.checkListings()
+	c.checkCommands()
+	c.checkErasure()
+	noise := c.checkTotals()
+	for index := range input.Setup.RoundCount {
+		roundReport := c.checkRound(c.newRound(input.Setup.FirstRound.Add(time.Duration(index) * c.roundDuration)))
+		roundReport.Noise = noise[roundReport.ID]
+		c.report.Rounds = append(c.report.Rounds, roundReport)
+	}
+	return c.report
+}
+
+// addViolation ignores repeats, which arise from polling.
+func (c *checker) addViolation(promise, format string, arguments ...any) {
+	violation := record.Failure{Promise: promise, Detail: fmt.Sprintf(format, arguments...)}
+	if !slices.Contains(c.report.Violations, violation) {
+		c.report.Violations = append(c.report.Violations, violation)
+	}
+}
+
+type round struct {
+	id                           string
+	start, end, deadline, expiry time.Time
+}
+
+func (c *checker) newRound(start time.Time) round {
+	end := start.Add(c.roundDuration)
+	return round{api.FormatRoundID(start), start, end, end.Add(c.grace), end.Add(c.grace + c.publishTimeout)}
+}
+
+// CountPublished returns the number of Rounds with a result.
+func (r Report) CountPublished() int {
+	publishedCount := 0
+	for _, round := range r.Rounds {
+		if round.Totals != nil {
+			publishedCount++
+		}
+	}
+	return publishedCount
+}
+
+// String returns one line for the run, each round and each violation.
+func (r Report) String() string {
+	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d\n",
+		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations))
+	for _, round := range r.Rounds {
+		text += fmt.Sprintf("%s obligation=%s required=%d", round.ID, round.Obligation, len(round.RequiredRelays))
+		if round.Totals != nil {
+			text += fmt.Sprintf(" included=%d excluded=%v noise: %s", len(round.Totals.Included), round.Totals.Excluded, round.Noise)
+		}
+		text += "\n"
+	}
+	for _, violation := range r.Violations {
+		text += fmt.Sprintf("VIOLATION %s: %s\n", violation.Promise, violation.Detail)
+	}
+	return text
+}

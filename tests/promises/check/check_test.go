@@ -1,0 +1,128 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+func getCounter(r *record.Record, roundIndex, counterIndex int) *api.Counter {
+	return &r.Results[roundIndex].Totals.Counters[counterIndex]
+}
+
+func excludeAfterFault(fault record.Fault) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Faults = append(r.Faults, fault)
+		excludeLastRelay(r)
+	}
+}
+
+func abortAfterFault(reason string, fault record.Fault) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Faults = append(r.Faults, fault)
+		withdrawSecondRound(r, "aborted", reason)
+	}
+}
+
+// Each case edits a valid record. promise is the only one that the edit breaks, or "" if it is legal.
+var editedRecords = []struct {
+	name, promise string
+	edit          func(*record.Record)
+}{
+	{"unchanged", "", func(*record.Record) {}},
+	{"lost event", "exact", func(r *record.Record) { getCounter(r, 0, 3).Value -= record.Unit }},
+	{"repeated event", "exact", func(r *record.Record) { getCounter(r, 0, 3).Value += record.Unit }},
+	{"event in the next round", "exact", func(r *record.Record) { r.Ticks[19].Tick++ }},
+	{"mask left in the total", "exact", func(r *record.Record) { getCounter(r, 1, 100).Value = 1 << 62 }},
+	{"missing counter", "exact", func(r *record.Record) { r.Results[0].Totals.Counters = r.Results[0].Totals.Counters[1:] }},
+	{"error hidden by a large sigma", "exact", func(r *record.Record) { getCounter(r, 0, 3).Sigma = record.Unit }},
+	{"excluded relay in the total", "exact", func(r *record.Record) {
+		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
+		getCounter(r, 0, 7).Value += 20 * record.Unit
+	}},
+	{"batch split between rounds", "", func(r *record.Record) {
+		getCounter(r, 0, fixtureBatchCounter).Value -= record.Unit
+		getCounter(r, 1, fixtureBatchCounter).Value += record.Unit
+	}},
+	{"batch event in two rounds", "exact", func(r *record.Record) { getCounter(r, 1, fixtureBatchCounter).Value += record.Unit }},
+	{"batch event lost", "send-counted", func(r *record.Record) { getCounter(r, 0, fixtureBatchCounter).Value -= 4 * record.Unit }},
+
+	{"no noise", "declared-noise", func(r *record.Record) { replaceNoise(r, func(int, int64) int64 { return 0 }) }},
+	{"half the noise variance", "declared-noise", func(r *record.Record) { replaceNoise(r, func(_ int, noise int64) int64 { return noise * 7 / 10 }) }},
+	{"biased noise", "declared-noise", func(r *record.Record) {
+		replaceNoise(r, func(_ int, noise int64) int64 { return noise + fixtureSigma/3 })
+	}},
+	{"two-valued noise", "declared-noise", func(r *record.Record) {
+		replaceNoise(r, func(_ int, noise int64) int64 { return (noise>>63 | 1) * fixtureSigma })
+	}},
+	{"reused noise", "declared-noise", func(r *record.Record) {
+		replaceNoise(r, func(index int, _ int64) int64 { return getNoise(*getCounter(r, 1, index)) })
+	}},
+	{"declared noise below the budget", "enough-noise", func(r *record.Record) {
+		replaceNoise(r, func(index int, noise int64) int64 { getCounter(r, 0, index).Sigma /= 3; return noise / 3 })
+	}},
+	{"too few relays", "enough-noise", func(r *record.Record) {
+		r.Setup.MinIncludedCount = fixtureRelayCount
+		excludeAfterFault(newFault("relay-7", record.Partition, 19, 31))(r)
+	}},
+	{"relay not named", "relays-named", func(r *record.Record) {
+		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
+		r.Results[0].Totals.Excluded = nil
+	}},
+
+	{"killed relay excluded", "", excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))},
+	{"late relay excluded", "", excludeAfterFault(newFault("relay-7", record.Pause, 19, 31))},
+	{"untouched relay excluded", "included", excludeAfterFault(newFault("relay-6", record.Kill, 3, 4))},
+	{"restarted relay excluded", "included", excludeAfterFault(newFault("relay-7", record.Stop, 3, 9))},
+	{"restarted source excluded", "included", excludeAfterFault(newFault("relay-7", record.SourceStop, 3, 9))},
+	{"checkpointed relay excluded", "included", func(r *record.Record) {
+		r.Setup.CheckpointRelays = []string{"relay-7"}
+		excludeAfterFault(newFault("relay-7", record.Kill, 8, 9))(r)
+	}},
+	{"counted event refused", "acknowledged", func(r *record.Record) {
+		r.Refusals = []record.Refusal{{Relay: "relay-1", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
+	}},
+
+	{"round lost to a keeper back in time", "published", abortAfterFault("keeper-1", newFault("keeper-1", record.Kill, 30, 70))},
+	{"round lost to a wiped tally", "published", abortAfterFault("", newFault("tally", record.Wipe, 41, 42))},
+	{"round lost to a late keeper", "", abortAfterFault("keeper-1", newFault("keeper-1", record.Kill, 30, 71))},
+	{"wiped keeper named", "", abortAfterFault("keeper-1 lost its key", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"wrong keeper named", "keeper-named", abortAfterFault("keeper-0 lost its key", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"result without a keeper", "unconfirmed-set", func(r *record.Record) { r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36)) }},
+	{"round never closed", "bounded-wait", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36))
+		withdrawSecondRound(r, "closing", "")
+	}},
+	{"late result", "bounded-wait", func(r *record.Record) { r.Results[0].Time = getTime(55) }},
+
+	{"different result bytes", "one-result", func(r *record.Record) { r.Results[5].Digest = "other" }},
+	{"different totals", "one-result", func(r *record.Record) { r.Results[5].TotalsDigest = "other" }},
+	{"result of an aborted round", "one-outcome", func(r *record.Record) { r.Listings[1].Rounds[0].State = "aborted" }},
+	{"published round reopened", "one-outcome", func(r *record.Record) {
+		r.Listings = append(r.Listings, record.Listing{Collector: "tally", Time: getTime(101)})
+	}},
+	{"result lost", "durable", func(r *record.Record) { r.Results = r.Results[:len(r.Results)-1] }},
+	{"collector silent", "durable", func(r *record.Record) { r.Listings = r.Listings[1:] }},
+	{"verify fails", "verifiable", func(r *record.Record) { r.Commands[0].Error = "exit status 1" }},
+	{"results differs", "verifiable", func(r *record.Record) { r.Commands[1].MatchesTotals = false }},
+	{"key kept after the vote", "erasure", func(r *record.Record) { r.KeyScans[1].Files = r.KeyScans[0].Files }},
+	{"key kept after the expiry", "erasure", func(r *record.Record) { r.KeyScans[1].Files = []string{getKeyFileName(-4)} }},
+	{"keys never found", "erasure", func(r *record.Record) { r.KeyScans[0].Files = nil }},
+	{"recorded failure", "stays-up", func(r *record.Record) { r.Failures = []record.Failure{{Promise: "stays-up"}} }},
+}
+
+func TestVerifyRecordFindsEachBrokenPromise(t *testing.T) {
+	for _, testCase := range editedRecords {
+		t.Run(testCase.name, func(t *testing.T) {
+			input := newValidRecord()
+			testCase.edit(input)
+			report := VerifyRecord(input)
+			hasOtherViolation := slices.ContainsFunc(report.Violations, func(violation record.Failure) bool { return violation.Promise != testCase.promise })
+			if hasOtherViolation || (testCase.promise != "" && len(report.Violations) == 0) {
+				t.Errorf("expected violations of exactly %q, got:\n%s", testCase.promise, report)
+			}
+		})
+	}
+}

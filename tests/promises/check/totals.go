@@ -1,0 +1,154 @@
+package check
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// maxDeviation is in units of sigma. A normal value exceeds it with probability 2e-19.
+const maxDeviation = 9
+
+// allBatchEvents is the value of a batch's bin, in record.Unit, if each event is counted once.
+const allBatchEvents = (1<<(2*record.BatchEventCount) - 1) / 3
+
+// batchState tracks which events of a batch the results have counted.
+type batchState struct {
+	record.Batch
+	countedEvents int64
+}
+
+// checkTotals checks every result against the sources' record, and returns its noise by round ID.
+func (c *checker) checkTotals() map[string]NoiseSummary {
+	batches := c.mergeBatches()
+	summaries := map[string]NoiseSummary{}
+	var previousNoise []float64
+	for _, roundID := range slices.Sorted(maps.Keys(c.totals)) {
+		totals := c.totals[roundID]
+		start, err := time.Parse("20060102T150405Z", roundID)
+		if err != nil || totals.Round != roundID {
+			c.addViolation("exact", "the totals of round %s name round %s", roundID, totals.Round)
+			continue
+		}
+		c.checkRelaySets(totals)
+		if noise, isExact := c.checkCounters(c.newRound(start), totals, batches); isExact {
+			summaries[roundID] = c.checkNoise(totals, noise, previousNoise)
+			previousNoise = noise
+		} else {
+			c.report.WrongTotalCount++
+		}
+	}
+	c.checkBatchesComplete(batches)
+	return summaries
+}
+
+func (c *checker) checkRelaySets(totals *api.Totals) {
+	named := slices.Clone(totals.Included)
+	for _, exclusion := range totals.Excluded {
+		if exclusion.Reason != "" {
+			named = append(named, exclusion.Relay)
+		}
+	}
+	var roster []string
+	for index := range c.Setup.RelayCount {
+		roster = append(roster, record.FormatRelayName(index))
+	}
+	slices.Sort(named)
+	if slices.Sort(roster); !slices.Equal(named, roster) {
+		c.addViolation("relays-named", "round %s includes or excludes with a reason %q, expected each of %q once", totals.Round, named, roster)
+	}
+	if len(totals.Included) < c.Setup.MinIncludedCount {
+		c.addViolation("enough-noise", "round %s includes %d relays, expected at least %d", totals.Round, len(totals.Included), c.Setup.MinIncludedCount)
+	}
+}
+
+// checkCounters returns (value - truth) / sigma for each counter, and whether all are plausible.
+func (c *checker) checkCounters(r round, totals *api.Totals, batches []*batchState) ([]float64, bool) {
+	truth := map[int]int64{}
+	for _, tick := range c.Ticks {
+		if tick.Tick >= r.start.Unix() && tick.Tick < r.end.Unix() && slices.Contains(totals.Included, tick.Relay) {
+			for bin, sum := range tick.Sums {
+				truth[bin] += sum
+			}
+		}
+	}
+	var noise []float64
+	wrongCount := 0
+	for _, counter := range totals.Counters {
+		var expected int64
+		if bin, err := strconv.Atoi(counter.Bin); err == nil && counter.Statistic == record.TickStatistic {
+			expected = truth[bin]
+			delete(truth, bin)
+		} else if err == nil && counter.Statistic == record.BatchStatistic {
+			expected = matchBatch(r, totals, batches, bin, counter.Value)
+		}
+		deviation := float64(counter.Value-expected) / counter.Sigma
+		noise = append(noise, deviation)
+		// The bound on sigma keeps a declared noise from hiding an event.
+		if !(math.Abs(deviation) <= maxDeviation && counter.Sigma < record.Unit/100) {
+			if wrongCount++; wrongCount <= 3 {
+				c.addViolation("exact", "round %s: %s[%s] is %d with sigma %.1f, expected %d", r.id, counter.Statistic, counter.Bin, counter.Value, counter.Sigma, expected)
+			}
+		}
+	}
+	if wrongCount > 3 || len(truth) > 0 {
+		c.addViolation("exact", "round %s has %d wrong counters and lacks %d", r.id, wrongCount, len(truth))
+	}
+	return noise, wrongCount == 0 && len(truth) == 0
+}
+
+// mergeBatches keeps the last entry of each batch. One that never ended gets the latest possible End.
+func (c *checker) mergeBatches() []*batchState {
+	var batches []*batchState
+	for _, batch := range c.Batches {
+		isFinished := !batch.End.IsZero()
+		if !isFinished {
+			batch.End = batch.Begin.Add(record.BatchTimeout)
+		}
+		index := slices.IndexFunc(batches, func(other *batchState) bool { return other.Bin == batch.Bin && other.Begin.Equal(batch.Begin) })
+		if index < 0 {
+			batches = append(batches, &batchState{Batch: batch})
+		} else if isFinished {
+			batches[index].Batch = batch
+		}
+	}
+	return batches
+}
+
+// mayBeInRound allows one second after End, because a relay's welcome can move events to the next tick.
+func (b *batchState) mayBeInRound(r round) bool {
+	return b.Begin.Before(r.end) && !b.End.Add(time.Second).Before(r.start)
+}
+
+// matchBatch returns the truth of a batch bin. Only `kalcount send` knows the tick of each event, so
+// the truth is the subset of the batch that value shows, less the events of earlier results.
+func matchBatch(r round, totals *api.Totals, batches []*batchState, bin int, value int64) int64 {
+	for _, batch := range batches {
+		if batch.Bin == bin && batch.mayBeInRound(r) && slices.Contains(totals.Included, batch.Relay) {
+			events := (value + record.Unit/2) / record.Unit & allBatchEvents &^ batch.countedEvents
+			batch.countedEvents |= events
+			return events * record.Unit
+		}
+	}
+	return 0
+}
+
+// checkBatchesComplete checks the batches whose possible rounds all include their relay.
+func (c *checker) checkBatchesComplete(batches []*batchState) {
+	for _, batch := range batches {
+		isCovered := true
+		firstStart := batch.Begin.Unix() - batch.Begin.Unix()%int64(c.Setup.RoundSeconds)
+		for r := c.newRound(time.Unix(firstStart, 0)); batch.mayBeInRound(r); r = c.newRound(r.end) {
+			isCovered = isCovered && c.totals[r.id] != nil && slices.Contains(c.totals[r.id].Included, batch.Relay)
+		}
+		if isCovered && batch.Succeeded && batch.countedEvents != allBatchEvents {
+			c.addViolation("send-counted", "kalcount send to %s at %s exited 0, but results hold only the events %#x of %#x",
+				batch.Relay, batch.Begin.UTC().Format(time.TimeOnly), batch.countedEvents, allBatchEvents)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package promises
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// permanent is the duration of a fault from which the node never returns.
+const permanent = -1
+
+// saveSnapshot is a brief pause in which the node's disk is copied for a later record.Rollback.
+const saveSnapshot record.Action = "snapshot"
+
+// goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
+const goodbyeTimeout = time.Minute
+
+// fault is a planned record.Fault. offset is in seconds from the start of the first round, and
+// duration in seconds. record.Stop also saves a snapshot, which thus holds the shutdown checkpoint.
+type fault struct {
+	offset   float64
+	node     string
+	action   record.Action
+	duration float64
+}
+
+// getTarget returns what the fault acts on. The faults of one target run one after another.
+func (f fault) getTarget() string {
+	switch f.action {
+	case record.SourceStop, record.SourceCrash, record.Replay:
+		return f.node + " source"
+	case record.Partition, record.DropInbound:
+		return f.node + " link"
+	}
+	return f.node
+}
+
+func (r *run) injectFaults() {
+	faultsByTarget := map[string][]fault{}
+	for _, planned := range r.scenario.faults {
+		faultsByTarget[planned.getTarget()] = append(faultsByTarget[planned.getTarget()], planned)
+	}
+	var group sync.WaitGroup
+	for _, faults := range faultsByTarget {
+		slices.SortFunc(faults, func(a, b fault) int { return cmp.Compare(a.offset, b.offset) })
+		group.Go(func() {
+			for _, planned := range faults {
+				r.injectFault(planned)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (r *run) injectFault(planned fault) {
+	node := r.network.FindNode(planned.node)
+	begin := r.setup.FirstRound.Add(convertSeconds(planned.offset))
+	time.Sleep(time.Until(begin))
+	entry := record.Fault{Node: planned.node, Action: planned.action, Begin: time.Now()}
+	undo, err := r.applyAction(node, &entry)
+	if planned.duration != permanent {
+		time.Sleep(time.Until(begin.Add(convertSeconds(planned.duration))))
+		err = errors.Join(err, undo())
+		entry.End = time.Now()
+	}
+	r.writer.Append(record.Record{Faults: []record.Fault{entry}})
+	if err != nil {
+		r.writer.AppendFailure("stays-up", "%s of %s at %v s: %v", planned.action, planned.node, planned.offset, err)
+	}
+}
+
+// applyAction begins the fault and returns the function that ends it. It sets entry.Action to what
+// the checker must assume.
+func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() error, err error) {
+	restartNode := func() error {
+		if err := node.Start(); err != nil {
+			return err
+		}
+		return node.WaitUntilListening(startupTimeout)
+	}
+	restoreLink := func() error { node.SetLinkMode(harness.LinkUp); return nil }
+	relayIndex := slices.Index(r.network.Relays, node)
+	restartSource := func() error { r.startSource(relayIndex); return nil }
+
+	switch entry.Action {
+	case record.Kill:
+		node.Kill()
+		return restartNode, nil
+	case record.Stop:
+		return restartNode, errors.Join(node.Stop(), node.SaveSnapshot())
+	case record.Wipe:
+		node.Kill()
+		return restartNode, node.Wipe()
+	case record.Rollback:
+		node.Kill()
+		return restartNode, node.RestoreSnapshot()
+	case record.Pause:
+		return node.Resume, node.Pause()
+	case saveSnapshot:
+		entry.Action = record.Pause
+		return node.Resume, errors.Join(node.Pause(), node.SaveSnapshot())
+	case record.Partition:
+		node.SetLinkMode(harness.LinkDown)
+		return restoreLink, nil
+	case record.DropInbound:
+		node.SetLinkMode(harness.LinkOutboundOnly)
+		return restoreLink, nil
+	case record.SourceStop:
+		if !r.sources[relayIndex].Stop(goodbyeTimeout) {
+			entry.Action = record.SourceCrash
+		}
+		return restartSource, nil
+	case record.SourceCrash:
+		r.sources[relayIndex].Crash()
+		return restartSource, nil
+	case record.Replay:
+		r.sources[relayIndex].Replay()
+		return func() error { return nil }, nil
+	}
+	panic("unknown action " + entry.Action)
+}

@@ -1,0 +1,43 @@
+package probe
+
+import (
+	"bytes"
+	"context"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// SendBatches runs `kalcount send` again and again until ctx ends, one run at a time.
+func SendBatches(ctx context.Context, kalcount string, relay Relay, writer *record.Writer) {
+	for ctx.Err() == nil {
+		begin := time.Now()
+		slot := int(begin.UnixNano() / int64(record.BatchInterval) % record.BatchBinsPerRelay)
+		batch := record.Batch{Relay: record.FormatRelayName(relay.Index), Bin: slot*relay.RelayCount + relay.Index, Begin: begin}
+		writer.Append(record.Record{Batches: []record.Batch{batch}})
+		output, err := runSend(ctx, kalcount, relay.Socket, batch.Bin)
+		batch.End, batch.Succeeded, batch.Output = time.Now(), err == nil, string(output)
+		writer.Append(record.Record{Batches: []record.Batch{batch}})
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Until(begin.Add(record.BatchInterval))):
+		}
+	}
+}
+
+func runSend(ctx context.Context, kalcount, socket string, bin int) ([]byte, error) {
+	var lines []byte
+	for index := range record.BatchEventCount {
+		lines = record.AppendEvent(lines, record.BatchStatistic, bin, record.Unit<<(2*index))
+	}
+	ctx, cancel := context.WithTimeout(ctx, record.BatchTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, kalcount, "send", "--socket", socket)
+	command.Stdin = bytes.NewReader(lines)
+	// SIGTERM lets the command say goodbye, so that ending the load does not cost the relay a round.
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = 10 * time.Second
+	return command.CombinedOutput()
+}

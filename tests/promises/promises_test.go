@@ -1,0 +1,83 @@
+// Package promises checks the kalcount binary against its documented promises. See README.md.
+package promises
+
+import (
+	"flag"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/promises/check"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+var (
+	firstSeed        = flag.Uint64("first-seed", 1, "seed of the first random scenario")
+	seedCount        = flag.Uint64("seeds", 2, "number of random scenarios")
+	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
+	concurrency      = flag.Int("concurrency", 16, "scenarios that run at once; each has 12 node processes")
+)
+
+func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
+
+// TestPromises starts its subtests from goroutines instead of with t.Parallel: they mostly wait, so
+// the number of cores should not limit them.
+func TestPromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real rounds for over two minutes")
+	}
+	harness.GetBinaries(t)
+	scenarios := slices.Clone(scriptedScenarios)
+	for index := range *seedCount {
+		scenarios = append(scenarios, generateScenario(*firstSeed+index, *randomRoundCount))
+	}
+	reports := make([]check.Report, len(scenarios))
+	semaphore := make(chan struct{}, *concurrency)
+	var group sync.WaitGroup
+	for index, s := range scenarios {
+		semaphore <- struct{}{}
+		group.Go(func() {
+			defer func() { <-semaphore }()
+			t.Run(s.name, func(t *testing.T) {
+				reports[index] = runScenario(t, s)
+				t.Log(reports[index])
+				if len(reports[index].Violations) > 0 {
+					t.Fail()
+				}
+				checkExpectations(t, s, reports[index])
+			})
+		})
+	}
+	group.Wait()
+
+	var total check.Report
+	for _, report := range reports {
+		total.Rounds = append(total.Rounds, report.Rounds...)
+		total.FaultCount += report.FaultCount
+		total.WrongTotalCount += report.WrongTotalCount
+	}
+	t.Logf("total: rounds=%d published=%d faults=%d wrong_totals=%d", len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount)
+}
+
+func checkExpectations(t *testing.T, s scenario, report check.Report) {
+	for roundIndex, expected := range s.expected {
+		round := report.Rounds[roundIndex]
+		if expected.outcome == check.Either {
+			continue
+		}
+		if isPublished := round.Totals != nil; isPublished != (expected.outcome == check.MustPublish) {
+			t.Errorf("round %d (%s): published is %t, expected outcome %s", roundIndex, round.ID, isPublished, expected.outcome)
+		}
+		for relayIndex := range relayCount {
+			if round.Totals == nil || slices.Contains(expected.undecided, relayIndex) {
+				continue
+			}
+			relay := record.FormatRelayName(relayIndex)
+			if isIncluded := slices.Contains(round.Totals.Included, relay); isIncluded == slices.Contains(expected.excluded, relayIndex) {
+				t.Errorf("round %d (%s): included is %t for %s, expected %t", roundIndex, round.ID, isIncluded, relay, !isIncluded)
+			}
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package record
+
+import (
+	"fmt"
+	"time"
+)
+
+// The layout of the measurement. Every value is a multiple of Unit and user_bound is 1, so sigma is
+// about 50 and one lost or repeated event moves a counter by some 20,000 sigma.
+const (
+	Unit = 1 << 20
+	// TickStatistic sums the events of the tick protocol sources. Bin B belongs to relay B mod RelayCount.
+	TickStatistic = "tick_sum"
+	// BatchStatistic has one bin for each run of `kalcount send`.
+	BatchStatistic = "batch_sum"
+	// BatchEventCount is the number of events in a batch. Event I has the value Unit * 4^I, so the
+	// base-4 digits of the bin tell how often each event was counted.
+	BatchEventCount = 8
+	// BatchInterval separates the starts of one relay's batches.
+	BatchInterval = 3 * time.Second
+	// BatchBinsPerRelay makes a bin recur after 192 s, which must exceed BatchTimeout plus a round.
+	BatchBinsPerRelay = 64
+	// BatchTimeout is the longest run of `kalcount send`.
+	BatchTimeout = 100 * time.Second
+	// ClientAddress is in every event, and must appear in no file or log.
+	ClientAddress = "203.0.113.199"
+
+	// Epsilon is the counters' privacy budget, together with Delta.
+	Epsilon = 0.3
+	// Delta is the budget's failure probability.
+	Delta = 1e-11
+	// MaxColludingFraction leaves room for many dropouts in a small network.
+	MaxColludingFraction = 0.125
+)
+
+// FormatMeasurement returns the measurement file. Its thresholds admit any half of the relays, and
+// it names no role, so that no other threshold applies.
+func FormatMeasurement(relayCount, tickBinsPerRelay int) string {
+	text := fmt.Sprintf(`[privacy]
+epsilon = %v
+delta = %v
+min_included_fraction = 0.5
+max_colluding_fraction = %v
+
+[[distinct]]
+name = "clients"
+event = %q
+field = "client"
+epsilon = 1
+bits = 4096
+expected_total = 1000
+`, Epsilon, Delta, MaxColludingFraction, TickStatistic)
+	const statistic = `
+[[statistic]]
+name = %[1]q
+event = %[1]q
+sum = ["value"]
+user_bound = 1
+group_by = "bin"
+value_ranges = ["0-%[2]d"]
+`
+	return text + fmt.Sprintf(statistic, TickStatistic, relayCount*tickBinsPerRelay-1) +
+		fmt.Sprintf(statistic, BatchStatistic, relayCount*BatchBinsPerRelay-1)
+}
+
+// AppendEvent appends the line of an event that adds value to one bin of statistic.
+func AppendEvent(lines []byte, statistic string, bin int, value int64) []byte {
+	return fmt.Appendf(lines, `{"type":%q,"bin":%d,"value":%d,"client":%q}`+"\n", statistic, bin, value, ClientAddress)
+}
+
+// FormatRelayName returns the name of the relay with the given index.
+func FormatRelayName(index int) string { return fmt.Sprint("relay-", index) }
+
+// ListCollectors returns the names of the tally and the keepers.
+func (s *Setup) ListCollectors() []string {
+	names := []string{"tally"}
+	for index := range s.KeeperCount {
+		names = append(names, fmt.Sprint("keeper-", index))
+	}
+	return names
+}

@@ -1,0 +1,183 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/harness/api"
+	"github.com/kalvane/kalcount/tests/promises/check"
+	"github.com/kalvane/kalcount/tests/promises/probe"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// The network and schedule of every scenario. Times are in seconds.
+const (
+	relayCount     = 8
+	keeperCount    = 3
+	roundSeconds   = 20
+	graceSeconds   = 10
+	timeoutSeconds = 30
+	settleSeconds  = 5
+
+	// mixedRelay has a tick protocol source and `kalcount send`; sendOnlyRelay has only the latter.
+	mixedRelay    = 0
+	sendOnlyRelay = 7
+	// checkpointRelay has checkpoint_interval set.
+	checkpointRelay = 6
+
+	startupTimeout = 2 * time.Minute
+)
+
+func convertSeconds(count float64) time.Duration { return time.Duration(count * float64(time.Second)) }
+
+// run is one scenario in progress.
+type run struct {
+	t        *testing.T
+	scenario scenario
+	network  *harness.Network
+	writer   *record.Writer
+	setup    record.Setup
+	// sources is indexed by relay. Only that relay's source faults access an element during the run.
+	sources [relayCount]*probe.Source
+}
+
+func runScenario(t *testing.T, s scenario) check.Report {
+	r := &run{t: t, scenario: s}
+	r.network = harness.NewNetwork(t, harness.Options{
+		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: true,
+		RoundDuration: convertSeconds(roundSeconds), ReportGrace: convertSeconds(graceSeconds), PublishTimeout: convertSeconds(timeoutSeconds),
+		Measurement: record.FormatMeasurement(relayCount, s.getTickBinsPerRelay()),
+	})
+	recordFile := filepath.Join(r.network.Directory, "record.jsonl")
+	var err error
+	r.writer, err = record.OpenWriter(recordFile)
+	requireNoError(t, err)
+	r.recordRun()
+	r.recordNodeFailures()
+	requireNoError(t, r.writer.Close())
+	input, err := record.ReadFiles(recordFile)
+	requireNoError(t, err)
+	return check.VerifyRecord(input)
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (r *run) recordRun() {
+	requireNoError(r.t, r.network.Relays[checkpointRelay].SetConfigValue("checkpoint_interval", "2s"))
+	requireNoError(r.t, r.network.StartAll())
+	for _, node := range r.network.ListNodes() {
+		requireNoError(r.t, node.WaitUntilListening(startupTimeout))
+	}
+	stopProbes := r.startProbes()
+	defer stopProbes()
+
+	earliestStart := time.Now().Add(convertSeconds(settleSeconds))
+	first, err := r.network.Tally.WaitForRound(startupTimeout, "a future round", func(round api.Round) bool {
+		return round.Start.After(earliestStart)
+	})
+	requireNoError(r.t, err)
+	r.setup = record.Setup{
+		RelayCount: relayCount, KeeperCount: keeperCount, MinIncludedCount: relayCount / 2,
+		CheckpointRelays: []string{record.FormatRelayName(checkpointRelay)},
+		RoundSeconds:     roundSeconds, GraceSeconds: graceSeconds, PublishTimeoutSeconds: timeoutSeconds, SettleSeconds: settleSeconds,
+		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
+	}
+	r.writer.Append(record.Record{Setup: &r.setup})
+	r.injectFaults()
+	r.waitForOutcomes()
+}
+
+// startProbes returns a function that makes the final read and then ends the load.
+func (r *run) startProbes() func() {
+	readerContext, stopReaders := context.WithCancel(context.Background())
+	senderContext, stopSenders := context.WithCancel(context.Background())
+	var readers, senders sync.WaitGroup
+	for _, collector := range r.network.ListCollectors() {
+		reader := &probe.Reader{
+			Collector: collector.Name, URL: collector.URL, KeyDirectory: collector.GetRoundKeyDirectory(),
+			Kalcount: r.network.Binaries.Kalcount, NetworkFile: r.network.GetNetworkFile(), Writer: r.writer,
+		}
+		readers.Go(func() { reader.Run(readerContext) })
+	}
+	for index := range relayCount {
+		if index != sendOnlyRelay {
+			r.startSource(index)
+		}
+		if index == mixedRelay || index == sendOnlyRelay {
+			senders.Go(func() {
+				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index), r.writer)
+			})
+		}
+	}
+	return func() {
+		stopReaders()
+		readers.Wait()
+		stopSenders()
+		senders.Wait()
+		for _, source := range r.sources {
+			if source != nil {
+				source.Crash()
+			}
+		}
+	}
+}
+
+func (r *run) describeRelay(index int) probe.Relay {
+	return probe.Relay{Index: index, RelayCount: relayCount, Socket: r.network.Relays[index].GetEventSocket()}
+}
+
+func (r *run) startSource(index int) {
+	r.sources[index] = probe.StartSource(r.describeRelay(index), r.scenario.getTickBinsPerRelay(), r.writer)
+}
+
+// waitForOutcomes returns once every running collector has closed the scenario's rounds, or a grace
+// period after the last expiry. The checker reports a round that is still open.
+func (r *run) waitForOutcomes() {
+	lastEnd := r.setup.FirstRound.Add(convertSeconds(float64(r.setup.RoundCount * roundSeconds)))
+	time.Sleep(time.Until(lastEnd))
+	limit := lastEnd.Add(convertSeconds(graceSeconds + timeoutSeconds + graceSeconds))
+	_ = harness.WaitUntil(max(time.Until(limit), convertSeconds(graceSeconds)), "all rounds are closed", func() bool {
+		return !slices.ContainsFunc(r.network.ListCollectors(), func(collector *harness.Node) bool {
+			rounds, err := api.FetchRounds(collector.URL)
+			return collector.GetProcessID() != 0 && (err != nil || slices.ContainsFunc(rounds, func(round api.Round) bool {
+				return !round.End.After(lastEnd) && !round.IsClosed()
+			}))
+		})
+	})
+	// Results spread to every collector, and keys are erased, within the settle time.
+	time.Sleep(convertSeconds(settleSeconds + 2))
+}
+
+// recordNodeFailures records each node that exited by itself, and each file, snapshot or log that
+// holds the client address.
+func (r *run) recordNodeFailures() {
+	for _, node := range r.network.ListNodes() {
+		for _, status := range node.ListUnexpectedExits() {
+			r.writer.AppendFailure("stays-up", "%s exited by itself: %s", node.Name, status)
+		}
+	}
+	r.network.KillAll()
+	requireNoError(r.t, filepath.WalkDir(r.network.Directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if bytes.Contains(content, []byte(record.ClientAddress)) {
+			r.writer.AppendFailure("no-raw-events", "%s holds the client address", path)
+		}
+		return err
+	}))
+}
