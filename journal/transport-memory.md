@@ -13,7 +13,7 @@ The first two rows, and the variants further down, were one-line changes in a sc
 | 16 KiB records, reads straight through `crypto/tls`, no budget | 48.7 + 4.7 KB | 384 to 439 us | 820 to 878 MiB |
 | reads stop at record boundaries, idle goroutine waits outside `crypto/tls`, 32 MiB budget | 26.2 + 2.3 KB | 454 to 458 us | 511 to 512 MiB |
 | 1,500-byte records, batched into 32 KiB system calls | 9.8 + 2.3 KB | 543 to 588 us | 328 to 366 MiB |
-| report vectors decoded into pooled buffers (`ReportBorrower`) | 9.8 + 2.3 to 2.6 KB | 217 to 255 us | 192 to 206 MiB |
+| report vectors decoded into pooled buffers | 9.8 + 2.3 to 2.6 KB | 217 to 255 us | 192 to 206 MiB |
 
 A 1,500-byte record fits in the 2 KiB buffer that the handshake has already allocated. It costs 22 bytes per record,
 1.2 KB per report. `TestIdleConnectionRetainsNoLargeBuffer` fails if a Go release changes that buffer's growth. What

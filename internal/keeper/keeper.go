@@ -75,6 +75,9 @@ func (k *Keeper) GetRequestLimit(peer identity.PublicKey) int {
 	return 0
 }
 
+// IsCollector implements node.Server.
+func (k *Keeper) IsCollector(peer identity.PublicKey) bool { return k.ledger.IsCollector(peer) }
+
 // Handle implements node.Server.
 func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	respond(k.answer(peer, request))

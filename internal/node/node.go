@@ -42,8 +42,11 @@ type Machine interface {
 type Server interface {
 	// GetRequestLimit returns the size in bytes of the largest request of peer, or 0 if peer is not listed.
 	GetRequestLimit(peer identity.PublicKey) int
+	// IsCollector reports whether peer is a keeper or tally. Their requests never queue behind those of relays.
+	IsCollector(peer identity.PublicKey) bool
 	// Handle processes the request of an authenticated peer. It may block on storage but never on the network.
 	// It calls respond at most once, possibly after it has returned and while it holds locks; respond must not block.
+	// The vector of a protocol.Report is valid only until Handle returns.
 	Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message))
 }
 

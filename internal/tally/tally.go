@@ -154,6 +154,9 @@ func (t *Tally) GetRequestLimit(peer identity.PublicKey) int {
 	return limit
 }
 
+// IsCollector implements node.Server.
+func (t *Tally) IsCollector(peer identity.PublicKey) bool { return t.ledger.IsCollector(peer) }
+
 // Handle implements node.Server.
 func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	switch request := request.(type) {

@@ -51,7 +51,7 @@ func (c *serverConnection) authenticate() {
 		c.close()
 		return
 	}
-	isCollector := server.isCollector(c.peer)
+	isCollector := server.handler.IsCollector(c.peer)
 	if c.budget = server.relayBudget; isCollector {
 		c.budget, c.handlerSlots = newBudget(collectorBudgetSize), make(chan struct{}, maxCollectorHandlers)
 	}
@@ -120,8 +120,7 @@ func (c *serverConnection) serveRequest(header frameHeader, cost int64) {
 	var request protocol.Message
 	var releaseRequest func()
 	err := c.stream.readPayload(header, func(payload []byte) (err error) {
-		_, isBorrower := c.server.handler.(ReportBorrower)
-		request, releaseRequest, err = decodeRequest(payload, isBorrower)
+		request, releaseRequest, err = decodeRequest(payload)
 		return err
 	})
 	// The call is deferred because node.Runtime.Fail may end the handler's goroutine.

@@ -48,7 +48,9 @@ func (handlerFunc) GetRequestLimit(peer identity.PublicKey) int {
 	return relayRequestLimit
 }
 
-func (handlerFunc) BorrowsReports() {}
+func (f handlerFunc) IsCollector(peer identity.PublicKey) bool {
+	return f.GetRequestLimit(peer) == protocol.MaxCollectorMessageSize
+}
 
 func (f handlerFunc) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	f(peer, request, respond)

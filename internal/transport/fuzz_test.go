@@ -41,7 +41,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	f.Add(protocol.EncodeMessage(report))
 	f.Add(protocol.EncodeMessage(&protocol.StatusRequest{Token: 1}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		request, release, err := decodeRequest(payload, true)
+		request, release, err := decodeRequest(payload)
 		expected, expectedErr := protocol.DecodeMessage(payload)
 		if err != nil {
 			if expectedErr == nil && bytes.Equal(protocol.EncodeMessage(expected), payload) {

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -67,20 +66,6 @@ func computeLimits() limits {
 		relayBudgetSize:        32 << 20,
 		stallInterval:          3 * time.Second,
 	}
-}
-
-// CollectorSet is implemented by a node.Server that gives collectors less than the largest request limit.
-type CollectorSet interface {
-	// IsCollector reports whether peer is a keeper or tally.
-	IsCollector(peer identity.PublicKey) bool
-}
-
-// isCollector reports whether peer is exempt from the limits that relays share.
-func (s *Server) isCollector(peer identity.PublicKey) bool {
-	if collectors, found := s.handler.(CollectorSet); found {
-		return collectors.IsCollector(peer)
-	}
-	return s.handler.GetRequestLimit(peer) >= protocol.MaxCollectorMessageSize
 }
 
 // budget is a number of bytes that frames reserve in order of arrival.

@@ -8,15 +8,6 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// ReportBorrower is implemented by a node.Server that never uses the vector of a protocol.Report after Handle has
-// returned. The server then reuses that memory, which halves its CPU time per report and nearly halves its peak
-// memory. Reuse is off by default because it would corrupt a report that a handler keeps or handles later; a tally
-// should turn it on. See journal/transport-memory.md.
-type ReportBorrower interface {
-	// BorrowsReports is a marker and is never called.
-	BorrowsReports()
-}
-
 var getReportKind = sync.OnceValue(func() byte { return protocol.EncodeMessage(&protocol.Report{})[0] })
 
 // pooledBytes is a byte string that is decoded into a pooled, word-aligned buffer.
@@ -29,10 +20,9 @@ func (p *pooledBytes) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// decodeRequest is protocol.DecodeMessage. If poolsVector is set, the vector of a report is valid only until
-// release is called.
-func decodeRequest(payload []byte, poolsVector bool) (request protocol.Message, release func(), err error) {
-	if !poolsVector || len(payload) == 0 || payload[0] != getReportKind() {
+// decodeRequest is protocol.DecodeMessage, except that the vector of a report is valid only until release is called.
+func decodeRequest(payload []byte) (request protocol.Message, release func(), err error) {
+	if len(payload) == 0 || payload[0] != getReportKind() {
 		request, err = protocol.DecodeMessage(payload)
 		return request, func() {}, err
 	}

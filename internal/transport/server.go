@@ -24,9 +24,6 @@ const (
 
 // Server authenticates peers and passes their requests to a node.Server.
 //
-// Collectors share no queue with relays. They are the peers that the handler names as a CollectorSet or, if it is
-// none, those whose request limit is protocol.MaxCollectorMessageSize.
-//
 // A response to a relay is encoded after respond has returned, so the handler must not modify it afterwards.
 type Server struct {
 	handler   node.Server

@@ -1,6 +1,7 @@
 package failpoint
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -100,6 +101,11 @@ type server struct {
 }
 
 func (s *server) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+	// A report that may be held or replayed outlives this call, and its vector does not.
+	injector := s.owner.injector
+	if report, isReport := request.(*protocol.Report); isReport && (injector.spec.KeepsRequests || len(injector.conditions.Load().Holds) > 0) {
+		request = &protocol.Report{Round: report.Round, Enrollment: report.Enrollment, Vector: bytes.Clone(report.Vector), Signature: report.Signature}
+	}
 	s.owner.injector.passHolds(s.owner, request, func() {
 		if s.owner.injector.spec.KeepsRequests {
 			s.owner.history.addReceived(request, func() { s.Server.Handle(peer, request, func(protocol.Message) {}) })
