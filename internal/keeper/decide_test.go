@@ -1,0 +1,156 @@
+package keeper_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const allKeepers protocol.KeeperSet = 0b111
+
+func TestKeeperChecksProposal(t *testing.T) {
+	for name, test := range map[string]struct {
+		build func(*fixture) *protocol.Proposal
+		cause string
+	}{
+		"all relays":         {func(f *fixture) *protocol.Proposal { return f.buildProposal() }, ""},
+		"smallest valid set": {func(f *fixture) *protocol.Proposal { return f.buildProposal(7) }, ""},
+		"too few relays":     {func(f *fixture) *protocol.Proposal { return f.buildProposal(6, 7) }, "6 of 8 relays"},
+		"too few exits":      {func(f *fixture) *protocol.Proposal { return f.buildProposal(0) }, "3 of 4 exit relays"},
+		"truncated roster":   {func(f *fixture) *protocol.Proposal { return f.BuildProposal(f.round, f.contributions[:1]) }, "covers 1 relays"},
+		"one enrollment for every relay": {func(f *fixture) *protocol.Proposal {
+			return f.BuildProposal(f.round, slices.Repeat(f.contributions[:1], nodetest.RelayCount))
+		}, "enrollment of relay 0 for relay 1"},
+		"second enrollment of another relay": {func(f *fixture) *protocol.Proposal {
+			f.contributions[1] = nodetest.BuildContribution(f.t, f.round, 7, 1)
+			f.requireTag(f.contributions[1].Enrollment, "")
+			return f.buildProposal()
+		}, "enrollment of relay 7 for relay 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForKeepers(t, func(t *testing.T, f *fixture) {
+				nodetest.RequireRefusal(t, f.sendEvidence(f.buildEvidence(test.build(f), allKeepers)), test.cause)
+				if f.hasVoted() != (test.cause == "") || f.hasVoted() != (f.countRoundKeys() == 0) {
+					t.Errorf("hasVoted is %t with %d round keys", f.hasVoted(), f.countRoundKeys())
+				}
+			})
+		})
+	}
+}
+
+func TestKeeperReleasesOneSetOnly(t *testing.T) {
+	for name, interrupt := range map[string]func(f *fixture, keysBeforeVote *nodetest.RoundKeys){
+		"same run": func(*fixture, *nodetest.RoundKeys) {},
+		"restart":  func(f *fixture, _ *nodetest.RoundKeys) { f.restartKeeper() },
+		"crash between ballot and erasure": func(f *fixture, keysBeforeVote *nodetest.RoundKeys) {
+			f.RoundKeys[f.index] = keysBeforeVote
+			f.restartKeeper()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForKeepers(t, func(t *testing.T, f *fixture) {
+				first, second, keys := f.buildProposal(), f.buildProposal(7), f.RoundKeys[f.index].Clone()
+				expected := f.SumMasks(t, f.round, f.index, first.ListEnrollments())
+				f.sendProposal(first, allKeepers)
+				interrupt(f, keys)
+				for _, proposal := range []*protocol.Proposal{second, first} {
+					response := f.sendProposal(proposal, allKeepers)
+					if response.Outline.Proposal != first.Digest() || response.Release == nil || !bytes.Equal(response.Release.MaskSum, expected) {
+						t.Fatalf("answer has proposal %s, expected %s with its release", response.Outline.Proposal, first.Digest())
+					}
+					nodetest.RequireNoError(t, f.round.VerifyRelease(f.index, first.Digest(), response.Release))
+				}
+				if count := f.countRoundKeys(); count != 0 {
+					t.Errorf("keeper holds %d round keys after its vote", count)
+				}
+			})
+		})
+	}
+}
+
+func TestKeeperIssuesNoRoundKeyAfterEarlyVote(t *testing.T) {
+	f := newEnrolledFixture(t, 0)
+	f.runtime.SetTime(roundID.Time().Add(-time.Second))
+	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
+	f.sendProposal(f.buildProposal(), allKeepers)
+	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "already has a vote")
+}
+
+func TestKeeperVotesAfterKeeperZero(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	if f.sendProposal(f.buildProposal(), 0b100); f.hasVoted() {
+		t.Fatal("keeper 1 voted without the vote of keeper 0")
+	}
+	if f.sendProposal(f.buildProposal(), 0b001); !f.hasVoted() {
+		t.Fatal("keeper 1 did not vote after keeper 0")
+	}
+}
+
+func TestKeeperReleasesOnlyWithCertificate(t *testing.T) {
+	runForKeepers(t, func(t *testing.T, f *fixture) {
+		proposal := f.buildProposal()
+		forged := f.buildEvidence(proposal, allKeepers)
+		forged.Votes[2] = f.round.SignVote(f.GetKeeperKey(2), f.buildProposal(7).Digest())
+		for _, evidence := range []protocol.Evidence{f.buildEvidence(proposal, 0b011), forged} {
+			if response := nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendEvidence(evidence)); response.Release != nil || !f.hasVoted() {
+				t.Fatalf("hasVoted is %t and release is %v without the vote of keeper 2", f.hasVoted(), response.Release)
+			}
+		}
+		f.restartKeeper()
+		if f.sendProposal(proposal, allKeepers).Release == nil {
+			t.Fatal("keeper did not release with the certificate")
+		}
+	})
+}
+
+func TestKeeperNeverBothAbortsAndReleases(t *testing.T) {
+	sendAbort := func(f *fixture) {
+		f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, 0b100)})
+	}
+	expire := func(f *fixture) {
+		f.runtime.SetTime(f.round.Times.ExpiryTime())
+		f.synchronize()
+	}
+	for name, test := range map[string]struct {
+		voters    protocol.KeeperSet
+		interrupt func(*fixture)
+		isAborted bool
+	}{
+		"abort before the vote":       {0, sendAbort, true},
+		"abort after the vote":        {0b011, sendAbort, true},
+		"abort after the certificate": {allKeepers, sendAbort, false},
+		"expiry before the vote":      {0, expire, true},
+		"expiry after the vote":       {0b011, expire, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForKeepers(t, func(t *testing.T, f *fixture) {
+				if test.voters != 0 {
+					f.sendProposal(f.buildProposal(), test.voters)
+				}
+				test.interrupt(f)
+				for range 2 {
+					response := f.sendProposal(f.buildProposal(), allKeepers)
+					if response.Outline.Aborts.Has(f.index) != test.isAborted || (response.Release == nil) != test.isAborted || f.countRoundKeys() != 0 {
+						t.Fatalf("aborts are %03b, release is %v, round key count is %d", response.Outline.Aborts, response.Release, f.countRoundKeys())
+					}
+					f.restartKeeper()
+				}
+			})
+		})
+	}
+}
+
+func TestKeeperVotesOnlyAfterCatchUp(t *testing.T) {
+	f := newEnrolledFixture(t, 0)
+	expected := f.SumMasks(t, f.round, 0, f.buildProposal(7).ListEnrollments())
+	f.startKeeper(f.runtime.Now())
+	nodetest.RequireRefusal(t, f.sendEvidence(f.buildEvidence(f.buildProposal(7), 0)), "catching up")
+	f.synchronize()
+	if release := f.sendProposal(f.buildProposal(7), allKeepers).Release; release == nil || !bytes.Equal(release.MaskSum, expected) {
+		t.Error("the release after a restart differs from the sum before it")
+	}
+}

@@ -1,0 +1,115 @@
+package mask_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+var shape = vector.Shape{CounterCount: 5, SketchWordCount: 3}
+
+func newRoundKey(t *testing.T, secret byte) mask.RoundKey {
+	key, err := mask.NewRoundKey([32]byte{secret})
+	nodetest.RequireNoError(t, err)
+	return key
+}
+
+func TestDecapsulateConfirmsContext(t *testing.T) {
+	key := newRoundKey(t, 1)
+	encapsulation, expected, err := mask.Encapsulate(key.Public(), mask.Context{}, 0)
+	nodetest.RequireNoError(t, err)
+	flipByte := func(index int) []byte {
+		changed := bytes.Clone(encapsulation)
+		changed[index] ^= 1
+		return changed
+	}
+	for name, test := range map[string]struct {
+		key           mask.RoundKey
+		encapsulation []byte
+		context       mask.Context
+		keeperIndex   int
+	}{
+		"unchanged":        {key, encapsulation, mask.Context{}, 0},
+		"round key":        {newRoundKey(t, 2), encapsulation, mask.Context{}, 0},
+		"descriptor":       {key, encapsulation, mask.Context{Descriptor: codec.Digest{1}}, 0},
+		"relay":            {key, encapsulation, mask.Context{Relay: [32]byte{1}}, 0},
+		"preceding layers": {key, encapsulation, mask.Context{Preceding: codec.Digest{1}}, 0},
+		"keeper index":     {key, encapsulation, mask.Context{}, 1},
+		"ciphertext":       {key, flipByte(0), mask.Context{}, 0},
+		"tag":              {key, flipByte(mask.EncapsulationSize - 1), mask.Context{}, 0},
+		"length":           {key, encapsulation[:100], mask.Context{}, 0},
+	} {
+		seed, err := test.key.Decapsulate(test.encapsulation, test.context, test.keeperIndex)
+		if isAccepted := name == "unchanged"; (err == nil) != isAccepted || (seed == expected) != isAccepted {
+			t.Errorf("%s: Decapsulate returned seed %x and error %v", name, seed, err)
+		}
+	}
+}
+
+func TestExpandIsAESCounterMode(t *testing.T) {
+	output := vector.New(vector.Shape{})
+	output.Bytes()[0] = 1
+	new(mask.Seed).Expand(output)
+	// AES-256 of the zero block under the zero key.
+	if actual := hex.EncodeToString(output.Bytes()); actual != "dc95c078a2408989ad48a21492842087" {
+		t.Errorf("key stream is %s", actual)
+	}
+}
+
+func TestCreateLayerClearsOutputOnError(t *testing.T) {
+	output := vector.New(shape)
+	request := &mask.LayerRequest{RoundKeys: [][]byte{newRoundKey(t, 1).Public(), bytes.Repeat([]byte{0xff}, mask.PublicKeySize)}, Shape: shape}
+	_, err := mask.CreateLayer(request, [32]byte{}, output)
+	if nodetest.RequireError(t, err, "keeper 1"); !bytes.Equal(output.Bytes(), vector.New(shape).Bytes()) {
+		t.Error("output holds a partial mask")
+	}
+}
+
+func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
+	// Both the parts and the excluded seeds are numerous enough to be split between goroutines.
+	const partCount = 40
+	key, scope := newRoundKey(t, 1), mask.Scope{Shape: shape}
+	parts, masks := make([]mask.Part, partCount), make([]vector.Vector, partCount)
+	for index := range parts {
+		parts[index].Enrollment, masks[index] = codec.Digest{byte(index)}, vector.New(shape)
+		for layerIndex := range 1 + index%2 {
+			context, layer := mask.Context{Preceding: codec.Digest{byte(layerIndex)}}, vector.New(shape)
+			encapsulation, err := mask.CreateLayer(&mask.LayerRequest{Context: context, RoundKeys: [][]byte{key.Public()}, Shape: shape}, [32]byte{}, layer)
+			nodetest.RequireNoError(t, err)
+			masks[index].Add(layer)
+			parts[index].Contexts, parts[index].Encapsulations = append(parts[index].Contexts, context), append(parts[index].Encapsulations, encapsulation...)
+		}
+	}
+	accumulator := mask.NewAccumulator(key)
+	for index, tag := range accumulator.Add(scope, slices.Repeat(parts, 2)) {
+		if tag != (mask.Tag{Residue: masks[index%partCount].ComputeResidue()}) {
+			t.Fatalf("tag %d is %+v, expected the residue of its masks", index, tag)
+		}
+	}
+	malformed := []mask.Part{{Enrollment: codec.Digest{100}}, {Enrollment: codec.Digest{101}, Contexts: make([]mask.Context, 2), Encapsulations: slices.Repeat(parts[0].Encapsulations, 3)},
+		{Enrollment: codec.Digest{102}, Contexts: parts[1].Contexts, Encapsulations: slices.Repeat(parts[0].Encapsulations, 2)}}
+	for index, tag := range accumulator.Add(scope, malformed) {
+		if sum := accumulator.Sum(scope, []codec.Digest{{}, malformed[index].Enrollment}); tag.Refusal == "" || len(sum.Missing) != 1 || sum.Vector != nil {
+			t.Errorf("malformed part %d has tag %+v and sum %+v", index, tag, sum)
+		}
+	}
+	for _, includedCount := range []int{0, 1, partCount - 1, partCount} {
+		expected, enrollments := vector.New(shape), []codec.Digest{}
+		for index := range includedCount {
+			expected.Add(masks[index])
+			enrollments = append(enrollments, parts[index].Enrollment, parts[index].Enrollment)
+		}
+		if sum := accumulator.Sum(scope, enrollments); !bytes.Equal(sum.Vector, expected.Bytes()) {
+			t.Errorf("the sum over %d parts is wrong", includedCount)
+		}
+	}
+	if scope.Descriptor[0]++; len(accumulator.Sum(scope, []codec.Digest{{}}).Missing) != 1 {
+		t.Error("a part counts in the scope of another descriptor")
+	}
+}

@@ -1,0 +1,68 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+func TestVoteIsBoundToItsContext(t *testing.T) {
+	builder := protocoltest.NewBuilder("test", 2, 0)
+	key, scope, subject := builder.Keys[builder.Chain[0].Keepers[0].PublicKey], protocol.NewScope(builder.Chain, 60), codec.Digest{1}
+	nodetest.RequireNoError(t, scope.VerifyVote(0, subject, scope.SignVote(key, subject)))
+	for name, signature := range map[string]protocol.Signature{
+		"purpose": scope.SignReceipt(key, subject),
+		"subject": scope.SignVote(key, codec.Digest{2}),
+		"round":   protocol.NewScope(builder.Chain, 120).SignVote(key, subject),
+		"network": protocol.NewScope(protocoltest.NewBuilder("other", 2, 0).Chain, 60).SignVote(key, subject),
+	} {
+		if scope.VerifyVote(0, subject, signature) == nil {
+			t.Errorf("a signature for another %s verifies", name)
+		}
+	}
+	nodetest.RequireError(t, scope.VerifyVote(1, subject, scope.SignVote(key, subject)), "keeper-1")
+	nodetest.RequireError(t, scope.VerifyVote(2, subject, nil), "has 2 keepers")
+}
+
+func TestLineageDetectsOutdatedCheckpoint(t *testing.T) {
+	resume := func(epoch int64, earlier ...protocol.Downtime) protocol.Lineage {
+		return protocol.Lineage{Epoch: epoch, Downtimes: earlier}
+	}
+	candidate := resume(30, protocol.Downtime{From: 10, To: 30})
+	for name, test := range map[string]struct {
+		known      protocol.Lineage
+		isOutdated bool
+	}{
+		"run of the checkpoint":        {resume(10), false},
+		"same run":                     {candidate, false},
+		"later run":                    {resume(40, protocol.Downtime{From: 10, To: 30}, protocol.Downtime{From: 30, To: 40}), false},
+		"run during the downtime":      {resume(20), true},
+		"other resumption, later time": {resume(50, protocol.Downtime{From: 10, To: 50}), true},
+	} {
+		if err := protocol.CheckLineage(candidate, []protocol.Lineage{test.known}); (err != nil) != test.isOutdated {
+			t.Errorf("%s: CheckLineage returned %v", name, err)
+		}
+	}
+}
+
+func TestTimesOverlap(t *testing.T) {
+	times := protocol.Times{ID: 60, End: 120}
+	for other, expected := range map[protocol.Times]bool{
+		{ID: 0, End: 60}: false, {ID: 0, End: 61}: true, {ID: 60, End: 90}: false, {ID: 90, End: 100}: true, {ID: 120, End: 180}: false,
+	} {
+		if times.Overlaps(other) != expected || other.Overlaps(times) != expected {
+			t.Errorf("Overlaps of %+v is not %t in both directions", other, expected)
+		}
+	}
+}
+
+func TestParseRoundID(t *testing.T) {
+	for text, expected := range map[string]protocol.RoundID{"19700101T000100Z": 60, "19700101T000100.5Z": 0, "19700230T000000Z": 0, "../60": 0} {
+		if id, err := protocol.ParseRoundID(text); id != expected || (err != nil) != (expected == 0) {
+			t.Errorf("ParseRoundID(%q) returned %d and %v", text, id, err)
+		}
+	}
+}
