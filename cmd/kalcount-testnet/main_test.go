@@ -1,0 +1,144 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/testnet"
+	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/internal/testnet/oracle"
+)
+
+func TestMain(m *testing.M) {
+	testnet.RunChildIfRequested()
+	os.Exit(m.Run())
+}
+
+func executeCommand(ctx context.Context, arguments ...string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(&output)
+	err := root.ExecuteContext(ctx)
+	return output.String(), err
+}
+
+func readSummary(t *testing.T, directory string) (summary oracle.Summary) {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(directory, "summary.json"))
+	if err = errors.Join(err, json.Unmarshal(data, &summary)); err != nil {
+		t.Fatal(err)
+	}
+	return summary
+}
+
+func TestInitWritesLoadableNetwork(t *testing.T) {
+	directory := t.TempDir()
+	arguments := []string{"init", "--dir", directory, "--relays", "8", "--keepers", "2", "--base-port", "20000", "--round-duration", "6s"}
+	if _, err := executeCommand(t.Context(), arguments...); err != nil {
+		t.Fatal(err)
+	}
+	for name, httpListen := range map[string]string{"tally": "127.0.0.1:20000", "keeper-1": "127.0.0.1:20002", "relay-7": ""} {
+		cfg, err := config.Load(filepath.Join(directory, name, "config.toml"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		settings, err := cfg.LoadSettings()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if cfg.HTTPListen != httpListen || len(settings.Chain[0].Keepers) != 2 {
+			t.Errorf("%s has http_listen %q and %d keepers, expected %q and 2", name, cfg.HTTPListen, len(settings.Chain[0].Keepers), httpListen)
+		}
+		if name == "tally" && (settings.Measurements[0].Content.Schedule.RoundDuration != 6*time.Second || len(settings.Rosters[0].Content.Relays) != 8) {
+			t.Error("the measurement or the roster does not follow the flags")
+		}
+	}
+	if _, err := executeCommand(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), "already holds a network") {
+		t.Errorf("second init: error is %v, expected a refusal", err)
+	}
+	if _, err := executeCommand(t.Context(), "init", "--dir", t.TempDir(), "--relays", "2"); err == nil || !strings.Contains(err.Error(), "too small") {
+		t.Errorf("init with 2 relays: error is %v, expected a refusal", err)
+	}
+}
+
+func TestRunExcludesExactlyTheKilledRelay(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	output, err := executeCommand(t.Context(), "run", "--workload", "testdata/small.toml", "--output-dir", directory)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	checkSmallSummary(t, directory)
+	if !strings.Contains(output, "guard_clients") {
+		t.Errorf("the output lacks the answers:\n%s", output)
+	}
+}
+
+func checkSmallSummary(t *testing.T, directory string) {
+	t.Helper()
+	round := readSummary(t, directory).Rounds[0]
+	if round.State != "published" || !*round.Exact || !slices.Equal(round.Excluded, []string{"relay-2"}) || round.EventCount == 0 {
+		t.Errorf("round is %+v, expected an exact result without relay-2", round)
+	}
+	if sum := *round.EnrollSeconds + *round.ReportSeconds + *round.FinalizeSeconds; math.Abs(*round.TurnaroundSeconds-sum) > 1e-9 {
+		t.Errorf("turnaround is %v, expected %v", *round.TurnaroundSeconds, sum)
+	}
+}
+
+func TestRunFailsIfAnExpectationDoesNotHold(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, err := executeCommand(t.Context(), "run", "--workload", "testdata/wiped-keeper.toml", "--output-dir", directory)
+	summary := readSummary(t, directory)
+	if !errors.Is(err, testnet.ErrViolated) || len(summary.Violations) != 1 || !strings.Contains(summary.Violations[0], "keeper-1") {
+		t.Errorf("error is %v, expected one violation that names keeper-1", err)
+	}
+	if round := summary.Rounds[0]; round.State != "aborted" || round.TurnaroundSeconds != nil {
+		t.Errorf("round is %+v, expected an aborted one without turnaround", round)
+	}
+}
+
+func TestHostsRunWithoutAControlChannel(t *testing.T) {
+	t.Parallel()
+	basePort, reservation, err := layout.ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reservation.Close()
+	directory, start := t.TempDir(), strconv.FormatInt(time.Now().Unix()+10, 10)
+	checkArguments := []string{"check", "--workload", "testdata/small.toml", "--output-dir", directory}
+	var group sync.WaitGroup
+	for index := range 2 {
+		hostDirectory := filepath.Join(directory, fmt.Sprint("host-", index))
+		checkArguments = append(checkArguments, filepath.Join(hostDirectory, "record.json"))
+		group.Go(func() {
+			output, err := executeCommand(t.Context(), "host", "--workload", "testdata/small.toml", "--output-dir", hostDirectory,
+				"--hosts", "127.0.0.1,127.0.0.1", "--index", strconv.Itoa(index), "--base-port", strconv.Itoa(basePort), "--start", start)
+			if err != nil {
+				t.Errorf("host %d: %v\n%s", index, err, output)
+			}
+		})
+	}
+	group.Wait()
+	if _, err := executeCommand(t.Context(), checkArguments...); err != nil {
+		t.Fatal(err)
+	}
+	checkSmallSummary(t, directory)
+	if _, err := executeCommand(t.Context(), checkArguments[:len(checkArguments)-1]...); err == nil {
+		t.Error("check accepted the record of one host out of two")
+	}
+}

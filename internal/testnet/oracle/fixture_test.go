@@ -1,0 +1,107 @@
+package oracle
+
+import (
+	"math/bits"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/sketch"
+	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+const (
+	fixtureRound = protocol.RoundID(1_800_000_000)
+	// departedRelay is killed in the round.
+	departedRelay   = 3
+	fixtureWorkload = `round_duration = "10s"
+report_grace = "2s"
+publish_timeout = "5s"
+network = { relays = 10 }
+traffic = { events_per_round = 20_000 }
+faults = [{ round = 1, phase = "counting", offset = "2s", target = "relay", indexes = [3], action = "kill" }]`
+)
+
+// fixture holds the parts of a round, from which a test assembles right and wrong totals. The totals skip
+// verification, so that only the oracle can reject them.
+type fixture struct {
+	oracle *oracle
+	round  *protocol.Round
+	relays *roster.Roster
+	// Each relay's report is the sum of its counts, noise and masks.
+	counts, noise, masks []vector.Vector
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Helper()
+	plan, err := workload.Parse("w.toml", []byte(fixtureWorkload))
+	if err != nil {
+		t.Fatal(err)
+	}
+	observed := &record.Record{
+		Workload: codec.HashBytes(plan.Text), FirstRound: fixtureRound,
+		Faults: []record.FaultSpan{{Began: fixtureRound.Time().Add(2 * time.Second)}},
+	}
+	f := &fixture{oracle: newOracle(plan, observed), relays: &roster.Roster{Relays: plan.Relays}}
+	m := plan.Measurement
+	f.round = &protocol.Round{Scope: protocol.Scope{ID: fixtureRound}, Shape: vector.Shape{CounterCount: m.CounterCount(), SketchWordCount: m.SketchWordCount()}}
+	f.round.Measurement, f.round.Sketches = *m, []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}
+	if f.round.Noise, err = privacy.Calibrate(m, f.relays); err != nil {
+		t.Fatal(err)
+	}
+	for index := range plan.Relays {
+		key := identity.NewPrivateKey([32]byte{byte(index)}).Public()
+		plan.Relays[index].PublicKey = key
+		segment := record.Segment{Relay: index, Round: 1, End: f.oracle.model.CountEvents(index), Filed: fixtureRound}
+		f.oracle.segments[fixtureRound] = append(f.oracle.segments[fixtureRound], segment)
+
+		counts, noise, masks := vector.New(f.round.Shape), vector.New(f.round.Shape), vector.New(f.round.Shape)
+		copy(counts.Counters(), f.oracle.countSegments([]record.Segment{segment}).counters)
+		f.round.Noise.AddSlice(workload.DeriveNoiseSeed(plan.Seed, int64(fixtureRound), key), m, noise.Counters(), noise.Sketch())
+		(&mask.Seed{byte(index)}).Expand(masks)
+		f.counts, f.noise, f.masks = append(f.counts, counts), append(f.noise, noise), append(f.masks, masks)
+	}
+	return f
+}
+
+// buildResult returns the result without departedRelay, after damage has changed its unmasked total.
+func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result {
+	result := &protocol.Result{Roster: f.relays, Proposal: new(protocol.Proposal)}
+	total := vector.New(f.round.Shape)
+	for index := range f.relays.Relays {
+		inclusion := protocol.NoReport
+		if index != departedRelay {
+			inclusion = protocol.Included
+			result.Totals.IncludedCount++
+			result.Proposal.Enrollments = append(result.Proposal.Enrollments, make([]byte, len(codec.Digest{}))...)
+			total.Add(f.counts[index])
+			total.Add(f.noise[index])
+		}
+		result.Proposal.Inclusions = append(result.Proposal.Inclusions, inclusion)
+	}
+	damage(total)
+	for _, counter := range total.Counters()[:f.round.Shape.CounterCount] {
+		result.Totals.Counters = append(result.Totals.Counters, int64(counter))
+	}
+	result.Totals.SketchOneCounts = []int{countOneBits(total.Sketch()[:f.round.Shape.SketchWordCount])}
+	return result
+}
+
+func countOneBits(words []uint64) (count int) {
+	for _, word := range words {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+func (f *fixture) getTimes() roundTimes {
+	getTime := func(seconds time.Duration) time.Time { return fixtureRound.Time().Add(seconds * time.Second) }
+	return roundTimes{enroll: getTime(-5), start: getTime(0), end: getTime(10), deadline: getTime(12), closed: getTime(13)}
+}

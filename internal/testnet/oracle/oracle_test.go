@@ -1,0 +1,121 @@
+package oracle
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// requireViolation requires a violation that contains expected, or none if expected is empty.
+func requireViolation(t *testing.T, violations []string, expected string) {
+	t.Helper()
+	if (len(violations) == 0) != (expected == "") || !strings.Contains(strings.Join(violations, "\n"), expected) {
+		t.Errorf("violations are %q, expected %q", violations, expected)
+	}
+}
+
+func TestOracleCatchesWrongTotals(t *testing.T) {
+	f := newFixture(t)
+	for _, test := range []struct {
+		name, expected string
+		isExact        bool
+		damage         func(total vector.Vector)
+	}{
+		{"correct total", "", true, func(vector.Vector) {}},
+		{"report added twice", "counters are wrong", false, func(total vector.Vector) {
+			total.Add(f.counts[9])
+			total.Add(f.noise[9])
+			total.Add(f.masks[9])
+		}},
+		{"report added twice with its masks removed twice", "counters are wrong", false, func(total vector.Vector) {
+			total.Add(f.counts[9])
+			total.Add(f.noise[9])
+		}},
+		{"mask of a departed relay left in a sum", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.masks[departedRelay]) }},
+		{"missing noise slice", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.noise[0]) }},
+		{"one event too many", "exit_circuits", false, func(total vector.Vector) { total.Counters()[0]++ }},
+		{"sketch without noise", "guard_clients", true, func(total vector.Vector) { clear(total.Sketch()) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var summary RoundSummary
+			f.oracle.violations = nil
+			f.oracle.checkTotals(&summary, f.round, f.buildResult(test.damage))
+			requireViolation(t, f.oracle.violations, test.expected)
+			if *summary.Exact != test.isExact {
+				t.Errorf("exact is %t, expected %t", *summary.Exact, test.isExact)
+			}
+		})
+	}
+}
+
+func TestOracleCatchesWrongSets(t *testing.T) {
+	f := newFixture(t)
+	for expected, change := range map[string]func([]protocol.Inclusion){
+		"": func([]protocol.Inclusion) {},
+		`no fault explains it: ["relay-5: no_report"]`: func(inclusions []protocol.Inclusion) { inclusions[5] = protocol.NoReport },
+		`cannot account for the round: ["relay-3"]`:    func(inclusions []protocol.Inclusion) { inclusions[departedRelay] = protocol.Included },
+	} {
+		inclusions := f.buildResult(func(vector.Vector) {}).Proposal.Inclusions
+		change(inclusions)
+		f.oracle.violations = nil
+		f.oracle.checkInclusions(new(RoundSummary), f.getTimes(), inclusions, nil)
+		requireViolation(t, f.oracle.violations, expected)
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	const never = 1000
+	f := newFixture(t)
+	times := f.getTimes()
+	for _, test := range []struct {
+		action         workload.Action
+		began, ended   time.Duration // In seconds from the start.
+		hasCheckpoints bool
+		expected       verdict
+	}{
+		{workload.Kill, 2, 3, false, mustBeExcluded},
+		{workload.Kill, 2, 3, true, mayBeIncluded},
+		{workload.Kill, 2, never, true, mustBeExcluded},
+		{workload.Kill, -20, never, false, mustBeExcluded},
+		{workload.Kill, -4, -2, false, mustBeIncluded},
+		{workload.Kill, 14, never, false, mustBeIncluded},
+		{workload.Wipe, 2, 3, true, mustBeExcluded},
+		{workload.Stop, 2, 9, false, mustBeIncluded},
+		{workload.Stop, 2, 12, false, mayBeIncluded},
+		{workload.Pause, 2, 9, false, mustBeIncluded},
+		{workload.Partition, 2, never, false, mustBeExcluded},
+		{workload.Replay, 2, 2, false, mustBeIncluded},
+		{workload.DiskFull, 2, 3, false, mayBeIncluded},
+	} {
+		f.oracle.plan.Faults[0].Action = test.action
+		f.oracle.plan.Network.CheckpointInterval.Duration = 0
+		if test.hasCheckpoints {
+			f.oracle.plan.Network.CheckpointInterval.Duration = time.Second
+		}
+		f.oracle.record.Faults[0] = record.FaultSpan{Began: times.start.Add(test.began * time.Second), Ended: times.start.Add(test.ended * time.Second)}
+		if actual := f.oracle.judgeRelay(departedRelay, times, time.Time{}, nil); actual != test.expected {
+			t.Errorf("%+v: verdict is %d", test, actual)
+		}
+	}
+}
+
+func TestOracleChecksOutcomes(t *testing.T) {
+	for expected, round := range map[string]record.Round{
+		"state is aborted": {State: record.StateAborted},
+		"not a result":     {State: record.StatePublished, Result: []byte("x")},
+	} {
+		f := newFixture(t)
+		f.oracle.record.Rounds, f.oracle.record.Faults[0] = []record.Round{round}, record.FaultSpan{}
+		summary, err := Check(f.oracle.plan, f.oracle.record)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireViolation(t, summary.Violations, expected)
+		requireViolation(t, summary.Violations, "fault 1 did not fire")
+	}
+}
