@@ -1,7 +1,7 @@
 // Package event turns one line of JSON into increments of a measurement's counters and sketches.
 //
-// It keeps no state between events, allocates nothing for a valid one, and never copies an
-// identifier except into stack memory that it erases. docs/measurement.md specifies the format.
+// It keeps no state between events, allocates nothing for an ordinary valid one, and never copies
+// an identifier except into memory that it erases. docs/measurement.md specifies the format.
 package event
 
 import (

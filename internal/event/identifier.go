@@ -10,6 +10,9 @@ import (
 // so no opaque identifier has the hash input of an address.
 const addressPrefix = 0xff
 
+// maxStackIdentifierBytes is the longest identifier with escapes that is decoded without an allocation.
+const maxStackIdentifierBytes = 1024
+
 // distinctCounter marks identifiers in one sketch.
 type distinctCounter struct {
 	field     int
@@ -33,8 +36,12 @@ func (d *distinctCounter) markIdentifier(identifier []byte, touched []uint64) {
 //
 //go:noinline
 func (d *distinctCounter) markEscapedIdentifier(text []byte, touched []uint64) {
-	var scratch [MaxLineBytes + utf8.UTFMax]byte
-	identifier := unescapeText(scratch[:], text)
+	// A frame for the longest identifier would exceed the stack that RunConfined erases.
+	scratch := make([]byte, maxStackIdentifierBytes+utf8.UTFMax)
+	if len(text) > maxStackIdentifierBytes {
+		scratch = make([]byte, len(text)+utf8.UTFMax)
+	}
+	identifier := unescapeText(scratch, text)
 	d.markIdentifier(identifier, touched)
 	erase(identifier)
 }

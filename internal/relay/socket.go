@@ -3,6 +3,8 @@ package relay
 import (
 	"net"
 	"sync"
+
+	"github.com/kalvane/kalcount/internal/event"
 )
 
 const (
@@ -26,22 +28,27 @@ func (r *Relay) ServeConnection(connection net.Conn) {
 	defer func() { clear(buffer) }()
 	for writer.flush() {
 		readCount, err := connection.Read(buffer[length:])
-		filled := length + readCount
-		consumed := session.Consume(buffer[:filled])
-		length = copy(buffer, buffer[consumed:filled])
-		clear(buffer[length:filled])
+		event.RunConfined(func() { buffer, length = consumeBuffer(session, buffer, length+readCount) })
 		if err != nil {
 			// A source may close its sending side after its goodbye, and still read the replies.
 			writer.flush()
 			return
 		}
-		if filled == len(buffer) && len(buffer) < maxBufferSize {
-			grown := make([]byte, 4*len(buffer))
-			copy(grown, buffer[:length])
-			clear(buffer)
-			buffer = grown
-		}
 	}
+}
+
+// consumeBuffer counts and erases the complete lines in buffer[:filled]. It returns the buffer for the next read,
+// which starts with the length bytes that remain.
+func consumeBuffer(session *Session, buffer []byte, filled int) (next []byte, length int) {
+	rest := buffer[session.Consume(buffer[:filled]):filled]
+	if filled == len(buffer) && len(buffer) < maxBufferSize {
+		defer clear(buffer)
+		next = make([]byte, 4*len(buffer))
+		return next, copy(next, rest)
+	}
+	length = copy(buffer, rest)
+	clear(buffer[length:filled])
+	return buffer, length
 }
 
 // replyWriter moves a session's output to its connection. A source that does not read blocks only itself.

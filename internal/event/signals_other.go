@@ -1,0 +1,8 @@
+//go:build !linux
+
+package event
+
+// blockSignals does nothing: without cgo, only Linux offers the signal mask of a thread.
+func blockSignals() struct{} { return struct{}{} }
+
+func restoreSignals(struct{}) {}

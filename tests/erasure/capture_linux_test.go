@@ -1,0 +1,181 @@
+package erasure
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+// region is a contiguous part of a process's memory, or a file, or other output.
+type region struct {
+	name string
+	data []byte
+}
+
+// snapshot is what an observer obtains at one moment.
+type snapshot []region
+
+func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requirePtraceCapability(t *testing.T) {
+	t.Helper()
+	var capabilities [2]unix.CapUserData
+	check(t, unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
+	if capabilities[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0 {
+		return
+	}
+	const message = "reading /proc/PID/mem of a daemon needs CAP_SYS_PTRACE: run go test -exec 'sudo -E env PATH=$PATH' ./tests/erasure"
+	if os.Getenv("CI") == "true" {
+		t.Fatal(message)
+	}
+	t.Skip(message)
+}
+
+// readProcess returns the pages of the writable mappings of a process that are not all zero.
+func readProcess(processID int) (snapshot, error) {
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", processID))
+	if err != nil {
+		return nil, err
+	}
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", processID))
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Close()
+	pageTable, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", processID))
+	if err != nil {
+		return nil, err
+	}
+	defer pageTable.Close()
+
+	var result snapshot
+	pageSize := int64(os.Getpagesize())
+	page, zeroPage := make([]byte, pageSize), make([]byte, pageSize)
+	for line := range strings.Lines(string(mappings)) {
+		var start, end int64
+		var permissions string
+		if _, err := fmt.Sscanf(line, "%x-%x %s", &start, &end, &permissions); err != nil || !strings.HasPrefix(permissions, "rw") {
+			continue
+		}
+		entries := make([]byte, (end-start)/pageSize*8)
+		if _, err := pageTable.ReadAt(entries, start/pageSize*8); err != nil {
+			return nil, err
+		}
+		previousEnd := int64(0)
+		for address := start; address < end; address += pageSize {
+			// Bits 62 and 63 of an entry mark a swapped and a resident page. The process has written no other.
+			if entries[(address-start)/pageSize*8+7]>>6 == 0 {
+				continue
+			}
+			if _, err := memory.ReadAt(page, address); err != nil {
+				return nil, err
+			}
+			if bytes.Equal(page, zeroPage) {
+				continue
+			}
+			if address != previousEnd {
+				result = append(result, region{name: fmt.Sprintf("process %d at %#x", processID, address)})
+			}
+			last := &result[len(result)-1]
+			last.data, previousEnd = append(last.data, page...), address+pageSize
+		}
+	}
+	return result, nil
+}
+
+// captureProcess reads the memory of a process twice. In between it sends each thread SIGURG, which the Go runtime
+// ignores: the kernel then saves the thread's registers on its signal stack, where the second reading finds them.
+func captureProcess(t *testing.T, processID int) snapshot {
+	t.Helper()
+	before, err := readProcess(processID)
+	check(t, err)
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
+	check(t, err)
+	for _, thread := range threads {
+		threadID, err := strconv.Atoi(thread.Name())
+		check(t, err)
+		_ = unix.Tgkill(processID, threadID, unix.SIGURG) // The thread may have ended.
+	}
+	time.Sleep(20 * time.Millisecond)
+	after, err := readProcess(processID)
+	check(t, err)
+	for _, part := range after {
+		before = append(before, region{"after SIGURG, " + part.name, part.data})
+	}
+	return before
+}
+
+// captureChildren reads the memory of the child processes of a process. It omits those that end meanwhile.
+func captureChildren(t *testing.T, processID int) (result snapshot) {
+	t.Helper()
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
+	check(t, err)
+	for _, path := range paths {
+		list, _ := os.ReadFile(path) // The thread may have ended.
+		for field := range strings.FieldsSeq(string(list)) {
+			childID, err := strconv.Atoi(field)
+			check(t, err)
+			memory, err := readProcess(childID)
+			if errors.Is(err, fs.ErrPermission) {
+				t.Fatal(err)
+			}
+			result = append(result, memory...)
+		}
+	}
+	return result
+}
+
+// captureMemory reads the memory of a node and of its child processes.
+func captureMemory(t *testing.T, node *harness.Node) snapshot {
+	t.Helper()
+	return append(captureProcess(t, node.GetProcessID()), captureChildren(t, node.GetProcessID())...)
+}
+
+// captureDisk reads the log of a node and every file in its directory.
+func captureDisk(t *testing.T, node *harness.Node) snapshot {
+	t.Helper()
+	log, err := os.ReadFile(node.GetLogFile())
+	check(t, err)
+	result := snapshot{{"log", log}}
+	files := os.DirFS(node.Directory)
+	check(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var content []byte
+			if content, err = fs.ReadFile(files, path); err == nil {
+				result = append(result, region{path, content})
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}))
+	return result
+}
+
+func (s snapshot) findRegion(name string) []byte {
+	for _, part := range s {
+		if part.name == name {
+			return part.data
+		}
+	}
+	return nil
+}

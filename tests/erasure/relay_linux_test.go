@@ -1,0 +1,267 @@
+package erasure
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/harness/api"
+)
+
+const tickCount = 3
+
+// observation is the state of a relay at one moment. It is searched once the report has revealed the noise.
+type observation struct {
+	description string
+	// tickCount and layerCount describe the live vector. memory is nil while the relay is stopped.
+	tickCount, layerCount int
+	memory, output        snapshot
+}
+
+func TestRelay(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2*time.Minute, "", "", "1s", "1s", "", "1s")
+	keys, w := f.readRoundKeys(t), f.newWorkload(t)
+	// The round stays open until the last case has reported, so the others' report files stay on disk.
+	for _, testCase := range []struct {
+		name        string
+		busy, idle  *relay
+		isRestarted bool
+	}{
+		{"default", f.relays[0], f.relays[1], false},
+		{"checkpoint_interval", f.relays[2], f.relays[3], false},
+		{"restart", f.relays[4], nil, true},
+		{"restart with checkpoint_interval", f.relays[5], nil, true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			observations := f.runTicks(t, testCase.busy, w, testCase.isRestarted)
+			f.searchObservations(t, testCase.busy, w, keys, observations)
+			if testCase.idle != nil {
+				f.compareWithIdleRelay(t, testCase.busy, testCase.idle)
+			}
+		})
+	}
+	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
+	check(t, err)
+}
+
+// runTicks sends the workload tickCount times and a goodbye. It observes the relay before, between and after.
+func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
+	s, layerCount := f.openSource(t, r), 1
+	observe := func(description string) {
+		memory := captureMemory(t, r.Node)
+		output := append(f.captureOutput(t, r), r.traffic.captureTraffic()...)
+		observations = append(observations, observation{description, int(s.nextTick - s.start), layerCount, memory, output})
+	}
+	observe("before the first tick")
+	for tickIndex := range tickCount {
+		s.openTick()
+		sendWhileScraping(s, r, w.lines)
+		s.write([]byte(rejectedLineStart))
+		if tickIndex == 0 {
+			expectOpenTick(t, r, w)
+		}
+		s.write([]byte(rejectedLineEnd))
+		s.closeTick()
+		observe(fmt.Sprint("after tick ", tickIndex))
+		if isRestarted && tickIndex == 1 {
+			check(t, r.Stop())
+			observations = append(observations, observation{"after the stop", tickIndex + 1, layerCount, nil, captureDisk(t, r.Node)})
+			check(t, r.Start())
+			s.connect(r)
+			layerCount += 2
+			observe("after the restart")
+		}
+	}
+	s.sendGoodbye()
+	f.waitForReport(t, r)
+	observe("after the report")
+	return observations
+}
+
+// sendWhileScraping makes the relay allocate while it counts, so that its garbage collector preempts the counting.
+func sendWhileScraping(s *source, r *relay, lines []byte) {
+	ctx := s.t.Context()
+	isSent := make(chan struct{})
+	defer close(isSent)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-isSent:
+				return
+			default:
+				_, _ = api.FetchBytes(r.metricsURL) // captureOutput checks the endpoint.
+			}
+		}
+	}()
+	s.write(lines)
+}
+
+// expectOpenTick is the positive control for events: an open tick's counts, bits and incomplete line are in memory.
+func expectOpenTick(t *testing.T, r *relay, w *workload) {
+	secrets := append(describeText(), w.describeCounts(1), describeBits("the touched sketch bits", w.increments.Sketch()))
+	var memory snapshot
+	_ = harness.WaitUntil(waitTimeout, "the relay has read the open tick", func() bool {
+		var err error
+		memory, err = readProcess(r.GetProcessID())
+		check(t, err)
+		return len(memory.findSecrets(secrets)) == len(secrets)
+	})
+	expectPresent(t, "open tick", memory, secrets...)
+}
+
+func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys []roundKeySecret, observations []observation) {
+	enrollments, report := f.listEnrollments(t, r), f.waitForReport(t, r)
+	shares := f.recoverShares(t, keys, enrollments[len(enrollments)-1])
+	states := f.locateLiveVectors(t, w, shares, report, observations)
+	noise := f.subtract(states[0], f.sumMasks(shares, 0, 1))
+	if residue := noise.ComputeResidue(); residue != (vector.Residue{}) {
+		t.Fatalf("the initial vector minus its masks has residue %v, expected zero", residue)
+	}
+
+	seeds, masks := describeShares(shares)
+	derived := append(f.describeAddresses(w), seeds, masks, f.describeMaskSums(shares),
+		newSecret("the counters' noise", 2*wordSize, wordSize, noise.Bytes()[:portCount*wordSize]), describeBits("the sketch's noise", noise.Sketch()))
+	for index := 1; index < len(states); index++ {
+		if observations[index].tickCount > observations[index-1].tickCount {
+			derived = append(derived, describeBits(fmt.Sprint("the bits flipped ", observations[index].description), f.subtract(states[index], states[index-1]).Sketch()))
+		}
+	}
+	expectPresent(t, "process that was given the secrets", captureProcessHolding(t, derived), derived...)
+	secrets := slices.Concat(derived, describeText(), []secret{w.describeCounts(tickCount), describeBits("the touched sketch bits", w.increments.Sketch())})
+
+	final := states[len(states)-1]
+	for index, o := range observations {
+		all := slices.Concat(secrets, f.describeCheckpoint(t, keys, o, noise))
+		if o.memory != nil {
+			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(all, describeOtherStates(states, observations, states[index]))...)
+		}
+		// Only the report leaves the relay's memory with the masks of the live vector.
+		expectAbsent(t, "output "+o.description, o.output, slices.Concat(all, describeOtherStates(states, observations, final))...)
+	}
+	reportVector := newRandomSecret("the report", final.Bytes())
+	expectPresent(t, "traffic", r.traffic.captureTraffic(), reportVector)
+	for _, name := range []string{"log", "metrics", "status text", "status json", "state/schedule"} {
+		if len(observations[0].output.findRegion(name)) == 0 {
+			t.Errorf("positive control: the captured %s is empty", name)
+		}
+	}
+}
+
+// locateLiveVectors returns the live vector of each observation. The report determines its counters, by which it is
+// found in memory. That is also the positive control for the initial vector and every later state.
+func (f *fixture) locateLiveVectors(t *testing.T, w *workload, shares []share, report *protocol.Report, observations []observation) (states []vector.Vector) {
+	for _, o := range observations {
+		if o.memory == nil {
+			states = append(states, states[len(states)-1])
+			continue
+		}
+		expected := f.subtract(f.copyVector(report.Vector), f.sumMasks(shares, o.layerCount, protocol.MaxLayerCount))
+		for range tickCount - o.tickCount {
+			expected.Subtract(w.increments)
+		}
+		counters := expected.Bytes()[:f.round.Shape.CounterCount*wordSize]
+		index := slices.IndexFunc(o.memory, func(part region) bool { return bytes.Contains(part.data, counters) })
+		if index < 0 {
+			t.Fatalf("positive control, memory %s: did not find the live vector", o.description)
+		}
+		data := o.memory[index].data
+		states = append(states, f.copyVector(data[bytes.Index(data, counters):]))
+	}
+	return states
+}
+
+// describeOtherStates returns the words of each state that differ from allowed. The difference would be a count.
+func describeOtherStates(states []vector.Vector, observations []observation, allowed vector.Vector) (secrets []secret) {
+	for index, state := range states {
+		value := secret{name: "the live vector from " + observations[index].description}
+		for offset := 0; offset < len(state.Bytes()); offset += wordSize {
+			if word := state.Bytes()[offset:][:wordSize]; !bytes.Equal(word, allowed.Bytes()[offset:][:wordSize]) {
+				value.fragments = append(value.fragments, word)
+			}
+		}
+		if len(value.fragments) > 0 {
+			secrets = append(secrets, value)
+		}
+	}
+	return secrets
+}
+
+// describeCheckpoint returns the secrets of the layers of the observed checkpoint, if there is one. It checks that
+// the checkpoint has one layer more than the live vector, and that exactly those layers mask it.
+func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o observation, noise vector.Vector) []secret {
+	content := o.output.findRegion("state/checkpoint")
+	if content == nil {
+		if o.memory == nil {
+			t.Errorf("%s: there is no checkpoint", o.description)
+		}
+		return nil
+	}
+	payload, err := storage.ParseRecord(content)
+	check(t, err)
+	var record struct {
+		Rounds []struct {
+			Vector     []byte              `cbor:"vector"`
+			Enrollment protocol.Enrollment `cbor:"enrollment"`
+		} `cbor:"rounds"`
+	}
+	check(t, codec.Decode(payload, &record))
+	for _, saved := range record.Rounds {
+		if saved.Enrollment.Header.Descriptor != f.round.Digest {
+			continue
+		}
+		shares := f.recoverShares(t, keys, &saved.Enrollment)
+		counts := f.subtract(f.subtract(f.copyVector(saved.Vector), f.sumMasks(shares, 0, o.layerCount+1)), noise)
+		if layerCount := len(saved.Enrollment.Header.Layers); layerCount != o.layerCount+1 || counts.ComputeResidue() != (vector.Residue{}) {
+			t.Errorf("%s: the checkpoint lists %d layers, expected that %d mask it", o.description, layerCount, o.layerCount+1)
+		}
+		seeds, masks := describeShares(shares)
+		return []secret{seeds, masks, f.describeMaskSums(shares)}
+	}
+	return nil
+}
+
+// captureProcessHolding is the positive control for secrets that the product holds for microseconds only. It reads
+// the memory of a process that has received one fragment of each.
+func captureProcessHolding(t *testing.T, secrets []secret) snapshot {
+	var data []byte
+	for _, value := range secrets {
+		data = append(data, value.fragments[len(value.fragments)-1]...)
+	}
+	// dd keeps its input until the end of file, because the output block is larger.
+	command := exec.CommandContext(t.Context(), "dd", "ibs=64K", "obs=64K")
+	input, err := command.StdinPipe()
+	check(t, err)
+	check(t, command.Start())
+	_, err = input.Write(data)
+	check(t, err)
+	var memory snapshot
+	_ = harness.WaitUntil(waitTimeout, "dd has read its input", func() bool {
+		memory, _ = readProcess(command.Process.Pid) // The mappings change while dd starts.
+		return len(memory.findSecrets(secrets)) == len(secrets)
+	})
+	check(t, input.Close())
+	check(t, command.Wait())
+	return memory
+}
+
+// copyVector copies the vector at the start of data.
+func (f *fixture) copyVector(data []byte) vector.Vector {
+	result := vector.New(f.round.Shape)
+	copy(result.Bytes(), data)
+	return result
+}
+
+func (f *fixture) subtract(minuend, subtrahend vector.Vector) vector.Vector {
+	difference := f.copyVector(minuend.Bytes())
+	difference.Subtract(subtrahend)
+	return difference
+}

@@ -1,0 +1,129 @@
+package erasure
+
+import (
+	"crypto/sha3"
+	"encoding/binary"
+	"fmt"
+	"math/big"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+type roundKeySecret [32]byte
+
+func (f *fixture) getKeyPath(keeper *harness.Node) string {
+	return filepath.Join(keeper.GetRoundKeyDirectory(), fmt.Sprintf("%d-%d-%d.key", int64(f.round.ID), f.round.Times.End, f.round.Times.Expiry))
+}
+
+// readRoundKeys returns each keeper's secret, with which its key file ends.
+func (f *fixture) readRoundKeys(t *testing.T) (keys []roundKeySecret) {
+	for _, keeper := range f.Keepers {
+		content, err := os.ReadFile(f.getKeyPath(keeper))
+		check(t, err)
+		keys = append(keys, roundKeySecret(content[len(content)-len(roundKeySecret{}):]))
+	}
+	return keys
+}
+
+// listForms returns the secret and what key generation derives from it.
+func (k roundKeySecret) listForms() []secret {
+	expanded := sha3.SumSHAKE256(k[:], 96)
+	return []secret{
+		newRandomSecret("the round key", k[:]),
+		newRandomSecret("the ML-KEM seed d", expanded[:32]),
+		newRandomSecret("the ML-KEM seed z", expanded[32:64]),
+		newRandomSecret("the X25519 key", expanded[64:]),
+		newSecret("the ML-KEM secret polynomial", 2*wordSize, wordSize, computeSecretPolynomial(expanded[:32])),
+	}
+}
+
+// computeSecretPolynomial returns the first polynomial of an ML-KEM-768 decryption key in the NTT domain
+// (FIPS 203, algorithms 8, 9 and 13), as little-endian 16-bit coefficients.
+func computeSecretPolynomial(seed []byte) (encoding []byte) {
+	const modulus, rank, root = 3329, 3, 17
+	hash := sha3.Sum512(slices.Concat(seed, []byte{rank}))
+	stream := sha3.SumSHAKE256(slices.Concat(hash[32:], []byte{0}), 128)
+	var coefficients [256]int
+	for index := range coefficients {
+		nibble := stream[index/2] >> (index % 2 * 4)
+		coefficients[index] = bits.OnesCount8(nibble&3) - bits.OnesCount8(nibble&12) + modulus
+	}
+	blockIndex := uint8(1)
+	for length := 128; length >= 2; length /= 2 {
+		for start := 0; start < len(coefficients); start, blockIndex = start+2*length, blockIndex+1 {
+			factor := new(big.Int).Exp(big.NewInt(root), big.NewInt(int64(bits.Reverse8(blockIndex)>>1)), big.NewInt(modulus))
+			for index := start; index < start+length; index++ {
+				low, product := coefficients[index], int(factor.Int64())*coefficients[index+length]%modulus
+				coefficients[index], coefficients[index+length] = (low+product)%modulus, (low+modulus-product)%modulus
+			}
+		}
+	}
+	for _, coefficient := range coefficients {
+		encoding = binary.LittleEndian.AppendUint16(encoding, uint16(coefficient))
+	}
+	return encoding
+}
+
+// share is one keeper's part of one layer.
+type share struct {
+	keeperIndex, layerIndex int
+	seed                    mask.Seed
+	mask                    vector.Vector
+}
+
+// recoverShares decapsulates every layer of an enrollment. Key confirmation shows that the seeds are the relay's.
+func (f *fixture) recoverShares(t *testing.T, keys []roundKeySecret, enrollment *protocol.Enrollment) (shares []share) {
+	for keeperIndex, keySecret := range keys {
+		key, err := mask.NewRoundKey(keySecret)
+		check(t, err)
+		part := enrollment.ExtractPart(keeperIndex)
+		for layerIndex, encapsulation := range slices.Collect(slices.Chunk(part.Encapsulations, mask.EncapsulationSize)) {
+			seed, err := key.Decapsulate(encapsulation, enrollment.Header.ComputeContext(layerIndex), keeperIndex)
+			check(t, err)
+			expanded := vector.New(f.round.Shape)
+			seed.Expand(expanded)
+			shares = append(shares, share{keeperIndex, layerIndex, seed, expanded})
+		}
+	}
+	return shares
+}
+
+// sumMasks returns the sum of the masks of the layers from firstLayer up to, but excluding, endLayer.
+func (f *fixture) sumMasks(shares []share, firstLayer, endLayer int) vector.Vector {
+	sum := vector.New(f.round.Shape)
+	for _, s := range shares {
+		if firstLayer <= s.layerIndex && s.layerIndex < endLayer {
+			sum.Add(s.mask)
+		}
+	}
+	return sum
+}
+
+// describeShares returns the seeds and the masks of shares.
+func describeShares(shares []share) (seeds, masks secret) {
+	var seedValues, maskValues [][]byte
+	for _, s := range shares {
+		seedValues, maskValues = append(seedValues, s.seed[:]), append(maskValues, s.mask.Bytes())
+	}
+	return newRandomSecret("a seed", seedValues...), newRandomSecret("a keeper's mask", maskValues...)
+}
+
+// describeMaskSums returns the sum over the keepers of each run of consecutive layers.
+func (f *fixture) describeMaskSums(shares []share) secret {
+	var sums [][]byte
+	layerCount := len(shares) / len(f.Keepers)
+	for firstLayer := range layerCount {
+		for endLayer := firstLayer + 1; endLayer <= layerCount; endLayer++ {
+			sums = append(sums, f.sumMasks(shares, firstLayer, endLayer).Bytes())
+		}
+	}
+	return newRandomSecret("a sum of masks", sums...)
+}

@@ -1,0 +1,85 @@
+package erasure
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+var (
+	roundID          = regexp.MustCompile(`\d{8}T\d{6}Z`)
+	confirmationLine = regexp.MustCompile(`report confirmed`)
+	// variableText matches what differs between any two relays: log times, names, keys and ports.
+	variableText = regexp.MustCompile(`time=\S+|relay-\d|[0-9a-f]{64}|127\.0\.0\.1:\d+`)
+)
+
+func (f *fixture) isAboutOtherRound(text string) bool {
+	id := roundID.FindString(text)
+	return id != "" && id != f.round.ID.String()
+}
+
+// listLines omits the lines about other rounds, in which the relays' sources started at different times.
+func (f *fixture) listLines(text []byte) []string {
+	return slices.DeleteFunc(strings.Split(variableText.ReplaceAllString(string(text), "*"), "\n"), f.isAboutOtherRound)
+}
+
+func (f *fixture) listLogLines(output snapshot) []string {
+	return f.listLines(output.findRegion("log"))
+}
+
+// describeShape returns a relay's log, metrics and status, and the sizes of its files and messages.
+func (f *fixture) describeShape(t *testing.T, r *relay) (lines []string) {
+	for _, part := range f.captureOutput(t, r) {
+		switch {
+		case part.name == "log" || part.name == "metrics" || strings.HasPrefix(part.name, "status"):
+			lines = append(lines, f.listLines(part.data)...)
+		case strings.HasPrefix(part.name, "state/") && !f.isAboutOtherRound(part.name):
+			lines = append(lines, fmt.Sprintf("%s has %d bytes", part.name, len(part.data)))
+		}
+	}
+	// Whether a request is repeated, and how often the status is polled, depends on the tally's timing.
+	var messages []string
+	for _, frame := range r.traffic.captureTraffic() {
+		message, err := protocol.DecodeMessage(frame.data[frameHeaderSize:])
+		check(t, err)
+		enrollment, isEnrollment := message.(*protocol.EnrollRequest)
+		report, isReport := message.(*protocol.Report)
+		if isEnrollment && enrollment.Round == f.round.ID || isReport && report.Round == f.round.ID {
+			messages = append(messages, fmt.Sprintf("%T has %d bytes", message, len(frame.data)))
+		} else if !isEnrollment && !isReport {
+			messages = append(messages, fmt.Sprintf("%T", message))
+		}
+	}
+	slices.Sort(messages)
+	return append(lines, slices.DeleteFunc(slices.Compact(messages), func(line string) bool { return line == "*protocol.Refusal" })...)
+}
+
+// compareWithIdleRelay gives idle as many empty ticks as busy had full ones. Invariant 7 makes them look alike.
+func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
+	if slices.Equal(f.describeShape(t, busy), f.describeShape(t, idle)) {
+		t.Error("positive control: a relay that has reported has the shape of one that has not")
+	}
+	s := f.openSource(t, idle)
+	for range tickCount {
+		s.openTick()
+		s.closeTick()
+	}
+	s.sendGoodbye()
+	f.waitForReport(t, idle)
+	// The relays are observed one after the other while later rounds proceed, so they may differ for a moment.
+	// A difference that results from the events would persist.
+	var busyShape, idleShape []string
+	err := harness.WaitUntil(waitTimeout/3, "the busy and the idle relay have the same shape", func() bool {
+		busyShape, idleShape = f.describeShape(t, busy), f.describeShape(t, idle)
+		return slices.Equal(busyShape, idleShape)
+	})
+	if err != nil {
+		t.Errorf("%v\nbusy relay:\n%s\nidle relay:\n%s", err, strings.Join(busyShape, "\n"), strings.Join(idleShape, "\n"))
+	}
+	expectPresent(t, "files", captureDisk(t, busy.Node), newRandomSecret("the report", f.waitForReport(t, busy).Vector))
+}
