@@ -46,31 +46,34 @@ func (n *Node) RestoreSnapshot() error {
 
 func (n *Node) getSnapshotDirectory() string { return n.Directory + ".snapshot" }
 
-// copyWritableDirectories skips sockets, which os.CopyFS refuses, and keeps files private.
 func copyWritableDirectories(source, destination string) error {
+	var err error
 	for _, name := range writableDirectories {
-		err := fs.WalkDir(os.DirFS(source), name, func(path string, entry fs.DirEntry, err error) error {
-			switch {
-			case errors.Is(err, fs.ErrNotExist):
-				return nil
-			case err != nil:
-				return err
-			case entry.IsDir():
-				return os.MkdirAll(filepath.Join(destination, path), 0o700)
-			case !entry.Type().IsRegular():
-				return nil
-			}
-			content, err := os.ReadFile(filepath.Join(source, path))
-			if err != nil {
-				return err
-			}
-			return os.WriteFile(filepath.Join(destination, path), content, 0o600)
-		})
+		err = errors.Join(err, copyDirectory(source, destination, name))
+	}
+	return err
+}
+
+// copyDirectory copies the subdirectory name, if it exists. Unlike os.CopyFS, it skips sockets and
+// keeps files private.
+func copyDirectory(source, destination, name string) error {
+	return fs.WalkDir(os.DirFS(source), name, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(filepath.Join(destination, path), 0o700)
+		case !entry.Type().IsRegular():
+			return nil
+		}
+		content, err := os.ReadFile(filepath.Join(source, path))
 		if err != nil {
 			return err
 		}
-	}
-	return nil
+		return os.WriteFile(filepath.Join(destination, path), content, 0o600)
+	})
 }
 
 // SetConfigValue sets a top-level key of the node's configuration, for its next start.

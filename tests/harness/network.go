@@ -31,6 +31,8 @@ type Network struct {
 	Tally     *Node
 	Keepers   []*Node
 	Relays    []*Node
+
+	basePort int
 }
 
 // NewNetwork writes a network on free ports and starts nothing. When the test ends, its processes
@@ -52,6 +54,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 		}
 	})
 	basePort := reservePorts(t)
+	network.basePort = basePort
 	arguments := []string{
 		"init", "--dir", network.Directory, "--base-port", strconv.Itoa(basePort),
 		"--relays", strconv.Itoa(options.RelayCount), "--keepers", strconv.Itoa(options.KeeperCount),

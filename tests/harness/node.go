@@ -26,9 +26,10 @@ type Node struct {
 	// URL is the public HTTP API of a collector, and empty for a relay.
 	URL string
 
-	binary   string
-	linkMode atomic.Int32
-	proxies  []*proxy
+	binary        string
+	listenAddress string // of a collector in a network with Options.Proxied
+	linkMode      atomic.Int32
+	proxies       []*proxy
 
 	mutex           sync.Mutex
 	process         *process

@@ -4,6 +4,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -33,7 +34,8 @@ func (n *Node) SetLinkMode(mode LinkMode) {
 // proxy carries the connections that one node opens to one collector.
 type proxy struct {
 	client, server *Node
-	serverAddress  string
+	// destination is server, or a clone of it.
+	destination atomic.Pointer[Node]
 
 	mutex   sync.Mutex
 	damaged []net.Conn
@@ -56,7 +58,9 @@ func (n *Network) insertProxies(t testing.TB) error {
 				}
 				t.Cleanup(func() { _ = listener.Close() })
 				entry := entries[index].(map[string]any)
-				link := &proxy{client: client, server: server, serverAddress: entry["address"].(string)}
+				server.listenAddress = entry["address"].(string)
+				link := &proxy{client: client, server: server}
+				link.destination.Store(server)
 				entry["address"] = listener.Addr().String()
 				client.proxies, server.proxies = append(client.proxies, link), append(server.proxies, link)
 				go link.acceptConnections(listener)
@@ -80,7 +84,7 @@ func (p *proxy) acceptConnections(listener net.Listener) {
 			return
 		}
 		go func() {
-			upstream, err := net.Dial("tcp", p.serverAddress)
+			upstream, err := net.Dial("tcp", p.destination.Load().listenAddress)
 			if err != nil {
 				_ = downstream.Close()
 				return

@@ -99,6 +99,8 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	case record.Rollback:
 		node.Kill()
 		return restartNode, node.RestoreSnapshot()
+	case record.Duplicate:
+		return r.duplicateNode(node)
 	case record.Pause:
 		return node.Resume, node.Pause()
 	case saveSnapshot:
@@ -123,4 +125,26 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		return func() error { return nil }, nil
 	}
 	panic("unknown action " + entry.Action)
+}
+
+// duplicateNode restarts node cleanly together with a clone. A clone of the tally serves the relays
+// with an odd index; a clone of a relay has no source.
+func (r *run) duplicateNode(node *harness.Node) (undo func() error, err error) {
+	stopError := node.Stop()
+	clone, err := r.network.CloneNode(node)
+	if err != nil {
+		return node.Start, err
+	}
+	routeRelays := func(tally *harness.Node) {
+		for index := 1; node.Role == "tally" && index < relayCount; index += 2 {
+			r.network.Relays[index].RouteToTally(tally)
+		}
+	}
+	routeRelays(clone)
+	undo = func() error {
+		routeRelays(node)
+		clone.Kill()
+		return nil
+	}
+	return undo, errors.Join(stopError, clone.Start(), node.Start(), clone.WaitUntilListening(startupTimeout), node.WaitUntilListening(startupTimeout))
 }

@@ -17,7 +17,7 @@ var (
 	firstSeed        = flag.Uint64("first-seed", 1, "seed of the first random scenario")
 	seedCount        = flag.Uint64("seeds", 2, "number of random scenarios")
 	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
-	concurrency      = flag.Int("concurrency", 16, "scenarios that run at once; each has 12 node processes")
+	concurrency      = flag.Int("concurrency", 18, "scenarios that run at once; each has 12 node processes")
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }

@@ -112,6 +112,14 @@ var scriptedScenarios = []scenario{
 		// The snapshot holds the report of round 0 and returns after its result.
 		fault{23, "relay-4", record.Stop, 1}, fault{33, "relay-4", record.Rollback, 1},
 	),
+	newScenario("two_tallies", []expectation{{check.MustPublish, nil, []int{0, 1, 2, 3, 4, 5, 6, 7}}, published, published},
+		// Each tally gets enough reports of round 0 to propose it.
+		fault{12, "tally", record.Duplicate, 22},
+	),
+	newScenario("relay_copies", []expectation{{check.MustPublish, nil, []int{0, 1, 6, 7}}, {check.MustPublish, nil, []int{0, 1, 6, 7}}, published},
+		fault{4, "relay-0", record.Duplicate, 28}, fault{4, "relay-1", record.Duplicate, 4},
+		fault{6, "relay-6", record.Duplicate, 26}, fault{4, "relay-7", record.Duplicate, 28},
+	),
 	newScenario("too_few_relays", []expectation{noResult, published},
 		fault{5, "relay-0", record.Kill, 1}, fault{5, "relay-1", record.Kill, 1}, fault{5, "relay-2", record.Kill, 1},
 		fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Wipe, 1},

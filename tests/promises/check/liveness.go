@@ -80,7 +80,9 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		crashLimit = r.start.Add(c.settle)
 	}
 	return !c.hasFault(relay, preparedTime, crashLimit, record.Kill) &&
-		!c.hasFault(relay, preparedTime, closingTime, record.Wipe, record.Rollback, record.SourceCrash) &&
+		!c.hasFault(relay, preparedTime, closingTime, record.Wipe, record.Rollback, record.SourceCrash, record.Duplicate) &&
+		// Either of two tallies can close the round with the reports that it received.
+		!c.hasFault("tally", r.end, closingTime, record.Duplicate) &&
 		c.isFaultFree(relay, r.deadline.Add(-c.settle), closingTime)
 }
 

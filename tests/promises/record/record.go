@@ -83,6 +83,8 @@ const (
 	SourceStop  Action = "source_stop"
 	SourceCrash Action = "source_crash"
 	Replay      Action = "replay"
+	// Duplicate runs a second copy of a relay or of the tally, from the same disk.
+	Duplicate Action = "duplicate"
 )
 
 // Fault lasts from before the action until the node is started or reconnected. A zero End means never.
