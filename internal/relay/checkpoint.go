@@ -12,6 +12,10 @@ import (
 // maxEpochsPerRound leaves half of protocol.MaxEnrollmentCount for restarts.
 const maxEpochsPerRound = protocol.MaxEnrollmentCount / 2
 
+// resumeEpochGap is the least distance from a checkpoint's epoch to that of the run that resumes from it. Within a
+// run, epochs grow by one, so those that the checkpoint does not know fall inside the gap whatever the clock says.
+const resumeEpochGap = 1 << 24
+
 // checkpointRecord holds the unsealed rounds with the sources' cursors, in one atomic write.
 type checkpointRecord struct {
 	Relay           identity.PublicKey `cbor:"relay"`
@@ -78,7 +82,7 @@ func (r *Relay) writePeriodicCheckpoint() {
 // beginEpoch makes every earlier checkpoint detectably outdated. A new source needs that: unlike the source that a
 // checkpoint knows, it may be gone by the time the checkpoint is restored, leaving nobody to show the gap.
 func (r *Relay) beginEpoch() {
-	r.epoch = max(r.epoch+1, r.env.Now().UnixNano())
+	r.epoch++
 	for _, held := range r.rounds {
 		if held.report == nil && held.exclusion == "" && held.enrollmentCount < maxEpochsPerRound {
 			if held.mustRegister = true; held.masked.IsAllocated() {
@@ -96,7 +100,9 @@ func (r *Relay) resume() {
 		return
 	}
 	now := r.env.Now()
-	r.epoch, r.sources, r.coveredFrom, r.consumedThrough = max(r.epoch, record.Epoch+1), record.Sources, record.CoveredFrom, record.ConsumedThrough
+	// The random part tells two runs from one checkpoint apart, also if the clock is behind the checkpoint.
+	r.epoch = max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))
+	r.sources, r.coveredFrom, r.consumedThrough = record.Sources, record.CoveredFrom, record.ConsumedThrough
 	for _, from := range r.sources {
 		if from.checkpointed = from.Cursor; from.DisconnectedAt == 0 {
 			from.DisconnectedAt = max(now.Unix(), from.Cursor+1)
@@ -109,9 +115,8 @@ func (r *Relay) resume() {
 		if described := r.verifyStoredDescriptor(saved.Descriptor); described != nil {
 			held := &round{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, mustRegister: true}
 			r.insertRound(held)
-			if !now.Before(held.ID.Time()) || held.ID <= r.startedRound || len(saved.Vector) > 0 {
-				held.downtimes = append(slices.Clip(held.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})
-			}
+			// A round that has not started gets the downtime too, because the clock may have stepped back.
+			held.downtimes = append(slices.Clip(held.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})
 			r.resumeVector(held, saved)
 		}
 	}

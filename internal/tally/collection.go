@@ -72,6 +72,10 @@ type enrollment struct {
 	digest     codec.Digest
 	relayIndex int
 	lineage    protocol.Lineage
+	// firstLayer identifies the vector, which keeps its first layer through every checkpoint.
+	firstLayer codec.Digest
+	// isLate is the result of isLateRestart when the enrollment arrived.
+	isLate bool
 	// position is valid once isStored is set.
 	position int64
 	isStored bool
@@ -89,6 +93,7 @@ type logRecord struct {
 	Digest     codec.Digest         `cbor:"digest"`
 	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
 	Residue    *vector.Residue      `cbor:"residue,omitempty"`
+	IsLate     bool                 `cbor:"is_late,omitempty"`
 }
 
 // sumRecord is the content of a sum file.
@@ -139,16 +144,16 @@ func (c *collection) replayRecord(position int64, data []byte) {
 	c.env.Check(codec.Decode(data, &record))
 	if record.Enrollment != nil {
 		header := &record.Enrollment.Header
-		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header.Lineage)
-		e.position, e.isStored = position, true
+		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
+		e.position, e.isStored, e.isLate = position, true, record.IsLate
 	} else if e := c.byDigest[record.Digest]; e != nil {
 		e.tagged, e.residue = c.round.AllKeepers(), *record.Residue
 		c.markEnrolled(e)
 	}
 }
 
-func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, lineage protocol.Lineage) *enrollment {
-	e := &enrollment{digest: digest, relayIndex: relayIndex, lineage: lineage}
+func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
+	e := &enrollment{digest: digest, relayIndex: relayIndex, lineage: header.Lineage, firstLayer: header.Layers[0][0]}
 	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
 	c.relays[relayIndex].enrollments = append(c.relays[relayIndex].enrollments, e)
 	return e

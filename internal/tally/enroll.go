@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"slices"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -52,13 +54,28 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 		if err := protocol.CheckLineage(header.Lineage, known); err != nil {
 			return protocol.Refuse(protocol.Rejected, "%v", err)
 		}
-		e = c.addEnrollment(digest, relayIndex, header.Lineage)
+		isLate := c.isLateRestart(relayIndex, header)
+		if isLate {
+			data = codec.Encode(logRecord{Digest: digest, Enrollment: &request.Enrollment, IsLate: true})
+		}
+		e = c.addEnrollment(digest, relayIndex, header)
+		e.isLate = isLate
 		c.appendLater(unwrittenRecord{data, e})
 	}
 	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))
 	e.respond, e.storeOnly = respond, request.StoreOnly
 	c.answerIfSettled(e)
 	return nil
+}
+
+// isLateRestart reports whether an enrolled relay offers a new vector after the round's start, without a checkpoint.
+// With an old disk and a clock that has stepped back, the relay cannot know that it had counted into another one.
+func (c *collection) isLateRestart(relayIndex int, header *protocol.EnrollmentHeader) bool {
+	known := c.relays[relayIndex].enrollments
+	if index := slices.IndexFunc(known, func(e *enrollment) bool { return e.firstLayer == header.Layers[0][0] }); index >= 0 {
+		return known[index].isLate
+	}
+	return len(known) > 0 && len(header.Lineage.Downtimes) == 0 && !c.env.Now().Before(c.round.ID.Time())
 }
 
 func (e *enrollment) answer(message protocol.Message) {

@@ -58,6 +58,8 @@ func (c *collection) addReport(relayIndex int, report *protocol.Report, respond 
 	case residue != e.residue:
 		relay.hasInvalidReport = true
 		return protocol.Refuse(protocol.Rejected, "the report fails its checksum, so its masks would not cancel")
+	case e.isLate:
+		return protocol.Refuse(protocol.Rejected, "the relay replaced its vector after round %s had started, so it may have lost events", c.round.ID)
 	default:
 		c.sum.Add(masked)
 		c.markIncluded(e)
