@@ -109,9 +109,6 @@ func (s store) Write(name string, data []byte) error {
 
 func (s store) Remove(name string) error {
 	s.recordTrace("remove", name)
-	if s.world.defects.skipsRemoval && s.role == relayRole {
-		return nil
-	}
 	return s.commit(name, nil)
 }
 

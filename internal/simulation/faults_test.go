@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// unsyncedWriteCount is the number of writes that a crash loses on a disk that skips fsync.
+const unsyncedWriteCount = 4
+
 // fault is a kind of fault. inject applies one now, on a host and for a duration that it draws.
 type fault struct {
 	name   string
@@ -145,8 +148,8 @@ func (w *world) degradeNetwork() {
 // recordCrash notes what a crash costs. Only a relay without periodic checkpoints loses anything.
 func (h *host) recordCrash() {
 	w := h.world
-	if w.defects.skipsFsync && len(h.disk.history) > 0 {
-		h.disk.image = h.disk.history[len(h.disk.history)-1]
+	if count := len(h.disk.history); w.defects.skipsFsync && count > 0 {
+		h.disk.image = h.disk.history[max(count-unsyncedWriteCount, 0)]
 	}
 	if h.role == relayRole && h.checkpointInterval == 0 {
 		w.addDisturbance(h, eventsLost, w.now, h.downUntil)
@@ -251,7 +254,8 @@ func (w *world) startSecondRelay() {
 	original := w.drawRelay()
 	h, until := w.startCopy(original)
 	h.startSource(false)
-	w.addDisturbance(original, eventsLost, w.now, until)
+	// The copy may also enroll for a round that starts after it has stopped.
+	w.addDisturbance(original, eventsLost, w.now, until+w.schedule.EnrollWindow)
 }
 
 // drawSource returns a running long-lived source, or nil.

@@ -9,6 +9,9 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// propagationDelay allows collectors a few sync intervals to pass on an outcome.
+const propagationDelay = 3 * time.Second
+
 // effect is a set of consequences of faults.
 type effect int
 
@@ -83,8 +86,6 @@ func (w *world) isSettled() bool {
 		w.reportViolation("bounded wait", "no round is published after the last fault, which ended at %s", recoveredAt)
 		return true
 	}
-	// Collectors take a few sync intervals to pass on an outcome.
-	const propagationDelay = 3 * time.Second
 	for _, round := range w.observations.rounds {
 		start, _, expiry := round.getTimes()
 		switch {
@@ -107,7 +108,7 @@ func (w *world) checkLiveness() {
 		if start != previousEnd && !w.hasRoundDurationChange && w.isLeadUpQuiet(previousEnd) && previousEnd > 0 {
 			w.reportViolation("liveness", "no round starts at %s", previousEnd)
 		}
-		if previousEnd = end; round.result == nil && !round.isAborted && w.now < expiry || round.publishedAt > w.now-3*time.Second {
+		if previousEnd = end; round.result == nil && !round.isAborted && w.now < expiry+propagationDelay || round.publishedAt > w.now-propagationDelay {
 			return
 		}
 		w.statistics["rounds run"]++
@@ -162,8 +163,16 @@ func (w *world) canReport(h *host, round *observedRound) bool {
 	if h.hasShortSourcesOnly && w.isDisturbed(h, anyEffect, -time.Hour, end) {
 		return false
 	}
+	// A relay that has lost an enrolled vector must enroll a new one before the start, and an old checkpoint is refused.
+	enrollFrom := start - w.schedule.EnrollWindow - time.Second
+	if w.isDisturbed(h, stateLost, start-3*(end-start), start) && w.isDisturbed(h, anyEffect, enrollFrom, start) || w.isDisturbed(h, eventsLost|storageFailed, enrollFrom, start) &&
+		(w.isDisturbed(nil, anyEffect, enrollFrom, expiry) || w.isDisturbed(h, unavailable, start-time.Second, start)) {
+		return false
+	}
 	// A source that only polls until after the round never accounts for its ticks in it.
-	if slices.ContainsFunc(w.sources, func(s *source) bool { return s.host == h && s.start < round.Times.End && s.lastPollAt > end-time.Second }) {
+	if slices.ContainsFunc(w.sources, func(s *source) bool {
+		return s.host == h && s.start < round.Times.End && s.lastPollAt > end-time.Second
+	}) {
 		return false
 	}
 	deliveredAt, isDelivered := w.observations.deliveries[delivery{h, round.Digest}]

@@ -128,14 +128,21 @@ func (p *process) checkVote(round *observedRound, entry *ledger.Entry) {
 		return
 	}
 	hasVoted := entry.Outline.Votes.Has(index)
-	if hasVoted && !slices.Contains(round.votes[index], entry.Outline.Proposal) {
-		if round.votes[index] = append(round.votes[index], entry.Outline.Proposal); len(round.votes[index]) > 1 && !p.hasRestoredKeys {
-			w.reportViolation("one set", "%s votes for a second proposal in %s", p.name, round)
-		}
+	if hasVoted {
+		p.recordVote(round, index, entry.Outline.Proposal)
 	}
 	hasKey := slices.ContainsFunc(p.keyTimes, func(times protocol.Times) bool { return times.ID == round.ID })
 	if hasKey && (hasVoted || entry.Outline.Aborts.Has(index)) && !p.hasRestoredKeys {
 		w.reportViolation("erasure", "%s holds the key of %s after its vote", p.name, round)
+	}
+}
+
+func (p *process) recordVote(round *observedRound, index int, proposal codec.Digest) {
+	if slices.Contains(round.votes[index], proposal) {
+		return
+	}
+	if round.votes[index] = append(round.votes[index], proposal); len(round.votes[index]) > 1 && !p.hasRestoredKeys {
+		p.world.reportViolation("one set", "%s votes for a second proposal in %s", p.name, round)
 	}
 }
 
@@ -176,15 +183,21 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	}
 }
 
-// observeAnswer checks invariant 3 on a release that leaves a keeper.
+// observeAnswer checks invariant 3 on a vote or release that leaves a keeper.
 func (p *process) observeAnswer(message protocol.Message) {
 	response, isAdvance := message.(*protocol.AdvanceResponse)
-	if !isAdvance || response.Release == nil {
+	if !isAdvance || response.Release == nil && response.Evidence.Proposal == nil {
 		return
 	}
 	p.checkLedger()
 	round := p.world.observations.findRound(response.Evidence.Round)
 	index := round.Network.FindKeeper(p.key.Public())
+	if offered := response.Evidence.Proposal; offered != nil && protocol.CollectSigners(response.Evidence.Votes).Has(index) {
+		p.recordVote(round, index, offered.Digest())
+	}
+	if response.Release == nil {
+		return
+	}
 	if earlier := round.releases[index]; earlier != nil && !bytes.Equal(earlier, response.Release.MaskSum) {
 		p.world.reportViolation("one set", "%s releases a second sum for %s", p.name, round)
 	}

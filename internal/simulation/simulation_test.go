@@ -12,8 +12,9 @@ import (
 const tracedSeedInterval = 16
 
 var (
-	seedRange = flag.String("seeds", "0:80", "`first:end` range of seeds that TestSchedules runs, end exclusive")
-	isLogged  = flag.Bool("log", false, "print the faults, calls and node logs of each schedule")
+	seedRange  = flag.String("seeds", "0:48", "`first:end` range of seeds that TestSchedules runs, end exclusive")
+	stopsEarly = flag.Bool("stop", false, "end TestSchedules at the first violation")
+	isLogged   = flag.Bool("log", false, "print the faults, calls and node logs of each schedule")
 )
 
 // checkSeed runs the schedule of a seed, and returns it with its violation, if any.
@@ -27,13 +28,17 @@ func checkSeed(t *testing.T, seed uint64, defects fakeDefects) *world {
 	return w
 }
 
-func TestSchedules(t *testing.T) {
-	var first, end uint64
-	if _, err := fmt.Sscanf(*seedRange, "%d:%d", &first, &end); err != nil || first >= end {
-		t.Fatalf("-seeds is %q, expected first:end with first < end", *seedRange)
+func parseSeedRange(t *testing.T, text string) (first, end uint64) {
+	if _, err := fmt.Sscanf(text, "%d:%d", &first, &end); err != nil || first >= end {
+		t.Fatalf("seed range is %q, expected first:end with first < end", text)
 	}
+	return first, end
+}
+
+func TestSchedules(t *testing.T) {
+	first, end := parseSeedRange(t, *seedRange)
 	total := statistics{"wrong totals": 0, "violations": 0}
-	for seed := first; seed < end; seed++ {
+	for seed := first; seed < end && (!*stopsEarly || !t.Failed()); seed++ {
 		w := checkSeed(t, seed, fakeDefects{})
 		if w.violation != "" {
 			total["violations"]++

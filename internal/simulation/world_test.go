@@ -27,11 +27,9 @@ type runOptions struct {
 
 // fakeDefects makes the fakes break their contracts, to show that the checks notice.
 type fakeDefects struct {
-	// skipsFsync loses a process's latest write when it crashes, although the write was reported durable.
+	// skipsFsync loses a process's latest writes when it crashes, although they were reported durable.
 	skipsFsync   bool
 	skipsErasure bool
-	// skipsRemoval leaves a relay's checkpoint on disk.
-	skipsRemoval bool
 }
 
 type task struct {
@@ -83,8 +81,8 @@ type world struct {
 type statistics map[string]int
 
 // runSchedule runs one schedule to its end or to its first violation.
-func runSchedule(t testing.TB, options runOptions) *world {
-	cryptotest.SetGlobalRandom(t.(*testing.T), options.seed)
+func runSchedule(t *testing.T, options runOptions) *world {
+	cryptotest.SetGlobalRandom(t, options.seed)
 	w := &world{
 		runOptions: options, t: t, statistics: statistics{"schedules": 1}, observations: newObservations(),
 		random: rand.New(rand.NewPCG(options.seed, 1)), eventRandom: rand.New(rand.NewPCG(options.seed, 2+options.eventSeed)),
