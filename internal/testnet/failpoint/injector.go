@@ -20,6 +20,7 @@ type Injector struct {
 	keeperCount int
 	events      *control.Writer
 	conditions  atomic.Pointer[control.Conditions]
+	workerSlots chan struct{}
 	// connectedCount is the number of relays that have had an answer from the tally.
 	connectedCount atomic.Int64
 
@@ -37,6 +38,7 @@ type holdState struct {
 // NewInjector returns an injector without faults for the nodes of spec. It writes observations to events.
 func NewInjector(spec *control.NodeSpec, keeperCount int, events *control.Writer) *Injector {
 	i := &Injector{spec: spec, keeperCount: keeperCount, events: events, holds: map[control.Hold]*holdState{}}
+	i.workerSlots = make(chan struct{}, spec.WorkerCount)
 	i.conditions.Store(new(control.Conditions))
 	return i
 }

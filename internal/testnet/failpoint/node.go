@@ -22,6 +22,8 @@ type Node struct {
 	relayIndex  int
 	connectOnce sync.Once
 	history     history
+	// freshRounds holds the IDs of the rounds for which a second copy of a relay has created its own vector.
+	freshRounds sync.Map
 }
 
 // NewNode returns the wrapper of the node with the given position in the process's NodeSpec.
@@ -48,8 +50,11 @@ func (n *Node) Now() time.Time { return n.Runtime.Now().Add(n.injector.condition
 // Call implements node.Runtime with holds, and observes the tally's answers to a relay.
 func (n *Node) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	report, isReport := request.(*protocol.Report)
-	if isReport && n.injector.spec.IsCopy {
-		n.injector.events.Send(control.Event{CopyEnrollment: &report.Enrollment})
+	if isReport {
+		// A copy may also send the original's saved report, which has the original's events.
+		if _, isFresh := n.freshRounds.Load(report.Round); isFresh {
+			n.injector.events.Send(control.Event{CopyEnrollment: &report.Enrollment})
+		}
 	}
 	if isReport && n.injector.conditions.Load().CorruptsMessages && rand.N(2) == 0 {
 		// TLS rejects the bits that Link flips. This one reaches the tally's own checks.

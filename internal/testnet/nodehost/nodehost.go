@@ -83,13 +83,11 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 	injector.SetConditions(first.Conditions)
 
 	group, ctx := errgroup.WithContext(ctx)
-	workerSlots := make(chan struct{}, spec.WorkerCount)
 	var starting sync.WaitGroup
 	starting.Add(len(configs))
 	for position, cfg := range configs {
 		options := buildOptions(injector, position, cfg, starting.Done)
 		options.Settings = settings
-		options.WrapMasker = func(inner node.Masker) node.Masker { return &limitedMasker{inner, workerSlots} }
 		group.Go(func() error { return daemon.Run(ctx, cfg, options) })
 		if spec.IsCopy {
 			if _, err := client.Open(cfg.EventSocket, client.Options{Dial: unixsocket.Dial}); err != nil {
@@ -116,6 +114,7 @@ func buildOptions(injector *failpoint.Injector, position int, cfg *config.Config
 		},
 		WrapListener: injector.Link.WrapListener,
 		WrapStore:    injector.WrapStore,
+		WrapMasker:   wrapper.WrapMasker,
 		WrapServer:   wrapper.WrapServer,
 		WrapRuntime: func(inner node.Runtime) node.Runtime {
 			defer markStarted()

@@ -139,7 +139,7 @@ func (p *process) watchExit(started *child) {
 	case isStorageRepaired:
 		p.run.failIfError(p.update(func() { p.storageFaultTime = time.Time{} }))
 	default:
-		p.run.failIfError(fmt.Errorf("%s exited unexpectedly (%v); %s ends with:\n%s", p.name, started.exitError, p.getLogPath(), p.readLogTail()))
+		p.run.failIfError(fmt.Errorf("%s ended unexpectedly (%s); %s ends with:\n%s", p.name, started.command.ProcessState, p.getLogPath(), p.readLogTail()))
 	}
 }
 

@@ -1,0 +1,27 @@
+package failpoint
+
+import (
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// WrapMasker bounds the concurrent workers of the process. All relays start one when the enroll window opens, and
+// the threads of 6,500 workers exceed the 32,768 process IDs of a default Linux kernel.
+func (n *Node) WrapMasker(inner node.Masker) node.Masker { return &masker{inner, n} }
+
+type masker struct {
+	node.Masker
+	owner *Node
+}
+
+func (m *masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	injector := m.owner.injector
+	if injector.spec.IsCopy && request.Slice != nil {
+		m.owner.freshRounds.Store(protocol.RoundID(request.RoundStart), true)
+	}
+	injector.workerSlots <- struct{}{}
+	defer func() { <-injector.workerSlots }()
+	return m.Masker.CreateLayer(request, output)
+}
