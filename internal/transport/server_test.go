@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"log/slog"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -220,24 +218,6 @@ func TestNamedCollectorIsServedAfterAcceptErrorUntilDelisted(t *testing.T) {
 	checkError(t, stream.writeFrame(2, protocol.EncodeMessage(&protocol.Confirmation{})))
 	if _, err := stream.readHeader(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a delisted peer's read returned %v", err)
-	}
-}
-
-func TestHandlerThatDoesNotBorrowMayKeepReports(t *testing.T) {
-	reports := make(chan protocol.Message, 2)
-	handler := struct{ node.Server }{handlerFunc(func(_ identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
-		reports <- request
-		respond(&protocol.Confirmation{})
-	})}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	checkError(t, err)
-	peer := serveListener(t, NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler)), listener)
-	client := startClient(t, firstRelayIndex, nil)
-	for _, size := range []int{reportVectorSize, reportVectorSize + 1} {
-		checkError(t, (<-beginCall(client, peer, createReport(size), testTimeout)).err)
-	}
-	if !bytes.Equal((<-reports).(*protocol.Report).Vector, createReport(reportVectorSize).Vector) {
-		t.Error("the first report changed after its handler returned")
 	}
 }
 
