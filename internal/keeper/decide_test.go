@@ -10,8 +10,6 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-const allKeepers protocol.KeeperSet = 0b111
-
 func TestKeeperChecksProposal(t *testing.T) {
 	for name, test := range map[string]struct {
 		build func(*fixture) *protocol.Proposal
@@ -78,6 +76,23 @@ func TestKeeperIssuesNoRoundKeyAfterEarlyVote(t *testing.T) {
 	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
 	f.sendProposal(f.buildProposal(), allKeepers)
 	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "already has a vote")
+}
+
+// A keeper that has lost its state directory may have signed the descriptors of two overlapping rounds.
+func TestKeeperVotesInOneOfTwoOverlappingRounds(t *testing.T) {
+	for _, cause := range []string{"", "overlaps"} {
+		f := newEnrolledFixture(t, 0)
+		if cause != "" {
+			f.sendProposal(f.buildProposal(), allKeepers)
+		}
+		shorter := *f.Measurement
+		shorter.Schedule.RoundDuration /= 2
+		f.Measurement = &shorter
+		overlapping := f.SignRound(t, f.DraftDescriptor(t, roundID+30))
+		f.restartKeeper()
+		f.enrollRelays(overlapping)
+		nodetest.RequireRefusal(t, f.sendEvidence(f.buildEvidence(f.buildProposal(), allKeepers)), cause)
+	}
 }
 
 func TestKeeperVotesAfterKeeperZero(t *testing.T) {

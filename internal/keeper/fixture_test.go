@@ -13,7 +13,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-const roundID = nodetest.RoundID
+const (
+	roundID = nodetest.RoundID
+	// With 4 keepers, following one abort vote does not yet make a majority.
+	keeperCount                    = 4
+	allKeepers  protocol.KeeperSet = 1<<keeperCount - 1
+)
 
 // fixture is one honest keeper. The test plays all other collectors.
 type fixture struct {
@@ -30,7 +35,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, keeperIndex int) *fixture {
-	f := &fixture{Peers: nodetest.NewPeers(t), t: t, index: keeperIndex, store: nodetest.NewStore()}
+	f := &fixture{Peers: nodetest.NewPeersWithKeepers(t, keeperCount), t: t, index: keeperIndex, store: nodetest.NewStore()}
 	f.settings = f.BuildSettings()
 	f.startKeeper(roundID.Time().Add(-time.Minute))
 	f.synchronize()
@@ -40,13 +45,18 @@ func newFixture(t testing.TB, keeperIndex int) *fixture {
 // newEnrolledFixture returns a keeper that holds the part of every relay, at the report deadline.
 func newEnrolledFixture(t testing.TB, keeperIndex int) *fixture {
 	f := newFixture(t, keeperIndex)
-	f.round = f.describeRound(roundID)
-	f.contributions = nodetest.BuildContributions(t, f.round)
+	f.enrollRelays(f.describeRound(roundID))
+	f.runtime.SetTime(f.round.ReportDeadline())
+	return f
+}
+
+// enrollRelays makes round the fixture's round, and sends the keeper its descriptor and every relay's part.
+func (f *fixture) enrollRelays(round *protocol.Round) {
+	f.round, f.contributions = round, nodetest.BuildContributions(f.t, round)
+	f.sendEvidence(protocol.Evidence{Round: round.ID, Descriptor: &round.Signed})
 	for _, contribution := range f.contributions {
 		f.requireTag(contribution.Enrollment, "")
 	}
-	f.runtime.SetTime(f.round.ReportDeadline())
-	return f
 }
 
 func (f *fixture) startKeeper(now time.Time) {
@@ -130,7 +140,7 @@ func (f *fixture) buildProposal(excludedIndexes ...int) *protocol.Proposal {
 
 // buildEvidence returns proposal with the votes of voters, except for the honest keeper's own.
 func (f *fixture) buildEvidence(proposal *protocol.Proposal, voters protocol.KeeperSet) protocol.Evidence {
-	return protocol.Evidence{Round: roundID, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.Digest(), voters&^(1<<f.index))}
+	return protocol.Evidence{Round: f.round.ID, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.Digest(), voters&^(1<<f.index))}
 }
 
 // sendProposal sends two requests, because keeper 0 adopts the votes of others only once it has cast its own.

@@ -88,10 +88,7 @@ func TestKeeperDoesNotMixRevisions(t *testing.T) {
 	if missing := f.sendProposal(f.buildProposal(), allKeepers).Missing; len(missing) != nodetest.RelayCount || f.hasVoted() {
 		t.Fatalf("keeper misses %d enrollments of the superseded descriptor, expected all", len(missing))
 	}
-	f.contributions = nodetest.BuildContributions(t, f.round)
-	for _, contribution := range f.contributions {
-		f.requireTag(contribution.Enrollment, "")
-	}
+	f.enrollRelays(f.round)
 	if f.sendProposal(f.buildProposal(), allKeepers).Release == nil {
 		t.Fatal("keeper did not release for the enrollments of the current descriptor")
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -36,13 +37,16 @@ distinct = [{name = "clients", event = "guard_connection", field = "client", eps
 // Peers holds every private key of a small network, so that a test can play any node, honestly or not.
 type Peers struct {
 	*protocoltest.Builder
-	// RoundKeys is indexed by keeper.
-	RoundKeys [KeeperCount]*RoundKeys
+	// RoundKeys is indexed by keeper. It is an array, so that a copy of Peers can replace elements.
+	RoundKeys [network.MaxKeeperCount]*RoundKeys
 }
 
-// NewPeers returns a network with rounds of one minute.
-func NewPeers(t testing.TB) *Peers {
-	p := &Peers{Builder: protocoltest.NewBuilder("test", KeeperCount, RelayCount)}
+// NewPeers returns a network of KeeperCount keepers with rounds of one minute.
+func NewPeers(t testing.TB) *Peers { return NewPeersWithKeepers(t, KeeperCount) }
+
+// NewPeersWithKeepers is NewPeers for another number of keepers.
+func NewPeersWithKeepers(t testing.TB, keeperCount int) *Peers {
+	p := &Peers{Builder: protocoltest.NewBuilder("test", keeperCount, RelayCount)}
 	var err error
 	p.Measurement, err = measurement.Parse("small.toml", []byte(smallMeasurement))
 	RequireNoError(t, err)
@@ -168,7 +172,7 @@ func (p *Peers) BuildProposal(round *protocol.Round, contributions []*Contributi
 
 // SignForKeepers returns a list, indexed by keeper, with the result of sign for each member of signers.
 func SignForKeepers[Signed any](p *Peers, signers protocol.KeeperSet, sign func(identity.PrivateKey) Signed) []Signed {
-	signed := make([]Signed, KeeperCount)
+	signed := make([]Signed, len(p.Chain[0].Keepers))
 	for index := range signed {
 		if signers.Has(index) {
 			signed[index] = sign(p.GetKeeperKey(index))
@@ -218,7 +222,7 @@ func (p *Peers) SumMasks(t testing.TB, round *protocol.Round, keeperIndex int, e
 func (p *Peers) RemoveMasks(t testing.TB, round *protocol.Round, contribution *Contribution) vector.Vector {
 	plain, err := vector.FromBytes(round.Shape, bytes.Clone(contribution.Report.Vector))
 	RequireNoError(t, err)
-	for index := range KeeperCount {
+	for index := range round.RoundKeys {
 		p.AddParts(t, round, index, contribution.Enrollment.ExtractPart(index))
 		masks, err := vector.FromBytes(round.Shape, p.SumMasks(t, round, index, []codec.Digest{contribution.Report.Enrollment}))
 		RequireNoError(t, err)
