@@ -4,21 +4,21 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-
-	"golang.org/x/text/language"
-	"golang.org/x/text/message"
 )
 
 var (
 	byteUnits  = []string{" B", " kB", " MB", " GB", " TB", " PB", " EB"}
 	countUnits = []string{"", " thousand", " million", " billion", " trillion", " quadrillion", " quintillion"}
-
-	integerPrinter = message.NewPrinter(language.English)
 )
 
-// FormatInteger returns value with thousands separators.
+// FormatInteger returns value with thousands separators. Importing golang.org/x/text/message for this would add
+// its initialization to the start of every relay and worker process.
 func FormatInteger(value int64) string {
-	return integerPrinter.Sprint(value)
+	text := strconv.FormatInt(value, 10)
+	for index := len(text) - 3; index > 0 && text[index-1] != '-'; index -= 3 {
+		text = text[:index] + "," + text[index:]
+	}
+	return text
 }
 
 // FormatPercent returns a share with one decimal. A share below 1 never appears as 100%.

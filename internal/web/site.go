@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -26,7 +27,10 @@ const (
 //go:embed templates static
 var siteFiles embed.FS
 
-var templates = template.Must(template.New("").Funcs(templateFunctions).ParseFS(siteFiles, "templates/*.html"))
+// getTemplates parses on first use, because relays and worker processes link this package but render no page.
+var getTemplates = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(templateFunctions).ParseFS(siteFiles, "templates/*.html"))
+})
 
 // page is the input of the layout template. Each page's data embeds it.
 type page struct {
@@ -93,7 +97,7 @@ func (h *handler) addPage(pattern, templateName string, buildData func(*pageRequ
 				return nil, err
 			}
 			var buffer bytes.Buffer
-			err = templates.ExecuteTemplate(&buffer, templateName, data)
+			err = getTemplates().ExecuteTemplate(&buffer, templateName, data)
 			return buffer.Bytes(), err
 		}}, nil
 	}, h.writeErrorPage)
@@ -113,7 +117,7 @@ func (h *handler) writeErrorPage(writer http.ResponseWriter, status int, message
 	}
 	writer.Header().Set("Content-Type", typeHTML)
 	writer.WriteHeader(status)
-	_ = templates.ExecuteTemplate(writer, "error.html", data) // It fails only if the client is gone.
+	_ = getTemplates().ExecuteTemplate(writer, "error.html", data) // It fails only if the client is gone.
 }
 
 func (p *pageRequest) buildAboutPage() (any, error) {
