@@ -17,6 +17,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -26,11 +27,8 @@ const (
 	keyName           = "identity.key"
 	networkName       = "network.toml"
 	approvedDirectory = "approved"
+	stateDirectory    = "state"
 )
-
-// ledgerDirectories are the directories of internal/ledger. A round's record is written after the files that it
-// refers to, so copying records first gives a consistent copy of a running node.
-var ledgerDirectories = []string{"state/rounds", "state/rosters", "state/results", "state/summaries"}
 
 // Create writes the node's backup to archivePath, which must not exist. The node may be running.
 func Create(cfg *config.Config, archivePath string) error {
@@ -78,8 +76,8 @@ func (w archiveWriter) addNode(cfg *config.Config) error {
 			return err
 		}
 	}
-	for _, directory := range ledgerDirectories {
-		if err := w.addLedgerDirectory(directory, filepath.Join(cfg.StateDirectory, path.Base(directory))); err != nil {
+	for _, directory := range ledger.ListDirectories() {
+		if err := w.addLedgerDirectory(path.Join(stateDirectory, directory), filepath.Join(cfg.StateDirectory, directory)); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/ledger"
 )
 
 // maxMemberBytes bounds one file of an archive. It is several times the result of the largest network.
@@ -67,7 +68,9 @@ func extractArchive(input io.Reader, directory string) error {
 
 func extractMember(header *tar.Header, content io.Reader, directory string) error {
 	name := header.Name
-	isLedgerFile := slices.Contains(ledgerDirectories, path.Dir(name)) && isLedgerName(path.Base(name))
+	isLedgerFile := isLedgerName(path.Base(name)) && slices.ContainsFunc(ledger.ListDirectories(), func(ledgerDirectory string) bool {
+		return path.Dir(name) == path.Join(stateDirectory, ledgerDirectory)
+	})
 	isInstalledFile := path.Dir(name) == approvedDirectory ||
 		slices.Contains([]string{config.FileName, keyName, networkName, string(config.MeasurementKind), string(config.RosterKind)}, name)
 	if !fs.ValidPath(name) || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes || !isLedgerFile && !isInstalledFile {

@@ -23,6 +23,12 @@ const (
 	rosterDirectory  = "rosters"
 )
 
+// ListDirectories returns the ledger's directories, which hold only public evidence. A record is written after the
+// files that it refers to, so copying them in this order gives a consistent copy of a running collector.
+func ListDirectories() []string {
+	return []string{recordDirectory, rosterDirectory, resultDirectory, summaryDirectory}
+}
+
 // Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
 type Ledger struct {
 	env         *node.Environment
