@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 // Defaults and limits of Options.
@@ -62,7 +64,7 @@ func (o *Options) applyDefaults() error {
 		o.Now = time.Now
 	}
 	if o.Dial == nil {
-		o.Dial = dialUnix
+		o.Dial = unixsocket.Dial
 	}
 	switch {
 	case o.Retention < 2*time.Second:
@@ -73,9 +75,4 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("options BlockTimeout (%v) and ConnectTimeout (%v) must not be negative", o.BlockTimeout, o.ConnectTimeout)
 	}
 	return nil
-}
-
-func dialUnix(ctx context.Context, socketPath string) (net.Conn, error) {
-	var dialer net.Dialer
-	return dialer.DialContext(ctx, "unix", socketPath)
 }

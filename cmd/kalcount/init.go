@@ -98,7 +98,7 @@ func newInitCollectorCommand(role config.Role) *cobra.Command {
 	addRequiredFlag(command, &options.Address, "address", "`HOST:PORT` at which other nodes reach this one")
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "`NAME` in the network file (default: the last element of DIR)")
-	flags.StringVar(&options.Listen, "listen", "", "`HOST:PORT` to listen on (default: the port of --address on every interface)")
-	flags.StringVar(&options.HTTPListen, "http-listen", "127.0.0.1:7380", "`HOST:PORT` of the results site, /healthz and /metrics")
+	flags.StringVar(&options.Listen, "listen", "", "`HOST:PORT` to listen on (default: the port of --address on every interface, or a loopback --address itself)")
+	flags.StringVar(&options.HTTPListen, "http-listen", "", "`HOST:PORT` of the results site, /healthz and /metrics (default: port 7380 of 127.0.0.1, or of a loopback --address)")
 	return command
 }

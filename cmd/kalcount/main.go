@@ -46,7 +46,23 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 	addGroup("run", "Run a node:", newNodeCommand(config.Relay), newNodeCommand(config.Keeper), newNodeCommand(config.Tally), newStatusCommand(), newSendCommand())
 	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand())
 	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors makes a wrong number of arguments show which ones the command takes.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
+	if validate := command.Args; validate != nil && !command.HasSubCommands() {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if validate(command, arguments) != nil {
+				return fmt.Errorf("got the arguments %q; usage: %s %s", arguments, command.Parent().CommandPath(), command.Use)
+			}
+			return nil
+		}
+	}
 }
 
 // newParentCommand returns a command that only groups others. Unlike cobra's default, it fails on an unknown

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -97,27 +98,30 @@ func newRosterCompareCommand() *cobra.Command {
 }
 
 func newRosterPruneCommand() *cobra.Command {
-	var path, outputPath, url, networkPath string
+	var path, outputPath, url, networkPath, tallyPath string
 	var roundCount int
 	command := &cobra.Command{
-		Use:   "prune --roster FILE --url URL --network FILE --output FILE",
+		Use:   "prune --roster FILE (--url URL --network FILE | --tally-config FILE) --output FILE",
 		Short: "Remove the relays that have been absent for N rounds",
 		Long: `Write a roster without the relays that each of the latest N published results lists and excludes.
-Every result is verified. Prune regularly: rounds publish only while min_included_fraction of the roster reports.`,
-		Example: "  kalcount roster prune --roster roster.csv --url https://stats.example.org --network network.toml --absent-rounds 7 --output pruned.csv",
-		Args:    cobra.NoArgs,
+Every result is verified. Prune regularly: rounds publish only while min_included_fraction of the roster reports.
+
+Once rounds have stopped publishing, the tally's operator uses --tally-config instead. It removes the relays
+that the running tally is missing in its oldest open round, however briefly they have been absent.`,
+		Example: `  kalcount roster prune --roster roster.csv --url https://stats.example.org --network network.toml --absent-rounds 7 --output pruned.csv
+  kalcount roster prune --roster roster.csv --tally-config mytally/config.toml --output pruned.csv`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			before, rosterErr := roster.Load(path)
-			chain, networkErr := config.LoadNetwork(networkPath)
-			if err := cmp.Or(rosterErr, networkErr); err != nil {
-				return err
-			}
-			client, err := results.NewClient(url, chain)
+			before, err := roster.Load(path)
 			if err != nil {
 				return err
 			}
-			defer client.Close()
-			after, err := admin.PruneRoster(command.Context(), before, client, roundCount)
+			var after *roster.Roster
+			if tallyPath != "" {
+				after, err = pruneAtTally(command, before, tallyPath)
+			} else {
+				after, err = pruneByResults(command.Context(), before, url, networkPath, roundCount)
+			}
 			if err != nil {
 				return err
 			}
@@ -126,8 +130,35 @@ Every result is verified. Prune regularly: rounds publish only while min_include
 	}
 	addRequiredFlag(command, &path, "roster", "roster `FILE` to read")
 	addRequiredFlag(command, &outputPath, "output", "roster `FILE` to write, which may be the same")
-	addRequiredFlag(command, &url, "url", "`URL` of the tally's or a keeper's results site")
-	addNetworkFlag(command, &networkPath)
-	command.Flags().IntVar(&roundCount, "absent-rounds", 7, "remove a relay after `N` successive published rounds without it")
+	flags := command.Flags()
+	flags.StringVar(&url, "url", "", "`URL` of the tally's or a keeper's results site")
+	flags.StringVar(&networkPath, "network", "", "network `FILE` against which results are verified")
+	flags.IntVar(&roundCount, "absent-rounds", 7, "remove a relay after `N` successive published rounds without it")
+	flags.StringVar(&tallyPath, "tally-config", "", "configuration `FILE` of the tally that runs on this machine")
+	command.MarkFlagsOneRequired("url", "tally-config")
+	command.MarkFlagsRequiredTogether("url", "network")
+	command.MarkFlagsMutuallyExclusive("tally-config", "url")
+	command.MarkFlagsMutuallyExclusive("tally-config", "absent-rounds")
 	return command
+}
+
+func pruneAtTally(command *cobra.Command, before *roster.Roster, configPath string) (*roster.Roster, error) {
+	cfg, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return admin.PruneRosterAtTally(command.Context(), command.OutOrStdout(), before, cfg)
+}
+
+func pruneByResults(ctx context.Context, before *roster.Roster, url, networkPath string, roundCount int) (*roster.Roster, error) {
+	chain, err := config.LoadNetwork(networkPath)
+	if err != nil {
+		return nil, err
+	}
+	client, err := results.NewClient(url, chain)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return admin.PruneRoster(ctx, before, client, roundCount)
 }

@@ -34,6 +34,8 @@ func newSendCommand() *cobra.Command {
 
 The command first waits until the relay is counting. It exits 0 only once the relay has counted
 every event in a round. A rejected line is reported on standard error and affects no other line.`,
+		Example: `  kalcount send --socket myrelay/events.sock events.jsonl
+  echo '{"type":"exit_circuit"}' | kalcount send --socket myrelay/events.sock`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if timeout <= 0 {

@@ -63,7 +63,10 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 		"init relay --dir bob --network network.toml --operator bob --roles guard --count 2": "file exists",
 		"init relay --dir bob-1 --network network.toml --operator= --roles guard":            "operator is missing",
 		"init relay --dir bob-1 --network network.toml --operator bob --roles bridge":        "unknown role",
-		"network instal": "unknown command",
+		"network instal":                                  "unknown command",
+		"approve --config a/config.toml":                  "usage: kalcount approve --config FILE NEW_FILE",
+		"backup --config b/config.toml --output b.tar.gz": "kalcount network install creates it",
+		"roster prune --roster roster.csv --output next.csv --url http://127.0.0.1:7380": "missing [network]",
 	} {
 		_, err := runCommandLine(t, line, "")
 		configtest.ExpectError(t, err, expected)

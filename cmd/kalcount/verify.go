@@ -41,7 +41,7 @@ its totals. The exit status is 0 only if the result is valid.`,
 			}
 			view, err := results.VerifyResult(chain, data)
 			if err != nil {
-				return fmt.Errorf("%s does not verify against %s: %w", arguments[0], networkPath, err)
+				return fmt.Errorf("%s does not verify against %s: %w\n%s", arguments[0], networkPath, err, results.OutdatedNetworkHint)
 			}
 			details := fmt.Sprintf(verifiedParts, len(view.Round.Network.Keepers), len(view.Totals.Counters), len(view.Round.Sketches), codec.HashBytes(data))
 			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n%s%s", arguments[0], view.DescribeRound(), details)

@@ -24,7 +24,10 @@ const (
 	RosterLineFileName = "roster-line.csv"
 )
 
-const maxRelaysPerMachine = 1000
+const (
+	maxRelaysPerMachine = 1000
+	defaultHTTPPort     = "7380"
+)
 
 // RelayOptions describes the relays that CreateRelays sets up.
 type RelayOptions struct {
@@ -84,7 +87,8 @@ func encodeRosterLine(relay roster.Relay) ([]byte, error) {
 type CollectorOptions struct {
 	Role      config.Role
 	Directory string
-	// Name defaults to the last element of Directory, and Listen to the port of Address on every interface.
+	// Name defaults to the last element of Directory, Listen to the port of Address on every interface, and
+	// HTTPListen to port 7380 of 127.0.0.1. If Address is a loopback IP address, both listen on that address only.
 	Name, Address, Listen, HTTPListen string
 }
 
@@ -98,8 +102,15 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 	if err := config.ValidateCollector(collector); err != nil {
 		return nil, err
 	}
-	_, port, _ := net.SplitHostPort(options.Address)
-	cfg := config.Config{Role: options.Role, Listen: cmp.Or(options.Listen, ":"+port), HTTPListen: options.HTTPListen}
+	host, port, _ := net.SplitHostPort(options.Address)
+	if !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	cfg := config.Config{
+		Role:       options.Role,
+		Listen:     cmp.Or(options.Listen, net.JoinHostPort(host, port)),
+		HTTPListen: cmp.Or(options.HTTPListen, net.JoinHostPort(cmp.Or(host, "127.0.0.1"), defaultHTTPPort)),
+	}
 	return createNode(directory, cfg, nil, EntryFileName, func(key identity.PublicKey) ([]byte, error) {
 		collector.PublicKey = key
 		return config.Entry{Role: options.Role, Collector: collector}.Encode()

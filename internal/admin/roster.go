@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/status"
 )
 
 const rosterHeader = "name,public_key,operator,roles"
@@ -42,20 +44,33 @@ func WriteRoster(path string, r *roster.Roster) error {
 	return config.ReplaceFile(path, text)
 }
 
-// ParseRosterLines parses lines as CreateRelays returns them. It skips blank lines and headers. Errors cite name.
+// ParseRosterLines parses lines as CreateRelays returns them. It skips blank rows. A header row sets the
+// delimiter and column order of the lines after it. Errors cite name.
 func ParseRosterLines(name string, text []byte) (relays []roster.Relay, err error) {
+	header := rosterHeader
 	for index, line := range strings.Split(string(text), "\n") {
-		if line = strings.TrimSpace(line); line == "" || strings.EqualFold(line, rosterHeader) {
+		if strings.Trim(line, ",; \t\r") == "" {
 			continue
 		}
-		single, err := roster.Parse("", []byte(rosterHeader+"\n"+line))
-		if err != nil {
+		single, err := roster.Parse("", []byte(header+"\n"+line))
+		switch {
+		case err == nil:
+			relays = append(relays, single.Relays...)
+		case !isRosterHeader(line):
 			_, cause, _ := strings.Cut(err.Error(), " ")
 			return nil, fmt.Errorf("%s:%d: %s", name, index+1, cause)
+		case strings.Contains(strings.ToLower(line), "weight"):
+			return nil, fmt.Errorf("%s:%d: added relays get the median weight: remove the column weight, and set weights in the roster afterwards", name, index+1)
+		default:
+			header = line
 		}
-		relays = append(relays, single.Relays...)
 	}
 	return relays, nil
+}
+
+// isRosterHeader reports whether line names a column and holds no digit, as a public key would.
+func isRosterHeader(line string) bool {
+	return strings.Contains(strings.ToLower(line), "public_key") && !strings.ContainsAny(line, "0123456789")
 }
 
 // AddRelays returns r with the additions that it does not list already. Each gets the median weight of r.
@@ -116,6 +131,31 @@ func PruneRoster(ctx context.Context, r *roster.Roster, source ResultSource, rou
 			}
 		}
 	}
-	isAbsent := func(relay roster.Relay) bool { return absenceCounts[relay.PublicKey] == roundCount }
-	return &roster.Roster{Relays: slices.DeleteFunc(slices.Clone(r.Relays), isAbsent)}, nil
+	return removeRelays(r, func(key identity.PublicKey) bool { return absenceCounts[key] == roundCount }), nil
+}
+
+// PruneRosterAtTally returns r without the relays that the running tally is missing in its oldest open round.
+// It needs no published result.
+func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster, cfg *config.Config) (*roster.Roster, error) {
+	if err := cfg.RequireRole(config.Tally); err != nil {
+		return nil, err
+	}
+	report, err := status.Fetch(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	absence := report.Absence
+	if absence == nil {
+		return nil, fmt.Errorf("the tally is collecting for no round that has started. Its status is: %s", report.Headline)
+	}
+	fmt.Fprintf(output, "In round %s, the tally has no %s from %d relays.\n", absence.Round, absence.Message, len(absence.Relays))
+	isAbsent := map[identity.PublicKey]bool{}
+	for _, key := range absence.Relays {
+		isAbsent[key] = true
+	}
+	return removeRelays(r, func(key identity.PublicKey) bool { return isAbsent[key] }), nil
+}
+
+func removeRelays(r *roster.Roster, isRemoved func(identity.PublicKey) bool) *roster.Roster {
+	return &roster.Roster{Relays: slices.DeleteFunc(slices.Clone(r.Relays), func(relay roster.Relay) bool { return isRemoved(relay.PublicKey) })}
 }

@@ -37,6 +37,17 @@ func TestAddRelaysSkipsRepeatsAndRefusesConflicts(t *testing.T) {
 	configtest.ExpectError(t, err, "lines:3: public key")
 }
 
+func TestRosterLinesFollowTheirHeader(t *testing.T) {
+	expected := parseTestRoster(t, 1).Relays[0]
+	text := "Public_Key;Name;Roles;Operator\r\n;;;\r\n" + strings.Join([]string{expected.PublicKey.String(), expected.Name, expected.Roles.String(), expected.Operator}, ";")
+	relays, err := ParseRosterLines("lines", []byte(text))
+	if err != nil || !slices.Equal(relays, []roster.Relay{expected}) {
+		t.Errorf("relays are %v with error %v, expected %v", relays, err, expected)
+	}
+	_, err = ParseRosterLines("lines", []byte("\nname,public_key,operator,roles,weight\n"))
+	configtest.ExpectError(t, err, "lines:2: added relays get the median weight")
+}
+
 // resultStub serves one round per element. Character I of an element is "+" if relay I is included; an empty
 // element is an aborted round, and "invalid" a result that does not verify.
 type resultStub struct {

@@ -32,7 +32,7 @@ const (
 func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 	settings = &node.Settings{}
 	if settings.Chain, err = LoadNetwork(c.Network); err != nil {
-		return nil, err
+		return nil, explainMissingFile(err, "kalcount network install")
 	}
 	if c.Role == Relay {
 		return settings, nil
@@ -46,6 +46,13 @@ func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 	return settings, nil
 }
 
+func explainMissingFile(err error, command string) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w (%s creates it)", err, command)
+	}
+	return err
+}
+
 func loadApproved[File, Content any](c *Config, kind Kind, load func(string) (File, error), approve func(File) node.Approved[Content]) ([]node.Approved[Content], error) {
 	paths, err := c.ListApproved(kind)
 	if err != nil {
@@ -55,7 +62,7 @@ func loadApproved[File, Content any](c *Config, kind Kind, load func(string) (Fi
 	for _, path := range paths {
 		file, err := load(path)
 		if err != nil {
-			return nil, err
+			return nil, explainMissingFile(err, "kalcount approve")
 		}
 		// A file that is approved again counts as approved at the later time only.
 		approved := approve(file)

@@ -71,6 +71,9 @@ func (d *daemon) buildCollectorReport(machine collector) *status.Report {
 	for _, digest := range node.ListDigests(approvals.Rosters) {
 		report.Rosters = append(report.Rosters, digest.String())
 	}
+	if tallyMachine, isTally := machine.(*tally.Tally); isTally {
+		report.Absence = tallyMachine.GetAbsence()
+	}
 	if rounds, err := machine.Ledger().ListRounds(); err == nil {
 		report.History = summarizeRounds(rounds)
 	}

@@ -1,5 +1,7 @@
 package node
 
+import "github.com/kalvane/kalcount/internal/identity"
+
 // Problem is a condition that puts a round at risk. Neither its presence nor its text depends on events.
 type Problem struct {
 	// Kind is a stable name for alert rules.
@@ -52,4 +54,12 @@ type RoundProgress struct {
 	RequiredCount int `json:"required_count"`
 	EnrolledCount int `json:"enrolled_count"`
 	ReportedCount int `json:"reported_count"`
+}
+
+// Absence lists the relays that the tally is missing in one open round.
+type Absence struct {
+	Round string `json:"round"`
+	// Message is what they have not sent: "enrollment", or after the report deadline "report".
+	Message string               `json:"message"`
+	Relays  []identity.PublicKey `json:"relays"`
 }

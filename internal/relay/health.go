@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -46,7 +47,7 @@ func (r *Relay) GetHealth() node.Health {
 // assessCurrentRound says in one sentence whether the current round will count and, if not, why and what to do.
 func (r *Relay) assessCurrentRound(now time.Time) (string, []node.Problem) {
 	explain := func(kind node.ProblemKind, description, action string) (string, []node.Problem) {
-		return fmt.Sprintf("%s; %s.", description, action), []node.Problem{{Kind: kind, Description: description + ".", Action: "Next: " + action + "."}}
+		return fmt.Sprintf("%s; %s.", description, action), []node.Problem{{Kind: kind, Description: description + ".", Action: strings.ToUpper(action[:1]) + action[1:] + "."}}
 	}
 	held := r.findRound(now.Unix())
 	if held == nil {

@@ -33,6 +33,9 @@ const (
 	maxPreallocation = 4 << 20
 )
 
+// OutdatedNetworkHint follows a verification error, because a genuine result of a later generation fails too.
+const OutdatedNetworkHint = "If the collectors have changed, get the current network file from the maintainers."
+
 // ErrNotPublished reports that the collector has no published result for a round.
 var ErrNotPublished = errors.New("not published")
 
@@ -162,7 +165,7 @@ func (c *Client) FetchResult(ctx context.Context, id protocol.RoundID) (*View, e
 	}
 	view, err := VerifyResult(c.chain, data)
 	if err != nil {
-		return nil, fmt.Errorf("result of round %s is invalid: %w", id, err)
+		return nil, fmt.Errorf("result of round %s is invalid: %w\n%s", id, err, OutdatedNetworkHint)
 	}
 	return requireRound(view, id)
 }
@@ -179,7 +182,7 @@ func (c *Client) FetchSummary(ctx context.Context, id protocol.RoundID) (*View, 
 	}
 	round, summary, err := protocol.VerifySummary(c.chain, attested)
 	if err != nil {
-		return nil, fmt.Errorf("summary of round %s is invalid: %w", id, err)
+		return nil, fmt.Errorf("summary of round %s is invalid: %w\n%s", id, err, OutdatedNetworkHint)
 	}
 	return requireRound(NewView(round, &summary.Totals), id)
 }

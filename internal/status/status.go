@@ -41,6 +41,8 @@ type Report struct {
 	// Measurements and Rosters are the digests of the approved files, oldest approval first.
 	Measurements []string `json:"measurements,omitempty"`
 	Rosters      []string `json:"rosters,omitempty"`
+	// Absence is set on the tally only.
+	Absence *node.Absence `json:"absence,omitempty"`
 }
 
 // History summarizes the rounds that a collector knows.

@@ -37,6 +37,35 @@ func (t *Tally) GetHealth() node.Health {
 	return health
 }
 
+// GetAbsence returns the relays that are missing in the oldest round that has started and has no proposal, or nil
+// if there is no such round.
+func (t *Tally) GetAbsence() *node.Absence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.env.Now()
+	for _, entry := range t.ledger.ListOpen() {
+		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
+			return r.collection.listAbsent(now.After(r.collection.round.ReportDeadline()))
+		}
+	}
+	return nil
+}
+
+func (c *collection) listAbsent(isReportDue bool) *node.Absence {
+	absence := &node.Absence{Round: c.round.ID.String(), Message: "enrollment"}
+	if isReportDue {
+		absence.Message = "report"
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.relays {
+		if relay := &c.relays[index]; len(relay.enrollments) == 0 || isReportDue && relay.included == nil {
+			absence.Relays = append(absence.Relays, c.roster.Relays[index].PublicKey)
+		}
+	}
+	return absence
+}
+
 func describeClosing(entry *ledger.Entry, state *closing) string {
 	listWaiting := func(subject string, isDone func(keeperIndex int) bool) string {
 		var names []string
@@ -100,6 +129,6 @@ func (c *collection) checkParticipation(entry *ledger.Entry, progress *node.Roun
 	return []node.Problem{{
 		Kind:        node.TooFewRelays,
 		Description: fmt.Sprintf("Too few relays have %s for round %s: %v.", subject, c.round.ID, shortfall),
-		Action:      "Check that relays can reach the tally. If relays have left for good, prune the roster and have it approved.",
+		Action:      "Check that relays can reach the tally. If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
 	}}
 }
