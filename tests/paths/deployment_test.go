@@ -1,0 +1,255 @@
+package paths_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+const (
+	roundDuration = 12 * time.Second
+	enrollWindow  = roundDuration / 2
+	waitTimeout   = 2 * time.Minute
+)
+
+const scheduleText = `[schedule]
+round_duration = "12s"
+report_grace = "6s"
+publish_timeout = "24s"
+`
+
+// smallMeasurement has noise of a few units, so that the total of a few kilobytes can be checked.
+const smallMeasurement = scheduleText + `
+[privacy]
+epsilon = 1
+delta = 1e-6
+
+[[statistic]]
+name = "exit_bytes"
+event = "exit_stream"
+role = "exit"
+sum = ["bytes_read", "bytes_written"]
+user_bound = 1
+`
+
+// node is a node that kalcount init has created. The embedded value supplies its paths and polls its API.
+type node struct {
+	harness.Node
+	process *process
+}
+
+// deployment is a network that is set up with the commands of the manual. Each collector has its own loopback
+// address, and all use the same two ports.
+type deployment struct {
+	t *testing.T
+	// directory is the working directory of every command, and holds the maintainers' three files.
+	directory, binary  string
+	peerPort, httpPort int
+	hostCount          int
+	// getParentDirectory and getCommandLine default to directory and to the command of the manual.
+	getParentDirectory func(role string) string
+	getCommandLine     func(*node) []string
+
+	tally           *node
+	keepers, relays []*node
+	traffic         traffic
+}
+
+// newDeployment marks the test as parallel, and creates no node.
+func newDeployment(t *testing.T) *deployment {
+	t.Parallel()
+	directory, err := os.MkdirTemp("", "kalcount-path-")
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("files and logs are kept in %s", directory)
+		} else {
+			requireNoError(t, os.RemoveAll(directory))
+		}
+	})
+	d := &deployment{t: t, directory: directory, binary: harness.GetBinaries(t).Kalcount, peerPort: reservePort(t), httpPort: reservePort(t)}
+	d.getParentDirectory = func(string) string { return directory }
+	d.getCommandLine = func(n *node) []string { return []string{d.binary, n.Role, "--config", n.GetConfigFile()} }
+	return d
+}
+
+// reservePort holds a port of 127.0.0.1 until the test ends, so that no other test uses it on 127.0.0.2 and above.
+func reservePort(t *testing.T) int {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener.Addr().(*net.TCPAddr).Port
+}
+
+// startSmallDeployment starts a tally, two keepers, and four relays with traffic.
+func startSmallDeployment(t *testing.T) *deployment {
+	d := newDeployment(t)
+	d.createSmallNetwork()
+	d.startNetwork()
+	return d
+}
+
+// createSmallNetwork creates the least number of nodes that can publish.
+func (d *deployment) createSmallNetwork() {
+	d.createCollectors()
+	d.createRelays("alice", "bob", "carol", "dave")
+	d.writeFile("measurement.toml", smallMeasurement)
+}
+
+func (d *deployment) startNetwork() {
+	d.installFiles("network.toml", d.listCollectors()...)
+	d.startNodes(d.listCollectors()...)
+	d.startRelays(d.relays...)
+}
+
+// run returns the standard output of a kalcount command that must succeed.
+func (d *deployment) run(arguments ...string) string {
+	d.t.Helper()
+	return runTool(d.t, d.directory, append([]string{d.binary}, arguments...)...)
+}
+
+// runAt is run with the --config flag of n.
+func (d *deployment) runAt(n *node, arguments ...string) string {
+	d.t.Helper()
+	return d.run(append(arguments, "--config", n.GetConfigFile())...)
+}
+
+// runUnchecked returns both output streams of a kalcount command, and whether its exit status is 0.
+func (d *deployment) runUnchecked(arguments ...string) (output string, hasSucceeded bool) {
+	command := exec.Command(d.binary, arguments...)
+	command.Dir = d.directory
+	combined, err := command.CombinedOutput()
+	return string(combined), err == nil
+}
+
+func (d *deployment) expectFailure(fragment string, arguments ...string) {
+	d.t.Helper()
+	output, hasSucceeded := d.runUnchecked(arguments...)
+	if hasSucceeded {
+		d.t.Errorf("kalcount %s succeeded, expected a failure", strings.Join(arguments, " "))
+	}
+	expectText(d.t, output, fragment)
+}
+
+func (d *deployment) writeFile(name, text string) {
+	d.t.Helper()
+	requireNoError(d.t, os.WriteFile(filepath.Join(d.directory, name), []byte(text), 0o600))
+}
+
+func (d *deployment) readFile(name string) string {
+	d.t.Helper()
+	text, err := os.ReadFile(filepath.Join(d.directory, name))
+	requireNoError(d.t, err)
+	return string(text)
+}
+
+func (d *deployment) newNode(role, name string) *node {
+	return &node{Node: harness.Node{Role: role, Name: name, Directory: filepath.Join(d.getParentDirectory(role), name)}}
+}
+
+func (n *node) getEntryFile() string { return filepath.Join(n.Directory, "entry.toml") }
+
+func (d *deployment) createCollector(role, name string, flags ...string) *node {
+	d.t.Helper()
+	d.hostCount++
+	host := fmt.Sprint("127.0.0.", d.hostCount+1)
+	httpAddress := fmt.Sprint(host, ":", d.httpPort)
+	n := d.newNode(role, name)
+	n.URL = "http://" + httpAddress
+	d.run(append([]string{"init", role, "--dir", n.Directory, "--address", fmt.Sprint(host, ":", d.peerPort), "--http-listen", httpAddress}, flags...)...)
+	return n
+}
+
+// createCollectors creates a tally, two keepers and network.toml.
+func (d *deployment) createCollectors() {
+	d.t.Helper()
+	d.tally = d.createCollector("tally", "tally")
+	d.keepers = []*node{d.createCollector("keeper", "keeper-a"), d.createCollector("keeper", "keeper-b")}
+	d.run("network", "create", "--name", "kalvane", "--output", "network.toml", d.tally.getEntryFile(), d.keepers[0].getEntryFile(), d.keepers[1].getEntryFile())
+}
+
+// createRelays creates one guard and exit relay for each operator, and adds it to roster.csv.
+func (d *deployment) createRelays(operators ...string) (relays []*node) {
+	d.t.Helper()
+	var lines string
+	for _, operator := range operators {
+		n := d.newNode("relay", operator)
+		lines += d.run("init", "relay", "--dir", n.Directory, "--network", "network.toml", "--operator", operator, "--roles", "guard exit")
+		relays = append(relays, n)
+	}
+	d.addToRoster(lines, relays)
+	return relays
+}
+
+func (d *deployment) addToRoster(lines string, relays []*node) {
+	d.t.Helper()
+	d.writeFile("lines.csv", lines)
+	expectText(d.t, d.run("roster", "add", "--roster", "roster.csv", "lines.csv"), fmt.Sprint(len(relays), " added"))
+	d.relays = append(d.relays, relays...)
+}
+
+func (d *deployment) listCollectors() []*node { return append([]*node{d.tally}, d.keepers...) }
+
+func (d *deployment) listNodes() []*node { return slices.Concat(d.listCollectors(), d.relays) }
+
+func (d *deployment) installFiles(networkFile string, collectors ...*node) {
+	d.t.Helper()
+	for _, collector := range collectors {
+		d.runAt(collector, "network", "install", networkFile)
+		d.runAt(collector, "approve", "measurement.toml")
+		d.runAt(collector, "approve", "roster.csv")
+	}
+}
+
+func (d *deployment) startNodes(nodes ...*node) {
+	d.t.Helper()
+	for _, n := range nodes {
+		n.process = d.startProcess(n.Name, d.getCommandLine(n)...)
+	}
+	for _, n := range nodes {
+		// The status socket is the last that a node opens.
+		d.waitUntil(n.Name+" has a status socket", func() bool {
+			select {
+			case <-n.process.exited:
+				d.t.Fatalf("%s has exited (%v):\n%s", n.Name, n.process.err, d.readFile(n.Name+".log"))
+			default:
+			}
+			connection, err := net.Dial("unix", filepath.Join(n.Directory, "state", "status.sock"))
+			return err == nil && connection.Close() == nil
+		})
+	}
+}
+
+func (d *deployment) stopNodes(nodes ...*node) {
+	d.t.Helper()
+	for _, n := range nodes {
+		requireNoError(d.t, n.process.stop())
+	}
+}
+
+func (d *deployment) waitUntil(condition string, isSatisfied func() bool) {
+	d.t.Helper()
+	requireNoError(d.t, harness.WaitUntil(waitTimeout, condition, isSatisfied))
+}
+
+// waitForStatus returns the output of kalcount status once it contains fragment and has the expected exit status.
+func (d *deployment) waitForStatus(n *node, isHealthy bool, fragment string) (output string) {
+	d.t.Helper()
+	err := harness.WaitUntil(waitTimeout, fmt.Sprintf("the status of %s contains %q and healthy is %t", n.Name, fragment, isHealthy), func() bool {
+		var hasSucceeded bool
+		output, hasSucceeded = d.runUnchecked("status", "--config", n.GetConfigFile())
+		return hasSucceeded == isHealthy && strings.Contains(output, fragment)
+	})
+	if err != nil {
+		d.t.Fatalf("%v; the last status is:\n%s", err, output)
+	}
+	return output
+}

@@ -1,0 +1,73 @@
+// Package paths_test follows the manual as each kind of user does: with the kalcount binary alone, outside the
+// checkout, and with events that must arrive in verified totals.
+package paths_test
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+func TestMain(m *testing.M) {
+	// The tests mostly wait for rounds, so all run at once on any number of cores, unless -parallel is given.
+	if err := flag.Set("test.parallel", "64"); err != nil {
+		panic(err)
+	}
+	os.Exit(harness.RunMain(m))
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectText(t *testing.T, text string, fragments ...string) {
+	t.Helper()
+	for _, fragment := range fragments {
+		if !strings.Contains(text, fragment) {
+			t.Errorf("expected %q in:\n%s", fragment, text)
+		}
+	}
+}
+
+// requireTools skips the test if one of the commands is not installed. If CI is "true", it fails instead.
+func requireTools(t *testing.T, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil && os.Getenv("CI") == "true" {
+			t.Fatalf("%s is not installed, and CI=true forbids skipping this test", name)
+		} else if err != nil {
+			t.Skipf("%s is not installed; .ci/run installs it", name)
+		}
+	}
+}
+
+// runTool returns the standard output of a command that must succeed.
+func runTool(t *testing.T, directory string, arguments ...string) string {
+	t.Helper()
+	var stderr strings.Builder
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Dir, command.Stderr = directory, &stderr
+	stdout, err := command.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s%s", strings.Join(arguments, " "), err, stdout, &stderr)
+	}
+	return string(stdout)
+}
+
+// runBuild is runTool at the lowest priority, so that a compiler does not delay the rounds of other tests.
+func runBuild(t *testing.T, directory string, arguments ...string) {
+	t.Helper()
+	runTool(t, directory, append([]string{"nice", "-n", "19"}, arguments...)...)
+}
+
+func getRepository(t *testing.T) string {
+	t.Helper()
+	return strings.TrimSpace(runTool(t, "", "go", "list", "-m", "-f", "{{.Dir}}"))
+}

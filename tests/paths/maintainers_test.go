@@ -1,0 +1,116 @@
+package paths_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+)
+
+const addedStatistic = `
+[[statistic]]
+name = "exit_bytes_by_port"
+event = "exit_stream"
+sum = ["bytes_read", "bytes_written"]
+user_bound = 1
+group_by = "port"
+values = [80, 443]
+`
+
+// findFirstUndescribedRound returns the start of the first round that is certain to use the files approved so far.
+func findFirstUndescribedRound() time.Time {
+	const reloadTimeout = 3 * time.Second
+	return findNextStart(time.Now().Add(reloadTimeout + roundDuration + enrollWindow/2))
+}
+
+func TestStatisticAndRelayAreAddedWithStaggeredApprovalsAndNoLostRound(t *testing.T) {
+	d := startSmallDeployment(t)
+	first, oldRelays := d.waitForFirstRound(), d.relays
+	d.writeFile("old.csv", d.readFile("roster.csv"))
+	newRelay := d.createRelays("erin")[0]
+	d.startRelays(newRelay)
+	d.waitForStatus(newRelay, false, "roster lists this relay's public key")
+	expectText(t, d.run("roster", "compare", "old.csv", "roster.csv"), "+ erin", "1 added, 0 removed")
+	d.writeFile("next.toml", smallMeasurement+addedStatistic)
+	expectText(t, d.run("plan", "--measurement", "measurement.toml", "--roster", "roster.csv", "--compare", "next.toml"), "exit_bytes_by_port")
+
+	approveBoth := func(collector *node) {
+		expectText(t, d.runAt(collector, "approve", "next.toml"), "+ ", "exit_bytes_by_port", "no restart")
+		expectText(t, d.runAt(collector, "approve", "roster.csv"), "+ erin")
+	}
+	approveBoth(d.tally)
+	approveBoth(d.keepers[0])
+	expectText(t, d.runAt(d.keepers[1], "approve", "--dry-run", "next.toml"), "Nothing was approved")
+	lastOld := findFirstUndescribedRound()
+	_, err := d.tally.WaitForRoundState(waitTimeout, api.FormatRoundID(lastOld), "scheduled")
+	requireNoError(t, err)
+	approveBoth(d.keepers[1])
+	firstNew := findFirstUndescribedRound()
+
+	for start := first; !start.After(lastOld); start = start.Add(roundDuration) {
+		if totals := d.checkRound(d.tally, start, oldRelays); findCounter(totals, "exit_bytes_by_port", "443") >= 0 || len(totals.Excluded) > 0 {
+			t.Errorf("round %s uses a file that keeper-b had not approved", totals.Round)
+		}
+	}
+	for start := lastOld.Add(roundDuration); start.Before(firstNew); start = start.Add(roundDuration) {
+		totals := d.fetchVerifiedTotals(d.tally, start)
+		d.expectValue(totals, "exit_bytes", "", d.sumSentBytes(start, totals.Included), eventBytes)
+	}
+	totals := d.checkRound(d.tally, firstNew, d.relays)
+	d.expectValue(totals, "exit_bytes_by_port", "443", d.sumSentBytes(firstNew, totals.Included), eventBytes)
+	d.expectValue(totals, "exit_bytes_by_port", "80", 0, eventBytes)
+}
+
+// approveEverywhere returns the start of the first round that is certain to use the file.
+func (d *deployment) approveEverywhere(name string) time.Time {
+	d.t.Helper()
+	for _, collector := range d.listCollectors() {
+		d.runAt(collector, "approve", name)
+	}
+	return findFirstUndescribedRound()
+}
+
+// startWithAbsentRelays starts a network whose roster also lists relays that never run.
+func startWithAbsentRelays(t *testing.T, running, absent []string) *deployment {
+	d := newDeployment(t)
+	d.createCollectors()
+	d.createRelays(absent...)
+	d.relays = d.createRelays(running...)
+	d.writeFile("measurement.toml", smallMeasurement)
+	d.startNetwork()
+	return d
+}
+
+func TestPruneRemovesARelayThatIsAbsentFromPublishedRounds(t *testing.T) {
+	d := startWithAbsentRelays(t, strings.Fields("alice bob carol dave erin frank"), []string{"gone"})
+	first := d.waitForFirstRound()
+	d.checkRounds(d.keepers[0], first, first.Add(roundDuration))
+	output := d.run("roster", "prune", "--roster", "roster.csv", "--url", d.keepers[0].URL, "--network", "network.toml", "--absent-rounds", "2", "--output", "next.csv")
+	expectText(t, output, "- gone", "0 added, 1 removed")
+	if totals := d.checkRound(d.tally, d.approveEverywhere("next.csv"), d.relays); len(totals.Excluded) > 0 {
+		t.Errorf("round %s excludes %v, expected none", totals.Round, totals.Excluded)
+	}
+}
+
+func TestPruneAtTheTallyResumesPublication(t *testing.T) {
+	d := startWithAbsentRelays(t, strings.Fields("alice bob carol dave"), []string{"gone-1", "gone-2", "silent"})
+	// A relay without a source enrolls, but never reports.
+	d.startNodes(d.newNode("relay", "silent"))
+	first := d.waitForFirstRound()
+	warning := d.waitForStatus(d.tally, false, "Too few relays have enrolled for round "+api.FormatRoundID(first))
+	expectText(t, warning, "roster prune --tally-config")
+	d.expectProblem(d.tally, "too_few_relays")
+	d.waitForStatus(d.tally, false, "counting     collecting enrollments and reports (relays: 7 listed, 6 required, 5 enrolled")
+
+	prune := []string{"roster", "prune", "--roster", "roster.csv", "--output", "next.csv", "--tally-config"}
+	d.expectFailure(`role is "keeper"`, append(prune, d.keepers[0].GetConfigFile())...)
+	prune = append(prune, d.tally.GetConfigFile())
+	expectText(t, d.run(prune...), "no enrollment from 2 relays", "- gone-1", "- gone-2", "0 added, 2 removed")
+	d.waitForStatus(d.tally, false, "Too few relays have reported for round "+api.FormatRoundID(first))
+	expectText(t, d.run(prune...), "no report from 3 relays", "- gone-1", "- gone-2", "- silent", "0 added, 3 removed")
+	d.checkRound(d.tally, d.approveEverywhere("next.csv"), d.relays)
+	if round := d.waitForOutcome(d.tally, first); round.State != "aborted" {
+		t.Errorf("round %s is %s with 4 of 7 relays, expected aborted", round.ID, round.State)
+	}
+}

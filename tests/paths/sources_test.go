@@ -1,0 +1,98 @@
+package paths_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+)
+
+const portStatistic = `
+[[statistic]]
+name = "other_bytes_read"
+event = "exit_stream"
+sum = ["bytes_read"]
+user_bound = 1
+group_by = "port"
+values = [443]
+`
+
+// measureOtherPorts starts a network, calls send during a round, and checks that the bytes read from ports other
+// than 443, which the background traffic uses, add up to what send returns.
+func (d *deployment) measureOtherPorts(resolution int64, send func() int64) {
+	d.t.Helper()
+	first := d.waitForFirstRound()
+	d.waitForStatus(d.relays[0], true, "Round "+api.FormatRoundID(first)+" will count")
+	expected := send()
+	// On a slow machine the events may fall into several rounds.
+	var sum api.Counter
+	for start, end := first, time.Now(); start.Before(end); start = start.Add(roundDuration) {
+		totals := d.fetchVerifiedTotals(d.tally, start)
+		counter := totals.Counters[findCounter(totals, "other_bytes_read", "other")]
+		sum = api.Counter{Statistic: counter.Statistic, Value: sum.Value + counter.Value, Sigma: sum.Sigma + counter.Sigma}
+	}
+	d.expectValue(api.Totals{Round: api.FormatRoundID(first), Counters: []api.Counter{sum}}, sum.Statistic, "", expected, resolution)
+}
+
+func (d *deployment) startPortMeasurement() {
+	d.createSmallNetwork()
+	d.writeFile("measurement.toml", smallMeasurement+portStatistic)
+	d.startNetwork()
+}
+
+func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
+	requireTools(t, "curl")
+	d := newDeployment(t)
+	proxyBinary := filepath.Join(d.directory, "socks-exit")
+	runBuild(t, getRepository(t), "go", "build", "-buildvcs=false", "-o", proxyBinary, "./examples/socks-exit")
+	body := strings.Repeat("x", 100_000)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
+		fmt.Fprint(writer, body)
+	}))
+	defer server.Close()
+	d.startPortMeasurement()
+
+	d.measureOtherPorts(int64(len(body)), func() (byteCount int64) {
+		proxy := d.startProcess("proxy", proxyBinary, "--socket", d.relays[0].GetEventSocket(), "--listen", "127.0.0.1:0")
+		var address string
+		d.waitUntil("the proxy prints its address", func() bool {
+			address = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(d.readFile("proxy.log"))
+			return address != ""
+		})
+		for range 3 {
+			response := runTool(t, d.directory, "curl", "--disable", "--silent", "--show-error", "--fail", "--include", "--noproxy", "", "--socks5", address, server.URL)
+			expectText(t, response[:min(len(response), 100)], "200 OK")
+			byteCount += int64(len(response))
+		}
+		requireNoError(t, proxy.stop())
+		return byteCount
+	})
+}
+
+const streamBytes = 1_000_000
+
+func formatStreams(streamCount int) string {
+	return strings.Repeat(fmt.Sprintf(`{"type":"exit_stream","port":80,"bytes_read":%d,"bytes_written":0}`+"\n", streamBytes), streamCount)
+}
+
+func TestEventsOfThePythonSourceArePublished(t *testing.T) {
+	requireTools(t, "python3")
+	d := newDeployment(t)
+	program, err := os.ReadFile(filepath.Join(getRepository(t), "examples", "python-source", "kalcount_source.py"))
+	requireNoError(t, err)
+	d.writeFile("kalcount_source.py", string(program))
+	d.writeFile("events.jsonl", formatStreams(250))
+	d.startPortMeasurement()
+	d.measureOtherPorts(streamBytes, func() int64 {
+		runTool(t, d.directory, "sh", "-c", "python3 kalcount_source.py alice/events.sock < events.jsonl")
+		return 250 * streamBytes
+	})
+}
