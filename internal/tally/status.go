@@ -106,10 +106,15 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 			status.Descriptors = append(status.Descriptors, c.round.Signed)
 		}
 	}
+	// Only the tally's own rounds have a long answer, and each gets it once, however often the request repeats it.
+	var described []*round
 	for _, held := range request.Rounds {
 		entry := t.ledger.Get(held.Round)
 		roundStatus := protocol.RoundStatus{Round: held.Round, Closed: entry != nil && entry.IsClosed()}
-		if r := t.findRound(held.Round); r != nil && r.collection != nil {
+		if r := t.findRound(held.Round); slices.Contains(described, r) {
+			continue
+		} else if r != nil && r.collection != nil {
+			described = append(described, r)
 			r.collection.describeRelay(peer, &roundStatus)
 		}
 		status.Rounds = append(status.Rounds, roundStatus)
