@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -26,7 +27,15 @@ type region struct {
 // snapshot is what an observer obtains at one moment.
 type snapshot []region
 
-func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
+func TestMain(m *testing.M) {
+	if socketPath := os.Getenv(sourceSocketVariable); socketPath != "" {
+		if err := runClientSource(socketPath); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	os.Exit(harness.RunMain(m))
+}
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -42,7 +51,7 @@ func requirePtraceCapability(t *testing.T) {
 	if capabilities[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0 {
 		return
 	}
-	const message = "reading /proc/PID/mem of a daemon needs CAP_SYS_PTRACE: run go test -exec 'sudo -E env PATH=$PATH' ./tests/erasure"
+	const message = "reading /proc/PID/mem of a daemon needs CAP_SYS_PTRACE: run these tests as root"
 	if os.Getenv("CI") == "true" {
 		t.Fatal(message)
 	}
@@ -152,9 +161,9 @@ func captureMemory(t *testing.T, node *harness.Node) snapshot {
 // captureDisk reads the log of a node and every file in its directory.
 func captureDisk(t *testing.T, node *harness.Node) snapshot {
 	t.Helper()
-	log, err := os.ReadFile(node.GetLogFile())
+	output, err := os.ReadFile(node.GetLogFile())
 	check(t, err)
-	result := snapshot{{"log", log}}
+	result := snapshot{{"log", output}}
 	files := os.DirFS(node.Directory)
 	check(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {

@@ -89,11 +89,10 @@ func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool
 
 // sendWhileScraping makes the relay allocate while it counts, so that its garbage collector preempts the counting.
 func sendWhileScraping(s *source, r *relay, lines []byte) {
-	ctx := s.t.Context()
 	isSent := make(chan struct{})
 	defer close(isSent)
 	go func() {
-		for ctx.Err() == nil {
+		for {
 			select {
 			case <-isSent:
 				return

@@ -117,13 +117,18 @@ func describeShares(shares []share) (seeds, masks secret) {
 }
 
 // describeMaskSums returns the sum over the keepers of each run of consecutive layers.
+//
+// A masked vector equals that sum in each word whose noise and counts are zero, as happens to single sketch words.
+// One word is therefore evidence among the ports' counters, whose noise is wide, and two words elsewhere.
 func (f *fixture) describeMaskSums(shares []share) secret {
-	var sums [][]byte
+	result := secret{name: "a sum of masks"}
 	layerCount := len(shares) / len(f.Keepers)
 	for firstLayer := range layerCount {
 		for endLayer := firstLayer + 1; endLayer <= layerCount; endLayer++ {
-			sums = append(sums, f.sumMasks(shares, firstLayer, endLayer).Bytes())
+			sum := f.sumMasks(shares, firstLayer, endLayer).Bytes()
+			result.fragments = slices.Concat(result.fragments,
+				newRandomSecret("", sum[:portCount*wordSize]).fragments, newSecret("", 2*wordSize, wordSize, sum).fragments)
 		}
 	}
-	return newRandomSecret("a sum of masks", sums...)
+	return result
 }

@@ -1,0 +1,89 @@
+package erasure
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+const (
+	// sourceSocketVariable makes the test binary act as a relay daemon that uses the client package.
+	sourceSocketVariable = "KALCOUNT_ERASURE_SOCKET"
+	sourceAddressCount   = 10_000
+	// maxSourceResidueCount allows for the daemon's registers and stacks, which the client package does not control.
+	// The package's smallest buffer holds 50 events.
+	maxSourceResidueCount = 16
+)
+
+func getSourceAddress(index int) netip.Addr {
+	address := netip.MustParseAddr(ipv6Prefix + "0").As16()
+	address[14], address[15] = byte(0x10+index>>8), byte(index)
+	return netip.AddrFrom16(address)
+}
+
+// runClientSource prints a line once it has sent the events, and another once they are acknowledged.
+func runClientSource(socketPath string) error {
+	source, err := client.Open(socketPath, client.Options{})
+	if err != nil {
+		return err
+	}
+	for index := range sourceAddressCount {
+		if _, err := source.SendGuardConnection(getSourceAddress(index)); err != nil {
+			return err
+		}
+	}
+	fmt.Println("sent")
+	if err := harness.WaitUntil(waitTimeout, "no event is pending", func() bool { return source.GetStatus().PendingCount == 0 }); err != nil {
+		return err
+	}
+	fmt.Println("acknowledged")
+	_, err = io.Copy(io.Discard, os.Stdin)
+	return err
+}
+
+func TestClientErasesReleasedBuffers(t *testing.T) {
+	t.Parallel()
+	requirePtraceCapability(t)
+	relay := harness.NewNetwork(t, harness.Options{
+		RelayCount: 4, KeeperCount: 2, RoundDuration: time.Minute, ReportGrace: time.Second, PublishTimeout: time.Minute,
+	}).Relays[0]
+	command := exec.CommandContext(t.Context(), os.Args[0])
+	command.Env, command.Stderr = append(os.Environ(), sourceSocketVariable+"="+relay.GetEventSocket()), os.Stderr
+	_, err := command.StdinPipe()
+	check(t, err)
+	output, err := command.StdoutPipe()
+	check(t, err)
+	check(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+
+	var addresses []secret
+	for index := range sourceAddressCount {
+		text := getSourceAddress(index).String()
+		addresses = append(addresses, secret{text, [][]byte{[]byte(text[len(text)-wordSize:])}})
+	}
+	progress := bufio.NewScanner(output)
+	countAddressesAfter := func(expectedLine string) int {
+		if !progress.Scan() || progress.Text() != expectedLine {
+			t.Fatalf("the source printed %q, expected %q", progress.Text(), expectedLine)
+		}
+		return len(captureProcess(t, command.Process.Pid).findSecrets(addresses))
+	}
+	// An address that spans two of the client's buffers is not found.
+	if count := countAddressesAfter("sent"); count < sourceAddressCount*9/10 {
+		t.Errorf("positive control: found %d of %d addresses while the relay is down", count, sourceAddressCount)
+	}
+	check(t, relay.Start())
+	count := countAddressesAfter("acknowledged")
+	t.Logf("%d of %d addresses remain", count, sourceAddressCount)
+	if count > maxSourceResidueCount {
+		t.Errorf("found %d addresses after the acknowledgment, expected at most %d", count, maxSourceResidueCount)
+	}
+}
