@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -91,6 +92,12 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 	}
 	if err := round.Noise.Check(&round.Measurement, relays.Roster); err != nil {
 		return protocol.Refuse(protocol.Rejected, "noise of round %s: %v", round.ID, err)
+	}
+	// A relay that cannot create its layer would keep its source waiting for the whole round.
+	for index, publicKey := range round.RoundKeys {
+		if _, _, err := mask.Encapsulate(publicKey, mask.Context{}, index); err != nil {
+			return protocol.Refuse(protocol.Rejected, "draft of round %s: %v", round.ID, err)
+		}
 	}
 	k.decisionMutex.Lock()
 	defer k.decisionMutex.Unlock()

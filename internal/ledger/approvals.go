@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -10,21 +9,59 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// GetApprovals returns the installed settings without the files that the latest descriptor has retired.
+const filesInUseName = "files-in-use"
+
+// filesInUse is the stored form of the newest approved files that a descriptor has used.
+type filesInUse struct {
+	Measurement *measurement.Measurement `cbor:"measurement"`
+	Roster      codec.Digest             `cbor:"roster"`
+}
+
+// GetApprovals returns the installed settings without the files that descriptors have retired.
 func (l *Ledger) GetApprovals() node.Settings {
-	approvals := *l.env.GetSettings()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// A descriptor that this collector did not sign approves nothing on its behalf.
-	if l.latest == nil || !l.latest.Network.HasCollector(l.env.Key.Public()) {
-		return approvals
-	}
-	approvals.Measurements = node.RetireOlder(approvals.Measurements,
-		node.Approved[*measurement.Measurement]{Digest: l.latest.MeasurementDigest, Content: &l.latest.Measurement})
-	if l.latestRoster != nil {
-		approvals.Rosters = node.RetireOlder(approvals.Rosters, node.Approved[*node.Roster]{Digest: l.latest.Roster, Content: l.latestRoster})
-	}
+	approvals := *l.env.GetSettings()
+	approvals.Measurements = node.RetireOlder(approvals.Measurements, l.measurementInUse)
+	approvals.Rosters = node.RetireOlder(approvals.Rosters, l.rosterInUse)
 	return approvals
+}
+
+// restoreFilesInUse falls back on the open rounds, because a backup does not hold the record.
+func (l *Ledger) restoreFilesInUse() {
+	var stored filesInUse
+	if l.env.Load(filesInUseName, &stored) {
+		l.measurementInUse = node.ApproveMeasurement(stored.Measurement)
+		if relays := l.findRoster(stored.Roster); relays != nil {
+			l.rosterInUse = node.Approved[*node.Roster]{Digest: stored.Roster, Content: relays}
+		}
+	}
+	for _, entry := range slices.Backward(l.open) {
+		l.retireOlderFiles(entry)
+	}
+}
+
+// retireOlderFiles durably makes the files of entry the ones in use, unless they are retired. Retirement is one-way:
+// a tally cannot undo it by delivering late a descriptor that was signed earlier.
+func (l *Ledger) retireOlderFiles(entry *Entry) {
+	// A descriptor that this collector did not sign approves nothing on its behalf.
+	if entry.Round == nil || !entry.Network.HasCollector(l.env.Key.Public()) {
+		return
+	}
+	settings := l.env.GetSettings()
+	hasNewMeasurement := advanceFileInUse(&l.measurementInUse, settings.Measurements, entry.Round.MeasurementDigest, &entry.Round.Measurement)
+	hasNewRoster := advanceFileInUse(&l.rosterInUse, settings.Rosters, entry.Round.Roster, entry.Roster)
+	if hasNewMeasurement || hasNewRoster {
+		l.env.Save(filesInUseName, filesInUse{Measurement: l.measurementInUse.Content, Roster: l.rosterInUse.Digest})
+	}
+}
+
+func advanceFileInUse[Content any](inUse *node.Approved[*Content], installed []node.Approved[*Content], digest codec.Digest, content *Content) (isChanged bool) {
+	isNewer := inUse.Content == nil || digest != inUse.Digest && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil
+	if isChanged = isNewer && content != nil; isChanged {
+		*inUse = node.Approved[*Content]{Digest: digest, Content: content}
+	}
+	return isChanged
 }
 
 // findRoster returns the roster with the given digest from memory, the approved files or the store, or nil.
@@ -42,10 +79,10 @@ func (l *Ledger) findRoster(digest codec.Digest) *node.Roster {
 	return &node.Roster{Roster: stored, Indexes: stored.IndexByKey()}
 }
 
-// findStoredRoster returns the roster with the given digest if the latest or an open round uses it.
+// findStoredRoster returns the roster with the given digest if it is in use or an open round has it.
 func (l *Ledger) findStoredRoster(digest codec.Digest) *node.Roster {
-	if l.latestRoster != nil && l.latest.Roster == digest {
-		return l.latestRoster
+	if l.rosterInUse.Content != nil && l.rosterInUse.Digest == digest {
+		return l.rosterInUse.Content
 	}
 	for _, entry := range l.open {
 		if entry.Roster != nil && entry.Round.Roster == digest {
@@ -61,11 +98,8 @@ func (l *Ledger) saveRoster(entry *Entry) {
 	if entry.Roster == nil || l.findStoredRoster(entry.Round.Roster) != nil {
 		return
 	}
-	needed := []string{entry.Round.Roster.String()}
+	needed := []string{entry.Round.Roster.String(), l.rosterInUse.Digest.String()}
 	l.env.Save(rosterDirectory+"/"+needed[0], entry.Roster.Roster)
-	if l.latest != nil {
-		needed = append(needed, l.latest.Roster.String())
-	}
 	for _, other := range l.open {
 		if other.Round != nil {
 			needed = append(needed, other.Round.Roster.String())
@@ -76,34 +110,4 @@ func (l *Ledger) saveRoster(entry *Entry) {
 			l.env.Delete(rosterDirectory + "/" + name)
 		}
 	}
-}
-
-// Timing holds the intervals of the exchange between collectors. They scale with the schedule.
-type Timing struct {
-	// SyncInterval separates two SyncRequests to one peer, and bounds the delay before a retry.
-	SyncInterval time.Duration
-	// SyncTimeout bounds a SyncRequest. A peer whose latest answer is older than it counts as unreachable.
-	SyncTimeout time.Duration
-	// RequestTimeout bounds the requests that make a keeper compute or write.
-	RequestTimeout time.Duration
-}
-
-// GetTiming returns the intervals for the shortest schedule among the latest round and the newest approved file.
-func (l *Ledger) GetTiming() Timing {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.computeTiming()
-}
-
-func (l *Ledger) computeTiming() Timing {
-	shortest := 10 * time.Minute
-	if approved := l.env.GetSettings().Measurements; len(approved) > 0 {
-		schedule := approved[len(approved)-1].Content.Schedule
-		shortest = min(shortest, schedule.ReportGrace, schedule.EnrollWindow)
-	}
-	if l.latest != nil {
-		shortest = min(shortest, l.latest.Measurement.Schedule.ReportGrace, l.latest.Measurement.Schedule.EnrollWindow)
-	}
-	syncTimeout := max(shortest/2, time.Second)
-	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
 }

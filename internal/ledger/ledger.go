@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -38,10 +39,10 @@ type Ledger struct {
 	// entries is ordered by round. open holds those that are not closed, in the same order.
 	entries, open []*Entry
 	sequence      uint64
-	// latest and latestRoster belong to the last entry, also after it has a result. Either may be nil.
-	latest       *protocol.Round
-	latestRoster *node.Roster
-	peers        []*peer
+	// The content of a file in use is nil until a descriptor has used one.
+	measurementInUse node.Approved[*measurement.Measurement]
+	rosterInUse      node.Approved[*node.Roster]
+	peers            []*peer
 }
 
 // Open loads the ledger from the store of env.
@@ -53,11 +54,7 @@ func Open(env *node.Environment) *Ledger {
 			l.putEntry(l.restoreEntry(stored))
 		}
 	}
-	if count := len(l.entries); count > 0 && l.entries[count-1].Round == nil {
-		if round, _ := l.loadSummary(l.entries[count-1].ID); round != nil {
-			l.latest, l.latestRoster = round, l.findRoster(round.Roster)
-		}
-	}
+	l.restoreFilesInUse()
 	return l
 }
 
@@ -93,9 +90,6 @@ func (l *Ledger) putEntry(entry *Entry) {
 		l.entries[index] = entry
 	} else {
 		l.entries = slices.Insert(l.entries, index, entry)
-	}
-	if index == len(l.entries)-1 && entry.Round != nil {
-		l.latest, l.latestRoster = entry.Round, entry.Roster
 	}
 	// Callers of ListOpen keep the old slice.
 	l.open = slices.DeleteFunc(slices.Clone(l.open), func(other *Entry) bool { return other.ID == entry.ID })

@@ -67,6 +67,7 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 		return err
 	}
 	l.saveRoster(entry)
+	l.retireOlderFiles(entry)
 	l.env.Save(formatName(recordDirectory, id), entry.record)
 	l.putEntry(entry)
 	if entry.IsClosed() && !current.IsClosed() {
@@ -188,9 +189,6 @@ func (l *Ledger) storeResult(round *protocol.Round, result *protocol.Result, enc
 		if !entry.Outline.HasResult() {
 			l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded))
 			l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), summary))
-			if len(l.entries) == 0 || round.ID > l.entries[len(l.entries)-1].ID {
-				l.latest, l.latestRoster = round, l.findRoster(round.Roster)
-			}
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(summary), Receipts: entry.Receipts}
 			entry.Round, entry.Roster = nil, nil
 			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {

@@ -8,6 +8,9 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// maxOutlineCount bounds the memory for a peer that announces invented rounds. It is 700 years of daily rounds.
+const maxOutlineCount = 1 << 18
+
 // Step polls each other collector for its outlines, and fetches the evidence that they show to be missing.
 func (l *Ledger) Step(alarm *node.Alarm) {
 	l.mutex.Lock()
@@ -60,6 +63,9 @@ func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
 	}
 	p.cursor = response.Cursor
 	for _, outline := range response.Outlines {
+		if len(p.outlines) >= maxOutlineCount {
+			break
+		}
 		if p.outlines[outline.Times.ID] = outline; l.lacksEvidence(outline) {
 			p.pending = append(p.pending, outline.Times.ID)
 		}

@@ -64,7 +64,11 @@ func ListDigests[Content any](files []Approved[Content]) (digests []codec.Digest
 
 // RetireOlder returns the file in use followed by the files that were approved after it. The file in use stays
 // approved even if the operator has removed it, so that no round is lost while collectors change files.
+// With the zero value for inUse, it returns files.
 func RetireOlder[Content any](files []Approved[Content], inUse Approved[Content]) []Approved[Content] {
+	if inUse.Digest == (codec.Digest{}) {
+		return files
+	}
 	index := slices.IndexFunc(files, func(file Approved[Content]) bool { return file.Digest == inUse.Digest })
 	return append([]Approved[Content]{inUse}, files[index+1:]...)
 }

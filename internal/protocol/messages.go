@@ -14,6 +14,9 @@ type StatusRequest struct {
 	Network codec.Digest `cbor:"network"`
 }
 
+// MaxHeldRoundCount limits the rounds that a relay holds, which are those that have neither closed nor expired.
+const MaxHeldRoundCount = 256
+
 // HeldRound names a round and the descriptor that a relay holds for it.
 type HeldRound struct {
 	Round      RoundID      `cbor:"round"`

@@ -74,6 +74,10 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 		}
 	}
 	r.dropRounds(func(held *round) bool { return held.ID == described.ID })
+	if len(r.rounds) >= protocol.MaxHeldRoundCount {
+		oldest := r.rounds[0]
+		r.dropRounds(func(held *round) bool { return held == oldest })
+	}
 	held := &round{Round: described}
 	r.insertRound(held)
 	switch {

@@ -39,6 +39,12 @@ type heldRequest struct {
 }
 
 func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRequest, respond func(protocol.Message)) {
+	for index := 1; index < len(request.Rounds); index++ {
+		if request.Rounds[index].Round <= request.Rounds[index-1].Round || index >= protocol.MaxHeldRoundCount {
+			respond(protocol.Refuse(protocol.Rejected, "status request must list at most %d rounds, in ascending order", protocol.MaxHeldRoundCount))
+			return
+		}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	a := &t.announcer
