@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -136,14 +137,17 @@ func (r *run) listProcesses(roles ...workload.Target) (processes []*process) {
 func computeThreadCount(nodeCount int) int { return min(1+nodeCount/nodesPerThread, runtime.NumCPU()) }
 
 // checkThreadLimit refuses a network whose threads could use up the machine's process IDs, which would make every
-// program on it fail. A process needs about 10 threads with its worker, and each relay one more during an fsync.
+// program on it fail. A process needs about 12 threads with its worker, and each relay one more while it blocks.
 func checkThreadLimit(processCount, relayCount int) error {
-	const threadsPerProcess = 10
-	text, _ := os.ReadFile("/proc/sys/kernel/pid_max")
-	var limit int
-	if _, err := fmt.Sscan(string(text), &limit); err == nil && threadsPerProcess*processCount+relayCount > limit {
-		return fmt.Errorf("%d processes with %d relays may need more threads than kernel.pid_max (%d) allows: raise relays_per_process or use more machines",
-			processCount, relayCount, limit)
+	const threadsPerProcess = 12
+	limitText, _ := os.ReadFile("/proc/sys/kernel/pid_max")
+	loadText, _ := os.ReadFile("/proc/loadavg")
+	_, usedText, _ := strings.Cut(string(loadText), "/")
+	var limit, usedCount int
+	_, err := fmt.Sscan(string(limitText)+" "+usedText, &limit, &usedCount)
+	if requiredCount := threadsPerProcess*processCount + relayCount; err == nil && usedCount+requiredCount > limit {
+		return fmt.Errorf("%d processes with %d relays need about %d threads, but %d of the %d that kernel.pid_max allows are in use: "+
+			"raise relays_per_process or use more machines", processCount, relayCount, requiredCount, usedCount, limit)
 	}
 	return nil
 }
