@@ -29,6 +29,9 @@ type link struct {
 	// token and incarnation are those of the latest status. token is zero after a failure.
 	token, incarnation uint64
 	lastPoll           time.Time
+	// refused holds the descriptors of the latest status that did not verify. The tally repeats them only with its
+	// next change, which may be a round later, so they are verified again when a network file is installed.
+	refused []protocol.SignedDescriptor
 }
 
 // updateChain extends the installed chain by the successors that continue it with every endorsement.
@@ -37,6 +40,11 @@ func (r *Relay) updateChain() {
 		received := r.successors
 		r.settings, r.chain, r.successors = settings, settings.Chain, nil
 		r.adoptSuccessors(received)
+		for _, l := range r.links {
+			if r.adoptDescriptors(l, l.refused) {
+				r.saveSchedule()
+			}
+		}
 	}
 }
 
@@ -127,18 +135,24 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 			r.dropRounds(func(other *round) bool { return other == held })
 		}
 	}
-	for _, signed := range status.Descriptors {
+	if r.adoptDescriptors(l, status.Descriptors) || isChanged {
+		r.saveSchedule()
+	}
+}
+
+func (r *Relay) adoptDescriptors(l *link, descriptors []protocol.SignedDescriptor) (isChanged bool) {
+	l.refused = nil
+	for _, signed := range descriptors {
 		described, err := protocol.VerifyDescriptor(r.chain, signed)
 		if err != nil {
+			l.refused = append(l.refused, signed)
 			r.env.Logger.Error("refusing a descriptor", "error", err)
 		} else if r.adoptDescriptor(described) {
 			isChanged = true
 		}
 		r.descriptorError = err
 	}
-	if isChanged {
-		r.saveSchedule()
-	}
+	return isChanged
 }
 
 // forgetIfLost makes the relay repeat what a restarted or replaced tally no longer holds.
