@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"net"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -131,7 +132,10 @@ func (r *Report) WriteText(output io.Writer) error {
 func (r *Report) writeDetails(text *strings.Builder) {
 	if r.History != nil && r.History.LatestClosed != nil {
 		round := r.History.LatestClosed
-		fmt.Fprintf(text, "Round %s  %-11s  %s\n", round.ID, round.State, cmp.Or(round.Reason, "latest closed round"))
+		// An unconfirmed round is also among the open ones.
+		if !slices.ContainsFunc(r.Rounds, func(open node.RoundProgress) bool { return open.ID == round.ID }) {
+			fmt.Fprintf(text, "Round %s  %-11s  %s\n", round.ID, round.State, cmp.Or(round.Reason, "latest closed round"))
+		}
 	}
 	for _, round := range r.Rounds {
 		fmt.Fprintf(text, "Round %s  %-11s  %s", round.ID, round.State, round.Detail)

@@ -107,3 +107,13 @@ func TestRelayMetricsAreOnlyThoseKnownToBeIndependentOfEvents(t *testing.T) {
 		t.Errorf("metric families are %v, expected %v", families, expected)
 	}
 }
+
+func TestUnconfirmedRoundIsListedOnce(t *testing.T) {
+	const id = "20270106T000000Z"
+	report := Report{Role: config.Tally, Version: "v1", History: &History{LatestClosed: &Round{ID: id, State: "unconfirmed"}}}
+	report.Rounds = []node.RoundProgress{{ID: id, State: "unconfirmed"}}
+	var text strings.Builder
+	if err := report.WriteText(&text); err != nil || strings.Count(text.String(), id) != 1 {
+		t.Errorf("text is %q with error %v, expected one line for round %s", &text, err, id)
+	}
+}
