@@ -118,8 +118,10 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		}
 		return restartSource, nil
 	case record.SourceCrash:
+		// No relay can know of a source that dies before its first hello; see docs/threat-model.md.
+		err := harness.WaitUntil(startupTimeout, "the source has connected", r.sources[relayIndex].WasWelcomed)
 		r.sources[relayIndex].Crash()
-		return restartSource, nil
+		return restartSource, err
 	case record.Replay:
 		r.sources[relayIndex].Replay()
 		return func() error { return nil }, nil
@@ -127,7 +129,7 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	panic("unknown action " + entry.Action)
 }
 
-// duplicateNode restarts node cleanly together with a clone. A clone of the tally serves the relays
+// duplicateNode restarts node cleanly just after a clone. A clone of the tally serves the relays
 // with an odd index; a clone of a relay has no source.
 func (r *run) duplicateNode(node *harness.Node) (undo func() error, err error) {
 	stopError := node.Stop()
@@ -146,5 +148,5 @@ func (r *run) duplicateNode(node *harness.Node) (undo func() error, err error) {
 		clone.Kill()
 		return nil
 	}
-	return undo, errors.Join(stopError, clone.Start(), node.Start(), clone.WaitUntilListening(startupTimeout), node.WaitUntilListening(startupTimeout))
+	return undo, errors.Join(stopError, clone.Start(), clone.WaitUntilListening(startupTimeout), node.Start(), node.WaitUntilListening(startupTimeout))
 }

@@ -17,7 +17,8 @@ var (
 	firstSeed        = flag.Uint64("first-seed", 1, "seed of the first random scenario")
 	seedCount        = flag.Uint64("seeds", 2, "number of random scenarios")
 	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
-	concurrency      = flag.Int("concurrency", 18, "scenarios that run at once; each has 12 node processes")
+	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
+	concurrency      = flag.Int("concurrency", 24, "scenarios that run at once; each has 12 node processes")
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
@@ -31,7 +32,7 @@ func TestPromises(t *testing.T) {
 	harness.GetBinaries(t)
 	scenarios := slices.Clone(scriptedScenarios)
 	for index := range *seedCount {
-		scenarios = append(scenarios, generateScenario(*firstSeed+index, *randomRoundCount))
+		scenarios = append(scenarios, generateScenario(*firstSeed+index, *randomRoundCount, *faultRate))
 	}
 	reports := make([]check.Report, len(scenarios))
 	semaphore := make(chan struct{}, *concurrency)

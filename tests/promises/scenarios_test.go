@@ -112,6 +112,32 @@ var scriptedScenarios = []scenario{
 		// The snapshot holds the report of round 0 and returns after its result.
 		fault{23, "relay-4", record.Stop, 1}, fault{33, "relay-4", record.Rollback, 1},
 	),
+	newScenario("relay_old_disks_after_goodbye", []expectation{expectExcluded(1), expectExcluded(2, 3, 4), published},
+		// Each checkpoint follows a goodbye, and a whole source runs before it is restored. The first
+		// meets a wiped tally; the others return a round later, with and without that round's vector.
+		fault{1, "relay-1", record.SourceStop, 4}, fault{3, "relay-1", record.Stop, 1}, fault{9, "relay-1", record.SourceStop, 6},
+		fault{11, "tally", record.Wipe, 1}, fault{12, "relay-1", record.Rollback, 1},
+		fault{1, "relay-2", record.SourceStop, 4}, fault{3, "relay-2", record.Stop, 1}, fault{31, "relay-2", record.SourceStop, 4}, fault{33, "relay-2", record.Rollback, 1},
+		fault{14, "relay-3", record.SourceStop, 4}, fault{16, "relay-3", record.Stop, 1}, fault{31, "relay-3", record.SourceStop, 4}, fault{33, "relay-3", record.Rollback, 1},
+		fault{22, "relay-4", record.SourceStop, 4}, fault{24, "relay-4", record.Stop, 1}, fault{31, "relay-4", record.SourceStop, 4}, fault{33, "relay-4", record.Rollback, 1},
+	),
+	newScenario("sources_and_relays_fail_together", []expectation{{check.MustPublish, []int{3, 4}, []int{6}}, {check.MustPublish, []int{5}, []int{1, 3, 6}}, published},
+		// A new source starts while its relay is away, and the relay returns after the round's end.
+		fault{13, "relay-1", record.SourceStop, 4}, fault{16, "relay-1", record.Stop, 6},
+		fault{13, "relay-2", record.SourceStop, 4}, fault{16, "relay-2", record.Pause, 6},
+		// A source dies in the last tick, while its relay is stopped, and just before its relay stops.
+		fault{19.5, "relay-3", record.SourceCrash, 0},
+		fault{4, "relay-4", record.Stop, 4}, fault{6, "relay-4", record.SourceCrash, 4},
+		fault{31, "relay-5", record.SourceCrash, 3}, fault{32, "relay-5", record.Stop, 1},
+		// Power loss before the first checkpoint of a new source.
+		fault{4, "relay-6", record.SourceStop, 3}, fault{7.8, "relay-6", record.SourceCrash, 3}, fault{7.8, "relay-6", record.Kill, 1},
+		fault{28, "relay-6", record.SourceStop, 3}, fault{32.2, "relay-6", record.SourceCrash, 2}, fault{32.2, "relay-6", record.Kill, 1},
+	),
+	newScenario("source_starts_at_round_end", []expectation{{check.MustPublish, nil, []int{1}}},
+		// The new source records events in the last tick and says hello 250 ms later, after the round's
+		// end. Reduced from seed 311 with -rounds 12 -fault-rate 0.5.
+		fault{16, "relay-1", record.SourceStop, 3.95},
+	),
 	newScenario("two_tallies", []expectation{{check.MustPublish, nil, []int{0, 1, 2, 3, 4, 5, 6, 7}}, published, published},
 		// Each tally gets enough reports of round 0 to propose it.
 		fault{12, "tally", record.Duplicate, 22},
@@ -119,6 +145,13 @@ var scriptedScenarios = []scenario{
 	newScenario("relay_copies", []expectation{{check.MustPublish, nil, []int{0, 1, 6, 7}}, {check.MustPublish, nil, []int{0, 1, 6, 7}}, published},
 		fault{4, "relay-0", record.Duplicate, 28}, fault{4, "relay-1", record.Duplicate, 4},
 		fault{6, "relay-6", record.Duplicate, 26}, fault{4, "relay-7", record.Duplicate, 28},
+	),
+	newScenario("relay_copies_after_goodbye", []expectation{{check.MustPublish, nil, []int{1, 2, 3, 4}}, {check.MustPublish, nil, []int{1, 2, 3, 4}}},
+		// A rebooted machine and its copy resume one checkpoint, and only the original has traffic.
+		fault{2, "relay-1", record.SourceStop, 4}, fault{4, "relay-1", record.Duplicate, 28},
+		fault{2, "relay-2", record.SourceStop, 4}, fault{4, "relay-2", record.Duplicate, 28},
+		fault{2, "relay-3", record.SourceStop, 4}, fault{4, "relay-3", record.Duplicate, 28},
+		fault{2, "relay-4", record.SourceStop, 4}, fault{4, "relay-4", record.Duplicate, 28},
 	),
 	newScenario("too_few_relays", []expectation{noResult, published},
 		fault{5, "relay-0", record.Kill, 1}, fault{5, "relay-1", record.Kill, 1}, fault{5, "relay-2", record.Kill, 1},
@@ -129,7 +162,7 @@ var scriptedScenarios = []scenario{
 // generateScenario draws faults for every node. Their times are uniform, or just after a round
 // boundary or report deadline. One node's faults never overlap, because the events of a source that
 // starts and dies while its relay is down are outside the threat model.
-func generateScenario(seed uint64, roundCount int) scenario {
+func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount}
 	recoverable := []record.Action{record.Kill, record.Stop, record.Pause, record.Partition, record.DropInbound}
@@ -138,7 +171,7 @@ func generateScenario(seed uint64, roundCount int) scenario {
 	addFaults := func(node string, meanGap float64, actions []record.Action) {
 		s.faults = append(s.faults, fault{-1, node, saveSnapshot, 0})
 		for offset := 0.0; ; {
-			offset += random.ExpFloat64() * meanGap
+			offset += random.ExpFloat64() * meanGap / faultRate
 			if random.IntN(3) == 0 {
 				offset = float64(int(offset)/graceSeconds+1)*graceSeconds + random.Float64()*0.15
 			}

@@ -28,6 +28,8 @@ type RoundReport struct {
 	RequiredRelays []string
 	// Totals is nil if no collector served a result.
 	Totals *api.Totals
+	// Reason is the tally's explanation of a round without a result.
+	Reason string
 	// Noise describes (value - truth) / sigma over the counters of Totals.
 	Noise NoiseSummary
 }
@@ -105,6 +107,8 @@ func (r Report) String() string {
 		text += fmt.Sprintf("%s obligation=%s required=%d", round.ID, round.Obligation, len(round.RequiredRelays))
 		if round.Totals != nil {
 			text += fmt.Sprintf(" included=%d excluded=%v noise: %s", len(round.Totals.Included), round.Totals.Excluded, round.Noise)
+		} else {
+			text += fmt.Sprintf(" no result: %q", round.Reason)
 		}
 		text += "\n"
 	}

@@ -40,6 +40,9 @@ func (c *checker) checkRound(r round) RoundReport {
 			c.addViolation("published", "round %s has no result, although every collector was back with its disk in time", r.id)
 		}
 		c.checkRoundWithoutResult(r, lostKeepers)
+		listing, _ := c.findFinalListing("tally")
+		listed, _ := findRound(listing.Rounds, r.id)
+		report.Reason = listed.Reason
 		return report
 	}
 	if report.Obligation == MustNotPublish {

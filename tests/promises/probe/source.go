@@ -41,6 +41,7 @@ type Source struct {
 
 	isGoodbyeRequested atomic.Bool
 	isReplayRequested  atomic.Bool
+	wasWelcomed        atomic.Bool
 
 	// The remaining fields belong to the goroutine of runLoop.
 	start           int64
@@ -98,6 +99,9 @@ func (s *Source) Stop(timeout time.Duration) bool {
 		return false
 	}
 }
+
+// WasWelcomed reports whether the relay has ever answered this source's hello.
+func (s *Source) WasWelcomed() bool { return s.wasWelcomed.Load() }
 
 // Replay makes the source reconnect and resend ticks as if their acknowledgments had been lost.
 func (s *Source) Replay() { s.isReplayRequested.Store(true) }
@@ -219,6 +223,7 @@ func (s *Source) handleReply(message reply) bool {
 	switch message.kind {
 	case "welcome":
 		s.connection.isWelcomed, s.firstUsableTick = true, message.Next
+		s.wasWelcomed.Store(true)
 	case "ack", "bye":
 		lastTick := s.getOpenTick()
 		if message.kind == "ack" {
