@@ -138,7 +138,7 @@ func (s *eventSender) sendInput() error {
 
 func (s *eventSender) sendLines(input io.Reader) error {
 	// The start of a line that overflows this buffer is enough for the relay to reject it.
-	reader := bufio.NewReaderSize(input, 4*tick.MaxLineBytes)
+	reader := bufio.NewReaderSize(erasingReader{input}, 4*tick.MaxLineBytes)
 	var eventIndex, previousLineNumber int64
 	for lineNumber := int64(1); ; lineNumber++ {
 		line, readErr := reader.ReadSlice('\n')
@@ -169,6 +169,15 @@ func (s *eventSender) sendLines(input io.Reader) error {
 			return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, readErr)
 		}
 	}
+}
+
+// erasingReader clears its target before it waits for input. A bufio.Reader passes all of its buffer except the
+// unread bytes, so no line that has been sent stays there.
+type erasingReader struct{ io.Reader }
+
+func (r erasingReader) Read(target []byte) (int, error) {
+	clear(target)
+	return r.Reader.Read(target)
 }
 
 func (s *eventSender) printRejection(rejection client.Rejection) {

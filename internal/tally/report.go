@@ -30,7 +30,7 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 	}
 }
 
-// addReport either returns a refusal or arranges for respond to be called. The report itself is never stored.
+// addReport either returns a refusal or arranges for respond to be called. Only the sum is stored.
 func (c *collection) addReport(relayIndex int, report *protocol.Report, respond func(protocol.Message)) *protocol.Refusal {
 	var residue vector.Residue
 	masked, err := vector.FromBytes(c.round.Shape, report.Vector)

@@ -29,6 +29,14 @@ func getSourceAddress(index int) netip.Addr {
 	return netip.AddrFrom16(address)
 }
 
+func listSourceAddresses() (addresses []secret) {
+	for index := range sourceAddressCount {
+		text := getSourceAddress(index).String()
+		addresses = append(addresses, secret{text, [][]byte{[]byte(text[len(text)-wordSize:])}})
+	}
+	return addresses
+}
+
 // runClientSource prints a line once it has sent the events, and another once they are acknowledged.
 func runClientSource(socketPath string) error {
 	source, err := client.Open(socketPath, client.Options{})
@@ -64,11 +72,7 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 	check(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 
-	var addresses []secret
-	for index := range sourceAddressCount {
-		text := getSourceAddress(index).String()
-		addresses = append(addresses, secret{text, [][]byte{[]byte(text[len(text)-wordSize:])}})
-	}
+	addresses := listSourceAddresses()
 	progress := bufio.NewScanner(output)
 	countAddressesAfter := func(expectedLine string) int {
 		if !progress.Scan() || progress.Text() != expectedLine {
@@ -86,4 +90,35 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 	if count > maxSourceResidueCount {
 		t.Errorf("found %d addresses after the acknowledgment, expected at most %d", count, maxSourceResidueCount)
 	}
+}
+
+func TestSendErasesAcknowledgedLines(t *testing.T) {
+	t.Parallel()
+	requirePtraceCapability(t)
+	network := harness.NewNetwork(t, harness.Options{
+		RelayCount: 4, KeeperCount: 2, RoundDuration: 10 * time.Second, ReportGrace: 5 * time.Second, PublishTimeout: time.Minute,
+	})
+	check(t, network.StartAll())
+	relay := network.Relays[0]
+	command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, "send", "--socket", relay.GetEventSocket())
+	input, err := command.StdinPipe()
+	check(t, err)
+	check(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	writeAddresses := func() {
+		for index := range sourceAddressCount {
+			_, err := fmt.Fprintf(input, "{\"type\":\"guard_connection\",\"client\":%q}\n", getSourceAddress(index))
+			check(t, err)
+		}
+	}
+	addresses := listSourceAddresses()
+	countAddresses := func() int { return len(captureProcess(t, command.Process.Pid).findSecrets(addresses)) }
+
+	// The first write returns once the command reads its input, which it does when the relay is counting.
+	writeAddresses()
+	check(t, relay.Pause())
+	writeAddresses()
+	check(t, harness.WaitUntil(waitTimeout, "positive control: the unacknowledged addresses are found", func() bool { return countAddresses() >= sourceAddressCount*9/10 }))
+	check(t, relay.Resume())
+	check(t, harness.WaitUntil(waitTimeout, "the acknowledged addresses are erased", func() bool { return countAddresses() <= maxSourceResidueCount }))
 }
