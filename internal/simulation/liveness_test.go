@@ -87,28 +87,36 @@ func (w *world) isSettled() bool {
 		return true
 	}
 	for _, round := range w.observations.rounds {
-		start, _, expiry := round.getTimes()
-		switch {
-		case round.result == nil && !round.isAborted && w.now < expiry+propagationDelay:
+		if !w.isPropagated(round) {
 			return false
-		case round.result != nil && w.now < round.publishedAt+propagationDelay:
-			return false
-		case round.result != nil && start >= collectorsRecoveredAt && start > 0 && w.now > recoveredAt:
+		}
+		if start := convertTick(round.ID); round.result != nil && start >= collectorsRecoveredAt && start > 0 && w.now > recoveredAt {
 			return true
 		}
 	}
 	return false
 }
 
+// isPropagated reports whether every collector has had time to learn of a round's outcome or expiry.
+func (w *world) isPropagated(round *observedRound) bool {
+	closedAt := convertTick(round.Times.Expiry)
+	if round.result != nil {
+		closedAt = round.publishedAt
+	} else if round.isAborted {
+		closedAt = round.abortedAt
+	}
+	return w.now >= closedAt+propagationDelay
+}
+
 // checkLiveness checks, after the last fault, that no round or relay is missing without a cause.
 func (w *world) checkLiveness() {
 	previousEnd := time.Duration(0)
 	for _, round := range w.observations.rounds {
-		start, end, expiry := round.getTimes()
+		start, end, _ := round.getTimes()
 		if start != previousEnd && !w.hasRoundDurationChange && w.isLeadUpQuiet(previousEnd) && previousEnd > 0 {
 			w.reportViolation("liveness", "no round starts at %s", previousEnd)
 		}
-		if previousEnd = end; round.result == nil && !round.isAborted && w.now < expiry+propagationDelay || round.publishedAt > w.now-propagationDelay {
+		if previousEnd = end; !w.isPropagated(round) {
 			return
 		}
 		w.statistics["rounds run"]++
@@ -165,8 +173,9 @@ func (w *world) canReport(h *host, round *observedRound) bool {
 	}
 	// A relay that has lost an enrolled vector must enroll a new one before the start, and an old checkpoint is refused.
 	enrollFrom := start - w.schedule.EnrollWindow - time.Second
-	if w.isDisturbed(h, stateLost, start-3*(end-start), start) && w.isDisturbed(h, anyEffect, enrollFrom, start) || w.isDisturbed(h, eventsLost|storageFailed, enrollFrom, start) &&
-		(w.isDisturbed(nil, anyEffect, enrollFrom, expiry) || w.isDisturbed(h, unavailable, start-time.Second, start)) {
+	mayResumeOldCheckpoint := w.isDisturbed(h, stateLost, start-3*(end-start), start) && w.isDisturbed(h, anyEffect, enrollFrom, start)
+	mayEnrollLate := w.isDisturbed(nil, anyEffect, enrollFrom, expiry) || w.isDisturbed(h, unavailable, start-time.Second, start)
+	if mayResumeOldCheckpoint || mayEnrollLate && w.isDisturbed(h, eventsLost|storageFailed, enrollFrom, start) {
 		return false
 	}
 	// A source that only polls until after the round never accounts for its ticks in it.

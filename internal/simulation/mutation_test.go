@@ -39,6 +39,8 @@ var mutations = []mutation{
 	{"tally ignores its own outage", "0:2000", "liveness", edit{"tally/propose.go", "connectedSince.Add(grace), c.lastStall", "c.lastStall"}},
 	{"relay counts a replayed tick", "0:2000", "exact", edit{"relay/session.go", "s.openTick > from.Cursor &&", ""}},
 	{"relay ignores a gap", "0:2000", "exact", edit{"relay/source.go", "if held.report == nil && from.Cursor+1 < held.Times.End &&", "if false &&"}},
+	{"two runs from one checkpoint share an epoch", "0:2000", "exact", edit{"relay/checkpoint.go",
+		"max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))", "record.Epoch + 1 + int64(r.env.Random()&0)"}},
 	{"checkpoint has the live masks", "0:2000", "fresh masks", edit{"relay/checkpoint.go", "r.addLayer(held, held.masked, held.enrollment)", "held.masked, held.enrollment, error(nil)"}},
 	{"relay logs a count", "0:2000", "no side counts", edit{"relay/session.go", "from := s.source\n", "from := s.source\ns.relay.env.Logger.Debug(\"tick\", \"lines\", s.lineIndex)\n"}},
 }
@@ -73,6 +75,9 @@ func TestMutations(t *testing.T) {
 		t.Skip("needs -mutations")
 	}
 	for _, m := range slices.Concat(mutations, regressions) {
+		if m.path == "" {
+			continue
+		}
 		t.Run(m.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", m.writeOverlay(t), ".", "-run", "TestSchedules", "-seeds", m.seeds, "-stop")
 			output, _ := command.CombinedOutput()

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// regressions lists the seeds that have found bugs. Each edit puts its bug back, so that TestMutations shows
+// regressions lists the seeds that have found bugs. An edit puts its bug back, so that TestMutations shows
 // whether the seed still reaches it: a change in the number of random draws changes every later step of a schedule.
 var regressions = []mutation{
 	{"tick opened before a backward clock step", "660:661", "exact", edit{"relay/relay.go", "maxWaitedStep = 60", "maxWaitedStep = 0"}},
@@ -17,6 +17,9 @@ var regressions = []mutation{
 	{"checkpoint lists a returning source as gone", "3684:3685", "exact", edit{"relay/checkpoint.go", "from.Cursor, from.DisconnectedAt != 0", "from.Cursor, false"}},
 	{"later source disconnects before the seal", "1796:1797", "liveness", edit{"relay/source.go", "return from.CoveredFrom <", "return from.Start <"}},
 	{"source killed with its open tick ahead", "8109:8110", "exact", edit{"relay/source.go", "max(from.DisconnectedAt, from.Cursor+1) <", "from.DisconnectedAt <"}},
+	{"relay wiped with its clock before the start", "100782:100783", "exact", edit{"tally/report.go", "case e.isLate:", "case false:"}},
+	{name: "checkpoint restored with the clock behind its epoch", seeds: "103580:103581"},
+	{name: "welcome into a sealed round", seeds: "6888:6889"},
 }
 
 func TestRegressions(t *testing.T) {

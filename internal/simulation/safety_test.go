@@ -54,6 +54,7 @@ type observedRound struct {
 	result      *protocol.Result
 	publishedAt time.Duration
 	isAborted   bool
+	abortedAt   time.Duration
 }
 
 func newObservations() observations {
@@ -163,7 +164,10 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 		}
 		round.summary = entry.Outline.Summary
 	}
-	if round.isAborted = round.isAborted || entry.IsAborted(); round.isAborted && round.summary != (codec.Digest{}) {
+	if entry.IsAborted() && !round.isAborted {
+		round.isAborted, round.abortedAt = true, w.now
+	}
+	if round.isAborted && round.summary != (codec.Digest{}) {
 		w.reportViolation("one outcome", "%s is aborted and has a result", round)
 	}
 	if !entry.IsPublished() {

@@ -1,0 +1,85 @@
+# Deterministic simulation
+
+## Problem
+
+The worst failures need two or three faults within milliseconds of a protocol step. Real processes reach few of those
+interleavings per hour and cannot repeat one. `internal/simulation` runs the real relay, keeper and tally code on one goroutine, and a
+seed fixes everything. Its package comment has the commands.
+
+## Model
+
+- A schedule has 2 to 4 keepers, 6 to 10 relays, rounds of 8 to 20 s, and up to 11 faults of up to 6 of the 27 kinds in `faults_test.go`. Half of the
+  faults are aimed at an instant at which the protocol takes a step. Some schedules also change the measurement, the roster or the collectors.
+- A schedule ends once a round that started after the collectors' last fault is published.
+- Signatures, encapsulations, masks, noise and the message encoding are real. Clock, network, disk, key workers and sources are fakes.
+- Each source has its own bin. The check redraws each included relay's noise and subtracts it, so a wrong total names its source.
+- Every 16th seed runs again with other events. Everything that relays store, log, show and send must be equal to the nanosecond and the
+  byte, except masked vectors and their signatures.
+- Each fault records its effect and period. From those, the liveness check derives which rounds had to publish and which relays had to be included.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| One task queue behind `node.Runtime` | `testing/synctest` with real goroutines | It fakes time but not the order of goroutines, so a seed would not repeat. Not built. |
+| Real cryptography | Fake masks | Cancelling masks are what is under test. In a profile, signature verification took 21% of the time and HPKE 23%. |
+| Deliberate bugs through `go test -overlay` | Failpoints | The product has no hook. Each costs a compilation, so they are behind `-mutations`. |
+
+## Bugs found
+
+| Seed | Symptom | Cause and fix |
+|---|---|---|
+| 660, 982 | wrong total | After a backward clock step the source stayed in a tick that was opened without its round, and the relay forgot that. It now remembers steps of up to 60 s, the longest through which a source waits. |
+| 3684 | wrong total | A periodic checkpoint listed a source as gone. The source came back, and the checkpoint was restored. Its return now begins an epoch. |
+| 8109 | wrong total | A source killed after a clock step counted as gone before the round, although its open tick was inside it. |
+| 103580 | wrong total | Epochs followed the clock, so after a clock step a restored checkpoint contradicted nothing. They now grow by one, a resume adds a random gap, and every resume claims a downtime. |
+| 100782 | wrong total | A relay was wiped while its clock was before the round's start, and reported a second vector. The tally now refuses the report of a vector that replaced an enrolled one after the start without a checkpoint. |
+| 258 | lost round | A successor's tally described its first round early, and the round before it was never described. The tally now fills gaps. |
+| 1796, 1889 | lost relay | A source that started after the round's end and disconnected before the seal cost the relay that round. |
+| 232, 621, 865 | keeper not named | Keepers that had voted followed the returning keeper's abort without recording who had been missing at expiry. |
+| 6888 | wrong `welcome` | After a clock step the relay said `counting` for a round that it had sealed. |
+
+The fix for 100782 has a price: a relay that crashes in the enroll window after it has enrolled, and reaches the tally again only after the
+start, loses that round. A clean restart does not.
+
+The checks were wrong too, each time by demanding too much: a key lost long before the start, followed by an outage (1119, 1237); a descriptor lost with a relay's
+disk (2083); a source that only polls (10403); a second copy of a relay that enrolled for the next round (105372, 113068, 113285); and erasure checked before
+every keeper could know the outcome (105615, 115948).
+
+## Deliberate bugs
+
+All are caught. The number is the first seed, counting from 0, that showed a violation when the bug was added.
+
+| Bug | Seed | Check |
+|---|---|---|
+| disk answers before fsync, and a crash loses four writes | 19 | erasure |
+| round key is not erased | 0 | erasure |
+| keeper votes before its ballot is on disk | 35 | liveness |
+| keeper votes twice | 16 | one set |
+| keeper releases without a certificate | 0 | one set |
+| keeper votes before it erases | 0 | erasure |
+| keeper steps in a loop | 0 | rate |
+| collectors accept too few relays | 32 | enough noise |
+| collectors ignore lineages | 39 | exact |
+| two runs from one checkpoint share an epoch | 39 | exact |
+| tally ignores its own outage | 94 | liveness |
+| relay counts a replayed tick | 60 | exact |
+| relay ignores a gap | 21 | exact |
+| checkpoint has the live masks | 0 | fresh masks |
+| relay logs a count | 0 | no side counts |
+
+A wrong guess: a disk that loses only its last write gave no violation in 200 seeds, so that fake loses four.
+
+## What the checks exempt
+
+- A total may lack events of a source that the included relay could not know of: it never connected during the round, it first connected after the
+  report because the clock had stepped back, or the relay's disk is old. No such event may have been acknowledged as counted.
+- Of two copies of a relay, only the included one answers for its source. The other's acknowledged events are lost.
+- A keeper whose round keys came back from a backup may hold a used key until expiry and vote again. It must still release only one sum.
+- A round need not publish if a collector's clock was wrong by more than the 200 ms skew between its enroll window and its expiry, or if two tallies ran during its enroll window.
+
+## What it cannot show
+
+- Each callback runs to completion, so it finds no data race and no interleaving inside a handler.
+- It does not run the transport, the storage package, the workers or the `client` package. Its keepalive period is a tenth of the grace period, as under
+  the default schedule; the real transport's is at least 1 s, which is longer for short schedules.
+- By reasoning, a relay that is wiped while its clock is before the start still goes unnoticed if the tally does not hold its earlier enrollment.
+- A seed is tied to the code: one more random draw changes the rest of its schedule. `-mutations` puts seven of the fixed bugs back, and fails if a regression seed no longer reaches its bug.
