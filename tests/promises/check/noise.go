@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// Each of the five tests of a round fails falsely with probability of about 2e-9 or less, so the 50
+// Each of the five tests of a round fails falsely with probability of about 2e-9 or less, so the 60
 // rounds of a default run stay below 1e-6 together.
 const (
 	maxZScore             = 6
