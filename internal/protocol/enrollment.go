@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,13 +51,16 @@ func (l Lineage) Contradicts(other Lineage) bool {
 	})
 }
 
+// ErrOutdatedCheckpoint reports two runs of a relay of which neither need hold all of its events.
+var ErrOutdatedCheckpoint = errors.New("relay resumed from an outdated checkpoint")
+
 // CheckLineage decides whether a collector accepts a further enrollment of a relay, given those that it holds.
 func CheckLineage(candidate Lineage, known []Lineage) error {
 	if len(known) >= MaxEnrollmentCount {
 		return fmt.Errorf("relay has reached the limit of %d enrollments in one round", MaxEnrollmentCount)
 	}
 	if slices.ContainsFunc(known, candidate.Contradicts) {
-		return fmt.Errorf("relay resumed from an outdated checkpoint in epoch %d", candidate.Epoch)
+		return fmt.Errorf("%w in epoch %d", ErrOutdatedCheckpoint, candidate.Epoch)
 	}
 	return nil
 }

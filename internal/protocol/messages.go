@@ -27,7 +27,9 @@ type HeldRound struct {
 type Status struct {
 	Token uint64 `cbor:"token"`
 	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.
-	Incarnation uint64                `cbor:"incarnation"`
+	Incarnation uint64 `cbor:"incarnation"`
+	// Time is the tally's clock in Unix milliseconds.
+	Time        int64                 `cbor:"time"`
 	Successors  []*network.Generation `cbor:"successors,omitempty"`
 	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
 	Rounds      []RoundStatus         `cbor:"rounds"`

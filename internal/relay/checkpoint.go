@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -126,6 +127,17 @@ func (r *Relay) resume() {
 		r.env.Delete(checkpointName)
 	}
 	r.env.Logger.Info("resumed from the checkpoint")
+}
+
+// clearDowntimes withdraws the claims on a round that, by the tally's clock, is more than clockTolerance away. No
+// earlier run can have counted in it, so an outdated checkpoint need not cost that round too.
+func (r *Relay) clearDowntimes(held *round, tallyTime time.Time) {
+	isAhead := tallyTime.Add(clockTolerance*time.Second).Before(held.ID.Time()) && r.env.Now().Before(held.ID.Time())
+	if isAhead && len(held.downtimes) > 0 && held.ID > r.startedRound && held.exclusion == "" {
+		if held.downtimes = nil; held.masked.IsAllocated() {
+			r.signEnrollment(held)
+		}
+	}
 }
 
 // resumeVector adds a fresh layer, because the checkpoint may still be readable from the disk.

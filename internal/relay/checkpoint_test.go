@@ -100,9 +100,9 @@ func TestCheckpointDoesNotShareMasksWithReport(t *testing.T) {
 func TestRelayRepeatsSameReportAfterCrash(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	f.connectSource(prologue + formatTicks(0, 0, 1) + goodbye)
-	f.advanceTo(62)
+	f.advanceTo(65)
 	f.restartRelay()
-	if f.advanceTo(64); len(f.reports) != 2 || string(protocol.EncodeMessage(f.reports[0])) != string(protocol.EncodeMessage(f.reports[1])) {
+	if f.advanceTo(67); len(f.reports) != 2 || string(protocol.EncodeMessage(f.reports[0])) != string(protocol.EncodeMessage(f.reports[1])) {
 		t.Fatalf("the relay sent %d reports, expected 2 equal ones", len(f.reports))
 	}
 	f.sendStatus(&protocol.Status{Rounds: []protocol.RoundStatus{{Round: roundID, Closed: true}}})

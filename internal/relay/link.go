@@ -128,6 +128,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 			continue
 		}
 		if !roundStatus.Closed {
+			r.clearDowntimes(held, time.UnixMilli(status.Time))
 			held.submission.forgetIfLost(status.Incarnation, roundStatus)
 		} else if r.env.Now().Before(held.Times.EndTime()) {
 			r.exclude(held, "the collectors have aborted the round")
@@ -175,7 +176,11 @@ func (s *submission) forgetIfLost(incarnation uint64, status protocol.RoundStatu
 func (r *Relay) submit(held *round, alarm *node.Alarm) {
 	s, l := held.submission, r.findLink(held.Network)
 	isDone := s.enrolledAt != 0 && (held.report == nil || s.reportedTo != 0)
-	if isDone || l == nil || l.retry.LastError != nil || !s.retry.Begin(alarm) {
+	if isDone || l == nil || l.retry.LastError != nil {
+		return
+	}
+	// The first status may clear the downtimes of a round that has not started.
+	if l.incarnation == 0 && len(held.downtimes) > 0 && !alarm.IsDue(held.ID.Time()) || !s.retry.Begin(alarm) {
 		return
 	}
 	if s.enrolledAt == 0 {

@@ -63,7 +63,7 @@ func TestRelayAddsNoise(t *testing.T) {
 	f.options.Masker, f.enrollments = nodetest.Masker{}, nil
 	f.restartRelay()
 	f.connectSource(prologue + goodbye)
-	f.advanceTo(62)
+	f.advanceTo(65)
 	if !slices.ContainsFunc(f.readReport(0).Sketch(), func(word uint64) bool { return word != 0 }) {
 		t.Error("the report of a round without events has no flipped sketch bit")
 	}

@@ -20,7 +20,7 @@ const (
 	// pause or a clock step.
 	stepInterval   = time.Second
 	pauseThreshold = time.Second
-	// clockTolerance is how many seconds a source's ticks may be ahead of the relay's clock.
+	// clockTolerance is how many seconds a source's ticks may be ahead of the relay's clock, and that of the tally's.
 	clockTolerance = 5
 	// maxWaitedStep is the largest backward clock step, in seconds, through which a source stays in its open tick.
 	// That tick was opened without its round, so a descriptor that arrives meanwhile is too late.

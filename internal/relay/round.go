@@ -166,7 +166,13 @@ func (r *Relay) signEnrollment(held *round) {
 func (r *Relay) isSealDue(held *round, alarm *node.Alarm) bool {
 	end, grace := held.Times.EndTime(), held.Measurement.Schedule.ReportGrace
 	reconnectDelay := min(max(grace/4, 500*time.Millisecond), 5*time.Second)
-	if !alarm.IsDue(end) || !alarm.IsDue(r.interruptedAt.Add(reconnectDelay)) || r.explainWait(held) != "" {
+	// A source that has only just started may still be connecting: after an interruption of the relay, and
+	// whenever no other source was running at the round's end.
+	waitFrom := r.interruptedAt
+	if waitFrom.Before(end) && !slices.ContainsFunc(r.sources, func(from *source) bool { return from.wasRunningAt(held.Times.End) }) {
+		waitFrom = end
+	}
+	if !alarm.IsDue(end) || r.explainWait(held) != "" || !alarm.IsDue(waitFrom.Add(reconnectDelay)) {
 		held.sealAt = time.Time{}
 		return false
 	}

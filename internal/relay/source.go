@@ -35,6 +35,11 @@ type source struct {
 	isSavedAsGone bool
 }
 
+// wasRunningAt reports whether the source has delivered the tick before boundary and had not ended by then.
+func (s *source) wasRunningAt(boundary int64) bool {
+	return s.Start < boundary && (s.Cursor >= boundary || s.Cursor == boundary-1 && !s.HasSaidGoodbye)
+}
+
 func formatTick(tick int64) string { return time.Unix(tick, 0).UTC().Format(time.RFC3339) }
 
 // admitSource returns the source that hello names, new or known, or the reason to refuse it for now.

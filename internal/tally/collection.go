@@ -66,6 +66,9 @@ type relayState struct {
 	includedAt       int
 	isEnrolled       bool
 	hasInvalidReport bool
+	// isForked is set once two of the relay's enrollments contradict each other. The tally cannot tell which run
+	// has the relay's traffic, so it takes no further report from either.
+	isForked bool
 }
 
 type enrollment struct {
@@ -88,11 +91,12 @@ type enrollment struct {
 	storeOnly bool
 }
 
-// logRecord is an enrollment, or the sum of all keepers' tags for an earlier one.
+// logRecord is an enrollment, the sum of all keepers' tags for an earlier one, or the index of a forked relay.
 type logRecord struct {
 	Digest     codec.Digest         `cbor:"digest"`
 	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
 	Residue    *vector.Residue      `cbor:"residue,omitempty"`
+	Forked     *int                 `cbor:"forked,omitempty"`
 	IsLate     bool                 `cbor:"is_late,omitempty"`
 }
 
@@ -146,6 +150,8 @@ func (c *collection) replayRecord(position int64, data []byte) {
 		header := &record.Enrollment.Header
 		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
 		e.position, e.isStored, e.isLate = position, true, record.IsLate
+	} else if record.Forked != nil {
+		c.relays[*record.Forked].isForked = true
 	} else if e := c.byDigest[record.Digest]; e != nil {
 		e.tagged, e.residue = c.round.AllKeepers(), *record.Residue
 		c.markEnrolled(e)

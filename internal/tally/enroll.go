@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"errors"
+
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -8,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// unwrittenRecord waits for the next append. enrollment is nil for a record of tags.
+// unwrittenRecord waits for the next append. enrollment is nil unless the record holds one.
 type unwrittenRecord struct {
 	data       []byte
 	enrollment *enrollment
@@ -52,6 +54,9 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 			known = append(known, other.lineage)
 		}
 		if err := protocol.CheckLineage(header.Lineage, known); err != nil {
+			if errors.Is(err, protocol.ErrOutdatedCheckpoint) {
+				c.markForked(relayIndex)
+			}
 			return protocol.Refuse(protocol.Rejected, "%v", err)
 		}
 		isLate := c.isLateRestart(relayIndex, header)
@@ -76,6 +81,13 @@ func (c *collection) isLateRestart(relayIndex int, header *protocol.EnrollmentHe
 		return known[index].isLate
 	}
 	return len(known) > 0 && len(header.Lineage.Downtimes) == 0 && !c.env.Now().Before(c.round.ID.Time())
+}
+
+func (c *collection) markForked(relayIndex int) {
+	if relay := &c.relays[relayIndex]; !relay.isForked {
+		relay.isForked = true
+		c.appendLater(unwrittenRecord{data: codec.Encode(logRecord{Forked: &relayIndex})})
+	}
 }
 
 func (e *enrollment) answer(message protocol.Message) {

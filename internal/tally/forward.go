@@ -3,6 +3,7 @@ package tally
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -114,6 +115,10 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 	}
 	if tag.Refusal != "" {
 		e.refusal = protocol.Refuse(protocol.Rejected, "%s: %.200s", c.round.Network.Keepers[keeperIndex].Name, tag.Refusal)
+		// A keeper knows the enrollments that a replaced tally has never seen.
+		if strings.HasPrefix(tag.Refusal, protocol.ErrOutdatedCheckpoint.Error()) {
+			c.markForked(e.relayIndex)
+		}
 	} else {
 		e.tagged.Add(keeperIndex)
 		e.residue = e.residue.Add(tag.Residue)

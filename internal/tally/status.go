@@ -99,12 +99,12 @@ func isSameGeneration(generation, other *network.Generation) bool {
 }
 
 func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusRequest) *protocol.Status {
-	status := &protocol.Status{Token: t.announcer.token, Incarnation: t.incarnation}
+	now := t.env.Now()
+	status := &protocol.Status{Token: t.announcer.token, Incarnation: t.incarnation, Time: now.UnixMilli()}
 	chain := t.env.GetSettings().Chain
 	if index := slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Previous == request.Network }); index > 0 {
 		status.Successors = chain[index:]
 	}
-	now := t.env.Now()
 	for _, r := range t.rounds {
 		c := r.collection
 		if c != nil && c.roster.HasRelay(peer) && now.Before(c.round.Times.EndTime()) &&
