@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+const (
+	shortRoundDuration = 4 * time.Second
+	shortEnrollWindow  = 2 * time.Second
+	shortReportGrace   = 2 * time.Second
+	publishTimeout     = 15 * time.Second
+)
+
+// quietWorkload has one process per relay, and sources that send no events.
+const quietWorkload = `name = "quiet"
+rounds = %d
+round_duration = %q
+enroll_window = %q
+report_grace = %q
+publish_timeout = %q
+[network]
+relays = %d
+keepers = %d
+counters = %d
+`
+
+type relayFigures struct {
+	// roundMilliseconds is the CPU time of a round without its idle time, which is idleMilliseconds.
+	roundMilliseconds, idleMilliseconds float64
+	// idleFraction, of one core, is the mean over the relays of the kalcount binary, and peakResidentBytes the maximum.
+	idleFraction      float64
+	peakResidentBytes int64
+}
+
+// cpuSample is a relay's CPU time per round, and the wall time per round over which it accrued.
+type cpuSample struct{ wallSeconds, cpuMilliseconds float64 }
+
+// separateIdleCPU returns the line through two samples: the cost of a round of no duration, and that of an idle second.
+func separateIdleCPU(short, long cpuSample) (roundMilliseconds, millisecondsPerSecond float64) {
+	slope := (long.cpuMilliseconds - short.cpuMilliseconds) / (long.wallSeconds - short.wallSeconds)
+	return short.cpuMilliseconds - slope*short.wallSeconds, slope
+}
+
+// measureRelay runs its three networks at once, because they are idle for most of the time.
+func (b *benchmark) measureRelay(ctx context.Context) error {
+	b.relay = new(relayFigures)
+	group, ctx := errgroup.WithContext(ctx)
+	var samples [2]cpuSample
+	for index, duration := range []time.Duration{shortRoundDuration, b.roundDuration} {
+		group.Go(func() error {
+			roundCount := int(2 * b.roundDuration / duration)
+			text := fmt.Appendf(nil, quietWorkload, roundCount, duration, shortEnrollWindow, shortReportGrace, publishTimeout,
+				b.scaleCount(40, localRelayCount), b.plan.Network.KeeperCount, b.plan.Network.CounterCount)
+			summary, err := b.runWorkload(ctx, fmt.Sprint("quiet-", duration), text)
+			if err == nil {
+				samples[index] = cpuSample{duration.Seconds() + shortReportGrace.Seconds()/float64(roundCount), summary.Resources["relay"].RoundCPU}
+			}
+			return err
+		})
+	}
+	group.Go(func() error { return b.measureIdleRelays(ctx) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	roundMilliseconds, millisecondsPerSecond := separateIdleCPU(samples[0], samples[1])
+	b.relay.roundMilliseconds, b.relay.idleMilliseconds = roundMilliseconds, millisecondsPerSecond*b.roundDuration.Seconds()
+	return nil
+}
+
+func newShortSchedule(roundDuration time.Duration) measurement.Schedule {
+	return measurement.Schedule{RoundDuration: roundDuration, EnrollWindow: shortEnrollWindow, ReportGrace: shortReportGrace, PublishTimeout: publishTimeout}
+}
+
+// measureIdleRelays samples CPU time between a round's start and the next enrollment, and memory after the result.
+func (b *benchmark) measureIdleRelays(ctx context.Context) error {
+	m := measurement.Default()
+	m.Schedule = newShortSchedule(b.roundDuration)
+	n, err := b.createNetwork(ctx, "idle", m)
+	if err != nil {
+		return err
+	}
+	defer n.stopNodes()
+	relays, err := n.startNodes()
+	if err != nil {
+		return err
+	}
+	// The relays may have missed the enrollment of a round that starts sooner.
+	round, err := n.waitForRound(time.Now().Add(b.roundDuration+2*shortEnrollWindow), "counting")
+	if err != nil {
+		return err
+	}
+	instants := [2]time.Time{round.Start.Add(1500 * time.Millisecond), round.End.Add(-shortEnrollWindow - 500*time.Millisecond)}
+	var totals [2]time.Duration
+	for index, instant := range instants {
+		err = errors.Join(err, sleepUntil(n.ctx, instant))
+		for _, relay := range relays {
+			cpuTime, readErr := readProcessCPU(relay.id)
+			totals[index], err = totals[index]+cpuTime, errors.Join(err, readErr)
+		}
+	}
+	b.relay.idleFraction = (totals[1] - totals[0]).Seconds() / instants[1].Sub(instants[0]).Seconds() / float64(len(relays))
+	_, waitErr := n.waitForRound(round.Start, "published")
+	for _, relay := range relays {
+		residentBytes, readErr := readPeakResidentBytes(relay.id)
+		b.relay.peakResidentBytes, err = max(b.relay.peakResidentBytes, residentBytes), errors.Join(err, readErr)
+	}
+	return errors.Join(err, waitErr)
+}
+
+type eventFigures struct{ eventsPerSecond, allocationsPerEvent float64 }
+
+var eventMetrics = regexp.MustCompile(`\S+ events/s.*\s\d+ allocs/op`)
+
+// measureEvents runs the relay's own benchmark, which checks the count, with sender and relay on one core.
+func (b *benchmark) measureEvents(ctx context.Context) error {
+	output, err := newCommand(ctx, "go", "test", "./internal/relay", "-run", "^$", "-bench", "^BenchmarkSocketEvents$", "-cpu", "1",
+		"-benchtime", fmt.Sprint(b.scaleCount(20_000_000, 500_000), "x")).readOutput()
+	if err != nil {
+		return err
+	}
+	b.events = new(eventFigures)
+	var bytesPerEvent float64
+	if _, err := fmt.Sscanf(string(eventMetrics.Find(output)), "%f events/s %f B/op %f allocs/op",
+		&b.events.eventsPerSecond, &bytesPerEvent, &b.events.allocationsPerEvent); err != nil {
+		return fmt.Errorf("parse the output of BenchmarkSocketEvents: %w\n%s", err, output)
+	}
+	return nil
+}
