@@ -23,6 +23,25 @@ seed fixes everything. Its package comment has the commands.
 | Real cryptography | Fake masks | Cancelling masks are what is under test. In a profile, signature verification took 21% of the time and HPKE 23%. |
 | Deliberate bugs through `go test -overlay` | Failpoints | The product has no hook. Each costs a compilation, so they are behind `-mutations`. |
 
+## The long run
+
+Seeds 100,000 to 199,999 ran at commit eef61a9 in 17 minutes, as 20 processes on a loaded 32-core machine. For speed, an overlay cached successful
+Ed25519 verifications of identical bytes.
+
+| Figure | Count |
+|---|---|
+| schedules; of those, repeated with other events | 100,000; 6,249 |
+| faults injected; crashes at a write; failed writes | 550,362; 30,877; 64,087 |
+| messages lost; delayed; duplicated | 955,362; 641,259; 484,245 |
+| rounds run; published; aborted; unconfirmed | 287,790; 269,566; 18,023; 201 |
+| rounds that had to publish; of those, not published | 195,687; 0 |
+| relays that had to be included; of those, excluded | 1,226,053; 0 |
+| wrong totals | 0 |
+| unacknowledged events missing under the first exemption below | 17 sources |
+
+Fourteen schedules failed the final erasure check, which ran right after an abort at expiry, before a keeper with a slower clock could know of it. The check
+now waits 3 s after an abort, as it does after a result, and the 14 pass at the same commit.
+
 ## Bugs found
 
 | Seed | Symptom | Cause and fix |
@@ -34,6 +53,7 @@ seed fixes everything. Its package comment has the commands.
 | 100782 | wrong total | A relay was wiped while its clock was before the round's start, and reported a second vector. The tally now refuses the report of a vector that replaced an enrolled one after the start without a checkpoint. |
 | 258 | lost round | A successor's tally described its first round early, and the round before it was never described. The tally now fills gaps. |
 | 1796, 1889 | lost relay | A source that started after the round's end and disconnected before the seal cost the relay that round. |
+| 200210, 202616 | lost relay | A cleanly restarted relay withdrew its downtime before the start, so a tally with an old disk took its vector for a late one. It now keeps an empty downtime. |
 | 232, 621, 865 | keeper not named | Keepers that had voted followed the returning keeper's abort without recording who had been missing at expiry. |
 | 6888 | wrong `welcome` | After a clock step the relay said `counting` for a round that it had sealed. |
 

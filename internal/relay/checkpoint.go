@@ -133,8 +133,10 @@ func (r *Relay) resume() {
 // earlier run can have counted in it, so an outdated checkpoint need not cost that round too.
 func (r *Relay) clearDowntimes(held *round, tallyTime time.Time) {
 	isAhead := tallyTime.Add(clockTolerance*time.Second).Before(held.ID.Time()) && r.env.Now().Before(held.ID.Time())
-	if isAhead && len(held.downtimes) > 0 && held.ID > r.startedRound && held.exclusion == "" {
-		if held.downtimes = nil; held.masked.IsAllocated() {
+	// The empty downtime contradicts nothing. It shows a tally with an old disk that the vector is no late restart.
+	cleared := []protocol.Downtime{{}}
+	if isAhead && len(held.downtimes) > 0 && !slices.Equal(held.downtimes, cleared) && held.ID > r.startedRound && held.exclusion == "" {
+		if held.downtimes = cleared; held.masked.IsAllocated() {
 			r.signEnrollment(held)
 		}
 	}

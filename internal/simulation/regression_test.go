@@ -19,6 +19,7 @@ var regressions = []mutation{
 	{"source killed with its open tick ahead", "8109:8110", "exact", edit{"relay/source.go", "max(from.DisconnectedAt, from.Cursor+1) <", "from.DisconnectedAt <"}},
 	{"relay wiped with its clock before the start", "100782:100783", "exact", edit{"tally/report.go", "case e.isLate:", "case false:"}},
 	{name: "checkpoint restored with the clock behind its epoch", seeds: "103580:103581"},
+	{name: "clean restart before the start, then an old tally disk", seeds: "200210:200211"},
 	{name: "welcome into a sealed round", seeds: "6888:6889"},
 }
 
