@@ -35,7 +35,7 @@ address, the SipHash of an address (its key is public), and the value of a summe
 | `runtime/secret` | Does all of the below, but needs `GOEXPERIMENT`, so a plain `go build` would lack it. Not built. |
 | Count in a child process per tick | Certain, but a process start per second and source. Not built. |
 | `GODEBUG=asyncpreemptoff=1` | Covers neither other signals, nor registers, nor stacks. Not built. |
-| `event.RunConfined` around each socket read | Chosen. It costs 2.0 to 2.2 µs per read of up to 256 KiB (`BenchmarkRunConfined`, shared machine). |
+| `confine.Run` around each socket read | Chosen. It costs 2.0 to 2.2 µs per read of up to 256 KiB (`BenchmarkRun`, shared machine). |
 
 Each part is needed. The table gives the findings of one run of `TestRelay` with only that part removed; a finding is one kind
 of secret in one of 22 memory captures. With all parts there are none.
@@ -62,9 +62,9 @@ Outside the counters with wide noise, the search for mask sums now needs two adj
 
 - The tally's running sum over the first report equals that report, until the second arrives; the test uses this as its control.
   Two versions of the sum also differ by the reports in between. Either is still masked by every keeper.
-- `RunConfined` erases 20 KiB of stack. A measurement with more than 255 fields, or a line nested about 80 levels deep, uses more.
+- `confine.Run` erases 20 KiB of stack. A measurement with more than 255 fields, or a line nested about 80 levels deep, uses more.
 - Signals are blocked only on Linux, and registers zeroed only on amd64 and arm64. The arm64 code has not been run.
-- A checkpoint reads the live vector outside `RunConfined`, so a signal could save one masked word. That was never observed.
+- A checkpoint reads the live vector outside `confine.Run`, so a signal could save one masked word. That was never observed.
 - The `client` package erases its buffers but not its caller's registers and stacks: 2 of 10,000 addresses remained in the source.
 - A bare 4-byte IPv4 address matches memory by chance, so the search uses the text and the IPv4-mapped form, which the relay hashes.
 - Kernel memory, such as socket buffers and the freed pages of ended workers, is not searched.

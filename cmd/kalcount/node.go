@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/daemon"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/worker"
@@ -31,11 +32,14 @@ func newNodeCommand(role config.Role) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return runWithConfig(command, []config.Role{role}, func(cfg *config.Config, _ []string) error {
+		if role == config.Relay {
+			if err := confine.RestartForHeap(); err != nil {
+				return err
+			}
+			limitRelayFootprint()
+		}
 		if err := worker.ForbidCoreDumps(); err != nil {
 			return err
-		}
-		if role == config.Relay {
-			limitRelayFootprint()
 		}
 		signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 		// A closed terminal must not cost a relay its round, and nohup must keep its effect.

@@ -33,7 +33,8 @@ type Options struct {
 	// WrapRuntime receives a runtime whose Fail exits the process with status 1.
 	WrapRuntime func(node.Runtime) node.Runtime
 	WrapServer  func(node.Server) node.Server
-	WrapMasker  func(node.Masker) node.Masker
+	// Masker replaces the one that draws noise from the operating system's generator.
+	Masker node.Masker
 	// Settings is the result of Config.LoadSettings, for nodes that share their files. Later changes are reloaded.
 	Settings *node.Settings
 }

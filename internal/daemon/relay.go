@@ -26,7 +26,11 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	machine := relay.New(d.environment, relay.Options{Masker: wrap[node.Masker](d.options.WrapMasker, worker.NewMasker()), CheckpointInterval: d.config.CheckpointInterval.Duration})
+	masker := d.options.Masker
+	if masker == nil {
+		masker = worker.NewMasker(worker.DrawNoiseSeed)
+	}
+	machine := relay.New(d.environment, relay.Options{Masker: masker, CheckpointInterval: d.config.CheckpointInterval.Duration})
 	// Closers run in reverse order: the listeners close, the relay writes its checkpoint, and then its tasks end.
 	d.addCloser(d.runtime.tasks.stop)
 	d.addCloser(machine.Shutdown)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/sketch"
 )
@@ -124,11 +125,11 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) (err er
 	case fieldCount <= 16:
 		var values [16]fieldValue
 		err = c.countLine(line, values[:fieldCount], counters, touched)
-		erase(values[:fieldCount])
+		confine.Erase(values[:fieldCount])
 	case fieldCount <= 256:
 		var values [256]fieldValue
 		err = c.countLine(line, values[:fieldCount], counters, touched)
-		erase(values[:fieldCount])
+		confine.Erase(values[:fieldCount])
 	default:
 		err = c.countLineWithMaxFields(line, counters, touched)
 	}
@@ -143,7 +144,7 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) (err er
 //go:noinline
 func (c *Classifier) countLineWithMaxFields(line []byte, counters, touched []uint64) error {
 	var values [measurement.MaxFieldCount + 1]fieldValue
-	defer erase(values[:len(c.fields.names)])
+	defer confine.Erase(values[:len(c.fields.names)])
 	return c.countLine(line, values[:], counters, touched)
 }
 

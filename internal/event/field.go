@@ -3,6 +3,7 @@ package event
 import (
 	"errors"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
@@ -68,7 +69,7 @@ func (v *fieldValue) isString() bool { return v.kind == kindString || v.kind == 
 func (v *fieldValue) convertToInteger(line []byte) (ok bool) {
 	var scratch nameScratch
 	v.integer, ok = measurement.ParseInteger(unescapeText(scratch[:], line[v.start:v.end]))
-	erase(scratch[:])
+	confine.Erase(scratch[:])
 	if ok {
 		v.kind = kindInteger
 	}

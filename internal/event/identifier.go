@@ -3,6 +3,7 @@ package event
 import (
 	"unicode/utf8"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/sketch"
 )
 
@@ -26,7 +27,7 @@ func (d *distinctCounter) markIdentifier(identifier []byte, touched []uint64) {
 		identifier = address[:]
 	}
 	bitIndex, isSampled := d.hasher.Locate(identifier)
-	erase(address[:])
+	confine.Erase(address[:])
 	if isSampled {
 		touched[d.firstWord+int(bitIndex/64)] |= 1 << (bitIndex % 64)
 	}
@@ -36,14 +37,14 @@ func (d *distinctCounter) markIdentifier(identifier []byte, touched []uint64) {
 //
 //go:noinline
 func (d *distinctCounter) markEscapedIdentifier(text []byte, touched []uint64) {
-	// A frame for the longest identifier would exceed the stack that RunConfined erases.
+	// A frame for the longest identifier would exceed the stack that confine.Run erases.
 	scratch := make([]byte, maxStackIdentifierBytes+utf8.UTFMax)
 	if len(text) > maxStackIdentifierBytes {
 		scratch = make([]byte, len(text)+utf8.UTFMax)
 	}
 	identifier := unescapeText(scratch, text)
 	d.markIdentifier(identifier, touched)
-	erase(identifier)
+	confine.Erase(identifier)
 }
 
 // parseAddress parses what netip.ParseAddr does, except zones, into a zeroed address. IPv4 becomes

@@ -6,6 +6,7 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
@@ -94,7 +95,7 @@ func (n *nameIndex) findText(text []byte, kind valueKind) int {
 func (n *nameIndex) findEscapedText(text []byte) int {
 	var scratch nameScratch
 	index, isListed := n.indexes[string(unescapeText(scratch[:], text))]
-	erase(scratch[:])
+	confine.Erase(scratch[:])
 	if !isListed {
 		return -1
 	}
@@ -166,9 +167,3 @@ func parseHexDigits(text []byte) (value uint16, digitCount int) {
 	}
 	return value, digitCount
 }
-
-// erase clears stack memory that held part of an event. It is not inlined, so that the compiler
-// cannot remove its stores as dead.
-//
-//go:noinline
-func erase[Element any](scratch []Element) { clear(scratch) }

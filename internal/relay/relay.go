@@ -127,13 +127,10 @@ func (r *Relay) stepRound(held *round, alarm *node.Alarm) {
 		return
 	}
 	if !held.masked.IsAllocated() {
-		if !held.maskRetry.Begin(alarm) {
-			return
+		if held.maskRetry.Begin(alarm) {
+			r.env.Go(func() { r.createVectorAhead(held) })
 		}
-		err := r.createVector(held)
-		if held.maskRetry.End(r.env, err, held.computeRetryLimit()); err != nil {
-			return
-		}
+		return
 	}
 	if held.report == nil && r.isSealDue(held, alarm) {
 		r.seal(held)

@@ -143,13 +143,30 @@ func (r *Relay) addLayer(held *round, base vector.Vector, enrollment protocol.En
 	return layered, enrollment, nil
 }
 
-func (r *Relay) createVector(held *round) (err error) {
-	if held.masked, held.enrollment, err = r.addLayer(held, vector.Vector{}, protocol.Enrollment{}); err != nil {
+// createVector is for a tick that cannot wait for createVectorAhead.
+func (r *Relay) createVector(held *round) error {
+	masked, enrollment, err := r.addLayer(held, vector.Vector{}, protocol.Enrollment{})
+	r.installVector(held, masked, enrollment, err)
+	return err
+}
+
+// createVectorAhead computes without the mutex, so that the previous round's ticks are not held up.
+func (r *Relay) createVectorAhead(held *round) {
+	masked, enrollment, err := r.addLayer(held, vector.Vector{}, protocol.Enrollment{})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.installVector(held, masked, enrollment, err)
+	held.maskRetry.End(r.env, err, held.computeRetryLimit())
+	r.env.Wake()
+}
+
+func (r *Relay) installVector(held *round, masked vector.Vector, enrollment protocol.Enrollment, err error) {
+	if err != nil {
 		r.env.Logger.Error("cannot mask the counters", "error", err)
-		return err
+	} else if !held.masked.IsAllocated() && held.exclusion == "" {
+		held.masked, held.enrollment = masked, enrollment
+		r.signEnrollment(held)
 	}
-	r.signEnrollment(held)
-	return nil
 }
 
 func (r *Relay) signEnrollment(held *round) {

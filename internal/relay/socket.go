@@ -4,7 +4,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/kalvane/kalcount/internal/event"
+	"github.com/kalvane/kalcount/internal/confine"
 )
 
 const (
@@ -28,7 +28,7 @@ func (r *Relay) ServeConnection(connection net.Conn) {
 	defer func() { clear(buffer) }()
 	for writer.flush() {
 		readCount, err := connection.Read(buffer[length:])
-		event.RunConfined(func() { buffer, length = consumeBuffer(session, buffer, length+readCount) })
+		confine.Run(func() { buffer, length = consumeBuffer(session, buffer, length+readCount) })
 		if err != nil {
 			// A source may close its sending side after its goodbye, and still read the replies.
 			writer.flush()

@@ -31,8 +31,9 @@ func BenchmarkCreateLayer(b *testing.B) {
 		request *mask.LayerRequest
 		create  func(*mask.LayerRequest, vector.Vector) ([]byte, error)
 	}{
-		{"child", fullRequest, NewMasker().CreateLayer},
-		{"empty_child", &mask.LayerRequest{}, NewMasker().CreateLayer},
+		{"child", fullRequest, newChildMasker().CreateLayer},
+		{"empty_child", &mask.LayerRequest{}, newChildMasker().CreateLayer},
+		{"confined", fullRequest, confinedMasker{func(*mask.LayerRequest) [32]byte { return testNoiseSeed }}.CreateLayer},
 		{"in_process", fullRequest, createInProcess},
 	} {
 		b.Run(variant.name, func(b *testing.B) {

@@ -66,7 +66,7 @@ func runParent(directory string) {
 	_, _ = os.Stdout.WriteString(strconv.Itoa(getWorkerPID(keys)) + "\n")
 	_, _ = os.Stdin.Read(make([]byte, 1))
 	request := &mask.LayerRequest{RoundKeys: [][]byte{info.PublicKey}, Shape: smallScope.Shape}
-	if _, err := NewMasker().CreateLayer(request, vector.New(request.Shape)); err != nil {
+	if _, err := newChildMasker().CreateLayer(request, vector.New(request.Shape)); err != nil {
 		panic(err)
 	}
 }

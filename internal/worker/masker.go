@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -27,18 +28,38 @@ type layerResponse struct {
 	Encapsulations []byte
 }
 
-// Masker creates each layer in a new child process. It implements node.Masker and is safe for concurrent use.
-type Masker struct {
+// NewMasker returns the cheapest masker whose erasure is certain in this process. See journal/layer-erasure.md.
+func NewMasker(noiseSeed func(*mask.LayerRequest) [32]byte) node.Masker {
+	if confine.CanEraseHeap() {
+		return confinedMasker{noiseSeed}
+	}
+	return newChildMasker()
+}
+
+// confinedMasker creates each layer in this process, and then overwrites all memory that was involved.
+type confinedMasker struct {
+	noiseSeed func(*mask.LayerRequest) [32]byte
+}
+
+// CreateLayer implements node.Masker. After an error, output is zero.
+func (m confinedMasker) CreateLayer(request *mask.LayerRequest, output vector.Vector) (encapsulations []byte, err error) {
+	erasureErr := confine.RunWithHeap(func() { encapsulations, err = mask.CreateLayer(request, m.noiseSeed(request), output) })
+	if err = errors.Join(err, erasureErr); err != nil {
+		output.Clear()
+		return nil, fmt.Errorf("create mask layer: %w", err)
+	}
+	return encapsulations, nil
+}
+
+// childMasker creates each layer in a new child process. The executable must call RunIfRequested.
+type childMasker struct {
 	timeout time.Duration
 }
 
-var _ node.Masker = (*Masker)(nil)
-
-// NewMasker returns a masker. The executable must call RunIfRequested.
-func NewMasker() *Masker { return &Masker{layerTimeout} }
+func newChildMasker() *childMasker { return &childMasker{layerTimeout} }
 
 // CreateLayer implements node.Masker. The child has been reaped when it returns. After an error, output is zero.
-func (m *Masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+func (m *childMasker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
 	if len(output.Bytes()) != request.Shape.ByteCount() {
 		return nil, fmt.Errorf("output has %d bytes, expected %d", len(output.Bytes()), request.Shape.ByteCount())
 	}
@@ -55,7 +76,7 @@ func (m *Masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) (
 	return encapsulations, nil
 }
 
-func (m *Masker) runChild(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+func (m *childMasker) runChild(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
 	child, err := startChild(layerArgument, layerEnvironment)
 	if err != nil {
 		return nil, err

@@ -24,7 +24,7 @@ func checkNoChildren(t *testing.T) {
 func TestLayerIsMasksPlusNoise(t *testing.T) {
 	request, keys := createFullRequest(t, 3)
 	output := vector.New(request.Shape)
-	encapsulations, err := NewMasker().CreateLayer(request, output)
+	encapsulations, err := newChildMasker().CreateLayer(request, output)
 	checkError(t, err)
 	checkNoChildren(t)
 	share := vector.New(request.Shape)
@@ -46,10 +46,10 @@ func TestInvalidLayerRequestsFail(t *testing.T) {
 	request := &mask.LayerRequest{RoundKeys: [][]byte{{1, 2, 3}}, Shape: smallScope.Shape}
 	output := vector.New(request.Shape)
 	output.Counters()[0] = 1
-	if _, err := NewMasker().CreateLayer(request, output); err == nil || !strings.Contains(err.Error(), "keeper 0") || output.Counters()[0] != 0 {
+	if _, err := newChildMasker().CreateLayer(request, output); err == nil || !strings.Contains(err.Error(), "keeper 0") || output.Counters()[0] != 0 {
 		t.Errorf("invalid round key: error %v, first counter %d", err, output.Counters()[0])
 	}
-	if _, err := NewMasker().CreateLayer(&mask.LayerRequest{}, output); err == nil {
+	if _, err := newChildMasker().CreateLayer(&mask.LayerRequest{}, output); err == nil {
 		t.Error("an output of another shape was accepted")
 	}
 	checkNoChildren(t)
@@ -57,7 +57,7 @@ func TestInvalidLayerRequestsFail(t *testing.T) {
 
 func TestHangingChildIsKilled(t *testing.T) {
 	t.Setenv(faultVariable, "hang")
-	_, err := (&Masker{timeout: 50 * time.Millisecond}).CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
+	_, err := (&childMasker{timeout: 50 * time.Millisecond}).CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
 	if !errors.Is(err, errWorkerFailed) {
 		t.Errorf("error is %v, expected errWorkerFailed", err)
 	}
@@ -68,7 +68,7 @@ func TestTerminatedChildIsReplaced(t *testing.T) {
 	marker := filepath.Join(t.TempDir(), "terminated")
 	t.Setenv(faultVariable, "terminate-once")
 	t.Setenv(markerVariable, marker)
-	_, err := NewMasker().CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
+	_, err := newChildMasker().CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
 	checkError(t, err)
 	_, err = os.Stat(marker)
 	checkError(t, err)

@@ -1,7 +1,5 @@
-// Package worker confines seeds, masks, noise and round keys to child processes of the running executable.
-//
-// Go's heap keeps copies that a program cannot overwrite. The end of a process is the one erasure that does not
-// depend on the compiler or the garbage collector.
+// Package worker handles seeds, masks, noise and round keys where they can be erased, although Go's heap keeps
+// copies that a program cannot reach: in child processes of the running executable, or under package confine.
 package worker
 
 import (

@@ -7,8 +7,8 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// WrapMasker bounds the concurrent workers of the process. All relays start one when the enroll window opens, and
-// the threads of 6,500 workers exceed the 32,768 process IDs of a default Linux kernel.
+// WrapMasker bounds the concurrent layers of the process. All relays start one when the enroll window opens, and
+// their threads could exceed the 32,768 process IDs of a default Linux kernel.
 func (n *Node) WrapMasker(inner node.Masker) node.Masker { return &masker{inner, n} }
 
 type masker struct {

@@ -27,6 +27,7 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/failpoint"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/internal/unixsocket"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // DeriveNoiseSeed gives a relay's worker the seed from which the oracle draws the same noise.
@@ -107,14 +108,18 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 
 func buildOptions(injector *failpoint.Injector, position int, cfg *config.Config, markStarted func()) daemon.Options {
 	wrapper := injector.NewNode(position)
+	var masker node.Masker
+	if cfg.Role == config.Relay {
+		masker = wrapper.WrapMasker(worker.NewMasker(DeriveNoiseSeed))
+	}
 	return daemon.Options{
+		Masker: masker,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.LogLevel})).With("node", filepath.Base(filepath.Dir(cfg.Path))),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			return injector.Link.Dial(ctx, func() (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, address) })
 		},
 		WrapListener: injector.Link.WrapListener,
 		WrapStore:    injector.WrapStore,
-		WrapMasker:   wrapper.WrapMasker,
 		WrapServer:   wrapper.WrapServer,
 		WrapRuntime: func(inner node.Runtime) node.Runtime {
 			defer markStarted()

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
@@ -104,6 +105,9 @@ func (p *process) start(conditions *control.Conditions) error {
 	environment := []string{control.NodeVariable + "=1", control.SeedVariable + "=" + strconv.FormatInt(p.run.plan.Seed, 10)}
 	if p.role == workload.Source {
 		environment = []string{control.SourceVariable + "=1"}
+	}
+	if p.role == workload.Relay {
+		environment = append(environment, confine.GetHeapVariable())
 	}
 	if !p.role.IsCollector() {
 		// Threads count against the limit on process IDs, which 1,000 processes with one per core would exceed.

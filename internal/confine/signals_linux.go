@@ -1,4 +1,4 @@
-package event
+package confine
 
 import "golang.org/x/sys/unix"
 

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package event
+package confine
 
 // blockSignals does nothing: without cgo, only Linux offers the signal mask of a thread.
 func blockSignals() struct{} { return struct{}{} }

@@ -1,6 +1,6 @@
 //go:build !amd64 && !arm64
 
-package event
+package confine
 
 // eraseRegisters has no implementation for this architecture.
 func eraseRegisters() {}
