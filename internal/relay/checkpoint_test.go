@@ -100,13 +100,24 @@ func TestCheckpointDoesNotShareMasksWithReport(t *testing.T) {
 func TestRelayRepeatsSameReportAfterCrash(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	f.connectSource(prologue + formatTicks(0, 0, 1) + goodbye)
-	f.advanceTo(65)
+	f.advanceTo(81) // A grace period after the deadline, the round is overdue.
 	f.restartRelay()
-	if f.advanceTo(67); len(f.reports) != 2 || string(protocol.EncodeMessage(f.reports[0])) != string(protocol.EncodeMessage(f.reports[1])) {
+	if f.advanceTo(85); len(f.reports) != 2 || string(protocol.EncodeMessage(f.reports[0])) != string(protocol.EncodeMessage(f.reports[1])) {
 		t.Fatalf("the relay sent %d reports, expected 2 equal ones", len(f.reports))
 	}
 	f.sendStatus(&protocol.Status{Rounds: []protocol.RoundStatus{{Round: roundID, Closed: true}}})
 	if f.store.Contains(f.reports[0].Vector) {
 		t.Error("the relay kept the report of a closed round")
 	}
+}
+
+func TestRelaySavesUnconfirmedReport(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.connectSource(prologue + formatTicks(0, 0, 1) + goodbye)
+	f.advanceTo(59)
+	f.isUnreachable = true
+	f.advanceTo(69)
+	f.restartRelay()
+	f.isUnreachable = false
+	f.requireCounts([2]int64{1, noReport})
 }

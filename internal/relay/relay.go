@@ -134,8 +134,15 @@ func (r *Relay) stepRound(held *round, alarm *node.Alarm) {
 	}
 	if held.report == nil && r.isSealDue(held, alarm) {
 		r.seal(held)
+		// A periodic checkpoint omits sealed rounds, so without the file a crash would cost this one.
+		if r.options.CheckpointInterval > 0 {
+			r.saveReport(held)
+		}
 	}
 	r.submit(held, alarm)
+	if held.isReportSaveDue(alarm) {
+		r.saveReport(held)
+	}
 }
 
 // Shutdown ends all sessions and writes the checkpoint from which the next run resumes.

@@ -202,7 +202,13 @@ func (r *Relay) isSealDue(held *round, alarm *node.Alarm) bool {
 
 func (r *Relay) seal(held *round) {
 	held.report, held.classifier = held.SignReport(r.env.Key, held.submission.enrollment, held.masked.Bytes()), nil
-	r.saveReport(held)
+}
+
+// isReportSaveDue reports whether a sealed report is overdue, or its round is. Most reports are confirmed and
+// published long before that, and never touch the disk. See journal/relay-writes.md.
+func (h *round) isReportSaveDue(alarm *node.Alarm) bool {
+	grace := h.Measurement.Schedule.ReportGrace
+	return h.report != nil && !h.isReportSaved && (h.submission.reportedTo == 0 && alarm.IsDue(h.sealAt.Add(grace/2)) || alarm.IsDue(h.ReportDeadline().Add(grace)))
 }
 
 // submission is what one tally has confirmed of one enrollment and its report.
