@@ -102,4 +102,4 @@ A wrong guess: a disk that loses only its last write gave no violation in 200 se
 - It does not run the transport, the storage package, the workers or the `client` package. Its keepalive period is a tenth of the grace period, as under
   the default schedule; the real transport's is at least 1 s, which is longer for short schedules.
 - By reasoning, a relay that is wiped while its clock is before the start still goes unnoticed if the tally does not hold its earlier enrollment.
-- A seed is tied to the code: one more random draw changes the rest of its schedule. `-mutations` puts seven of the fixed bugs back, and fails if a regression seed no longer reaches its bug.
+- A seed is tied to the code: one more random draw changes the rest of its schedule. `-mutations` puts seven of the fixed bugs back, and fails if a regression seed no longer reaches its bug. At commit 16945df it fails for five of them (660, 1796, 3684, 8109, 100782), which reached their bugs when they were added and need new seeds.
