@@ -30,7 +30,7 @@ func TestGoInstallFromACloneRunsARound(t *testing.T) {
 	d := newDeployment(t)
 	clone := filepath.Join(d.directory, "clone")
 	runTool(t, d.directory, "git", "clone", "--quiet", "file://"+repository, clone)
-	runBuild(t, clone, "env", "GOBIN="+filepath.Join(d.directory, "bin"), "go", "install", "./cmd/kalcount")
+	runTool(t, clone, "env", "GOBIN="+filepath.Join(d.directory, "bin"), "go", "install", "./cmd/kalcount")
 	requireNoError(t, os.RemoveAll(clone))
 	d.binary = filepath.Join(d.directory, "bin", "kalcount")
 	d.runOneRound()
@@ -41,7 +41,7 @@ var execStartLine = regexp.MustCompile(`(?m)^ExecStart=(.*)$`)
 func TestDebianPackageRunsARoundWithTheCommandLinesOfItsUnits(t *testing.T) {
 	requireTools(t, "bash", "dpkg")
 	d := newDeployment(t)
-	runBuild(t, d.directory, filepath.Join(getRepository(t), "packaging", "build.sh"), "dist", "linux/"+runtime.GOARCH)
+	runTool(t, d.directory, filepath.Join(getRepository(t), "packaging", "build.sh"), "dist", "linux/"+runtime.GOARCH)
 	packages, err := filepath.Glob(filepath.Join(d.directory, "dist", "kalcount_*.deb"))
 	if err != nil || len(packages) != 1 {
 		t.Fatalf("build.sh wrote the packages %q (error %v), expected one", packages, err)

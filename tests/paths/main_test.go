@@ -61,12 +61,6 @@ func runTool(t *testing.T, directory string, arguments ...string) string {
 	return string(stdout)
 }
 
-// runBuild is runTool at the lowest priority, so that a compiler does not delay the rounds of other tests.
-func runBuild(t *testing.T, directory string, arguments ...string) {
-	t.Helper()
-	runTool(t, directory, append([]string{"nice", "-n", "19"}, arguments...)...)
-}
-
 func getRepository(t *testing.T) string {
 	t.Helper()
 	return strings.TrimSpace(runTool(t, "", "go", "list", "-m", "-f", "{{.Dir}}"))

@@ -51,7 +51,7 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 	requireTools(t, "curl")
 	d := newDeployment(t)
 	proxyBinary := filepath.Join(d.directory, "socks-exit")
-	runBuild(t, getRepository(t), "go", "build", "-buildvcs=false", "-o", proxyBinary, "./examples/socks-exit")
+	runTool(t, getRepository(t), "go", "build", "-buildvcs=false", "-o", proxyBinary, "./examples/socks-exit")
 	body := strings.Repeat("x", 100_000)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
