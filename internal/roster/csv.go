@@ -91,6 +91,7 @@ func readRows(text []byte) (rows []row, line int, err error) {
 		reader.Comma = rune(bytes.TrimSpace(text)[index])
 	}
 	reader.TrimLeadingSpace = reader.Comma != '\t'
+	rows = make([]row, 0, min(bytes.Count(text, []byte("\n")), MaxRelayCount))
 	var parser *rowParser
 	for {
 		record, err := reader.Read()
