@@ -44,12 +44,6 @@ func TestCheckSeriesDetectsWrongRows(t *testing.T) {
 	}
 }
 
-func TestSeparateIdleCPU(t *testing.T) {
-	if round, idle := separateIdleCPU(cpuSample{4, 7}, cpuSample{20, 15}); round != 5 || idle != 0.5 {
-		t.Errorf("costs are %g ms per round and %g ms per second, expected 5 and 0.5", round, idle)
-	}
-}
-
 func TestComputeTurnaroundCountsOperations(t *testing.T) {
 	size := roundSize{relayCount: 64, keeperCount: 6, vectorBytes: 80_000, coreCount: 32}
 	for _, test := range []struct {

@@ -154,24 +154,28 @@ func (b *benchmark) measureHistory(ctx context.Context, roundCount int) error {
 
 func (b *benchmark) measureResults(h *history) error {
 	rowsPerRound, lastIndex := h.Measurement.CounterCount()+len(h.Measurement.Distincts), h.roundCount-1
-	series := []string{"--from", h.firstRound.String(), "--to", h.getRoundID(lastIndex).String()}
+	selectSeries := func(firstIndex int, flags ...string) []string {
+		return append(flags, "--from", h.getRoundID(firstIndex).String(), "--to", h.getRoundID(lastIndex).String())
+	}
+	lastYearIndex := max(h.roundCount-365, 0)
 	for _, query := range []struct {
 		name                     string
 		flags                    []string
 		firstIndex, rowsPerRound int
 	}{
 		{"results", nil, lastIndex, rowsPerRound},
-		{"results --from", series, 0, rowsPerRound},
-		{"results --from --statistic", append([]string{"--statistic", checkedStatistic}, series...), 0, 1},
-		{"results --from --verify-full", append([]string{"--verify-full"}, series...), 0, rowsPerRound},
+		{"results --from", selectSeries(0), 0, rowsPerRound},
+		{"results --from --statistic", selectSeries(0, "--statistic", checkedStatistic), 0, 1},
+		{"results --from --verify-full", selectSeries(lastYearIndex, "--verify-full"), lastYearIndex, rowsPerRound},
 	} {
 		arguments := append([]string{"results", "--url", h.getURL(0), "--network", filepath.Join(h.Directory, layout.NetworkFile), "--format", "csv"}, query.flags...)
-		if err := b.timeCommand(h.ctx, query.name, fmt.Sprint(h.roundCount, " rounds"), arguments, func(c command) error {
+		selectedCount := h.roundCount - query.firstIndex
+		if err := b.timeCommand(h.ctx, query.name, fmt.Sprint(selectedCount, " of ", h.roundCount, " rounds"), arguments, func(c command) error {
 			reader, writer := io.Pipe()
 			c.Stdout = writer
 			go func() { _, err := c.readOutput(); writer.CloseWithError(err) }()
 			defer reader.Close()
-			return checkSeries(reader, query.firstIndex, h.roundCount-query.firstIndex, query.rowsPerRound)
+			return checkSeries(reader, query.firstIndex, selectedCount, query.rowsPerRound)
 		}); err != nil {
 			return err
 		}

@@ -143,7 +143,7 @@ func (b *benchmark) measureSend(ctx context.Context) error {
 		}
 		expected += repeatCount * circuitCount
 		arguments := []string{"send", "--socket", n.GetPath(n.Relays[0].Name, layout.EventSocket), path}
-		if err := b.timeCommand(n.ctx, "send", fmt.Sprint(eventCount, " events"), arguments, func(c command) error {
+		if err := b.timeCommand(n.ctx, "send", fmt.Sprint(eventCount, "-line file"), arguments, func(c command) error {
 			_, err := c.readOutput()
 			return err
 		}); err != nil {

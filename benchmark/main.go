@@ -1,5 +1,5 @@
 // Command benchmark measures kalcount against its targets, its peers and its roofline, and prints Markdown tables.
-// It fails if any measured operation gives a wrong answer. It needs Linux. docs/benchmark.md describes the method.
+// It fails if any measured operation gives a wrong answer. It needs Linux. README.md describes the method.
 package main
 
 import (

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/testnet/oracle"
 )
 
 const (
@@ -33,45 +34,32 @@ counters = %d
 `
 
 type relayFigures struct {
-	// roundMilliseconds is the CPU time of a round without its idle time, which is idleMilliseconds.
-	roundMilliseconds, idleMilliseconds float64
+	// roundSeconds is the CPU time of a round, with its worker process and without its idle time.
+	roundSeconds float64
 	// idleFraction, of one core, is the mean over the relays of the kalcount binary, and peakResidentBytes the maximum.
 	idleFraction      float64
 	peakResidentBytes int64
 }
 
-// cpuSample is a relay's CPU time per round, and the wall time per round over which it accrued.
-type cpuSample struct{ wallSeconds, cpuMilliseconds float64 }
-
-// separateIdleCPU returns the line through two samples: the cost of a round of no duration, and that of an idle second.
-func separateIdleCPU(short, long cpuSample) (roundMilliseconds, millisecondsPerSecond float64) {
-	slope := (long.cpuMilliseconds - short.cpuMilliseconds) / (long.wallSeconds - short.wallSeconds)
-	return short.cpuMilliseconds - slope*short.wallSeconds, slope
-}
-
-// measureRelay runs its three networks at once, because they are idle for most of the time.
+// measureRelay runs its two networks at once, because they are idle for most of the time. The rounds of the quiet
+// workload are short, so that the idle time to subtract is small.
 func (b *benchmark) measureRelay(ctx context.Context) error {
 	b.relay = new(relayFigures)
 	group, ctx := errgroup.WithContext(ctx)
-	var samples [2]cpuSample
-	for index, duration := range []time.Duration{shortRoundDuration, b.roundDuration} {
-		group.Go(func() error {
-			roundCount := int(2 * b.roundDuration / duration)
-			text := fmt.Appendf(nil, quietWorkload, roundCount, duration, shortEnrollWindow, shortReportGrace, publishTimeout,
-				b.scaleCount(40, localRelayCount), b.plan.Network.KeeperCount, b.plan.Network.CounterCount)
-			summary, err := b.runWorkload(ctx, fmt.Sprint("quiet-", duration), text)
-			if err == nil {
-				samples[index] = cpuSample{duration.Seconds() + shortReportGrace.Seconds()/float64(roundCount), summary.Resources["relay"].RoundCPU}
-			}
-			return err
-		})
-	}
 	group.Go(func() error { return b.measureIdleRelays(ctx) })
+	roundCount := int(2 * b.roundDuration / shortRoundDuration)
+	var summary *oracle.Summary
+	group.Go(func() (err error) {
+		summary, err = b.runWorkload(ctx, "quiet", fmt.Appendf(nil, quietWorkload, roundCount, shortRoundDuration, shortEnrollWindow,
+			shortReportGrace, publishTimeout, b.scaleCount(20, localRelayCount), b.plan.Network.KeeperCount, b.plan.Network.CounterCount))
+		return err
+	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	roundMilliseconds, millisecondsPerSecond := separateIdleCPU(samples[0], samples[1])
-	b.relay.roundMilliseconds, b.relay.idleMilliseconds = roundMilliseconds, millisecondsPerSecond*b.roundDuration.Seconds()
+	// The test network samples CPU time until the last round has closed.
+	wallTimePerRound := shortRoundDuration + shortReportGrace/time.Duration(roundCount)
+	b.relay.roundSeconds = summary.Resources["relay"].RoundCPU/1000 - b.relay.idleFraction*wallTimePerRound.Seconds()
 	return nil
 }
 

@@ -128,7 +128,7 @@ func formatVerdict(isMet bool) string {
 	return "**no**"
 }
 
-// listTargetRows quotes the figures of PrivCount 3.1.0 from docs/benchmark.md.
+// listTargetRows quotes the figures of PrivCount 3.1.0 from docs/performance.md.
 func (b *benchmark) listTargetRows() (rows [][]string) {
 	roofline, prio3 := b.formatReferences()
 	addRow := func(figure string, format func(float64) string, measured, limit float64, bound, peers string) {
@@ -150,8 +150,8 @@ func (b *benchmark) listTargetRows() (rows [][]string) {
 		addRow("relay upload", formatKilobytes, n.relay.SentBytes, 92_000, "", "PrivCount 861 KB"+prio3.upload)
 	}
 	if r := b.relay; r != nil {
-		addRow("relay CPU per round", formatSeconds, r.roundMilliseconds/1000, 6e-3, roofline.relay, "PrivCount 254 ms"+prio3.relay)
-		addDetail(fmt.Sprint("plus idle for ", b.roundDuration), r.idleMilliseconds/1000, "")
+		addRow("relay CPU per round", formatSeconds, r.roundSeconds, 6e-3, roofline.relay, "PrivCount 254 ms"+prio3.relay)
+		addDetail(fmt.Sprint("plus idle for ", b.roundDuration), r.idleFraction*b.roundDuration.Seconds(), "")
 		addRow("relay idle CPU", func(fraction float64) string { return fmt.Sprintf("%.2g%%", 100*fraction) }, r.idleFraction, 0.001, "", "")
 		addRow("relay memory", formatMemory, float64(r.peakResidentBytes), 20*mebibyte, "", "PrivCount 72 MiB")
 	}
