@@ -8,7 +8,8 @@ import (
 )
 
 // A stack has a ballast frame and, above it, the frame that is erased. The ballast is more than a quarter of the
-// stack, because the garbage collector shrinks, and thereby copies, only a stack of which less is in use.
+// stack, because the garbage collector shrinks, and thereby copies, only a stack of which less is in use. A stack
+// that has grown beyond that needs heapSetting.
 type (
 	smallBallast [9 << 10]byte
 	smallFrame   [20 << 10]byte

@@ -6,6 +6,9 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // tests/erasure searches real processes for what this package erases.
@@ -16,9 +19,13 @@ func TestCanEraseHeapFollowsTheRuntime(t *testing.T) {
 	if actual := CanEraseHeap(); actual != (hasSetting && isSupported) {
 		t.Fatalf("CanEraseHeap is %t with GODEBUG=%q", actual, os.Getenv("GODEBUG"))
 	}
-	if hasSetting {
-		return
+	if !hasSetting {
+		repeatWithHeapVariable(t)
 	}
+}
+
+// repeatWithHeapVariable runs the calling test in a child process that has GetHeapVariable.
+func repeatWithHeapVariable(t *testing.T) {
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), GetHeapVariable())
 	if output, err := command.CombinedOutput(); err != nil {
@@ -40,6 +47,35 @@ func TestRunWithHeapReportsAMovedStack(t *testing.T) {
 	}
 	if err := RunWithHeap(func() { useStack(1000) }); err == nil {
 		t.Error("1,000 KiB of stack gave no error")
+	}
+}
+
+// The ballast is less than a quarter of a stack that an earlier call has grown.
+func TestCollectionDoesNotMoveAGrownStack(t *testing.T) {
+	if !strings.HasSuffix(os.Getenv("GODEBUG"), heapSetting) {
+		repeatWithHeapVariable(t)
+		return
+	}
+	useStack(100)
+	if !runOnStack[smallBallast, smallFrame](runtime.GC) {
+		t.Error("a collection copied the stack while it held secrets")
+	}
+}
+
+// RunWithHeap notices only a stack that moves, so it would miss a layer that uses slightly more than largeFrame.
+// The stack of this test has 64 KiB, of which less than 47 KiB are above the ballast.
+func TestLayerStaysFarInsideTheErasedFrame(t *testing.T) {
+	key, err := mask.NewRoundKey([32]byte{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	request := &mask.LayerRequest{RoundKeys: [][]byte{key.Public()}, Shape: vector.Shape{CounterCount: 100}}
+	isErased := make(chan bool)
+	go func() {
+		isErased <- runOnStack[[17 << 10]byte, [20 << 10]byte](func() { _, err = mask.CreateLayer(request, [32]byte{}, vector.New(request.Shape)) })
+	}()
+	if !<-isErased || err != nil {
+		t.Errorf("CreateLayer used more than 46 KiB of stack, or failed (error %v)", err)
 	}
 }
 

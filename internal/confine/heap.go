@@ -9,9 +9,9 @@ import (
 	"syscall"
 )
 
-// heapSetting makes the garbage collector overwrite each object that it frees. The runtime reads it only from the
-// environment, at start-up.
-const heapSetting = "clobberfree=1"
+// heapSetting makes the garbage collector overwrite each object that it frees, and keeps it from shrinking stacks:
+// it does not overwrite the old copy of a stack. The runtime reads both only from the environment, at start-up.
+const heapSetting = "gcshrinkstackoff=1,clobberfree=1"
 
 // GetHeapVariable returns the environment entry that a process needs for RunWithHeap.
 func GetHeapVariable() string {

@@ -1,7 +1,7 @@
 // Package mask creates mask layers for a relay and recomputes their sums for a keeper.
 //
-// Its functions leave seeds, key schedules and masks on the Go heap, where they cannot be erased. The daemons
-// therefore call them only through package worker.
+// Its functions leave seeds, key schedules and masks on the Go heap and stack, and do not erase them. The daemons
+// therefore handle real masks only through package worker.
 package mask
 
 import (
