@@ -1,0 +1,156 @@
+package compatibility
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/tally"
+	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/worker"
+)
+
+var (
+	collectorNames = []string{"tally", "keeper-0", "keeper-1"}
+	relayNames     = []string{"relay-0", "relay-1", "relay-2", "relay-3"}
+)
+
+type collector interface {
+	node.Machine
+	node.Server
+	Ledger() *ledger.Ledger
+}
+
+// testNetwork runs the roles on their real files, with a fake clock and one queue instead of sockets.
+type testNetwork struct {
+	t          *testing.T
+	now        time.Time
+	tasks      []func()
+	machines   []node.Machine
+	collectors map[string]collector
+	relays     []*relay.Relay
+	sessions   []*relay.Session
+	closers    []func() error
+	// isDropped selects the requests that fail without reaching the collector with the given name.
+	isDropped func(name string, request protocol.Message) bool
+}
+
+// queueRuntime is the node.Runtime of one node of a testNetwork.
+type queueRuntime struct {
+	network *testNetwork
+	key     identity.PublicKey
+}
+
+func (r queueRuntime) Now() time.Time { return r.network.now }
+func (r queueRuntime) Random() uint64 { return rand.Uint64() }
+func (r queueRuntime) Go(task func()) { r.network.tasks = append(r.network.tasks, task) }
+func (r queueRuntime) Wake()          { r.Go(func() {}) }
+func (r queueRuntime) Fail(err error) { r.network.t.Fatal(err) }
+
+func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
+	r.Go(func() {
+		if r.network.isDropped != nil && r.network.isDropped(peer.Name, request) {
+			done(nil, nodetest.ErrUnreachable)
+			return
+		}
+		r.network.collectors[peer.Name].Handle(r.key, nodetest.CopyMessage(request), func(answer protocol.Message) {
+			answer = nodetest.CopyMessage(answer)
+			r.Go(func() { done(answer, nil) })
+		})
+	})
+}
+
+// openNetwork starts every node below directory, at offset seconds after firstRound. Each relay's source continues
+// after the preceding tick.
+func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
+	n := &testNetwork{t: t, now: time.Unix(int64(firstRound)+offset, 0), collectors: map[string]collector{}}
+	t.Cleanup(n.closeFiles)
+	for _, name := range collectorNames {
+		cfg, env := n.openNode(filepath.Join(directory, name))
+		if cfg.Role == config.Tally {
+			n.collectors[name] = tally.New(env)
+		} else {
+			keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
+			nodetest.RequireNoError(t, err)
+			n.collectors[name], n.closers = keeper.New(env, keys), append(n.closers, keys.Close)
+		}
+		n.machines = append(n.machines, n.collectors[name])
+	}
+	for _, name := range relayNames {
+		_, env := n.openNode(filepath.Join(directory, name))
+		machine := relay.New(env, relay.Options{Masker: nodetest.Masker{OmitNoise: true}})
+		session := machine.OpenSession(func() {})
+		session.Consume(tick.Append(nil, tick.Hello{Version: tick.Version, Source: "source", Start: int64(firstRound) + startOffset, Acknowledged: n.now.Unix() - 1}))
+		n.machines, n.relays, n.sessions = append(n.machines, machine), append(n.relays, machine), append(n.sessions, session)
+	}
+	return n
+}
+
+func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environment) {
+	cfg, err := config.Load(filepath.Join(directory, config.FileName))
+	nodetest.RequireNoError(n.t, err)
+	key, err := config.LoadKey(cfg.IdentityKey)
+	nodetest.RequireNoError(n.t, err)
+	settings, err := cfg.LoadSettings()
+	nodetest.RequireNoError(n.t, err)
+	store, err := storage.Open(cfg.StateDirectory)
+	nodetest.RequireNoError(n.t, err)
+	n.closers = append(n.closers, store.Close)
+	return cfg, &node.Environment{
+		Runtime: queueRuntime{n, key.Public()}, Key: key, Store: store, GetSettings: func() *node.Settings { return settings },
+		Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
+	}
+}
+
+// advanceTo runs until offset seconds after firstRound. Each relay counts one event per tick.
+func (n *testNetwork) advanceTo(offset int64) {
+	const stepsPerTick = 4
+	for second := n.now.Unix(); second < int64(firstRound)+offset; second++ {
+		for range stepsPerTick {
+			n.runUntilIdle()
+			n.now = n.now.Add(time.Second / stepsPerTick)
+		}
+		lines := append(tick.Append(nil, tick.Begin(second)), `{"type":"exit_stream"}`+"\n"...)
+		for _, session := range n.sessions {
+			session.Consume(tick.Append(lines, tick.End(second)))
+			if output, isClosing := session.TakeOutput(nil); isClosing {
+				n.t.Fatalf("a relay ended its session at tick %d: %s", second, output)
+			}
+		}
+	}
+}
+
+func (n *testNetwork) runUntilIdle() {
+	const maxStepCount = 1000
+	for range maxStepCount {
+		for _, machine := range n.machines {
+			machine.Step()
+		}
+		tasks := n.tasks
+		if n.tasks = nil; len(tasks) == 0 {
+			return
+		}
+		for _, task := range tasks {
+			task()
+		}
+	}
+	n.t.Fatalf("the network is still busy after %d steps at %s", maxStepCount, n.now)
+}
+
+func (n *testNetwork) closeFiles() {
+	for _, closer := range n.closers {
+		nodetest.RequireNoError(n.t, closer())
+	}
+}
