@@ -101,5 +101,14 @@ A wrong guess: a disk that loses only its last write gave no violation in 200 se
 - Each callback runs to completion, so it finds no data race and no interleaving inside a handler.
 - It does not run the transport, the storage package, the workers or the `client` package. Its keepalive period is a tenth of the grace period, as under
   the default schedule; the real transport's is at least 1 s, which is longer for short schedules.
-- By reasoning, a relay that is wiped while its clock is before the start still goes unnoticed if the tally does not hold its earlier enrollment.
-- A seed is tied to the code: one more random draw changes the rest of its schedule. `-mutations` puts seven of the fixed bugs back, and fails if a regression seed no longer reaches its bug. At commit 16945df it fails for five of them (660, 1796, 3684, 8109, 100782), which reached their bugs when they were added and need new seeds.
+- A seed is tied to the code: one more random draw changes the rest of its schedule. At commit 16945df, five of seven checked seeds (660, 1796, 3684, 8109, 100782) no longer
+  reached their bugs. The seeds still run, and each bug now has a scripted test in its role's `regression_test.go`. `TestRevertedFixes` reverts each fix and requires that test to fail.
+
+## Gaps that it has not found
+
+- A relay that is wiped while its clock is before the start goes unnoticed if the tally does not hold its earlier enrollment. We considered dating the relay's start by
+  the tally's clock, as `Status.Time` minus the relay's uptime. That misses a clock that is set right before the first status, and any step within the tolerance that skew
+  needs, and a tally whose clock is ahead would exclude sound relays. Refusing every first enrollment after the start would exclude relays that only reach the tally late.
+  The threat model states the case.
+- A relay that withdraws a downtime also withdraws the evidence that it resumed that checkpoint. If the checkpoint is restored in the round with the clock before that
+  resume, neither the epoch nor a downtime contradicts it. A scripted test showed the wrong count.

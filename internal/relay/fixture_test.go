@@ -35,12 +35,14 @@ type fixture struct {
 
 	// rounds holds roundID and the next round, which last 60 ticks each.
 	rounds [2]*protocol.Round
-	// nextStatus answers the next poll. Later polls get an empty status.
+	// nextStatus answers the next poll. Later polls get a status without news.
 	nextStatus    *protocol.Status
 	latestPoll    *protocol.StatusRequest
 	isUnreachable bool
-	enrollments   []protocol.Enrollment
-	reports       []*protocol.Report
+	// clockOffset is the relay's clock minus the tally's.
+	clockOffset time.Duration
+	enrollments []protocol.Enrollment
+	reports     []*protocol.Report
 }
 
 // newFixture returns a relay that holds no descriptor, 10 ticks before roundID.
@@ -81,7 +83,11 @@ func (f *fixture) answerAsTally(_ network.Collector, request protocol.Message) p
 		status := f.nextStatus
 		if f.latestPoll, f.nextStatus = request, nil; status == nil {
 			status = new(protocol.Status)
+			for _, held := range request.Rounds {
+				status.Rounds = append(status.Rounds, protocol.RoundStatus{Round: held.Round})
+			}
 		}
+		status.Incarnation, status.Time = 1, f.runtime.Now().Add(-f.clockOffset).UnixMilli()
 		return status
 	case *protocol.EnrollRequest:
 		for _, known := range f.enrollments {

@@ -5,7 +5,8 @@
 //	go test ./internal/simulation                                          # the quick set
 //	go test ./internal/simulation -v -run TestSchedules -seeds 5000:6000   # a range; the end is exclusive
 //	go test ./internal/simulation -v -run TestSchedules -seeds 42:43 -log  # one seed, with every node's log
-//	go test ./internal/simulation -v -run TestMutations -mutations         # deliberate bugs in the product code
+//	go test ./internal/simulation -v -run TestMutations -mutations         # deliberate bugs, against the schedules
+//	go test ./internal/simulation -v -run TestRevertedFixes -mutations     # fixed bugs, against their unit tests
 //
 // Repeatable cryptography is global to a process, so schedules run in parallel only in separate processes:
 //

@@ -7,14 +7,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 )
 
 // Mutations are off by default because each compiles the package again. Run them after a change to the checks
 // or to a state machine. See journal/deterministic-simulation.md.
-var runsMutations = flag.Bool("mutations", false, "compile each deliberate bug into the product code and expect a violation")
+var runsMutations = flag.Bool("mutations", false, "compile in each deliberate bug and expect a violation, and revert each fix and expect its unit test to fail")
 
 // mutation is a bug that a seed of the range must show as a violation of rule.
 type mutation struct {
@@ -74,10 +73,7 @@ func TestMutations(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("needs -mutations")
 	}
-	for _, m := range slices.Concat(mutations, regressions) {
-		if m.path == "" {
-			continue
-		}
+	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", m.writeOverlay(t), ".", "-run", "TestSchedules", "-seeds", m.seeds, "-stop")
 			output, _ := command.CombinedOutput()

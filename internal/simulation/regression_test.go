@@ -6,31 +6,15 @@ import (
 	"testing"
 )
 
-// regressions lists the seeds that have found bugs. An edit puts its bug back, so that TestMutations shows
-// whether the seed still reaches it: a change in the number of random draws changes every later step of a schedule.
-var regressions = []mutation{
-	{"tick opened before a backward clock step", "660:661", "exact", edit{"relay/relay.go", "maxWaitedStep = 60", "maxWaitedStep = 0"}},
-	{"keeper returns after expiry", "232:233", "liveness", edit{"keeper/decide.go", "= cause, k.unreachableAtExpiry[entry.ID]", "= cause, 0"}},
-	{"successor describes its first round early", "258:259", "liveness", edit{"tally/schedule.go",
-		"if len(described) == 0 && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix()) {",
-		"if count := len(described); count > 0 && int64(id) < described[count-1].End { found = false } else if count == 0 {"}},
-	{"checkpoint lists a returning source as gone", "3684:3685", "exact", edit{"relay/checkpoint.go", "from.Cursor, from.DisconnectedAt != 0", "from.Cursor, false"}},
-	{"later source disconnects before the seal", "1796:1797", "liveness", edit{"relay/source.go", "return from.CoveredFrom <", "return from.Start <"}},
-	{"source killed with its open tick ahead", "8109:8110", "exact", edit{"relay/source.go", "max(from.DisconnectedAt, from.Cursor+1) <", "from.DisconnectedAt <"}},
-	{"relay wiped with its clock before the start", "100782:100783", "exact", edit{"tally/report.go", "case e.isLate:", "case false:"}},
-	{name: "checkpoint restored with the clock behind its epoch", seeds: "103580:103581"},
-	{name: "clean restart before the start, then an old tally disk", seeds: "200210:200211"},
-	{name: "welcome into a sealed round", seeds: "6888:6889"},
-}
+// regressionSeeds have found bugs. One more random draw in a role changes the rest of a schedule, so a seed need not
+// reach its bug any more. The unit tests in revertedFixes do.
+var regressionSeeds = []uint64{232, 258, 660, 1796, 3684, 6888, 8109, 100782, 103580, 200210}
 
-func TestRegressions(t *testing.T) {
-	for _, regression := range regressions {
-		t.Run(regression.name, func(t *testing.T) {
-			seed, _ := parseSeedRange(t, regression.seeds)
-			if w := checkSeed(t, seed, fakeDefects{}); w.violation != "" {
-				t.Errorf("seed %d: %s", seed, w.violation)
-			}
-		})
+func TestRegressionSeeds(t *testing.T) {
+	for _, seed := range regressionSeeds {
+		if w := checkSeed(t, seed, fakeDefects{}); w.violation != "" {
+			t.Errorf("seed %d: %s", seed, w.violation)
+		}
 	}
 }
 

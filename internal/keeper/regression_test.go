@@ -1,0 +1,72 @@
+package keeper_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Each test here scripts a fixed bug. TestRevertedFixes in internal/simulation shows that it fails without the fix.
+
+func TestKeeperThatHasVotedNamesKeeperMissingAtExpiry(t *testing.T) {
+	const missingIndex = 2
+	f := newEnrolledFixture(t, 0)
+	if f.sendProposal(f.buildProposal(), 0); !f.hasVoted() {
+		t.Fatal("the keeper has not voted")
+	}
+	expiry := f.round.Times.ExpiryTime()
+	for _, now := range []time.Time{expiry.Add(-time.Second), expiry} {
+		f.runtime.SetTime(now)
+		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
+			if f.Chain[0].FindKeeper(peer.PublicKey) == missingIndex {
+				return nil
+			}
+			return new(protocol.SyncResponse)
+		})
+	}
+	f.runtime.SetTime(expiry.Add(time.Second))
+	f.synchronize()
+	f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, 1<<missingIndex)})
+	if abort := f.keeper.Ledger().Get(roundID).Aborts[f.index]; abort.Cause != protocol.AbortFollowed || abort.Unreachable != 1<<missingIndex {
+		t.Errorf("abort vote has cause %q and unreachable set %#b, expected %q and %#b", abort.Cause, abort.Unreachable, protocol.AbortFollowed, 1<<missingIndex)
+	}
+}
+
+// No relay could create a layer for such a descriptor.
+func TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper(t *testing.T) {
+	f := newFixture(t, 1)
+	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
+	descriptor := f.DraftDescriptor(t, roundID)
+	descriptor.RoundKeys[2] = bytes.Repeat([]byte{0xff}, len(descriptor.RoundKeys[2]))
+	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(descriptor)), "draft of round")
+}
+
+func TestKeeperLimitsOutlinesOfOnePeer(t *testing.T) {
+	const outlineLimit = 1 << 18
+	for fillerCount, isExpected := range map[int]bool{0: true, outlineLimit: false} {
+		f := newFixture(t, 1)
+		response := &protocol.SyncResponse{Outlines: make([]protocol.Outline, fillerCount)}
+		for index := range response.Outlines {
+			response.Outlines[index].Times.ID = protocol.RoundID(index + 1)
+		}
+		response.Outlines = append(response.Outlines, protocol.Outline{Times: protocol.Times{ID: roundID}, Summary: codec.Digest{1}})
+		isFetched := false
+		f.runtime.SetTime(f.runtime.Now().Add(f.Measurement.Schedule.ReportGrace))
+		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, request protocol.Message) protocol.Message {
+			if _, isSync := request.(*protocol.SyncRequest); !isSync {
+				isFetched = true
+			} else if peer == f.Chain[0].Tally {
+				return response
+			}
+			return nil
+		})
+		if isFetched != isExpected {
+			t.Errorf("after %d other outlines, isFetched is %t, expected %t", fillerCount, isFetched, isExpected)
+		}
+	}
+}

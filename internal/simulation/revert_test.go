@@ -1,0 +1,56 @@
+package simulation
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// revertedFixes puts back each bug that the simulation, the promise check or a review has found. test is the package
+// and the name of the unit test that must then fail.
+var revertedFixes = []struct {
+	test string
+	edit
+}{
+	{"relay.TestTickOpenedBeforeBackwardClockStepCostsItsRound", edit{"relay/relay.go", "maxWaitedStep = 60", "maxWaitedStep = 0"}},
+	{"relay.TestSourceKilledWithOpenTickAheadOfClockCostsItsRound", edit{"relay/source.go", "max(from.DisconnectedAt, from.Cursor+1) <", "from.DisconnectedAt <"}},
+	{"relay.TestSourceKilledWithOpenTickAheadOfClockCostsItsRound", edit{"relay/source.go", "max(known.Cursor+1,", "max(known.Cursor,"}},
+	{"relay.TestReturningSourceOutdatesCheckpointThatListsItAsGone", edit{"relay/checkpoint.go", "from.Cursor, from.DisconnectedAt != 0", "from.Cursor, false"}},
+	{"relay.TestOutdatedCheckpointIsDetectedAfterBackwardClockStep", edit{"relay/checkpoint.go", "r.epoch++", "r.epoch = max(r.epoch+1, r.env.Now().UnixNano())"}},
+	{"relay.TestOutdatedCheckpointIsDetectedAfterBackwardClockStep", edit{"relay/checkpoint.go", "resumeEpochGap+int64(r.env.Random()%resumeEpochGap)", "1"}},
+	{"relay.TestOutdatedCheckpointIsDetectedAfterBackwardClockStep", edit{"relay/checkpoint.go", "r.resumeVector(held, saved)",
+		"if now.Before(held.ID.Time()) && held.ID > r.startedRound { held.downtimes = saved.Downtimes }; r.resumeVector(held, saved)"}},
+	{"relay.TestOutdatedCheckpointDoesNotCostRoundThatHasNotStarted", edit{"relay/link.go", "r.clearDowntimes(held, time.UnixMilli(status.Time))", ""}},
+	{"relay.TestCleanRestartBeforeRoundKeepsEmptyDowntime", edit{"relay/checkpoint.go", "[]protocol.Downtime{{}}", "[]protocol.Downtime{}"}},
+	{"relay.TestSourceThatStartsAfterRoundAndDisconnectsDoesNotCostIt", edit{"relay/source.go", "return from.CoveredFrom <", "return from.Start <"}},
+	{"relay.TestRelayWaitsForSourceThatStartsInLastTick", edit{"relay/round.go", "waitFrom = end", "waitFrom = r.interruptedAt"}},
+	{"relay.TestWelcomeIntoSealedRoundIsNotCounting", edit{"relay/source.go", "case first > from.Cursor && held.report != nil:", "case false:"}},
+	{"relay.TestRelayLimitsHeldRounds", edit{"relay/round.go", "len(r.rounds) >= protocol.MaxHeldRoundCount", "false"}},
+	{"tally.TestTallyRefusesLateReplacementVector", edit{"tally/report.go", "case e.isLate:", "case false:"}},
+	{"tally.TestTallyExcludesBothRunsFromOneCheckpoint", edit{"tally/enroll.go", "c.markForked(relayIndex)", ""}},
+	{"tally.TestTallyExcludesRelayWhoseLineageAKeeperRefuses", edit{"tally/forward.go", "c.markForked(e.relayIndex)", ""}},
+	{"tally.TestTallyDescribesRoundThatLaterDescriptorSkipped", edit{"tally/schedule.go", "described[0].EndTime()", "described[len(described)-1].EndTime()"}},
+	{"tally.TestSuccessorTallyDescribesItsFirstRoundWithTheUsualLead", edit{"tally/schedule.go", " && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix())", ""}},
+	{"tally.TestTallyLimitsRoundsInStatusRequest", edit{"tally/status.go", "index < len(request.Rounds);", "false;"}},
+	{"keeper.TestKeeperThatHasVotedNamesKeeperMissingAtExpiry", edit{"keeper/decide.go", "= cause, k.unreachableAtExpiry[entry.ID]", "= cause, 0"}},
+	{"keeper.TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper", edit{"keeper/describe.go", "mask.Context{}, index); err != nil", "mask.Context{}, index); false"}},
+	{"keeper.TestKeeperLimitsOutlinesOfOnePeer", edit{"ledger/sync.go", "len(p.outlines) >= maxOutlineCount", "false"}},
+	{"keeper.TestWithheldDescriptorDoesNotReviveRetiredRoster", edit{"ledger/approvals.go", " && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil", ""}},
+}
+
+func TestRevertedFixes(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("needs -mutations")
+	}
+	for _, fix := range revertedFixes {
+		t.Run(fix.test, func(t *testing.T) {
+			directory, name, _ := strings.Cut(fix.test, ".")
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", fix.writeOverlay(t), "../"+directory, "-run", "^"+name+"$")
+			output, _ := command.CombinedOutput()
+			if !strings.Contains(string(output), "--- FAIL: "+name) || strings.Contains(string(output), "panic:") {
+				t.Fatalf("expected a failed assertion with %q reverted in %s:\n%.1000s", fix.original, fix.path, output)
+			}
+			t.Logf("%.400s", output)
+		})
+	}
+}

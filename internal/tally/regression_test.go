@@ -1,0 +1,121 @@
+package tally_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/tally"
+)
+
+// Each test here scripts a fixed bug. TestRevertedFixes in internal/simulation shows that it fails without the fix.
+
+// buildReplacement returns another vector of relay 7 with the given lineage.
+func (f *fixture) buildReplacement(lineage protocol.Lineage) *nodetest.Contribution {
+	key, contribution := nodetest.GetRelayKey(7), nodetest.BuildContribution(f.t, f.round, 7, 1)
+	contribution.Enrollment.Header.Lineage = lineage
+	contribution.Report = f.round.SignReport(key, f.round.SignEnrollment(key, &contribution.Enrollment), contribution.Report.Vector)
+	return contribution
+}
+
+// requireExclusion requires that the tally refuses report of relay 7, also after a restart, and publishes without it.
+func (f *fixture) requireExclusion(report *protocol.Report, cause string) {
+	f.t.Helper()
+	nodetest.RequireRefusal(f.t, f.sendFromRelay(7, report), cause)
+	f.restartTally()
+	nodetest.RequireRefusal(f.t, f.sendFromRelay(7, report), cause)
+	f.sendReports(0x7f)
+	f.requireTotal(0x7f)
+}
+
+func TestTallyRefusesLateReplacementVector(t *testing.T) {
+	f := newEnrolledFixture(t)
+	replacement := f.buildReplacement(protocol.Lineage{Epoch: 1})
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, replacement.Enrollment), "")
+	f.requireExclusion(replacement.Report, "replaced its vector")
+}
+
+func TestTallyAcceptsLateVectorAfterCleanRestart(t *testing.T) {
+	f := newEnrolledFixture(t)
+	replacement := f.buildReplacement(protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{}}})
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, replacement.Enrollment), "")
+	f.contributions[7] = replacement
+	f.sendReports(0xff)
+	f.requireTotal(0xff)
+}
+
+func TestTallyExcludesBothRunsFromOneCheckpoint(t *testing.T) {
+	f := newEnrolledFixture(t)
+	idle := f.buildReplacement(protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{From: 0, To: 1}}})
+	active := f.buildReplacement(protocol.Lineage{Epoch: 2, Downtimes: []protocol.Downtime{{From: 0, To: 2}}})
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, idle.Enrollment), "")
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, active.Enrollment), "outdated checkpoint")
+	f.requireExclusion(idle.Report, "two runs")
+}
+
+// A keeper holds enrollments that a replaced tally has never seen.
+func TestTallyExcludesRelayWhoseLineageAKeeperRefuses(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+		if response, isParts := answer.(*protocol.PartsResponse); isParts && keeperIndex == 1 {
+			response.Tags[0].Refusal = protocol.ErrOutdatedCheckpoint.Error()
+		}
+		return answer
+	}
+	resumed := f.buildReplacement(protocol.Lineage{Epoch: 2, Downtimes: []protocol.Downtime{{From: 0, To: 2}}})
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, resumed.Enrollment), "outdated checkpoint")
+	f.tamper = nil
+	f.requireExclusion(f.contributions[7].Report, "two runs")
+}
+
+func TestTallyDescribesRoundThatLaterDescriptorSkipped(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilIdle()
+	f.startTally((roundID + 130).Time())
+	f.runUntilIdle()
+	if f.tally.Ledger().Get(roundID+180) == nil || f.tally.Ledger().Get(roundID+60) != nil {
+		t.Fatal("expected a descriptor for the fourth round and none for the second")
+	}
+	f.startTally(roundID.Time())
+	if f.runUntilIdle(); f.tally.Ledger().Get(roundID+60) == nil {
+		t.Error("the second round has no descriptor")
+	}
+}
+
+// An earlier descriptor would precede that of the previous generation's last round.
+func TestSuccessorTallyDescribesItsFirstRoundWithTheUsualLead(t *testing.T) {
+	for lead, isExpected := range map[time.Duration]bool{150 * time.Second: false, time.Minute: true} {
+		f := newFixture(t)
+		f.AddGeneration("test", roundID, nodetest.KeeperCount)
+		settings := f.BuildSettings()
+		env, runtime := nodetest.NewEnvironment(f.Keys[f.Chain[1].Tally.PublicKey], nodetest.NewStore(), settings, roundID.Time().Add(-lead))
+		status := protocol.KeeperStatus{Measurements: node.ListDigests(settings.Measurements), Rosters: node.ListDigests(settings.Rosters)}
+		isRequested := false
+		runtime.RunUntilIdle(tally.New(env), func(_ network.Collector, request protocol.Message) protocol.Message {
+			if _, isKeyRequest := request.(*protocol.RoundKeyRequest); isKeyRequest {
+				isRequested = true
+				return nil
+			}
+			return &protocol.SyncResponse{Keeper: status, Time: runtime.Now().UnixMilli()}
+		})
+		if isRequested != isExpected {
+			t.Errorf("lead %v: isRequested is %t, expected %t", lead, isRequested, isExpected)
+		}
+	}
+}
+
+func TestTallyLimitsRoundsInStatusRequest(t *testing.T) {
+	f := newEnrolledFixture(t)
+	request := new(protocol.StatusRequest)
+	for index := range protocol.RoundID(protocol.MaxHeldRoundCount) {
+		request.Rounds = append(request.Rounds, protocol.HeldRound{Round: roundID + 60*index})
+	}
+	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "")
+	request.Rounds = append(request.Rounds, protocol.HeldRound{Round: roundID + 60*protocol.MaxHeldRoundCount})
+	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "at most 256 rounds")
+	request.Rounds = []protocol.HeldRound{{Round: roundID}, {Round: roundID}}
+	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "ascending order")
+}
