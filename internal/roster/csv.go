@@ -105,7 +105,7 @@ func readRows(text []byte) (rows []row, line int, err error) {
 		switch {
 		case !slices.ContainsFunc(record, hasText):
 		case parser == nil:
-			parser, err = parseHeader(record)
+			parser, err = parseHeader(record, reader.Comma)
 		case len(rows) == MaxRelayCount:
 			err = fmt.Errorf("roster lists more than the limit of %d relays", MaxRelayCount)
 		default:
@@ -127,7 +127,7 @@ type rowParser struct {
 	weightParser
 }
 
-func parseHeader(record []string) (*rowParser, error) {
+func parseHeader(record []string, delimiter rune) (*rowParser, error) {
 	var columns []int
 	for cellIndex, cell := range record {
 		if !hasText(cell) {
@@ -149,7 +149,7 @@ func parseHeader(record []string) (*rowParser, error) {
 			return nil, fmt.Errorf("header lacks the column %q", name)
 		}
 	}
-	return &rowParser{columns: columns}, nil
+	return &rowParser{columns: columns, weightParser: weightParser{isSemicolonDelimited: delimiter == ';'}}, nil
 }
 
 func (p *rowParser) parseRow(record []string, target *row) (err error) {

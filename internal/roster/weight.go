@@ -3,22 +3,29 @@ package roster
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 )
+
+// thousandsPattern matches the numbers in which the separator can be read as a decimal or a thousands separator.
+var thousandsPattern = regexp.MustCompile(`^\+?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 
 // weightParser parses the cells of one weight column.
 type weightParser struct {
 	// separator is the decimal separator of the cells so far, or "".
 	separator string
+	// isSemicolonDelimited marks the files of locales in which a point may be a thousands separator.
+	isSemicolonDelimited bool
 }
 
 func (p *weightParser) parseWeight(cell string) (float64, error) {
 	text := cell
 	if index := strings.IndexAny(cell, ".,"); index >= 0 {
 		separator, fraction := cell[index:index+1], cell[index+1:]
-		if separator == "," && len(fraction) == 3 && index <= 3 && cell[0] != '0' {
-			return 0, fmt.Errorf("weight %.40q is ambiguous: write a decimal point and no thousands separator", cell)
+		if (separator == "," || p.isSemicolonDelimited) && thousandsPattern.MatchString(cell) {
+			return 0, fmt.Errorf("weight %q is ambiguous: write %s if %q is a thousands separator, or %s0 if it is a decimal separator",
+				cell, cell[:index]+fraction, separator, cell)
 		}
 		if p.separator != "" && p.separator != separator {
 			return 0, fmt.Errorf("weight %.40q has the separator %q, but an earlier weight has %q", cell, separator, p.separator)
