@@ -105,6 +105,7 @@ type Event struct {
 	// Reached reports that every node of the process has a request in this hold.
 	Reached        *Hold                `json:",omitempty"`
 	Confirmation   *record.Confirmation `json:",omitempty"`
+	Dial           *record.Dial         `json:",omitempty"`
 	CopyEnrollment *codec.Digest        `json:",omitempty"`
 }
 

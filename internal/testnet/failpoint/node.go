@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
@@ -24,6 +25,8 @@ type Node struct {
 	history     history
 	// freshRounds holds the IDs of the rounds for which a second copy of a relay has created its own vector.
 	freshRounds sync.Map
+	// reportAttemptCounts maps a round ID to an *atomic.Int64.
+	reportAttemptCounts sync.Map
 }
 
 // NewNode returns the wrapper of the node with the given position in the process's NodeSpec.
@@ -50,7 +53,10 @@ func (n *Node) Now() time.Time { return n.Runtime.Now().Add(n.injector.condition
 // Call implements node.Runtime with holds, and observes the tally's answers to a relay.
 func (n *Node) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	report, isReport := request.(*protocol.Report)
+	attemptCount := 0
 	if isReport {
+		counter, _ := n.reportAttemptCounts.LoadOrStore(report.Round, new(atomic.Int64))
+		attemptCount = int(counter.(*atomic.Int64).Add(1))
 		// A copy may also send the original's saved report, which has the original's events.
 		if _, isFresh := n.freshRounds.Load(report.Round); isFresh {
 			n.injector.events.Send(control.Event{CopyEnrollment: &report.Enrollment})
@@ -67,7 +73,7 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 			n.history.addSent(request, func(done func(protocol.Message, error)) { n.Runtime.Call(peer, request, timeout, done) })
 		}
 		n.Runtime.Call(peer, request, timeout, func(response protocol.Message, err error) {
-			n.observeResponse(request, response)
+			n.observeResponse(request, response, attemptCount)
 			done(response, err)
 		})
 	}
@@ -79,7 +85,14 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 	}
 }
 
-func (n *Node) observeResponse(request, response protocol.Message) {
+// ObserveDial records a relay's attempt to connect.
+func (n *Node) ObserveDial() {
+	if n.relayIndex >= 0 && !n.injector.spec.IsCopy {
+		n.injector.events.Send(control.Event{Dial: &record.Dial{Relay: n.relayIndex, Time: time.Now()}})
+	}
+}
+
+func (n *Node) observeResponse(request, response protocol.Message, attemptCount int) {
 	i := n.injector
 	switch response.(type) {
 	case *protocol.Status:
@@ -93,7 +106,9 @@ func (n *Node) observeResponse(request, response protocol.Message) {
 			return
 		}
 		round, step := i.classifyRequest(request)
-		i.events.Send(control.Event{Confirmation: &record.Confirmation{Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, Time: time.Now()}})
+		i.events.Send(control.Event{Confirmation: &record.Confirmation{
+			Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, Time: time.Now(), AttemptCount: attemptCount,
+		}})
 	}
 }
 

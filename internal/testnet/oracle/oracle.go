@@ -77,6 +77,7 @@ func (o *oracle) checkRound(number int) RoundSummary {
 	summary := RoundSummary{Number: number, ID: id.String(), State: observed.State, Reason: observed.Reason}
 	enrollTimes, reportTimes := o.findFirstConfirmations(id, false), o.findFirstConfirmations(id, true)
 	summary.setLatencies(o.measureLatency(enrollTimes, times.enroll, times), o.measureLatency(reportTimes, times.end, times))
+	summary.Recovery = o.measureRecovery(number, id, times)
 	if observed.State == record.StatePublished {
 		summary.setFinalizeTime(times.closed.Sub(times.deadline))
 		summary.Exact = new(false)

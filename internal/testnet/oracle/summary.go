@@ -19,20 +19,21 @@ type Summary struct {
 
 // RoundSummary describes one round. Figures that the round does not have are nil.
 type RoundSummary struct {
-	Number                int      `json:"number"`
-	ID                    string   `json:"id"`
-	State                 string   `json:"state"`
-	Reason                string   `json:"reason"`
-	IncludedCount         int      `json:"included_count"`
-	ExcludedCount         int      `json:"excluded_count"`
-	Exact                 *bool    `json:"exact"`
-	DistinctRelativeError *float64 `json:"distinct_relative_error"`
-	EnrollSeconds         *float64 `json:"enroll_seconds"`
-	ReportSeconds         *float64 `json:"report_seconds"`
-	FinalizeSeconds       *float64 `json:"finalize_seconds"`
-	TurnaroundSeconds     *float64 `json:"turnaround_seconds"`
-	EnrollLatency         *Latency `json:"enroll_latency"`
-	ReportLatency         *Latency `json:"report_latency"`
+	Number                int       `json:"number"`
+	ID                    string    `json:"id"`
+	State                 string    `json:"state"`
+	Reason                string    `json:"reason"`
+	IncludedCount         int       `json:"included_count"`
+	ExcludedCount         int       `json:"excluded_count"`
+	Exact                 *bool     `json:"exact"`
+	DistinctRelativeError *float64  `json:"distinct_relative_error"`
+	EnrollSeconds         *float64  `json:"enroll_seconds"`
+	ReportSeconds         *float64  `json:"report_seconds"`
+	FinalizeSeconds       *float64  `json:"finalize_seconds"`
+	TurnaroundSeconds     *float64  `json:"turnaround_seconds"`
+	EnrollLatency         *Latency  `json:"enroll_latency"`
+	ReportLatency         *Latency  `json:"report_latency"`
+	Recovery              *Recovery `json:"recovery,omitempty"`
 	// EventCount is the number of events that the included relays' sources sent.
 	EventCount uint64   `json:"event_count"`
 	Excluded   []string `json:"excluded,omitempty"`

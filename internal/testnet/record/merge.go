@@ -34,6 +34,7 @@ func Merge(records []*Record) (*Record, error) {
 func (r *Record) add(other *Record) {
 	r.Segments = append(r.Segments, other.Segments...)
 	r.Confirmations = append(r.Confirmations, other.Confirmations...)
+	r.Dials = append(r.Dials, other.Dials...)
 	r.CopyEnrollments = append(r.CopyEnrollments, other.CopyEnrollments...)
 	r.Processes = append(r.Processes, other.Processes...)
 	r.Violations = append(r.Violations, other.Violations...)

@@ -33,6 +33,7 @@ type Record struct {
 	Faults        []FaultSpan
 	Segments      []Segment
 	Confirmations []Confirmation
+	Dials         []Dial
 	// CopyEnrollments lists the enrollments under which second copies of relays reported. A copy has no events.
 	CopyEnrollments []codec.Digest
 	Processes       []ProcessUsage
@@ -66,6 +67,14 @@ type Confirmation struct {
 	Round    protocol.RoundID
 	IsReport bool
 	Time     time.Time
+	// AttemptCount is, for a report, the number of times that the relay's process has tried to send it.
+	AttemptCount int `json:",omitempty"`
+}
+
+// Dial is a relay's attempt to connect to the tally.
+type Dial struct {
+	Relay int
+	Time  time.Time
 }
 
 // Usage holds the resources that a process has used since its start.

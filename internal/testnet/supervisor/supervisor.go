@@ -193,6 +193,9 @@ func (r *run) recordEvent(event *control.Event) {
 	if event.CopyEnrollment != nil {
 		r.record.CopyEnrollments = append(r.record.CopyEnrollments, *event.CopyEnrollment)
 	}
+	if event.Dial != nil {
+		r.record.Dials = append(r.record.Dials, *event.Dial)
+	}
 	confirmation := event.Confirmation
 	if confirmation == nil || len(r.rounds) == 0 {
 		return

@@ -76,7 +76,11 @@ func (r *run) placeHolds(t *trigger) {
 			step = control.StepReport
 		}
 		for _, index := range t.immediate {
-			for _, p := range r.listTargets(&r.plan.Faults[index]) {
+			targets := r.listTargets(&r.plan.Faults[index])
+			if r.plan.Faults[index].Target == workload.Keeper && t.phase == workload.Reporting {
+				targets = r.listProcesses(workload.Tally) // A keeper receives no reports.
+			}
+			for _, p := range targets {
 				if p.role == workload.Tally {
 					place(p, step, len(r.plan.Relays)/2) // The middle of the burst.
 				} else if p.role == workload.Relay || p.role == workload.Keeper && t.phase == workload.Enrolling {
