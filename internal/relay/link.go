@@ -149,10 +149,7 @@ func (r *Relay) adoptDescriptors(l *link, descriptors []protocol.SignedDescripto
 			l.refused = append(l.refused, signed)
 			r.env.Logger.Error("refusing a descriptor", "error", err)
 		} else if r.adoptDescriptor(described) {
-			// If an earlier round is about to start, the write at its first tick saves this descriptor too.
-			isChanged = isChanged || !slices.ContainsFunc(r.rounds, func(held *round) bool {
-				return held.ID < described.ID && held.ID > r.startedRound && r.coveredFrom != 0
-			})
+			isChanged = true
 		}
 		r.descriptorError = err
 	}

@@ -6,6 +6,7 @@
 package relay
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -57,6 +58,7 @@ type Relay struct {
 	// gone with a goodbye. It is zero if there is none.
 	coveredFrom int64
 
+	schedule  scheduleWriter
 	startedAt time.Time
 	// epoch is protocol.Lineage.Epoch.
 	epoch int64
@@ -156,7 +158,7 @@ func (r *Relay) Shutdown() error {
 	for _, held := range r.rounds {
 		r.saveReport(held)
 	}
-	err := r.writeCheckpoint()
+	err := errors.Join(r.writeCheckpoint(), r.schedule.close())
 	for _, session := range slices.Clone(r.sessions) {
 		session.acknowledge()
 		session.refuse(true, "the relay is shutting down")

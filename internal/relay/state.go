@@ -4,24 +4,15 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // Names in the store.
 const (
-	scheduleName    = "schedule"
 	checkpointName  = "checkpoint"
 	reportDirectory = "reports"
 )
-
-// scheduleRecord lets a restarted relay count the next round while the tally is down.
-type scheduleRecord struct {
-	Successors   []*network.Generation       `cbor:"successors"`
-	Descriptors  []protocol.SignedDescriptor `cbor:"descriptors"`
-	StartedRound protocol.RoundID            `cbor:"started_round"`
-}
 
 // reportRecord holds what a restarted relay needs to send a sealed round again.
 type reportRecord struct {
@@ -41,16 +32,6 @@ func (r *Relay) noteStorage(err error) bool {
 	return err == nil
 }
 
-func (r *Relay) saveSchedule() {
-	record := scheduleRecord{Successors: r.successors, StartedRound: r.startedRound}
-	for _, held := range r.rounds {
-		if held.ID >= r.startedRound {
-			record.Descriptors = append(record.Descriptors, held.Signed)
-		}
-	}
-	r.noteStorage(r.env.Store.Write(scheduleName, codec.Encode(record)))
-}
-
 func (r *Relay) saveReport(held *round) {
 	if held.report != nil && !held.isReportSaved {
 		record := reportRecord{Descriptor: held.Signed, Enrollment: held.enrollment, Report: held.report}
@@ -61,8 +42,7 @@ func (r *Relay) saveReport(held *round) {
 // restore loads sealed rounds first, then checkpointed ones, then mere descriptors: each takes precedence over
 // the next for the same round.
 func (r *Relay) restore() {
-	var schedule scheduleRecord
-	r.env.Load(scheduleName, &schedule)
+	schedule := r.loadSchedule()
 	r.successors, r.startedRound = schedule.Successors, schedule.StartedRound
 	r.updateChain()
 	for _, name := range r.env.ListFiles(reportDirectory) {

@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"errors"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// The schedule is a file, and a log of later versions: an append costs a fraction of replacing a file, and these are
+// the only writes of an ordinary round. See journal/relay-writes.md.
+const (
+	scheduleName    = "schedule"
+	scheduleLogName = "schedule-log"
+	// maxScheduleAppendCount keeps the log below 1 MB with the default measurement.
+	maxScheduleAppendCount = 30
+)
+
+// scheduleRecord lets a restarted relay count the next round while the tally is down.
+type scheduleRecord struct {
+	// Sequence tells a log that continues the file from one that was left over when the file was replaced.
+	Sequence     int64                       `cbor:"sequence"`
+	Successors   []*network.Generation       `cbor:"successors"`
+	Descriptors  []protocol.SignedDescriptor `cbor:"descriptors"`
+	StartedRound protocol.RoundID            `cbor:"started_round"`
+}
+
+// scheduleWriter is the state of the schedule's files.
+type scheduleWriter struct {
+	sequence int64
+	// log is nil until this run has replaced the file, and after an error.
+	log         node.Log
+	appendCount int
+}
+
+func (r *Relay) loadSchedule() (latest scheduleRecord) {
+	r.env.Load(scheduleName, &latest)
+	log, err := r.env.Store.OpenLog(scheduleLogName, func(_ int64, data []byte) {
+		var record scheduleRecord
+		if r.env.Check(codec.Decode(data, &record)); record.Sequence > latest.Sequence {
+			latest = record
+		}
+	})
+	if r.noteStorage(err) {
+		r.noteStorage(log.Close())
+	}
+	r.schedule.sequence = latest.Sequence
+	return latest
+}
+
+func (r *Relay) saveSchedule() {
+	r.schedule.sequence++
+	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, StartedRound: r.startedRound}
+	for _, held := range r.rounds {
+		if held.ID >= r.startedRound {
+			record.Descriptors = append(record.Descriptors, held.Signed)
+		}
+	}
+	r.noteStorage(r.schedule.write(r.env.Store, codec.Encode(record)))
+}
+
+func (w *scheduleWriter) write(store node.Store, data []byte) (err error) {
+	if w.log != nil && w.appendCount < maxScheduleAppendCount {
+		w.appendCount++
+		if _, err = w.log.Append([][]byte{data}); err == nil {
+			return nil
+		}
+	}
+	if err := errors.Join(w.close(), store.Write(scheduleName, data)); err != nil {
+		return err
+	}
+	if err := store.Remove(scheduleLogName); err != nil {
+		return err
+	}
+	log, err := store.OpenLog(scheduleLogName, func(int64, []byte) {})
+	if err == nil {
+		w.log, w.appendCount = log, 0
+	}
+	return err
+}
+
+func (w *scheduleWriter) close() (err error) {
+	if w.log != nil {
+		err, w.log = w.log.Close(), nil
+	}
+	return err
+}
