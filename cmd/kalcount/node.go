@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -36,8 +34,8 @@ func newNodeCommand(role config.Role) *cobra.Command {
 			if err := confine.RestartForHeap(); err != nil {
 				return err
 			}
-			limitRelayFootprint()
 		}
+		daemon.TuneProcess(role)
 		if err := worker.ForbidCoreDumps(); err != nil {
 			return err
 		}
@@ -50,17 +48,6 @@ func newNodeCommand(role config.Role) *cobra.Command {
 		defer stop()
 		return daemon.Run(ctx, cfg, daemon.Options{})
 	})
-}
-
-// limitRelayFootprint trades parallelism and collection work, which a relay does not need, for resident memory.
-// The environment overrides either setting. See journal/relay-footprint.md.
-func limitRelayFootprint() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(25)
-	}
 }
 
 func newStatusCommand() *cobra.Command {

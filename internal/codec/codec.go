@@ -19,10 +19,10 @@ var ErrNotCanonical = errors.New("encoding is not canonical")
 
 var encoder, decoder = newModes()
 
-func newModes() (cbor.EncMode, cbor.DecMode) {
+func newModes() (cbor.UserBufferEncMode, cbor.DecMode) {
 	encodeOptions := cbor.CoreDetEncOptions()
 	encodeOptions.NilContainers = cbor.NilContainerAsEmpty
-	encodeMode, encodeErr := encodeOptions.EncMode()
+	encodeMode, encodeErr := encodeOptions.UserBufferEncMode()
 	decodeMode, decodeErr := cbor.DecOptions{
 		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
 		IndefLength:       cbor.IndefLengthForbidden,
@@ -43,6 +43,18 @@ func Encode(value any) []byte {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
 	return data
+}
+
+// EncodeTo is Encode that appends to buffer.
+func EncodeTo(buffer *bytes.Buffer, value any) {
+	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+}
+
+// DecodeFirst is Decode for the value at the start of data. It returns the bytes after it, which alias data.
+func DecodeFirst(data []byte, target any) (rest []byte, err error) {
+	return decoder.UnmarshalFirst(data, target)
 }
 
 // Decode parses data into the value that target points to. The value does not alias data.

@@ -61,8 +61,11 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 		return &protocol.RoundKeyResponse{PublicKey: publicKey}
 	}
 	info, err := k.keys.Create(times)
-	// After a failure a key may be on disk that is not listed, and would never be erased without a restart.
-	k.env.Check(err)
+	if err != nil {
+		// The key may be on disk all the same, where nothing else would erase it.
+		k.env.Check(k.keys.Erase(times))
+		return protocol.Refuse(protocol.Unavailable, "create the key for round %s: %v", times.ID, err)
+	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.keyInfos = append(slices.Clone(k.keyInfos), info)

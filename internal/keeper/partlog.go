@@ -105,8 +105,9 @@ func (p *partLog) load(digests []codec.Digest) (parts []checkedPart) {
 	if p.log == nil {
 		return nil
 	}
+	var buffer []byte
 	for _, digest := range digests {
-		record, err := p.log.Read(p.parts[digest].position)
+		record, err := p.log.Read(p.parts[digest].position, &buffer)
 		p.env.Check(err)
 		part := checkedPart{Enrollment: new(protocol.Enrollment), digest: digest}
 		p.env.Check(codec.Decode(record, part.Enrollment))

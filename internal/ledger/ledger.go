@@ -35,6 +35,9 @@ type Ledger struct {
 	env         *node.Environment
 	incarnation uint64
 
+	// resultMutexes is indexed by round start modulo a prime, and taken before mutex.
+	resultMutexes [31]sync.Mutex
+
 	mutex sync.Mutex
 	// entries is ordered by round. open holds those that are not closed, in the same order.
 	entries, open []*Entry

@@ -68,7 +68,9 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 	}
 	l.saveRoster(entry)
 	l.retireOlderFiles(entry)
-	l.env.Save(formatName(recordDirectory, id), entry.record)
+	if l.needsSave(current, entry) {
+		l.env.Save(formatName(recordDirectory, id), entry.record)
+	}
 	l.putEntry(entry)
 	if entry.IsClosed() && !current.IsClosed() {
 		info := l.describeEntry(entry, l.env.Now())
@@ -76,6 +78,18 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 	}
 	l.env.Wake()
 	return err
+}
+
+// needsSave reports whether a change must be durable. Single votes and receipts need not be, because their signers
+// repeat them. The certificate precedes a keeper's release, and a majority of receipts precedes serving the result.
+func (l *Ledger) needsSave(current, entry *Entry) bool {
+	rest := entry.Outline
+	rest.Votes, rest.Receipts = current.Outline.Votes, current.Outline.Receipts
+	if entry.Network.FindKeeper(l.env.Key.Public()) >= 0 {
+		// A keeper's ballot holds the proposal that it has voted for.
+		rest.Proposal = current.Outline.Proposal
+	}
+	return rest != current.Outline || entry.IsCertified() || entry.IsPublished() && !current.IsPublished()
 }
 
 func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
@@ -182,13 +196,19 @@ func (l *Ledger) AddResult(round *protocol.Round, result *protocol.Result) error
 // the files are unreferenced and are written again. A keeper adds its receipt in the same write as the reference.
 func (l *Ledger) storeResult(round *protocol.Round, result *protocol.Result, encoded []byte, evidence *protocol.Evidence) error {
 	summary := codec.Encode(result.Summarize(encoded))
+	// The large writes happen outside the ledger's mutex. This one keeps two results from mixing their files.
+	resultMutex := &l.resultMutexes[int64(round.ID)%int64(len(l.resultMutexes))]
+	resultMutex.Lock()
+	defer resultMutex.Unlock()
+	if current := l.Get(round.ID); current == nil || current.NeedsMasks() {
+		l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded))
+		l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), summary))
+	}
 	return l.updateEntry(round.ID, round, func(entry *Entry) error {
 		if entry.IsAborted() {
 			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
 		}
 		if !entry.Outline.HasResult() {
-			l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded))
-			l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), summary))
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(summary), Receipts: entry.Receipts}
 			entry.Round, entry.Roster = nil, nil
 			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {

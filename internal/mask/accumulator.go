@@ -44,6 +44,8 @@ type Sum struct {
 // so that the sum over a set costs one expansion per enrollment outside the set. It is safe for concurrent use.
 type Accumulator struct {
 	key RoundKey
+	// scratch holds *vector.Vector with arbitrary contents.
+	scratch sync.Pool
 
 	mutex   sync.Mutex
 	scope   Scope
@@ -59,6 +61,13 @@ type accumulatorEntry struct {
 // NewAccumulator returns an empty accumulator for key.
 func NewAccumulator(key RoundKey) *Accumulator { return &Accumulator{key: key} }
 
+func (a *Accumulator) takeScratch(shape vector.Shape) *vector.Vector {
+	if scratch, found := a.scratch.Get().(*vector.Vector); found && scratch.GetShape() == shape {
+		return scratch
+	}
+	return new(vector.New(shape))
+}
+
 // selectScope discards the state of any other scope, which belongs to a superseded revision of the descriptor.
 func (a *Accumulator) selectScope(scope Scope) {
 	if a.scope != scope || a.entries == nil {
@@ -70,9 +79,11 @@ func (a *Accumulator) selectScope(scope Scope) {
 func (a *Accumulator) Add(scope Scope, parts []Part) []Tag {
 	tags := make([]Tag, len(parts))
 	parallel.ForRanges(len(parts), func(start, end int) {
-		masks, share := vector.New(scope.Shape), vector.New(scope.Shape)
+		masks, share := a.takeScratch(scope.Shape), a.takeScratch(scope.Shape)
+		defer a.scratch.Put(masks)
+		defer a.scratch.Put(share)
 		for index := start; index < end; index++ {
-			residue, err := a.addPart(scope, &parts[index], masks, share)
+			residue, err := a.addPart(scope, &parts[index], *masks, *share)
 			if tags[index].Residue = residue; err != nil {
 				tags[index].Refusal = err.Error()
 			}
@@ -143,14 +154,17 @@ func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest) Sum {
 	sum.Add(a.total)
 	var sumMutex sync.Mutex
 	parallel.ForRanges(len(excluded), func(start, end int) {
-		masks, share := vector.New(scope.Shape), vector.New(scope.Shape)
+		masks, share := a.takeScratch(scope.Shape), a.takeScratch(scope.Shape)
+		defer a.scratch.Put(masks)
+		defer a.scratch.Put(share)
+		masks.Clear()
 		for _, seed := range excluded[start:end] {
-			seed.Expand(share)
-			masks.Add(share)
+			seed.Expand(*share)
+			masks.Add(*share)
 		}
 		sumMutex.Lock()
 		defer sumMutex.Unlock()
-		sum.Subtract(masks)
+		sum.Subtract(*masks)
 	})
 	return Sum{Vector: sum.Bytes()}
 }

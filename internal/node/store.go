@@ -31,8 +31,8 @@ type Store interface {
 type Log interface {
 	// Append durably adds records and returns their positions.
 	Append(records [][]byte) ([]int64, error)
-	// Read returns the record at a position that Append or OpenLog gave.
-	Read(position int64) ([]byte, error)
+	// Read returns the record at a position that Append or OpenLog gave. It may reuse and grow *buffer for it.
+	Read(position int64, buffer *[]byte) ([]byte, error)
 	// Close releases the log. Later calls fail with an error that wraps fs.ErrClosed.
 	Close() error
 }

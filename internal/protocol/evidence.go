@@ -56,7 +56,7 @@ func (o Outline) LacksDescriptor(other Outline) bool {
 func (o Outline) Lacks(other Outline, scope Scope) bool {
 	switch {
 	case o.HasResult():
-		return other.Summary == o.Summary && other.Receipts&^o.Receipts != 0
+		return other.Summary == o.Summary && other.Receipts&^o.Receipts != 0 && !scope.IsMajority(o.Receipts)
 	case other.HasResult() || other.Aborts&^o.Aborts != 0:
 		return true
 	case scope.IsMajority(o.Aborts) || scope.IsMajority(other.Aborts):

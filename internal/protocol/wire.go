@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -39,11 +40,19 @@ const MaxCollectorMessageSize = MaxResultSize + 1<<20
 
 // EncodeMessage returns the kind byte of message followed by its encoding.
 func EncodeMessage(message Message) []byte {
+	var buffer bytes.Buffer
+	EncodeMessageTo(&buffer, message)
+	return buffer.Bytes()
+}
+
+// EncodeMessageTo is EncodeMessage that appends to buffer.
+func EncodeMessageTo(buffer *bytes.Buffer, message Message) {
 	kind := slices.Index(messageTypes, reflect.TypeOf(message))
 	if kind < 0 {
 		panic(fmt.Sprintf("%T is not a protocol message", message))
 	}
-	return append([]byte{byte(kind)}, codec.Encode(message)...)
+	buffer.WriteByte(byte(kind))
+	codec.EncodeTo(buffer, message)
 }
 
 // DecodeMessage is the inverse of EncodeMessage. The message does not alias data.

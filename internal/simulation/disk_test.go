@@ -154,7 +154,7 @@ func (l *recordLog) Append(records [][]byte) (positions []int64, err error) {
 	return positions, l.commit(l.fileName, outcomes...)
 }
 
-func (l *recordLog) Read(position int64) ([]byte, error) {
+func (l *recordLog) Read(position int64, _ *[]byte) ([]byte, error) {
 	if l.isClosed {
 		return nil, fs.ErrClosed
 	}

@@ -142,8 +142,8 @@ func (l *appendLog) writeBatch(batch []byte) error {
 }
 
 // Read implements node.Log.
-func (l *appendLog) Read(position int64) ([]byte, error) {
-	return l.readRecord(position, l.size.Load(), new([]byte))
+func (l *appendLog) Read(position int64, buffer *[]byte) ([]byte, error) {
+	return l.readRecord(position, l.size.Load(), buffer)
 }
 
 // Close implements node.Log.

@@ -26,7 +26,7 @@ func openLog(t testing.TB, store *Store) (log node.Log, records []string) {
 	checkError(t, err)
 	t.Cleanup(func() { log.Close() })
 	for index, position := range positions {
-		if record, err := log.Read(position); err != nil || string(record) != records[index] {
+		if record, err := log.Read(position, new([]byte)); err != nil || string(record) != records[index] {
 			t.Errorf("position %d holds %q, expected %q; error %v", position, record, records[index], err)
 		}
 	}
@@ -43,7 +43,7 @@ func TestConcurrentAppendsAreReadable(t *testing.T) {
 			positions, err := log.Append(records)
 			expectError(t, err, nil)
 			for recordIndex, position := range positions {
-				if record, err := log.Read(position); err != nil || !bytes.Equal(record, records[recordIndex]) {
+				if record, err := log.Read(position, new([]byte)); err != nil || !bytes.Equal(record, records[recordIndex]) {
 					t.Errorf("record %d of batch %d differs; error %v", recordIndex, index, err)
 				}
 			}
@@ -51,13 +51,13 @@ func TestConcurrentAppendsAreReadable(t *testing.T) {
 	}
 	group.Wait()
 	for _, position := range []int64{-1, 1, 1 << 40} {
-		_, err := log.Read(position)
+		_, err := log.Read(position, new([]byte))
 		expectError(t, err, node.ErrCorrupt)
 	}
 	checkError(t, log.Close())
 	_, err := log.Append(nil)
 	expectError(t, err, fs.ErrClosed)
-	_, err = log.Read(0)
+	_, err = log.Read(0, new([]byte))
 	expectError(t, err, fs.ErrClosed)
 	if _, records := openLog(t, store); len(records) != 30 {
 		t.Errorf("the log has %d records, expected 30", len(records))

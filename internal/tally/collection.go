@@ -92,6 +92,7 @@ type enrollment struct {
 }
 
 // logRecord is an enrollment, the sum of all keepers' tags for an earlier one, or the index of a forked relay.
+// An enrollment's encapsulations follow the record's encoding, so that one keeper's can be read without copying all.
 type logRecord struct {
 	Digest     codec.Digest         `cbor:"digest"`
 	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
@@ -145,7 +146,8 @@ func openCollection(env *node.Environment, round *protocol.Round, roster *node.R
 
 func (c *collection) replayRecord(position int64, data []byte) {
 	var record logRecord
-	c.env.Check(codec.Decode(data, &record))
+	_, err := codec.DecodeFirst(data, &record)
+	c.env.Check(err)
 	if record.Enrollment != nil {
 		header := &record.Enrollment.Header
 		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)

@@ -40,7 +40,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	if err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
-	data := codec.Encode(logRecord{Digest: digest, Enrollment: &request.Enrollment})
+	data := encodeEnrollment(digest, request.Enrollment, false)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -61,7 +61,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 		}
 		isLate := c.isLateRestart(relayIndex, header)
 		if isLate {
-			data = codec.Encode(logRecord{Digest: digest, Enrollment: &request.Enrollment, IsLate: true})
+			data = encodeEnrollment(digest, request.Enrollment, true)
 		}
 		e = c.addEnrollment(digest, relayIndex, header)
 		e.isLate = isLate
@@ -81,6 +81,11 @@ func (c *collection) isLateRestart(relayIndex int, header *protocol.EnrollmentHe
 		return known[index].isLate
 	}
 	return len(known) > 0 && len(header.Lineage.Downtimes) == 0 && !c.env.Now().Before(c.round.ID.Time())
+}
+
+func encodeEnrollment(digest codec.Digest, whole protocol.Enrollment, isLate bool) []byte {
+	record := logRecord{Digest: digest, Enrollment: &protocol.Enrollment{Header: whole.Header, Signature: whole.Signature}, IsLate: isLate}
+	return slices.Concat(codec.Encode(record), whole.Encapsulations)
 }
 
 func (c *collection) markForked(relayIndex int) {

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// maxBatchLayerCount keeps a PartsRequest below about 1 MB.
-	maxBatchLayerCount = 512
-	// batchesInFlight lets a keeper compute one batch while it writes another and a third is on the network.
-	batchesInFlight = 3
+	// maxBatchLayerCount keeps a PartsRequest below about 400 KB.
+	maxBatchLayerCount = 256
+	// batchesInFlight lets a keeper compute while other batches are being read, sent, verified and written.
+	batchesInFlight = 8
 )
 
 // partQueue holds the stored enrollments whose parts one keeper has yet to answer.
@@ -81,11 +81,14 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.Retry, timing ledger.Timing) {
 	request := &protocol.PartsRequest{Round: c.round.ID, Descriptor: c.round.Digest, Parts: make([]protocol.Enrollment, len(batch))}
 	isOpen := c.useFiles(func() {
+		var buffer []byte
 		for index, e := range batch {
-			data, err := c.log.Read(e.position)
+			data, err := c.log.Read(e.position, &buffer)
 			c.env.Check(err)
 			var record logRecord
-			c.env.Check(codec.Decode(data, &record))
+			encapsulations, err := codec.DecodeFirst(data, &record)
+			c.env.Check(err)
+			record.Enrollment.Encapsulations = encapsulations
 			request.Parts[index] = record.Enrollment.ExtractPart(keeperIndex)
 		}
 	})

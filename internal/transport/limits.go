@@ -63,7 +63,7 @@ func computeLimits() limits {
 		handshakeStallTime:     time.Second,
 		maxRelayConnections:    descriptorCount - maxHandshakes - min(512, descriptorCount/4),
 		minRelayConnectionTime: 5 * time.Second,
-		relayBudgetSize:        32 << 20,
+		relayBudgetSize:        16 << 20,
 		stallInterval:          3 * time.Second,
 	}
 }

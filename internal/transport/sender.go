@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 // abortDelay lets the reader receive the TLS alert that explains a failed write before the socket closes.
 const abortDelay = 200 * time.Millisecond
+
+var encodingBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // outgoingFrame holds either a message or its encoding.
 type outgoingFrame struct {
@@ -76,9 +79,13 @@ func (s *sender) wakeWriter() {
 }
 
 func (s *sender) writeQueue(stream *stream) {
+	buffer := encodingBuffers.Get().(*bytes.Buffer)
+	defer encodingBuffers.Put(buffer)
 	for frame, found := s.takeFrame(); found; frame, found = s.takeFrame() {
 		if frame.payload == nil {
-			frame.payload = protocol.EncodeMessage(frame.message)
+			buffer.Reset()
+			protocol.EncodeMessageTo(buffer, frame.message)
+			frame.payload = buffer.Bytes()
 		}
 		if stream.writeFrame(frame.requestID, frame.payload) != nil {
 			s.abort()

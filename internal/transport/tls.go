@@ -36,6 +36,7 @@ func createCertificate(key identity.PrivateKey) tls.Certificate {
 func newTLSConfig(certificate tls.Certificate, checkPeer func(identity.PublicKey) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
 		NextProtos:                  []string{protocolName},
 		Certificates:                []tls.Certificate{certificate},
 		ClientAuth:                  tls.RequireAnyClientCert,

@@ -7,8 +7,10 @@
 package vector
 
 import (
+	"crypto/subtle"
 	"fmt"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -50,6 +52,9 @@ func (v Vector) Bytes() []byte {
 // IsAllocated reports whether v differs from the zero value of Vector.
 func (v Vector) IsAllocated() bool { return v.words != nil }
 
+// GetShape returns the lengths of the segments of v.
+func (v Vector) GetShape() Shape { return Shape{v.counterCount, len(v.Sketch())} }
+
 // Counters returns the counter words.
 func (v Vector) Counters() []uint64 { return v.words[:v.counterCount:v.counterCount] }
 
@@ -78,11 +83,8 @@ func (v Vector) Subtract(other Vector) {
 }
 
 func (v Vector) xorSketch(other Vector) {
-	source := other.words[v.counterCount+1:]
-	target := v.words[v.counterCount+1:][:len(source)]
-	for index, word := range source {
-		target[index] ^= word
-	}
+	offset := (v.counterCount + 1) * wordSize
+	subtle.XORBytes(v.Bytes()[offset:], v.Bytes()[offset:], other.Bytes()[offset:])
 }
 
 // Residue is the difference between a vector's checksum words and the checksums of its contents. It is linear
@@ -107,7 +109,13 @@ func (v Vector) ComputeResidue() Residue {
 	for index, word := range v.Counters() {
 		counterSum += word * computeCoefficient(index)
 	}
-	for index, word := range v.Sketch() {
+	// Words whose indexes are equal modulo 64 have the same rotation, so they are combined first, in vector registers.
+	var columns [64]uint64
+	for block := range slices.Chunk(v.Bytes()[(v.counterCount+1)*wordSize:(len(v.words)-1)*wordSize], len(columns)*wordSize) {
+		columnBytes := Vector{words: columns[:]}.Bytes()
+		subtle.XORBytes(columnBytes, columnBytes, block)
+	}
+	for index, word := range columns {
 		sketchSum ^= bits.RotateLeft64(word, index)
 	}
 	return Residue{Counters: v.words[v.counterCount] - counterSum, Sketch: v.words[len(v.words)-1] ^ sketchSum}

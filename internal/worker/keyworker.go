@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -23,7 +25,8 @@ const (
 )
 
 // keyWorkerEnvironment makes collections rarer: the live heap is small, and each decapsulation leaves garbage.
-var keyWorkerEnvironment = []string{"GOGC=400"}
+// More threads than eight mostly wait for each other.
+var keyWorkerEnvironment = []string{"GOGC=400", "GOMAXPROCS=" + strconv.Itoa(min(runtime.NumCPU(), 8))}
 
 // startRequest is the first message to a key worker.
 type startRequest struct {

@@ -28,7 +28,8 @@ type layerResponse struct {
 	Encapsulations []byte
 }
 
-// NewMasker returns the cheapest masker whose erasure is certain in this process. See journal/layer-erasure.md.
+// NewMasker returns the confined masker where this process can overwrite its heap, and else one that uses children.
+// See journal/layer-erasure.md.
 func NewMasker(noiseSeed func(*mask.LayerRequest) [32]byte) node.Masker {
 	if confine.CanEraseHeap() {
 		return confinedMasker{noiseSeed}

@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -109,10 +111,17 @@ func (c *child) reap() string {
 	return c.command.ProcessState.String()
 }
 
+var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // writeMessage writes the length and encoding of message in one call.
 func writeMessage(writer io.Writer, message any) error {
-	data := codec.Encode(message)
-	_, err := writer.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data...))
+	buffer := messageBuffers.Get().(*bytes.Buffer)
+	defer messageBuffers.Put(buffer)
+	buffer.Reset()
+	buffer.Write(make([]byte, 4))
+	codec.EncodeTo(buffer, message)
+	binary.LittleEndian.PutUint32(buffer.Bytes(), uint32(buffer.Len()-4))
+	_, err := writer.Write(buffer.Bytes())
 	return err
 }
 

@@ -121,7 +121,7 @@ func (l *log) Append(records [][]byte) (positions []int64, err error) {
 	return positions, nil
 }
 
-func (l *log) Read(position int64) ([]byte, error) {
+func (l *log) Read(position int64, _ *[]byte) ([]byte, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {

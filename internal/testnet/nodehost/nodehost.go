@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -63,6 +64,12 @@ func Run() error {
 			return err
 		}
 		defer pprof.StopCPUProfile()
+		allocations, err := os.Create(strings.TrimSuffix(path, ".pprof") + "-allocs.pprof")
+		if err != nil {
+			return err
+		}
+		defer allocations.Close()
+		defer func() { _ = pprof.Lookup("allocs").WriteTo(allocations, 0) }()
 	}
 	return runNodes(ctx, first, commands)
 }
@@ -75,6 +82,9 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 		if configs[position], err = config.Load(path); err != nil {
 			return err
 		}
+	}
+	if len(configs) == 1 {
+		daemon.TuneProcess(configs[0].Role)
 	}
 	settings, err := configs[0].LoadSettings()
 	if err != nil {
