@@ -86,6 +86,9 @@ All are caught. The number is the first seed, counting from 0, that showed a vio
 | checkpoint has the live masks | 0 | fresh masks |
 | relay logs a count | 0 | no side counts |
 
+"Keeper votes twice" had been caught by luck: later, over 1,000 seeds missed it, because two tallies that share the relays rarely both have enough reports. Half of the
+second tallies now start just before a deadline while keeper 0 and a relay are down, and seed 385 shows it. The long run predates that change.
+
 A wrong guess: a disk that loses only its last write gave no violation in 200 seeds, so that fake loses four.
 
 ## What the checks exempt

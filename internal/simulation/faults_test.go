@@ -242,7 +242,23 @@ func (w *world) startCopy(original *host) (*host, time.Duration) {
 	return h, until
 }
 
+// startSecondTally in half of the cases sets up competing proposals, which tallies that share the relays rarely
+// reach: the copy starts just before a report deadline, and keeper 0 is down while both propose.
 func (w *world) startSecondTally() {
+	startAt := w.computeNextExpiry() - w.schedule.PublishTimeout - 2*maxClockSkew
+	if w.drawChance(0.5) || startAt < w.now || startAt > w.faultHorizon {
+		w.copyTally()
+		return
+	}
+	// With every relay included, both tallies would propose the same deadline and set.
+	w.drawRelay().stop(startAt-w.now, false)
+	w.runAt(startAt, func() {
+		w.copyTally()
+		w.keepers[0].stop(w.schedule.ReportGrace+time.Second, false)
+	})
+}
+
+func (w *world) copyTally() {
 	_, until := w.startCopy(w.collectors[0])
 	for _, h := range w.hosts {
 		h.preferredTally = w.random.IntN(2)
