@@ -108,7 +108,8 @@ func (b *benchmark) writeEvents(path string, eventCount int) (circuitCount int64
 	var lines []byte
 	for index := range eventCount {
 		next := &sample[index%len(sample)]
-		if lines = append(next.AppendJSON(lines), '\n'); next.Kind == traffic.ExitCircuit {
+		lines = append(next.AppendJSON(lines), '\n')
+		if next.Kind == traffic.ExitCircuit {
 			circuitCount++
 		}
 	}
@@ -153,7 +154,8 @@ func (b *benchmark) measureSend(ctx context.Context) error {
 	var actual int64
 	var variance float64
 	for instant, end := round.Start, time.Now(); instant.Before(end); instant = round.End {
-		if round, err = n.waitForRound(instant, "published"); err != nil {
+		round, err = n.waitForRound(instant, "published")
+		if err != nil {
 			return err
 		}
 		totals, err := api.FetchTotals(n.getURL(0), round.ID)

@@ -86,10 +86,12 @@ func main() {
 func (b *benchmark) runParts(selected []string) (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if b.directory, err = os.MkdirTemp("", "kalcount-"); err != nil {
+	b.directory, err = os.MkdirTemp("", "kalcount-")
+	if err != nil {
 		return err
 	}
-	if b.plan, err = b.loadScaledWorkload(); err != nil {
+	b.plan, err = b.loadScaledWorkload()
+	if err != nil {
 		return errors.Join(err, os.RemoveAll(b.directory))
 	}
 	log.Print("building the binaries")

@@ -65,7 +65,8 @@ func (b *benchmark) createNetwork(ctx context.Context, name string, m *measureme
 		builder.Keys[key.Public()] = key
 	}
 	n.ctx, n.cancel = context.WithCancelCause(ctx)
-	if builder.Chain, err = n.Write(listIndexes(collectorCount), listIndexes(localRelayCount)); err != nil {
+	builder.Chain, err = n.Write(listIndexes(collectorCount), listIndexes(localRelayCount))
+	if err != nil {
 		n.stopNodes()
 		return nil, err
 	}

@@ -100,18 +100,21 @@ type primitiveState struct {
 
 func newPrimitiveState(round *protocol.Round, listener net.Listener, directory string) (s *primitiveState, err error) {
 	s = &primitiveState{round: round, share: vector.New(round.Shape), sum: vector.New(round.Shape), key: protocoltest.NewKey("benchmark").Ed25519()}
-	if s.roundKey, err = mask.NewRoundKey(round.Digest); err != nil {
+	s.roundKey, err = mask.NewRoundKey(round.Digest)
+	if err != nil {
 		return nil, err
 	}
 	s.publicRoundKey, s.signature = s.roundKey.Public(), ed25519.Sign(s.key, round.Digest[:])
-	if s.encapsulation, s.seed, err = mask.Encapsulate(s.publicRoundKey, mask.Context{}, 0); err != nil {
+	s.encapsulation, s.seed, err = mask.Encapsulate(s.publicRoundKey, mask.Context{}, 0)
+	if err != nil {
 		return nil, err
 	}
 	block, err := aes.NewCipher(s.seed[:16])
 	if err != nil {
 		return nil, err
 	}
-	if s.aead, err = cipher.NewGCM(block); err != nil {
+	s.aead, err = cipher.NewGCM(block)
+	if err != nil {
 		return nil, err
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), s.key.Public(), s.key)
@@ -123,10 +126,12 @@ func newPrimitiveState(round *protocol.Round, listener net.Listener, directory s
 		// As in the product, a peer proves its key and there is no certificate chain.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, SessionTicketsDisabled: true,
 	}
-	if s.sender, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+	s.sender, err = net.Dial("tcp", listener.Addr().String())
+	if err != nil {
 		return nil, err
 	}
-	if s.receiver, err = listener.Accept(); err != nil {
+	s.receiver, err = listener.Accept()
+	if err != nil {
 		return nil, err
 	}
 	s.file, err = os.CreateTemp(directory, "fsync-")
@@ -149,7 +154,8 @@ func (b *benchmark) measurePrimitives(context.Context) error {
 	defer listener.Close()
 	round, states := b.buildRound(), make([]*primitiveState, runtime.GOMAXPROCS(0))
 	for index := range states {
-		if states[index], err = newPrimitiveState(round, listener, b.directory); err != nil {
+		states[index], err = newPrimitiveState(round, listener, b.directory)
+		if err != nil {
 			return err
 		}
 		defer states[index].sender.Close()

@@ -106,7 +106,8 @@ func (r *prio3Run) addReport(counters []uint64) error {
 	rand.Read(randomness)
 	start := time.Now()
 	publicShare, inputShares, err := r.Shard(counters, &nonce, randomness)
-	if r.shardTimes = append(r.shardTimes, time.Since(start)); err != nil {
+	r.shardTimes = append(r.shardTimes, time.Since(start))
+	if err != nil {
 		return err
 	}
 	count := len(inputShares)
@@ -122,7 +123,8 @@ func (r *prio3Run) addReport(counters []uint64) error {
 	}
 	start = time.Now()
 	message, err := r.PrepSharesToPrep(shares)
-	if times[0] += time.Since(start); err != nil {
+	times[0] += time.Since(start)
+	if err != nil {
 		return err
 	}
 	for index := range count {

@@ -70,7 +70,8 @@ func newCheckCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) (err error) {
 			records := make([]*record.Record, len(paths))
 			for index, path := range paths {
-				if records[index], err = record.Load(path); err != nil {
+				records[index], err = record.Load(path)
+				if err != nil {
 					return err
 				}
 			}

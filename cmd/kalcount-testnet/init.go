@@ -77,7 +77,8 @@ func writeNetwork(options initOptions) (err error) {
 	}
 	m := measurement.Default()
 	if options.measurementPath != "" {
-		if m, err = measurement.Load(options.measurementPath); err != nil {
+		m, err = measurement.Load(options.measurementPath)
+		if err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,8 @@ func newInitRelayCommand() *cobra.Command {
   kalcount init relay --dir relays/alice --network network.toml --operator alice --roles "guard exit" --count 20`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Roles, err = roster.ParseRole(roles); err != nil {
+			options.Roles, err = roster.ParseRole(roles)
+			if err != nil {
 				return fmt.Errorf("--roles: %w", err)
 			}
 			lines, err := admin.CreateRelays(options)

@@ -53,7 +53,8 @@ Pass the file from keeper to keeper, and last to the tally, for kalcount network
 	flags.StringArrayVar(&proposal.RemovedNames, "remove", nil, "`NAME` of a keeper to remove")
 	flags.IntVar(&proposal.RoundsAhead, "rounds-ahead", 7, "start after at least `N` whole rounds; the minimum is 3")
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, _ []string) (err error) {
-		if proposal.Entries, err = config.LoadEntries(entryPaths); err != nil {
+		proposal.Entries, err = config.LoadEntries(entryPaths)
+		if err != nil {
 			return err
 		}
 		return admin.ProposeSuccessor(command.OutOrStdout(), cfg, path, proposal, time.Now())

@@ -77,7 +77,8 @@ func TestExitReportsCircuitsAndStreams(t *testing.T) {
 	stream := fmt.Sprintf(`{"type":"exit_stream","port":%d,"bytes_read":6,"bytes_written":2}`, port)
 	expected := append(slices.Repeat([]string{`{"type":"exit_circuit"}`}, 4), stream, stream)
 	record := relay.GetRecord()
-	if slices.Sort(record.Events); !slices.Equal(record.Events, expected) || record.GoodbyeCount != 1 {
+	slices.Sort(record.Events)
+	if !slices.Equal(record.Events, expected) || record.GoodbyeCount != 1 {
 		t.Errorf("record is %+v, expected events %q and a goodbye", record, expected)
 	}
 }

@@ -91,7 +91,8 @@ func compareApprovals(output io.Writer, kind config.Kind, before, after approval
 }
 
 func loadLatestApproval(cfg *config.Config) (latest approval, err error) {
-	if latest.measurement, err = loadLatest(cfg, config.MeasurementKind, measurement.Load); err != nil {
+	latest.measurement, err = loadLatest(cfg, config.MeasurementKind, measurement.Load)
+	if err != nil {
 		return latest, err
 	}
 	latest.roster, err = loadLatest(cfg, config.RosterKind, roster.Load)

@@ -133,7 +133,8 @@ func createNode(directory string, cfg config.Config, chain network.Chain, announ
 		if err != nil {
 			return err
 		}
-		if announcement, err = announce(key.Public()); err != nil {
+		announcement, err = announce(key.Public())
+		if err != nil {
 			return err
 		}
 		if chain != nil {

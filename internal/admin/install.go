@@ -72,7 +72,8 @@ func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, p
 	err := cfg.CheckMembership(chain, key.Public())
 	if err == nil && !isMissing(cfg.Network) {
 		var installed network.Chain
-		if installed, err = config.LoadNetwork(cfg.Network); err != nil {
+		installed, err = config.LoadNetwork(cfg.Network)
+		if err != nil {
 			return err
 		}
 		err = checkReplacement(ctx, cfg, key.Public(), installed, chain, now)

@@ -84,12 +84,14 @@ func AddRelays(r *roster.Roster, additions []roster.Relay) *roster.Roster {
 		isListed[relay] = true
 	}
 	medianWeight := uint64(1)
-	if slices.Sort(weights); len(weights) > 0 {
+	slices.Sort(weights)
+	if len(weights) > 0 {
 		medianWeight = max(weights[len(weights)/2], 1)
 	}
 	extended := &roster.Roster{Relays: slices.Clone(r.Relays)}
 	for _, relay := range additions {
-		if relay.Weight = 0; !isListed[relay] {
+		relay.Weight = 0
+		if !isListed[relay] {
 			isListed[relay] = true
 			relay.Weight = medianWeight
 			extended.Relays = append(extended.Relays, relay)

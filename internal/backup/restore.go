@@ -31,7 +31,8 @@ func Restore(archivePath, directory string) (cfg *config.Config, err error) {
 		if err := extractArchive(file, directory); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
-		if cfg, err = config.Load(filepath.Join(directory, config.FileName)); err != nil {
+		cfg, err = config.Load(filepath.Join(directory, config.FileName))
+		if err != nil {
 			return err
 		}
 		_, keyErr := config.LoadKey(cfg.IdentityKey)

@@ -39,7 +39,8 @@ func TestDecodeAcceptsOneEncodingAsCanonical(t *testing.T) {
 func TestDecodeDoesNotAliasInput(t *testing.T) {
 	data, decoded := codec.Encode(sample{Long: []byte("value")}), new(sample)
 	err := codec.Decode(data, decoded)
-	if clear(data); err != nil || string(decoded.Long) != "value" {
+	clear(data)
+	if err != nil || string(decoded.Long) != "value" {
 		t.Errorf("Long is %q with error %v after the input was cleared", decoded.Long, err)
 	}
 }

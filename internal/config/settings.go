@@ -31,16 +31,19 @@ const (
 // LoadSettings reads the network file and, for a collector, the approved measurements and rosters.
 func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 	settings = &node.Settings{}
-	if settings.Chain, err = LoadNetwork(c.Network); err != nil {
+	settings.Chain, err = LoadNetwork(c.Network)
+	if err != nil {
 		return nil, explainMissingFile(err, "kalcount network install")
 	}
 	if c.Role == Relay {
 		return settings, nil
 	}
-	if settings.Measurements, err = loadApproved(c, MeasurementKind, measurement.Load, node.ApproveMeasurement); err != nil {
+	settings.Measurements, err = loadApproved(c, MeasurementKind, measurement.Load, node.ApproveMeasurement)
+	if err != nil {
 		return nil, err
 	}
-	if settings.Rosters, err = loadApproved(c, RosterKind, roster.Load, node.ApproveRoster); err != nil {
+	settings.Rosters, err = loadApproved(c, RosterKind, roster.Load, node.ApproveRoster)
+	if err != nil {
 		return nil, err
 	}
 	return settings, nil

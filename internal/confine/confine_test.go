@@ -36,7 +36,8 @@ func repeatWithHeapVariable(t *testing.T) {
 //go:noinline
 func useStack(kibibytes int) {
 	var frame [1024]byte
-	if Erase(frame[:]); kibibytes > 1 {
+	Erase(frame[:])
+	if kibibytes > 1 {
 		useStack(kibibytes - 1)
 	}
 }

@@ -25,7 +25,8 @@ func RestartForHeap() error {
 	}
 	name, value, _ := strings.Cut(GetHeapVariable(), "=")
 	path, err := os.Executable()
-	if err = errors.Join(err, os.Setenv(name, value)); err == nil {
+	err = errors.Join(err, os.Setenv(name, value))
+	if err == nil {
 		err = syscall.Exec(path, os.Args, os.Environ())
 	}
 	return fmt.Errorf("restart with %s=%s: %w", name, value, err)

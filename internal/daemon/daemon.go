@@ -125,7 +125,8 @@ func (d *daemon) startService(name string, serve, closer func() error) {
 type statusListeners struct{ socket, metrics net.Listener }
 
 func (d *daemon) listenForStatus(ctx context.Context) (listeners statusListeners, err error) {
-	if listeners.socket, err = unixsocket.Listen(ctx, d.config.GetStatusSocket(), 0o600, -1); err != nil {
+	listeners.socket, err = unixsocket.Listen(ctx, d.config.GetStatusSocket(), 0o600, -1)
+	if err != nil {
 		return listeners, fmt.Errorf("status socket: %w", err)
 	}
 	d.addCloser(listeners.socket.Close)

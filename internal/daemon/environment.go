@@ -22,7 +22,8 @@ func (d *daemon) openEnvironment() error {
 	if err != nil {
 		return err
 	}
-	if d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings); err != nil {
+	d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings)
+	if err != nil {
 		return err
 	}
 	store, err := storage.Open(d.config.StateDirectory)

@@ -21,7 +21,8 @@ func TestRuntimeStepsWhenDueWhenWokenAndEverySecond(t *testing.T) {
 		time.AfterFunc(500*time.Millisecond, runtime.Wake)
 		var offsets []int64
 		runtime.runSteps(ctx, machineFunc(func() time.Time {
-			if offsets = append(offsets, time.Since(start).Milliseconds()); len(offsets) == 1 {
+			offsets = append(offsets, time.Since(start).Milliseconds())
+			if len(offsets) == 1 {
 				runtime.Wake()
 				runtime.Wake()
 				runtime.Wake()

@@ -40,7 +40,8 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 	w := &settingsWatcher{config: cfg, key: key, logger: logger, polledFingerprint: fingerprint, loadedFingerprint: fingerprint}
 	settings := preloaded
 	if settings == nil {
-		if settings, err = cfg.LoadSettings(); err != nil {
+		settings, err = cfg.LoadSettings()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -164,10 +164,12 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 	if line[offset] != '{' {
 		return errors.New("malformed event: the line is not a JSON object")
 	}
-	if offset = scanObject(line, offset, 1, &c.fields, values); offset < 0 {
+	offset = scanObject(line, offset, 1, &c.fields, values)
+	if offset < 0 {
 		return fmt.Errorf("malformed event: invalid JSON, invalid UTF-8 or nesting beyond %d levels at byte %d", maxDepth, ^offset+1)
 	}
-	if offset = skipSpace(line, offset); offset < len(line) {
+	offset = skipSpace(line, offset)
+	if offset < len(line) {
 		return fmt.Errorf("malformed event: text follows the JSON object at byte %d", offset+1)
 	}
 

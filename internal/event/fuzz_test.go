@@ -47,7 +47,8 @@ type referenceEvent struct {
 func (e *referenceEvent) require(condition bool) { e.isBad = e.isBad || !condition }
 
 func (e *referenceEvent) getValue(key string) any {
-	if e.require(len(e.members[key]) <= 1); len(e.members[key]) == 0 {
+	e.require(len(e.members[key]) <= 1)
+	if len(e.members[key]) == 0 {
 		return nil
 	}
 	return e.members[key][0]

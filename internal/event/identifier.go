@@ -63,7 +63,8 @@ func parseIPv4(text, address []byte) bool {
 	for _, character := range text {
 		switch {
 		case character-'0' <= 9 && (octet > 0 || digitCount == 0):
-			if octet, digitCount = octet*10+int(character-'0'), digitCount+1; octet > 255 {
+			octet, digitCount = octet*10+int(character-'0'), digitCount+1
+			if octet > 255 {
 				return false
 			}
 		case character == '.' && digitCount > 0 && octetIndex < 3:
@@ -96,7 +97,8 @@ func parseIPv6(text []byte, address *[16]byte) bool {
 		}
 		address[length], address[length+1] = byte(group>>8), byte(group)
 		length += 2
-		switch text = text[digitCount:]; {
+		text = text[digitCount:]
+		switch {
 		case len(text) == 0:
 		case len(text) == 1 || text[0] != ':':
 			return false

@@ -32,14 +32,16 @@ func scanDecimal(line []byte, offset int, value *fieldValue) int {
 	}
 	integerDigitCount := end - offset
 	if hasByte(line, end, '.') {
-		if end = scanDigits(line, end+1); end < 0 {
+		end = scanDigits(line, end+1)
+		if end < 0 {
 			return end
 		}
 	}
 	mantissa := line[offset:end]
 	if hasByte(line, end, 'e') || hasByte(line, end, 'E') {
 		var exponent int
-		if end, exponent = scanExponent(line, end+1); end < 0 {
+		end, exponent = scanExponent(line, end+1)
+		if end < 0 {
 			return end
 		}
 		integerDigitCount += exponent
@@ -80,7 +82,8 @@ func scanExponent(line []byte, offset int) (end, exponent int) {
 	if isNegative || hasByte(line, offset, '+') {
 		offset++
 	}
-	if end = scanDigits(line, offset); end < 0 {
+	end = scanDigits(line, offset)
+	if end < 0 {
 		return end, 0
 	}
 	for _, character := range line[offset:end] {

@@ -48,8 +48,10 @@ func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fiel
 	var ignored fieldValue
 	for {
 		index, keyLength := fields.matchKey(line[offset:])
-		if offset += keyLength; keyLength == 0 {
-			if offset, index = scanKey(line, offset, fields); offset < 0 {
+		offset += keyLength
+		if keyLength == 0 {
+			offset, index = scanKey(line, offset, fields)
+			if offset < 0 {
 				return offset
 			}
 		}
@@ -58,13 +60,15 @@ func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fiel
 			value = &values[index]
 		}
 		isDuplicate := value.kind != kindAbsent
-		if offset = scanValue(line, skipSpace(line, offset), depth, value); offset < 0 {
+		offset = scanValue(line, skipSpace(line, offset), depth, value)
+		if offset < 0 {
 			return offset
 		}
 		if isDuplicate {
 			value.kind = kindDuplicate
 		}
-		if offset = skipSpace(line, offset); !hasByte(line, offset, ',') {
+		offset = skipSpace(line, offset)
+		if !hasByte(line, offset, ',') {
 			return scanByte(line, offset, '}')
 		}
 		offset = skipSpace(line, offset+1)
@@ -90,10 +94,12 @@ func scanArray(line []byte, offset, depth int) int {
 	}
 	var ignored fieldValue
 	for {
-		if offset = scanValue(line, offset, depth, &ignored); offset < 0 {
+		offset = scanValue(line, offset, depth, &ignored)
+		if offset < 0 {
 			return offset
 		}
-		if offset = skipSpace(line, offset); !hasByte(line, offset, ',') {
+		offset = skipSpace(line, offset)
+		if !hasByte(line, offset, ',') {
 			return scanByte(line, offset, ']')
 		}
 		offset = skipSpace(line, offset+1)
@@ -157,7 +163,8 @@ func scanString(line []byte, offset int) (end int, kind valueKind) {
 		case character < ' ':
 			size = 0
 		case character >= utf8.RuneSelf:
-			if _, size = utf8.DecodeRune(line[offset:]); size == 1 {
+			_, size = utf8.DecodeRune(line[offset:])
+			if size == 1 {
 				size = 0
 			}
 		}

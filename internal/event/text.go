@@ -135,7 +135,8 @@ func decodeEscape(text []byte) (character rune, size int) {
 	if !utf16.IsSurrogate(character) {
 		return character, 6
 	}
-	if character = utf16.DecodeRune(character, decodeCodeUnit(text[6:])); character == utf8.RuneError {
+	character = utf16.DecodeRune(character, decodeCodeUnit(text[6:]))
+	if character == utf8.RuneError {
 		return character, 6
 	}
 	return character, 12
@@ -158,7 +159,8 @@ func parseHexDigits(text []byte) (value uint16, digitCount int) {
 	for ; digitCount < min(4, len(text)); digitCount++ {
 		digit := text[digitCount] - '0'
 		if digit > 9 {
-			if digit = text[digitCount] | 0x20 - 'a'; digit > 5 {
+			digit = text[digitCount] | 0x20 - 'a'
+			if digit > 5 {
 				break
 			}
 			digit += 10

@@ -59,7 +59,8 @@ func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, respo
 			return nil
 		}
 		var refusal *protocol.Refusal
-		if response.Missing, refusal = k.vote(entry, keeperIndex, request.Evidence.Proposal); refusal != nil {
+		response.Missing, refusal = k.vote(entry, keeperIndex, request.Evidence.Proposal)
+		if refusal != nil {
 			return refusal
 		}
 		entry = k.ledger.Get(id)
@@ -77,7 +78,8 @@ func (k *Keeper) vote(entry *ledger.Entry, keeperIndex int, offered *protocol.Pr
 	round, proposal, digest := entry.Round, entry.Proposal, entry.Outline.Proposal
 	if proposal == nil && keeperIndex == 0 && offered != nil {
 		var err error
-		if digest, err = round.VerifyProposal(offered); err != nil {
+		digest, err = round.VerifyProposal(offered)
+		if err != nil {
 			return nil, protocol.Refuse(protocol.Rejected, "%v", err)
 		}
 		proposal = offered
@@ -153,7 +155,8 @@ func (k *Keeper) abort(entry *ledger.Entry, cause protocol.AbortCause) {
 	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
 	own := &aborts[entry.Network.FindKeeper(k.env.Key.Public())]
 	own.Cause, own.Unreachable = cause, k.unreachableAtExpiry[entry.ID]
-	if delete(k.unreachableAtExpiry, entry.ID); cause == protocol.AbortExpired {
+	delete(k.unreachableAtExpiry, entry.ID)
+	if cause == protocol.AbortExpired {
 		own.Unreachable = k.ledger.ListUnreachable(entry.Network)
 	}
 	entry.SignAbort(k.env.Key, own)

@@ -97,10 +97,12 @@ func TestKeeperVotesInOneOfTwoOverlappingRounds(t *testing.T) {
 
 func TestKeeperVotesAfterKeeperZero(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
-	if f.sendProposal(f.buildProposal(), 0b100); f.hasVoted() {
+	f.sendProposal(f.buildProposal(), 0b100)
+	if f.hasVoted() {
 		t.Fatal("keeper 1 voted without the vote of keeper 0")
 	}
-	if f.sendProposal(f.buildProposal(), 0b001); !f.hasVoted() {
+	f.sendProposal(f.buildProposal(), 0b001)
+	if !f.hasVoted() {
 		t.Fatal("keeper 1 did not vote after keeper 0")
 	}
 }

@@ -52,7 +52,8 @@ func (k *Keeper) openPartLog(round *protocol.Round, relays *node.Roster, keeperI
 	log.log, err = k.env.Store.OpenLog(partDirectory+"/"+round.ID.String(), func(position int64, record []byte) {
 		var part protocol.Enrollment
 		// The file also holds the parts of superseded descriptors.
-		if k.env.Check(codec.Decode(record, &part)); part.Header.Descriptor == round.Digest {
+		k.env.Check(codec.Decode(record, &part))
+		if part.Header.Descriptor == round.Digest {
 			log.index(part.Header.Digest(), part.Header.Lineage, storedPart{position, relays.Indexes[part.Header.Relay]})
 		}
 	})
@@ -83,7 +84,8 @@ func (p *partLog) store(parts []checkedPart) bool {
 		if _, isStored := p.parts[part.digest]; isStored || part.err != nil {
 			continue
 		}
-		if part.err = protocol.CheckLineage(part.Header.Lineage, p.lineages[part.relayIndex]); part.err == nil {
+		part.err = protocol.CheckLineage(part.Header.Lineage, p.lineages[part.relayIndex])
+		if part.err == nil {
 			p.index(part.digest, part.Header.Lineage, storedPart{relayIndex: part.relayIndex})
 			records, added = append(records, codec.Encode(part.Enrollment)), append(added, part)
 		}

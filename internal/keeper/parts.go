@@ -55,7 +55,8 @@ func verifyParts(round *protocol.Round, relays *node.Roster, keeperIndex int, en
 			part := &parts[index]
 			part.Enrollment = &enrollments[index]
 			var isListed bool
-			if part.relayIndex, isListed = relays.Indexes[part.Header.Relay]; !isListed {
+			part.relayIndex, isListed = relays.Indexes[part.Header.Relay]
+			if !isListed {
 				part.err = errors.New("relay is not in the roster")
 				continue
 			}
@@ -109,7 +110,8 @@ func (k *Keeper) sumMasks(log *partLog, keeperIndex int, enrollments []codec.Dig
 			return nil, err
 		}
 	}
-	if sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments); err == nil && len(sum.Missing) > 0 {
+	sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments)
+	if err == nil && len(sum.Missing) > 0 {
 		err = fmt.Errorf("the masks of enrollment %s cannot be recovered", sum.Missing[0])
 	}
 	return sum.Vector, err

@@ -57,7 +57,8 @@ func TestKeeperChecksPart(t *testing.T) {
 			f.requireTag(contribution.Enrollment, test.cause)
 			f.restartKeeper()
 			f.contributions[colluderIndex] = contribution
-			if f.sendEvidence(f.buildEvidence(f.buildProposal(), allKeepers)); f.hasVoted() != (test.cause == "") {
+			f.sendEvidence(f.buildEvidence(f.buildProposal(), allKeepers))
+			if f.hasVoted() != (test.cause == "") {
 				t.Errorf("hasVoted is %t for a set with this enrollment", f.hasVoted())
 			}
 		})
@@ -70,7 +71,8 @@ func TestKeeperLimitsEnrollmentsPerRelay(t *testing.T) {
 	for _, cause := range append(make([]string, protocol.MaxEnrollmentCount-1), "limit of 64", "limit of 64") {
 		enrollment.Header.Lineage.Epoch++
 		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
-		if f.requireTag(enrollment, cause); cause != "" {
+		f.requireTag(enrollment, cause)
+		if cause != "" {
 			f.restartKeeper()
 		}
 	}

@@ -16,7 +16,8 @@ import (
 func TestKeeperThatHasVotedNamesKeeperMissingAtExpiry(t *testing.T) {
 	const missingIndex = 2
 	f := newEnrolledFixture(t, 0)
-	if f.sendProposal(f.buildProposal(), 0); !f.hasVoted() {
+	f.sendProposal(f.buildProposal(), 0)
+	if !f.hasVoted() {
 		t.Fatal("the keeper has not voted")
 	}
 	expiry := f.round.Times.ExpiryTime()

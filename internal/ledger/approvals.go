@@ -58,7 +58,8 @@ func (l *Ledger) retireOlderFiles(entry *Entry) {
 
 func advanceFileInUse[Content any](inUse *node.Approved[*Content], installed []node.Approved[*Content], digest codec.Digest, content *Content) (isChanged bool) {
 	isNewer := inUse.Content == nil || digest != inUse.Digest && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil
-	if isChanged = isNewer && content != nil; isChanged {
+	isChanged = isNewer && content != nil
+	if isChanged {
 		*inUse = node.Approved[*Content]{Digest: digest, Content: content}
 	}
 	return isChanged

@@ -165,11 +165,13 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 		}
 	}
 	nodetest.RequireNoError(t, source.mergeAll(evidence, "result"))
-	if empty.pullFrom(t, source, "keeper-0"); empty.IsCaughtUp(roundID) {
+	empty.pullFrom(t, source, "keeper-0")
+	if empty.IsCaughtUp(roundID) {
 		t.Fatal("the ledger has caught up from one keeper of three")
 	}
 	requireResult(ledger.ErrCatchingUp)
-	if empty.pullFrom(t, source, "keeper-2"); !empty.IsCaughtUp(roundID) {
+	empty.pullFrom(t, source, "keeper-2")
+	if !empty.IsCaughtUp(roundID) {
 		t.Fatal("the ledger has not caught up from two keepers of three")
 	}
 	requireResult(ledger.ErrNotPublished)

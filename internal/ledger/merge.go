@@ -21,7 +21,8 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 	case hasResult:
 	case len(evidence.Result) > 0:
 		var result *protocol.Result
-		if round, result, err = protocol.VerifyResult(chain, evidence.Result); err == nil && round.ID == evidence.Round {
+		round, result, err = protocol.VerifyResult(chain, evidence.Result)
+		if err == nil && round.ID == evidence.Round {
 			return l.storeResult(round, result, evidence.Result, evidence)
 		}
 	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Outline.Descriptor):
@@ -59,7 +60,8 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 		l.setRound(entry, described)
 	}
 	err := change(entry)
-	if entry.updateOutline(); entry.IsAborted() {
+	entry.updateOutline()
+	if entry.IsAborted() {
 		entry.Proposal, entry.Votes, entry.Roster = nil, nil, nil
 		entry.updateOutline()
 	}
@@ -108,7 +110,8 @@ func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence
 		round = described
 	}
 	var err error
-	if offered.Proposal, err = round.VerifyProposal(evidence.Proposal); err != nil {
+	offered.Proposal, err = round.VerifyProposal(evidence.Proposal)
+	if err != nil {
 		return err
 	}
 	if !entry.Outline.LacksProposal(offered, entry.AllKeepers()) {

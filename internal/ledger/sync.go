@@ -42,7 +42,8 @@ func (l *Ledger) requestOutlines(p *peer, timing Timing) {
 		} else if err == nil && p.sync.LastError != nil {
 			l.env.Logger.Info("collector is reachable", "collector", p.Name)
 		}
-		if p.sync.End(l.env, err, timing.SyncInterval); err != nil || request.Cursor != p.cursor {
+		p.sync.End(l.env, err, timing.SyncInterval)
+		if err != nil || request.Cursor != p.cursor {
 			return
 		}
 		if !wasReachable {
@@ -66,7 +67,8 @@ func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
 		if len(p.outlines) >= maxOutlineCount {
 			break
 		}
-		if p.outlines[outline.Times.ID] = outline; l.lacksEvidence(outline) {
+		p.outlines[outline.Times.ID] = outline
+		if l.lacksEvidence(outline) {
 			p.pending = append(p.pending, outline.Times.ID)
 		}
 	}

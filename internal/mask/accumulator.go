@@ -84,7 +84,8 @@ func (a *Accumulator) Add(scope Scope, parts []Part) []Tag {
 		defer a.scratch.Put(share)
 		for index := start; index < end; index++ {
 			residue, err := a.addPart(scope, &parts[index], *masks, *share)
-			if tags[index].Residue = residue; err != nil {
+			tags[index].Residue = residue
+			if err != nil {
 				tags[index].Refusal = err.Error()
 			}
 		}

@@ -66,7 +66,8 @@ func TestCreateLayerClearsOutputOnError(t *testing.T) {
 	output := vector.New(shape)
 	request := &mask.LayerRequest{RoundKeys: [][]byte{newRoundKey(t, 1).Public(), bytes.Repeat([]byte{0xff}, mask.PublicKeySize)}, Shape: shape}
 	_, err := mask.CreateLayer(request, [32]byte{}, output)
-	if nodetest.RequireError(t, err, "keeper 1"); !bytes.Equal(output.Bytes(), vector.New(shape).Bytes()) {
+	nodetest.RequireError(t, err, "keeper 1")
+	if !bytes.Equal(output.Bytes(), vector.New(shape).Bytes()) {
 		t.Error("output holds a partial mask")
 	}
 }
@@ -109,7 +110,8 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 			t.Errorf("the sum over %d parts is wrong", includedCount)
 		}
 	}
-	if scope.Descriptor[0]++; len(accumulator.Sum(scope, []codec.Digest{{}}).Missing) != 1 {
+	scope.Descriptor[0]++
+	if len(accumulator.Sum(scope, []codec.Digest{{}}).Missing) != 1 {
 		t.Error("a part counts in the scope of another descriptor")
 	}
 }

@@ -139,7 +139,8 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 	rejectedBound := deriveRejectedEventsBound(measurement.Statistics)
 	if f.RejectedEvents.UserBound != nil {
 		var err *keyError
-		if rejectedBound, err = parseUserBound(f.RejectedEvents.UserBound); err != nil {
+		rejectedBound, err = parseUserBound(f.RejectedEvents.UserBound)
+		if err != nil {
 			return nil, err.setTable(RejectedEventsName, 0, "")
 		}
 	}

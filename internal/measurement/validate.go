@@ -119,7 +119,8 @@ func (m *Measurement) validateSize() error {
 	for index := range m.Distincts {
 		fields[m.Distincts[index].Field] = true
 	}
-	if delete(fields, ""); len(fields) > MaxFieldCount {
+	delete(fields, "")
+	if len(fields) > MaxFieldCount {
 		return fmt.Errorf("measurement reads %d event fields, more than the limit of %d", len(fields), MaxFieldCount)
 	}
 	return nil

@@ -23,7 +23,8 @@ func TestRetrySpacesAttempts(t *testing.T) {
 		}
 		retry.End(runtime, nodetest.ErrUnreachable, maxDelay)
 		isImmediate := retry.Begin(alarm)
-		if delay = alarm.Next.Sub(now); isImmediate || delay > min(max(time.Second, now.Sub(start)/20), maxDelay) {
+		delay = alarm.Next.Sub(now)
+		if isImmediate || delay > min(max(time.Second, now.Sub(start)/20), maxDelay) {
 			t.Fatalf("after an outage of %s, isImmediate is %t and the delay is %s", now.Sub(start), isImmediate, delay)
 		}
 	}
@@ -33,7 +34,8 @@ func TestRetrySpacesAttempts(t *testing.T) {
 	if !retry.Begin(node.NewAlarm(start, time.Hour)) {
 		t.Error("the delay outlasts a backward clock step")
 	}
-	if retry.End(runtime, nil, maxDelay); !retry.Begin(node.NewAlarm(runtime.Now(), time.Hour)) {
+	retry.End(runtime, nil, maxDelay)
+	if !retry.Begin(node.NewAlarm(runtime.Now(), time.Hour)) {
 		t.Error("an attempt is delayed after a success")
 	}
 }

@@ -52,7 +52,8 @@ func (g *Generator) flipSparse(words []uint64, threshold uint64) {
 		for !g.drawNoFlip(offset, threshold) {
 			offset = g.drawUniform(blockSize)
 		}
-		if bitIndex += offset; bitIndex < bitCount {
+		bitIndex += offset
+		if bitIndex < bitCount {
 			words[bitIndex/64] ^= 1 << (bitIndex % 64)
 		}
 		bitIndex++

@@ -146,7 +146,8 @@ func TestSeedDeterminesNoiseOnEveryArchitecture(t *testing.T) {
 	if expected := []uint64{0xb, 0x10, 0xffffffffffffffe3, 0xfffffe300e9ee506, 0x1080000000, 0x10, 0, 0, 1 << 53}; !slices.Equal(words, expected) {
 		t.Errorf("noise is %#v, expected %#v", words, expected)
 	}
-	if generator.Erase(); *generator != (Generator{}) {
+	generator.Erase()
+	if *generator != (Generator{}) {
 		t.Error("Erase left generator state")
 	}
 }

@@ -90,7 +90,8 @@ func Compute(m *measurement.Measurement, r *roster.Roster) (*Plan, error) {
 		Delta:       m.Privacy.Delta.Float(),
 		Distincts:   predictDistincts(m, parameters, len(r.Relays)),
 	}
-	if p.Statistics, err = predictStatistics(m, parameters, p.RelayCount); err != nil {
+	p.Statistics, err = predictStatistics(m, parameters, p.RelayCount)
+	if err != nil {
 		return nil, err
 	}
 	p.addSuggestions(m, r)

@@ -77,7 +77,8 @@ func (r *Round) AssembleResult(relays *roster.Roster, proposal *Proposal, votes 
 		return nil, fmt.Errorf("round %s: the total fails its checksum, so the masks did not cancel", r.ID)
 	}
 	totals := computeCoverage(relays, proposal.Inclusions)
-	if totals.Counters, err = r.readCounters(total, totals.IncludedCount); err != nil {
+	totals.Counters, err = r.readCounters(total, totals.IncludedCount)
+	if err != nil {
 		return nil, err
 	}
 	totals.SketchOneCounts = r.countSketchBits(total)

@@ -35,7 +35,8 @@ func buildSmallPublication(t testing.TB) (*protocoltest.Builder, *protocoltest.P
 	t.Helper()
 	builder := protocoltest.NewBuilder("test", 3, 8)
 	var err error
-	if builder.Measurement, err = measurement.Parse("measurement.toml", []byte(smallMeasurement)); err != nil {
+	builder.Measurement, err = measurement.Parse("measurement.toml", []byte(smallMeasurement))
+	if err != nil {
 		t.Fatal(err)
 	}
 	return builder, builder.BuildPublication(t, publishedRoundID, publishedOutcome)
@@ -137,10 +138,12 @@ func requireMutationsRejected(t *testing.T, data []byte, verify func([]byte) err
 	}
 	for index := range data {
 		mutated := bytes.Clone(data)
-		if mutated[index] ^= 1 << (index % 8); verify(mutated) == nil {
+		mutated[index] ^= 1 << (index % 8)
+		if verify(mutated) == nil {
 			t.Errorf("a flipped bit in byte %d is accepted", index)
 		}
-		if mutated[index] = ^data[index]; verify(mutated) == nil {
+		mutated[index] = ^data[index]
+		if verify(mutated) == nil {
 			t.Errorf("inverted byte %d is accepted", index)
 		}
 		if verify(data[:index]) == nil {

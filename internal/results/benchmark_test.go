@@ -88,7 +88,8 @@ func BenchmarkDecade(b *testing.B) {
 			var response *httptest.ResponseRecorder
 			for b.Loop() {
 				response = httptest.NewRecorder()
-				if web.NewHandler(collector.GetSource()).ServeHTTP(response, httptest.NewRequest(http.MethodGet, page[1], nil)); response.Code != http.StatusOK {
+				web.NewHandler(collector.GetSource()).ServeHTTP(response, httptest.NewRequest(http.MethodGet, page[1], nil))
+				if response.Code != http.StatusOK {
 					b.Fatalf("status is %d", response.Code)
 				}
 			}

@@ -70,7 +70,8 @@ func (c *Client) fetch(ctx context.Context, path string, maxSize int64) ([]byte,
 	address := c.baseURL.JoinPath(path)
 	for waited := time.Duration(0); ; {
 		body, retryAfter, err := c.fetchOnce(ctx, address, maxSize)
-		if waited += retryAfter; retryAfter == 0 || waited > maxRetryDuration {
+		waited += retryAfter
+		if retryAfter == 0 || waited > maxRetryDuration {
 			return body, err
 		}
 		select {

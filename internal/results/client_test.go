@@ -111,7 +111,8 @@ func TestSeriesKeepsOrderAndStopsAtInvalidRound(t *testing.T) {
 	}
 	requireOrderedRows := func(output string) (rowCount int) {
 		for index, line := range strings.Split(strings.TrimSpace(output), "\n")[1:] {
-			if rowCount++; strings.Split(line, ",")[4] != strconv.Itoa(index) {
+			rowCount++
+			if strings.Split(line, ",")[4] != strconv.Itoa(index) {
 				t.Fatalf("row %d is %s", index, line)
 			}
 		}

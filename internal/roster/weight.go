@@ -60,7 +60,8 @@ func applyWeightFactor(rows []row, factor float64) bool {
 	totalWeight := 0.0
 	for index := range rows {
 		weight := math.Round(rows[index].weight * factor)
-		if totalWeight += weight; totalWeight > MaxTotalWeight {
+		totalWeight += weight
+		if totalWeight > MaxTotalWeight {
 			return false
 		}
 		rows[index].relay.Weight = uint64(weight)

@@ -32,7 +32,8 @@ type appendLog struct {
 func (s *Store) OpenLog(name string, visit func(position int64, record []byte)) (node.Log, error) {
 	log := &appendLog{store: s, name: name, sync: syncData}
 	err := s.withPath(name, func(path string) (err error) {
-		if err = s.createParent(path); err == nil {
+		err = s.createParent(path)
+		if err == nil {
 			log.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 		}
 		return err
@@ -84,7 +85,8 @@ func (l *appendLog) readRecord(position, end int64, buffer *[]byte) (payload []b
 		}
 		return err
 	}
-	if err = read(RecordHeaderSize); err == nil {
+	err = read(RecordHeaderSize)
+	if err == nil {
 		err = read(getRecordSize(*buffer))
 	}
 	if err == nil {

@@ -117,7 +117,8 @@ func (s *Store) Read(name string) (data []byte, err error) {
 		if err != nil {
 			return err
 		}
-		if data, err = ParseRecord(record); err != nil {
+		data, err = ParseRecord(record)
+		if err != nil {
 			return fmt.Errorf("read %s: %w", path, err)
 		}
 		return nil
@@ -137,7 +138,8 @@ func (s *Store) Write(name string, data []byte) error {
 			return err
 		}
 		_, err = file.Write(AppendRecord(make([]byte, 0, RecordHeaderSize+len(data)), data))
-		if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = errors.Join(err, file.Sync(), file.Close())
+		if err == nil {
 			err = os.Rename(file.Name(), path)
 		}
 		if err != nil {

@@ -40,7 +40,8 @@ func parseDuration(text string) (time.Duration, bool) {
 			return 0, false
 		}
 		days = time.Duration(math.Round(dayCount * float64(24*time.Hour)))
-		if text = rest; text == "" {
+		text = rest
+		if text == "" {
 			return days, true
 		}
 	}

@@ -70,7 +70,8 @@ func FindTOMLLine(text []byte, table string, index int, key string) int {
 				return parser.Shape(first.Raw).Start.Line
 			}
 		case parts.IsLast() && strings.EqualFold(string(first.Data), table):
-			if isInTable = index == 0; isInTable {
+			isInTable = index == 0
+			if isInTable {
 				line = parser.Shape(first.Raw).Start.Line
 			}
 			index--

@@ -98,7 +98,8 @@ func TestHangingDialIsBoundedAndCanceled(t *testing.T) {
 		t.Errorf("the dial's deadline is %v", deadline)
 	}
 	checkError(t, client.Close())
-	if <-ctx.Done(); (<-call).err == nil {
+	<-ctx.Done()
+	if (<-call).err == nil {
 		t.Error("the call succeeded without a connection")
 	}
 }

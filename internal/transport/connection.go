@@ -52,7 +52,8 @@ func (c *serverConnection) authenticate() {
 		return
 	}
 	isCollector := server.handler.IsCollector(c.peer)
-	if c.budget = server.relayBudget; isCollector {
+	c.budget = server.relayBudget
+	if isCollector {
 		c.budget, c.handlerSlots = newBudget(collectorBudgetSize), make(chan struct{}, maxCollectorHandlers)
 	}
 	if !server.admit(c, isCollector) {

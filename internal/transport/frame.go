@@ -49,7 +49,8 @@ func (s *stream) readPayload(header frameHeader, decode func(payload []byte) err
 	// Ciphertext is longer than plaintext, so this many bytes of the same frame are still to come.
 	s.records.readAhead = len(*buffer) - recordPayloadSize
 	_, err := io.ReadFull(s.tls, *buffer)
-	if s.records.readAhead = 0; err != nil {
+	s.records.readAhead = 0
+	if err != nil {
 		return err
 	}
 	if err := decode(*buffer); err != nil {

@@ -48,7 +48,8 @@ type recordConn struct {
 func (c *recordConn) waitForRecord() error {
 	for c.headerCount < recordHeaderSize {
 		count, err := c.readBuffered(c.header[c.headerCount:])
-		if c.headerCount += count; err != nil {
+		c.headerCount += count
+		if err != nil {
 			return err
 		}
 	}
@@ -66,7 +67,8 @@ func (c *recordConn) Read(target []byte) (count int, err error) {
 	} else {
 		count, err = c.readBuffered(target[:min(len(target), recordSize-c.offset)])
 	}
-	if c.offset += count; c.offset == recordSize {
+	c.offset += count
+	if c.offset == recordSize {
 		c.headerCount, c.offset = 0, 0
 	}
 	return count, err
@@ -82,7 +84,8 @@ func (c *recordConn) readBuffered(target []byte) (count int, err error) {
 		c.unread = (*c.input)[:count]
 	}
 	count = copy(target, c.unread)
-	if c.unread = c.unread[count:]; len(c.unread) == 0 {
+	c.unread = c.unread[count:]
+	if len(c.unread) == 0 {
 		releaseBuffer(c.input)
 		c.input, c.unread = nil, nil
 	}

@@ -161,7 +161,8 @@ func (s *Server) admit(connection *serverConnection, isCollector bool) (isAdmitt
 	group := &s.collectors
 	if !isCollector {
 		group = &s.relays
-		if isFull = group.Len() >= s.limits.maxRelayConnections; isFull && !s.evictOldest(group, s.limits.minRelayConnectionTime) {
+		isFull = group.Len() >= s.limits.maxRelayConnections
+		if isFull && !s.evictOldest(group, s.limits.minRelayConnectionTime) {
 			return false
 		}
 	}
@@ -195,7 +196,8 @@ func (s *Server) evict(connection *serverConnection) {
 	}
 	if connection.group != &s.handshakes {
 		others := slices.DeleteFunc(s.connectionsByKey[connection.peer], func(other *serverConnection) bool { return other == connection })
-		if s.connectionsByKey[connection.peer] = others; len(others) == 0 {
+		s.connectionsByKey[connection.peer] = others
+		if len(others) == 0 {
 			delete(s.connectionsByKey, connection.peer)
 		}
 	}

@@ -33,7 +33,8 @@ func TestAddAndSubtract(t *testing.T) {
 		if sum.ComputeResidue() != first.ComputeResidue().Add(second.ComputeResidue()) {
 			t.Errorf("%+v: the residue is not linear", shape)
 		}
-		if sum.Subtract(second); !bytes.Equal(sum.Bytes(), first.Bytes()) {
+		sum.Subtract(second)
+		if !bytes.Equal(sum.Bytes(), first.Bytes()) {
 			t.Errorf("%+v: Subtract does not invert Add", shape)
 		}
 	}
@@ -42,11 +43,13 @@ func TestAddAndSubtract(t *testing.T) {
 func TestResidueDetectsEveryBitFlip(t *testing.T) {
 	for _, shape := range shapes {
 		v := newRandomVector(shape, 1)
-		if v.SetChecksums(); v.ComputeResidue() != (vector.Residue{}) {
+		v.SetChecksums()
+		if v.ComputeResidue() != (vector.Residue{}) {
 			t.Fatalf("%+v: the residue is not zero after SetChecksums", shape)
 		}
 		for bit := range 8 * shape.ByteCount() {
-			if v.Bytes()[bit/8] ^= 1 << (bit % 8); v.ComputeResidue() == (vector.Residue{}) {
+			v.Bytes()[bit/8] ^= 1 << (bit % 8)
+			if v.ComputeResidue() == (vector.Residue{}) {
 				t.Fatalf("%+v: the residue is zero with bit %d flipped", shape, bit)
 			}
 			v.Bytes()[bit/8] ^= 1 << (bit % 8)

@@ -45,7 +45,8 @@ func (c *bodyCache) acquire(key string) *cachedBody {
 	if body == nil {
 		return nil
 	}
-	if body.readerCount++; body.idleElement != nil {
+	body.readerCount++
+	if body.idleElement != nil {
 		c.idle.Remove(body.idleElement)
 		body.idleElement = nil
 	}
@@ -67,7 +68,8 @@ func (c *bodyCache) insert(key string, data []byte) *cachedBody {
 func (c *bodyCache) release(body *cachedBody) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if body.readerCount--; body.readerCount == 0 {
+	body.readerCount--
+	if body.readerCount == 0 {
 		body.idleElement = c.idle.PushBack(body)
 		c.evictIdle()
 	}

@@ -93,7 +93,8 @@ func describeStatistic(statistic *results.Statistic) string {
 	if len(counter.Sum) > 0 {
 		text = fmt.Sprintf("Sum of %s over %s events", strings.Join(counter.Sum, " and "), counter.Event)
 	}
-	if text += " at " + describeRole(counter.Role); counter.GroupBy != "" {
+	text += " at " + describeRole(counter.Role)
+	if counter.GroupBy != "" {
 		text += ", by " + counter.GroupBy
 	}
 	return text + "."

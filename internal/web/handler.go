@@ -123,7 +123,8 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	var target resource
 	var body *cachedBody
 	err := h.runWorker(ctx, h.readWorker, func() (err error) {
-		if target, err = resolve(request); err == nil {
+		target, err = resolve(request)
+		if err == nil {
 			body, err = h.acquireBody(target, !target.isRendered)
 		}
 		return err

@@ -153,7 +153,8 @@ func (p *pageRequest) loadLatestSummary(end time.Time) (*results.View, error) {
 // buildLink returns the URL of this page with one query parameter replaced, or removed if value is empty.
 func (p *pageRequest) buildLink(key, value string) string {
 	query := p.url.Query()
-	if query.Set(key, value); value == "" {
+	query.Set(key, value)
+	if value == "" {
 		query.Del(key)
 	}
 	return (&url.URL{Path: p.url.Path, RawQuery: query.Encode()}).String()

@@ -72,7 +72,8 @@ func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, e
 			w.end = entry.Start
 		}
 	}
-	if w.Entries = p.listTimeline(w.end, length); len(w.Entries) == 0 {
+	w.Entries = p.listTimeline(w.end, length)
+	if len(w.Entries) == 0 {
 		return w, nil
 	}
 	first, last := w.Entries[0], w.Entries[len(w.Entries)-1]
@@ -126,7 +127,8 @@ func (p *pageRequest) loadTrends(w *window, trends []*trend) error {
 		var view *results.View
 		if entry.State == results.StatePublished {
 			var err error
-			if view, err = p.loadSummary(entry.RoundID()); err != nil {
+			view, err = p.loadSummary(entry.RoundID())
+			if err != nil {
 				return err
 			}
 		}

@@ -79,7 +79,8 @@ func startKeyWorker(file *os.File, request startRequest) (*keyWorker, error) {
 	timer := time.AfterFunc(keyWorkerStartTimeout, child.kill)
 	defer timer.Stop()
 	var response startResponse
-	if err = writeMessage(child.input, request); err == nil {
+	err = writeMessage(child.input, request)
+	if err == nil {
 		err = readMessage(child.output, &response)
 	}
 	if err == nil && response.Error == "" {

@@ -85,7 +85,8 @@ func (m *childMasker) runChild(request *mask.LayerRequest, output vector.Vector)
 	timer := time.AfterFunc(m.timeout, child.kill)
 	defer timer.Stop()
 	var response layerResponse
-	if err = writeMessage(child.input, request); err == nil {
+	err = writeMessage(child.input, request)
+	if err == nil {
 		err = readMessage(child.output, &response)
 	}
 	if err == nil && response.Error == "" {

@@ -51,7 +51,8 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range parts {
 		masks := vector.New(smallScope.Shape)
-		if seeds[index].Expand(masks); index > 0 {
+		seeds[index].Expand(masks)
+		if index > 0 {
 			expectedSum.Add(masks)
 		}
 		group.Go(func() {

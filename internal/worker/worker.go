@@ -92,7 +92,8 @@ func startChild(argument string, environment []string, files ...*os.File) (*chil
 	}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
-	if err = errors.Join(inputErr, outputErr); err == nil {
+	err = errors.Join(inputErr, outputErr)
+	if err == nil {
 		err = command.Start()
 	}
 	if err != nil {

@@ -139,7 +139,8 @@ func (n *testNetwork) runUntilIdle() {
 			machine.Step()
 		}
 		tasks := n.tasks
-		if n.tasks = nil; len(tasks) == 0 {
+		n.tasks = nil
+		if len(tasks) == 0 {
 			return
 		}
 		for _, task := range tasks {

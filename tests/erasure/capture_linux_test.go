@@ -168,7 +168,8 @@ func captureDisk(t *testing.T, node *harness.Node) snapshot {
 	check(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var content []byte
-			if content, err = fs.ReadFile(files, path); err == nil {
+			content, err = fs.ReadFile(files, path)
+			if err == nil {
 				result = append(result, region{path, content})
 			}
 		}

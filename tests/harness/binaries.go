@@ -49,7 +49,8 @@ func buildBinaries() (Binaries, error) {
 	if err := trackSources(moduleDirectory); err != nil {
 		return Binaries{}, err
 	}
-	if binaryDirectory, err = os.MkdirTemp("", "kalcount-bin-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "kalcount-bin-")
+	if err != nil {
 		return Binaries{}, err
 	}
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", binaryDirectory, "./cmd/kalcount", "./cmd/kalcount-testnet")

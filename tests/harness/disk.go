@@ -96,7 +96,8 @@ func rewriteTOML(source, destination string, edit func(map[string]any) error) er
 	if err := edit(document); err != nil {
 		return err
 	}
-	if content, err = toml.Marshal(document); err != nil {
+	content, err = toml.Marshal(document)
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(destination, content, 0o600)

@@ -105,7 +105,8 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 		if err != nil {
 			return
 		}
-		if isDamaged = isDamaged || p.markIfBlocked(input, sender, receiver); isDamaged {
+		isDamaged = isDamaged || p.markIfBlocked(input, sender, receiver)
+		if isDamaged {
 			continue
 		}
 		if _, err := output.Write(buffer[:byteCount]); err != nil {

@@ -137,7 +137,8 @@ func (d *deployment) checkRound(collector *node, start time.Time, relays []*node
 	for _, relay := range relays {
 		names = append(names, relay.Name)
 	}
-	if slices.Sort(names); !slices.Equal(slices.Sorted(slices.Values(totals.Included)), names) {
+	slices.Sort(names)
+	if !slices.Equal(slices.Sorted(slices.Values(totals.Included)), names) {
 		d.t.Fatalf("round %s includes %q and excludes %v, expected it to include %q", totals.Round, totals.Included, totals.Excluded, names)
 	}
 	expected := d.sumSentBytes(start, names)

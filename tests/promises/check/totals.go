@@ -59,7 +59,8 @@ func (c *checker) checkRelaySets(totals *api.Totals) {
 		roster = append(roster, record.FormatRelayName(index))
 	}
 	slices.Sort(named)
-	if slices.Sort(roster); !slices.Equal(named, roster) {
+	slices.Sort(roster)
+	if !slices.Equal(named, roster) {
 		c.addViolation("relays-named", "round %s includes or excludes with a reason %q, expected each of %q once", totals.Round, named, roster)
 	}
 	if len(totals.Included) < c.Setup.MinIncludedCount {
@@ -91,7 +92,8 @@ func (c *checker) checkCounters(r round, totals *api.Totals, batches []*batchSta
 		noise = append(noise, deviation)
 		// The bound on sigma keeps a declared noise from hiding an event.
 		if !(math.Abs(deviation) <= maxDeviation && counter.Sigma < record.Unit/100) {
-			if wrongCount++; wrongCount <= 3 {
+			wrongCount++
+			if wrongCount <= 3 {
 				c.addViolation("exact", "round %s: %s[%s] is %d with sigma %.1f, expected %d", r.id, counter.Statistic, counter.Bin, counter.Value, counter.Sigma, expected)
 			}
 		}

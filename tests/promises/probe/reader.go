@@ -60,7 +60,8 @@ func (r *Reader) readCollector(isFinal bool) {
 		r.Writer.Append(record.Record{Listings: []record.Listing{listing}})
 		r.lastDownload = time.Time{}
 	}
-	if r.lastListing = rounds; time.Since(r.lastDownload) < downloadInterval {
+	r.lastListing = rounds
+	if time.Since(r.lastDownload) < downloadInterval {
 		return
 	}
 	r.lastDownload = time.Now()

@@ -50,7 +50,8 @@ func findResultFailure(generations []Generation, data []byte) string {
 	if r.hasDeficit(total, bytes.Count(inclusions, []byte{includedState})) {
 		return "deficit"
 	}
-	if result["totals"] = r.computeTotals(total, relays, inclusions); !bytes.Equal(encodeValue(result), data) {
+	result["totals"] = r.computeTotals(total, relays, inclusions)
+	if !bytes.Equal(encodeValue(result), data) {
 		return "totals"
 	}
 	return ""
@@ -121,7 +122,8 @@ func (r *round) computeTotals(total []uint64, relays []any, inclusions []byte) o
 		var listedWeight, includedWeight int64
 		for index, relay := range relays {
 			if weight := getField[int64](relay, 4); int(getField[int64](relay, 3))&role == role {
-				if listedWeight += weight; inclusions[index] == includedState {
+				listedWeight += weight
+				if inclusions[index] == includedState {
 					includedWeight += weight
 				}
 			}
@@ -138,7 +140,8 @@ func findSummaryFailure(generations []Generation, data []byte) string {
 	r, receiptCount := parseRound(generations, getField[[]byte](decodeObject(body), "descriptor")), 0
 	for index, receipt := range getField[[]any](summary, "receipts") {
 		if signature := receipt.([]byte); len(signature) > 0 {
-			if receiptCount++; !r.isSignedBy(index+1, "receipt", hashBytes(body), signature) {
+			receiptCount++
+			if !r.isSignedBy(index+1, "receipt", hashBytes(body), signature) {
 				return "receipt"
 			}
 		}
