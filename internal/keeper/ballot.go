@@ -54,7 +54,8 @@ func (k *Keeper) completeBallot(b *ballot) {
 
 func (k *Keeper) restoreBallots() {
 	for _, name := range k.env.ListFiles(ballotDirectory) {
-		if b := new(ballot); k.env.Load(ballotDirectory+"/"+name, b) {
+		b := new(ballot)
+		if k.env.Load(ballotDirectory+"/"+name, b) {
 			k.completeBallot(b)
 		}
 	}

@@ -17,8 +17,10 @@ const maxRoundsAhead = 4
 // Overlapping rounds would spend the privacy budget twice on the same events.
 func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
 	start := times.ID.Time()
-	if lead := start.Sub(k.env.Now()); lead <= 0 || lead/maxRoundsAhead > times.EndTime().Sub(start) {
-		return protocol.Refuse(protocol.Rejected, "round %s starts in %s by this keeper's clock, expected within %d rounds", times.ID, lead.Round(time.Millisecond), maxRoundsAhead)
+	leadTime, roundDuration := start.Sub(k.env.Now()), times.EndTime().Sub(start)
+	if leadTime <= 0 || leadTime/maxRoundsAhead > roundDuration {
+		return protocol.Refuse(protocol.Rejected, "round %s starts in %s by this keeper's clock, expected within %d rounds",
+			times.ID, leadTime.Round(time.Millisecond), maxRoundsAhead)
 	}
 	if !k.ledger.IsCaughtUp(times.ID) {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")

@@ -54,7 +54,7 @@ func (k *Keeper) openPartLog(round *protocol.Round, relays *node.Roster, keeperI
 		// The file also holds the parts of superseded descriptors.
 		k.env.Check(codec.Decode(record, &part))
 		if part.Header.Descriptor == round.Digest {
-			log.index(part.Header.Digest(), part.Header.Lineage, storedPart{position, relays.Indexes[part.Header.Relay]})
+			log.indexPart(part.Header.Digest(), part.Header.Lineage, storedPart{position, relays.Indexes[part.Header.Relay]})
 		}
 	})
 	k.env.Check(err)
@@ -62,7 +62,7 @@ func (k *Keeper) openPartLog(round *protocol.Round, relays *node.Roster, keeperI
 	return log
 }
 
-func (p *partLog) index(digest codec.Digest, lineage protocol.Lineage, part storedPart) {
+func (p *partLog) indexPart(digest codec.Digest, lineage protocol.Lineage, part storedPart) {
 	if len(p.lineages[part.relayIndex]) == 0 {
 		p.enrolledCount++
 	}
@@ -86,7 +86,7 @@ func (p *partLog) store(parts []checkedPart) bool {
 		}
 		part.err = protocol.CheckLineage(part.Header.Lineage, p.lineages[part.relayIndex])
 		if part.err == nil {
-			p.index(part.digest, part.Header.Lineage, storedPart{relayIndex: part.relayIndex})
+			p.indexPart(part.digest, part.Header.Lineage, storedPart{relayIndex: part.relayIndex})
 			records, added = append(records, codec.Encode(part.Enrollment)), append(added, part)
 		}
 	}
@@ -154,10 +154,6 @@ func (k *Keeper) countEnrolled(round *protocol.Round, relays *node.Roster, keepe
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	return log.enrolledCount
-}
-
-func (k *Keeper) hasKeyForRound(id protocol.RoundID) bool {
-	return slices.ContainsFunc(k.keyInfos, func(info node.RoundKeyInfo) bool { return info.Times.ID == id })
 }
 
 // closeUnusedPartLogs deletes the logs of the rounds whose keys are erased. It waits until such a round needs no

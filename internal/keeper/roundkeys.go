@@ -28,6 +28,11 @@ func (k *Keeper) hasKey(round *protocol.Round, keeperIndex int) bool {
 	return bytes.Equal(findKey(k.listKeys(), round.Times), round.RoundKeys[keeperIndex])
 }
 
+// hasKeyForRound reports whether the keeper holds any key for round id. The caller holds mutex.
+func (k *Keeper) hasKeyForRound(id protocol.RoundID) bool {
+	return slices.ContainsFunc(k.keyInfos, func(info node.RoundKeyInfo) bool { return info.Times.ID == id })
+}
+
 // isKeyUsed reports whether the keeper has voted or aborted in a round, or the round needs no masks any more.
 func (k *Keeper) isKeyUsed(times protocol.Times) bool {
 	if k.findBallot(times.ID) != nil {

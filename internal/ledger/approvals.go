@@ -56,8 +56,9 @@ func (l *Ledger) retireOlderFiles(entry *Entry) {
 	}
 }
 
+// advanceFileInUse makes content the file in use if none is in use yet, or if it was approved after that one.
 func advanceFileInUse[Content any](inUse *node.Approved[*Content], installed []node.Approved[*Content], digest codec.Digest, content *Content) (isChanged bool) {
-	isNewer := inUse.Content == nil || digest != inUse.Digest && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil
+	isNewer := inUse.Content == nil || (digest != inUse.Digest && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil)
 	isChanged = isNewer && content != nil
 	if isChanged {
 		*inUse = node.Approved[*Content]{Digest: digest, Content: content}

@@ -53,6 +53,14 @@ func (e *Entry) IsClosed() bool { return e.IsPublished() || e.IsAborted() }
 // NeedsMasks reports whether enrollments, reports and mask sums can still contribute to a result.
 func (e *Entry) NeedsMasks() bool { return !e.Outline.HasResult() && !e.IsAborted() }
 
+// acceptsDescriptor reports whether described becomes the entry's descriptor. A proposal fixes the descriptor.
+func (e *Entry) acceptsDescriptor(described *protocol.Round) bool {
+	if !e.NeedsMasks() || e.Proposal != nil {
+		return false
+	}
+	return e.Round == nil || described.Supersedes(e.Round)
+}
+
 // clone returns a copy whose signature lists have one element per keeper and may be modified.
 func (e *Entry) clone() *Entry {
 	clone := *e
@@ -93,23 +101,23 @@ func (e *Entry) updateOutline() {
 	e.Outline = outline
 }
 
-// selectEvidence returns what the holder of theirs lacks, except for the result, which is on disk.
-func (e *Entry) selectEvidence(theirs protocol.Outline) protocol.Evidence {
+// selectEvidence returns what the holder of remote lacks, except for the result, which is on disk.
+func (e *Entry) selectEvidence(remote protocol.Outline) protocol.Evidence {
 	evidence := protocol.Evidence{Round: e.ID, Receipts: slices.Clone(e.Receipts)}
-	if e.Outline.HasResult() || theirs.HasResult() {
+	if e.Outline.HasResult() || remote.HasResult() {
 		return evidence
 	}
 	evidence.Aborts = e.Aborts
-	if theirs.Descriptor != e.Outline.Descriptor {
+	if remote.Descriptor != e.Outline.Descriptor {
 		evidence.Descriptor = e.Descriptor
-	} else if !theirs.HasRoster && e.Roster != nil {
+	} else if !remote.HasRoster && e.Roster != nil {
 		// A collector normally has the roster among its approved files, so it is sent only on the second exchange.
 		evidence.Roster = e.Roster.Roster
 	}
-	if theirs.LacksProposal(e.Outline, e.AllKeepers()) {
+	if remote.LacksProposal(e.Outline, e.AllKeepers()) {
 		evidence.Proposal = e.Proposal
 	}
-	if evidence.Proposal != nil || theirs.Proposal == e.Outline.Proposal {
+	if evidence.Proposal != nil || remote.Proposal == e.Outline.Proposal {
 		evidence.Votes = e.Votes
 	}
 	return evidence

@@ -24,16 +24,22 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 			countRelays(entry, &progress)
 			describe(entry, &progress)
 		}
-		if info.State == Closing && entry.Round != nil && now.After(entry.Round.ReportDeadline().Add(entry.Round.Measurement.Schedule.ReportGrace)) {
+		if info.State == Closing && isOverdue(entry, now) {
+			actionDeadline := entry.Times.ExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace)
 			health.Problems = append(health.Problems, node.Problem{
 				Kind:        node.RoundOverdue,
 				Description: fmt.Sprintf("Round %s has no result yet: %s.", entry.ID, progress.Detail),
-				Action:      fmt.Sprintf("Have every collector running with its disk before %s.", entry.Times.ExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace).Format(time.RFC3339)),
+				Action:      fmt.Sprintf("Have every collector running with its disk before %s.", actionDeadline.Format(time.RFC3339)),
 			})
 		}
 		health.Rounds = append(health.Rounds, progress)
 	}
 	return health
+}
+
+// isOverdue reports whether entry has no result one report_grace after its report deadline.
+func isOverdue(entry *Entry, now time.Time) bool {
+	return entry.Round != nil && now.After(entry.Round.ReportDeadline().Add(entry.Round.Measurement.Schedule.ReportGrace))
 }
 
 func countRelays(entry *Entry, progress *node.RoundProgress) {

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -153,68 +152,21 @@ func (l *Ledger) ListOverlapping(times protocol.Times) (overlapping []*Entry) {
 	return overlapping
 }
 
-// SelectEvidence returns the evidence of entry that the holder of theirs lacks.
-func (l *Ledger) SelectEvidence(entry *Entry, theirs protocol.Outline) protocol.Evidence {
-	evidence := entry.selectEvidence(theirs)
-	if entry.Outline.HasResult() && !theirs.HasResult() {
+// SelectEvidence returns the evidence of entry that the holder of remote lacks.
+func (l *Ledger) SelectEvidence(entry *Entry, remote protocol.Outline) protocol.Evidence {
+	evidence := entry.selectEvidence(remote)
+	if entry.Outline.HasResult() && !remote.HasResult() {
 		evidence.Result, _ = l.loadOutcomeFile(resultDirectory, entry.ID)
 	}
 	return evidence
 }
 
-// Answer returns this collector's outline of the round that theirs names, and the evidence that its holder lacks.
-func (l *Ledger) Answer(theirs protocol.Outline) (protocol.Outline, protocol.Evidence) {
-	id := theirs.Times.ID
+// Answer returns this collector's outline of the round that remote names, and the evidence that its holder lacks.
+func (l *Ledger) Answer(remote protocol.Outline) (protocol.Outline, protocol.Evidence) {
+	id := remote.Times.ID
 	entry := l.Get(id)
 	if entry == nil {
 		return protocol.Outline{Times: protocol.Times{ID: id}}, protocol.Evidence{Round: id}
 	}
-	return entry.Outline, l.SelectEvidence(entry, theirs)
-}
-
-// loadOutcomeFile reads the result or summary of a round whose entry has a result. If the file is corrupt or
-// missing, it drops the entry, which the next Step fetches again from the other collectors.
-func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
-	data, found := l.env.LoadBytes(formatName(directory, id))
-	if found {
-		return data, true
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	hasID := func(entry *Entry) bool { return entry.ID == id }
-	l.entries, l.open = slices.DeleteFunc(l.entries, hasID), slices.DeleteFunc(slices.Clone(l.open), hasID)
-	for _, peer := range l.peers {
-		peer.restartSync()
-	}
-	l.env.Wake()
-	return nil, false
-}
-
-func (l *Ledger) loadSummary(id protocol.RoundID) (*protocol.Round, *protocol.Summary) {
-	body, found := l.loadOutcomeFile(summaryDirectory, id)
-	if !found {
-		return nil, nil
-	}
-	round, summary, err := protocol.ParseSummary(l.env.GetSettings().Chain, body)
-	if err != nil {
-		l.env.Fail(fmt.Errorf("stored summary of round %s: %w", id, err))
-	}
-	return round, summary
-}
-
-// LoadLatestSummary returns the summary of the latest round with a result, or nils.
-func (l *Ledger) LoadLatestSummary() (*protocol.Round, *protocol.Summary) {
-	l.mutex.Lock()
-	var id protocol.RoundID
-	for _, entry := range slices.Backward(l.entries) {
-		if entry.Summary != (codec.Digest{}) {
-			id = entry.ID
-			break
-		}
-	}
-	l.mutex.Unlock()
-	if id == 0 {
-		return nil, nil
-	}
-	return l.loadSummary(id)
+	return entry.Outline, l.SelectEvidence(entry, remote)
 }

@@ -56,7 +56,7 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 		current = &Entry{Scope: described.Scope}
 	}
 	entry := current.clone()
-	if described != nil && entry.NeedsMasks() && entry.Proposal == nil && (entry.Round == nil || described.Supersedes(entry.Round)) {
+	if described != nil && entry.acceptsDescriptor(described) {
 		l.setRound(entry, described)
 	}
 	err := change(entry)
@@ -91,7 +91,8 @@ func (l *Ledger) needsSave(current, entry *Entry) bool {
 		// A keeper's ballot holds the proposal that it has voted for.
 		rest.Proposal = current.Outline.Proposal
 	}
-	return rest != current.Outline || entry.IsCertified() || entry.IsPublished() && !current.IsPublished()
+	isNewlyPublished := entry.IsPublished() && !current.IsPublished()
+	return rest != current.Outline || entry.IsCertified() || isNewlyPublished
 }
 
 func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
@@ -129,7 +130,11 @@ func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence
 }
 
 func mergeVotes(entry *Entry, evidence *protocol.Evidence) error {
-	if entry.Proposal == nil || len(evidence.Votes) == 0 || len(entry.Votes[0]) == 0 && len(evidence.Votes[0]) == 0 {
+	if entry.Proposal == nil || len(evidence.Votes) == 0 {
+		return nil
+	}
+	// Keeper 0 votes first, so no other vote is adopted without its vote.
+	if len(entry.Votes[0]) == 0 && len(evidence.Votes[0]) == 0 {
 		return nil
 	}
 	return addSignatures(entry.Votes, evidence.Votes, entry.Outline.Proposal, entry.VerifyVote)
@@ -139,16 +144,17 @@ func mergeReceipts(entry *Entry, evidence *protocol.Evidence) error {
 	return addSignatures(entry.Receipts, evidence.Receipts, entry.Summary, entry.VerifyReceipt)
 }
 
-// addSignatures copies into held each offered signature on subject that it lacks, up to the first invalid one.
-func addSignatures(held, offered []protocol.Signature, subject codec.Digest, verify func(int, codec.Digest, protocol.Signature) error) error {
+// addSignatures copies into known each offered signature on subject that it lacks, up to the first invalid one.
+func addSignatures(known, offered []protocol.Signature, subject codec.Digest, verify func(int, codec.Digest, protocol.Signature) error) error {
 	for index, signature := range offered {
-		if len(signature) == 0 || index < len(held) && len(held[index]) > 0 {
+		isKnown := index < len(known) && len(known[index]) > 0
+		if len(signature) == 0 || isKnown {
 			continue
 		}
 		if err := verify(index, subject, signature); err != nil {
 			return err
 		}
-		held[index] = signature
+		known[index] = signature
 	}
 	return nil
 }
@@ -187,37 +193,5 @@ func (l *Ledger) Propose(id protocol.RoundID, proposal *protocol.Proposal) {
 			entry.Proposal, entry.Outline.Proposal = proposal, digest
 		}
 		return nil
-	})
-}
-
-// AddResult durably records a result that the caller has assembled from verified parts.
-func (l *Ledger) AddResult(round *protocol.Round, result *protocol.Result) error {
-	return l.storeResult(round, result, codec.Encode(result), &protocol.Evidence{})
-}
-
-// storeResult writes the result and its summary before the record that refers to them. After a crash in between,
-// the files are unreferenced and are written again. A keeper adds its receipt in the same write as the reference.
-func (l *Ledger) storeResult(round *protocol.Round, result *protocol.Result, encoded []byte, evidence *protocol.Evidence) error {
-	summary := codec.Encode(result.Summarize(encoded))
-	// The large writes happen outside the ledger's mutex. This one keeps two results from mixing their files.
-	resultMutex := &l.resultMutexes[int64(round.ID)%int64(len(l.resultMutexes))]
-	resultMutex.Lock()
-	defer resultMutex.Unlock()
-	if current := l.Get(round.ID); current == nil || current.NeedsMasks() {
-		l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded))
-		l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), summary))
-	}
-	return l.updateEntry(round.ID, round, func(entry *Entry) error {
-		if entry.IsAborted() {
-			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
-		}
-		if !entry.Outline.HasResult() {
-			entry.record = record{Times: round.Times, Summary: codec.HashBytes(summary), Receipts: entry.Receipts}
-			entry.Round, entry.Roster = nil, nil
-			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {
-				entry.Receipts[index] = entry.SignReceipt(l.env.Key, entry.Summary)
-			}
-		}
-		return mergeReceipts(entry, evidence)
 	})
 }

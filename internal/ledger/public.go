@@ -90,7 +90,7 @@ func (l *Ledger) describeEntry(entry *Entry, now time.Time) RoundInfo {
 	return info
 }
 
-func nameKeepers(entry *Entry, keepers protocol.KeeperSet) string {
+func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
 	var names []string
 	for index, keeper := range entry.Network.Keepers {
 		if keepers.Has(index) {
@@ -114,9 +114,9 @@ func explainAborts(entry *Entry) string {
 	keyLost, unreachable := collectAbortCauses(entry)
 	switch {
 	case keyLost != 0:
-		return "round key lost by " + nameKeepers(entry, keyLost)
+		return "round key lost by " + formatKeeperNames(entry, keyLost)
 	case unreachable != 0:
-		return "expired with no answer from " + nameKeepers(entry, unreachable)
+		return "expired with no answer from " + formatKeeperNames(entry, unreachable)
 	}
 	return "expired before the keepers had voted: too few relays reported, or a collector was down for too long"
 }
@@ -137,7 +137,7 @@ func (l *Ledger) explainUnconfirmed(entry *Entry) string {
 	case keyLost != 0:
 		return explainAborts(entry)
 	case missing != 0:
-		return "expired with no answer from " + nameKeepers(entry, missing)
+		return "expired with no answer from " + formatKeeperNames(entry, missing)
 	}
 	return "expired after every keeper had voted, but the tally has not assembled a result"
 }
@@ -150,7 +150,7 @@ func (l *Ledger) findPublished(id protocol.RoundID) (*Entry, error) {
 	switch {
 	case entry != nil && entry.IsPublished():
 		return entry, nil
-	case entry != nil && entry.IsAborted() || l.isReadable():
+	case (entry != nil && entry.IsAborted()) || l.isReadable():
 		return nil, ErrNotPublished
 	}
 	return nil, ErrCatchingUp

@@ -51,7 +51,8 @@ func (l *Ledger) requestOutlines(p *peer, timing Timing) {
 		}
 		peerTime := time.UnixMilli(response.Time)
 		p.ClockOffset = max(peerTime.Sub(now), 0) + min(peerTime.Sub(sent), 0)
-		p.Keeper, p.RequestSequence, p.LastContact, p.nextSync = response.Keeper, sequence, now, now.Add(timing.SyncInterval)
+		p.Keeper, p.RequestSequence = response.Keeper, sequence
+		p.LastContact, p.nextSync = now, now.Add(timing.SyncInterval)
 		l.recordOutlines(p, response)
 	})
 }
@@ -83,20 +84,21 @@ func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
 	})
 }
 
-func (l *Ledger) lacksEvidence(theirs protocol.Outline) bool {
-	if entry := l.findEntry(theirs.Times.ID); entry != nil {
-		return entry.Outline.Lacks(theirs, entry.Scope)
+func (l *Ledger) lacksEvidence(remote protocol.Outline) bool {
+	if entry := l.findEntry(remote.Times.ID); entry != nil {
+		return entry.Outline.Lacks(remote, entry.Scope)
 	}
-	return theirs.HasDescriptor() || theirs.HasResult()
+	return remote.HasDescriptor() || remote.HasResult()
 }
 
 // choosePending returns the latest round to fetch from p that is not being fetched from any peer.
 func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 	for index := len(p.pending) - 1; index >= 0; index-- {
 		id := p.pending[index]
-		// A peer that has stopped answering must not hold up a round that others can supply.
+		// A peer that has stopped answering must not delay a round that others can supply.
 		isFetching := func(other *peer) bool {
-			return other.fetch.IsRunning() && other.fetching == id && (other == p || other.fetch.LastError == nil && other.sync.LastError == nil)
+			isResponsive := other.fetch.LastError == nil && other.sync.LastError == nil
+			return other.fetch.IsRunning() && other.fetching == id && (other == p || isResponsive)
 		}
 		if !l.lacksEvidence(p.outlines[id]) {
 			p.removePending(id)
@@ -108,9 +110,9 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 }
 
 func (l *Ledger) requestEvidence(p *peer, id protocol.RoundID, timing Timing) {
-	mine, theirs := l.getOutline(id), p.outlines[id]
+	local, remote := l.getOutline(id), p.outlines[id]
 	p.fetching = id
-	node.Request(l.env, p.Collector, &protocol.FetchRequest{Outline: mine}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
+	node.Request(l.env, p.Collector, &protocol.FetchRequest{Outline: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
 			if mergeErr := l.Merge(evidence); mergeErr != nil {
 				l.env.Logger.Warn("collector sent invalid evidence", "collector", p.Name, "round", id, "error", mergeErr)
@@ -120,7 +122,7 @@ func (l *Ledger) requestEvidence(p *peer, id protocol.RoundID, timing Timing) {
 		defer l.mutex.Unlock()
 		p.fetch.End(l.env, err, timing.SyncInterval)
 		// An answer that changes nothing will not improve until the peer's outline does.
-		if err == nil && l.getOutline(id) == mine && p.outlines[id] == theirs {
+		if err == nil && l.getOutline(id) == local && p.outlines[id] == remote {
 			p.removePending(id)
 		}
 	})

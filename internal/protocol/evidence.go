@@ -42,14 +42,23 @@ func (o Outline) HasProposal() bool { return o.Proposal != codec.Digest{} }
 func (o Outline) HasResult() bool { return o.Summary != codec.Digest{} }
 
 // LacksProposal reports whether the holder of o would adopt the proposal of other. Keeper 0 votes first and
-// once, so a proposal with a vote displaces one without, and only a certificate displaces one with a vote.
+// once, so a proposal with a vote replaces one without, and only a certificate replaces one with a vote.
 func (o Outline) LacksProposal(other Outline, allKeepers KeeperSet) bool {
-	return other.Votes != 0 && o.Proposal != other.Proposal && (o.Votes == 0 || other.Votes == allKeepers && o.Votes != allKeepers)
+	if other.Votes == 0 || o.Proposal == other.Proposal {
+		return false
+	}
+	isOnlyOtherCertified := other.Votes == allKeepers && o.Votes != allKeepers
+	return o.Votes == 0 || isOnlyOtherCertified
 }
 
 // LacksDescriptor reports whether the holder of o would adopt the descriptor of other for its revision alone.
 func (o Outline) LacksDescriptor(other Outline) bool {
 	return !o.HasProposal() && isLaterRevision(other.Revision, other.Descriptor, o.Revision, o.Descriptor)
+}
+
+// LacksRoster reports whether both hold the same descriptor, and only the holder of other has its roster.
+func (o Outline) LacksRoster(other Outline) bool {
+	return o.Descriptor == other.Descriptor && other.HasRoster && !o.HasRoster
 }
 
 // Lacks reports whether the holder of other has evidence that the holder of o would adopt.
@@ -62,7 +71,6 @@ func (o Outline) Lacks(other Outline, scope Scope) bool {
 	case scope.IsMajority(o.Aborts) || scope.IsMajority(other.Aborts):
 		return false
 	}
-	return o.LacksDescriptor(other) || o.LacksProposal(other, scope.AllKeepers()) ||
-		o.Descriptor == other.Descriptor && other.HasRoster && !o.HasRoster ||
-		o.Proposal == other.Proposal && other.Votes&^o.Votes != 0
+	lacksVotes := o.Proposal == other.Proposal && other.Votes&^o.Votes != 0
+	return o.LacksDescriptor(other) || o.LacksRoster(other) || o.LacksProposal(other, scope.AllKeepers()) || lacksVotes
 }

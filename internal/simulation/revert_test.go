@@ -32,7 +32,7 @@ var revertedFixes = []struct {
 	{"tally.TestTallyDescribesRoundThatLaterDescriptorSkipped", edit{"tally/schedule.go", "described[0].EndTime()", "described[len(described)-1].EndTime()"}},
 	{"tally.TestSuccessorTallyDescribesItsFirstRoundWithTheUsualLead", edit{"tally/schedule.go", " && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix())", ""}},
 	{"tally.TestTallyLimitsRoundsInStatusRequest", edit{"tally/status.go", "index < len(request.Rounds);", "false;"}},
-	{"keeper.TestKeeperThatHasVotedNamesKeeperMissingAtExpiry", edit{"keeper/decide.go", "= cause, k.unreachableAtExpiry[entry.ID]", "= cause, 0"}},
+	{"keeper.TestKeeperThatHasVotedNamesKeeperMissingAtExpiry", edit{"keeper/abort.go", "= cause, k.unreachableAtExpiry[entry.ID]", "= cause, 0"}},
 	{"keeper.TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper", edit{"keeper/describe.go", "mask.Context{}, index); err != nil", "mask.Context{}, index); false"}},
 	{"keeper.TestKeeperLimitsOutlinesOfOnePeer", edit{"ledger/sync.go", "len(p.outlines) >= maxOutlineCount", "false"}},
 	{"keeper.TestWithheldDescriptorDoesNotReviveRetiredRoster", edit{"ledger/approvals.go", " && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil", ""}},
