@@ -74,7 +74,8 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 	})
 	isInstalledFile := path.Dir(name) == approvedDirectory ||
 		slices.Contains([]string{config.FileName, keyName, networkName, string(config.MeasurementKind), string(config.RosterKind)}, name)
-	if !fs.ValidPath(name) || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes || !isLedgerFile && !isInstalledFile {
+	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isInstalledFile)
+	if !isAllowedName || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes {
 		return fmt.Errorf("member %.80q does not belong in a backup", name)
 	}
 	data, err := io.ReadAll(content)

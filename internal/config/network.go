@@ -203,7 +203,9 @@ func (c *Config) CheckMembership(chain network.Chain, key identity.PublicKey) er
 		return nil
 	}
 	for _, generation := range chain {
-		if c.Role == Tally && generation.Tally.PublicKey == key || c.Role == Keeper && generation.FindKeeper(key) >= 0 {
+		isListedTally := c.Role == Tally && generation.Tally.PublicKey == key
+		isListedKeeper := c.Role == Keeper && generation.FindKeeper(key) >= 0
+		if isListedTally || isListedKeeper {
 			return nil
 		}
 	}

@@ -50,7 +50,7 @@ type Client struct {
 // NewClient returns a client for the collector at baseURL.
 func NewClient(baseURL string, chain network.Chain) (*Client, error) {
 	parsed, err := url.Parse(baseURL)
-	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, fmt.Errorf("URL %q is not of the form http://HOST:PORT or https://HOST", baseURL)
 	}
 	transport := &http.Transport{
@@ -132,7 +132,8 @@ func (c *Client) ListRounds(ctx context.Context) ([]RoundEntry, error) {
 	}
 	for index, entry := range entries {
 		id := entry.RoundID()
-		if entry.ID != id.String() || entry.End.Unix() <= int64(id) || index > 0 && id <= entries[index-1].RoundID() {
+		isOutOfOrder := index > 0 && id <= entries[index-1].RoundID()
+		if entry.ID != id.String() || entry.End.Unix() <= int64(id) || isOutOfOrder {
 			return nil, fmt.Errorf("list of rounds: element %d (%.40q) is out of order or has inconsistent times", index, entry.ID)
 		}
 		entries[index] = NewRoundEntry(protocol.Times{ID: id, End: entry.End.Unix()}, replaceUnprintable(entry.State), replaceUnprintable(entry.Reason))

@@ -209,7 +209,8 @@ func (c *serverConnection) limitReadTime(payloadSize int64, holdsSharedBudget bo
 	remainingCount := baseStallCount + payloadSize/bytesPerStallInterval
 	records.onTimeout = func(hasProgressed bool) error {
 		remainingCount--
-		if remainingCount == 0 || holdsSharedBudget && !hasProgressed && c.budget.waiterCount.Load() > 0 {
+		isBlockingOthers := holdsSharedBudget && !hasProgressed && c.budget.waiterCount.Load() > 0
+		if remainingCount == 0 || isBlockingOthers {
 			return errSlowSender
 		}
 		return extendDeadline()

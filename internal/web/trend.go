@@ -154,10 +154,13 @@ func (t *trend) extractPoint(entry results.RoundEntry, view *results.View) point
 	definition := []any{view.Round.Measurement.Schedule.RoundDuration}
 	if counter := statistic.Counter; counter == nil {
 		definition = append(definition, statistic.Distinct.Event, statistic.Distinct.Field)
-	} else if definition = append(definition, counter.Event, counter.Sum, counter.GroupBy); binIndex < len(counter.Classes) {
-		definition = append(definition, counter.Classes[binIndex])
-	} else if t.bin == measurement.OtherBinName {
-		definition = append(definition, counter.Classes, counter.Values)
+	} else {
+		definition = append(definition, counter.Event, counter.Sum, counter.GroupBy)
+		if binIndex < len(counter.Classes) {
+			definition = append(definition, counter.Classes[binIndex])
+		} else if t.bin == measurement.OtherBinName {
+			definition = append(definition, counter.Classes, counter.Values)
+		}
 	}
 	return point{figure: newFigure(statistic, binIndex), Entry: entry, margin: results.ConfidenceSigmas * statistic.Sigma, definition: codec.HashValue(definition)}
 }
