@@ -20,8 +20,8 @@ const (
 	publishTimeout     = 15 * time.Second
 )
 
-// quietWorkload has one process per relay, and sources that send no events.
-const quietWorkload = `name = "quiet"
+// emptyWorkload has one process per relay, and sources that send no events.
+const emptyWorkload = `name = "empty"
 rounds = %d
 round_duration = %q
 enroll_window = %q
@@ -41,7 +41,7 @@ type relayFigures struct {
 	peakResidentBytes int64
 }
 
-// measureRelay runs its two networks at once, because they are idle for most of the time. The rounds of the quiet
+// measureRelay runs its two networks at once, because they are idle for most of the time. The rounds of the empty
 // workload are short, so that the idle time to subtract is small.
 func (b *benchmark) measureRelay(ctx context.Context) error {
 	b.relay = new(relayFigures)
@@ -50,7 +50,7 @@ func (b *benchmark) measureRelay(ctx context.Context) error {
 	roundCount := int(2 * b.roundDuration / shortRoundDuration)
 	var summary *oracle.Summary
 	group.Go(func() (err error) {
-		summary, err = b.runWorkload(ctx, "quiet", fmt.Appendf(nil, quietWorkload, roundCount, shortRoundDuration, shortEnrollWindow,
+		summary, err = b.runWorkload(ctx, "empty", fmt.Appendf(nil, emptyWorkload, roundCount, shortRoundDuration, shortEnrollWindow,
 			shortReportGrace, publishTimeout, b.scaleCount(20, localRelayCount), b.plan.Network.KeeperCount, b.plan.Network.CounterCount))
 		return err
 	})

@@ -32,7 +32,7 @@ Exactness assumes that ChaCha8Rand is indistinguishable from uniform bits.
 
 ## Findings
 
-1. **A stack could be copied while it held events. Fixed.** The ballast of `confine.Run` is more than a quarter of a 32 KiB stack
+1. **A stack could be copied while it held events. Fixed.** The padding of `confine.Run` is more than a quarter of a 32 KiB stack
    only. On a stack that had grown further, a collection during the call shrank it and left the old copy unerased, and `Run` does not
    report that. `TestCollectionDoesNotMoveAGrownStack` failed before the relay also set `gcshrinkstackoff=1`.
 2. **Two images of a running relay's memory reveal the counts between them,** and so does one image with the later report. The live

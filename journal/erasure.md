@@ -47,7 +47,7 @@ of secret in one of 22 memory captures. With all parts there are none.
 | Growing the stack before and zeroing it after | 23 | Spilled arguments and results |
 | A 1 KiB frame, not 64 KiB, for escaped identifiers | 12 | The old stack, which growth frees without erasing |
 
-The ballast that keeps the collector from shrinking the stack follows from the runtime's rule, and was not measured by itself.
+The padding that keeps the collector from shrinking the stack follows from the runtime's rule, and was not measured by itself.
 
 Two planted defects were caught too: replacing the live vector by a copy at each tick (21 findings), and unlinking a key file
 without overwriting it.

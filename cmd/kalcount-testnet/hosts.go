@@ -24,7 +24,7 @@ func newHostCommand() *cobra.Command {
 		Long: "Run one machine's share of a workload, and write its record.\n\n" +
 			"Give every machine the same workload, --hosts, --start and --base-port. The keys of the nodes follow from\n" +
 			"the workload's seed and are not secret, so use a private network.",
-		Example: "  kalcount-testnet host --workload w.toml --hosts node0,node1,node2 --index 1 --start 1800000000 --output-dir out",
+		Example: "  kalcount-testnet host --workload w.toml --hosts a.example.org,b.example.org,c.example.org --index 1 --start 1800000000 --output-dir out",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := errors.Join(checkFlagRange("index", placement.HostIndex, 0, len(placement.Hosts)-1), checkBasePort(placement.BasePort)); err != nil {
@@ -65,7 +65,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "check RECORD...",
 		Short:   "Check the records of all machines of a run, and write its summary",
-		Example: "  kalcount-testnet check --workload w.toml --output-dir out node*/record.json",
+		Example: "  kalcount-testnet check --workload w.toml --output-dir out *.example.org/record.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
 			records := make([]*record.Record, len(paths))

@@ -7,40 +7,40 @@ import (
 	"unsafe"
 )
 
-// A stack has a ballast frame and, above it, the frame that is erased. The ballast is more than a quarter of the
+// A stack has a padding frame and, above it, the frame that is erased. The padding is more than a quarter of the
 // stack, because the garbage collector shrinks, and thereby copies, only a stack of which less is in use. A stack
 // that has grown beyond that needs heapSetting.
 type (
-	smallBallast [9 << 10]byte
+	smallPadding [9 << 10]byte
 	smallFrame   [20 << 10]byte
-	largeBallast [34 << 10]byte
+	largePadding [34 << 10]byte
 	largeFrame   [80 << 10]byte
 )
 
 // Run calls process and erases registers and stack. process must erase its own heap memory, and use at most 20 KiB
 // of stack. Signal frames are prevented only on Linux, and registers are erased only on amd64 and arm64.
-func Run(process func()) { runOnStack[smallBallast, smallFrame](process) }
+func Run(process func()) { runOnStack[smallPadding, smallFrame](process) }
 
 // runOnStack reports whether the stack stayed in place. If not, its old copy has not been erased.
-func runOnStack[Ballast, Frame any](process func()) (isErased bool) {
+func runOnStack[Padding, Frame any](process func()) (isErased bool) {
 	// A signal, such as the runtime's preemption, would save the registers where nothing overwrites them.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	defer restoreSignals(blockSignals())
-	return runAboveBallast[Ballast, Frame](process)
+	return runAbovePadding[Padding, Frame](process)
 }
 
 //go:noinline
-func runAboveBallast[Ballast, Frame any](process func()) bool {
-	var ballast [1]Ballast
-	Erase(ballast[:])
+func runAbovePadding[Padding, Frame any](process func()) bool {
+	var padding [1]Padding
+	Erase(padding[:])
 	// The first call grows the stack while it holds no secret. Growth leaves the old stack in freed memory.
 	eraseStack[Frame]()
-	address := getAddress(&ballast)
+	address := getAddress(&padding)
 	process()
 	eraseRegisters()
 	eraseStack[Frame]()
-	return address == getAddress(&ballast)
+	return address == getAddress(&padding)
 }
 
 //go:noinline

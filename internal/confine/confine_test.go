@@ -51,20 +51,20 @@ func TestRunWithHeapReportsAMovedStack(t *testing.T) {
 	}
 }
 
-// The ballast is less than a quarter of a stack that an earlier call has grown.
+// The padding is less than a quarter of a stack that an earlier call has grown.
 func TestCollectionDoesNotMoveAGrownStack(t *testing.T) {
 	if !strings.HasSuffix(os.Getenv("GODEBUG"), heapSetting) {
 		repeatWithHeapVariable(t)
 		return
 	}
 	useStack(100)
-	if !runOnStack[smallBallast, smallFrame](runtime.GC) {
+	if !runOnStack[smallPadding, smallFrame](runtime.GC) {
 		t.Error("a collection copied the stack while it held secrets")
 	}
 }
 
 // RunWithHeap notices only a stack that moves, so it would miss a layer that uses slightly more than largeFrame.
-// The stack of this test has 64 KiB, of which less than 47 KiB are above the ballast.
+// The stack of this test has 64 KiB, of which less than 47 KiB are above the padding.
 func TestLayerStaysFarInsideTheErasedFrame(t *testing.T) {
 	key, err := mask.NewRoundKey([32]byte{})
 	if err != nil {

@@ -37,7 +37,7 @@ func RestartForHeap() error {
 func RunWithHeap(process func()) error {
 	// A goroutine of its own gives the large stack back.
 	isErased := make(chan bool)
-	go func() { isErased <- runOnStack[largeBallast, largeFrame](process) }()
+	go func() { isErased <- runOnStack[largePadding, largeFrame](process) }()
 	defer runtime.GC()
 	if !<-isErased {
 		return errors.New("the stack has moved while it held secrets")

@@ -33,7 +33,7 @@ const (
 type Seed [32]byte
 
 // Context binds a layer to its position. A layer that is copied to another round or relay, or repeated in one
-// enrollment, fails key confirmation; otherwise it would multiply the victim's weight in the total.
+// enrollment, fails key confirmation; otherwise it would multiply the copied relay's weight in the total.
 type Context struct {
 	Descriptor codec.Digest
 	Relay      identity.PublicKey

@@ -9,7 +9,7 @@ import (
 const (
 	minKeepalivePeriod = time.Second
 	maxKeepalivePeriod = time.Minute
-	// serverKeepalivePeriod only has to release the connections of peers that are gone: clients probe for themselves.
+	// serverKeepalivePeriod only has to release the connections of unreachable peers: clients probe for themselves.
 	serverKeepalivePeriod = 2 * time.Minute
 	keepaliveProbeCount   = 7
 )

@@ -192,7 +192,7 @@ func writeBody(writer http.ResponseWriter, target resource, data []byte) {
 	if target.fileName != "" {
 		header.Set("Content-Disposition", `attachment; filename="`+target.fileName+`"`)
 	}
-	// Errors mean that the client is gone, or that writer is not a connection and has no deadline.
+	// Errors mean that the client has disconnected, or that writer is not a connection and has no deadline.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(minWriteTime + time.Duration(len(data)/minBytesPerSecond)*time.Second))
 	_, _ = writer.Write(data)
 }

@@ -117,7 +117,7 @@ func (h *handler) writeErrorPage(writer http.ResponseWriter, status int, message
 	}
 	writer.Header().Set("Content-Type", typeHTML)
 	writer.WriteHeader(status)
-	_ = getTemplates().ExecuteTemplate(writer, "error.html", data) // It fails only if the client is gone.
+	_ = getTemplates().ExecuteTemplate(writer, "error.html", data) // It fails only if the client has disconnected.
 }
 
 func (p *pageRequest) buildAboutPage() (any, error) {

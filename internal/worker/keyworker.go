@@ -181,7 +181,7 @@ func serveRoundKey() error {
 			}
 			writeMutex.Lock()
 			defer writeMutex.Unlock()
-			_ = writeMessage(os.Stdout, &response) // If the parent is gone, the read loop ends the process.
+			_ = writeMessage(os.Stdout, &response) // If the parent has exited, the read loop ends the process.
 		}()
 	}
 }
