@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // ReplaceFile writes a public file atomically and durably, so that a running node never reads a part of it.
@@ -17,7 +19,7 @@ func ReplaceFile(path string, data []byte) error {
 	if err := renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(directory)); err != nil {
 		return err
 	}
-	return syncDirectory(directory)
+	return storage.SyncDirectory(directory)
 }
 
 // CreateFile durably writes a file that must not exist. It leaves no file behind if writing fails.
@@ -30,15 +32,7 @@ func CreateFile(path string, data []byte, mode fs.FileMode) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return storage.SyncDirectory(filepath.Dir(path))
 }
 
 // CreateDirectory creates a directory that must not exist, and calls populate. If that fails, it removes the
@@ -54,5 +48,5 @@ func CreateDirectory(path string, populate func() error) error {
 	if err := populate(); err != nil {
 		return errors.Join(err, os.RemoveAll(path))
 	}
-	return syncDirectory(parent)
+	return storage.SyncDirectory(parent)
 }

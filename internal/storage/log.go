@@ -51,7 +51,7 @@ func (s *Store) OpenLog(name string, visit func(position int64, record []byte)) 
 // have written records without syncing them, and the caller acknowledges whatever it is shown.
 func (l *appendLog) replay(visit func(position int64, record []byte)) error {
 	fileSize, err := l.file.Seek(0, io.SeekEnd)
-	if err = errors.Join(err, l.file.Sync(), syncDirectory(filepath.Dir(l.file.Name()))); err != nil {
+	if err = errors.Join(err, l.file.Sync(), SyncDirectory(filepath.Dir(l.file.Name()))); err != nil {
 		return err
 	}
 	var buffer []byte

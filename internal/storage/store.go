@@ -66,7 +66,7 @@ func (s *Store) recoverDirectory(path string) error {
 			return err
 		}
 	}
-	return syncDirectory(path)
+	return SyncDirectory(path)
 }
 
 // Close releases the directory. Later calls fail with an error that wraps fs.ErrClosed, as do appends to its logs.
@@ -145,7 +145,7 @@ func (s *Store) Write(name string, data []byte) error {
 		if err != nil {
 			return errors.Join(err, os.Remove(file.Name()))
 		}
-		return syncDirectory(parent)
+		return SyncDirectory(parent)
 	})
 }
 
@@ -156,7 +156,7 @@ func (s *Store) Remove(name string) error {
 			return err
 		}
 		// The file may be missing because of an earlier Remove whose sync failed.
-		return ignoreNotExist(syncDirectory(filepath.Dir(path)))
+		return ignoreNotExist(SyncDirectory(filepath.Dir(path)))
 	})
 }
 

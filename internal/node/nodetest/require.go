@@ -27,7 +27,8 @@ func RequireError(t testing.TB, err error, cause string) {
 func RequireRefusal(t testing.TB, answer protocol.Message, cause string) {
 	t.Helper()
 	refusal, isRefusal := answer.(*protocol.Refusal)
-	if answer == nil || isRefusal != (cause != "") || isRefusal && !strings.Contains(refusal.Reason, cause) {
+	hasOtherCause := isRefusal && !strings.Contains(refusal.Reason, cause)
+	if answer == nil || isRefusal != (cause != "") || hasOtherCause {
 		t.Fatalf("answer is %T (refusal: %v), expected refusal cause %q", answer, refusal, cause)
 	}
 }

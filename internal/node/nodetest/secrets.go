@@ -50,8 +50,8 @@ func (r *RoundKeys) Clone() *RoundKeys {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	clone := new(RoundKeys)
-	for _, held := range r.keys {
-		clone.keys = append(clone.keys, roundKey{held.info, held.key, mask.NewAccumulator(held.key)})
+	for _, stored := range r.keys {
+		clone.keys = append(clone.keys, roundKey{stored.info, stored.key, mask.NewAccumulator(stored.key)})
 	}
 	return clone
 }
@@ -60,8 +60,8 @@ func (r *RoundKeys) Clone() *RoundKeys {
 func (r *RoundKeys) List() (infos []node.RoundKeyInfo, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, held := range r.keys {
-		infos = append(infos, held.info)
+	for _, stored := range r.keys {
+		infos = append(infos, stored.info)
 	}
 	slices.SortStableFunc(infos, func(a, b node.RoundKeyInfo) int { return cmp.Compare(a.Times.ID, b.Times.ID) })
 	return infos, nil
@@ -84,14 +84,14 @@ func (r *RoundKeys) Create(times protocol.Times) (node.RoundKeyInfo, error) {
 func (r *RoundKeys) Erase(times protocol.Times) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.keys = slices.DeleteFunc(r.keys, func(held roundKey) bool { return held.info.Times == times })
+	r.keys = slices.DeleteFunc(r.keys, func(stored roundKey) bool { return stored.info.Times == times })
 	return nil
 }
 
 func (r *RoundKeys) findAccumulator(times protocol.Times) (*mask.Accumulator, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if index := slices.IndexFunc(r.keys, func(held roundKey) bool { return held.info.Times == times }); index >= 0 {
+	if index := slices.IndexFunc(r.keys, func(stored roundKey) bool { return stored.info.Times == times }); index >= 0 {
 		return r.keys[index].accumulator, nil
 	}
 	return nil, node.ErrRoundKeyLost
