@@ -1,0 +1,80 @@
+# Faults and wide-area latency on separate machines
+
+**Problem.** A killed process keeps its page cache, and loopback has neither delay nor loss. Neither shows whether the fsyncs, the
+reconnections and the timeouts hold on a real network.
+
+Both runs used commit 6bbb0b1, once, on rented virtual machines (AMD EPYC, Linux, TCP BBR) in four sites. Round trips between sites
+were 100 to 200 ms, with 1% loss each way and an MTU of 1,500 bytes. The tally had a site without keepers or relays. Traffic passed
+through tunnels on the machines' own cores, and processors can differ by a factor of 2, so the times are approximate.
+
+## Faults
+
+The `kalcount` binary ran with the sources, readers and checker of `tests/promises`. The tally and each of 3 keepers had a machine,
+and 20 relays shared 4 others. A power loss ended every process of a machine without closing its connections, and dropped its unsynced
+writes to state and round keys. The processes started again 2 to 4 s later.
+
+Five independent networks shared these machines, so that one fault met five different protocol steps. Four had rounds of 20 s and grace
+periods of 5, 6, 7 and 8 s, and one had rounds of 23 s. `publish_timeout` was 90 s, and the checker's settle time 8 s. The collectors'
+disks were limited to 100 operations per second, which stretched the time from proposal to result to about 6 s.
+
+| Injected | Count |
+|---|---|
+| Power loss of one keeper | 13 |
+| Power loss of all keepers, once together with the tally | 5 |
+| Power loss of the tally, once inside a partition of 26 s, so that it vanished silently | 7 |
+| Power loss of a machine with 5 relays and their sources | 5 |
+| Partition of a keeper, of a site, of the tally, and of the tally in each direction alone | 5 |
+| Tally destroyed during the vote, and replaced 34 s later with an empty disk and the same key | 1 |
+| Full disk on a keeper for 15 s | 1 |
+| Clock of the tally 3 s back, clock of a relay machine 3 s forward, and each step undone | 4 |
+
+Eight of the power losses had random times and targets. By the logs, a power loss of a collector met a round at these steps:
+
+| Step | Tally | A keeper |
+|---|---|---|
+| First second after the round's end | 5 | 27 |
+| From the proposal to the last vote | 7 | 16 |
+| From the last vote to the result | 5 | 33 |
+
+| Rounds | Published | Required to be published | Of these, published | Totals flagged by the checker | Wrong totals |
+|---|---|---|---|---|---|
+| 243 | 238 | 224 | 224 | 5 | 0 |
+
+- The 5 rounds without a result never had a descriptor: the tally was away from the time for it until the round's start.
+- The replaced tally fetched all earlier results and served the same bytes. In the network whose log was read, that took under 4 s, and
+  the two rounds that ended while it was away were published with all 20 relays within 11 s of its start.
+- The keeper with the full disk exited with status 1 and the cause in its log, again after each restart. Once there was space, it voted
+  and the waiting round was published. No other process exited by itself.
+- The clock steps excluded no relay, although the checker was not told of them.
+
+### The five flagged totals
+
+The checker reported `exact` and `send-counted` once in each network, all for the relay whose clock had just stepped 3 s back. The cause
+is in the probe. `probe.SendBatches` chooses a bin from the wall clock in slots of 3 s, but waits on the monotonic clock, so it used one
+bin for two consecutive runs of `kalcount send`. The record shows both, with exit status 0. The checker assumes one run per bin and round.
+Two runs sum to 45,812,285,440, and the five published values differ from that by -20, -78, 22, 55 and -63, with sigma 51.2. Every other
+counter of those rounds passed. The check was not changed or repeated, so its verdict on this record remains a failure.
+
+### Not covered
+
+A clock step on a keeper; a relay that resumes from a checkpoint after a power loss, because its source failed with it; torn blocks; and
+faults in a burst of more than 100 reports.
+
+## 1,000 relay processes
+
+`examples/workloads/wide-area.toml` ran with `kalcount-testnet host` and `check`: the tally on 8 cores, 6 keepers on 2 cores each, and the
+relays on 9 machines with 4 cores each. The disks were not limited. All 3 rounds were published and exact, and excluded only the killed
+relays. Times are in seconds, as `docs/testnet.md` defines them.
+
+| Round | Included | Enrollment p50 | p99 | Maximum | Report p50 | p99 | Maximum | Finalize |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 970 | 3.11 | 3.19 | 3.71 | 1.35 | 1.86 | 2.46 | 1.85 |
+| 2 | 940 | 1.31 | 1.38 | 1.74 | 1.25 | 1.69 | 3.33 | 7.27 |
+| 3 | 910 | 6.18 | 6.28 | 6.66 | 1.15 | 2.74 | 6.82 | 5.25 |
+
+Peak memory was 113 MiB for the tally, 32 MiB for a keeper and 16 MiB for a relay.
+
+**Surprise.** Enrollment and finalization vary by a factor of 4 to 5 between rounds, while the median report does not. Both wait for the
+slowest of six connections from the tally to the keepers, which is also why the median enrollment is close to its p99. In round 2 one
+keeper voted 3.6 s after all others, and in round 3 another 1.8 s after. A TCP connection that recovers slowly from loss would explain
+it, but no packet trace was taken, and a loss-based congestion control was not measured.
