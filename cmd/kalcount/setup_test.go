@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 )
@@ -34,7 +35,7 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 	run("init keeper --dir b --address 127.0.0.1:7302", "")
 	run("network create --name test --output network.toml entries.toml b/entry.toml", "")
 	lines := run("init relay --dir relays/alice --network network.toml --operator alice --roles guard --count 20", "")
-	configtest.ExpectText(t, run("roster add --roster roster.csv", lines), "+ alice-20:", "20 added")
+	assert.ExpectText(t, run("roster add --roster roster.csv", lines), "+ alice-20:", "20 added")
 	configtest.WriteFile(t, "others.csv", configtest.FormatRoster(20))
 	run("roster add --roster roster.csv others.csv", "")
 	configtest.WriteFile(t, "measurement.toml", run("measurement", ""))
@@ -42,15 +43,15 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 		run(line+" --config a/config.toml", "")
 	}
 	run("restore --dir restored a.tar.gz", "")
-	configtest.ExpectText(t, run("roster compare roster.csv restored/roster.csv", ""), "0 added, 0 removed, 0 changed", "40 relays")
+	assert.ExpectText(t, run("roster compare roster.csv restored/roster.csv", ""), "0 added, 0 removed, 0 changed", "40 relays")
 
 	key, err := config.LoadKey("relays/alice-7/identity.key")
 	configtest.Check(t, err)
-	configtest.ExpectText(t, lines, "alice-7,"+key.Public().String()+",alice,guard\n")
+	assert.ExpectText(t, lines, "alice-7,"+key.Public().String()+",alice,guard\n")
 
 	output, err := runCommandLine(t, "status --config relays/alice-7/config.toml --format json", "")
-	configtest.ExpectText(t, output, `"kind":"not_running"`)
-	configtest.ExpectError(t, err, "needs attention")
+	assert.ExpectText(t, output, `"kind":"not_running"`)
+	assert.ExpectError(t, err, "needs attention")
 
 	configtest.Check(t, os.Mkdir("bob-2", 0o700))
 	for line, expected := range map[string]string{
@@ -69,7 +70,7 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 		"roster prune --roster roster.csv --output next.csv --url http://127.0.0.1:7380": "missing [network]",
 	} {
 		_, err := runCommandLine(t, line, "")
-		configtest.ExpectError(t, err, expected)
+		assert.ExpectError(t, err, expected)
 	}
 	if _, err := os.Stat("bob-1"); err == nil {
 		t.Error("a failed init left a directory")

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -17,7 +18,7 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 		t.Helper()
 		var output strings.Builder
 		configtest.Check(t, Approve(&output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), isDryRun))
-		configtest.ExpectText(t, output.String(), expected...)
+		assert.ExpectText(t, output.String(), expected...)
 	}
 	rosterText := strings.NewReplacer("operator-3,guard exit", "operator-4,guard", "relay-5,", "relay-55,").Replace(configtest.FormatRoster(13))
 	approve("roster.csv", rosterText, true, "+ relay-12:", "- relay-5:", `~ relay-3: roles "guard exit" -> "guard"`,
@@ -30,7 +31,7 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 	approve("new.TOML", measurementText, false, "~ privacy: epsilon 0.3 -> 0.4", `+ statistic lookups:`, "user_bound=7", "000001-measurement.toml")
 
 	smallPath := configtest.WriteFile(t, filepath.Join(t.TempDir(), "small.csv"), configtest.FormatRoster(2))
-	configtest.ExpectError(t, Approve(io.Discard, cfg, smallPath, false), "too small")
+	assert.ExpectError(t, Approve(io.Discard, cfg, smallPath, false), "too small")
 	settings, err := cfg.LoadSettings()
 	configtest.Check(t, err)
 	if len(settings.Rosters) != 2 || len(settings.Measurements) != 2 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/status"
@@ -27,7 +28,7 @@ func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string)
 	var output strings.Builder
 	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RemovedNames: []string{"keeper-b"}, RoundsAhead: MinRoundsAhead}
 	configtest.Check(t, ProposeSuccessor(&output, cfg, path, proposal, proposalTime))
-	configtest.ExpectText(t, output.String(), "starts at 2027-01-10T00:00:00Z", "- keeper keeper-b", "+ keeper keeper-c")
+	assert.ExpectText(t, output.String(), "starts at 2027-01-10T00:00:00Z", "- keeper keeper-b", "+ keeper keeper-c")
 	return path
 }
 
@@ -44,7 +45,7 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 
 	configtest.Check(t, endorse(keeperA))
 	partialPath := configtest.WriteFile(t, path+".partial", configtest.ReadFile(t, path))
-	configtest.ExpectError(t, endorse(tally), `["keeper-b"] have not endorsed`)
+	assert.ExpectError(t, endorse(tally), `["keeper-b"] have not endorsed`)
 	if configtest.ReadFile(t, tally.Network) != configtest.ReadFile(t, originalPath) {
 		t.Error("a refused endorsement changed the tally's network file")
 	}
@@ -56,19 +57,19 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	chain, err := config.LoadNetwork(tally.Network)
 	configtest.Check(t, err)
 	configtest.Check(t, chain[1].VerifyEndorsements(chain[0]))
-	configtest.ExpectError(t, install(tally, originalPath), "cannot be withdrawn")
-	configtest.ExpectError(t, install(tally, partialPath), "lacks endorsements")
-	configtest.ExpectError(t, InstallNetwork(t.Context(), io.Discard, keeperA, originalPath, proposalTime.AddDate(0, 0, 4)), "which has started")
+	assert.ExpectError(t, install(tally, originalPath), "cannot be withdrawn")
+	assert.ExpectError(t, install(tally, partialPath), "lacks endorsements")
+	assert.ExpectError(t, InstallNetwork(t.Context(), io.Discard, keeperA, originalPath, proposalTime.AddDate(0, 0, 4)), "which has started")
 
 	keeperC := configtest.NewNode(t, config.Keeper, 3)
-	configtest.ExpectError(t, endorse(keeperC), "has nothing to endorse")
-	configtest.ExpectError(t, install(keeperC, originalPath), "does not list the public key")
+	assert.ExpectError(t, endorse(keeperC), "has nothing to endorse")
+	assert.ExpectError(t, install(keeperC, originalPath), "does not list the public key")
 	configtest.Check(t, install(keeperC, path))
 
 	chain[1].Keepers[1].Address = "127.0.0.99:0"
 	var output strings.Builder
 	DescribeChain(&output, chain)
-	configtest.ExpectText(t, output.String(), `Not endorsed by ["tally" "keeper-a" "keeper-b"]`)
+	assert.ExpectText(t, output.String(), `Not endorsed by ["tally" "keeper-a" "keeper-b"]`)
 }
 
 func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
@@ -77,7 +78,7 @@ func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 	endorse := func() error {
 		return EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime.AddDate(0, 0, 3))
 	}
-	configtest.ExpectError(t, endorse(), "less than 2 rounds ahead")
+	assert.ExpectError(t, endorse(), "less than 2 rounds ahead")
 
 	configtest.Check(t, os.Mkdir(keeper.StateDirectory, 0o700))
 	listener, err := unixsocket.Listen(t.Context(), keeper.GetStatusSocket(), 0o600, -1)
@@ -90,7 +91,7 @@ func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 			}
 		}
 	}()
-	configtest.ExpectError(t, endorse(), "round 20270110T000000Z already belongs to its predecessor")
+	assert.ExpectError(t, endorse(), "round 20270110T000000Z already belongs to its predecessor")
 	configtest.Check(t, endorse())
 }
 
@@ -109,7 +110,7 @@ func TestProposeRefusesUnworkableSuccessors(t *testing.T) {
 		"are both the tally":   {Entries: []config.Entry{newTally, newTally}, RoundsAhead: 3},
 	} {
 		path := filepath.Join(t.TempDir(), "next.toml")
-		configtest.ExpectError(t, ProposeSuccessor(io.Discard, keeper, path, proposal, proposalTime), expected)
+		assert.ExpectError(t, ProposeSuccessor(io.Discard, keeper, path, proposal, proposalTime), expected)
 		if !isMissing(path) {
 			t.Errorf("refusal %q left a file", expected)
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
@@ -32,9 +33,9 @@ func TestAddRelaysSkipsRepeatsAndRefusesConflicts(t *testing.T) {
 	}
 
 	additions[3].Name = "relay-1"
-	configtest.ExpectError(t, WriteRoster(filepath.Join(t.TempDir(), "roster.csv"), AddRelays(before, additions)), "duplicate name")
+	assert.ExpectError(t, WriteRoster(filepath.Join(t.TempDir(), "roster.csv"), AddRelays(before, additions)), "duplicate name")
 	_, err = ParseRosterLines("lines", []byte("\n\nrelay-9,abc,alice,guard\n"))
-	configtest.ExpectError(t, err, "lines:3: public key")
+	assert.ExpectError(t, err, "lines:3: public key")
 }
 
 func TestRosterLinesFollowTheirHeader(t *testing.T) {
@@ -45,7 +46,7 @@ func TestRosterLinesFollowTheirHeader(t *testing.T) {
 		t.Errorf("relays are %v with error %v, expected %v", relays, err, expected)
 	}
 	_, err = ParseRosterLines("lines", []byte("\nname,public_key,operator,roles,weight\n"))
-	configtest.ExpectError(t, err, "lines:2: added relays get the median weight")
+	assert.ExpectError(t, err, "lines:2: added relays get the median weight")
 }
 
 // resultStub serves one round per element. Character I of an element is "+" if relay I is included; an empty
@@ -92,6 +93,6 @@ func TestPruneRemovesOnlyRelaysAbsentFromEveryLatestResult(t *testing.T) {
 	}
 	for roundCount, expected := range map[int]string{0: "at least 1", 4: "invalid signature", 5: "lists 4 published rounds"} {
 		_, err := PruneRoster(t.Context(), before, source, roundCount)
-		configtest.ExpectError(t, err, expected)
+		assert.ExpectError(t, err, expected)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 )
@@ -47,11 +48,11 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	configtest.Check(t, os.Symlink(roundKey, cfg.StateDirectory+"/results/20270107T000000Z"))
 
 	path, content := createArchive(t, cfg)
-	configtest.ExpectText(t, content, "published result")
+	assert.ExpectText(t, content, "published result")
 	if strings.Contains(content, secretText) {
 		t.Error("archive contains a secret")
 	}
-	configtest.ExpectError(t, Create(cfg, path), "file exists")
+	assert.ExpectError(t, Create(cfg, path), "file exists")
 
 	directory := filepath.Join(t.TempDir(), "restored")
 	restored, err := Restore(path, directory)
@@ -60,15 +61,15 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	if actual, err := restored.LoadSettings(); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("restored settings differ (error %v)", err)
 	}
-	configtest.ExpectText(t, configtest.ReadFile(t, restored.IdentityKey), configtest.ReadFile(t, cfg.IdentityKey))
-	configtest.ExpectText(t, configtest.ReadFile(t, restored.StateDirectory+"/results/"+roundName), "published result")
-	configtest.ExpectText(t, restored.RoundKeyDirectory, directory)
+	assert.ExpectText(t, configtest.ReadFile(t, restored.IdentityKey), configtest.ReadFile(t, cfg.IdentityKey))
+	assert.ExpectText(t, configtest.ReadFile(t, restored.StateDirectory+"/results/"+roundName), "published result")
+	assert.ExpectText(t, restored.RoundKeyDirectory, directory)
 	_, err = Restore(path, directory)
-	configtest.ExpectError(t, err, "file exists")
+	assert.ExpectError(t, err, "file exists")
 
 	configtest.Check(t, os.Remove(cfg.Roster))
 	configtest.Check(t, os.Symlink(roundKey, cfg.ApprovedDirectory+"/000099-roster.csv"))
-	configtest.ExpectError(t, Create(cfg, path+".2"), "000099-roster.csv")
+	assert.ExpectError(t, Create(cfg, path+".2"), "000099-roster.csv")
 }
 
 func TestRelayBackupHoldsNoState(t *testing.T) {
@@ -81,7 +82,7 @@ func TestRelayBackupHoldsNoState(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "restored")
 	restored, err := Restore(path, directory)
 	configtest.Check(t, err)
-	configtest.ExpectText(t, restored.EventSocket, directory)
+	assert.ExpectText(t, restored.EventSocket, directory)
 }
 
 func encodeArchive(t *testing.T, names ...string) string {
@@ -109,7 +110,7 @@ func TestRestoreRefusesBadArchivesAndLeavesNothing(t *testing.T) {
 	} {
 		directory := filepath.Join(t.TempDir(), "restored")
 		_, err := Restore(configtest.WriteFile(t, path, test.archive), directory)
-		configtest.ExpectError(t, err, test.expected)
+		assert.ExpectError(t, err, test.expected)
 		if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("directory remains after %q", test.expected)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -30,7 +31,7 @@ func TestConfigRoundTripsWithPathsRelativeToTheFile(t *testing.T) {
 	if *actual != expected {
 		t.Errorf("config is %+v, expected %+v", *actual, expected)
 	}
-	configtest.ExpectError(t, actual.RequireRole(config.Keeper), `role is "relay"`)
+	assert.ExpectError(t, actual.RequireRole(config.Keeper), `role is "relay"`)
 }
 
 func TestConfigReadsOrdinarySpellingsAlike(t *testing.T) {
@@ -63,7 +64,7 @@ func TestConfigRefusesBadAndUnsafeFiles(t *testing.T) {
 		keeperText + "state_directory = '.'":          "must be outside state_directory",
 	} {
 		_, err := config.Parse(directory+"/config.toml", []byte(text))
-		configtest.ExpectError(t, err, expected)
+		assert.ExpectError(t, err, expected)
 	}
 }
 
@@ -72,7 +73,7 @@ func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	key, err := config.GenerateKey(path)
 	configtest.Check(t, err)
 	_, err = config.GenerateKey(path)
-	configtest.ExpectError(t, err, "file exists")
+	assert.ExpectError(t, err, "file exists")
 	loaded, err := config.LoadKey(path)
 	configtest.Check(t, err)
 	info, err := os.Stat(path)
@@ -82,8 +83,8 @@ func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	}
 
 	_, err = config.LoadKey(configtest.WriteFile(t, path, key.Public().String()))
-	configtest.ExpectError(t, err, "is not an Ed25519 private key")
+	assert.ExpectError(t, err, "is not an Ed25519 private key")
 	configtest.Check(t, os.Chmod(path, 0o644))
 	_, err = config.LoadKey(path)
-	configtest.ExpectError(t, err, "chmod 600")
+	assert.ExpectError(t, err, "chmod 600")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/network"
@@ -65,7 +66,7 @@ func TestNetworkRefusesBadFiles(t *testing.T) {
 		{"keeper-a = ", "keeper-x = ", "not a collector of the preceding generation"},
 	} {
 		_, err := loadNetworkText(t, strings.Replace(text, test.before, test.after, 1))
-		configtest.ExpectError(t, err, test.expected)
+		assert.ExpectError(t, err, test.expected)
 	}
 }
 
@@ -73,8 +74,8 @@ func TestCheckHistoryProtectsGenerationsThatHaveStarted(t *testing.T) {
 	chain, _ := newChainWithSuccessor(t)
 	configtest.Check(t, config.CheckHistory(chain[:1], chain, successorStart))
 	configtest.Check(t, config.CheckHistory(chain, chain[:1], successorStart.Add(-time.Second)))
-	configtest.ExpectError(t, config.CheckHistory(chain, chain[:1], successorStart), "generation 2")
-	configtest.ExpectError(t, config.CheckHistory(chain, chain[1:], successorStart.Add(-time.Second)), "generation 1")
+	assert.ExpectError(t, config.CheckHistory(chain, chain[:1], successorStart), "generation 2")
+	assert.ExpectError(t, config.CheckHistory(chain, chain[1:], successorStart.Add(-time.Second)), "generation 1")
 }
 
 func TestCheckMembershipRequiresTheConfiguredRole(t *testing.T) {
@@ -82,5 +83,5 @@ func TestCheckMembershipRequiresTheConfiguredRole(t *testing.T) {
 	keeper := config.Config{Role: config.Keeper}
 	configtest.Check(t, keeper.CheckMembership(chain, configtest.NewKey(1).Public()))
 	configtest.Check(t, keeper.CheckMembership(chain, configtest.NewKey(3).Public()))
-	configtest.ExpectError(t, keeper.CheckMembership(chain, chain[0].Tally.PublicKey), "as a keeper")
+	assert.ExpectError(t, keeper.CheckMembership(chain, chain[0].Tally.PublicKey), "as a keeper")
 }

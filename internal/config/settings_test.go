@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 )
@@ -40,5 +41,5 @@ func TestSettingsRefuseAFileCopiedIntoTheApprovedDirectory(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	configtest.WriteFile(t, cfg.ApprovedDirectory+"/roster.csv", configtest.FormatRoster(13))
 	_, err := cfg.LoadSettings()
-	configtest.ExpectError(t, err, "run kalcount approve")
+	assert.ExpectError(t, err, "run kalcount approve")
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/node"
@@ -67,7 +68,7 @@ func TestEachRoleRunsOnceAndRestartsInOneProcess(t *testing.T) {
 			cfg := configtest.NewNode(t, role, keyNumber)
 			for range 2 {
 				stop := startNode(t, cfg, isolatedOptions)
-				configtest.ExpectError(t, Run(t.Context(), cfg, isolatedOptions), "in use by another kalcount process")
+				assert.ExpectError(t, Run(t.Context(), cfg, isolatedOptions), "in use by another kalcount process")
 				waitForReport(t, cfg, func(report *status.Report) bool { return report.PublicKey == configtest.NewKey(keyNumber).Public() })
 				stop()
 				for _, path := range []string{cfg.GetStatusSocket(), cfg.EventSocket} {
@@ -93,17 +94,17 @@ func TestRunningCollectorReloadsApprovalsAndReportsBadFiles(t *testing.T) {
 }
 
 func TestRunRefusesUnsafeSetUps(t *testing.T) {
-	configtest.ExpectError(t, Run(t.Context(), configtest.NewNode(t, config.Keeper, 0), isolatedOptions), "does not list the public key")
+	assert.ExpectError(t, Run(t.Context(), configtest.NewNode(t, config.Keeper, 0), isolatedOptions), "does not list the public key")
 
 	first, second := configtest.NewNode(t, config.Relay, 100), configtest.NewNode(t, config.Relay, 101)
 	stop := startNode(t, first, isolatedOptions)
 	second.EventSocket = first.EventSocket
-	configtest.ExpectError(t, Run(t.Context(), second, isolatedOptions), "event_socket: another process is listening")
+	assert.ExpectError(t, Run(t.Context(), second, isolatedOptions), "event_socket: another process is listening")
 	stop()
 	second.StateDirectory = first.StateDirectory
-	configtest.ExpectError(t, Run(t.Context(), second, isolatedOptions), "belongs to the public key")
+	assert.ExpectError(t, Run(t.Context(), second, isolatedOptions), "belongs to the public key")
 	first.EventSocketGroup = "no-such-group"
-	configtest.ExpectError(t, Run(t.Context(), first, isolatedOptions), "event_socket_group")
+	assert.ExpectError(t, Run(t.Context(), first, isolatedOptions), "event_socket_group")
 }
 
 func TestRunStopsWhenItsListenerFails(t *testing.T) {
@@ -112,5 +113,5 @@ func TestRunStopsWhenItsListenerFails(t *testing.T) {
 		listener.Close()
 		return listener
 	}
-	configtest.ExpectError(t, Run(t.Context(), configtest.NewNode(t, config.Tally, 0), options), "listen: ")
+	assert.ExpectError(t, Run(t.Context(), configtest.NewNode(t, config.Tally, 0), options), "listen: ")
 }

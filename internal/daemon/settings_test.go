@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 )
@@ -22,7 +23,7 @@ func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
 		if problem := watcher.problem.Load(); (problem != nil) != (expectedProblem != "") {
 			t.Errorf("problem is %v, expected %q", problem, expectedProblem)
 		} else if problem != nil {
-			configtest.ExpectText(t, problem.Description, expectedProblem)
+			assert.ExpectText(t, problem.Description, expectedProblem)
 		}
 	}
 

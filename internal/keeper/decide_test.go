@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -60,7 +61,7 @@ func TestKeeperReleasesOneSetOnly(t *testing.T) {
 					if response.Outline.Proposal != first.Digest() || response.Release == nil || !bytes.Equal(response.Release.MaskSum, expected) {
 						t.Fatalf("answer has proposal %s, expected %s with its release", response.Outline.Proposal, first.Digest())
 					}
-					nodetest.RequireNoError(t, f.round.VerifyRelease(f.index, first.Digest(), response.Release))
+					assert.RequireNoError(t, f.round.VerifyRelease(f.index, first.Digest(), response.Release))
 				}
 				if count := f.countRoundKeys(); count != 0 {
 					t.Errorf("keeper holds %d round keys after its vote", count)

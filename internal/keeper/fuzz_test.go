@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -54,7 +55,7 @@ func FuzzHandle(f *testing.F) {
 		}[selector%requestCount])
 		if _, isDraft := request.(*protocol.DescribeRequest); isDraft && isSignedAgain {
 			var descriptor protocol.Descriptor
-			nodetest.RequireNoError(t, codec.Decode(honest.round.Signed.Body, &descriptor))
+			assert.RequireNoError(t, codec.Decode(honest.round.Signed.Body, &descriptor))
 			nodetest.Mutate(&descriptor, program)
 			request = honest.buildDescribeRequest(descriptor)
 		} else if nodetest.Mutate(request, program); isSignedAgain {
@@ -68,7 +69,7 @@ func FuzzHandle(f *testing.F) {
 					t.Fatal("keeper released a second sum, or released after its abort")
 				}
 				released = response.Release.MaskSum
-				nodetest.RequireNoError(t, honest.round.CheckInclusions(honest.Roster, honest.keeper.Ledger().Get(roundID).Proposal.Inclusions))
+				assert.RequireNoError(t, honest.round.CheckInclusions(honest.Roster, honest.keeper.Ledger().Get(roundID).Proposal.Inclusions))
 			}
 			honest.keeper.Step()
 			honest.keeper.GetHealth()

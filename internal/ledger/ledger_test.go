@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
@@ -127,8 +128,8 @@ func TestMergeRules(t *testing.T) {
 	} {
 		store := nodetest.NewStore()
 		merged := openCollector(peers, store)
-		nodetest.RequireNoError(t, merged.mergeAll(evidence, "descriptor"))
-		nodetest.RequireError(t, merged.mergeAll(evidence, test.names...), test.cause)
+		assert.RequireNoError(t, merged.mergeAll(evidence, "descriptor"))
+		assert.RequireError(t, merged.mergeAll(evidence, test.names...), test.cause)
 		replica := openCollector(peers, nodetest.NewStore())
 		replica.pullFrom(t, merged, "keeper-0")
 		for name, c := range map[string]*collector{"merged": merged, "reopened": openCollector(peers, store), "replica": replica} {
@@ -164,7 +165,7 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 			t.Fatalf("ReadResult returned %d bytes and %v, expected %v", len(data), err, expected)
 		}
 	}
-	nodetest.RequireNoError(t, source.mergeAll(evidence, "result"))
+	assert.RequireNoError(t, source.mergeAll(evidence, "result"))
 	empty.pullFrom(t, source, "keeper-0")
 	if empty.IsCaughtUp(roundID) {
 		t.Fatal("the ledger has caught up from one keeper of three")
@@ -175,11 +176,11 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 		t.Fatal("the ledger has not caught up from two keepers of three")
 	}
 	requireResult(ledger.ErrNotPublished)
-	nodetest.RequireNoError(t, source.mergeAll(evidence, "receipts"))
+	assert.RequireNoError(t, source.mergeAll(evidence, "receipts"))
 	empty.pullFrom(t, source, "keeper-2")
 	requireResult(nil)
 
-	nodetest.RequireNoError(t, store.Remove("results/"+roundID.String()))
+	assert.RequireNoError(t, store.Remove("results/"+roundID.String()))
 	requireResult(ledger.ErrCatchingUp)
 	empty.pullFrom(t, source, "keeper-0", "keeper-2")
 	requireResult(nil)
@@ -206,7 +207,7 @@ func FuzzMerge(f *testing.F) {
 			return
 		}
 		outline, held := c.Answer(protocol.Outline{Times: protocol.Times{ID: roundID}})
-		nodetest.RequireNoError(t, openCollector(peers, nodetest.NewStore()).Merge(&held))
+		assert.RequireNoError(t, openCollector(peers, nodetest.NewStore()).Merge(&held))
 		if _, reopened := openCollector(peers, store).Answer(protocol.Outline{Times: outline.Times}); codec.HashValue(reopened) != codec.HashValue(held) {
 			t.Fatalf("the reopened ledger differs from %+v", outline)
 		}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -16,14 +16,14 @@ var shape = vector.Shape{CounterCount: 5, SketchWordCount: 3}
 
 func newRoundKey(t *testing.T, secret byte) mask.RoundKey {
 	key, err := mask.NewRoundKey([32]byte{secret})
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return key
 }
 
 func TestDecapsulateConfirmsContext(t *testing.T) {
 	key := newRoundKey(t, 1)
 	encapsulation, expected, err := mask.Encapsulate(key.Public(), mask.Context{}, 0)
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	flipByte := func(index int) []byte {
 		changed := bytes.Clone(encapsulation)
 		changed[index] ^= 1
@@ -66,7 +66,7 @@ func TestCreateLayerClearsOutputOnError(t *testing.T) {
 	output := vector.New(shape)
 	request := &mask.LayerRequest{RoundKeys: [][]byte{newRoundKey(t, 1).Public(), bytes.Repeat([]byte{0xff}, mask.PublicKeySize)}, Shape: shape}
 	_, err := mask.CreateLayer(request, [32]byte{}, output)
-	nodetest.RequireError(t, err, "keeper 1")
+	assert.RequireError(t, err, "keeper 1")
 	if !bytes.Equal(output.Bytes(), vector.New(shape).Bytes()) {
 		t.Error("output holds a partial mask")
 	}
@@ -82,7 +82,7 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 		for layerIndex := range 1 + index%2 {
 			context, layer := mask.Context{Preceding: codec.Digest{byte(layerIndex)}}, vector.New(shape)
 			encapsulation, err := mask.CreateLayer(&mask.LayerRequest{Context: context, RoundKeys: [][]byte{key.Public()}, Shape: shape}, [32]byte{}, layer)
-			nodetest.RequireNoError(t, err)
+			assert.RequireNoError(t, err)
 			masks[index].Add(layer)
 			parts[index].Contexts, parts[index].Encapsulations = append(parts[index].Contexts, context), append(parts[index].Encapsulations, encapsulation...)
 		}

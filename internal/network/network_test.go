@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
@@ -31,8 +31,8 @@ func TestSuccessorChecks(t *testing.T) {
 			successor := builder.Chain[1]
 			test.change(successor)
 			_, err := builder.Chain[:1].Append(successor)
-			nodetest.RequireError(t, err, test.appendCause)
-			nodetest.RequireError(t, successor.VerifyEndorsements(builder.Chain[0]), test.endorsementCause)
+			assert.RequireError(t, err, test.appendCause)
+			assert.RequireError(t, successor.VerifyEndorsements(builder.Chain[0]), test.endorsementCause)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -42,15 +43,6 @@ func renderTable(t *testing.T, p *Plan) string {
 	return strings.Join(strings.Fields(table.String()), " ")
 }
 
-func requireText(t *testing.T, table string, expectedTexts ...string) {
-	t.Helper()
-	for _, expected := range expectedTexts {
-		if !strings.Contains(table, expected) {
-			t.Errorf("table lacks %q: %s", expected, table)
-		}
-	}
-}
-
 func TestTwentyUnitStatisticsNeedSigma94(t *testing.T) {
 	m := measurement.Default()
 	m.Statistics, m.Distincts = nil, nil
@@ -62,7 +54,7 @@ func TestTwentyUnitStatisticsNeedSigma94(t *testing.T) {
 	if s := p.Statistics[0]; math.Abs(s.SigmaRequired-93.55) > 0.01 || s.SigmaExpected != math.Sqrt(4*6500) || s.RelativeError != nil {
 		t.Errorf("statistic is %+v, expected sigma 93.55 required and 161.2 at the floor", s)
 	}
-	requireText(t, table, "s0 1 93.6 161 -", "1.72 (floor)", "Set expected_total")
+	assert.ExpectText(t, table, "s0 1 93.6 161 -", "1.72 (floor)", "Set expected_total")
 }
 
 func TestDefaultMeasurementPlan(t *testing.T) {
@@ -76,7 +68,7 @@ func TestDefaultMeasurementPlan(t *testing.T) {
 	if relativeError := *p.Distincts[0].RelativeError; relativeError < 0.017 || relativeError > 0.019 {
 		t.Errorf("relative error of the distinct count is %g, expected 0.018", relativeError)
 	}
-	requireText(t, table, "relays 6500 1625 5525 975", "exit relays 6500 1625 3900 2600", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
+	assert.ExpectText(t, table, "relays 6500 1625 5525 975", "exit relays 6500 1625 3900 2600", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
 }
 
 func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
@@ -116,7 +108,7 @@ func TestSmallSketchIsReportedAsSaturated(t *testing.T) {
 	m := measurement.Default()
 	m.Distincts[0].Bits = 256
 	_, table := computePlan(t, m, 6500)
-	requireText(t, table, "saturated no estimate")
+	assert.ExpectText(t, table, "saturated no estimate")
 }
 
 func TestComparisonMatchesByName(t *testing.T) {
@@ -130,7 +122,7 @@ func TestComparisonMatchesByName(t *testing.T) {
 	if first, last := rows[0], rows[len(rows)-1]; first.OtherSigma != nil || last.Sigma != nil || *last.OtherSigma != *first.Sigma {
 		t.Errorf("rows are %+v and %+v, expected a removed and an added statistic of equal sigma", first, last)
 	}
-	requireText(t, renderTable(t, p), formatNumber(rows[1].OtherSigma)+" 2 sigma of", "sigma of renamed -", "epsilon of 1 round 0.8 0.8 1")
+	assert.ExpectText(t, renderTable(t, p), formatNumber(rows[1].OtherSigma)+" 2 sigma of", "sigma of renamed -", "epsilon of 1 round 0.8 0.8 1")
 }
 
 func BenchmarkCompute100000Relays(b *testing.B) {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/noise"
@@ -79,14 +80,14 @@ func TestCalibrateRefusesBadParametersByName(t *testing.T) {
 			m := measurement.Default()
 			*getField(m) = value
 			_, err := Calibrate(m, r)
-			requireError(t, err, name)
+			assert.ExpectError(t, err, name)
 		}
 	}
 	for userBound, expectedText := range map[uint64]string{0: "user_bound 0", 1 << 48: `"s1": noise of standard deviation`} {
 		m := newUnitMeasurement(200)
 		m.Statistics[1].UserBound = userBound
 		_, err := Calibrate(m, r)
-		requireError(t, err, expectedText)
+		assert.ExpectError(t, err, expectedText)
 	}
 }
 
@@ -117,7 +118,7 @@ func TestChecksRefuseAlteredParameters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := mustCalibrate(t, m, r)
 			test.alter(&p)
-			requireError(t, p.Check(m, r), test.expectedText)
+			assert.ExpectError(t, p.Check(m, r), test.expectedText)
 			if err := p.Validate(m); (err == nil) != test.passesRelay {
 				t.Errorf("Validate returned %v, expected success = %t", err, test.passesRelay)
 			}

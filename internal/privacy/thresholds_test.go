@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -36,13 +36,6 @@ func excludeRange(relayCount, startIndex, endIndex int) []bool {
 	return included
 }
 
-func requireError(t *testing.T, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Errorf("error is %v, expected one that contains %q", err, expectedText)
-	}
-}
-
 func TestCheckIncludedAtEachBoundary(t *testing.T) {
 	for name, test := range map[string]struct {
 		roster                     *roster.Roster
@@ -60,13 +53,13 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 				t.Error(err)
 			}
 			err := CheckIncluded(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex+1))
-			requireError(t, err, test.expectedText)
+			assert.ExpectError(t, err, test.expectedText)
 			if !errors.Is(err, ErrTooFewIncluded) {
 				t.Errorf("error is %v, expected ErrTooFewIncluded", err)
 			}
 		})
 	}
-	requireError(t, CheckIncluded(measurement.Default(), newRoster(10, 10), make([]bool, 9)), "9 entries")
+	assert.ExpectError(t, CheckIncluded(measurement.Default(), newRoster(10, 10), make([]bool, 9)), "9 entries")
 }
 
 func TestFractionsAreExact(t *testing.T) {
@@ -84,7 +77,7 @@ func TestOnlyNamedRolesHaveThresholds(t *testing.T) {
 		t.Error(err)
 	}
 	m.Distincts = []measurement.Distinct{{Role: roster.Exit}}
-	requireError(t, CheckIncluded(m, r, excludeRange(10, 0, 0)), "0 exit relays")
+	assert.ExpectError(t, CheckIncluded(m, r, excludeRange(10, 0, 0)), "0 exit relays")
 }
 
 func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
@@ -96,7 +89,7 @@ func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
 		"more than the 85 that may collude": mergeOperators(newRoster(100, 100), 0, 85),
 	} {
 		_, err := Calibrate(measurement.Default(), r)
-		requireError(t, err, expectedText)
+		assert.ExpectError(t, err, expectedText)
 		if !errors.Is(err, ErrRosterTooSmall) {
 			t.Errorf("error is %v, expected ErrRosterTooSmall", err)
 		}

@@ -3,8 +3,8 @@ package protocol_test
 import (
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
@@ -12,7 +12,7 @@ import (
 func TestVoteIsBoundToItsContext(t *testing.T) {
 	builder := protocoltest.NewBuilder("test", 2, 0)
 	key, scope, subject := builder.Keys[builder.Chain[0].Keepers[0].PublicKey], protocol.NewScope(builder.Chain, 60), codec.Digest{1}
-	nodetest.RequireNoError(t, scope.VerifyVote(0, subject, scope.SignVote(key, subject)))
+	assert.RequireNoError(t, scope.VerifyVote(0, subject, scope.SignVote(key, subject)))
 	for name, signature := range map[string]protocol.Signature{
 		"purpose": scope.SignReceipt(key, subject),
 		"subject": scope.SignVote(key, codec.Digest{2}),
@@ -23,8 +23,8 @@ func TestVoteIsBoundToItsContext(t *testing.T) {
 			t.Errorf("a signature for another %s verifies", name)
 		}
 	}
-	nodetest.RequireError(t, scope.VerifyVote(1, subject, scope.SignVote(key, subject)), "keeper-1")
-	nodetest.RequireError(t, scope.VerifyVote(2, subject, nil), "has 2 keepers")
+	assert.RequireError(t, scope.VerifyVote(1, subject, scope.SignVote(key, subject)), "keeper-1")
+	assert.RequireError(t, scope.VerifyVote(2, subject, nil), "has 2 keepers")
 }
 
 func TestLineageDetectsOutdatedCheckpoint(t *testing.T) {

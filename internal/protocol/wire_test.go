@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -16,7 +17,7 @@ func TestDecodeMessageRejectsMalformedInput(t *testing.T) {
 		string(valid): "", "": "no known kind", "\xff\xa0": "no known kind", string(valid[:len(valid)-1]): "decode", string(valid) + "\x00": "decode",
 	} {
 		_, err := protocol.DecodeMessage([]byte(data))
-		nodetest.RequireError(t, err, cause)
+		assert.RequireError(t, err, cause)
 	}
 }
 

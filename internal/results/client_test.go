@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -32,13 +33,6 @@ func newClient(t testing.TB, url string, collector *webtest.Collector) *results.
 	}
 	t.Cleanup(client.Close)
 	return client
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected %q", err, expected)
-	}
 }
 
 func writeSeries(t *testing.T, client *results.Client, dayCount protocol.RoundID, options results.SeriesOptions) (string, error) {
@@ -126,7 +120,7 @@ func TestSeriesKeepsOrderAndStopsAtInvalidRound(t *testing.T) {
 	collector.Store(publications[invalidIndex].Round.ID, publications[0].Encoded, publications[0].Summary)
 	for _, options.VerifyFully = range []bool{false, true} {
 		output, err = writeSeries(t, newClient(t, collector.StartServer(t), collector), roundCount, options)
-		requireError(t, err, "returned round 20250106T000000Z, expected round 20250210T000000Z")
+		assert.ExpectError(t, err, "returned round 20250106T000000Z, expected round 20250210T000000Z")
 		if rowCount := requireOrderedRows(output); rowCount > invalidIndex {
 			t.Errorf("series has %d rows after an error in row %d", rowCount, invalidIndex)
 		}
@@ -144,7 +138,7 @@ func TestSeriesReportsAbsentStatistics(t *testing.T) {
 		t.Errorf("series is %s: %v", output, err)
 	}
 	_, err = writeSeries(t, client, 2, results.SeriesOptions{Format: results.FormatCSV, Statistics: []string{"misspelled"}})
-	requireError(t, err, `has the statistic "misspelled"`)
+	assert.ExpectError(t, err, `has the statistic "misspelled"`)
 	if output, err := writeSeries(t, client, 0, results.SeriesOptions{Format: results.FormatJSON}); err != nil || strings.Join(strings.Fields(output), "") != "[]" {
 		t.Errorf("empty series is %q: %v", output, err)
 	}
@@ -155,9 +149,9 @@ func TestClientRejectsOtherNetwork(t *testing.T) {
 	impostor.Publish(t, firstRound, protocoltest.Outcome{})
 	client := newClient(t, impostor.StartServer(t), collector)
 	_, err := client.FetchLatestResult(t.Context())
-	requireError(t, err, "result of round 20250106T000000Z is invalid")
+	assert.ExpectError(t, err, "result of round 20250106T000000Z is invalid")
 	_, err = client.FetchSummary(t.Context(), firstRound)
-	requireError(t, err, "summary of round 20250106T000000Z is invalid")
+	assert.ExpectError(t, err, "summary of round 20250106T000000Z is invalid")
 	if _, err := client.FetchResult(t.Context(), firstRound+webtest.Day); !errors.Is(err, results.ErrNotPublished) {
 		t.Errorf("error is %v, expected ErrNotPublished", err)
 	}
@@ -193,7 +187,7 @@ func TestClientHandlesBadResponses(t *testing.T) {
 	} {
 		server := httptest.NewServer(handler)
 		_, err := newClient(t, server.URL, webtest.NewCollector(2, 0)).FetchLatestResult(t.Context())
-		requireError(t, err, expected)
+		assert.ExpectError(t, err, expected)
 		server.Close()
 	}
 }

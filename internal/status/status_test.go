@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/node"
@@ -46,7 +47,7 @@ func TestFetchDistinguishesStoppedSilentAndRunningNodes(t *testing.T) {
 		return report, text.String()
 	}
 	_, text := fetchText()
-	configtest.ExpectText(t, text, "The tally is not running", "kalcount tally --config "+cfg.Path)
+	assert.ExpectText(t, text, "The tally is not running", "kalcount tally --config "+cfg.Path)
 
 	configtest.Check(t, os.Mkdir(cfg.StateDirectory, 0o700))
 	listener, err := unixsocket.Listen(t.Context(), cfg.GetStatusSocket(), 0o600, -1)
@@ -61,13 +62,13 @@ func TestFetchDistinguishesStoppedSilentAndRunningNodes(t *testing.T) {
 		}
 	}()
 	_, text = fetchText()
-	configtest.ExpectText(t, text, "The tally does not respond")
+	assert.ExpectText(t, text, "The tally does not respond")
 
 	report, text := fetchText()
 	if !reflect.DeepEqual(report, newTallyReport()) {
 		t.Errorf("report is %+v, expected %+v", report, newTallyReport())
 	}
-	configtest.ExpectText(t, text, "The tally is counting.\n", "Action: correct it", "keeper-a lost its key", "12 listed, 11 required, 10 enrolled, 0 reported")
+	assert.ExpectText(t, text, "The tally is counting.\n", "Action: correct it", "keeper-a lost its key", "12 listed, 11 required, 10 enrolled, 0 reported")
 }
 
 func TestHealthzGivesProblemKindsOnly(t *testing.T) {
@@ -81,7 +82,7 @@ func TestHealthzGivesProblemKindsOnly(t *testing.T) {
 
 func TestMetricsHaveTheSeriesThatAlertRulesUse(t *testing.T) {
 	metrics := requestPath(newTallyReport(), "/metrics").Body.String()
-	configtest.ExpectText(t, metrics,
+	assert.ExpectText(t, metrics,
 		`kalcount_problems{kind="settings_invalid"} 1`, `kalcount_problems{kind="no_descriptor"} 0`,
 		`kalcount_open_round_relays{round="20270106T000000Z",set="enrolled",state="counting"} 10`,
 		`kalcount_open_round_relays{round="20270106T000000Z",set="required",state="counting"} 11`,

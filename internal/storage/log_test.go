@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
@@ -23,7 +24,7 @@ func openLog(t testing.TB, store *Store) (log node.Log, records []string) {
 	log, err := store.OpenLog(logName, func(position int64, record []byte) {
 		positions, records = append(positions, position), append(records, string(record))
 	})
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { log.Close() })
 	for index, position := range positions {
 		if record, err := log.Read(position, new([]byte)); err != nil || string(record) != records[index] {
@@ -54,7 +55,7 @@ func TestConcurrentAppendsAreReadable(t *testing.T) {
 		_, err := log.Read(position, new([]byte))
 		expectError(t, err, node.ErrCorrupt)
 	}
-	checkError(t, log.Close())
+	assert.RequireNoError(t, log.Close())
 	_, err := log.Append(nil)
 	expectError(t, err, fs.ErrClosed)
 	_, err = log.Read(0, new([]byte))
@@ -71,10 +72,10 @@ func TestDamagedRecordTruncatesLog(t *testing.T) {
 		flipped := slices.Clone(second)
 		flipped[offset] ^= 0x80
 		for _, tail := range [][]byte{second[:offset], AppendRecord(flipped, []byte("stale"))} {
-			checkError(t, os.WriteFile(filepath.Join(store.path, logName), slices.Concat(first, tail), 0o600))
+			assert.RequireNoError(t, os.WriteFile(filepath.Join(store.path, logName), slices.Concat(first, tail), 0o600))
 			log, _ := openLog(t, store)
 			_, err := log.Append([][]byte{[]byte("c")})
-			checkError(t, err)
+			assert.RequireNoError(t, err)
 			if _, records := openLog(t, store); !slices.Equal(records, []string{"a", "c"}) {
 				t.Errorf("after damage at offset %d the log holds %q", offset, records)
 			}
@@ -106,14 +107,14 @@ func FuzzOpenLog(f *testing.F) {
 	store := openStore(f, f.TempDir())
 	path := filepath.Join(store.path, logName)
 	f.Fuzz(func(t *testing.T, content []byte) {
-		checkError(t, os.WriteFile(path, content, 0o600))
+		assert.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		var prefix []byte
 		log, err := store.OpenLog(logName, func(_ int64, record []byte) { prefix = AppendRecord(prefix, record) })
 		if errors.Is(err, ErrUnknownVersion) {
 			return
 		}
-		checkError(t, err)
-		checkError(t, log.Close())
+		assert.RequireNoError(t, err)
+		assert.RequireNoError(t, log.Close())
 		if remaining, _ := os.ReadFile(path); !bytes.HasPrefix(content, prefix) || !bytes.Equal(remaining, prefix) {
 			t.Errorf("the records encode to %x and the file holds %x", prefix, remaining)
 		}

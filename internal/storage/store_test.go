@@ -13,15 +13,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 )
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func expectError(t testing.TB, err, expected error) {
 	t.Helper()
@@ -32,8 +26,8 @@ func expectError(t testing.TB, err, expected error) {
 
 func openStore(t testing.TB, directory string) *Store {
 	store, err := Open(directory)
-	checkError(t, err)
-	t.Cleanup(func() { checkError(t, store.Close()) })
+	assert.RequireNoError(t, err)
+	t.Cleanup(func() { assert.RequireNoError(t, store.Close()) })
 	return store
 }
 
@@ -52,10 +46,10 @@ func TestFilesSurviveReopening(t *testing.T) {
 		group.Go(func() { expectError(t, errors.Join(store.Write(name, nil), store.Write(name, []byte(name))), nil) })
 	}
 	group.Wait()
-	checkError(t, errors.Join(store.Remove("rounds/b"), store.Remove("rounds/b"), store.Remove("missing/file"), store.Close()))
+	assert.RequireNoError(t, errors.Join(store.Remove("rounds/b"), store.Remove("rounds/b"), store.Remove("missing/file"), store.Close()))
 	expectError(t, store.Write("top", nil), fs.ErrClosed)
 	temporaryPath := filepath.Join(directory, "rounds", temporaryPrefix+"1")
-	checkError(t, os.WriteFile(temporaryPath, nil, 0o600))
+	assert.RequireNoError(t, os.WriteFile(temporaryPath, nil, 0o600))
 
 	store = openStore(t, directory)
 	if names, err := store.List("rounds"); err != nil || !slices.Equal(names, []string{"a", "c"}) {
@@ -94,7 +88,7 @@ func TestInvalidNamesAreRefused(t *testing.T) {
 
 func TestFailedWriteLeavesNoTemporaryFile(t *testing.T) {
 	store := openStore(t, t.TempDir())
-	checkError(t, store.Write("rounds/a", nil))
+	assert.RequireNoError(t, store.Write("rounds/a", nil))
 	if store.Write("rounds", nil) == nil {
 		t.Error("a file replaced a directory")
 	}
@@ -118,7 +112,7 @@ func TestEveryBitFlipAndTruncationIsCorruption(t *testing.T) {
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	path := filepath.Join(store.path, "file")
-	checkError(t, os.WriteFile(path, createFutureRecord(), 0o600))
+	assert.RequireNoError(t, os.WriteFile(path, createFutureRecord(), 0o600))
 	_, readErr := store.Read("file")
 	_, logErr := store.OpenLog("file", nil)
 	for _, err := range []error{readErr, logErr} {
@@ -140,7 +134,7 @@ func BenchmarkAppend(b *testing.B) {
 				log, _ := openLog(b, openStore(b, b.TempDir()))
 				for batch := range slices.Chunk(records, batchSize) {
 					_, err := log.Append(batch)
-					checkError(b, err)
+					assert.RequireNoError(b, err)
 				}
 			}
 		})

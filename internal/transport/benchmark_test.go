@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -58,7 +59,7 @@ func runRelays(address, countText string) {
 
 func readUsage(b *testing.B) (cpuTime time.Duration, peakResidentKiB int64) {
 	var usage syscall.Rusage
-	checkError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	assert.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), int64(usage.Maxrss) //nolint:unconvert // It is int32 on some platforms.
 }
 
@@ -79,16 +80,16 @@ func BenchmarkReportBurst(b *testing.B) {
 	command := exec.Command(os.Args[0], relaysArgument, peer.Address, strconv.Itoa(*benchmarkRelayCount))
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
-	checkError(b, err)
+	assert.RequireNoError(b, err)
 	output, err := command.StdoutPipe()
-	checkError(b, err)
-	checkError(b, command.Start())
-	defer func() { input.Close(); checkError(b, command.Wait()) }()
+	assert.RequireNoError(b, err)
+	assert.RequireNoError(b, command.Start())
+	defer func() { input.Close(); assert.RequireNoError(b, command.Wait()) }()
 	runPhase := func() {
 		_, err := fmt.Fprintln(input)
-		checkError(b, err)
+		assert.RequireNoError(b, err)
 		_, err = output.Read(make([]byte, 1))
-		checkError(b, err)
+		assert.RequireNoError(b, err)
 	}
 
 	relayCount := float64(*benchmarkRelayCount)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -40,7 +41,7 @@ func TestConcurrentCallsShareOneConnection(t *testing.T) {
 		}
 		for size, call := range calls {
 			result := <-call
-			checkError(t, result.err)
+			assert.RequireNoError(t, result.err)
 			if !bytes.Equal(result.response.(*protocol.Report).Vector, createReport(size).Vector) {
 				t.Errorf("the echo of %d bytes differs", size)
 			}
@@ -48,7 +49,7 @@ func TestConcurrentCallsShareOneConnection(t *testing.T) {
 		if dialCount.Load() != 1 {
 			t.Errorf("%d dials, expected 1", dialCount.Load())
 		}
-		checkError(t, client.Close())
+		assert.RequireNoError(t, client.Close())
 		for _, call := range []<-chan outcome{held, beginCall(client, peer, createReport(1), testTimeout)} {
 			if err := (<-call).err; !errors.Is(err, net.ErrClosed) {
 				t.Errorf("call of a closed client returned %v", err)
@@ -61,7 +62,7 @@ func TestCollectorSendsMessageLargerThanPooledBuffers(t *testing.T) {
 	_, peer := startServer(t, echoUnlessStatus)
 	report := createReport(5 << maxPooledClass)
 	result := <-beginCall(startClient(t, collectorIndex, nil), peer, report, testTimeout)
-	checkError(t, result.err)
+	assert.RequireNoError(t, result.err)
 	if !bytes.Equal(result.response.(*protocol.Report).Vector, report.Vector) {
 		t.Error("the echo differs")
 	}
@@ -72,13 +73,13 @@ func TestTimeoutFailsOtherCallsAndNextCallRedials(t *testing.T) {
 	var dialCount atomic.Int32
 	client := startClient(t, firstRelayIndex, countDials(&dialCount))
 	held := beginCall(client, peer, &protocol.StatusRequest{}, time.Hour)
-	checkError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+	assert.RequireNoError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
 	for _, call := range []<-chan outcome{beginCall(client, peer, &protocol.StatusRequest{}, time.Millisecond), held} {
 		if err := (<-call).err; !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("error is %v, expected a timeout", err)
 		}
 	}
-	checkError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+	assert.RequireNoError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
 	if dialCount.Load() != 2 {
 		t.Errorf("%d dials, expected 2", dialCount.Load())
 	}
@@ -97,7 +98,7 @@ func TestHangingDialIsBoundedAndCanceled(t *testing.T) {
 	if deadline, found := ctx.Deadline(); !found || time.Until(deadline) > maxDialTimeout {
 		t.Errorf("the dial's deadline is %v", deadline)
 	}
-	checkError(t, client.Close())
+	assert.RequireNoError(t, client.Close())
 	<-ctx.Done()
 	if (<-call).err == nil {
 		t.Error("the call succeeded without a connection")
@@ -112,20 +113,20 @@ func TestClientRecoversAfterServerRestart(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, address.Load().(string))
 	})
 	held := beginCall(client, peer, &protocol.StatusRequest{}, time.Hour)
-	checkError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
-	checkError(t, server.Close())
+	assert.RequireNoError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+	assert.RequireNoError(t, server.Close())
 	if (<-held).err == nil {
 		t.Error("a held call succeeded after the server closed")
 	}
 	_, replacement := startServer(t, echoUnlessStatus)
 	address.Store(replacement.Address)
-	checkError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+	assert.RequireNoError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
 }
 
 func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 	var log bytes.Buffer
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	server := NewServer(createKey(serverIndex), handlerFunc(func(identity.PublicKey, protocol.Message, func(protocol.Message)) {
 		t.Error("the handler ran")
 	}), slog.New(slog.NewTextHandler(&log, nil)))
@@ -154,7 +155,7 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 		change(config)
 		connection, err := tls.Dial("tcp", peer.Address, config)
 		if err == nil {
-			checkError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+			assert.RequireNoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
 			_, err = connection.Read(make([]byte, 1))
 			connection.Close()
 		}
@@ -162,7 +163,7 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 			t.Errorf("%s: the connection stayed open", name)
 		}
 	}
-	checkError(t, server.Close())
+	assert.RequireNoError(t, server.Close())
 	if count := strings.Count(log.String(), "refused a connection"); count < 1 || count > 5 || !strings.Contains(log.String(), unlistedKey.String()) {
 		t.Errorf("11 refusals should give few entries, the first with the key:\n%s", &log)
 	}
@@ -176,12 +177,12 @@ func TestClientRejectsInvalidResponses(t *testing.T) {
 		"not pending":       append(encodeHeader(uint32(len(confirmation)), 2), confirmation...),
 	} {
 		listener, err := tls.Listen("tcp", "127.0.0.1:0", newTLSConfig(createCertificate(createKey(serverIndex)), acceptAnyPeer))
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		call := beginCall(startClient(t, firstRelayIndex, nil), createPeer(listener), &protocol.StatusRequest{}, testTimeout)
 		connection, err := listener.Accept()
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		_, err = connection.Write(frame)
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		if err := (<-call).err; err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("error is %v, expected %q", err, expectedError)
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -67,13 +68,6 @@ func echoUnlessStatus(_ identity.PublicKey, request protocol.Message, respond fu
 	}
 }
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startServer(t testing.TB, handler handlerFunc, changeLimits ...func(*limits)) (*Server, network.Collector) {
 	limits := computeLimits()
 	for _, change := range changeLimits {
@@ -81,7 +75,7 @@ func startServer(t testing.TB, handler handlerFunc, changeLimits ...func(*limits
 	}
 	server := newServerWithLimits(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), limits)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	return server, serveListener(t, server, listener)
 }
 
@@ -89,8 +83,8 @@ func serveListener(t testing.TB, server *Server, listener net.Listener) network.
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {
-		checkError(t, server.Close())
-		checkError(t, <-served)
+		assert.RequireNoError(t, server.Close())
+		assert.RequireNoError(t, <-served)
 	})
 	return createPeer(listener)
 }
@@ -131,12 +125,12 @@ func createReport(vectorSize int) *protocol.Report {
 // dialStream returns an authenticated connection on which a test writes whatever bytes it likes.
 func dialStream(t testing.TB, keyIndex int, peer network.Collector) *stream {
 	socket, err := net.Dial("tcp", peer.Address)
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	stream := &stream{records: recordConn{Conn: socket}}
 	stream.tls = tls.Client(&stream.records, newTLSConfig(createCertificate(createKey(keyIndex)), acceptAnyPeer))
-	checkError(t, stream.handshake(testTimeout))
-	checkError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
+	assert.RequireNoError(t, stream.handshake(testTimeout))
+	assert.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
 	return stream
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -20,11 +21,11 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 		return socket, err
 	})
 	beginCall(client, peer, &protocol.StatusRequest{}, 48*time.Hour)
-	checkError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+	assert.RequireNoError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
 	raw, err := (<-sockets).(*net.TCPConn).SyscallConn()
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	checkPeriod := func(expectedSeconds int) {
-		checkError(t, raw.Control(func(descriptor uintptr) {
+		assert.RequireNoError(t, raw.Control(func(descriptor uintptr) {
 			idle, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
 			userTimeout, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 			if idle != expectedSeconds || userTimeout != 8000*expectedSeconds {

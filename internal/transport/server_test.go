@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -19,15 +20,15 @@ import (
 func readResponse(t testing.TB, stream *stream) protocol.Message {
 	t.Helper()
 	header, err := stream.readHeader()
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	response, err := stream.readResponse(header)
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	return response
 }
 
 func checkEcho(t testing.TB, stream *stream) {
 	t.Helper()
-	checkError(t, stream.writeFrame(1, protocol.EncodeMessage(&protocol.Confirmation{Incarnation: 5})))
+	assert.RequireNoError(t, stream.writeFrame(1, protocol.EncodeMessage(&protocol.Confirmation{Incarnation: 5})))
 	if response := readResponse(t, stream); !reflect.DeepEqual(response, &protocol.Confirmation{Incarnation: 5}) {
 		t.Errorf("the echo is %v", response)
 	}
@@ -44,7 +45,7 @@ func TestOversizedRequestIsRefusedBeforeItsPayload(t *testing.T) {
 	_, peer := startServer(t, echoUnlessStatus)
 	stream := dialStream(t, firstRelayIndex, peer)
 	_, err := stream.tls.Write(encodeHeader(relayRequestLimit+1, 1))
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	if refusal, _ := readResponse(t, stream).(*protocol.Refusal); refusal == nil || refusal.Code != protocol.Unavailable {
 		t.Errorf("refusal is %v", refusal)
 	}
@@ -55,7 +56,7 @@ func TestUndecodableRequestIsRefusedAndConnectionContinues(t *testing.T) {
 	_, peer := startServer(t, echoUnlessStatus)
 	stream := dialStream(t, firstRelayIndex, peer)
 	for _, payload := range [][]byte{{}, {0xff}, make([]byte, relayRequestLimit)} {
-		checkError(t, stream.writeFrame(1, payload))
+		assert.RequireNoError(t, stream.writeFrame(1, payload))
 		if refusal, _ := readResponse(t, stream).(*protocol.Refusal); refusal == nil || refusal.Code != protocol.Rejected {
 			t.Errorf("refusal is %v", refusal)
 		}
@@ -102,7 +103,7 @@ func TestSilentSocketsDoNotBlockHandshakes(t *testing.T) {
 	server, peer := startServer(t, echoUnlessStatus, func(l *limits) { l.maxHandshakes, l.handshakeStallTime = 2, 10*time.Millisecond })
 	for range 6 {
 		socket, err := net.Dial("tcp", peer.Address)
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		defer socket.Close()
 	}
 	checkEcho(t, dialStream(t, firstRelayIndex, peer))
@@ -116,7 +117,7 @@ func TestExhaustedBudgetDelaysOnlyLargeRelayRequests(t *testing.T) {
 		server, peer := startServer(t, echoUnlessStatus, func(l *limits) { l.relayBudgetSize, l.stallInterval = relayRequestLimit, stallInterval })
 		stalled := dialStream(t, firstRelayIndex, peer)
 		_, err := stalled.tls.Write(encodeHeader(relayRequestLimit, 1))
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		waitUntil(t, "the stalled relay holds the budget", func() bool {
 			isFree := server.relayBudget.semaphore.TryAcquire(1)
 			if isFree {
@@ -128,10 +129,10 @@ func TestExhaustedBudgetDelaysOnlyLargeRelayRequests(t *testing.T) {
 		if stallInterval == time.Hour {
 			waitUntil(t, "the report waits", func() bool { return server.relayBudget.waiterCount.Load() == 1 })
 			checkEcho(t, dialStream(t, firstRelayIndex+2, peer))
-			checkError(t, (<-beginCall(startClient(t, collectorIndex, nil), peer, createReport(reportVectorSize), testTimeout)).err)
+			assert.RequireNoError(t, (<-beginCall(startClient(t, collectorIndex, nil), peer, createReport(reportVectorSize), testTimeout)).err)
 			stalled.records.Close()
 		}
-		checkError(t, (<-waiting).err)
+		assert.RequireNoError(t, (<-waiting).err)
 		checkClosed(t, stalled.tls)
 	}
 }
@@ -140,7 +141,7 @@ func TestIncompleteFrameTimesOut(t *testing.T) {
 	_, peer := startServer(t, echoUnlessStatus, func(l *limits) { l.stallInterval = time.Millisecond })
 	stream := dialStream(t, firstRelayIndex, peer)
 	_, err := stream.tls.Write(encodeHeader(10, 1)[:5])
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	checkClosed(t, stream.tls)
 }
 
@@ -148,7 +149,7 @@ func TestRelayThatDoesNotReadIsDisconnected(t *testing.T) {
 	report := createReport(1 << 20)
 	responders := make(chan func(protocol.Message), 1)
 	server, peer := startServer(t, func(_ identity.PublicKey, _ protocol.Message, respond func(protocol.Message)) { responders <- respond })
-	checkError(t, dialStream(t, firstRelayIndex, peer).writeFrame(1, protocol.EncodeMessage(&protocol.StatusRequest{})))
+	assert.RequireNoError(t, dialStream(t, firstRelayIndex, peer).writeFrame(1, protocol.EncodeMessage(&protocol.StatusRequest{})))
 	respond := <-responders
 	for range 2 * maxQueuedResponseCount {
 		respond(report) // This stands for the responses to that many requests, and must not block.
@@ -177,7 +178,7 @@ func TestRunningHandlersAreBoundedAndUnansweredOnesAreNot(t *testing.T) {
 			t.Errorf("%d handlers run, expected %d", count, expectedCount)
 		}
 		close(release)
-		checkError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+		assert.RequireNoError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
 	}
 }
 
@@ -211,11 +212,11 @@ func TestNamedCollectorIsServedAfterAcceptErrorUntilDelisted(t *testing.T) {
 	server := NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler))
 	server.limits.maxRelayConnections = 0
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	stream := dialStream(t, collectorIndex, serveListener(t, server, &exhaustedListener{Listener: listener}))
 	checkEcho(t, stream)
 	handler.limit.Store(0)
-	checkError(t, stream.writeFrame(2, protocol.EncodeMessage(&protocol.Confirmation{})))
+	assert.RequireNoError(t, stream.writeFrame(2, protocol.EncodeMessage(&protocol.Confirmation{})))
 	if _, err := stream.readHeader(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a delisted peer's read returned %v", err)
 	}
@@ -224,11 +225,11 @@ func TestNamedCollectorIsServedAfterAcceptErrorUntilDelisted(t *testing.T) {
 // The memory of an idle connection depends on how crypto/tls grows a private buffer, so a Go release can change it.
 func TestIdleConnectionRetainsNoLargeBuffer(t *testing.T) {
 	server, peer := startServer(t, echoUnlessStatus)
-	checkError(t, (<-beginCall(startClient(t, firstRelayIndex, nil), peer, createReport(reportVectorSize), testTimeout)).err)
+	assert.RequireNoError(t, (<-beginCall(startClient(t, firstRelayIndex, nil), peer, createReport(reportVectorSize), testTimeout)).err)
 	server.mutex.Lock()
 	stream := &server.relays.Front().Value.(*serverConnection).stream
 	server.mutex.Unlock()
-	checkError(t, server.Close())
+	assert.RequireNoError(t, server.Close())
 	capacity := reflect.ValueOf(stream.tls).Elem().FieldByName("rawInput").FieldByName("buf").Cap()
 	if capacity > 2048 || stream.records.input != nil {
 		t.Errorf("the TLS input buffer has %d bytes, expected at most 2048; socket buffer %p", capacity, stream.records.input)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 )
 
@@ -23,13 +24,13 @@ func TestListenServesALongPathAndRemovesItsSocket(t *testing.T) {
 		t.Errorf("socket is %v (error %v), expected mode 0660", info, err)
 	}
 	_, err = Listen(t.Context(), path, 0o660, -1)
-	configtest.ExpectError(t, err, "another process is listening")
+	assert.ExpectError(t, err, "another process is listening")
 	configtest.Check(t, socket.Close())
 	_, err = Dial(t.Context(), path)
-	configtest.ExpectError(t, err, path+": connect: no such file")
+	assert.ExpectError(t, err, path+": connect: no such file")
 
 	_, err = Listen(t.Context(), path+strings.Repeat("s", 100), 0o660, -1)
-	configtest.ExpectError(t, err, "more than the system's limit")
+	assert.ExpectError(t, err, "more than the system's limit")
 }
 
 func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
@@ -43,6 +44,6 @@ func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
 	configtest.Check(t, socket.Close())
 
 	_, err = Listen(t.Context(), configtest.WriteFile(t, "notes", "text"), 0o600, -1)
-	configtest.ExpectError(t, err, "is not a socket")
-	configtest.ExpectText(t, configtest.ReadFile(t, "notes"), "text")
+	assert.ExpectError(t, err, "is not a socket")
+	assert.ExpectText(t, configtest.ReadFile(t, "notes"), "text")
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -14,7 +15,7 @@ import (
 func readUsage(b *testing.B) (cpuMicroseconds, faultCount float64) {
 	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
 		var usage syscall.Rusage
-		checkError(b, syscall.Getrusage(who, &usage))
+		assert.RequireNoError(b, syscall.Getrusage(who, &usage))
 		cpuMicroseconds += float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
 		faultCount += float64(usage.Minflt)
 	}
@@ -41,7 +42,7 @@ func BenchmarkCreateLayer(b *testing.B) {
 			initialCPU, initialFaults := readUsage(b)
 			for b.Loop() {
 				_, err := variant.create(variant.request, output)
-				checkError(b, err)
+				assert.RequireNoError(b, err)
 			}
 			cpu, faults := readUsage(b)
 			b.ReportMetric((cpu-initialCPU)/float64(b.N), "cpu-us/op")
@@ -59,21 +60,21 @@ func BenchmarkKeeperRound(b *testing.B) {
 	var sumTime, eraseTime time.Duration
 	for b.Loop() {
 		info, err := keys.Create(testTimes)
-		checkError(b, err)
+		assert.RequireNoError(b, err)
 		b.StopTimer()
 		parts, _ := createParts(b, info.PublicKey, relayCount)
 		initialCPU, _ := readUsage(b)
 		b.StartTimer()
 		for batch := range slices.Chunk(parts, batchSize) {
 			_, err := keys.Add(testTimes, scope, batch)
-			checkError(b, err)
+			assert.RequireNoError(b, err)
 		}
 		start := time.Now()
 		_, err = keys.Sum(testTimes, scope, listEnrollments(parts[:relayCount*97/100]))
-		checkError(b, err)
+		assert.RequireNoError(b, err)
 		sumTime += time.Since(start)
 		start = time.Now()
-		checkError(b, keys.Erase(testTimes))
+		assert.RequireNoError(b, keys.Erase(testTimes))
 		eraseTime += time.Since(start)
 		finalCPU, _ := readUsage(b)
 		cpu += finalCPU - initialCPU

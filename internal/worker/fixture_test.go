@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -77,17 +78,10 @@ func getWorkerPID(keys *RoundKeys) int {
 	return keys.workers[testTimes].child.command.Process.Pid
 }
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openKeys(t testing.TB, directory string) *RoundKeys {
 	keys, err := OpenRoundKeys(directory)
-	checkError(t, err)
-	t.Cleanup(func() { checkError(t, keys.Close()) })
+	assert.RequireNoError(t, err)
+	t.Cleanup(func() { assert.RequireNoError(t, keys.Close()) })
 	return keys
 }
 
@@ -99,7 +93,7 @@ func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mas
 		relays[index] = roster.Relay{Name: strconv.Itoa(index), Operator: strconv.Itoa(index), Roles: roster.Guard | roster.Exit}
 	}
 	parameters, err := privacy.Calibrate(m, &roster.Roster{Relays: relays})
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	request := &mask.LayerRequest{
 		Shape: vector.Shape{CounterCount: m.CounterCount(), SketchWordCount: m.SketchWordCount()},
 		Slice: &mask.NoiseSlice{Measurement: m, Parameters: parameters},
@@ -107,7 +101,7 @@ func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mas
 	var keys []mask.RoundKey
 	for index := range keeperCount {
 		key, err := mask.NewRoundKey([32]byte{byte(index)})
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		keys, request.RoundKeys = append(keys, key), append(request.RoundKeys, key.Public())
 	}
 	return request, keys
@@ -117,7 +111,7 @@ func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mas
 func createParts(t testing.TB, publicKey []byte, count int) (parts []mask.Part, seeds []mask.Seed) {
 	for index := range count {
 		encapsulation, seed, err := mask.Encapsulate(publicKey, mask.Context{}, 0)
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		parts = append(parts, mask.Part{Enrollment: codec.HashValue(index), Contexts: []mask.Context{{}}, Encapsulations: encapsulation})
 		seeds = append(seeds, seed)
 	}

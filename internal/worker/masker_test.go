@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -25,18 +26,18 @@ func TestLayerIsMasksPlusNoise(t *testing.T) {
 	request, keys := createFullRequest(t, 3)
 	output := vector.New(request.Shape)
 	encapsulations, err := newChildMasker().CreateLayer(request, output)
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	checkNoChildren(t)
 	share := vector.New(request.Shape)
 	for index, key := range keys {
 		seed, err := key.Decapsulate(encapsulations[index*mask.EncapsulationSize:][:mask.EncapsulationSize], request.Context, index)
-		checkError(t, err)
+		assert.RequireNoError(t, err)
 		seed.Expand(share)
 		output.Subtract(share)
 	}
 	expected := vector.New(request.Shape)
 	_, err = mask.CreateLayer(&mask.LayerRequest{Shape: request.Shape, Slice: request.Slice}, testNoiseSeed, expected)
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	if !bytes.Equal(output.Bytes(), expected.Bytes()) || bytes.Equal(expected.Bytes(), vector.New(request.Shape).Bytes()) {
 		t.Error("the layer without its masks is not the noise of the seed")
 	}
@@ -69,9 +70,9 @@ func TestTerminatedChildIsReplaced(t *testing.T) {
 	t.Setenv(faultVariable, "terminate-once")
 	t.Setenv(markerVariable, marker)
 	_, err := newChildMasker().CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	_, err = os.Stat(marker)
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 }
 
 func TestNoiseSeedsDiffer(t *testing.T) {

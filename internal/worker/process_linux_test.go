@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
 // startParent runs runParent in the given executable.
@@ -18,19 +20,19 @@ func startParent(t *testing.T, executable string) (parent *exec.Cmd, input io.Cl
 	parent = exec.Command(executable, parentArgument, t.TempDir())
 	parent.Stderr = os.Stderr
 	input, err := parent.StdinPipe()
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	output, err := parent.StdoutPipe()
-	checkError(t, err)
-	checkError(t, parent.Start())
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, parent.Start())
 	_, err = fmt.Fscan(output, &workerPID)
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	return parent, input, workerPID
 }
 
 func TestStoppedWorkerEndsWithKilledParent(t *testing.T) {
 	parent, _, workerPID := startParent(t, os.Args[0])
-	checkError(t, syscall.Kill(workerPID, syscall.SIGSTOP))
-	checkError(t, parent.Process.Kill())
+	assert.RequireNoError(t, syscall.Kill(workerPID, syscall.SIGSTOP))
+	assert.RequireNoError(t, parent.Process.Kill())
 	_ = parent.Wait()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", workerPID))
@@ -46,19 +48,19 @@ func TestStoppedWorkerEndsWithKilledParent(t *testing.T) {
 func TestWorkersStartAfterExecutableIsReplaced(t *testing.T) {
 	executable := filepath.Join(t.TempDir(), "kalcount")
 	content, err := os.ReadFile(os.Args[0])
-	checkError(t, err)
-	checkError(t, os.WriteFile(executable, content, 0o700))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, os.WriteFile(executable, content, 0o700))
 	parent, input, _ := startParent(t, executable)
-	checkError(t, os.Remove(executable))
-	checkError(t, os.WriteFile(executable, []byte("another release"), 0o700))
-	checkError(t, input.Close())
-	checkError(t, parent.Wait())
+	assert.RequireNoError(t, os.Remove(executable))
+	assert.RequireNoError(t, os.WriteFile(executable, []byte("another release"), 0o700))
+	assert.RequireNoError(t, input.Close())
+	assert.RequireNoError(t, parent.Wait())
 }
 
 func TestWorkerCannotDumpCore(t *testing.T) {
 	keys, _ := createKey(t)
 	limits, err := os.ReadFile(fmt.Sprintf("/proc/%d/limits", getWorkerPID(keys)))
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	if !regexp.MustCompile(`Max core file size +0 +0 `).Match(limits) {
 		t.Errorf("the worker's core file size is not limited to 0:\n%s", limits)
 	}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
@@ -30,14 +31,14 @@ func listEnrollments(parts []mask.Part) (digests []codec.Digest) {
 func createKey(t testing.TB) (*RoundKeys, node.RoundKeyInfo) {
 	keys := openKeys(t, filepath.Join(t.TempDir(), "round-keys"))
 	info, err := keys.Create(testTimes)
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	return keys, info
 }
 
 func checkListed(t *testing.T, keys *RoundKeys, expected ...node.RoundKeyInfo) {
 	t.Helper()
 	listed, err := keys.List()
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	entries, _ := os.ReadDir(keys.path)
 	if !reflect.DeepEqual(listed, expected) || len(entries) != len(expected) {
 		t.Errorf("%d keys are listed and %d files exist, expected %d of each", len(listed), len(entries), len(expected))
@@ -63,7 +64,7 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 	}
 	group.Wait()
 	sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[1:]))
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	if !bytes.Equal(sum.Vector, expectedSum.Bytes()) {
 		t.Error("the sum differs from the sum of the masks")
 	}
@@ -72,14 +73,14 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 func TestKeysSurviveRestart(t *testing.T) {
 	keys, later := createKey(t)
 	earlier, err := keys.Create(protocol.Times{ID: 900, End: 1000, Expiry: 1100})
-	checkError(t, err)
+	assert.RequireNoError(t, err)
 	if _, err := keys.Create(testTimes); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("second Create returned %v, expected fs.ErrExist", err)
 	}
 	if _, err := OpenRoundKeys(keys.path); !errors.Is(err, storage.ErrLocked) {
 		t.Errorf("second OpenRoundKeys returned %v, expected ErrLocked", err)
 	}
-	checkError(t, keys.Close())
+	assert.RequireNoError(t, keys.Close())
 	checkNoChildren(t)
 	if _, err := keys.List(); !errors.Is(err, fs.ErrClosed) {
 		t.Errorf("List after Close returned %v", err)
@@ -94,8 +95,8 @@ func TestKilledWorkerIsReplaced(t *testing.T) {
 	keys, info := createKey(t)
 	parts, _ := createParts(t, info.PublicKey, 2)
 	expectedTags, err := keys.Add(testTimes, smallScope, parts)
-	checkError(t, err)
-	checkError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
 	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts)); err != nil || len(sum.Missing) != 2 {
 		t.Errorf("%d parts are missing, expected 2; error %v", len(sum.Missing), err)
 	}
@@ -108,7 +109,7 @@ func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
 	keys, info := createKey(t)
 	parts, _ := createParts(t, info.PublicKey, 4)
 	link := filepath.Join(t.TempDir(), "link")
-	checkError(t, os.Link(keys.getKeyPath(testTimes), link))
+	assert.RequireNoError(t, os.Link(keys.getKeyPath(testTimes), link))
 	var started, finished sync.WaitGroup
 	for range 8 {
 		started.Add(1)
@@ -123,11 +124,11 @@ func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
 		})
 	}
 	started.Wait()
-	checkError(t, keys.Erase(testTimes))
+	assert.RequireNoError(t, keys.Erase(testTimes))
 	checkNoChildren(t)
 	finished.Wait()
 	checkListed(t, keys)
-	checkError(t, keys.Erase(testTimes))
+	assert.RequireNoError(t, keys.Erase(testTimes))
 	if content, err := os.ReadFile(link); err != nil || !bytes.Equal(content, make([]byte, publicRecordSize+secretRecordSize)) {
 		t.Errorf("the key file was not overwritten with zeros; error %v", err)
 	}
@@ -145,10 +146,10 @@ func TestListErasesCorruptKeys(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys, _ := createKey(t)
-			checkError(t, keys.Close())
+			assert.RequireNoError(t, keys.Close())
 			content, err := os.ReadFile(keys.getKeyPath(testTimes))
-			checkError(t, err)
-			checkError(t, os.WriteFile(keys.getKeyPath(testTimes), corrupt(content), 0o600))
+			assert.RequireNoError(t, err)
+			assert.RequireNoError(t, os.WriteFile(keys.getKeyPath(testTimes), corrupt(content), 0o600))
 			keys = openKeys(t, keys.path)
 			if _, err := keys.Add(testTimes, smallScope, nil); !errors.Is(err, node.ErrRoundKeyLost) {
 				t.Errorf("Add returned %v, expected ErrRoundKeyLost", err)
@@ -163,14 +164,14 @@ func TestRenamingDoesNotExtendExpiry(t *testing.T) {
 	keys, _ := createKey(t)
 	laterTimes := testTimes
 	laterTimes.Expiry++
-	checkError(t, os.Rename(keys.getKeyPath(testTimes), keys.getKeyPath(laterTimes)))
+	assert.RequireNoError(t, os.Rename(keys.getKeyPath(testTimes), keys.getKeyPath(laterTimes)))
 	checkListed(t, keys)
 	checkNoChildren(t)
 }
 
 func TestDeletedDirectoryLosesKey(t *testing.T) {
 	keys, _ := createKey(t)
-	checkError(t, os.RemoveAll(keys.path))
+	assert.RequireNoError(t, os.RemoveAll(keys.path))
 	checkListed(t, keys)
 	checkNoChildren(t)
 }
@@ -178,7 +179,7 @@ func TestDeletedDirectoryLosesKey(t *testing.T) {
 func FuzzLoadKey(f *testing.F) {
 	keys, _ := createKey(f)
 	content, err := os.ReadFile(keys.getKeyPath(testTimes))
-	checkError(f, err)
+	assert.RequireNoError(f, err)
 	f.Add(content)
 	f.Add(storage.AppendRecord(nil, encodeTimes(testTimes)))
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/worker"
@@ -86,7 +86,7 @@ func checkState(t *testing.T, directory string) {
 	n.advanceTo(finishOffset)
 
 	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for _, name := range collectorNames {
 		evidence := n.collectors[name].Ledger()
 		requireResult(t, evidence, directory, votingRound)
@@ -97,9 +97,9 @@ func checkState(t *testing.T, directory string) {
 		// The bytes for countingRound vary, because each relay adds a fresh layer to its checkpoint.
 		for _, id := range []protocol.RoundID{firstRound, votingRound, countingRound} {
 			data, err := evidence.ReadResult(id)
-			nodetest.RequireNoError(t, err)
+			assert.RequireNoError(t, err)
 			_, result, err := protocol.VerifyResult(chain, data)
-			nodetest.RequireNoError(t, err)
+			assert.RequireNoError(t, err)
 			if actual, expected := result.Totals.Counters[0], int64(roundSeconds*len(relayNames)); actual != expected {
 				t.Errorf("%s serves the total %d for round %s, expected %d", name, actual, id, expected)
 			}
@@ -110,7 +110,7 @@ func checkState(t *testing.T, directory string) {
 func checkBackup(t *testing.T, directory string) {
 	restored := filepath.Join(t.TempDir(), "tally")
 	_, err := backup.Restore(filepath.Join(directory, backupName), restored)
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	n := &testNetwork{t: t, now: countingRound.Time()}
 	t.Cleanup(n.closeFiles)
 	_, env := n.openNode(restored)
@@ -120,9 +120,9 @@ func checkBackup(t *testing.T, directory string) {
 // copyFixture returns a copy that the nodes may change. Git does not keep the mode that identity keys need.
 func copyFixture(t *testing.T, directory string) string {
 	target := t.TempDir()
-	nodetest.RequireNoError(t, os.CopyFS(target, os.DirFS(directory)))
+	assert.RequireNoError(t, os.CopyFS(target, os.DirFS(directory)))
 	for _, name := range slices.Concat(collectorNames, relayNames) {
-		nodetest.RequireNoError(t, os.Chmod(filepath.Join(target, name, keyName), 0o600))
+		assert.RequireNoError(t, os.Chmod(filepath.Join(target, name, keyName), 0o600))
 	}
 	return target
 }
@@ -134,7 +134,7 @@ func getResultPath(directory string, id protocol.RoundID) string {
 func requireResult(t *testing.T, evidence *ledger.Ledger, directory string, id protocol.RoundID) {
 	t.Helper()
 	expected, err := os.ReadFile(getResultPath(directory, id))
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if actual, err := evidence.ReadResult(id); !bytes.Equal(actual, expected) {
 		t.Fatalf("the result of round %s has %d bytes (error %v), which differ from the fixture's %d", id, len(actual), err, len(expected))
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/keeper"
@@ -83,7 +84,7 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 			n.collectors[name] = tally.New(env)
 		} else {
 			keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
-			nodetest.RequireNoError(t, err)
+			assert.RequireNoError(t, err)
 			n.collectors[name], n.closers = keeper.New(env, keys), append(n.closers, keys.Close)
 		}
 		n.machines = append(n.machines, n.collectors[name])
@@ -100,13 +101,13 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 
 func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environment) {
 	cfg, err := config.Load(filepath.Join(directory, config.FileName))
-	nodetest.RequireNoError(n.t, err)
+	assert.RequireNoError(n.t, err)
 	key, err := config.LoadKey(cfg.IdentityKey)
-	nodetest.RequireNoError(n.t, err)
+	assert.RequireNoError(n.t, err)
 	settings, err := cfg.LoadSettings()
-	nodetest.RequireNoError(n.t, err)
+	assert.RequireNoError(n.t, err)
 	store, err := storage.Open(cfg.StateDirectory)
-	nodetest.RequireNoError(n.t, err)
+	assert.RequireNoError(n.t, err)
 	n.closers = append(n.closers, store.Close)
 	return cfg, &node.Environment{
 		Runtime: queueRuntime{n, key.Public()}, Key: key, Store: store, GetSettings: func() *node.Settings { return settings },
@@ -152,6 +153,6 @@ func (n *testNetwork) runUntilIdle() {
 
 func (n *testNetwork) closeFiles() {
 	for _, closer := range n.closers {
-		nodetest.RequireNoError(n.t, closer())
+		assert.RequireNoError(n.t, closer())
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
@@ -24,7 +24,7 @@ distinct = [{name = "clients", event = "guard_connection", field = "client", eps
 
 // writeFixture replaces the fixture in directory by one that this release has written.
 func writeFixture(t *testing.T, directory string) {
-	nodetest.RequireNoError(t, os.RemoveAll(directory))
+	assert.RequireNoError(t, os.RemoveAll(directory))
 	writeInstalledFiles(t, directory)
 	n := openNetwork(t, directory, startOffset)
 	n.isDropped = func(name string, request protocol.Message) bool {
@@ -38,18 +38,18 @@ func writeFixture(t *testing.T, directory string) {
 	}
 	n.advanceTo(stopOffset)
 	for _, machine := range n.relays {
-		nodetest.RequireNoError(t, machine.Shutdown())
+		assert.RequireNoError(t, machine.Shutdown())
 	}
 	n.closeFiles()
 	cfg, err := config.Load(filepath.Join(directory, "tally", config.FileName))
-	nodetest.RequireNoError(t, err)
-	nodetest.RequireNoError(t, backup.Create(cfg, filepath.Join(directory, backupName)))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, backup.Create(cfg, filepath.Join(directory, backupName)))
 
 	n = openNetwork(t, copyFixture(t, directory), stopOffset)
 	n.advanceTo(finishOffset)
 	for _, id := range []protocol.RoundID{firstRound, votingRound} {
 		result, err := n.collectors["tally"].Ledger().ReadResult(id)
-		nodetest.RequireNoError(t, err)
+		assert.RequireNoError(t, err)
 		writeFile(t, getResultPath(directory, id), string(result))
 	}
 }
@@ -69,15 +69,15 @@ func writeInstalledFiles(t *testing.T, directory string) {
 			text += "listen = \"127.0.0.1:7000\"\nhttp_listen = \"127.0.0.1:7001\"\nmeasurement = \"../measurement.toml\"\nroster = \"../roster.csv\"\n"
 		}
 		writeFile(t, filepath.Join(directory, name, config.FileName), text)
-		nodetest.RequireNoError(t, config.WriteKey(filepath.Join(directory, name, keyName), key))
+		assert.RequireNoError(t, config.WriteKey(filepath.Join(directory, name, keyName), key))
 	}
 	writeFile(t, filepath.Join(directory, "roster.csv"), rosterText)
 	writeFile(t, filepath.Join(directory, "measurement.toml"), measurementText)
 	chain := network.Chain{{Name: "compatibility", Tally: collectors[0], Keepers: collectors[1:]}}
-	nodetest.RequireNoError(t, config.WriteNetwork(filepath.Join(directory, "network.toml"), chain))
+	assert.RequireNoError(t, config.WriteNetwork(filepath.Join(directory, "network.toml"), chain))
 }
 
 func writeFile(t *testing.T, path, text string) {
-	nodetest.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-	nodetest.RequireNoError(t, os.WriteFile(path, []byte(text), 0o644))
+	assert.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	assert.RequireNoError(t, os.WriteFile(path, []byte(text), 0o644))
 }

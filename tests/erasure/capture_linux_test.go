@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
@@ -37,17 +38,10 @@ func TestMain(m *testing.M) {
 	os.Exit(harness.RunMain(m))
 }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requirePtraceCapability(t *testing.T) {
 	t.Helper()
 	var capabilities [2]unix.CapUserData
-	check(t, unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
+	assert.RequireNoError(t, unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
 	if capabilities[0].Effective&(1<<unix.CAP_SYS_PTRACE) != 0 {
 		return
 	}
@@ -115,17 +109,17 @@ func readProcess(processID int) (snapshot, error) {
 func captureProcess(t *testing.T, processID int) snapshot {
 	t.Helper()
 	before, err := readProcess(processID)
-	check(t, err)
+	assert.RequireNoError(t, err)
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
-	check(t, err)
+	assert.RequireNoError(t, err)
 	for _, thread := range threads {
 		threadID, err := strconv.Atoi(thread.Name())
-		check(t, err)
+		assert.RequireNoError(t, err)
 		_ = unix.Tgkill(processID, threadID, unix.SIGURG) // The thread may have ended.
 	}
 	time.Sleep(20 * time.Millisecond)
 	after, err := readProcess(processID)
-	check(t, err)
+	assert.RequireNoError(t, err)
 	for _, part := range after {
 		before = append(before, region{"after SIGURG, " + part.name, part.data})
 	}
@@ -136,12 +130,12 @@ func captureProcess(t *testing.T, processID int) snapshot {
 func captureChildren(t *testing.T, processID int) (result snapshot) {
 	t.Helper()
 	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
-	check(t, err)
+	assert.RequireNoError(t, err)
 	for _, path := range paths {
 		list, _ := os.ReadFile(path) // The thread may have ended.
 		for field := range strings.FieldsSeq(string(list)) {
 			childID, err := strconv.Atoi(field)
-			check(t, err)
+			assert.RequireNoError(t, err)
 			memory, err := readProcess(childID)
 			if errors.Is(err, fs.ErrPermission) {
 				t.Fatal(err)
@@ -162,10 +156,10 @@ func captureMemory(t *testing.T, node *harness.Node) snapshot {
 func captureDisk(t *testing.T, node *harness.Node) snapshot {
 	t.Helper()
 	output, err := os.ReadFile(node.GetLogFile())
-	check(t, err)
+	assert.RequireNoError(t, err)
 	result := snapshot{{"log", output}}
 	files := os.DirFS(node.Directory)
-	check(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+	assert.RequireNoError(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var content []byte
 			content, err = fs.ReadFile(files, path)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
@@ -66,10 +67,10 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 	command := exec.CommandContext(t.Context(), os.Args[0])
 	command.Env, command.Stderr = append(os.Environ(), sourceSocketVariable+"="+relay.GetEventSocket()), os.Stderr
 	_, err := command.StdinPipe()
-	check(t, err)
+	assert.RequireNoError(t, err)
 	output, err := command.StdoutPipe()
-	check(t, err)
-	check(t, command.Start())
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 
 	addresses := listSourceAddresses()
@@ -84,7 +85,7 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 	if count := countAddressesAfter("sent"); count < sourceAddressCount*9/10 {
 		t.Errorf("positive control: found %d of %d addresses while the relay is down", count, sourceAddressCount)
 	}
-	check(t, relay.Start())
+	assert.RequireNoError(t, relay.Start())
 	count := countAddressesAfter("acknowledged")
 	t.Logf("%d of %d addresses remain", count, sourceAddressCount)
 	if count > maxSourceResidueCount {
@@ -98,17 +99,17 @@ func TestSendErasesAcknowledgedLines(t *testing.T) {
 	network := harness.NewNetwork(t, harness.Options{
 		RelayCount: 4, KeeperCount: 2, RoundDuration: 10 * time.Second, ReportGrace: 5 * time.Second, PublishTimeout: time.Minute,
 	})
-	check(t, network.StartAll())
+	assert.RequireNoError(t, network.StartAll())
 	relay := network.Relays[0]
 	command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, "send", "--socket", relay.GetEventSocket())
 	input, err := command.StdinPipe()
-	check(t, err)
-	check(t, command.Start())
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	writeAddresses := func() {
 		for index := range sourceAddressCount {
 			_, err := fmt.Fprintf(input, "{\"type\":\"guard_connection\",\"client\":%q}\n", getSourceAddress(index))
-			check(t, err)
+			assert.RequireNoError(t, err)
 		}
 	}
 	addresses := listSourceAddresses()
@@ -116,9 +117,9 @@ func TestSendErasesAcknowledgedLines(t *testing.T) {
 
 	// The first write returns once the command reads its input, which it does when the relay is counting.
 	writeAddresses()
-	check(t, relay.Pause())
+	assert.RequireNoError(t, relay.Pause())
 	writeAddresses()
-	check(t, harness.WaitUntil(waitTimeout, "positive control: the unacknowledged addresses are found", func() bool { return countAddresses() >= sourceAddressCount*9/10 }))
-	check(t, relay.Resume())
-	check(t, harness.WaitUntil(waitTimeout, "the acknowledged addresses are erased", func() bool { return countAddresses() <= maxSourceResidueCount }))
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "positive control: the unacknowledged addresses are found", func() bool { return countAddresses() >= sourceAddressCount*9/10 }))
+	assert.RequireNoError(t, relay.Resume())
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the acknowledged addresses are erased", func() bool { return countAddresses() <= maxSourceResidueCount }))
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
@@ -33,7 +34,7 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 		p.seeds, p.masks = describeShares(slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return s.keeperIndex != keeperIndex }))
 		var err error
 		p.keyFile, err = os.Open(p.keyPath)
-		check(t, err)
+		assert.RequireNoError(t, err)
 		t.Cleanup(func() { _ = p.keyFile.Close() })
 		p.expectConfined(t, "during the round", p.listSecrets())
 		probes = append(probes, p)
@@ -65,12 +66,12 @@ func (p *keeperProbe) expectErased(t *testing.T, moment string) {
 	t.Helper()
 	expectAbsent(t, "memory of "+p.Name+" "+moment, captureMemory(t, p.Node), p.listSecrets()...)
 	unlinked, err := io.ReadAll(io.NewSectionReader(p.keyFile, 0, 1<<20))
-	check(t, err)
+	assert.RequireNoError(t, err)
 	expectAbsent(t, "disk of "+p.Name+" "+moment, append(captureDisk(t, p.Node), region{"the unlinked key file", unlinked}), p.listSecrets()...)
 }
 
 func (p *keeperProbe) waitUntilKeyUnlinked(t *testing.T) {
-	check(t, harness.WaitUntil(waitTimeout, p.keyPath+" is unlinked", func() bool {
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, p.keyPath+" is unlinked", func() bool {
 		_, err := os.Stat(p.keyPath)
 		return os.IsNotExist(err)
 	}))
@@ -78,8 +79,8 @@ func (p *keeperProbe) waitUntilKeyUnlinked(t *testing.T) {
 
 func restartNode(t *testing.T, node *harness.Node) {
 	node.Kill()
-	check(t, node.Start())
-	check(t, node.WaitUntilListening(waitTimeout))
+	assert.RequireNoError(t, node.Start())
+	assert.RequireNoError(t, node.WaitUntilListening(waitTimeout))
 }
 
 func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
@@ -93,7 +94,7 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 	for index, r := range f.relays {
 		if index == len(f.relays)-1 {
 			// Keeper 0 votes first. Without keeper 1 the round stays in that phase.
-			check(t, f.Keepers[1].Pause())
+			assert.RequireNoError(t, f.Keepers[1].Pause())
 		}
 		s := f.openSource(t, r)
 		s.openTick()
@@ -114,9 +115,9 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 	restartNode(t, f.Keepers[0])
 	probes[0].expectErased(t, "after its vote and a restart")
 
-	check(t, f.Keepers[1].Resume())
+	assert.RequireNoError(t, f.Keepers[1].Resume())
 	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
-	check(t, err)
+	assert.RequireNoError(t, err)
 	for _, p := range probes {
 		p.expectErased(t, "after the publication")
 	}
@@ -128,10 +129,10 @@ func TestKeeperAfterAbort(t *testing.T) {
 	f := startFixture(t, 10*time.Minute, "", "", "", "")
 	probe := f.probeKeepers(t)[0]
 	f.Keepers[1].Kill()
-	check(t, f.Keepers[1].Wipe())
-	check(t, f.Keepers[1].Start())
+	assert.RequireNoError(t, f.Keepers[1].Wipe())
+	assert.RequireNoError(t, f.Keepers[1].Start())
 	_, err := probe.WaitForRoundState(waitTimeout, f.round.ID.String(), "aborted")
-	check(t, err)
+	assert.RequireNoError(t, err)
 	probe.expectErased(t, "after its abort")
 	restartNode(t, probe.Node)
 	probe.expectErased(t, "after its abort and a restart")

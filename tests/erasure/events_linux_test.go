@@ -13,6 +13,7 @@ import (
 
 	"github.com/dchest/siphash"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -53,7 +54,7 @@ func (f *fixture) newWorkload(t *testing.T) *workload {
 	w.lines = bytes.Repeat(w.lines, repetitionCount)
 	classifier := event.NewClassifier(&f.round.Measurement, f.round.Sketches)
 	for line := range bytes.Lines(w.lines) {
-		check(t, classifier.CountEvent(line, w.increments.Counters(), w.increments.Sketch()))
+		assert.RequireNoError(t, classifier.CountEvent(line, w.increments.Counters(), w.increments.Sketch()))
 	}
 	classifier.CountRejected(w.increments.Counters())
 	return w

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tick"
@@ -65,35 +66,35 @@ func startFixture(t *testing.T, publishTimeout time.Duration, checkpointInterval
 		RoundDuration: 6 * time.Second, ReportGrace: time.Second, PublishTimeout: publishTimeout,
 	})}
 	for _, collector := range f.ListCollectors() {
-		check(t, collector.Start())
+		assert.RequireNoError(t, collector.Start())
 	}
-	check(t, f.Tally.WaitUntilListening(waitTimeout))
+	assert.RequireNoError(t, f.Tally.WaitUntilListening(waitTimeout))
 	var basePort int
 	_, err := fmt.Sscanf(f.Tally.URL, "http://127.0.0.1:%d", &basePort)
-	check(t, err)
+	assert.RequireNoError(t, err)
 	for index, node := range f.Relays {
 		// The harness reserves 100 ports, of which the collectors use the first three of each half.
 		address := fmt.Sprint("127.0.0.1:", basePort+20+index)
-		check(t, node.SetConfigValue("metrics_listen", address))
-		check(t, node.SetConfigValue("log_level", "debug"))
+		assert.RequireNoError(t, node.SetConfigValue("metrics_listen", address))
+		assert.RequireNoError(t, node.SetConfigValue("log_level", "debug"))
 		if interval := checkpointIntervals[index]; interval != "" {
-			check(t, node.SetConfigValue("checkpoint_interval", interval))
+			assert.RequireNoError(t, node.SetConfigValue("checkpoint_interval", interval))
 		}
 		f.relays = append(f.relays, &relay{node, insertRecorder(t, f.Network, node), "http://" + address + "/metrics"})
-		check(t, node.Start())
+		assert.RequireNoError(t, node.Start())
 	}
-	check(t, harness.WaitUntil(waitTimeout, "every relay has enrolled in one round", func() bool { return f.selectRound(t) }))
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "every relay has enrolled in one round", func() bool { return f.selectRound(t) }))
 	time.Sleep(time.Until(f.round.ID.Time()))
 	return f
 }
 
 func (f *fixture) selectRound(t *testing.T) bool {
 	chain, err := config.LoadNetwork(f.GetNetworkFile())
-	check(t, err)
+	assert.RequireNoError(t, err)
 	for _, status := range listMessages[protocol.Status](t, f.relays[0].traffic) {
 		for _, signed := range status.Descriptors {
 			f.round, err = protocol.VerifyDescriptor(chain, signed)
-			check(t, err)
+			assert.RequireNoError(t, err)
 			if !slices.ContainsFunc(f.relays, func(r *relay) bool { return len(f.listEnrollments(t, r)) == 0 }) {
 				return true
 			}
@@ -113,7 +114,7 @@ func (f *fixture) listEnrollments(t *testing.T, r *relay) (enrollments []*protoc
 }
 
 func (f *fixture) waitForReport(t *testing.T, r *relay) (report *protocol.Report) {
-	check(t, harness.WaitUntil(waitTimeout, "the tally has confirmed the report of "+r.Name, func() bool {
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the tally has confirmed the report of "+r.Name, func() bool {
 		for _, candidate := range listMessages[protocol.Report](t, r.traffic) {
 			if candidate.Round == f.round.ID {
 				report = candidate
@@ -131,7 +132,7 @@ func (f *fixture) isReportConfirmed(t *testing.T, r *relay) bool {
 // captureOutput returns a relay's files, log, metrics and status output.
 func (f *fixture) captureOutput(t *testing.T, r *relay) snapshot {
 	metrics, err := api.FetchBytes(r.metricsURL)
-	check(t, err)
+	assert.RequireNoError(t, err)
 	result := append(captureDisk(t, r.Node), region{"metrics", metrics})
 	for _, format := range []string{"text", "json"} {
 		// The exit status is not 0 while the relay reports a problem.
@@ -160,11 +161,11 @@ func (f *fixture) openSource(t *testing.T, r *relay) *source {
 }
 
 func (s *source) connect(r *relay) {
-	check(s.t, r.WaitUntilListening(waitTimeout))
+	assert.RequireNoError(s.t, r.WaitUntilListening(waitTimeout))
 	connection, err := net.Dial("unix", r.GetEventSocket())
-	check(s.t, err)
+	assert.RequireNoError(s.t, err)
 	s.t.Cleanup(func() { _ = connection.Close() })
-	check(s.t, connection.SetDeadline(time.Now().Add(2*waitTimeout)))
+	assert.RequireNoError(s.t, connection.SetDeadline(time.Now().Add(2*waitTimeout)))
 	s.connection, s.replies = connection, bufio.NewScanner(connection)
 	s.write(tick.Append(nil, tick.Hello{Version: tick.Version, Source: "erasure", Start: s.start, Acknowledged: s.nextTick - 1}))
 	waitForReply[tick.Welcome](s)
@@ -172,7 +173,7 @@ func (s *source) connect(r *relay) {
 
 func (s *source) write(data []byte) {
 	_, err := s.connection.Write(data)
-	check(s.t, err)
+	assert.RequireNoError(s.t, err)
 }
 
 func (s *source) openTick() { s.write(tick.Append(nil, tick.Begin(s.nextTick))) }
@@ -194,7 +195,7 @@ func (s *source) sendGoodbye() {
 func waitForReply[Reply tick.Message](s *source) (reply Reply) {
 	for s.replies.Scan() {
 		message, err := tick.Parse(s.replies.Bytes())
-		check(s.t, err)
+		assert.RequireNoError(s.t, err)
 		if reply, isMatch := message.(Reply); isMatch {
 			return reply
 		}

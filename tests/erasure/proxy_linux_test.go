@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/harness"
@@ -29,10 +30,10 @@ type recorder struct {
 
 func newTLSConfig(t *testing.T, node *harness.Node) *tls.Config {
 	key, err := config.LoadKey(filepath.Join(node.Directory, "identity.key"))
-	check(t, err)
+	assert.RequireNoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Ed25519().Public(), key.Ed25519())
-	check(t, err)
+	assert.RequireNoError(t, err)
 	return &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key.Ed25519()}},
 		NextProtos:   []string{"kalcount/1"}, ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, SessionTicketsDisabled: true,
@@ -42,15 +43,15 @@ func newTLSConfig(t *testing.T, node *harness.Node) *tls.Config {
 // insertRecorder gives a relay that is not running a network file in which the recorder is the tally's address.
 func insertRecorder(t *testing.T, network *harness.Network, relay *harness.Node) *recorder {
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", newTLSConfig(t, network.Tally))
-	check(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	chain, err := config.LoadNetwork(network.GetNetworkFile())
-	check(t, err)
+	assert.RequireNoError(t, err)
 	tallyAddress, clientConfig := chain.Latest().Tally.Address, newTLSConfig(t, relay)
 	chain.Latest().Tally.Address = listener.Addr().String()
 	path := relay.Directory + ".network.toml"
-	check(t, config.WriteNetwork(path, chain))
-	check(t, relay.SetConfigValue("network", path))
+	assert.RequireNoError(t, config.WriteNetwork(path, chain))
+	assert.RequireNoError(t, relay.SetConfigValue("network", path))
 
 	r := new(recorder)
 	go func() {
@@ -108,7 +109,7 @@ func (r *recorder) captureTraffic() (result snapshot) {
 func listMessages[Message any](t *testing.T, r *recorder) (messages []*Message) {
 	for _, frame := range r.captureTraffic() {
 		decoded, err := protocol.DecodeMessage(frame.data[frameHeaderSize:])
-		check(t, err)
+		assert.RequireNoError(t, err)
 		if message, isMatch := decoded.(*Message); isMatch {
 			messages = append(messages, message)
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -50,7 +51,7 @@ func TestRelay(t *testing.T) {
 		})
 	}
 	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
-	check(t, err)
+	assert.RequireNoError(t, err)
 }
 
 // runTicks sends the workload tickCount times and a goodbye. It observes the relay before, between and after.
@@ -73,9 +74,9 @@ func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool
 		s.closeTick()
 		observe(fmt.Sprint("after tick ", tickIndex))
 		if isRestarted && tickIndex == 1 {
-			check(t, r.Stop())
+			assert.RequireNoError(t, r.Stop())
 			observations = append(observations, observation{"after the stop", tickIndex + 1, layerCount, nil, captureDisk(t, r.Node)})
-			check(t, r.Start())
+			assert.RequireNoError(t, r.Start())
 			s.connect(r)
 			layerCount += 2
 			observe("after the restart")
@@ -111,7 +112,7 @@ func expectOpenTick(t *testing.T, r *relay, w *workload) {
 	_ = harness.WaitUntil(waitTimeout, "the relay has read the open tick", func() bool {
 		var err error
 		memory, err = readProcess(r.GetProcessID())
-		check(t, err)
+		assert.RequireNoError(t, err)
 		return len(memory.findSecrets(secrets)) == len(secrets)
 	})
 	expectPresent(t, "open tick", memory, secrets...)
@@ -205,14 +206,14 @@ func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o obse
 		return nil
 	}
 	payload, err := storage.ParseRecord(content)
-	check(t, err)
+	assert.RequireNoError(t, err)
 	var record struct {
 		Rounds []struct {
 			Vector     []byte              `cbor:"vector"`
 			Enrollment protocol.Enrollment `cbor:"enrollment"`
 		} `cbor:"rounds"`
 	}
-	check(t, codec.Decode(payload, &record))
+	assert.RequireNoError(t, codec.Decode(payload, &record))
 	for _, saved := range record.Rounds {
 		if saved.Enrollment.Header.Descriptor != f.round.Digest {
 			continue
@@ -238,17 +239,17 @@ func captureProcessHolding(t *testing.T, secrets []secret) snapshot {
 	// dd keeps its input until the end of file, because the output block is larger.
 	command := exec.CommandContext(t.Context(), "dd", "ibs=64K", "obs=64K")
 	input, err := command.StdinPipe()
-	check(t, err)
-	check(t, command.Start())
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, command.Start())
 	_, err = input.Write(data)
-	check(t, err)
+	assert.RequireNoError(t, err)
 	var memory snapshot
 	_ = harness.WaitUntil(waitTimeout, "dd has read its input", func() bool {
 		memory, _ = readProcess(command.Process.Pid) // The mappings change while dd starts.
 		return len(memory.findSecrets(secrets)) == len(secrets)
 	})
-	check(t, input.Close())
-	check(t, command.Wait())
+	assert.RequireNoError(t, input.Close())
+	assert.RequireNoError(t, command.Wait())
 	return memory
 }
 

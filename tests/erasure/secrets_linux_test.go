@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -27,7 +28,7 @@ func (f *fixture) getKeyPath(keeper *harness.Node) string {
 func (f *fixture) readRoundKeys(t *testing.T) (keys []roundKeySecret) {
 	for _, keeper := range f.Keepers {
 		content, err := os.ReadFile(f.getKeyPath(keeper))
-		check(t, err)
+		assert.RequireNoError(t, err)
 		keys = append(keys, roundKeySecret(content[len(content)-len(roundKeySecret{}):]))
 	}
 	return keys
@@ -83,11 +84,11 @@ type share struct {
 func (f *fixture) recoverShares(t *testing.T, keys []roundKeySecret, enrollment *protocol.Enrollment) (shares []share) {
 	for keeperIndex, keySecret := range keys {
 		key, err := mask.NewRoundKey(keySecret)
-		check(t, err)
+		assert.RequireNoError(t, err)
 		part := enrollment.ExtractPart(keeperIndex)
 		for layerIndex, encapsulation := range slices.Collect(slices.Chunk(part.Encapsulations, mask.EncapsulationSize)) {
 			seed, err := key.Decapsulate(encapsulation, enrollment.Header.ComputeContext(layerIndex), keeperIndex)
-			check(t, err)
+			assert.RequireNoError(t, err)
 			expanded := vector.New(f.round.Shape)
 			seed.Expand(expanded)
 			shares = append(shares, share{keeperIndex, layerIndex, seed, expanded})

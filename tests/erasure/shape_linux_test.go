@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/harness"
 )
@@ -46,7 +47,7 @@ func (f *fixture) describeShape(t *testing.T, r *relay) (lines []string) {
 	var messages []string
 	for _, frame := range r.traffic.captureTraffic() {
 		message, err := protocol.DecodeMessage(frame.data[frameHeaderSize:])
-		check(t, err)
+		assert.RequireNoError(t, err)
 		enrollment, isEnrollment := message.(*protocol.EnrollRequest)
 		report, isReport := message.(*protocol.Report)
 		if isEnrollment && enrollment.Round == f.round.ID || isReport && report.Round == f.round.ID {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -53,8 +54,8 @@ type generator struct {
 }
 
 func writeVectors(t *testing.T) {
-	nodetest.RequireNoError(t, os.RemoveAll(directory))
-	nodetest.RequireNoError(t, os.MkdirAll(filepath.Join(directory, "invalid"), 0o755))
+	assert.RequireNoError(t, os.RemoveAll(directory))
+	assert.RequireNoError(t, os.MkdirAll(filepath.Join(directory, "invalid"), 0o755))
 	g := newGenerator(t)
 	contributions, maskSums := make([]*nodetest.Contribution, relayCount), []vector.Vector{vector.New(g.round.Shape), vector.New(g.round.Shape)}
 	for index := range relayCount - 1 {
@@ -67,16 +68,16 @@ func writeVectors(t *testing.T) {
 	}
 	g.signResult(result)
 	result, err := g.round.AssembleResult(g.Roster, result.Proposal, result.Votes, result.Releases)
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	g.writeResults(result)
 	g.writeSummaries(result)
 	g.addInvalidMasks()
 	g.addSignatures(result)
 
 	text, err := json.MarshalIndent(g.vectors, "", "  ")
-	nodetest.RequireNoError(t, err)
-	nodetest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "vectors.json"), append(text, '\n'), 0o644))
-	nodetest.RequireNoError(t, config.WriteNetwork(filepath.Join(directory, "network.toml"), g.Chain))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "vectors.json"), append(text, '\n'), 0o644))
+	assert.RequireNoError(t, config.WriteNetwork(filepath.Join(directory, "network.toml"), g.Chain))
 }
 
 func newGenerator(t *testing.T) *generator {
@@ -91,7 +92,7 @@ func newGenerator(t *testing.T) *generator {
 	}
 	var err error
 	g.Measurement, err = measurement.Parse("vectors.toml", []byte(measurementText))
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for index := range g.Roster.Relays {
 		g.Roster.Relays[index].Weight = 1 << index
 	}
@@ -100,7 +101,7 @@ func newGenerator(t *testing.T) *generator {
 	for index := range descriptor.RoundKeys {
 		secret := codec.HashValue(index)
 		key, err := mask.NewRoundKey(secret)
-		nodetest.RequireNoError(t, err)
+		assert.RequireNoError(t, err)
 		descriptor.RoundKeys[index], g.vectors.RoundKeys = key.Public(), append(g.vectors.RoundKeys, secret[:])
 	}
 	g.round = g.SignRound(t, descriptor)
@@ -122,7 +123,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 	for layerIndex := range 3 {
 		context, layer := enrollment.Header.ComputeContext(layerIndex), vector.New(shape)
 		encapsulations, err := mask.CreateLayer(&mask.LayerRequest{Context: context, RoundKeys: g.round.RoundKeys, Shape: shape}, [32]byte{}, layer)
-		nodetest.RequireNoError(g.t, err)
+		assert.RequireNoError(g.t, err)
 		masked.Add(layer)
 		enrollment.Header.Layers = append(enrollment.Header.Layers, protocol.NewLayer(encapsulations))
 		enrollment.Encapsulations = append(enrollment.Encapsulations, encapsulations...)
@@ -131,7 +132,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 				Comment: fmt.Sprintf("layer %d, keeper %d", layerIndex, keeperIndex), KeeperIndex: keeperIndex,
 				Descriptor: context.Descriptor[:], Relay: context.Relay[:], Preceding: context.Preceding[:], Encapsulation: encapsulation,
 			})
-			nodetest.RequireNoError(g.t, err)
+			assert.RequireNoError(g.t, err)
 			maskSums[keeperIndex].Add(g.viewVector(share.Expansion))
 			shares = append(shares, share)
 		}
@@ -145,7 +146,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 
 func (g *generator) viewVector(data []byte) vector.Vector {
 	view, err := vector.FromBytes(g.round.Shape, data)
-	nodetest.RequireNoError(g.t, err)
+	assert.RequireNoError(g.t, err)
 	return view
 }
 
@@ -159,7 +160,7 @@ func (g *generator) signResult(result *protocol.Result) {
 }
 
 func (g *generator) writeFile(name, failure string, data []byte) {
-	nodetest.RequireNoError(g.t, os.WriteFile(filepath.Join(directory, name), data, 0o644))
+	assert.RequireNoError(g.t, os.WriteFile(filepath.Join(directory, name), data, 0o644))
 	g.vectors.Files = append(g.vectors.Files, reference.File{Name: name, Failure: failure})
 }
 

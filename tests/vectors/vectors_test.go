@@ -9,12 +9,12 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/tests/vectors/reference"
@@ -37,11 +37,11 @@ func TestVectors(t *testing.T) {
 		writeVectors(t)
 	}
 	vectors, err := reference.Load(directory)
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	round, result, err := protocol.VerifyResult(chain, readFile(t, "round.result"))
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 
 	t.Run("masks", func(t *testing.T) {
 		for _, expected := range vectors.Masks {
@@ -51,7 +51,7 @@ func TestVectors(t *testing.T) {
 		}
 		for _, invalid := range vectors.InvalidMasks {
 			_, err := completeMask(vectors, round.Shape, invalid)
-			nodetest.RequireError(t, err, "key confirmation failed")
+			assert.RequireError(t, err, "key confirmation failed")
 		}
 	})
 	t.Run("signatures", func(t *testing.T) {
@@ -70,7 +70,7 @@ func TestVectors(t *testing.T) {
 			} else {
 				_, _, err = protocol.VerifyResult(chain, data)
 			}
-			nodetest.RequireError(t, err, causeByFailure[file.Failure])
+			assert.RequireError(t, err, causeByFailure[file.Failure])
 		})
 	}
 }
@@ -121,12 +121,12 @@ func listSigners(t *testing.T, vectors *reference.Vectors, chain network.Chain, 
 
 func readFile(t *testing.T, name string) []byte {
 	data, err := os.ReadFile(filepath.Join(directory, name))
-	nodetest.RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return data
 }
 
 func decodeValue[Value any](t *testing.T, data []byte) *Value {
 	value := new(Value)
-	nodetest.RequireNoError(t, codec.DecodeCanonical(data, value))
+	assert.RequireNoError(t, codec.DecodeCanonical(data, value))
 	return value
 }

@@ -84,21 +84,3 @@ func Check(t *testing.T, err error) {
 		t.Fatal(err)
 	}
 }
-
-// ExpectError fails the test unless the text of err contains expected.
-func ExpectError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one that contains %q", err, expected)
-	}
-}
-
-// ExpectText fails the test unless text contains every element of expected.
-func ExpectText(t *testing.T, text string, expected ...string) {
-	t.Helper()
-	for _, part := range expected {
-		if !strings.Contains(text, part) {
-			t.Errorf("text lacks %q:\n%s", part, text)
-		}
-	}
-}
