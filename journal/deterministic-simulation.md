@@ -114,4 +114,4 @@ A wrong guess: a disk that loses only its last write gave no violation in 200 se
   needs, and a tally whose clock is ahead would exclude sound relays. Refusing every first enrollment after the start would exclude relays that only reach the tally late.
   The threat model states the case.
 - A relay that withdraws a downtime also withdraws the evidence that it resumed that checkpoint. If the checkpoint is restored in the round with the clock before that
-  resume, neither the epoch nor a downtime contradicts it. A scripted test showed the wrong count.
+  resume, neither the epoch nor a downtime contradicts it. A scripted test showed the wrong count. A withdrawn downtime now keeps its epochs.

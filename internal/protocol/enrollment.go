@@ -32,6 +32,8 @@ func NewLayer(encapsulations []byte) (layer Layer) {
 type Downtime struct {
 	_        struct{} `cbor:",toarray"`
 	From, To int64
+	// IsWithdrawn marks a downtime that claims nothing. It still shows that a run has resumed the checkpoint of From.
+	IsWithdrawn bool
 }
 
 // Lineage lets collectors detect a relay that resumed from an outdated checkpoint.
@@ -46,6 +48,9 @@ type Lineage struct {
 // the relay ran during one of the downtimes of l. The vector of l would then lack the events of that run.
 func (l Lineage) Contradicts(other Lineage) bool {
 	return slices.ContainsFunc(l.Downtimes, func(downtime Downtime) bool {
+		if downtime.IsWithdrawn {
+			return false
+		}
 		return downtime.From < other.Epoch && other.Epoch < downtime.To ||
 			slices.ContainsFunc(other.Downtimes, func(known Downtime) bool { return known.From == downtime.From && known.To != downtime.To })
 	})

@@ -133,12 +133,18 @@ func (r *Relay) resume() {
 // earlier run can have counted in it, so an outdated checkpoint need not cost that round too.
 func (r *Relay) clearDowntimes(held *round, tallyTime time.Time) {
 	isAhead := tallyTime.Add(clockTolerance*time.Second).Before(held.ID.Time()) && r.env.Now().Before(held.ID.Time())
-	// The empty downtime contradicts nothing. It shows a tally with an old disk that the vector is no late restart.
-	cleared := []protocol.Downtime{{}}
-	if isAhead && len(held.downtimes) > 0 && !slices.Equal(held.downtimes, cleared) && held.ID > r.startedRound && held.exclusion == "" {
-		if held.downtimes = cleared; held.masked.IsAllocated() {
-			r.signEnrollment(held)
-		}
+	hasClaim := slices.ContainsFunc(held.downtimes, func(downtime protocol.Downtime) bool { return !downtime.IsWithdrawn })
+	if !isAhead || !hasClaim || held.ID <= r.startedRound || held.exclusion != "" {
+		return
+	}
+	// A withdrawn downtime contradicts a later run from the same checkpoint, and shows a tally with an old disk that
+	// the vector is no late restart. Half of the limit is left for restarts in the round.
+	held.downtimes = slices.Clone(held.downtimes[max(len(held.downtimes)-protocol.MaxLayerCount/2, 0):])
+	for index := range held.downtimes {
+		held.downtimes[index].IsWithdrawn = true
+	}
+	if held.masked.IsAllocated() {
+		r.signEnrollment(held)
 	}
 }
 

@@ -103,12 +103,27 @@ func TestOutdatedCheckpointDoesNotCostRoundThatHasNotStarted(t *testing.T) {
 }
 
 // A tally with an old disk would take an enrollment without a downtime for a late replacement vector.
-func TestCleanRestartBeforeRoundKeepsEmptyDowntime(t *testing.T) {
+func TestCleanRestartBeforeRoundKeepsWithdrawnDowntime(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	f.restartCleanly()
-	if downtimes := f.enrollments[len(f.enrollments)-1].Header.Lineage.Downtimes; !slices.Equal(downtimes, []protocol.Downtime{{}}) {
-		t.Errorf("downtimes are %v, expected one empty downtime", downtimes)
+	if downtimes := f.enrollments[len(f.enrollments)-1].Header.Lineage.Downtimes; len(downtimes) != 1 || !downtimes[0].IsWithdrawn {
+		t.Errorf("downtimes are %v, expected one withdrawn downtime", downtimes)
 	}
+}
+
+func TestWithdrawnDowntimeContradictsSecondRunFromItsCheckpoint(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.connectSource(formatHello("a", -11) + formatTicks(-10, -10, 0) + goodbye)
+	nodetest.RequireNoError(t, f.relay.Shutdown())
+	backup := f.store.Clone()
+	f.advanceTo(-7)
+	f.restartRelay()
+	f.advanceTo(20)
+	f.connectSource(formatNewSource("b", 20) + formatTicks(20, 20, 1) + goodbye)
+	f.advanceTo(25)
+	f.stepClock(-9)
+	f.restoreDisk(backup)
+	f.requireCounts([2]int64{noReport, 0})
 }
 
 func TestSourceThatStartsAfterRoundAndDisconnectsDoesNotCostIt(t *testing.T) {

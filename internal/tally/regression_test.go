@@ -40,7 +40,7 @@ func TestTallyRefusesLateReplacementVector(t *testing.T) {
 
 func TestTallyAcceptsLateVectorAfterCleanRestart(t *testing.T) {
 	f := newEnrolledFixture(t)
-	replacement := f.buildReplacement(protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{}}})
+	replacement := f.buildReplacement(protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{From: -1, To: 1, IsWithdrawn: true}}})
 	nodetest.RequireRefusal(t, f.sendEnrollment(7, replacement.Enrollment), "")
 	f.contributions[7] = replacement
 	f.sendReports(0xff)
