@@ -66,6 +66,8 @@ type Relay struct {
 	// counted from its beginning any more. startedRound is the durable, coarser form of the same fact.
 	consumedThrough int64
 	startedRound    protocol.RoundID
+	// startLog is nil after an error.
+	startLog node.Log
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	interruptedAt  time.Time
 	nextStep       time.Time
@@ -158,7 +160,7 @@ func (r *Relay) Shutdown() error {
 	for _, held := range r.rounds {
 		r.saveReport(held)
 	}
-	err := errors.Join(r.writeCheckpoint(), r.schedule.close())
+	err := errors.Join(r.writeCheckpoint(), closeLog(&r.schedule.log), closeLog(&r.startLog))
 	for _, session := range slices.Clone(r.sessions) {
 		session.acknowledge()
 		session.refuse(true, "the relay is shutting down")

@@ -9,8 +9,8 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// The schedule is a file, and a log of later versions: an append costs a fraction of replacing a file, and these are
-// the only writes of an ordinary round. See journal/relay-writes.md.
+// The schedule is a file, and a log of later versions: an append costs a fraction of replacing a file.
+// See journal/relay-writes.md.
 const (
 	scheduleName    = "schedule"
 	scheduleLogName = "schedule-log"
@@ -21,10 +21,9 @@ const (
 // scheduleRecord lets a restarted relay count the next round while the tally is down.
 type scheduleRecord struct {
 	// Sequence tells a log that continues the file from one that was left over when the file was replaced.
-	Sequence     int64                       `cbor:"sequence"`
-	Successors   []*network.Generation       `cbor:"successors"`
-	Descriptors  []protocol.SignedDescriptor `cbor:"descriptors"`
-	StartedRound protocol.RoundID            `cbor:"started_round"`
+	Sequence    int64                       `cbor:"sequence"`
+	Successors  []*network.Generation       `cbor:"successors"`
+	Descriptors []protocol.SignedDescriptor `cbor:"descriptors"`
 }
 
 // scheduleWriter is the state of the schedule's files.
@@ -52,9 +51,9 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 
 func (r *Relay) saveSchedule() {
 	r.schedule.sequence++
-	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, StartedRound: r.startedRound}
+	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors}
 	for _, held := range r.rounds {
-		if held.ID >= r.startedRound {
+		if r.env.Now().Before(held.Times.EndTime()) {
 			record.Descriptors = append(record.Descriptors, held.Signed)
 		}
 	}
@@ -68,7 +67,7 @@ func (w *scheduleWriter) write(store node.Store, data []byte) (err error) {
 			return nil
 		}
 	}
-	if err := errors.Join(w.close(), store.Write(scheduleName, data)); err != nil {
+	if err := errors.Join(closeLog(&w.log), store.Write(scheduleName, data)); err != nil {
 		return err
 	}
 	if err := store.Remove(scheduleLogName); err != nil {
@@ -81,9 +80,35 @@ func (w *scheduleWriter) write(store node.Store, data []byte) (err error) {
 	return err
 }
 
-func (w *scheduleWriter) close() (err error) {
-	if w.log != nil {
-		err, w.log = w.log.Close(), nil
+func closeLog(log *node.Log) (err error) {
+	if *log != nil {
+		err, *log = (*log).Close(), nil
 	}
 	return err
+}
+
+// startLogName is the log of the rounds in which the relay has started to count. It is apart from the schedule so
+// that the size of neither shows when a round's first tick arrived. It grows by about 20 bytes per round.
+const startLogName = "started-rounds"
+
+func (r *Relay) openStartLog() error {
+	log, err := r.env.Store.OpenLog(startLogName, func(_ int64, data []byte) {
+		var id protocol.RoundID
+		r.env.Check(codec.Decode(data, &id))
+		r.startedRound = max(r.startedRound, id)
+	})
+	if err == nil {
+		r.startLog = log
+	}
+	return err
+}
+
+func (r *Relay) saveStartedRound(id protocol.RoundID) {
+	r.startedRound = id
+	if r.startLog == nil && !r.noteStorage(r.openStartLog()) {
+		return
+	}
+	if _, err := r.startLog.Append([][]byte{codec.Encode(id)}); !r.noteStorage(err) {
+		_ = closeLog(&r.startLog) // A log stays failed, so the next round opens it again.
+	}
 }

@@ -118,8 +118,7 @@ func (r *Relay) advanceCursor(from *source, last int64) {
 	from.Cursor, r.consumedThrough = last, max(r.consumedThrough, last)
 	// After a crash, a clock that has stepped back would make the relay believe that it ran before the start.
 	if startedRound > r.startedRound {
-		r.startedRound = startedRound
-		r.saveSchedule()
+		r.saveStartedRound(startedRound)
 	}
 }
 

@@ -43,7 +43,8 @@ func (r *Relay) saveReport(held *round) {
 // the next for the same round.
 func (r *Relay) restore() {
 	schedule := r.loadSchedule()
-	r.successors, r.startedRound = schedule.Successors, schedule.StartedRound
+	r.successors = schedule.Successors
+	r.noteStorage(r.openStartLog())
 	r.updateChain()
 	for _, name := range r.env.ListFiles(reportDirectory) {
 		if !r.restoreReport(reportDirectory + "/" + name) {

@@ -82,5 +82,9 @@ func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
 	if err != nil {
 		t.Errorf("%v\nbusy relay:\n%s\nidle relay:\n%s", err, strings.Join(busyShape, "\n"), strings.Join(idleShape, "\n"))
 	}
-	expectPresent(t, "files", captureDisk(t, busy.Node), newRandomSecret("the report", f.waitForReport(t, busy).Vector))
+	// A relay writes its report once the round is overdue.
+	report := []secret{newRandomSecret("the report", f.waitForReport(t, busy).Vector)}
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "positive control: the report is found in the files", func() bool {
+		return len(captureDisk(t, busy.Node).findSecrets(report)) > 0
+	}))
 }
