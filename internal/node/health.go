@@ -34,7 +34,7 @@ var ProblemKinds = []ProblemKind{
 	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing,
 }
 
-// Health is a node's account of itself for its operator.
+// Health is the state that a node reports to its operator.
 type Health struct {
 	// Headline is one sentence on what the node is doing. On a relay it says whether this round will count.
 	Headline string          `json:"headline"`

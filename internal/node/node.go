@@ -97,3 +97,8 @@ func (a *Alarm) IsDue(instant time.Time) bool {
 	}
 	return false
 }
+
+// HasElapsed is IsDue for the end of an interval. It also returns true if the clock has stepped back before start.
+func (a *Alarm) HasElapsed(start time.Time, interval time.Duration) bool {
+	return a.Now.Before(start) || a.IsDue(start.Add(interval))
+}

@@ -22,7 +22,7 @@ type checkpointRecord struct {
 	Relay           identity.PublicKey `cbor:"relay"`
 	Epoch           int64              `cbor:"epoch"`
 	Rounds          []checkpointRound  `cbor:"rounds"`
-	Sources         []*source          `cbor:"sources"`
+	Sources         []*sourceState     `cbor:"sources"`
 	CoveredFrom     int64              `cbor:"covered_from"`
 	ConsumedThrough int64              `cbor:"consumed_through"`
 }
@@ -37,19 +37,27 @@ type checkpointRound struct {
 	Enrollment protocol.Enrollment `cbor:"enrollment"`
 }
 
+// hasReachedRestartLimit reports whether resuming would exceed a limit of the protocol. It adds two layers: one in
+// the checkpoint and one on restoring it.
+func (round *roundState) hasReachedRestartLimit() bool {
+	return len(round.enrollment.Header.Layers)+2 > protocol.MaxLayerCount ||
+		len(round.downtimes) >= protocol.MaxLayerCount ||
+		round.enrollmentCount >= maxEpochsPerRound
+}
+
 func (r *Relay) writeCheckpoint() error {
 	record := checkpointRecord{Relay: r.env.Key.Public(), Epoch: r.epoch, Sources: r.sources, CoveredFrom: r.coveredFrom, ConsumedThrough: r.consumedThrough}
-	for _, held := range r.rounds {
-		if held.report != nil {
+	for _, round := range r.rounds {
+		if round.report != nil {
 			continue
 		}
-		saved := checkpointRound{Descriptor: held.Signed, Exclusion: held.exclusion, Downtimes: held.downtimes}
+		saved := checkpointRound{Descriptor: round.Signed, Exclusion: round.exclusion, Downtimes: round.downtimes}
 		switch {
-		case held.exclusion != "":
-		case len(held.enrollment.Header.Layers)+2 > protocol.MaxLayerCount || len(held.downtimes) >= protocol.MaxLayerCount || held.enrollmentCount >= maxEpochsPerRound:
+		case round.exclusion != "":
+		case round.hasReachedRestartLimit():
 			saved.Exclusion = "the relay or its source has restarted too often in this round to be resumed"
-		case held.masked.IsAllocated() && held.ID <= r.startedRound:
-			layered, enrollment, err := r.addLayer(held, held.masked, held.enrollment)
+		case round.masked.IsAllocated() && round.ID <= r.startedRound:
+			layered, enrollment, err := r.addLayer(round, round.masked, round.enrollment)
 			if err != nil {
 				return err
 			}
@@ -65,8 +73,8 @@ func (r *Relay) writeCheckpoint() error {
 }
 
 func (r *Relay) releaseTicks() {
-	for _, from := range r.sources {
-		from.checkpointed, from.isSavedAsGone = from.Cursor, from.DisconnectedAt != 0
+	for _, source := range r.sources {
+		source.checkpointed, source.isSavedAsDisconnected = source.Cursor, source.DisconnectedAt != 0
 	}
 }
 
@@ -74,20 +82,21 @@ func (r *Relay) releaseTicks() {
 // claim to account for ticks and sources that it does not know.
 func (r *Relay) writePeriodicCheckpoint() {
 	r.lastCheckpoint = r.env.Now()
-	if !r.noteStorage(r.writeCheckpoint()) {
+	if !r.recordStorageOutcome(r.writeCheckpoint()) {
 		r.env.Delete(checkpointName)
 		r.releaseTicks()
 	}
 }
 
 // beginEpoch makes every earlier checkpoint detectably outdated. A new source needs that: unlike the source that a
-// checkpoint knows, it may be gone by the time the checkpoint is restored, leaving nobody to show the gap.
+// checkpoint knows, it may have ended by the time the checkpoint is restored, and then no source reveals the gap.
 func (r *Relay) beginEpoch() {
 	r.epoch++
-	for _, held := range r.rounds {
-		if held.report == nil && held.exclusion == "" && held.enrollmentCount < maxEpochsPerRound {
-			if held.mustRegister = true; held.masked.IsAllocated() {
-				r.signEnrollment(held)
+	for _, round := range r.rounds {
+		if round.isCounting() && round.enrollmentCount < maxEpochsPerRound {
+			round.mustRegister = true
+			if round.masked.IsAllocated() {
+				r.signEnrollment(round)
 			}
 		}
 	}
@@ -104,21 +113,22 @@ func (r *Relay) resume() {
 	// The random part tells two runs from one checkpoint apart, also if the clock is behind the checkpoint.
 	r.epoch = max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))
 	r.sources, r.coveredFrom, r.consumedThrough = record.Sources, record.CoveredFrom, record.ConsumedThrough
-	for _, from := range r.sources {
-		if from.checkpointed = from.Cursor; from.DisconnectedAt == 0 {
-			from.DisconnectedAt = max(now.Unix(), from.Cursor+1)
-			if !from.HasSaidGoodbye {
+	for _, source := range r.sources {
+		source.checkpointed = source.Cursor
+		if source.DisconnectedAt == 0 {
+			source.DisconnectedAt = max(now.Unix(), source.Cursor+1)
+			if !source.HasSaidGoodbye {
 				r.coveredFrom = 0
 			}
 		}
 	}
 	for _, saved := range record.Rounds {
 		if described := r.verifyStoredDescriptor(saved.Descriptor); described != nil {
-			held := &round{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, mustRegister: true}
-			r.insertRound(held)
+			round := &roundState{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, mustRegister: true}
+			r.insertRound(round)
 			// A round that has not started gets the downtime too, because the clock may have stepped back.
-			held.downtimes = append(slices.Clip(held.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})
-			r.resumeVector(held, saved)
+			round.downtimes = append(slices.Clip(round.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})
+			r.resumeVector(round, saved)
 		}
 	}
 	if r.options.CheckpointInterval > 0 {
@@ -131,36 +141,36 @@ func (r *Relay) resume() {
 
 // clearDowntimes withdraws the claims on a round that, by the tally's clock, is more than clockTolerance away. No
 // earlier run can have counted in it, so an outdated checkpoint need not cost that round too.
-func (r *Relay) clearDowntimes(held *round, tallyTime time.Time) {
-	isAhead := tallyTime.Add(clockTolerance*time.Second).Before(held.ID.Time()) && r.env.Now().Before(held.ID.Time())
-	hasClaim := slices.ContainsFunc(held.downtimes, func(downtime protocol.Downtime) bool { return !downtime.IsWithdrawn })
-	if !isAhead || !hasClaim || held.ID <= r.startedRound || held.exclusion != "" {
+func (r *Relay) clearDowntimes(round *roundState, tallyTime time.Time) {
+	isAhead := tallyTime.Add(clockTolerance*time.Second).Before(round.ID.Time()) && r.env.Now().Before(round.ID.Time())
+	hasClaim := slices.ContainsFunc(round.downtimes, func(downtime protocol.Downtime) bool { return !downtime.IsWithdrawn })
+	if !isAhead || !hasClaim || round.ID <= r.startedRound || round.exclusion != "" {
 		return
 	}
 	// A withdrawn downtime contradicts a later run from the same checkpoint, and shows a tally with an old disk that
 	// the vector is no late restart. Half of the limit is left for restarts in the round.
-	held.downtimes = slices.Clone(held.downtimes[max(len(held.downtimes)-protocol.MaxLayerCount/2, 0):])
-	for index := range held.downtimes {
-		held.downtimes[index].IsWithdrawn = true
+	round.downtimes = slices.Clone(round.downtimes[max(len(round.downtimes)-protocol.MaxLayerCount/2, 0):])
+	for index := range round.downtimes {
+		round.downtimes[index].IsWithdrawn = true
 	}
-	if held.masked.IsAllocated() {
-		r.signEnrollment(held)
+	if round.masked.IsAllocated() {
+		r.signEnrollment(round)
 	}
 }
 
 // resumeVector adds a fresh layer, because the checkpoint may still be readable from the disk.
-func (r *Relay) resumeVector(held *round, saved checkpointRound) {
+func (r *Relay) resumeVector(round *roundState, saved checkpointRound) {
 	if len(saved.Vector) == 0 {
 		return
 	}
-	r.startedRound = max(r.startedRound, held.ID)
-	base, err := vector.FromBytes(held.Shape, saved.Vector)
+	r.startedRound = max(r.startedRound, round.ID)
+	base, err := vector.FromBytes(round.Shape, saved.Vector)
 	if err == nil {
-		held.masked, held.enrollment, err = r.addLayer(held, base, saved.Enrollment)
+		round.masked, round.enrollment, err = r.addLayer(round, base, saved.Enrollment)
 	}
 	if err != nil {
-		r.exclude(held, "the checkpoint cannot be resumed: %v", err)
+		r.exclude(round, "the checkpoint cannot be resumed: %v", err)
 		return
 	}
-	r.signEnrollment(held)
+	r.signEnrollment(round)
 }

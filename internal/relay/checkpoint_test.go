@@ -65,7 +65,8 @@ func TestResumedRelayAcknowledgesOnlyOnceEnrolled(t *testing.T) {
 	f.isUnreachable = true
 	f.restartCleanly()
 	session := f.connectSource(formatHello("a", 9) + formatTicks(10, 10, 1))
-	if f.advanceTo(15); strings.Contains(readOutput(session), `"ack"`) {
+	f.advanceTo(15)
+	if strings.Contains(readOutput(session), `"ack"`) {
 		t.Fatal("the relay acknowledged a tick that a restored checkpoint would lose unnoticed")
 	}
 	f.isUnreachable = false
@@ -77,7 +78,8 @@ func TestRelayAcknowledgesOnlyCheckpointedTicks(t *testing.T) {
 	f := newDescribedFixture(t, 5*time.Second)
 	f.advanceTo(10)
 	session := f.connectSource(prologue + formatTicks(0, 9, 1))
-	if f.advanceTo(12); strings.Contains(readOutput(session), `"ack"`) {
+	f.advanceTo(12)
+	if strings.Contains(readOutput(session), `"ack"`) {
 		t.Fatal("the relay acknowledged a tick before a checkpoint held it")
 	}
 	f.advanceTo(17)
@@ -102,7 +104,8 @@ func TestRelayRepeatsSameReportAfterCrash(t *testing.T) {
 	f.connectSource(prologue + formatTicks(0, 0, 1) + goodbye)
 	f.advanceTo(81) // A grace period after the deadline, the round is overdue.
 	f.restartRelay()
-	if f.advanceTo(85); len(f.reports) != 2 || string(protocol.EncodeMessage(f.reports[0])) != string(protocol.EncodeMessage(f.reports[1])) {
+	f.advanceTo(85)
+	if len(f.reports) != 2 || string(protocol.EncodeMessage(f.reports[0])) != string(protocol.EncodeMessage(f.reports[1])) {
 		t.Fatalf("the relay sent %d reports, expected 2 equal ones", len(f.reports))
 	}
 	f.sendStatus(&protocol.Status{Rounds: []protocol.RoundStatus{{Round: roundID, Closed: true}}})

@@ -81,7 +81,8 @@ func (f *fixture) answerAsTally(_ network.Collector, request protocol.Message) p
 	switch request := request.(type) {
 	case *protocol.StatusRequest:
 		status := f.nextStatus
-		if f.latestPoll, f.nextStatus = request, nil; status == nil {
+		f.latestPoll, f.nextStatus = request, nil
+		if status == nil {
 			status = new(protocol.Status)
 			for _, held := range request.Rounds {
 				status.Rounds = append(status.Rounds, protocol.RoundStatus{Round: held.Round})

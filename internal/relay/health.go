@@ -8,15 +8,15 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// GetHealth returns the relay's account of itself.
+// GetHealth returns the relay's problems and its progress in each round.
 func (r *Relay) GetHealth() node.Health {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.env.Now()
 	var health node.Health
 	health.Headline, health.Problems = r.assessCurrentRound(now)
-	for _, held := range r.rounds {
-		health.Rounds = append(health.Rounds, r.describeRound(held, now))
+	for _, round := range r.rounds {
+		health.Rounds = append(health.Rounds, r.describeRound(round, now))
 	}
 	for _, l := range r.links {
 		if err := l.retry.LastError; err != nil {
@@ -49,51 +49,52 @@ func (r *Relay) assessCurrentRound(now time.Time) (string, []node.Problem) {
 	explain := func(kind node.ProblemKind, description, action string) (string, []node.Problem) {
 		return fmt.Sprintf("%s; %s.", description, action), []node.Problem{{Kind: kind, Description: description + ".", Action: strings.ToUpper(action[:1]) + action[1:] + "."}}
 	}
-	held := r.findRound(now.Unix())
-	if held == nil {
+	round := r.findRound(now.Unix())
+	if round == nil {
 		if count := len(r.rounds); count > 0 && now.Before(r.rounds[count-1].ID.Time()) {
-			_, through := r.explainUncounted(new(source), now.Unix())
-			if held = r.findRound(through + 1); r.explainWait(held) == "" {
-				return fmt.Sprintf("No round is counting now; this relay will count in round %s.", held.ID), nil
+			_, through := r.explainUncounted(new(sourceState), now.Unix())
+			round = r.findRound(through + 1)
+			if r.explainWait(round) == "" {
+				return fmt.Sprintf("No round is counting now; this relay will count in round %s.", round.ID), nil
 			}
 		} else {
 			return explain(node.NoDescriptor, "This relay is not counting, because it has no descriptor for a current round",
 				"check that the tally is reachable and that the approved roster lists this relay's public key")
 		}
 	}
-	switch reason := r.explainWait(held); {
-	case held.exclusion != "":
-		return explain(node.RoundIncomplete, fmt.Sprintf("Round %s will not count, because %s", held.ID, held.exclusion),
-			"keep the relay and its source running, and it takes part from "+held.Times.EndTime().Format(time.RFC3339))
+	switch reason := r.explainWait(round); {
+	case round.exclusion != "":
+		return explain(node.RoundIncomplete, fmt.Sprintf("Round %s will not count, because %s", round.ID, round.exclusion),
+			"keep the relay and its source running, and it takes part from "+round.Times.EndTime().Format(time.RFC3339))
 	case reason == noSourceReason:
-		return explain(node.NoSource, fmt.Sprintf("Round %s will not count while %s", held.ID, reason), "point the relay daemon at the event socket")
+		return explain(node.NoSource, fmt.Sprintf("Round %s will not count while %s", round.ID, reason), "point the relay daemon at the event socket")
 	case reason != "":
-		return explain(node.RoundIncomplete, fmt.Sprintf("Round %s will not count while %s", held.ID, reason),
+		return explain(node.RoundIncomplete, fmt.Sprintf("Round %s will not count while %s", round.ID, reason),
 			"if that source was killed, start it again so that the next round counts, and stop it cleanly in future")
 	}
-	return fmt.Sprintf("Round %s will count.", held.ID), nil
+	return fmt.Sprintf("Round %s will count.", round.ID), nil
 }
 
-func (r *Relay) describeRound(held *round, now time.Time) node.RoundProgress {
-	progress := node.RoundProgress{ID: held.ID.String(), State: "closing"}
-	if now.Before(held.ID.Time()) {
+func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgress {
+	progress := node.RoundProgress{ID: round.ID.String(), State: "closing"}
+	if now.Before(round.ID.Time()) {
 		progress.State = "scheduled"
-	} else if now.Before(held.Times.EndTime()) {
+	} else if now.Before(round.Times.EndTime()) {
 		progress.State = "counting"
 	}
-	switch s := held.submission; {
-	case held.exclusion != "":
-		progress.Detail = "excluded: " + held.exclusion
+	switch s := round.submission; {
+	case round.exclusion != "":
+		progress.Detail = "excluded: " + round.exclusion
 	case s == nil:
-		progress.Detail = "enrolls at " + held.EnrollTime().Format(time.RFC3339)
+		progress.Detail = "enrolls at " + round.EnrollTime().Format(time.RFC3339)
 	case s.reportedTo != 0:
 		progress.Detail = "report confirmed"
 	case s.enrolledAt == 0:
 		progress.Detail = "enrolling"
-	case held.report != nil:
+	case round.report != nil:
 		progress.Detail = "reporting"
 	case progress.State == "closing":
-		progress.Detail = "not sealed: " + r.explainWait(held)
+		progress.Detail = "not sealed: " + r.explainWait(round)
 	default:
 		progress.Detail = "enrolled"
 	}

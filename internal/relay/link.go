@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -19,8 +18,6 @@ const (
 	// minReportTimeout keeps a short grace period from cutting off an upload that is making progress.
 	minReportTimeout = 30 * time.Second
 )
-
-var errTallyChanged = errors.New("confirmation and status come from different runs of the tally")
 
 // link is the relay's long poll at one tally. There are two only while the tally's key changes.
 type link struct {
@@ -88,20 +85,20 @@ func (r *Relay) findLink(generation *network.Generation) *link {
 }
 
 // computeHoldTimeout bounds a request that the tally holds. Its status changes at least once per round.
-func (h *round) computeHoldTimeout() time.Duration {
-	return max(2*h.Measurement.Schedule.RoundDuration, minReportTimeout)
+func (round *roundState) computeHoldTimeout() time.Duration {
+	return max(2*round.Measurement.Schedule.RoundDuration, minReportTimeout)
 }
 
 func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
-	if l.retry.IsRunning() || !alarm.Now.Before(l.lastPoll) && !alarm.IsDue(l.lastPoll.Add(minPollInterval)) || !l.retry.Begin(alarm) {
+	if l.retry.IsRunning() || !alarm.HasElapsed(l.lastPoll, minPollInterval) || !l.retry.Begin(alarm) {
 		return
 	}
 	request := &protocol.StatusRequest{Token: l.token, Network: r.chain.Latest().Digest()}
 	timeout, retryLimit := idleTimeout, idleRetryLimit
-	for _, held := range r.rounds {
-		if held.Network.Tally.PublicKey == l.PublicKey {
-			request.Rounds = append(request.Rounds, protocol.HeldRound{Round: held.ID, Descriptor: held.Digest})
-			timeout, retryLimit = held.computeHoldTimeout(), min(retryLimit, held.computeRetryLimit())
+	for _, round := range r.rounds {
+		if round.Network.Tally.PublicKey == l.PublicKey {
+			request.Rounds = append(request.Rounds, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest})
+			timeout, retryLimit = round.computeHoldTimeout(), min(retryLimit, round.computeRetryLimit())
 		}
 	}
 	l.lastPoll = alarm.Now
@@ -113,7 +110,8 @@ func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
 		}
 		// Without a token the next poll is answered at once, which shows when the tally is back.
 		l.token = 0
-		if l.retry.End(r.env, err, retryLimit); err == nil && !r.isStopped {
+		l.retry.End(r.env, err, retryLimit)
+		if err == nil && !r.isStopped {
 			l.token, l.incarnation = status.Token, status.Incarnation
 			r.applyStatus(l, status)
 		}
@@ -123,17 +121,17 @@ func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
 func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	isChanged := r.adoptSuccessors(status.Successors)
 	for _, roundStatus := range status.Rounds {
-		held := r.findRound(int64(roundStatus.Round))
-		if held == nil || held.Network.Tally.PublicKey != l.PublicKey {
+		round := r.findRound(int64(roundStatus.Round))
+		if round == nil || round.Network.Tally.PublicKey != l.PublicKey {
 			continue
 		}
 		if !roundStatus.Closed {
-			r.clearDowntimes(held, time.UnixMilli(status.Time))
-			held.submission.forgetIfLost(status.Incarnation, roundStatus)
-		} else if r.env.Now().Before(held.Times.EndTime()) {
-			r.exclude(held, "the collectors have aborted the round")
+			r.clearDowntimes(round, time.UnixMilli(status.Time))
+			round.submission.forgetIfLost(status.Incarnation, roundStatus)
+		} else if r.env.Now().Before(round.Times.EndTime()) {
+			r.exclude(round, "the collectors have aborted the round")
 		} else {
-			r.dropRounds(func(other *round) bool { return other == held })
+			r.dropRounds(func(other *roundState) bool { return other == round })
 		}
 	}
 	if r.adoptDescriptors(l, status.Descriptors) || isChanged {
@@ -154,69 +152,4 @@ func (r *Relay) adoptDescriptors(l *link, descriptors []protocol.SignedDescripto
 		r.descriptorError = err
 	}
 	return isChanged
-}
-
-// forgetIfLost makes the relay repeat what a restarted or replaced tally no longer holds.
-func (s *submission) forgetIfLost(incarnation uint64, status protocol.RoundStatus) {
-	if s == nil {
-		return
-	}
-	if s.enrolledAt != incarnation && !slices.Contains(status.Enrollments, s.enrollment) {
-		s.enrolledAt = 0
-	}
-	if s.reportedTo != incarnation && !status.Reported {
-		s.reportedTo = 0
-	}
-	if !s.retry.IsRunning() {
-		s.retry = node.Retry{}
-	}
-}
-
-// submit sends the enrollment and then the report. While the tally is down, only the status poll tries to reach it.
-func (r *Relay) submit(held *round, alarm *node.Alarm) {
-	s, l := held.submission, r.findLink(held.Network)
-	isDone := s.enrolledAt != 0 && (held.report == nil || s.reportedTo != 0)
-	if isDone || l == nil || l.retry.LastError != nil {
-		return
-	}
-	// The first status may clear the downtimes of a round that has not started.
-	if l.incarnation == 0 && len(held.downtimes) > 0 && !alarm.IsDue(held.ID.Time()) || !s.retry.Begin(alarm) {
-		return
-	}
-	if s.enrolledAt == 0 {
-		request := &protocol.EnrollRequest{Round: held.ID, Enrollment: held.enrollment, StoreOnly: held.mustRegister}
-		r.requestConfirmation(held, l, request, held.computeHoldTimeout(), func(incarnation uint64) {
-			if held.mustRegister = false; !request.StoreOnly {
-				s.enrolledAt = incarnation
-			}
-		})
-		return
-	}
-	r.requestConfirmation(held, l, held.report, max(held.Measurement.Schedule.ReportGrace, minReportTimeout), func(incarnation uint64) {
-		s.reportedTo = incarnation
-		r.env.Logger.Info("report confirmed", "round", held.ID)
-	})
-}
-
-func (r *Relay) requestConfirmation(held *round, l *link, request protocol.Message, timeout time.Duration, confirm func(incarnation uint64)) {
-	s := held.submission
-	node.Request(r.env, l.Collector, request, timeout, func(confirmation *protocol.Confirmation, err error) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		s.retry.End(r.env, err, held.computeRetryLimit())
-		switch {
-		case r.isStopped || held.submission != s:
-		case err == nil:
-			// If the status of a later run of the tally has overtaken this answer, no other status would correct it.
-			if l.incarnation == confirmation.Incarnation || l.token == 0 {
-				confirm(confirmation.Incarnation)
-			} else {
-				s.retry.End(r.env, errTallyChanged, held.computeRetryLimit())
-			}
-		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
-			s.enrolledAt = 0
-		case protocol.HasRefusalCode(err, protocol.Rejected):
-			r.exclude(held, "the tally answered %v", err)
-		}
-	})
 }

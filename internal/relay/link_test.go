@@ -95,12 +95,14 @@ func TestRelayRequiresEveryEndorsement(t *testing.T) {
 		partial := *successor
 		partial.Endorsements = slices.Clone(successor.Endorsements)
 		partial.Endorsements[index] = nil
-		if f.sendStatus(&protocol.Status{Successors: []*network.Generation{nil, &partial}}); f.latestPoll.Network != f.Chain[0].Digest() || f.offerDescriptor(signed) {
+		f.sendStatus(&protocol.Status{Successors: []*network.Generation{nil, &partial}})
+		if f.latestPoll.Network != f.Chain[0].Digest() || f.offerDescriptor(signed) {
 			t.Fatalf("the relay followed a successor without endorsement %d", index)
 		}
 	}
 	f.sendStatus(&protocol.Status{Successors: f.Chain[1:]})
-	if f.restartRelay(); !f.offerDescriptor(signed) {
+	f.restartRelay()
+	if !f.offerDescriptor(signed) {
 		t.Fatal("the relay did not follow a successor with every endorsement")
 	}
 }

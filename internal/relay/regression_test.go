@@ -54,7 +54,7 @@ func TestSourceKilledWithOpenTickAheadOfClockCostsItsRound(t *testing.T) {
 	f.requireCounts([2]int64{noReport, 4})
 }
 
-func TestReturningSourceOutdatesCheckpointThatListsItAsGone(t *testing.T) {
+func TestReturningSourceOutdatesCheckpointThatListsItAsDisconnected(t *testing.T) {
 	f := newDescribedFixture(t, time.Second)
 	f.connectSource(formatHello("a", -11) + formatTicks(-10, -10, 0)).Close()
 	f.advanceTo(5)
@@ -158,7 +158,8 @@ func TestRelayLimitsHeldRounds(t *testing.T) {
 		status.Descriptors = append(status.Descriptors, f.SignDescriptor(descriptor))
 		descriptor.Round += 60
 	}
-	if f.sendStatus(status); len(f.latestPoll.Rounds) != protocol.MaxHeldRoundCount {
+	f.sendStatus(status)
+	if len(f.latestPoll.Rounds) != protocol.MaxHeldRoundCount {
 		t.Errorf("the relay holds %d rounds, expected %d", len(f.latestPoll.Rounds), protocol.MaxHeldRoundCount)
 	}
 }

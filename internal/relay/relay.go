@@ -50,12 +50,12 @@ type Relay struct {
 	chain      network.Chain
 	links      []*link
 	// rounds is ordered by start, and no two overlap.
-	rounds []*round
+	rounds []*roundState
 
-	sources  []*source
+	sources  []*sourceState
 	sessions []*Session
 	// coveredFrom is the first tick of the unbroken series of sources that reaches the present, each connected or
-	// gone with a goodbye. It is zero if there is none.
+	// ended with a goodbye. It is zero if there is none.
 	coveredFrom int64
 
 	schedule  scheduleWriter
@@ -76,7 +76,7 @@ type Relay struct {
 	storageError, descriptorError error
 }
 
-// New restores a relay from its store. If it resumes from a checkpoint, that checkpoint is gone when it returns.
+// New restores a relay from its store. If it resumes from a checkpoint, it removes or replaces that checkpoint before it returns.
 func New(env *node.Environment, options Options) *Relay {
 	now := env.Now()
 	r := &Relay{env: env, options: options, startedAt: now, interruptedAt: now, nextStep: now, epoch: now.UnixNano()}
@@ -103,15 +103,15 @@ func (r *Relay) Step() time.Time {
 	}
 
 	r.updateChain()
-	r.dropRounds(func(held *round) bool { return alarm.IsDue(held.Times.ExpiryTime()) })
+	r.dropRounds(func(round *roundState) bool { return alarm.IsDue(round.Times.ExpiryTime()) })
 	r.updateLinks(alarm.Now)
-	for _, held := range r.rounds {
-		r.stepRound(held, alarm)
+	for _, round := range r.rounds {
+		r.stepRound(round, alarm)
 	}
 	for _, l := range r.links {
 		r.pollStatus(l, alarm)
 	}
-	if interval := r.options.CheckpointInterval; interval > 0 && (alarm.Now.Before(r.lastCheckpoint) || alarm.IsDue(r.lastCheckpoint.Add(interval))) {
+	if interval := r.options.CheckpointInterval; interval > 0 && alarm.HasElapsed(r.lastCheckpoint, interval) {
 		r.writePeriodicCheckpoint()
 	}
 	for _, session := range slices.Clone(r.sessions) {
@@ -123,29 +123,29 @@ func (r *Relay) Step() time.Time {
 	return alarm.Next
 }
 
-func (r *Relay) stepRound(held *round, alarm *node.Alarm) {
-	if held.exclusion == "" && held.report == nil {
-		r.checkSourceClocks(held, alarm.Now.Unix())
+func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
+	if round.isCounting() {
+		r.checkSourceClocks(round, alarm.Now.Unix())
 	}
-	if held.exclusion != "" || !alarm.IsDue(held.EnrollTime()) && !held.masked.IsAllocated() {
+	if round.exclusion != "" || (!alarm.IsDue(round.EnrollTime()) && !round.masked.IsAllocated()) {
 		return
 	}
-	if !held.masked.IsAllocated() {
-		if held.maskRetry.Begin(alarm) {
-			r.env.Go(func() { r.createVectorAhead(held) })
+	if !round.masked.IsAllocated() {
+		if round.maskRetry.Begin(alarm) {
+			r.env.Go(func() { r.createVectorAhead(round) })
 		}
 		return
 	}
-	if held.report == nil && r.isSealDue(held, alarm) {
-		r.seal(held)
+	if round.report == nil && r.isSealDue(round, alarm) {
+		r.seal(round)
 		// A periodic checkpoint omits sealed rounds, so without the file a crash would cost this one.
 		if r.options.CheckpointInterval > 0 {
-			r.saveReport(held)
+			r.saveReport(round)
 		}
 	}
-	r.submit(held, alarm)
-	if held.isReportSaveDue(alarm) {
-		r.saveReport(held)
+	r.submit(round, alarm)
+	if round.isReportSaveDue(alarm) {
+		r.saveReport(round)
 	}
 }
 
@@ -157,8 +157,8 @@ func (r *Relay) Shutdown() error {
 		return nil
 	}
 	r.isStopped = true
-	for _, held := range r.rounds {
-		r.saveReport(held)
+	for _, round := range r.rounds {
+		r.saveReport(round)
 	}
 	err := errors.Join(r.writeCheckpoint(), closeLog(&r.schedule.log), closeLog(&r.startLog))
 	for _, session := range slices.Clone(r.sessions) {

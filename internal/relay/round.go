@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
@@ -14,12 +13,12 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// round is the relay's state for one descriptor. It moves through
+// roundState is the relay's state for one descriptor. It moves through
 //
 //	described -> masked -> sealed -> reported
 //
 // and can become excluded until it is reported.
-type round struct {
+type roundState struct {
 	*protocol.Round
 	classifier *event.Classifier
 	// masked is the live vector. Once report is set, it is that report's vector and does not change.
@@ -41,23 +40,28 @@ type round struct {
 	exclusion string
 }
 
-func (h *round) contains(tick int64) bool { return int64(h.ID) <= tick && tick < h.Times.End }
-
-// computeRetryLimit keeps retries well inside the enroll window and the grace period.
-func (h *round) computeRetryLimit() time.Duration {
-	return min(h.Measurement.Schedule.ReportGrace, h.Measurement.Schedule.EnrollWindow) / 8
+func (round *roundState) contains(tick int64) bool {
+	return int64(round.ID) <= tick && tick < round.Times.End
 }
 
-func (r *Relay) findRound(tick int64) *round {
-	if index := slices.IndexFunc(r.rounds, func(held *round) bool { return held.contains(tick) }); index >= 0 {
+// isCounting reports whether the round is neither excluded nor sealed, so that ticks are still added to it.
+func (round *roundState) isCounting() bool { return round.exclusion == "" && round.report == nil }
+
+// computeRetryLimit keeps retries well inside the enroll window and the grace period.
+func (round *roundState) computeRetryLimit() time.Duration {
+	return min(round.Measurement.Schedule.ReportGrace, round.Measurement.Schedule.EnrollWindow) / 8
+}
+
+func (r *Relay) findRound(tick int64) *roundState {
+	if index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return round.contains(tick) }); index >= 0 {
 		return r.rounds[index]
 	}
 	return nil
 }
 
-func (r *Relay) insertRound(held *round) {
-	index, _ := slices.BinarySearchFunc(r.rounds, held.ID, func(other *round, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
-	r.rounds = slices.Insert(r.rounds, index, held)
+func (r *Relay) insertRound(round *roundState) {
+	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
+	r.rounds = slices.Insert(r.rounds, index, round)
 }
 
 // adoptDescriptor adds a round, or replaces its descriptor. It reports whether anything changed.
@@ -65,40 +69,41 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 	if !r.env.Now().Before(described.Times.EndTime()) {
 		return false
 	}
-	for _, held := range r.rounds {
+	for _, round := range r.rounds {
 		// Before the start the relay follows its tally. Later, another descriptor costs the round, so it must be
 		// one that every collector will prefer.
-		isKept := held.Digest == described.Digest || held.report != nil || r.consumedThrough >= int64(held.ID) && !described.Supersedes(held.Round)
-		if held.Times.Overlaps(described.Times) || held.ID == described.ID && isKept {
+		hasStarted := r.consumedThrough >= int64(round.ID)
+		isKept := round.Digest == described.Digest || round.report != nil || (hasStarted && !described.Supersedes(round.Round))
+		if round.Times.Overlaps(described.Times) || (round.ID == described.ID && isKept) {
 			return false
 		}
 	}
-	r.dropRounds(func(held *round) bool { return held.ID == described.ID })
+	r.dropRounds(func(round *roundState) bool { return round.ID == described.ID })
 	if len(r.rounds) >= protocol.MaxHeldRoundCount {
 		oldest := r.rounds[0]
-		r.dropRounds(func(held *round) bool { return held == oldest })
+		r.dropRounds(func(round *roundState) bool { return round == oldest })
 	}
-	held := &round{Round: described}
-	r.insertRound(held)
+	round := &roundState{Round: described}
+	r.insertRound(round)
 	switch {
-	case r.startedAt.After(held.ID.Time()) || r.startedRound >= held.ID:
-		r.exclude(held, "the relay has not been running since the round started, and has no checkpoint for it")
-	case r.consumedThrough >= int64(held.ID):
-		r.exclude(held, "the round's descriptor arrived after its start")
+	case r.startedAt.After(round.ID.Time()) || r.startedRound >= round.ID:
+		r.exclude(round, "the relay has not been running since the round started, and has no checkpoint for it")
+	case r.consumedThrough >= int64(round.ID):
+		r.exclude(round, "the round's descriptor arrived after its start")
 	}
 	return true
 }
 
-func (r *Relay) dropRounds(isSelected func(*round) bool) {
+func (r *Relay) dropRounds(isSelected func(*roundState) bool) {
 	count := len(r.rounds)
-	r.rounds = slices.DeleteFunc(r.rounds, func(held *round) bool {
-		if !isSelected(held) {
+	r.rounds = slices.DeleteFunc(r.rounds, func(round *roundState) bool {
+		if !isSelected(round) {
 			return false
 		}
-		if held.report != nil {
-			r.noteStorage(r.env.Store.Remove(formatReportName(held.ID)))
+		if round.report != nil {
+			r.recordStorageOutcome(r.env.Store.Remove(formatReportName(round.ID)))
 		}
-		held.exclusion = "the round is closed"
+		round.exclusion = "the round is closed"
 		return true
 	})
 	if len(r.rounds) < count {
@@ -106,34 +111,35 @@ func (r *Relay) dropRounds(isSelected func(*round) bool) {
 	}
 }
 
-// exclude gives up a round. A report that the tally has confirmed cannot be taken back.
-func (r *Relay) exclude(held *round, format string, arguments ...any) {
-	if held.exclusion != "" || held.submission != nil && held.submission.reportedTo != 0 {
+// exclude discards a round's vector and records the reason. A report that the tally has confirmed cannot be withdrawn.
+func (r *Relay) exclude(round *roundState, format string, arguments ...any) {
+	isReported := round.submission != nil && round.submission.reportedTo != 0
+	if round.exclusion != "" || isReported {
 		return
 	}
-	held.exclusion = fmt.Sprintf(format, arguments...)
-	if held.report != nil {
-		r.env.Delete(formatReportName(held.ID))
+	round.exclusion = fmt.Sprintf(format, arguments...)
+	if round.report != nil {
+		r.env.Delete(formatReportName(round.ID))
 	}
-	held.masked, held.report, held.enrollment = vector.Vector{}, nil, protocol.Enrollment{}
-	r.env.Logger.Warn("this relay will not be counted in a round", "round", held.ID, "reason", held.exclusion)
+	round.masked, round.report, round.enrollment = vector.Vector{}, nil, protocol.Enrollment{}
+	r.env.Logger.Warn("this relay will not be counted in a round", "round", round.ID, "reason", round.exclusion)
 	r.env.Wake()
 }
 
 // addLayer returns a new vector, base plus fresh masks, and base's enrollment extended by that layer, unsigned.
 // Without a base the layer is the first, and carries the noise. The masks are overwritten in place by the sum.
-func (r *Relay) addLayer(held *round, base vector.Vector, enrollment protocol.Enrollment) (vector.Vector, protocol.Enrollment, error) {
+func (r *Relay) addLayer(round *roundState, base vector.Vector, enrollment protocol.Enrollment) (vector.Vector, protocol.Enrollment, error) {
 	header := &enrollment.Header
-	header.Descriptor, header.Relay = held.Digest, r.env.Key.Public()
-	request := &mask.LayerRequest{RoundStart: int64(held.ID), Context: header.ComputeContext(len(header.Layers)), RoundKeys: held.RoundKeys, Shape: held.Shape}
+	header.Descriptor, header.Relay = round.Digest, r.env.Key.Public()
+	request := &mask.LayerRequest{RoundStart: int64(round.ID), Context: header.ComputeContext(len(header.Layers)), RoundKeys: round.RoundKeys, Shape: round.Shape}
 	if !base.IsAllocated() {
-		request.Slice = &mask.NoiseSlice{Measurement: &held.Measurement, Parameters: held.Noise}
+		request.Slice = &mask.NoiseSlice{Measurement: &round.Measurement, Parameters: round.Noise}
 	}
-	layered := vector.New(held.Shape)
+	layered := vector.New(round.Shape)
 	encapsulations, err := r.options.Masker.CreateLayer(request, layered)
 	if err != nil {
 		layered.Clear()
-		return vector.Vector{}, protocol.Enrollment{}, fmt.Errorf("create a mask layer for round %s: %w", held.ID, err)
+		return vector.Vector{}, protocol.Enrollment{}, fmt.Errorf("create a mask layer for round %s: %w", round.ID, err)
 	}
 	if base.IsAllocated() {
 		layered.Add(base)
@@ -144,35 +150,35 @@ func (r *Relay) addLayer(held *round, base vector.Vector, enrollment protocol.En
 }
 
 // createVector is for a tick that cannot wait for createVectorAhead.
-func (r *Relay) createVector(held *round) error {
-	masked, enrollment, err := r.addLayer(held, vector.Vector{}, protocol.Enrollment{})
-	r.installVector(held, masked, enrollment, err)
+func (r *Relay) createVector(round *roundState) error {
+	masked, enrollment, err := r.addLayer(round, vector.Vector{}, protocol.Enrollment{})
+	r.installVector(round, masked, enrollment, err)
 	return err
 }
 
-// createVectorAhead computes without the mutex, so that the previous round's ticks are not held up.
-func (r *Relay) createVectorAhead(held *round) {
-	masked, enrollment, err := r.addLayer(held, vector.Vector{}, protocol.Enrollment{})
+// createVectorAhead computes without the mutex, so that the previous round's ticks are not delayed.
+func (r *Relay) createVectorAhead(round *roundState) {
+	masked, enrollment, err := r.addLayer(round, vector.Vector{}, protocol.Enrollment{})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.installVector(held, masked, enrollment, err)
-	held.maskRetry.End(r.env, err, held.computeRetryLimit())
+	r.installVector(round, masked, enrollment, err)
+	round.maskRetry.End(r.env, err, round.computeRetryLimit())
 	r.env.Wake()
 }
 
-func (r *Relay) installVector(held *round, masked vector.Vector, enrollment protocol.Enrollment, err error) {
+func (r *Relay) installVector(round *roundState, masked vector.Vector, enrollment protocol.Enrollment, err error) {
 	if err != nil {
 		r.env.Logger.Error("cannot mask the counters", "error", err)
-	} else if !held.masked.IsAllocated() && held.exclusion == "" {
-		held.masked, held.enrollment = masked, enrollment
-		r.signEnrollment(held)
+	} else if !round.masked.IsAllocated() && round.exclusion == "" {
+		round.masked, round.enrollment = masked, enrollment
+		r.signEnrollment(round)
 	}
 }
 
-func (r *Relay) signEnrollment(held *round) {
-	held.enrollment.Header.Lineage = protocol.Lineage{Epoch: r.epoch, Downtimes: held.downtimes}
-	held.submission = &submission{enrollment: held.SignEnrollment(r.env.Key, &held.enrollment)}
-	held.enrollmentCount++
+func (r *Relay) signEnrollment(round *roundState) {
+	round.enrollment.Header.Lineage = protocol.Lineage{Epoch: r.epoch, Downtimes: round.downtimes}
+	round.submission = &submission{enrollment: round.SignEnrollment(r.env.Key, &round.enrollment)}
+	round.enrollmentCount++
 	r.env.Wake()
 }
 
@@ -180,41 +186,37 @@ func (r *Relay) signEnrollment(held *round) {
 //
 // The time that a source needs for its last tick depends on its events, so the relay seals only on a grid of a
 // hundredth of the grace period, which hides that time from the tally.
-func (r *Relay) isSealDue(held *round, alarm *node.Alarm) bool {
-	end, grace := held.Times.EndTime(), held.Measurement.Schedule.ReportGrace
+func (r *Relay) isSealDue(round *roundState, alarm *node.Alarm) bool {
+	end, grace := round.Times.EndTime(), round.Measurement.Schedule.ReportGrace
 	reconnectDelay := min(max(grace/4, 500*time.Millisecond), 5*time.Second)
 	// A source that has only just started may still be connecting: after an interruption of the relay, and
 	// whenever no other source was running at the round's end.
 	waitFrom := r.interruptedAt
-	if waitFrom.Before(end) && !slices.ContainsFunc(r.sources, func(from *source) bool { return from.wasRunningAt(held.Times.End) }) {
+	if waitFrom.Before(end) && !slices.ContainsFunc(r.sources, func(source *sourceState) bool { return source.wasRunningAt(round.Times.End) }) {
 		waitFrom = end
 	}
-	if !alarm.IsDue(end) || r.explainWait(held) != "" || !alarm.IsDue(waitFrom.Add(reconnectDelay)) {
-		held.sealAt = time.Time{}
+	if !alarm.IsDue(end) || r.explainWait(round) != "" || !alarm.IsDue(waitFrom.Add(reconnectDelay)) {
+		round.sealAt = time.Time{}
 		return false
 	}
-	if held.sealAt.IsZero() {
+	if round.sealAt.IsZero() {
 		slot := max(grace/100, time.Millisecond)
-		held.sealAt = end.Add(alarm.Now.Sub(end).Truncate(slot) + slot)
+		round.sealAt = end.Add(alarm.Now.Sub(end).Truncate(slot) + slot)
 	}
-	return alarm.IsDue(held.sealAt)
+	return alarm.IsDue(round.sealAt)
 }
 
-func (r *Relay) seal(held *round) {
-	held.report, held.classifier = held.SignReport(r.env.Key, held.submission.enrollment, held.masked.Bytes()), nil
+func (r *Relay) seal(round *roundState) {
+	round.report, round.classifier = round.SignReport(r.env.Key, round.submission.enrollment, round.masked.Bytes()), nil
 }
 
 // isReportSaveDue reports whether a sealed report is overdue, or its round is. Most reports are confirmed and
 // published long before that, and never touch the disk. See journal/relay-writes.md.
-func (h *round) isReportSaveDue(alarm *node.Alarm) bool {
-	grace := h.Measurement.Schedule.ReportGrace
-	return h.report != nil && !h.isReportSaved && (h.submission.reportedTo == 0 && alarm.IsDue(h.sealAt.Add(grace/2)) || alarm.IsDue(h.ReportDeadline().Add(grace)))
-}
-
-// submission is what one tally has confirmed of one enrollment and its report.
-type submission struct {
-	enrollment codec.Digest
-	retry      node.Retry
-	// enrolledAt and reportedTo are the incarnations of the tally that confirmed, or zero.
-	enrolledAt, reportedTo uint64
+func (round *roundState) isReportSaveDue(alarm *node.Alarm) bool {
+	if round.report == nil || round.isReportSaved {
+		return false
+	}
+	grace := round.Measurement.Schedule.ReportGrace
+	isReportOverdue := round.submission.reportedTo == 0 && alarm.IsDue(round.sealAt.Add(grace/2))
+	return isReportOverdue || alarm.IsDue(round.ReportDeadline().Add(grace))
 }

@@ -38,12 +38,13 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 	r.env.Load(scheduleName, &latest)
 	log, err := r.env.Store.OpenLog(scheduleLogName, func(_ int64, data []byte) {
 		var record scheduleRecord
-		if r.env.Check(codec.Decode(data, &record)); record.Sequence > latest.Sequence {
+		r.env.Check(codec.Decode(data, &record))
+		if record.Sequence > latest.Sequence {
 			latest = record
 		}
 	})
-	if r.noteStorage(err) {
-		r.noteStorage(log.Close())
+	if r.recordStorageOutcome(err) {
+		r.recordStorageOutcome(log.Close())
 	}
 	r.schedule.sequence = latest.Sequence
 	return latest
@@ -52,18 +53,19 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 func (r *Relay) saveSchedule() {
 	r.schedule.sequence++
 	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors}
-	for _, held := range r.rounds {
-		if r.env.Now().Before(held.Times.EndTime()) {
-			record.Descriptors = append(record.Descriptors, held.Signed)
+	for _, round := range r.rounds {
+		if r.env.Now().Before(round.Times.EndTime()) {
+			record.Descriptors = append(record.Descriptors, round.Signed)
 		}
 	}
-	r.noteStorage(r.schedule.write(r.env.Store, codec.Encode(record)))
+	r.recordStorageOutcome(r.schedule.write(r.env.Store, codec.Encode(record)))
 }
 
 func (w *scheduleWriter) write(store node.Store, data []byte) (err error) {
 	if w.log != nil && w.appendCount < maxScheduleAppendCount {
 		w.appendCount++
-		if _, err = w.log.Append([][]byte{data}); err == nil {
+		_, err = w.log.Append([][]byte{data})
+		if err == nil {
 			return nil
 		}
 	}
@@ -85,30 +87,4 @@ func closeLog(log *node.Log) (err error) {
 		err, *log = (*log).Close(), nil
 	}
 	return err
-}
-
-// startLogName is the log of the rounds in which the relay has started to count. It is apart from the schedule so
-// that the size of neither shows when a round's first tick arrived. It grows by about 20 bytes per round.
-const startLogName = "started-rounds"
-
-func (r *Relay) openStartLog() error {
-	log, err := r.env.Store.OpenLog(startLogName, func(_ int64, data []byte) {
-		var id protocol.RoundID
-		r.env.Check(codec.Decode(data, &id))
-		r.startedRound = max(r.startedRound, id)
-	})
-	if err == nil {
-		r.startLog = log
-	}
-	return err
-}
-
-func (r *Relay) saveStartedRound(id protocol.RoundID) {
-	r.startedRound = id
-	if r.startLog == nil && !r.noteStorage(r.openStartLog()) {
-		return
-	}
-	if _, err := r.startLog.Append([][]byte{codec.Encode(id)}); !r.noteStorage(err) {
-		_ = closeLog(&r.startLog) // A log stays failed, so the next round opens it again.
-	}
 }

@@ -31,14 +31,14 @@ type Session struct {
 	// isSkipping is set while the rest of an over-long line is arriving.
 	isSkipping bool
 	// round is nil if the open tick is in no round that the relay is counting.
-	round      *round
+	round      *roundState
 	classifier *event.Classifier
 	// stage holds the open tick's increments and the sketch bits that it has touched. Otherwise it is zero.
 	stage      vector.Vector
 	stageShape vector.Shape
 
 	// These fields are guarded by the relay's mutex. source is nil before hello and after the session has ended.
-	source       *source
+	source       *sourceState
 	acknowledged int64
 	isByeDue     bool
 	hasEnded     bool
@@ -155,30 +155,30 @@ func (s *Session) handleHello(hello tick.Hello) {
 		s.refuse(false, "protocol version %d is not supported, expected %d", hello.Version, tick.Version)
 		return
 	}
-	from, err := r.admitSource(hello)
+	source, err := r.admitSource(hello)
 	if err != nil {
 		s.refuse(true, "%v", err)
 		return
 	}
-	if previous := from.session; previous != nil {
+	if previous := source.session; previous != nil {
 		previous.refuse(true, "the source has connected again")
 		previous.notify()
 	}
-	s.source, s.acknowledged = from, hello.Acknowledged
-	from.session, from.DisconnectedAt = s, 0
-	if r.coveredFrom == 0 || from.Start < r.coveredFrom {
-		r.coveredFrom = from.Start
+	s.source, s.acknowledged = source, hello.Acknowledged
+	source.session, source.DisconnectedAt = s, 0
+	if r.coveredFrom == 0 || source.Start < r.coveredFrom {
+		r.coveredFrom = source.Start
 	}
-	r.skipTicks(from, hello.Acknowledged)
+	r.skipTicks(source, hello.Acknowledged)
 
 	now := r.env.Now().Unix()
-	welcome := tick.Welcome{Next: from.Cursor + 1}
-	for _, held := range r.rounds {
-		if held.report != nil && held.Times.End <= now+clockTolerance {
-			welcome.Next = max(welcome.Next, held.Times.End)
+	welcome := tick.Welcome{Next: source.Cursor + 1}
+	for _, round := range r.rounds {
+		if round.report != nil && round.Times.End <= now+clockTolerance {
+			welcome.Next = max(welcome.Next, round.Times.End)
 		}
 	}
-	welcome.Reason, _ = r.explainUncounted(from, max(now, welcome.Next))
+	welcome.Reason, _ = r.explainUncounted(source, max(now, welcome.Next))
 	welcome.Counting = welcome.Reason == ""
 	s.reply(welcome)
 	r.env.Wake()
@@ -194,18 +194,19 @@ func (s *Session) beginTick(first int64) {
 	// A descriptor that arrives while this tick is open comes too late for its events.
 	r.consumedThrough = max(r.consumedThrough, first)
 	s.round, s.classifier = nil, nil
-	if held := r.findRound(first); held != nil && held.exclusion == "" && held.report == nil {
-		if !held.masked.IsAllocated() {
-			if err := r.createVector(held); err != nil {
+	if round := r.findRound(first); round != nil && round.isCounting() {
+		if !round.masked.IsAllocated() {
+			if err := r.createVector(round); err != nil {
 				s.refuse(true, "%v", err)
 				return
 			}
 		}
-		if held.classifier == nil {
-			held.classifier = event.NewClassifier(&held.Measurement, held.Sketches)
+		if round.classifier == nil {
+			round.classifier = event.NewClassifier(&round.Measurement, round.Sketches)
 		}
-		if s.round, s.classifier = held, held.classifier; s.stageShape != held.Shape {
-			s.stage, s.stageShape = vector.New(held.Shape), held.Shape
+		s.round, s.classifier = round, round.classifier
+		if s.stageShape != round.Shape {
+			s.stage, s.stageShape = vector.New(round.Shape), round.Shape
 		}
 	}
 	s.isTickOpen, s.openTick, s.lineIndex = true, first, 0
@@ -213,15 +214,15 @@ func (s *Session) beginTick(first int64) {
 
 // endTick applies the open tick unless it is a replay. It does the same work for an empty tick as for a full one.
 func (s *Session) endTick(last int64) {
-	from := s.source
-	if held := s.round; held != nil && s.openTick > from.Cursor && held.exclusion == "" && held.report == nil {
+	source := s.source
+	if round := s.round; round != nil && s.openTick > source.Cursor && round.isCounting() {
 		sketch.Randomize(s.stage.Sketch())
 		s.stage.SetChecksums()
-		held.masked.Add(s.stage)
+		round.masked.Add(s.stage)
 	}
 	s.discardTick()
-	if last > from.Cursor {
-		s.relay.advanceCursor(from, last)
+	if last > source.Cursor {
+		s.relay.advanceCursor(source, last)
 	}
 }
 
@@ -267,14 +268,14 @@ func (s *Session) refuse(mayRetry bool, format string, arguments ...any) {
 
 // end detaches the session from the relay. The source may come back and resend its open tick.
 func (s *Session) end() {
-	r, from := s.relay, s.source
+	r, source := s.relay, s.source
 	s.source, s.hasEnded = nil, true
 	r.sessions = slices.DeleteFunc(r.sessions, func(other *Session) bool { return other == s })
-	if from == nil {
+	if source == nil {
 		return
 	}
-	from.session, from.DisconnectedAt = nil, r.env.Now().Unix()
-	if !from.HasSaidGoodbye && !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.source != nil }) {
+	source.session, source.DisconnectedAt = nil, r.env.Now().Unix()
+	if !source.HasSaidGoodbye && !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.source != nil }) {
 		r.coveredFrom = 0
 	}
 }

@@ -64,7 +64,8 @@ func (w *replyWriter) flush() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	var isClosing bool
-	if w.buffer, isClosing = w.session.TakeOutput(w.buffer[:0]); len(w.buffer) > 0 {
+	w.buffer, isClosing = w.session.TakeOutput(w.buffer[:0])
+	if len(w.buffer) > 0 {
 		_, err := w.connection.Write(w.buffer)
 		clear(w.buffer)
 		isClosing = isClosing || err != nil

@@ -23,8 +23,8 @@ type reportRecord struct {
 
 func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
 
-// noteStorage records the outcome of a write that only serves a later restart. Counting goes on without it.
-func (r *Relay) noteStorage(err error) bool {
+// recordStorageOutcome records the outcome of a write that only serves a later restart. Counting goes on without it.
+func (r *Relay) recordStorageOutcome(err error) bool {
 	if err != nil && r.storageError == nil {
 		r.env.Logger.Error("cannot write to the state directory", "error", err)
 	}
@@ -32,10 +32,10 @@ func (r *Relay) noteStorage(err error) bool {
 	return err == nil
 }
 
-func (r *Relay) saveReport(held *round) {
-	if held.report != nil && !held.isReportSaved {
-		record := reportRecord{Descriptor: held.Signed, Enrollment: held.enrollment, Report: held.report}
-		held.isReportSaved = r.noteStorage(r.env.Store.Write(formatReportName(held.ID), codec.Encode(record)))
+func (r *Relay) saveReport(round *roundState) {
+	if round.report != nil && !round.isReportSaved {
+		record := reportRecord{Descriptor: round.Signed, Enrollment: round.enrollment, Report: round.report}
+		round.isReportSaved = r.recordStorageOutcome(r.env.Store.Write(formatReportName(round.ID), codec.Encode(record)))
 	}
 }
 
@@ -44,11 +44,11 @@ func (r *Relay) saveReport(held *round) {
 func (r *Relay) restore() {
 	schedule := r.loadSchedule()
 	r.successors = schedule.Successors
-	r.noteStorage(r.openStartLog())
+	r.recordStorageOutcome(r.openStartLog())
 	r.updateChain()
 	for _, name := range r.env.ListFiles(reportDirectory) {
 		if !r.restoreReport(reportDirectory + "/" + name) {
-			r.noteStorage(r.env.Store.Remove(reportDirectory + "/" + name))
+			r.recordStorageOutcome(r.env.Store.Remove(reportDirectory + "/" + name))
 		}
 	}
 	r.resume()
@@ -66,7 +66,7 @@ func (r *Relay) verifyStoredDescriptor(signed protocol.SignedDescriptor) *protoc
 		r.env.Logger.Warn("ignoring a stored round that does not match the network file", "error", err)
 		return nil
 	}
-	if slices.ContainsFunc(r.rounds, func(held *round) bool { return held.ID == described.ID || held.Times.Overlaps(described.Times) }) {
+	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.ID == described.ID || round.Times.Overlaps(described.Times) }) {
 		return nil
 	}
 	return described
@@ -83,7 +83,7 @@ func (r *Relay) restoreReport(name string) bool {
 	}
 	masked, err := vector.FromBytes(described.Shape, record.Report.Vector)
 	r.env.Check(err)
-	r.insertRound(&round{
+	r.insertRound(&roundState{
 		Round: described, masked: masked, enrollment: record.Enrollment, report: record.Report, isReportSaved: true,
 		submission: &submission{enrollment: record.Report.Enrollment},
 	})

@@ -41,7 +41,8 @@ func newDisk() *disk { return &disk{image: diskImage{}} }
 // setFile replaces a file, or removes it if content is nil.
 func (d *disk) setFile(name string, content file) {
 	d.history, d.image, d.isDirty = append(d.history, d.image), maps.Clone(d.image), true
-	if d.image[name] = content; content == nil {
+	d.image[name] = content
+	if content == nil {
 		delete(d.image, name)
 	}
 }

@@ -128,7 +128,8 @@ func (w *world) partitionHosts() {
 	until := w.now + w.drawOutage()
 	w.conditions.partitions = append(w.conditions.partitions, partition{isolated, until})
 	for _, h := range isolated {
-		if w.addDisturbance(h, unavailable, w.now, until); h.role == tallyRole && len(isolated) > 1 {
+		w.addDisturbance(h, unavailable, w.now, until)
+		if h.role == tallyRole && len(isolated) > 1 {
 			w.addDisturbance(nil, degraded, w.now, until)
 		}
 	}
@@ -169,7 +170,8 @@ func (h *host) damageDisk() {
 			content[w.random.IntN(len(content))] = nil
 			d.setFile(name, content)
 		}
-		if w.writeLog(h.name, "file %s is corrupt", name); strings.HasPrefix(name, keyDirectory) {
+		w.writeLog(h.name, "file %s is corrupt", name)
+		if strings.HasPrefix(name, keyDirectory) {
 			effect = keysLost
 		}
 		// A delayed restart lets the running process find the file first.
@@ -235,7 +237,8 @@ func (w *world) startCopy(original *host) (*host, time.Duration) {
 	h.start()
 	w.runAt(until, func() {
 		h.isRetired = true
-		if h.stop(0, false); h.source != nil {
+		h.stop(0, false)
+		if h.source != nil {
 			h.source.kill()
 		}
 	})

@@ -69,9 +69,9 @@ func (r *observedRound) getTimes() (start, end, expiry time.Duration) {
 	return convertTick(r.ID), convertTick(r.Times.End), convertTick(r.Times.Expiry)
 }
 
-// isSettled reports whether a round that started after the last fault is published and every earlier one has had
+// hasRecovered reports whether a round that started after the last fault is published and every earlier one has had
 // its time. It checks the second half of invariant 9: a lost round does not block the next.
-func (w *world) isSettled() bool {
+func (w *world) hasRecovered() bool {
 	recoveredAt, collectorsRecoveredAt := time.Duration(0), time.Duration(0)
 	for _, d := range w.disturbances {
 		if d.effect != eventsLost || d.from < w.faultHorizon {
@@ -113,10 +113,11 @@ func (w *world) checkLiveness() {
 	previousEnd := time.Duration(0)
 	for _, round := range w.observations.rounds {
 		start, end, _ := round.getTimes()
-		if start != previousEnd && !w.hasRoundDurationChange && w.isLeadUpQuiet(previousEnd) && previousEnd > 0 {
+		if start != previousEnd && !w.hasRoundDurationChange && w.isEnrollWindowFaultFree(previousEnd) && previousEnd > 0 {
 			w.reportViolation("liveness", "no round starts at %s", previousEnd)
 		}
-		if previousEnd = end; !w.isPropagated(round) {
+		previousEnd = end
+		if !w.isPropagated(round) {
 			return
 		}
 		w.statistics["rounds run"]++
@@ -132,8 +133,8 @@ func (w *world) checkLiveness() {
 	}
 }
 
-// isLeadUpQuiet reports whether the collectors were healthy during the enroll window before start.
-func (w *world) isLeadUpQuiet(start time.Duration) bool {
+// isEnrollWindowFaultFree reports whether the collectors were healthy during the enroll window before start.
+func (w *world) isEnrollWindowFaultFree(start time.Duration) bool {
 	return !w.isDisturbed(nil, anyEffect, start-w.schedule.EnrollWindow, start+maxClockSkew)
 }
 
@@ -146,7 +147,7 @@ func (w *world) isRecoverable(round *observedRound) bool {
 	}
 	// Before the start a revision replaces a lost key. After the end, the state directory may hold the only mask sum.
 	isSecretLost := w.isDisturbed(nil, keysLost, start-w.schedule.EnrollWindow, closedAt) ||
-		w.isDisturbed(nil, keysLost, start-3*(end-start), start) && !w.isLeadUpQuiet(start) || slices.ContainsFunc(
+		w.isDisturbed(nil, keysLost, start-3*(end-start), start) && !w.isEnrollWindowFaultFree(start) || slices.ContainsFunc(
 		w.listDisturbances(nil, stateLost, end, closedAt), func(d disturbance) bool { return d.host.role == keeperRole })
 	return round.isReplicated && !isSecretLost && !w.isDisturbed(nil, clockWrong, start-w.schedule.EnrollWindow, expiry) &&
 		(!w.isDisturbed(nil, anyEffect, expiry-grace, expiry) || !w.isDisturbed(nil, anyEffect, end-grace, min(end+3*grace, expiry)))
@@ -189,7 +190,7 @@ func (w *world) canReport(h *host, round *observedRound) bool {
 		return false
 	}
 	isKept := isDelivered && !w.isDisturbed(h, stateLost|storageFailed, deliveredAt, start)
-	return isKept && deliveredAt < start-2*maxClockSkew || w.isLeadUpQuiet(start) && !w.isDisturbed(h, anyEffect, start-w.schedule.EnrollWindow, start+maxClockSkew)
+	return isKept && deliveredAt < start-2*maxClockSkew || w.isEnrollWindowFaultFree(start) && !w.isDisturbed(h, anyEffect, start-w.schedule.EnrollWindow, start+maxClockSkew)
 }
 
 // checkPublication checks the rule that a recoverable round is published with every untouched relay.
@@ -200,7 +201,8 @@ func (w *world) checkPublication(round *observedRound) {
 	}
 	able := slices.DeleteFunc(slices.Clone(w.relays), func(h *host) bool { return !w.canReport(h, round) })
 	if round.roster != nil && 100*len(able) >= minIncludedPercent*len(round.roster.Relays) {
-		if w.statistics["rounds that had to publish"]++; round.result == nil {
+		w.statistics["rounds that had to publish"]++
+		if round.result == nil {
 			w.reportViolation("liveness", "%s is not published although %d relays could report", round, len(able))
 		}
 	}
@@ -211,7 +213,8 @@ func (w *world) checkPublication(round *observedRound) {
 		if w.isDisturbed(h, unavailable, end, round.publishedAt) {
 			continue
 		}
-		if w.statistics["relays that had to be included"]++; !round.includesRelay(h) {
+		w.statistics["relays that had to be included"]++
+		if !round.includesRelay(h) {
 			w.reportViolation("liveness", "%s excludes %s", round, h.name)
 		}
 	}
@@ -227,8 +230,8 @@ func (w *world) findMissingKeeper(round *observedRound) *host {
 		if d.host != found[0].host || d.host == nil || d.host.role != keeperRole || d.effect == clockWrong {
 			return nil
 		}
-		isGone := d.effect == unavailable && d.from < end && d.to > expiry+time.Second
-		if isGone || d.effect == keysLost && d.from > start && d.from < end && d.host.wipedAt == d.from {
+		isDownUntilExpiry := d.effect == unavailable && d.from < end && d.to > expiry+time.Second
+		if isDownUntilExpiry || d.effect == keysLost && d.from > start && d.from < end && d.host.wipedAt == d.from {
 			missing = d.host
 		}
 	}

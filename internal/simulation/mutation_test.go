@@ -35,13 +35,13 @@ var mutations = []mutation{
 	{"keeper steps in a loop", "0:2000", "rate", edit{"keeper/keeper.go", "return alarm.Next", "return alarm.Now"}},
 	{"collectors accept too few relays", "0:2000", "enough noise", edit{"protocol/proposal.go", "included[index] = inclusion == Included", "included[index] = inclusion <= Included"}},
 	{"collectors ignore lineages", "0:2000", "exact", edit{"protocol/enrollment.go", "if slices.ContainsFunc(known, candidate.Contradicts) {", "if false {"}},
-	{"tally ignores its own outage", "0:2000", "liveness", edit{"tally/propose.go", "connectedSince.Add(grace), c.lastStall", "c.lastStall"}},
-	{"relay counts a replayed tick", "0:2000", "exact", edit{"relay/session.go", "s.openTick > from.Cursor &&", ""}},
-	{"relay ignores a gap", "0:2000", "exact", edit{"relay/source.go", "if held.report == nil && from.Cursor+1 < held.Times.End &&", "if false &&"}},
+	{"tally ignores its own outage", "0:2000", "liveness", edit{"tally/propose.go", "connectedSince.Add(grace), c.lastKeeperOutage", "c.lastKeeperOutage"}},
+	{"relay counts a replayed tick", "0:2000", "exact", edit{"relay/session.go", "s.openTick > source.Cursor &&", ""}},
+	{"relay ignores a gap", "0:2000", "exact", edit{"relay/source.go", "if round.report == nil && source.Cursor+1 < round.Times.End &&", "if false &&"}},
 	{"two runs from one checkpoint share an epoch", "0:2000", "exact", edit{"relay/checkpoint.go",
 		"max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))", "record.Epoch + 1 + int64(r.env.Random()&0)"}},
-	{"checkpoint has the live masks", "0:2000", "fresh masks", edit{"relay/checkpoint.go", "r.addLayer(held, held.masked, held.enrollment)", "held.masked, held.enrollment, error(nil)"}},
-	{"relay logs a count", "0:2000", "no side counts", edit{"relay/session.go", "from := s.source\n", "from := s.source\ns.relay.env.Logger.Debug(\"tick\", \"lines\", s.lineIndex)\n"}},
+	{"checkpoint has the live masks", "0:2000", "fresh masks", edit{"relay/checkpoint.go", "r.addLayer(round, round.masked, round.enrollment)", "round.masked, round.enrollment, error(nil)"}},
+	{"relay logs a count", "0:2000", "no side counts", edit{"relay/session.go", "source := s.source\n", "source := s.source\ns.relay.env.Logger.Debug(\"tick\", \"lines\", s.lineIndex)\n"}},
 }
 
 // writeOverlay returns the path of an overlay file that makes the go command compile the edited file.
@@ -67,6 +67,16 @@ func (e edit) writeOverlay(t *testing.T) string {
 		t.Fatal(err)
 	}
 	return writeFile("overlay.json", overlay)
+}
+
+// A change to the edited code must not leave a mutation unusable until the next run with -mutations.
+func TestEditsMatchTheCode(t *testing.T) {
+	for _, m := range mutations {
+		m.writeOverlay(t)
+	}
+	for _, fix := range revertedFixes {
+		fix.writeOverlay(t)
+	}
 }
 
 func TestMutations(t *testing.T) {

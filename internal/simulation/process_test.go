@@ -119,7 +119,8 @@ func (h *host) start() {
 // stop ends the host's process, if it has one, and starts another after downtime.
 func (h *host) stop(downtime time.Duration, isClean bool) {
 	w, p := h.world, h.process
-	if isClean = isClean && w.now >= h.pausedUntil; isClean && p != nil && p.relay != nil {
+	isClean = isClean && w.now >= h.pausedUntil
+	if isClean && p != nil && p.relay != nil {
 		p.execute(func() { isClean = p.relay.Shutdown() == nil })
 		for _, c := range p.connections {
 			c.flush()
@@ -181,7 +182,8 @@ func (p *process) countActivity(counter *int, limit int, subject string) {
 	if second := p.world.now.Truncate(time.Second); second != p.rateSecond {
 		p.rateSecond, p.stepCount, p.callCount = second, 0, 0
 	}
-	if *counter++; *counter > limit {
+	*counter++
+	if *counter > limit {
 		p.world.reportViolation("rate", "%s exceeds %d %s per second", p.name, limit, subject)
 	}
 }
@@ -228,7 +230,8 @@ func (p *process) Wake() {
 
 // Fail accepts only the errors that the simulation has injected.
 func (p *process) Fail(err error) {
-	if p.world.writeLog(p.name, "fails: %v", err); !errors.Is(err, errInjected) {
+	p.world.writeLog(p.name, "fails: %v", err)
+	if !errors.Is(err, errInjected) {
 		p.world.reportViolation("fatal error", "%s: %v", p.name, err)
 	}
 	panic(processExit{})

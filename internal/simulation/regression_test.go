@@ -39,7 +39,8 @@ func TestFakeDefectsAreDetected(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			for seed := range uint64(seedCount) {
 				if w := checkSeed(t, seed, test.defects); w.violation != "" {
-					if t.Logf("seed %d: %s", seed, w.violation); !strings.HasPrefix(w.violation, test.rule) {
+					t.Logf("seed %d: %s", seed, w.violation)
+					if !strings.HasPrefix(w.violation, test.rule) {
 						t.Errorf("expected a violation of %q", test.rule)
 					}
 					return

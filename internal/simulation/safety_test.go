@@ -142,7 +142,8 @@ func (p *process) recordVote(round *observedRound, index int, proposal codec.Dig
 	if slices.Contains(round.votes[index], proposal) {
 		return
 	}
-	if round.votes[index] = append(round.votes[index], proposal); len(round.votes[index]) > 1 && !p.hasRestoredKeys {
+	round.votes[index] = append(round.votes[index], proposal)
+	if len(round.votes[index]) > 1 && !p.hasRestoredKeys {
 		p.world.reportViolation("one set", "%s votes for a second proposal in %s", p.name, round)
 	}
 }
@@ -177,7 +178,8 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	switch {
 	case err != nil:
 	case round.encoded == nil:
-		if round.Round, round.result, err = protocol.VerifyResult(p.settings.Chain, encoded); err != nil {
+		round.Round, round.result, err = protocol.VerifyResult(p.settings.Chain, encoded)
+		if err != nil {
 			p.Fail(err)
 		}
 		round.encoded, round.publishedAt, round.roster = encoded, w.now, node.ApproveRoster(round.result.Roster).Content

@@ -100,7 +100,8 @@ func (k *roundKeys) Erase(times protocol.Times) error {
 func (k *roundKeys) getAccumulator(times protocol.Times) (*mask.Accumulator, error) {
 	if k.workerLossCount > 0 && k.world.now < k.world.faultHorizon && k.world.drawChance(0.3) {
 		k.workerLossCount--
-		if delete(k.accumulators, times); k.world.drawChance(0.3) {
+		delete(k.accumulators, times)
+		if k.world.drawChance(0.3) {
 			return nil, fmt.Errorf("worker: %w", errInjected)
 		}
 	}

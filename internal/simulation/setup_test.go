@@ -99,7 +99,8 @@ func (w *world) buildNetwork() {
 		if w.drawChance(0.25) {
 			h.checkpointInterval = drawSeconds(3, 5)
 		}
-		if h.hasShortSourcesOnly = index == 0 && w.drawChance(0.5); h.hasShortSourcesOnly {
+		h.hasShortSourcesOnly = index == 0 && w.drawChance(0.5)
+		if h.hasShortSourcesOnly {
 			h.repeatShortSources()
 		} else {
 			h.startSource(false)
@@ -125,7 +126,8 @@ func (w *world) buildNetwork() {
 func (h *host) install(change func(*node.Settings)) {
 	settings := *h.settings
 	change(&settings)
-	if h.settings = &settings; h.process != nil {
+	h.settings = &settings
+	if h.process != nil {
 		h.process.Wake()
 	}
 }
@@ -134,7 +136,8 @@ func (h *host) install(change func(*node.Settings)) {
 func (w *world) planApprovals(relayCount int) {
 	w.statistics["change: approval"]++
 	schedule := w.schedule
-	if w.hasRoundDurationChange = w.drawChance(0.3); w.hasRoundDurationChange {
+	w.hasRoundDurationChange = w.drawChance(0.3)
+	if w.hasRoundDurationChange {
 		schedule.RoundDuration = drawElement(w, []time.Duration{8, 10, 12}) * time.Second
 	}
 	approvedMeasurement := node.ApproveMeasurement(w.buildMeasurement(schedule, 2))

@@ -66,7 +66,8 @@ func (h *host) startSource(isShort bool) *source {
 	}
 	start := h.readClock().Unix()
 	s := &source{host: h, index: len(w.sources), isShort: isShort, start: start, acknowledged: start - 1, onStopped: func() {}}
-	if w.sources = append(w.sources, s); !isShort {
+	w.sources = append(w.sources, s)
+	if !isShort {
 		h.source = s
 	}
 	s.writeLog("starts at tick %s, short: %t", convertTick(start), isShort)
@@ -162,7 +163,8 @@ func (s *source) handleWelcome(welcome tick.Welcome) {
 		if recorded.last <= s.acknowledged {
 			continue
 		}
-		if data = tick.Append(data, tick.Begin(max(recorded.first, s.acknowledged+1))); recorded.first > s.acknowledged {
+		data = tick.Append(data, tick.Begin(max(recorded.first, s.acknowledged+1)))
+		if recorded.first > s.acknowledged {
 			data = append(data, recorded.lines...)
 		}
 		if recorded != s.getOpenTick() {
@@ -195,7 +197,8 @@ func (s *source) handleReply(message tick.Message) {
 	case tick.Bye:
 		s.finish()
 	case tick.Refused:
-		if s.writeLog("is refused: %s", message.Cause); !message.Retry {
+		s.writeLog("is refused: %s", message.Cause)
+		if !message.Retry {
 			s.host.world.reportViolation("contract", "%s refuses source %d for good: %s", s.host.name, s.index, message.Cause)
 		}
 	}
@@ -249,7 +252,8 @@ func (c *connection) write(data []byte) {
 		c.unread = c.unread[c.session.Consume(c.unread):]
 		now := c.process.Now().Unix()
 		isReported := slices.ContainsFunc(c.process.reported, func(times protocol.Times) bool { return int64(times.ID) <= now && now < times.End })
-		if c.flush(); c.isWelcomed && !isReported {
+		c.flush()
+		if c.isWelcomed && !isReported {
 			c.source.heardTicks = append(c.source.heardTicks, now)
 		}
 	})

@@ -92,8 +92,10 @@ func runSchedule(t *testing.T, options runOptions) *world {
 	for nextCheck := w.faultHorizon; w.violation == ""; {
 		next := heap.Pop(&w.queue).(*task)
 		w.now = next.dueAt
-		if next.run(); w.now >= nextCheck {
-			if nextCheck = w.now + time.Second/2; w.isSettled() {
+		next.run()
+		if w.now >= nextCheck {
+			nextCheck = w.now + time.Second/2
+			if w.hasRecovered() {
 				w.checkLiveness()
 				break
 			}

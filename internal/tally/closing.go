@@ -30,43 +30,45 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	if state.retries == nil {
 		state.retries = make([]node.Retry, len(entry.Network.Keepers))
 	}
-	if state.releases == nil || entry.NeedsMasks() && state.proposal != entry.Outline.Proposal {
+	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Outline.Proposal) {
 		state.releases, state.proposal, state.isAssembled = make([]*protocol.Release, len(state.retries)), entry.Outline.Proposal, false
 	}
 	for keeperIndex, keeper := range entry.Network.Keepers {
-		theirs := t.ledger.GetPeerOutline(keeper.PublicKey, r.id)
+		remote := t.ledger.GetPeerOutline(keeper.PublicKey, r.id)
 		needsRelease := entry.NeedsMasks() && state.releases[keeperIndex] == nil
-		if t.hasStepToTake(entry, keeperIndex, theirs, needsRelease, alarm) && state.retries[keeperIndex].Begin(alarm) {
-			t.env.Go(func() { t.requestAdvance(r, entry, keeperIndex, theirs, needsRelease, timing) })
+		if t.hasStepToTake(entry, keeperIndex, remote, needsRelease, alarm) && state.retries[keeperIndex].Begin(alarm) {
+			t.env.Go(func() { t.requestAdvance(r, entry, keeperIndex, remote, needsRelease, timing) })
 		}
 	}
-	if entry.NeedsMasks() && entry.IsCertified() && entry.Roster != nil && !state.isAssembled && !slices.Contains(state.releases, nil) {
+	hasAllParts := entry.IsCertified() && entry.Roster != nil && !slices.Contains(state.releases, nil)
+	if entry.NeedsMasks() && hasAllParts && !state.isAssembled {
 		state.isAssembled = true
 		releases := state.releases
 		t.env.Go(func() { t.assembleResult(r, entry, releases) })
 	}
 }
 
-func (t *Tally) hasStepToTake(entry *ledger.Entry, keeperIndex int, theirs protocol.Outline, needsRelease bool, alarm *node.Alarm) bool {
-	mine := entry.Outline
+// hasStepToTake reports whether an AdvanceRequest would change the state of the keeper whose outline is remote.
+func (t *Tally) hasStepToTake(entry *ledger.Entry, keeperIndex int, remote protocol.Outline, needsRelease bool, alarm *node.Alarm) bool {
+	local := entry.Outline
 	switch {
 	case entry.IsPublished():
-		return !entry.IsMajority(theirs.Receipts)
-	case mine.HasResult():
-		return !mine.Receipts.Has(keeperIndex)
+		return !entry.IsMajority(remote.Receipts)
+	case local.HasResult():
+		return !local.Receipts.Has(keeperIndex)
 	case entry.IsAborted():
-		return !entry.IsMajority(theirs.Aborts)
-	case mine.Aborts.Has(keeperIndex):
+		return !entry.IsMajority(remote.Aborts)
+	case local.Aborts.Has(keeperIndex):
 		return false
 	case entry.IsCertified():
 		return needsRelease
-	case mine.Aborts != 0:
+	case local.Aborts != 0:
 		return true
-	case mine.Votes.Has(keeperIndex):
+	case local.Votes.Has(keeperIndex):
 		return false
-	case mine.Votes != 0 || mine.HasProposal() && keeperIndex == 0:
+	case local.Votes != 0 || (local.HasProposal() && keeperIndex == 0):
 		return true
-	case !theirs.HasResult() && (theirs.LacksDescriptor(mine) || theirs.Descriptor == mine.Descriptor && mine.HasRoster && !theirs.HasRoster):
+	case !remote.HasResult() && (remote.LacksDescriptor(local) || remote.LacksRoster(local)):
 		return true
 	}
 	return alarm.IsDue(entry.ID.Time()) && t.hasLostKey(entry, keeperIndex)
@@ -78,8 +80,8 @@ func (t *Tally) hasLostKey(entry *ledger.Entry, keeperIndex int) bool {
 	return status.IsReachable && status.RequestSequence >= entry.DescribedSequence && !slices.Contains(status.Keeper.RoundKeys, entry.Round.RoundKeyDigests[keeperIndex])
 }
 
-func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, theirs protocol.Outline, needsRelease bool, timing ledger.Timing) {
-	evidence := t.ledger.SelectEvidence(entry, theirs)
+func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, remote protocol.Outline, needsRelease bool, timing ledger.Timing) {
+	evidence := t.ledger.SelectEvidence(entry, remote)
 	if keeperIndex == 0 && entry.Outline.Votes == 0 {
 		evidence.Proposal = entry.Proposal
 	}
@@ -88,7 +90,7 @@ func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, t
 	node.Request(t.env, keeper, request, timing.RequestTimeout, func(response *protocol.AdvanceResponse, err error) {
 		var release *protocol.Release
 		if err == nil {
-			release, err = t.mergeAdvance(entry, keeperIndex, theirs, response)
+			release, err = t.mergeAdvance(entry, keeperIndex, remote, response)
 		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -106,8 +108,8 @@ func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, t
 	})
 }
 
-// mergeAdvance adopts a keeper's answer to a request that was built from entry and theirs.
-func (t *Tally) mergeAdvance(entry *ledger.Entry, keeperIndex int, theirs protocol.Outline, response *protocol.AdvanceResponse) (*protocol.Release, error) {
+// mergeAdvance adopts a keeper's answer to a request that was built from entry and remote.
+func (t *Tally) mergeAdvance(entry *ledger.Entry, keeperIndex int, remote protocol.Outline, response *protocol.AdvanceResponse) (*protocol.Release, error) {
 	if response.Outline.Times.ID != entry.ID || response.Evidence.Round != entry.ID {
 		return nil, fmt.Errorf("keeper answered for round %s, expected %s", response.Evidence.Round, entry.ID)
 	}
@@ -121,7 +123,7 @@ func (t *Tally) mergeAdvance(entry *ledger.Entry, keeperIndex int, theirs protoc
 		}
 		return response.Release, nil
 	}
-	if merged := t.ledger.Get(entry.ID); response.Outline == theirs && merged != nil && merged.Outline == entry.Outline {
+	if merged := t.ledger.Get(entry.ID); response.Outline == remote && merged != nil && merged.Outline == entry.Outline {
 		return nil, errNoProgress
 	}
 	return nil, nil

@@ -51,8 +51,8 @@ type collection struct {
 	// isProposed is set once the set is fixed by this tally's own proposal.
 	isProposed bool
 
-	// lastStall is the latest time at which an enrollment was waiting for a keeper that did not answer.
-	lastStall time.Time
+	// lastKeeperOutage is the latest time at which an enrollment was waiting for a keeper that did not answer.
+	lastKeeperOutage time.Time
 	// extendedDeadline is set when too few relays have reported, and checkedCount is their number then.
 	extendedDeadline time.Time
 	checkedCount     int

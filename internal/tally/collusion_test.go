@@ -28,7 +28,8 @@ func TestTallyProposesOnlyWithEnoughRelays(t *testing.T) {
 				return
 			}
 			f.advanceTo(f.round.Times.ExpiryTime())
-			if f.requireTotal(-1); len(f.proposals) != 0 {
+			f.requireTotal(-1)
+			if len(f.proposals) != 0 {
 				t.Error("the tally disclosed the masked sum of a set that is too small")
 			}
 		})
@@ -67,7 +68,8 @@ func TestTallyMakesOneProposal(t *testing.T) {
 			nodetest.RequireRefusal(t, f.sendFromRelay(7, f.contributions[7].Report), "is fixed")
 			f.sendReports(0x01)
 			f.tamper = nil
-			if f.requireTotal(0x7f); len(f.proposals) != 1 {
+			f.requireTotal(0x7f)
+			if len(f.proposals) != 1 {
 				t.Errorf("the tally sent %d proposals, expected 1", len(f.proposals))
 			}
 		})
@@ -119,7 +121,8 @@ func TestTallyDescribesOnlyWhatAllApprove(t *testing.T) {
 				change(answer)
 				return answer
 			}
-			if f.runUntilIdle(); len(f.tally.Ledger().ListOpen()) > 0 {
+			f.runUntilIdle()
+			if len(f.tally.Ledger().ListOpen()) > 0 {
 				t.Fatal("the tally described a round")
 			}
 			f.tamper = nil

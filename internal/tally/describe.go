@@ -87,10 +87,12 @@ func requestFromAll[Response any](env *node.Environment, keepers []network.Colle
 		node.Request(env, keeper, request, timeout, func(response *Response, err error) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if responses[index] = response; err != nil {
+			responses[index] = response
+			if err != nil {
 				errs[index] = fmt.Errorf("%s: %w", keeper.Name, err)
 			}
-			if remaining--; remaining > 0 {
+			remaining--
+			if remaining > 0 {
 				return
 			}
 			if err := errors.Join(errs...); err != nil {

@@ -2,7 +2,6 @@ package tally
 
 import (
 	"errors"
-
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -69,7 +68,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	}
 	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))
 	e.respond, e.storeOnly = respond, request.StoreOnly
-	c.answerIfSettled(e)
+	c.answerIfDecided(e)
 	return nil
 }
 
@@ -104,10 +103,10 @@ func (e *enrollment) answer(message protocol.Message) {
 
 func (c *collection) isConfirmed(e *enrollment) bool { return e.tagged == c.round.AllKeepers() }
 
-func (c *collection) answerIfSettled(e *enrollment) {
+func (c *collection) answerIfDecided(e *enrollment) {
 	if e.refusal != nil {
 		e.answer(e.refusal)
-	} else if c.isConfirmed(e) || e.isStored && e.storeOnly {
+	} else if c.isConfirmed(e) || (e.isStored && e.storeOnly) {
 		e.answer(c.confirmation)
 	}
 }
@@ -141,10 +140,11 @@ func (c *collection) appendUnwritten() {
 			if e := record.enrollment; e != nil {
 				e.position, e.isStored = positions[index], true
 				c.enqueue(e)
-				c.answerIfSettled(e)
+				c.answerIfDecided(e)
 			}
 		}
-		if c.isAppending = len(c.unwritten) > 0; c.isAppending {
+		c.isAppending = len(c.unwritten) > 0
+		if c.isAppending {
 			c.env.Go(c.appendUnwritten)
 		}
 		c.env.Wake()

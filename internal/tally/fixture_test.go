@@ -171,7 +171,8 @@ func (f *fixture) offerEvidence(evidence protocol.Evidence, outline protocol.Out
 		return answer
 	}
 	f.advanceTo(f.runtime.Now().Add(time.Second))
-	if f.tamper = previous; !isFetched {
+	f.tamper = previous
+	if !isFetched {
 		f.t.Fatal("the tally did not fetch the evidence")
 	}
 }

@@ -59,7 +59,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 			continue
 		}
 		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable {
-			c.lastStall = alarm.Now
+			c.lastKeeperOutage = alarm.Now
 		}
 		for index := range queue.slots {
 			slot := &queue.slots[index]
@@ -101,9 +101,10 @@ func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.
 		if err == nil && len(response.Tags) != len(batch) {
 			err = fmt.Errorf("keeper answered %d parts with %d tags", len(batch), len(response.Tags))
 		}
-		if slot.End(c.env, err, timing.SyncInterval); err != nil {
+		slot.End(c.env, err, timing.SyncInterval)
+		if err != nil {
 			c.queues[keeperIndex].waiting = append(c.queues[keeperIndex].waiting, batch...)
-			c.lastStall = c.env.Now()
+			c.lastKeeperOutage = c.env.Now()
 			return
 		}
 		for index, e := range batch {
@@ -131,5 +132,5 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 		c.appendLater(unwrittenRecord{data: codec.Encode(logRecord{Digest: e.digest, Residue: &e.residue})})
 		c.markEnrolled(e)
 	}
-	c.answerIfSettled(e)
+	c.answerIfDecided(e)
 }

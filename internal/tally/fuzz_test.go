@@ -57,7 +57,8 @@ func FuzzKeeperAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, skipCount, mutationCount uint8, program []byte) {
 		honest, answerIndex := base.cloneFixture(t), 0
 		honest.tamper = func(_ int, answer protocol.Message) protocol.Message {
-			if answerIndex++; answerIndex > int(skipCount%64) && answerIndex <= int(skipCount%64+mutationCount%64) {
+			answerIndex++
+			if answerIndex > int(skipCount%64) && answerIndex <= int(skipCount%64+mutationCount%64) {
 				nodetest.Mutate(answer, program)
 			}
 			return answer

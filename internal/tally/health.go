@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// GetHealth returns the tally's account of itself.
+// GetHealth returns the tally's problems and its progress in each open round.
 func (t *Tally) GetHealth() node.Health {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

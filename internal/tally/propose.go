@@ -40,7 +40,7 @@ func (c *collection) computeDeadline(connectedSince time.Time) time.Time {
 		return c.round.ReportDeadline()
 	}
 	grace := c.round.Measurement.Schedule.ReportGrace
-	candidates := []time.Time{c.round.ReportDeadline(), connectedSince.Add(grace), c.lastStall.Add(grace), c.extendedDeadline}
+	candidates := []time.Time{c.round.ReportDeadline(), connectedSince.Add(grace), c.lastKeeperOutage.Add(grace), c.extendedDeadline}
 	return slices.MinFunc([]time.Time{slices.MaxFunc(candidates, time.Time.Compare), c.computeLatestDeadline()}, time.Time.Compare)
 }
 
@@ -87,7 +87,8 @@ func (c *collection) draftProposal(connectedSince time.Time, alarm *node.Alarm) 
 		}
 	}
 	wasShort := c.shortfall != nil
-	if c.shortfall = c.round.CheckInclusions(c.roster.Roster, proposal.Inclusions); c.shortfall != nil {
+	c.shortfall = c.round.CheckInclusions(c.roster.Roster, proposal.Inclusions)
+	if c.shortfall != nil {
 		c.extendDeadline(alarm)
 		if !wasShort {
 			c.env.Logger.Warn("extending the report deadline", "round", c.round.ID, "reason", c.shortfall)

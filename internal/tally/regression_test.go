@@ -80,7 +80,8 @@ func TestTallyDescribesRoundThatLaterDescriptorSkipped(t *testing.T) {
 		t.Fatal("expected a descriptor for the fourth round and none for the second")
 	}
 	f.startTally(roundID.Time())
-	if f.runUntilIdle(); f.tally.Ledger().Get(roundID+60) == nil {
+	f.runUntilIdle()
+	if f.tally.Ledger().Get(roundID+60) == nil {
 		t.Error("the second round has no descriptor")
 	}
 }

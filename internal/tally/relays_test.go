@@ -45,7 +45,8 @@ func TestTallyLimitsEnrollmentsPerRelay(t *testing.T) {
 	for _, cause := range append(make([]string, protocol.MaxEnrollmentCount-1), "limit of 64", "limit of 64") {
 		enrollment.Header.Lineage.Epoch++
 		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
-		if nodetest.RequireRefusal(t, f.sendEnrollment(0, enrollment), cause); cause != "" {
+		nodetest.RequireRefusal(t, f.sendEnrollment(0, enrollment), cause)
+		if cause != "" {
 			f.restartTally()
 		}
 	}
@@ -72,7 +73,8 @@ func TestTallyChecksReport(t *testing.T) {
 			report := f.contributions[7].Report
 			test.change(f, report)
 			nodetest.RequireRefusal(t, f.sendFromRelay(7, f.round.SignReport(nodetest.GetRelayKey(test.signer), report.Enrollment, report.Vector)), test.cause)
-			if f.sendReports(0x7f); test.cause == "" {
+			f.sendReports(0x7f)
+			if test.cause == "" {
 				f.requireTotal(0xff)
 			} else {
 				f.requireTotal(0x7f)
@@ -99,7 +101,8 @@ func TestTallyCountsConcurrentResubmissionsOnce(t *testing.T) {
 	}
 	f.runUntilIdle()
 	group.Wait()
-	if f.runUntilIdle(); confirmationCount.Load() != submissionCount {
+	f.runUntilIdle()
+	if confirmationCount.Load() != submissionCount {
 		t.Errorf("%d submissions were confirmed, expected %d", confirmationCount.Load(), submissionCount)
 	}
 	f.restartTally()

@@ -45,7 +45,7 @@ func (c *collection) addReport(relayIndex int, report *protocol.Report, respond 
 	switch {
 	case c.discarded != nil:
 		return c.discarded
-	case e == nil || e.relayIndex != relayIndex || relay.included != e && !c.isConfirmed(e):
+	case e == nil || e.relayIndex != relayIndex || (relay.included != e && !c.isConfirmed(e)):
 		return protocol.Refuse(protocol.EnrollFirst, "enrollment %s is not confirmed", report.Enrollment)
 	case err != nil:
 		relay.hasInvalidReport = true
@@ -90,7 +90,8 @@ func (c *collection) commitSum() {
 
 		c.mutex.Lock()
 		c.committedCount = includedCount
-		if c.isCommitting = len(c.commitWaiters) > 0; c.isCommitting {
+		c.isCommitting = len(c.commitWaiters) > 0
+		if c.isCommitting {
 			c.env.Go(c.commitSum)
 		}
 		c.mutex.Unlock()

@@ -64,8 +64,9 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 // findRoundToRevise returns the first round that starts after earliest and whose key a keeper has lost.
 func (t *Tally) findRoundToRevise(earliest time.Time) *ledger.Entry {
 	for _, entry := range t.ledger.ListOpen() {
-		if entry.Round == nil || entry.ID.Time().Before(earliest) || entry.Outline.Aborts != 0 || entry.Proposal != nil ||
-			entry.Network.Tally.PublicKey != t.env.Key.Public() {
+		isOwnRound := entry.Network.Tally.PublicKey == t.env.Key.Public()
+		isBeingDecided := entry.Outline.Aborts != 0 || entry.Proposal != nil
+		if !isOwnRound || isBeingDecided || entry.Round == nil || entry.ID.Time().Before(earliest) {
 			continue
 		}
 		for keeperIndex := range entry.Network.Keepers {
@@ -117,7 +118,8 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 				continue
 			}
 			var noise privacy.Parameters
-			if noise, err = privacy.Calibrate(chosen.measurement.Content, relays.Content.Roster); err == nil {
+			noise, err = privacy.Calibrate(chosen.measurement.Content, relays.Content.Roster)
+			if err == nil {
 				return &protocol.Descriptor{
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
 				}, chosen, nil

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxHeldPerRelay allows for a second copy of a relay, and for requests whose connections have closed.
-	maxHeldPerRelay = 4
+	// maxPendingPerRelay allows for a second copy of a relay, and for requests whose connections have closed.
+	maxPendingPerRelay = 4
 	// A change reaches announceBatchLength relays per announceInterval, which bounds the answers in memory.
 	announceBatchLength = 256
 	announceInterval    = 10 * time.Millisecond
@@ -26,14 +26,14 @@ type announcer struct {
 	rounds     []protocol.HeldRound
 	generation *network.Generation
 
-	held map[identity.PublicKey][]heldRequest
-	// waiting lists the keys of held in order of arrival. The first dueCount of them predate token.
+	pending map[identity.PublicKey][]pendingRequest
+	// waiting lists the keys of pending in order of arrival. The first dueCount of them predate token.
 	waiting   []identity.PublicKey
 	dueCount  int
 	lastBatch time.Time
 }
 
-type heldRequest struct {
+type pendingRequest struct {
 	request *protocol.StatusRequest
 	respond func(protocol.Message)
 }
@@ -52,40 +52,41 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 		respond(t.buildStatus(peer, request))
 		return
 	}
-	held, isWaiting := a.held[peer]
+	pending, isWaiting := a.pending[peer]
 	if !isWaiting {
 		a.waiting = append(a.waiting, peer)
 	}
-	if len(held) == maxHeldPerRelay {
-		held[0].respond(protocol.Refuse(protocol.Unavailable, "relay has more than %d open status requests", maxHeldPerRelay))
-		held = held[1:]
+	if len(pending) == maxPendingPerRelay {
+		pending[0].respond(protocol.Refuse(protocol.Unavailable, "relay has more than %d open status requests", maxPendingPerRelay))
+		pending = pending[1:]
 	}
-	a.held[peer] = append(held, heldRequest{request, respond})
+	a.pending[peer] = append(pending, pendingRequest{request, respond})
 }
 
 func (t *Tally) stepAnnouncer(alarm *node.Alarm) {
 	a := &t.announcer
 	rounds := make([]protocol.HeldRound, len(t.rounds))
 	for index, r := range t.rounds {
-		if rounds[index].Round = r.id; r.collection != nil {
+		rounds[index].Round = r.id
+		if r.collection != nil {
 			rounds[index].Descriptor = r.collection.round.Digest
 		} else if oldIndex := slices.IndexFunc(a.rounds, func(old protocol.HeldRound) bool { return old.Round == r.id }); oldIndex >= 0 {
-			// The end of a collection is no news until the round leaves the list.
+			// The end of a collection is not announced until the round leaves the list.
 			rounds[index] = a.rounds[oldIndex]
 		}
 	}
 	if generation := t.env.GetSettings().Chain.Latest(); !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
 		a.token, a.rounds, a.generation, a.dueCount = a.token+1, rounds, generation, len(a.waiting)
 	}
-	if a.dueCount == 0 || !alarm.Now.Before(a.lastBatch) && !alarm.IsDue(a.lastBatch.Add(announceInterval)) {
+	if a.dueCount == 0 || !alarm.HasElapsed(a.lastBatch, announceInterval) {
 		return
 	}
 	batchLength := min(a.dueCount, announceBatchLength)
 	for _, peer := range a.waiting[:batchLength] {
-		for _, held := range a.held[peer] {
-			held.respond(t.buildStatus(peer, held.request))
+		for _, pending := range a.pending[peer] {
+			pending.respond(t.buildStatus(peer, pending.request))
 		}
-		delete(a.held, peer)
+		delete(a.pending, peer)
 	}
 	a.waiting, a.dueCount, a.lastBatch = a.waiting[batchLength:], a.dueCount-batchLength, alarm.Now
 	if a.dueCount > 0 {
@@ -117,9 +118,11 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 	for _, held := range request.Rounds {
 		entry := t.ledger.Get(held.Round)
 		roundStatus := protocol.RoundStatus{Round: held.Round, Closed: entry != nil && entry.IsClosed()}
-		if r := t.findRound(held.Round); slices.Contains(described, r) {
+		r := t.findRound(held.Round)
+		if slices.Contains(described, r) {
 			continue
-		} else if r != nil && r.collection != nil {
+		}
+		if r != nil && r.collection != nil {
 			described = append(described, r)
 			r.collection.describeRelay(peer, &roundStatus)
 		}

@@ -47,7 +47,7 @@ type round struct {
 // New restores a tally from its store.
 func New(env *node.Environment) *Tally {
 	t := &Tally{env: env, ledger: ledger.Open(env), incarnation: env.Random() | 1}
-	t.announcer = announcer{token: t.incarnation, held: map[identity.PublicKey][]heldRequest{}}
+	t.announcer = announcer{token: t.incarnation, pending: map[identity.PublicKey][]pendingRequest{}}
 	t.updateRounds()
 	t.deleteOrphanedFiles()
 	return t
@@ -92,7 +92,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 	if r.closedAt.IsZero() || r.closedAt.After(alarm.Now) {
 		r.closedAt = alarm.Now
 	}
-	// Relays hear of the outcome a little later than readers, whose requests would otherwise queue behind theirs.
+	// Relays learn the outcome one SyncInterval later, so that the answers to them do not delay readers' requests.
 	return !alarm.IsDue(r.closedAt.Add(timing.SyncInterval)) || r.collection != nil
 }
 
@@ -148,7 +148,8 @@ func (t *Tally) GetRequestLimit(peer identity.PublicKey) int {
 	if t.ledger.IsCollector(peer) {
 		return max(limit, messageOverhead)
 	}
-	if limit == 0 && slices.ContainsFunc(t.ledger.GetApprovals().Rosters, func(approved node.Approved[*node.Roster]) bool { return approved.Content.HasRelay(peer) }) {
+	listsPeer := func(approved node.Approved[*node.Roster]) bool { return approved.Content.HasRelay(peer) }
+	if limit == 0 && slices.ContainsFunc(t.ledger.GetApprovals().Rosters, listsPeer) {
 		return messageOverhead
 	}
 	return limit

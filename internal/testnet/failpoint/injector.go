@@ -86,7 +86,8 @@ func (i *Injector) delayRequest(n *Node, request protocol.Message, proceed func(
 			i.holds[hold] = &holdState{nodes: map[*Node]bool{}}
 		}
 		state := i.holds[hold]
-		if state.requestCount++; state.requestCount <= hold.PassCount {
+		state.requestCount++
+		if state.requestCount <= hold.PassCount {
 			return false
 		}
 		state.delayed = append(state.delayed, proceed)

@@ -23,7 +23,8 @@ const (
 func ReservePorts() (basePort int, reservation io.Closer, err error) {
 	for _, block := range rand.Perm((lastPort - firstPort) / PortCount) {
 		basePort = firstPort + block*PortCount
-		if reservation, err = listen(basePort + PortCount - 1); err != nil {
+		reservation, err = listen(basePort + PortCount - 1)
+		if err != nil {
 			continue
 		}
 		if arePortsFree(basePort, PortCount-1) {

@@ -79,7 +79,8 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 	configs := make([]*config.Config, len(spec.ConfigPaths))
 	for position, path := range spec.ConfigPaths {
 		var err error
-		if configs[position], err = config.Load(path); err != nil {
+		configs[position], err = config.Load(path)
+		if err != nil {
 			return err
 		}
 	}

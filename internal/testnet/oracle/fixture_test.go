@@ -53,7 +53,8 @@ func newFixture(t *testing.T) *fixture {
 	m := plan.Measurement
 	f.round = &protocol.Round{Scope: protocol.Scope{ID: fixtureRound}, Shape: vector.Shape{CounterCount: m.CounterCount(), SketchWordCount: m.SketchWordCount()}}
 	f.round.Measurement, f.round.Sketches = *m, []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}
-	if f.round.Noise, err = privacy.Calibrate(m, f.relays); err != nil {
+	f.round.Noise, err = privacy.Calibrate(m, f.relays)
+	if err != nil {
 		t.Fatal(err)
 	}
 	for index := range plan.Relays {

@@ -73,7 +73,8 @@ func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, res
 		for _, bin := range statistic.BinNames() {
 			trueCount, published := counts.counters[counterIndex], result.Totals.Counters[counterIndex]
 			if expected := int64(trueCount + noise[counterIndex]); published != expected {
-				if mismatchCount++; mismatchCount == 1 {
+				mismatchCount++
+				if mismatchCount == 1 {
 					o.addViolation(summary, "%s, bin %q, is %d, expected %d (true count %d plus noise)", statistic.Name, bin, published, expected, trueCount)
 				}
 			}

@@ -135,7 +135,8 @@ func (s *source) applyFaults() {
 
 	s.mutex.Lock()
 	running := s.client
-	if s.isPaused = isActive[workload.Pause]; isDown {
+	s.isPaused = isActive[workload.Pause]
+	if isDown {
 		s.client = nil
 	}
 	s.mutex.Unlock()

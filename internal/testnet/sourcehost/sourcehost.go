@@ -67,7 +67,8 @@ func (h *host) handleCommand(command *control.Command, answer *control.Event) er
 
 // openSources returns once every relay has welcomed its source.
 func (h *host) openSources(spec *control.SourceSpec) (err error) {
-	if h.plan, err = workload.Parse("workload", spec.Workload); err != nil {
+	h.plan, err = workload.Parse("workload", spec.Workload)
+	if err != nil {
 		return err
 	}
 	h.model = traffic.NewModel(h.plan)

@@ -26,7 +26,7 @@ var errOutcomeChanged = errors.New("contradicts the outcome that was served befo
 // auditRounds runs after the last scheduled return. It requires that every collector serves each closed round as
 // it was first served, and that no keeper holds the key of such a round.
 func (r *run) auditRounds() {
-	// With a collector gone for good, the others may be unable to catch up, but must still contradict nothing.
+	// With a collector permanently down, the others may be unable to catch up, but must still contradict nothing.
 	isComplete := r.countFaults(func(fault *workload.Fault) bool {
 		return fault.Target.IsCollector() && fault.Duration == nil && !fault.Action.IsInstant() && fault.Action != workload.Skew && fault.Action != workload.Duplicate
 	}) == 0

@@ -54,7 +54,8 @@ func forEachFile(directory string, visit func(path string, data []byte) error) e
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var data []byte
-			if data, err = os.ReadFile(path); err == nil {
+			data, err = os.ReadFile(path)
+			if err == nil {
 				return visit(path, data)
 			}
 		}

@@ -39,8 +39,8 @@ type Placement struct {
 	FirstRound protocol.RoundID
 }
 
-// placeProcesses creates the processes of this host, and returns the collector and relay indexes of their nodes.
-func (r *run) placeProcesses() (collectorIndexes, relayIndexes []int) {
+// createProcesses creates the processes of this host, and returns the collector and relay indexes of their nodes.
+func (r *run) createProcesses() (collectorIndexes, relayIndexes []int) {
 	hosts, hostIndex := r.options.Placement.Hosts, r.options.Placement.HostIndex
 	collectorCount := 1 + r.plan.Network.KeeperCount
 	for index := range collectorCount {

@@ -157,7 +157,8 @@ func (p *process) readLogTail() string {
 // end kills the child, or stops it with SIGTERM if isClean is set. The caller holds p.mutex.
 func (p *process) end(isClean bool) {
 	ending := p.child
-	if p.child = nil; ending == nil {
+	p.child = nil
+	if ending == nil {
 		return
 	}
 	defer ending.kill()
@@ -176,7 +177,7 @@ func (p *process) end(isClean bool) {
 	}
 }
 
-// retire ends the process for good. It stops cleanly if it has a profile to write.
+// retire ends the process permanently. It stops cleanly if it has a profile to write.
 func (p *process) retire() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -64,11 +64,12 @@ func (r *run) writeNetwork(basePort int) (err error) {
 		Measurement: r.plan.Measurement, Relays: r.plan.Relays, CheckpointInterval: r.plan.Network.CheckpointInterval,
 		DeriveKey: func(name string) [32]byte { return workload.DeriveSeed(r.plan.Seed, "key", name) },
 	}
-	collectorIndexes, relayIndexes := r.placeProcesses()
+	collectorIndexes, relayIndexes := r.createProcesses()
 	if err := checkThreadLimit(len(r.processes), len(relayIndexes)); err != nil {
 		return err
 	}
-	if r.record.Chain, err = r.layout.Write(collectorIndexes, relayIndexes); err != nil {
+	r.record.Chain, err = r.layout.Write(collectorIndexes, relayIndexes)
+	if err != nil {
 		return err
 	}
 	for index := range r.layout.CollectorHosts {

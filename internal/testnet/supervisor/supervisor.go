@@ -69,7 +69,8 @@ type run struct {
 // Run runs this host's share of plan. No process that it started is left when it returns. The program's main
 // function must call testnet.RunChildIfRequested.
 func Run(ctx context.Context, plan *workload.Plan, options Options) (err error) {
-	if options.OutputDirectory, err = filepath.Abs(options.OutputDirectory); err != nil {
+	options.OutputDirectory, err = filepath.Abs(options.OutputDirectory)
+	if err != nil {
 		return err
 	}
 	r := &run{plan: plan, options: options, progress: newProgress(options.Progress), record: &record.Record{
@@ -80,7 +81,8 @@ func Run(ctx context.Context, plan *workload.Plan, options Options) (err error) 
 	basePort := options.Placement.BasePort
 	if basePort == 0 {
 		var reservation io.Closer
-		if basePort, reservation, err = layout.ReservePorts(); err != nil {
+		basePort, reservation, err = layout.ReservePorts()
+		if err != nil {
 			return err
 		}
 		defer reservation.Close()
@@ -157,7 +159,7 @@ func (r *run) runRounds() {
 	if r.ctx.Err() == nil {
 		r.auditRounds()
 	}
-	// A process that a fault has paused for good during a sample would never answer.
+	// A process that a fault has paused permanently during a sample would never answer.
 	forEach(r.processes, func(p *process) {
 		if !p.isResponsive() {
 			p.retire()
@@ -176,7 +178,8 @@ func (r *run) collectRecord() {
 		}
 		if running := p.getChild(); running != nil && p.role == workload.Source {
 			answer, err := running.call(r.ctx, control.Command{Finish: true})
-			if r.failIfError(err); err == nil {
+			r.failIfError(err)
+			if err == nil {
 				r.record.Segments = append(r.record.Segments, answer.Segments...)
 			}
 		}

@@ -15,10 +15,10 @@ type trigger struct {
 	phase workload.Phase
 	// The slices hold fault indexes. immediate faults have no offset.
 	immediate, delayed, snapshots []int
-	holds                         []placedHold
+	holds                         []installedHold
 }
 
-type placedHold struct {
+type installedHold struct {
 	control.Hold
 	process *process
 	reached <-chan struct{}
@@ -55,18 +55,18 @@ func (r *run) scheduleFaults() {
 			t.snapshots, r.snapshots[index] = append(t.snapshots, index), make(chan struct{})
 		}
 	}
-	forEach(triggers, r.placeHolds)
+	forEach(triggers, r.installHolds)
 	for _, t := range triggers {
 		r.faults.Go(func() { r.runTrigger(t) })
 	}
 }
 
-// placeHolds sets the failpoints that keep a phase from ending before its faults have landed.
-func (r *run) placeHolds(t *trigger) {
+// installHolds sets the failpoints that keep a phase from ending before its faults have landed.
+func (r *run) installHolds(t *trigger) {
 	place := func(p *process, step control.Step, passCount int) {
-		if !slices.ContainsFunc(t.holds, func(other placedHold) bool { return other.process == p }) {
+		if !slices.ContainsFunc(t.holds, func(other installedHold) bool { return other.process == p }) {
 			hold := control.Hold{Round: r.rounds[t.round-1].times.ID, Step: step, PassCount: passCount}
-			t.holds = append(t.holds, placedHold{hold, p, p.addHold(hold)})
+			t.holds = append(t.holds, installedHold{hold, p, p.addHold(hold)})
 		}
 	}
 	switch t.phase {
@@ -120,7 +120,7 @@ func (r *run) runTrigger(t *trigger) {
 	} else {
 		forEach(t.snapshots, r.takeSnapshot) // A later rollback must not wait forever.
 	}
-	forEach(t.holds, func(hold placedHold) { hold.process.removeHold(hold.Hold) })
+	forEach(t.holds, func(hold installedHold) { hold.process.removeHold(hold.Hold) })
 }
 
 // waitForPhase returns the start of the phase, or false if the round closes without reaching it. A host without

@@ -111,7 +111,8 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 			if fault.Target == Relay || fault.Target == Source {
 				selected = slices.DeleteFunc(selected, isDown)
 			}
-			if selected = selected[:min(count, len(selected))]; len(selected) == 0 {
+			selected = selected[:min(count, len(selected))]
+			if len(selected) == 0 {
 				return fmt.Errorf("fault %d selects nothing: no relay is running at that time", faultIndex+1)
 			}
 		}
