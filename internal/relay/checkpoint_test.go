@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
 func (f *fixture) restartCleanly() {
-	nodetest.RequireNoError(f.t, f.relay.Shutdown())
+	assert.RequireNoError(f.t, f.relay.Shutdown())
 	f.restartRelay()
 	f.advanceBy(time.Second)
 }
@@ -36,7 +36,7 @@ func TestRelayResumesExactlyOrNotAtAll(t *testing.T) {
 		"crash after a clean restart":     {0, func(f *fixture) { f.restartCleanly(); f.restartRelay() }, noReport},
 		"crash with periodic checkpoints": {5 * time.Second, (*fixture).restartRelay, 3},
 		"restored disk": {0, func(f *fixture) {
-			nodetest.RequireNoError(f.t, f.relay.Shutdown())
+			assert.RequireNoError(f.t, f.relay.Shutdown())
 			backup := f.store.Clone()
 			f.restartRelay()
 			f.advanceBy(time.Second)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -132,7 +133,7 @@ func (f *fixture) readReport(roundIndex int) vector.Vector {
 		return vector.Vector{}
 	}
 	report := f.reports[index]
-	nodetest.RequireNoError(f.t, round.VerifyReport(nodetest.GetRelayKey(0).Public(), report))
+	assert.RequireNoError(f.t, round.VerifyReport(nodetest.GetRelayKey(0).Public(), report))
 	enrollment := f.enrollments[slices.IndexFunc(f.enrollments, func(e protocol.Enrollment) bool { return e.Header.Digest() == report.Enrollment })]
 	plain := f.RemoveMasks(f.t, round, &nodetest.Contribution{Enrollment: enrollment, Report: report})
 	if plain.ComputeResidue() != (vector.Residue{}) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -120,7 +121,7 @@ func FuzzStatus(f *testing.F) {
 		}).(*protocol.Status)
 		if isSignedAgain {
 			var descriptor protocol.Descriptor
-			nodetest.RequireNoError(t, codec.Decode(base.rounds[1].Signed.Body, &descriptor))
+			assert.RequireNoError(t, codec.Decode(base.rounds[1].Signed.Body, &descriptor))
 			nodetest.Mutate(&descriptor, program)
 			if descriptor.Round == roundID {
 				return

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tick"
@@ -89,7 +90,7 @@ func TestOutdatedCheckpointDoesNotCostRoundThatHasNotStarted(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	f.connectSource(prologue + goodbye)
 	f.advanceTo(51)
-	nodetest.RequireNoError(t, f.relay.Shutdown())
+	assert.RequireNoError(t, f.relay.Shutdown())
 	backup := f.store.Clone()
 	f.restartRelay()
 	f.advanceTo(53)
@@ -114,7 +115,7 @@ func TestCleanRestartBeforeRoundKeepsWithdrawnDowntime(t *testing.T) {
 func TestWithdrawnDowntimeContradictsSecondRunFromItsCheckpoint(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	f.connectSource(formatHello("a", -11) + formatTicks(-10, -10, 0) + goodbye)
-	nodetest.RequireNoError(t, f.relay.Shutdown())
+	assert.RequireNoError(t, f.relay.Shutdown())
 	backup := f.store.Clone()
 	f.advanceTo(-7)
 	f.restartRelay()

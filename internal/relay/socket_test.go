@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/tick"
 )
@@ -21,16 +21,16 @@ import (
 func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
 	// The path of t.TempDir can exceed the length limit of a socket address.
 	directory, err := os.MkdirTemp("", "relay")
-	nodetest.RequireNoError(f.t, err)
+	assert.RequireNoError(f.t, err)
 	defer os.RemoveAll(directory)
 	listener, err := net.Listen("unix", filepath.Join(directory, "events.sock"))
-	nodetest.RequireNoError(f.t, err)
+	assert.RequireNoError(f.t, err)
 	defer listener.Close()
 	client, err := net.DialUnix("unix", nil, listener.Addr().(*net.UnixAddr))
-	nodetest.RequireNoError(f.t, err)
+	assert.RequireNoError(f.t, err)
 	defer client.Close()
 	server, err := listener.Accept()
-	nodetest.RequireNoError(f.t, err)
+	assert.RequireNoError(f.t, err)
 	go f.relay.ServeConnection(server)
 	replies := make(chan string, 1)
 	go func() {
@@ -38,7 +38,7 @@ func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
 		replies <- string(data)
 	}()
 	send(client)
-	nodetest.RequireNoError(f.t, client.CloseWrite())
+	assert.RequireNoError(f.t, client.CloseWrite())
 	return <-replies
 }
 
@@ -47,7 +47,7 @@ func TestServeConnectionCountsAcrossBufferGrowth(t *testing.T) {
 	replies := f.exchangeOverSocket(func(socket io.Writer) {
 		_, err := io.WriteString(socket, prologue+formatTicks(0, 0, 20_000)+formatLine(tick.Begin(startTick+1))+
 			padEvent(event.MaxLineBytes)+padEvent(10*event.MaxLineBytes)+streamEvent+goodbye)
-		nodetest.RequireNoError(t, err)
+		assert.RequireNoError(t, err)
 	})
 	if !strings.HasSuffix(replies, formatLine(tick.Bye{Counted: true})) || strings.Count(replies, `["error"`) != 1 {
 		t.Errorf("replies are %q, expected one error and a final bye", replies)
@@ -97,7 +97,7 @@ func BenchmarkSocketEvents(b *testing.B) {
 		}
 		buffers = append(buffers, []byte(goodbye))
 		_, err := buffers.WriteTo(socket)
-		nodetest.RequireNoError(b, err)
+		assert.RequireNoError(b, err)
 	})
 	b.StopTimer()
 	b.ReportMetric(float64(tickCount*eventsPerTick)/b.Elapsed().Seconds(), "events/s")

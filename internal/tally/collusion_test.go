@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -127,7 +128,7 @@ func TestTallyDescribesOnlyWhatAllApprove(t *testing.T) {
 			}
 			f.tamper = nil
 			f.restartTally()
-			nodetest.RequireNoError(t, f.tally.Ledger().Get(roundID).Round.Noise.Check(f.Measurement, f.Roster))
+			assert.RequireNoError(t, f.tally.Ledger().Get(roundID).Round.Noise.Check(f.Measurement, f.Roster))
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
@@ -100,7 +101,7 @@ func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) prot
 		return &protocol.RoundKeyResponse{PublicKey: f.GetRoundKey(f.t, keeperIndex, request.Round)}
 	case *protocol.DescribeRequest:
 		round, err := protocol.ParseDescriptor(f.Chain, request.Draft)
-		nodetest.RequireNoError(f.t, err)
+		assert.RequireNoError(f.t, err)
 		return &protocol.DescribeResponse{Signature: round.SignDescriptor(f.GetKeeperKey(keeperIndex))}
 	case *protocol.PartsRequest:
 		return &protocol.PartsResponse{Tags: f.AddParts(f.t, f.round, keeperIndex, request.Parts...)}
@@ -185,7 +186,7 @@ func (f *fixture) closeRound() int64 {
 		return -1
 	}
 	_, result, err := protocol.VerifyResult(f.Chain, data)
-	nodetest.RequireNoError(f.t, err)
+	assert.RequireNoError(f.t, err)
 	return result.Totals.Counters[0]
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -49,7 +50,7 @@ func NewPeersWithKeepers(t testing.TB, keeperCount int) *Peers {
 	p := &Peers{Builder: protocoltest.NewBuilder("test", keeperCount, RelayCount)}
 	var err error
 	p.Measurement, err = measurement.Parse("small.toml", []byte(smallMeasurement))
-	RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for index := ExitCount; index < RelayCount; index++ {
 		p.Roster.Relays[index].Roles = roster.Guard
 	}
@@ -91,7 +92,7 @@ func (p *Peers) GetRoundKey(t testing.TB, keeperIndex int, id protocol.RoundID) 
 		}
 	}
 	info, err := p.RoundKeys[keeperIndex].Create(times)
-	RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return info.PublicKey
 }
 
@@ -117,7 +118,7 @@ func (p *Peers) SignDescriptor(descriptor protocol.Descriptor) protocol.SignedDe
 // SignRound is SignDescriptor for a valid descriptor.
 func (p *Peers) SignRound(t testing.TB, descriptor protocol.Descriptor) *protocol.Round {
 	round, err := protocol.VerifyDescriptor(p.Chain, p.SignDescriptor(descriptor))
-	RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return round
 }
 
@@ -137,7 +138,7 @@ func BuildContribution(t testing.TB, round *protocol.Round, relayIndex, layerCou
 	for layerIndex := range layerCount {
 		request := &mask.LayerRequest{Context: enrollment.Header.ComputeContext(layerIndex), RoundKeys: round.RoundKeys, Shape: round.Shape}
 		encapsulations, err := Masker{}.CreateLayer(request, layer)
-		RequireNoError(t, err)
+		assert.RequireNoError(t, err)
 		masked.Add(layer)
 		enrollment.Header.Layers = append(enrollment.Header.Layers, protocol.NewLayer(encapsulations))
 		enrollment.Encapsulations = append(enrollment.Encapsulations, encapsulations...)
@@ -205,7 +206,7 @@ func (p *Peers) AddParts(t testing.TB, round *protocol.Round, keeperIndex int, e
 		}
 	}
 	tags, err := p.RoundKeys[keeperIndex].Add(round.Times, buildMaskScope(round, keeperIndex), parts)
-	RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	return tags
 }
 
@@ -221,11 +222,11 @@ func (p *Peers) SumMasks(t testing.TB, round *protocol.Round, keeperIndex int, e
 // RemoveMasks returns the vector of a contribution's report without the masks of all keepers.
 func (p *Peers) RemoveMasks(t testing.TB, round *protocol.Round, contribution *Contribution) vector.Vector {
 	plain, err := vector.FromBytes(round.Shape, bytes.Clone(contribution.Report.Vector))
-	RequireNoError(t, err)
+	assert.RequireNoError(t, err)
 	for index := range round.RoundKeys {
 		p.AddParts(t, round, index, contribution.Enrollment.ExtractPart(index))
 		masks, err := vector.FromBytes(round.Shape, p.SumMasks(t, round, index, []codec.Digest{contribution.Report.Enrollment}))
-		RequireNoError(t, err)
+		assert.RequireNoError(t, err)
 		plain.Subtract(masks)
 	}
 	return plain
