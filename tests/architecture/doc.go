@@ -1,0 +1,2 @@
+// Package architecture checks the import rules of docs/architecture.md.
+package architecture
