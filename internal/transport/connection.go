@@ -117,6 +117,7 @@ func (c *serverConnection) waitForBudget(header frameHeader, cost int64) {
 
 // serveRequest reads and handles a request, and then releases cost bytes of the budget.
 func (c *serverConnection) serveRequest(header frameHeader, cost int64) {
+	growStack()
 	c.limitReadTime(header.payloadSize, cost > 0 && c.handlerSlots == nil)
 	var request protocol.Message
 	var releaseRequest func()

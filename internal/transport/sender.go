@@ -79,6 +79,7 @@ func (s *sender) wakeWriter() {
 }
 
 func (s *sender) writeQueue(stream *stream) {
+	growStack()
 	buffer := encodingBuffers.Get().(*bytes.Buffer)
 	defer encodingBuffers.Put(buffer)
 	for frame, found := s.takeFrame(); found; frame, found = s.takeFrame() {
