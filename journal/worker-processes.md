@@ -28,7 +28,8 @@ In a profile of the `kalcount` binary starting as a child, page faults took 32% 
 
 Every package-level initializer in the binary is paid once per layer. Parsing the web templates took 1.0 to 1.2 ms when
 this was measured; `GODEBUG=inittrace=1` lists such costs. A static binary took 467 faults and a dynamically linked one 528.
-We keep the child: the 4 to 9 ms that it adds once a day buy an erasure that does not depend on the compiler.
+We kept the child at first: the 4 to 9 ms that it adds once a day buy an erasure that does not depend on the compiler.
+[layer-erasure.md](layer-erasure.md) describes what replaced it on Linux.
 
 ## The key worker
 

@@ -16,7 +16,7 @@ func TuneProcess(role config.Role) {
 		// A keeper's heap is small, and its worker does most of the computing.
 		config.Keeper: {8, 150},
 		// Most of the tally's heap is idle connections, which a larger growth would double.
-		config.Tally: {12, 40},
+		config.Tally: {16, 35},
 	}[role]
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), settings.maxThreadCount))
