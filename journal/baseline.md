@@ -19,7 +19,7 @@ the better evidence for each change by itself. [docs/performance.md](../docs/per
 ## Wrong guesses
 
 - The starting design put the roofline at 1.1 s from costs on one core. With all 32 virtual cores busy, an Ed25519 verification
-  took 85 to 120 us instead of 56, so the roofline has to be measured with all cores busy. The benchmark command does that.
+  took 85 to 120 us instead of its 71, so the roofline has to be measured with all cores busy. The benchmark command does that.
 - The first profile of the tally showed TLS handshakes on top. They belong to start-up: connections persist between rounds.
-- A system-wide profile meant for the enroll window twice recorded another phase, because the profiler took over a second to
-  start. Recording a whole round and cutting it by time afterwards showed the largest cost, a write that no phase timing covered.
+- A system-wide profile meant for the enroll window twice recorded another phase, once because the profiler took over a second
+  to start. Recording a whole round and cutting it by time afterwards showed the largest cost, a write that no phase timing covered.

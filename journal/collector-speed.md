@@ -9,8 +9,8 @@ goroutine stacks, and with 32 threads most of that was contention on the collect
 
 | Change | Gain by itself |
 |---|---|
-| Read a keeper's part from the log into a reused buffer, without decoding the other keepers' | Forwarding fell from 0.22 ms to 0.04 ms, and 90 KB of garbage to about 10 |
-| Encode messages into pooled buffers | Encoding fell from 0.19 ms to under 0.05 ms |
+| Read a keeper's part from the log into a reused buffer, without decoding the other keepers' | Forwarding fell from 0.15 ms to 0.04 ms, and its garbage from about 90 KB to 15 (derived) |
+| Encode messages into pooled buffers | Encoding fell from 0.13 ms to 0.05 ms |
 | Batches of 256 parts, eight in flight, instead of 512 and three | Idle cores while the keepers work fell from about 8 to about 6 |
 | `GOGC` 40, 12 threads and a 16 MiB budget for reports in memory | Peak from 371 to 259 MiB. Costs about 0.15 ms of CPU and 0.05 s of the report phase. |
 | Grow a connection goroutine's stack once, at its start | Stack copying from 9% to 5% of the CPU time. No gain in the transport's own benchmark, whose handler is shallow. |
@@ -40,7 +40,7 @@ replace the standard library's cryptography; neither was tried.
 It is a chain: proposal, keeper 0's vote (30 to 55 ms), the other votes (25 to 45 ms), releases, result, receipts (60 to 80 ms
 together), and the client's download and verification (10 to 15 ms). Each link has durable writes.
 
-Not saving single votes and receipts, which their signers repeat, took 13 writes of up to 300 KB off the tally and the keepers'
+Not saving single votes and receipts, which their signers repeat, took about ten writes of up to 300 KB off the tally and the keepers'
 critical paths; the better round of a run fell from 0.18 s to 0.13 s. The result's files are now written outside the ledger's
 mutex, which also lets an empty tally fetch rounds in parallel. The first round of a run is 50 to 70 ms slower than the last in
 most runs; its deadline coincides with 6,500 relays handling a tick of traffic.

@@ -18,7 +18,7 @@ On a relay's own disk the write would cost about a millisecond, so this mostly m
 
 ## The schedule
 
-A system-wide profile showed all 32 cores busy for a second, one second after each round boundary: at least 28 core-seconds,
+A system-wide profile showed all 32 cores busy for a second, one second after each round boundary: about 28 core-seconds,
 more than all of the relays' cryptography. Each relay was replacing a file to record that the round had started, and ext4 was
 searching for a free inode among recently deleted ones. No phase timing covered it.
 
