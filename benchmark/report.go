@@ -79,8 +79,7 @@ func (b *benchmark) listRooflineRows() [][]string {
 		{"tally CPU per relay", formatSeconds(single.tally.getTotal()), formatSeconds(loaded.tally.getTotal())},
 		{"keeper CPU per relay", formatSeconds(single.keeper.getTotal()), formatSeconds(loaded.keeper.getTotal())},
 		{"enrollment of all relays", "", formatSeconds(phases.enroll)},
-		{"reports of all relays, CPU", "", formatSeconds(phases.reportCPU)},
-		{"reports of all relays, their shared disk", "", formatSeconds(phases.reportDisk)},
+		{"reports of all relays", "", formatSeconds(phases.report)},
 		{"finalize", formatSeconds(phases.finalize), ""},
 	}
 }
@@ -104,7 +103,7 @@ func (b *benchmark) formatReferences() (roofline, prio3 references) {
 		roles, phases := b.primitives.allCores.computeRoleCosts(size), b.primitives.computeTurnaround(size)
 		roofline = references{
 			turnaround: formatSeconds(phases.getTotal()), enroll: formatSeconds(phases.enroll),
-			report: formatSeconds(max(phases.reportCPU, phases.reportDisk)), finalize: formatSeconds(phases.finalize),
+			report: formatSeconds(phases.report), finalize: formatSeconds(phases.finalize),
 			tally: formatSeconds(roles.tally.getTotal()), keeper: formatSeconds(roles.keeper.getTotal()),
 			// Unlike the collectors, the relay is measured on a machine that is mostly idle.
 			relay: formatSeconds(b.primitives.oneCore.computeRoleCosts(size).relay.getTotal()),

@@ -35,7 +35,7 @@ func (c *costs) computeRoleCosts(size roundSize) roleCosts {
 }
 
 // turnaroundRoofline holds the seconds of each phase for a whole network on one machine.
-type turnaroundRoofline struct{ enroll, reportCPU, reportDisk, finalize float64 }
+type turnaroundRoofline struct{ enroll, report, finalize float64 }
 
 // finalizeWriteCount is the number of durable writes that must follow one another: the proposal, the vote of
 // keeper 0, the other votes, all votes before a release, and the result with its receipts.
@@ -47,15 +47,11 @@ func (p *primitiveFigures) computeTurnaround(size roundSize) turnaroundRoofline 
 	// Each keeper receives the proposal, sends its mask sum, and receives a result that has all of those vectors.
 	vectorCount := 2 + (1 + size.keeperCount)
 	return turnaroundRoofline{
-		enroll:     relaysPerCore * (roles.relay.enroll + roles.tally.enroll + size.keeperCount*roles.keeper.enroll),
-		reportCPU:  relaysPerCore * (roles.relay.report + roles.tally.report),
-		reportDisk: relaysPerCore * p.allCores.writeDurably,
+		enroll: relaysPerCore * (roles.relay.enroll + roles.tally.enroll + size.keeperCount*roles.keeper.enroll),
+		report: relaysPerCore * (roles.relay.report + roles.tally.report),
 		finalize: finalizeWriteCount*single.writeDurably + 2*vectorCount*(single.hash+single.computeTransferCost()) +
 			3*size.keeperCount*single.verify,
 	}
 }
 
-// getTotal lets the relays' durable writes of their reports overlap with the CPU time of that phase.
-func (t turnaroundRoofline) getTotal() float64 {
-	return t.enroll + max(t.reportCPU, t.reportDisk) + t.finalize
-}
+func (t turnaroundRoofline) getTotal() float64 { return t.enroll + t.report + t.finalize }
