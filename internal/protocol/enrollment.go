@@ -56,15 +56,22 @@ func (l Lineage) Contradicts(other Lineage) bool {
 	})
 }
 
+// Supersedes reports whether l claims that the run of other had ended, because l resumed from a checkpoint of that
+// run's epoch. If that run reports nevertheless, two copies of the relay were counting.
+func (l Lineage) Supersedes(other Lineage) bool {
+	return slices.ContainsFunc(l.Downtimes, func(downtime Downtime) bool { return !downtime.IsWithdrawn && downtime.From == other.Epoch })
+}
+
 // ErrOutdatedCheckpoint reports two runs of a relay of which neither need hold all of its events.
 var ErrOutdatedCheckpoint = errors.New("relay resumed from an outdated checkpoint")
 
 // CheckLineage decides whether a collector accepts a further enrollment of a relay, given those that it holds.
+// Either lineage may contradict the other: the run that wrote a checkpoint can outlive one that resumed from it.
 func CheckLineage(candidate Lineage, known []Lineage) error {
 	if len(known) >= MaxEnrollmentCount {
 		return fmt.Errorf("relay has reached the limit of %d enrollments in one round", MaxEnrollmentCount)
 	}
-	if slices.ContainsFunc(known, candidate.Contradicts) {
+	if slices.ContainsFunc(known, func(other Lineage) bool { return candidate.Contradicts(other) || other.Contradicts(candidate) }) {
 		return fmt.Errorf("%w in epoch %d", ErrOutdatedCheckpoint, candidate.Epoch)
 	}
 	return nil

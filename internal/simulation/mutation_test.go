@@ -34,7 +34,7 @@ var mutations = []mutation{
 	{"keeper votes before it erases", "0:2000", "erasure", edit{"keeper/ballot.go", "k.eraseRoundKeys(b.Evidence.Round)", ""}},
 	{"keeper steps in a loop", "0:2000", "rate", edit{"keeper/keeper.go", "return alarm.Next", "return alarm.Now"}},
 	{"collectors accept too few relays", "0:2000", "enough noise", edit{"protocol/proposal.go", "included[index] = inclusion == Included", "included[index] = inclusion <= Included"}},
-	{"collectors ignore lineages", "0:2000", "exact", edit{"protocol/enrollment.go", "if slices.ContainsFunc(known, candidate.Contradicts) {", "if false {"}},
+	{"collectors ignore lineages", "0:2000", "exact", edit{"protocol/enrollment.go", "candidate.Contradicts(other) || other.Contradicts(candidate)", "false"}},
 	{"tally ignores its own outage", "0:2000", "liveness", edit{"tally/propose.go", "connectedSince.Add(grace), c.lastKeeperOutage", "c.lastKeeperOutage"}},
 	{"relay counts a replayed tick", "0:2000", "exact", edit{"relay/session.go", "s.openTick > source.Cursor &&", ""}},
 	{"relay ignores a gap", "0:2000", "exact", edit{"relay/source.go", "if round.report == nil && source.Cursor+1 < round.Times.End &&", "if false &&"}},

@@ -58,6 +58,10 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 			}
 			return protocol.Refuse(protocol.Rejected, "%v", err)
 		}
+		// A confirmation would let the relay acknowledge events that the included report lacks.
+		if included := c.relays[relayIndex].included; included != nil && header.Lineage.Supersedes(included.lineage) {
+			return protocol.Refuse(protocol.Rejected, "round %s includes a report of the run that wrote the checkpoint", c.round.ID)
+		}
 		isLate := c.isLateRestart(relayIndex, header)
 		if isLate {
 			data = encodeEnrollment(digest, request.Enrollment, true)

@@ -56,6 +56,35 @@ func TestTallyExcludesBothRunsFromOneCheckpoint(t *testing.T) {
 	f.requireExclusion(idle.Report, "two runs")
 }
 
+// A copy of a running relay resumes from its periodic checkpoint, and may acknowledge events once it has enrolled.
+func (f *fixture) buildResumedCopy() *nodetest.Contribution {
+	return f.buildReplacement(protocol.Lineage{Epoch: 9, Downtimes: []protocol.Downtime{{From: 0, To: 9}}})
+}
+
+func TestTallyExcludesRunThatReportsAfterItsCheckpointWasResumed(t *testing.T) {
+	f := newEnrolledFixture(t)
+	resumed := f.buildResumedCopy()
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, resumed.Enrollment), "")
+	nodetest.RequireRefusal(t, f.sendFromRelay(7, f.contributions[7].Report), "two runs")
+	f.requireExclusion(resumed.Report, "two runs")
+}
+
+func TestTallyExcludesCopyWhoseOriginalBeginsAnEpoch(t *testing.T) {
+	f := newEnrolledFixture(t)
+	resumed := f.buildResumedCopy()
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, resumed.Enrollment), "")
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, f.buildReplacement(protocol.Lineage{Epoch: 1}).Enrollment), "outdated checkpoint")
+	f.requireExclusion(resumed.Report, "two runs")
+}
+
+func TestTallyRefusesCopyOfRunThatHasReported(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x80)
+	nodetest.RequireRefusal(t, f.sendEnrollment(7, f.buildResumedCopy().Enrollment), "run that wrote the checkpoint")
+	f.sendReports(0x7f)
+	f.requireTotal(0xff)
+}
+
 // A keeper holds enrollments that a replaced tally has never seen.
 func TestTallyExcludesRelayWhoseLineageAKeeperRefuses(t *testing.T) {
 	f := newEnrolledFixture(t)

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"slices"
+
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -57,6 +59,9 @@ func (c *collection) addReport(relayIndex int, report *protocol.Report, respond 
 		return protocol.Refuse(protocol.Rejected, "two runs of this relay have resumed from one checkpoint")
 	case c.isProposed:
 		return protocol.Refuse(protocol.Rejected, "the included set of round %s is fixed", c.round.ID)
+	case slices.ContainsFunc(relay.enrollments, func(other *enrollment) bool { return other.lineage.Supersedes(e.lineage) }):
+		c.markForked(relayIndex)
+		return protocol.Refuse(protocol.Rejected, "two runs of this relay were counting: another has resumed from a checkpoint of epoch %d", e.lineage.Epoch)
 	case residue != e.residue:
 		relay.hasInvalidReport = true
 		return protocol.Refuse(protocol.Rejected, "the report fails its checksum, so its masks would not cancel")
