@@ -71,6 +71,8 @@ type process struct {
 	ledger  *ledger.Ledger
 	relay   *relay.Relay
 
+	// startedAt is a reading of the host's clock.
+	startedAt     time.Time
 	isWakePending bool
 	timerSequence int
 	// served holds the calls that the process has not answered, and connections its sources' connections.
@@ -96,7 +98,7 @@ func (h *host) start() {
 		return
 	}
 	w.writeLog(h.name, "starts")
-	p := &process{host: h, entries: map[protocol.RoundID]*ledger.Entry{}}
+	p := &process{host: h, startedAt: h.readClock(), entries: map[protocol.RoundID]*ledger.Entry{}}
 	h.process, h.pausedUntil, h.disk.isDirty = p, w.now, true
 	env := &node.Environment{Runtime: p, Key: h.key, Store: store{p}, Logger: p.newLogger(), GetSettings: func() *node.Settings { return h.settings }}
 	p.execute(func() {

@@ -31,6 +31,9 @@ type layerOrigin struct {
 	host      *host
 	noiseSeed [32]byte
 	hasNoise  bool
+	round     protocol.RoundID
+	// isFromBeforeStart is set if the creating process ran before the round's start, by its host's clock.
+	isFromBeforeStart bool
 }
 
 type delivery struct {

@@ -21,7 +21,8 @@ const (
 type masker struct{ *process }
 
 func (m masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
-	layer := layerOrigin{host: m.host, hasNoise: request.Slice != nil}
+	layer := layerOrigin{host: m.host, hasNoise: request.Slice != nil, round: protocol.RoundID(request.RoundStart)}
+	layer.isFromBeforeStart = min(m.startedAt.Unix(), m.Now().Unix()) < request.RoundStart
 	_, _ = rand.Read(layer.noiseSeed[:])
 	encapsulations, err := mask.CreateLayer(request, layer.noiseSeed, output)
 	if err == nil {

@@ -9,6 +9,12 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
+// includedReport is the origin of a vector in a total. The reporter created its last layer.
+type includedReport struct {
+	firstLayer layerOrigin
+	reporter   *host
+}
+
 // checkTotals checks invariants 1 and 2. It redraws the included relays' noise and subtracts it, which leaves
 // each source's count in that source's bin.
 func (w *world) checkTotals(round *observedRound) {
@@ -20,7 +26,7 @@ func (w *world) checkTotals(round *observedRound) {
 	for index, total := range round.result.Totals.Counters {
 		counts.Counters()[index] = uint64(total)
 	}
-	var reporters []*host
+	var reports []includedReport
 	for _, digest := range round.result.Proposal.ListEnrollments() {
 		for index, layer := range w.observations.enrollments[digest].Layers {
 			origin := w.observations.layers[layer[0]]
@@ -31,14 +37,14 @@ func (w *world) checkTotals(round *observedRound) {
 				noise := vector.New(round.Shape)
 				round.Noise.AddSlice(origin.noiseSeed, &round.Measurement, noise.Counters(), noise.Sketch())
 				counts.Subtract(noise)
-				reporters = append(reporters, nil)
+				reports = append(reports, includedReport{firstLayer: origin})
 			}
-			reporters[len(reporters)-1] = origin.host
+			reports[len(reports)-1].reporter = origin.host
 		}
 	}
 	hasher := sketch.NewHasher(round.Sketches[0], round.Measurement.Distincts[0].Bits)
 	for _, s := range w.sources {
-		for _, recorded := range w.checkSourceTotal(round, s, int64(counts.Counters()[s.index]), reporters) {
+		for _, recorded := range w.checkSourceTotal(round, s, int64(counts.Counters()[s.index]), reports) {
 			for _, client := range recorded.clients {
 				if bitIndex, isSampled := hasher.Locate([]byte(client)); isSampled {
 					counts.Sketch()[bitIndex/64] &^= 1 << (bitIndex % 64)
@@ -56,21 +62,26 @@ func (w *world) checkTotals(round *observedRound) {
 //
 // The total must have all of a source's events. The exception is a source of which the included relay knows nothing
 // in the round, because it never connected then or the relay's disk is old: the total may lack its later ticks,
-// but none that was acknowledged as counted. Of two copies of a relay, only the one that is included answers for its source.
-func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, reporters []*host) []*recordedTick {
+// but none that was acknowledged as counted. That also holds for the source of a copy that is not included, unless
+// both copies ran before the round's start and each created a vector of its own.
+func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, reports []includedReport) []*recordedTick {
 	isInRound := func(tick int64) bool { return int64(round.ID) <= tick && tick < round.Times.End }
 	ticks := slices.DeleteFunc(slices.Clone(s.ticks), func(recorded *recordedTick) bool { return !isInRound(recorded.first) })
-	if !slices.ContainsFunc(reporters, func(h *host) bool { return h.key.Public() == s.host.key.Public() }) {
+	var report includedReport
+	if index := slices.IndexFunc(reports, func(r includedReport) bool { return r.reporter.key.Public() == s.host.key.Public() }); index >= 0 {
+		report = reports[index]
+	} else {
 		ticks = nil
 	}
-	isReporter := slices.Contains(reporters, s.host)
+	isReporter := report.reporter == s.host
+	isExemptCopy := len(ticks) > 0 && !isReporter && report.firstLayer.isVectorBeforeStart(round, report.reporter) && w.hasVectorBeforeStart(round, s.host)
 	isKnown := isReporter && !s.host.hasOldDisk && slices.ContainsFunc(s.heardTicks, isInRound)
 	var expected int64
 	for _, recorded := range ticks {
 		expected += recorded.byteCount
 	}
 	for length, sum := len(ticks), expected; sum != actual; length-- {
-		if length == 0 || isKnown || isReporter && ticks[length-1].isCounted {
+		if length == 0 || isKnown || !isExemptCopy && ticks[length-1].isCounted {
 			w.statistics["wrong totals"]++
 			w.reportViolation("exact", "%s has %d bytes of source %d of %s, expected %d", round, actual, s.index, s.host.name, expected)
 			break
@@ -80,7 +91,24 @@ func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, 
 	if actual != expected && isReporter {
 		w.statistics["sources unknown to an included relay"]++
 	}
+	if actual != expected && isExemptCopy {
+		w.statistics["sources of an exempt copy"]++
+	}
 	return ticks
+}
+
+// isVectorBeforeStart reports whether the layer is the first of a vector of h, in a process that ran before the round's start.
+func (o layerOrigin) isVectorBeforeStart(round *observedRound, h *host) bool {
+	return o.host == h && o.hasNoise && o.round == round.ID && o.isFromBeforeStart
+}
+
+func (w *world) hasVectorBeforeStart(round *observedRound, h *host) bool {
+	for _, origin := range w.observations.layers {
+		if origin.isVectorBeforeStart(round, h) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *observedRound) includesRelay(h *host) bool {
