@@ -11,11 +11,11 @@ import (
 // Loopback is the host of every collector of a network on one machine.
 const Loopback = "127.0.0.1"
 
-// The ports in this range are below the ephemeral ranges of Linux and macOS, so that no outgoing connection takes
-// the port of a collector that is down.
+// The ports in this range are below the ephemeral range, which starts at 16,384 on some Linux systems, so that no
+// outgoing connection takes the port of a collector that is down.
 const (
 	firstPort = 10_000
-	lastPort  = 32_000
+	lastPort  = 16_300
 )
 
 // ReservePorts finds PortCount free loopback ports. Until the returned listener is closed, it occupies the last of
