@@ -99,11 +99,22 @@ func (c *serverConnection) beginRequest() {
 	case header.payloadSize <= recordPayloadSize-frameHeaderSize:
 		// The payload is in memory already, so a status request need not wait behind reports.
 		c.serveRequest(header, 0)
+	case c.handlerSlots == nil:
+		go c.waitForPayload(header, cost)
 	case c.budget.semaphore.TryAcquire(cost):
 		c.serveRequest(header, cost)
 	default:
 		go c.waitForBudget(header, cost)
 	}
+}
+
+// waitForPayload lets a relay's payload arrive before it takes the shared budget. Otherwise the few relays that wait
+// for a retransmission hold all of it. The wait ends after one stall interval. See journal/scale.md.
+func (c *serverConnection) waitForPayload(header frameHeader, cost int64) {
+	// Ciphertext is longer than plaintext, so at least this many bytes of the frame follow its first record.
+	remainingSize := header.payloadSize - (recordPayloadSize - frameHeaderSize)
+	waitForBytes(c.stream.records.Conn, int(min(remainingSize, maxAwaitedSize)))
+	c.waitForBudget(header, cost)
 }
 
 // waitForBudget leaves the payload in the kernel, where TCP flow control bounds it.

@@ -31,6 +31,8 @@ const (
 	// A frame may take baseStallCount stall intervals to arrive, and one more for each bytesPerStallInterval.
 	baseStallCount        = 20
 	bytesPerStallInterval = 16 << 10
+	// maxAwaitedSize bounds the bytes of a relay's frame that the kernel collects before the frame takes the budget.
+	maxAwaitedSize = 96 << 10
 	// discardTimeout bounds the time for which the payload of an oversized frame is read and discarded.
 	discardTimeout = time.Second
 )

@@ -118,6 +118,8 @@ func TestExhaustedBudgetDelaysOnlyLargeRelayRequests(t *testing.T) {
 		stalled := dialStream(t, firstRelayIndex, peer)
 		_, err := stalled.tls.Write(encodeHeader(relayRequestLimit, 1))
 		assert.RequireNoError(t, err)
+		_, err = stalled.tls.Write(make([]byte, relayRequestLimit-1))
+		assert.RequireNoError(t, err)
 		waitUntil(t, "the stalled relay holds the budget", func() bool {
 			isFree := server.relayBudget.semaphore.TryAcquire(1)
 			if isFree {

@@ -2,11 +2,13 @@ package failpoint
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // corruptedWriteDivisor is the mean number of writes per corrupted write.
@@ -84,6 +86,14 @@ func (c *connection) Write(data []byte) (int, error) {
 	count, err := c.Conn.Write(data)
 	c.link.SentBytes.Add(int64(count))
 	return count, err
+}
+
+// SyscallConn lets the transport set the same socket options as without the link.
+func (c *connection) SyscallConn() (syscall.RawConn, error) {
+	if socket, isSupported := c.Conn.(syscall.Conn); isSupported {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *connection) Close() error {
