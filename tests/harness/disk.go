@@ -3,6 +3,7 @@ package harness
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -22,6 +23,26 @@ func (n *Node) Wipe() error {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(n.Directory, name)))
 	}
 	return err
+}
+
+// CorruptState flips one random bit in, or truncates, each file in the state directory of a node that
+// is not running, with the given probability per file.
+func (n *Node) CorruptState(probability float64) error {
+	return filepath.WalkDir(filepath.Join(n.Directory, "state"), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || rand.Float64() >= probability {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		if index := rand.IntN(len(content)); rand.IntN(3) == 0 {
+			content = content[:index]
+		} else {
+			content[index] ^= 1 << rand.IntN(8)
+		}
+		return os.WriteFile(path, content, 0o600)
+	})
 }
 
 // SaveSnapshot copies the state and round keys of a node that is paused or not running, replacing

@@ -17,6 +17,15 @@ const permanent = -1
 // saveSnapshot is a brief pause in which the node's disk is copied for a later record.Rollback.
 const saveSnapshot record.Action = "snapshot"
 
+// corruptAll and corruptSome stop the node cleanly and corrupt every state file, or each with
+// probability 0.3. The checker assumes record.Rollback, after which any part of the state may be missing.
+const corruptAll, corruptSome record.Action = "corrupt_all", "corrupt_some"
+
+// resubmit is a record.Duplicate with resubmissionCount processes in all.
+const resubmit record.Action = "resubmit"
+
+const resubmissionCount = 50
+
 // goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
 const goodbyeTimeout = time.Minute
 
@@ -100,7 +109,14 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		node.Kill()
 		return restartNode, node.RestoreSnapshot()
 	case record.Duplicate:
-		return r.duplicateNode(node)
+		return r.duplicateNode(node, 1)
+	case resubmit:
+		entry.Action = record.Duplicate
+		return r.duplicateNode(node, resubmissionCount-1)
+	case corruptAll, corruptSome:
+		probability := map[record.Action]float64{corruptAll: 1, corruptSome: 0.3}[entry.Action]
+		entry.Action = record.Rollback
+		return restartNode, errors.Join(node.Stop(), node.CorruptState(probability))
 	case record.Pause:
 		return node.Resume, node.Pause()
 	case saveSnapshot:
@@ -129,24 +145,36 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	panic("unknown action " + entry.Action)
 }
 
-// duplicateNode restarts node cleanly just after a clone. A clone of the tally serves the relays
+// duplicateNode restarts node cleanly just after its clones. A clone of the tally serves the relays
 // with an odd index; a clone of a relay has no source.
-func (r *run) duplicateNode(node *harness.Node) (undo func() error, err error) {
-	stopError := node.Stop()
-	clone, err := r.network.CloneNode(node)
-	if err != nil {
-		return node.Start, err
+func (r *run) duplicateNode(node *harness.Node, cloneCount int) (undo func() error, err error) {
+	err = node.Stop()
+	var clones []*harness.Node
+	for range cloneCount {
+		clone, cloneError := r.network.CloneNode(node)
+		if cloneError != nil {
+			return node.Start, cloneError
+		}
+		clones = append(clones, clone)
 	}
 	routeRelays := func(tally *harness.Node) {
 		for index := 1; node.Role == "tally" && index < relayCount; index += 2 {
 			r.network.Relays[index].RouteToTally(tally)
 		}
 	}
-	routeRelays(clone)
+	routeRelays(clones[0])
 	undo = func() error {
 		routeRelays(node)
-		clone.Kill()
+		for _, clone := range clones {
+			clone.Kill()
+		}
 		return nil
 	}
-	return undo, errors.Join(stopError, clone.Start(), clone.WaitUntilListening(startupTimeout), node.Start(), node.WaitUntilListening(startupTimeout))
+	for _, clone := range clones {
+		err = errors.Join(err, clone.Start())
+	}
+	for _, clone := range clones {
+		err = errors.Join(err, clone.WaitUntilListening(startupTimeout))
+	}
+	return undo, errors.Join(err, node.Start(), node.WaitUntilListening(startupTimeout))
 }

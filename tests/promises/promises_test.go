@@ -18,7 +18,8 @@ var (
 	seedCount        = flag.Uint64("seeds", 2, "number of random scenarios")
 	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
-	concurrency      = flag.Int("concurrency", 24, "scenarios that run at once; each has 12 node processes")
+	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
+	concurrency      = flag.Int("concurrency", 28, "scenarios that run at once; each has 12 node processes")
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
@@ -32,7 +33,7 @@ func TestPromises(t *testing.T) {
 	harness.GetBinaries(t)
 	scenarios := slices.Clone(scriptedScenarios)
 	for index := range *seedCount {
-		scenarios = append(scenarios, generateScenario(*firstSeed+index, *randomRoundCount, *faultRate))
+		scenarios = append(scenarios, generateScenario(*firstSeed+index, *randomRoundCount, *faultRate, *corruptsFiles))
 	}
 	reports := make([]check.Report, len(scenarios))
 	semaphore := make(chan struct{}, *concurrency)
@@ -63,6 +64,9 @@ func TestPromises(t *testing.T) {
 }
 
 func checkExpectations(t *testing.T, s scenario, report check.Report) {
+	if report.UnavailableCount < s.minUnavailableCount {
+		t.Errorf("readers got status 503 %d times, expected at least %d", report.UnavailableCount, s.minUnavailableCount)
+	}
 	for roundIndex, expected := range s.expected {
 		round := report.Rounds[roundIndex]
 		if expected.outcome == check.Either {

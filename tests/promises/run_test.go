@@ -118,9 +118,13 @@ func (r *run) startProbes() func() {
 		}
 		if index == mixedRelay || index == sendOnlyRelay {
 			senders.Go(func() {
-				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index), r.writer)
+				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index), nil, r.writer)
 			})
 		}
+		readers.Go(func() {
+			relay := r.network.Relays[index]
+			probe.PollStatus(readerContext, r.network.Binaries.Kalcount, relay.Name, relay.GetConfigFile(), convertSeconds(roundSeconds), r.writer)
+		})
 	}
 	return func() {
 		stopReaders()

@@ -20,6 +20,8 @@ type scenario struct {
 	expected []expectation
 	// tickBinsPerRelay is 16 if zero.
 	tickBinsPerRelay int
+	// minUnavailableCount is the least number of responses with status 503 that the readers must get.
+	minUnavailableCount int
 }
 
 type expectation struct {
@@ -153,6 +155,25 @@ var scriptedScenarios = []scenario{
 		fault{2, "relay-3", record.SourceStop, 4}, fault{4, "relay-3", record.Duplicate, 28},
 		fault{2, "relay-4", record.SourceStop, 4}, fault{4, "relay-4", record.Duplicate, 28},
 	),
+	newScenario("concurrent_resubmissions", []expectation{published},
+		// Every copy holds the sealed report on its disk, and sends it when the tally returns.
+		fault{19, "tally", record.Kill, 13}, fault{24, "relay-1", resubmit, 14},
+	),
+	{
+		// Each collector returns without its results, and reaches no other collector for 4 s.
+		name: "catching_up", roundCount: 1, expected: []expectation{published}, minUnavailableCount: 3,
+		faults: []fault{
+			{39, "tally", record.Partition, 6}, {40, "tally", record.Wipe, 1},
+			{51, "keeper-1", record.Partition, 6}, {52, "keeper-1", record.Wipe, 1},
+			{63, "keeper-2", record.Partition, 6}, {64, "keeper-2", corruptAll, 1},
+		},
+	},
+	newScenario("corrupt_state_files", []expectation{{check.MustPublish, []int{1, 6}, []int{2}}, published, published},
+		fault{4, "relay-1", corruptAll, 1}, fault{4, "relay-6", corruptAll, 1}, fault{4, "relay-2", corruptSome, 1},
+		// While counting, with the reports, and after the last publication.
+		fault{6, "tally", corruptAll, 1}, fault{23, "tally", corruptSome, 1}, fault{43, "tally", corruptAll, 1},
+		fault{80, "keeper-0", corruptAll, 1},
+	),
 	newScenario("too_few_relays", []expectation{noResult, published},
 		fault{5, "relay-0", record.Kill, 1}, fault{5, "relay-1", record.Kill, 1}, fault{5, "relay-2", record.Kill, 1},
 		fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Wipe, 1},
@@ -162,11 +183,14 @@ var scriptedScenarios = []scenario{
 // generateScenario draws faults for every node. Their times are uniform, or just after a round
 // boundary or report deadline. One node's faults never overlap, because the events of a source that
 // starts and dies while its relay is down are outside the threat model.
-func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
+func generateScenario(seed uint64, roundCount int, faultRate float64, corruptsFiles bool) scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount}
 	recoverable := []record.Action{record.Kill, record.Stop, record.Pause, record.Partition, record.DropInbound}
 	diskLoss := []record.Action{record.Wipe, record.Rollback}
+	if corruptsFiles {
+		diskLoss = append(diskLoss, corruptSome, corruptSome)
+	}
 
 	addFaults := func(node string, meanGap float64, actions []record.Action) {
 		s.faults = append(s.faults, fault{-1, node, saveSnapshot, 0})

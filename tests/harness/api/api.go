@@ -31,6 +31,28 @@ type Totals struct {
 	Included []string    `json:"included"`
 	Excluded []Exclusion `json:"excluded"`
 	Counters []Counter   `json:"counters"`
+	// Coverage is indexed by role.
+	Coverage map[string]float64 `json:"coverage"`
+	Distinct []Distinct         `json:"distinct"`
+}
+
+// Distinct is one published distinct count.
+type Distinct struct {
+	Statistic     string  `json:"statistic"`
+	Estimate      float64 `json:"estimate"`
+	StandardError float64 `json:"standard_error"`
+	Saturated     bool    `json:"saturated"`
+}
+
+// StatusError is a response with a status other than 200.
+type StatusError struct {
+	URL        string
+	StatusCode int
+}
+
+// Error returns the URL and the status.
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("GET %s: %d %s", e.URL, e.StatusCode, http.StatusText(e.StatusCode))
 }
 
 // Exclusion names a relay that a result omits.
@@ -52,7 +74,7 @@ var client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{
 // FormatRoundID returns the ID of the round that starts at start.
 func FormatRoundID(start time.Time) string { return start.UTC().Format("20060102T150405Z") }
 
-// FetchBytes returns the body of url, or an error unless the status is 200.
+// FetchBytes returns the body of url, or a StatusError unless the status is 200.
 func FetchBytes(url string) ([]byte, error) {
 	response, err := client.Get(url)
 	if err != nil {
@@ -61,7 +83,7 @@ func FetchBytes(url string) ([]byte, error) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
+		return nil, &StatusError{URL: url, StatusCode: response.StatusCode}
 	}
 	return body, err
 }

@@ -18,6 +18,10 @@ type Report struct {
 	FaultCount int
 	// WrongTotalCount is the number of results with a counter that differs from the sources' record.
 	WrongTotalCount int
+	// UnavailableCount is the number of responses with status 503 for a result that was served before.
+	UnavailableCount int
+	// StatusCounts is the number of relay statuses compared with a result, by whether they said that the round will count.
+	StatusCounts map[bool]int
 }
 
 // RoundReport describes one of the rounds that the Setup selects.
@@ -49,7 +53,7 @@ type checker struct {
 func VerifyRecord(input *record.Record) Report {
 	c := &checker{
 		Record:         input,
-		report:         Report{Violations: slices.Clone(input.Failures), FaultCount: len(input.Faults)},
+		report:         Report{Violations: slices.Clone(input.Failures), FaultCount: len(input.Faults), StatusCounts: map[bool]int{}},
 		roundDuration:  time.Duration(input.Setup.RoundSeconds) * time.Second,
 		grace:          time.Duration(input.Setup.GraceSeconds) * time.Second,
 		publishTimeout: time.Duration(input.Setup.PublishTimeoutSeconds) * time.Second,
@@ -59,7 +63,9 @@ func VerifyRecord(input *record.Record) Report {
 	}
 	c.checkOneResult()
 	c.checkListings()
+	c.checkCatchUp()
 	c.checkCommands()
+	c.checkStatuses()
 	c.checkErasure()
 	noise := c.checkTotals()
 	for index := range input.Setup.RoundCount {
@@ -101,8 +107,8 @@ func (r Report) CountPublished() int {
 
 // String returns one line for the run, each round and each violation.
 func (r Report) String() string {
-	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d\n",
-		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations))
+	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d unavailable=%d statuses=%v\n",
+		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.UnavailableCount, r.StatusCounts)
 	for _, round := range r.Rounds {
 		text += fmt.Sprintf("%s obligation=%s required=%d", round.ID, round.Obligation, len(round.RequiredRelays))
 		if round.Totals != nil {

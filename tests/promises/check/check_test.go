@@ -19,6 +19,13 @@ func excludeAfterFault(fault record.Fault) func(*record.Record) {
 	}
 }
 
+func excludeAfterStatus(status record.Status) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Statuses = append(r.Statuses, status)
+		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
+	}
+}
+
 func abortAfterFault(reason string, fault record.Fault) func(*record.Record) {
 	return func(r *record.Record) {
 		r.Faults = append(r.Faults, fault)
@@ -42,6 +49,8 @@ var editedRecords = []struct {
 		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
 		getCounter(r, 0, 7).Value += 20 * record.Unit
 	}},
+	{"mask left in the sketch", "exact", func(r *record.Record) { r.Results[0].Totals.Distinct[0].Saturated = true }},
+	{"client counted many times", "exact", func(r *record.Record) { r.Results[0].Totals.Distinct[0].Estimate = 6400 }},
 	{"batch split between rounds", "", func(r *record.Record) {
 		getCounter(r, 0, fixtureBatchCounter).Value -= record.Unit
 		getCounter(r, 1, fixtureBatchCounter).Value += record.Unit
@@ -67,6 +76,7 @@ var editedRecords = []struct {
 		r.Setup.MinIncludedCount = fixtureRelayCount
 		excludeAfterFault(newFault("relay-7", record.Partition, 19, 31))(r)
 	}},
+	{"wrong coverage", "relays-named", func(r *record.Record) { r.Results[0].Totals.Coverage["exit"] = 0.875 }},
 	{"relay not named", "relays-named", func(r *record.Record) {
 		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
 		r.Results[0].Totals.Excluded = nil
@@ -107,6 +117,19 @@ var editedRecords = []struct {
 	{"collector silent", "durable", func(r *record.Record) { r.Listings = r.Listings[1:] }},
 	{"verify fails", "verifiable", func(r *record.Record) { r.Commands[0].Error = "exit status 1" }},
 	{"results differs", "verifiable", func(r *record.Record) { r.Commands[1].MatchesTotals = false }},
+	{"series differs", "verifiable", func(r *record.Record) { r.Commands[2].MatchesTotals = false }},
+	{"altered result verifies", "verifiable", func(r *record.Record) { r.Commands[3].Error = "" }},
+	{"served result not found", "catch-up", func(r *record.Record) { r.Misses[0].StatusCode = 404 }},
+	{"empty listing after a wipe", "catch-up", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("tally", record.Wipe, 90, 91))
+		r.Listings = append(r.Listings, record.Listing{Collector: "tally", Time: getTime(92)})
+	}},
+	{"status predicts inclusion after a crash", "status", excludeAfterStatus(newStatus("relay-7", 10, "will count."))},
+	{"status predicts inclusion before a crash", "", excludeAfterStatus(newStatus("relay-7", 2, "will count."))},
+	{"status predicts exclusion after a crash", "", excludeAfterStatus(newStatus("relay-7", 10, "will not count: the relay started late."))},
+	{"status predicts exclusion of an included relay", "status", func(r *record.Record) {
+		r.Statuses = append(r.Statuses, newStatus("relay-2", 10, "will not count: the relay started late."))
+	}},
 	{"key kept after the vote", "erasure", func(r *record.Record) { r.KeyScans[1].Files = r.KeyScans[0].Files }},
 	{"key kept after the expiry", "erasure", func(r *record.Record) { r.KeyScans[1].Files = []string{getKeyFileName(-4)} }},
 	{"keys never found", "erasure", func(r *record.Record) { r.KeyScans[0].Files = nil }},

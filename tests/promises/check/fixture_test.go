@@ -35,6 +35,10 @@ func newFault(node string, action record.Action, begin, end int) record.Fault {
 	return record.Fault{Node: node, Action: action, Begin: getTime(begin), End: getTime(end)}
 }
 
+func newStatus(relay string, offsetSeconds int, prediction string) record.Status {
+	return record.Status{Relay: relay, Time: getTime(offsetSeconds), Headline: "Round " + getRoundID(0) + " " + prediction}
+}
+
 // newValidRecord returns the record of a correct network that publishes two rounds with no fault.
 // Results 0 and 1 hold their totals, and the last three listings and six results are final.
 func newValidRecord() *record.Record {
@@ -44,7 +48,10 @@ func newValidRecord() *record.Record {
 		RoundSeconds: 20, GraceSeconds: 10, PublishTimeoutSeconds: 30, SettleSeconds: 5,
 	}}
 	for roundIndex := range 2 {
-		totals := &api.Totals{Round: getRoundID(roundIndex)}
+		totals := &api.Totals{
+			Round: getRoundID(roundIndex), Coverage: map[string]float64{"guard": 1, "exit": 1},
+			Distinct: []api.Distinct{{Estimate: -80, StandardError: 100}},
+		}
 		for _, statistic := range []string{record.TickStatistic, record.BatchStatistic} {
 			for bin := range fixtureBinCount {
 				noise := int64(math.Round(fixtureSigma * random.NormFloat64()))
@@ -72,7 +79,9 @@ func newValidRecord() *record.Record {
 		}
 		r.Listings = append(r.Listings, listing)
 	}
-	r.Commands = []record.Command{{Name: "verify"}, {Name: "results", MatchesTotals: true}}
+	r.Commands = []record.Command{{Name: "verify"}, {Name: "results", MatchesTotals: true}, {Name: "series", MatchesTotals: true}, {Name: "verify-altered", Error: "exit status 1"}}
+	r.Misses = []record.Miss{{Collector: "tally", Round: getRoundID(0), StatusCode: 503}}
+	r.Statuses = []record.Status{newStatus("relay-1", 10, "will count.")}
 	r.KeyScans = []record.KeyScan{{Keeper: "keeper-0", Time: getTime(5), Files: []string{getKeyFileName(0)}}, {Keeper: "keeper-0", Time: getTime(35)}}
 	return r
 }
@@ -97,6 +106,7 @@ func excludeLastRelay(r *record.Record) {
 	index := len(totals.Included) - 1
 	totals.Excluded = append(totals.Excluded, api.Exclusion{Relay: totals.Included[index], Reason: "no_report"})
 	totals.Included = totals.Included[:index]
+	totals.Coverage = map[string]float64{"guard": 0.875, "exit": 0.875}
 	totals.Counters[index].Value -= 20 * record.Unit
 }
 

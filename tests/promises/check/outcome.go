@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -96,12 +97,41 @@ func (c *checker) checkListings() {
 	}
 }
 
+// checkCatchUp checks that a restarted collector answers 503 rather than deny a published result.
+func (c *checker) checkCatchUp() {
+	for _, miss := range c.Misses {
+		if miss.StatusCode == http.StatusServiceUnavailable {
+			c.report.UnavailableCount++
+		} else {
+			c.addViolation("catch-up", "%s served round %s, and later answered with status %d", miss.Collector, miss.Round, miss.StatusCode)
+		}
+	}
+	for _, listing := range c.Listings {
+		var lastRestart time.Time
+		for _, fault := range c.Faults {
+			isRestart := slices.Contains([]record.Action{record.Kill, record.Stop, record.Wipe, record.Rollback}, fault.Action)
+			if isRestart && fault.Node == listing.Collector && getFaultEnd(fault).Before(listing.Time) {
+				lastRestart = getLater(lastRestart, fault.Begin)
+			}
+		}
+		for roundID, result := range c.firstResults {
+			if listed, _ := findRound(listing.Rounds, roundID); result.Time.Before(lastRestart) && listed.State != "published" {
+				c.addViolation("catch-up", "round %s was published before %s restarted, which then listed it as %q", roundID, listing.Collector, listed.State)
+			}
+		}
+	}
+}
+
 func (c *checker) checkCommands() {
 	for _, command := range c.Commands {
-		if command.Error != "" {
+		if command.Name == record.VerifyAlteredCommand {
+			if command.Error == "" {
+				c.addViolation("verifiable", "round %s from %s: kalcount verify accepts the result with one bit flipped", command.Round, command.Collector)
+			}
+		} else if command.Error != "" {
 			c.addViolation("verifiable", "round %s from %s: kalcount %s: %s", command.Round, command.Collector, command.Name, command.Error)
-		} else if command.Name == "results" && !command.MatchesTotals {
-			c.addViolation("verifiable", "round %s from %s: kalcount results differs from totals.json", command.Round, command.Collector)
+		} else if command.Name != record.VerifyCommand && !command.MatchesTotals {
+			c.addViolation("verifiable", "round %s from %s: kalcount %s differs from totals.json", command.Round, command.Collector, command.Name)
 		}
 	}
 }

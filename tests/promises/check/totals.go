@@ -36,6 +36,7 @@ func (c *checker) checkTotals() map[string]NoiseSummary {
 			continue
 		}
 		c.checkRelaySets(totals)
+		c.checkDistinctCount(totals)
 		if noise, isExact := c.checkCounters(c.newRound(start), totals, batches); isExact {
 			summaries[roundID] = c.checkNoise(totals, noise, previousNoise)
 			previousNoise = noise
@@ -63,8 +64,23 @@ func (c *checker) checkRelaySets(totals *api.Totals) {
 	if !slices.Equal(named, roster) {
 		c.addViolation("relays-named", "round %s includes or excludes with a reason %q, expected each of %q once", totals.Round, named, roster)
 	}
+	// Every relay has both roles and weight 1.
+	expectedCoverage := float64(len(totals.Included)) / float64(c.Setup.RelayCount)
+	for _, role := range []string{"guard", "exit"} {
+		if math.Abs(totals.Coverage[role]-expectedCoverage) > 1e-9 {
+			c.addViolation("relays-named", "round %s has %s coverage %v, expected %v", totals.Round, role, totals.Coverage[role], expectedCoverage)
+		}
+	}
 	if len(totals.Included) < c.Setup.MinIncludedCount {
 		c.addViolation("enough-noise", "round %s includes %d relays, expected at least %d", totals.Round, len(totals.Included), c.Setup.MinIncludedCount)
+	}
+}
+
+// checkDistinctCount checks the count of the one client that every event names. A mask left in the
+// sketch makes its bits uniform, which saturates it.
+func (c *checker) checkDistinctCount(totals *api.Totals) {
+	if len(totals.Distinct) != 1 || totals.Distinct[0].Saturated || math.Abs(totals.Distinct[0].Estimate-1) > maxDeviation*totals.Distinct[0].StandardError {
+		c.addViolation("exact", "round %s has the distinct counts %+v, expected one estimate of 1", totals.Round, totals.Distinct)
 	}
 }
 

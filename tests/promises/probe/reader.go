@@ -1,15 +1,12 @@
 package probe
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"reflect"
 	"slices"
 	"time"
 
@@ -33,15 +30,18 @@ type Reader struct {
 	KeyDirectory string
 	Writer       *record.Writer
 
+	startTime     time.Time
 	lastListing   []api.Round
 	lastDownload  time.Time
 	recordedTotal map[string]bool
+	// latestServed is the ID of the latest round whose result the collector has served.
+	latestServed string
 }
 
 // Run polls the collector until ctx ends. It then makes the final read, which also runs `kalcount
-// verify` and `kalcount results` on every published round.
+// verify` and `kalcount results` on every published round, and on their series.
 func (r *Reader) Run(ctx context.Context) {
-	r.recordedTotal = map[string]bool{}
+	r.startTime, r.recordedTotal = time.Now(), map[string]bool{}
 	for ctx.Err() == nil {
 		r.readCollector(false)
 		select {
@@ -50,13 +50,19 @@ func (r *Reader) Run(ctx context.Context) {
 		}
 	}
 	r.readCollector(true)
+	r.runSeriesCommands()
 }
+
+// getTime follows the monotonic clock, so that the times of readers on different machines stay
+// comparable after a clock step on one of them.
+func (r *Reader) getTime() time.Time { return r.startTime.Add(time.Since(r.startTime)) }
 
 func (r *Reader) readCollector(isFinal bool) {
 	r.scanKeys()
+	r.requestServedResult()
 	rounds, err := api.FetchRounds(r.URL)
 	if err == nil && (isFinal || !slices.Equal(rounds, r.lastListing)) {
-		listing := record.Listing{Collector: r.Collector, Time: time.Now(), Final: isFinal, Rounds: rounds}
+		listing := record.Listing{Collector: r.Collector, Time: r.getTime(), Final: isFinal, Rounds: rounds}
 		r.Writer.Append(record.Record{Listings: []record.Listing{listing}})
 		r.lastDownload = time.Time{}
 	}
@@ -71,8 +77,19 @@ func (r *Reader) readCollector(isFinal bool) {
 	}
 }
 
+// requestServedResult records how a collector that may be catching up answers for a known result.
+func (r *Reader) requestServedResult() {
+	if r.latestServed == "" {
+		return
+	}
+	_, err := api.FetchBytes(r.URL + "/v1/rounds/" + r.latestServed + "/result")
+	if statusError, isStatus := errors.AsType[*api.StatusError](err); isStatus {
+		r.Writer.Append(record.Record{Misses: []record.Miss{{Collector: r.Collector, Round: r.latestServed, StatusCode: statusError.StatusCode}}})
+	}
+}
+
 func (r *Reader) scanKeys() {
-	scan := record.KeyScan{Keeper: r.Collector, Time: time.Now()}
+	scan := record.KeyScan{Keeper: r.Collector, Time: r.getTime()}
 	entries, err := os.ReadDir(r.KeyDirectory)
 	if err != nil {
 		return
@@ -98,8 +115,9 @@ func (r *Reader) downloadResult(roundID string, isFinal bool) {
 		r.Writer.AppendFailure("exact", "%s/totals.json: %v", prefix, err)
 		return
 	}
+	r.latestServed = max(r.latestServed, roundID)
 	result := record.Result{
-		Collector: r.Collector, Round: roundID, Time: time.Now(), Final: isFinal,
+		Collector: r.Collector, Round: roundID, Time: r.getTime(), Final: isFinal,
 		Digest: fmt.Sprintf("%x", sha256.Sum256(resultBytes)), TotalsDigest: fmt.Sprintf("%x", sha256.Sum256(totalsBytes)),
 	}
 	if !r.recordedTotal[result.TotalsDigest] {
@@ -107,24 +125,7 @@ func (r *Reader) downloadResult(roundID string, isFinal bool) {
 	}
 	line := record.Record{Results: []record.Result{result}}
 	if isFinal {
-		verify, _ := r.runCommand(roundID, resultBytes, "verify", "/dev/stdin")
-		results, output := r.runCommand(roundID, nil, "results", "--url", r.URL, "--round", roundID, "--format", "json")
-		var printed api.Totals
-		results.MatchesTotals = json.Unmarshal(output, &printed) == nil && reflect.DeepEqual(printed, totals)
-		line.Commands = []record.Command{verify, results}
+		line.Commands = r.runRoundCommands(roundID, resultBytes, totals)
 	}
 	r.Writer.Append(line)
-}
-
-func (r *Reader) runCommand(roundID string, input []byte, name string, arguments ...string) (record.Command, []byte) {
-	entry := record.Command{Name: name, Collector: r.Collector, Round: roundID}
-	command := exec.Command(r.Kalcount, append([]string{name, "--network", r.NetworkFile}, arguments...)...)
-	command.Stdin = bytes.NewReader(input)
-	output, err := command.Output()
-	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit {
-		entry.Error = fmt.Sprintf("%v: %s", err, exitError.Stderr)
-	} else if err != nil {
-		entry.Error = err.Error()
-	}
-	return entry, output
 }

@@ -10,12 +10,18 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// SendBatches runs `kalcount send` again and again until ctx ends, one run at a time.
-func SendBatches(ctx context.Context, kalcount string, relay Relay, writer *record.Writer) {
+// SendBatches runs `kalcount send` again and again until ctx ends, one run at a time. It takes the
+// relay's bins in sequence, starting after that of the last of earlierBatches, so that neither a
+// clock step nor a restart of the probe makes two runs in one round share a bin.
+func SendBatches(ctx context.Context, kalcount string, relay Relay, earlierBatches []record.Batch, writer *record.Writer) {
+	bin := relay.Index - relay.RelayCount
+	if len(earlierBatches) > 0 {
+		bin = earlierBatches[len(earlierBatches)-1].Bin
+	}
 	for ctx.Err() == nil {
 		begin := time.Now()
-		slot := int(begin.UnixNano() / int64(record.BatchInterval) % record.BatchBinsPerRelay)
-		batch := record.Batch{Relay: record.FormatRelayName(relay.Index), Bin: slot*relay.RelayCount + relay.Index, Begin: begin}
+		bin = (bin + relay.RelayCount) % (relay.RelayCount * record.BatchBinsPerRelay)
+		batch := record.Batch{Relay: record.FormatRelayName(relay.Index), Bin: bin, Begin: begin}
 		writer.Append(record.Record{Batches: []record.Batch{batch}})
 		output, err := runSend(ctx, kalcount, relay.Socket, batch.Bin)
 		batch.End, batch.Succeeded, batch.Output = time.Now(), err == nil, string(output)

@@ -69,9 +69,13 @@ func newSourceCommand() *cobra.Command {
 	var relay probe.Relay
 	var kalcount string
 	command := newRecordingCommand("source", "Send events to one relay until SIGTERM", func(ctx context.Context, writer *record.Writer) error {
+		earlier, err := writer.ReadRecord()
+		if err != nil {
+			return err
+		}
 		source := probe.StartSource(relay, tickBinsPerRelay, writer)
 		if kalcount != "" {
-			probe.SendBatches(ctx, kalcount, relay, writer)
+			probe.SendBatches(ctx, kalcount, relay, earlier.Batches, writer)
 		}
 		<-ctx.Done()
 		if !source.Stop(goodbyeTimeout) {

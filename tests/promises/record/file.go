@@ -39,6 +39,14 @@ func (w *Writer) AppendFailure(promise, format string, arguments ...any) {
 	w.Append(Record{Failures: []Failure{{Promise: promise, Detail: fmt.Sprintf(format, arguments...)}}})
 }
 
+// ReadRecord returns what the file holds, including the lines of earlier processes.
+func (w *Writer) ReadRecord() (*Record, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	content := &Record{}
+	return content, content.readFile(w.file.Name())
+}
+
 // Close closes the file, and returns an error if any line was not written.
 func (w *Writer) Close() error {
 	w.mutex.Lock()
@@ -84,6 +92,8 @@ func (r *Record) readFile(path string) error {
 		r.Faults = append(r.Faults, line.Faults...)
 		r.Listings = append(r.Listings, line.Listings...)
 		r.Results = append(r.Results, line.Results...)
+		r.Misses = append(r.Misses, line.Misses...)
+		r.Statuses = append(r.Statuses, line.Statuses...)
 		r.Commands = append(r.Commands, line.Commands...)
 		r.KeyScans = append(r.KeyScans, line.KeyScans...)
 		r.Failures = append(r.Failures, line.Failures...)

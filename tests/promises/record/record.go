@@ -18,6 +18,8 @@ type Record struct {
 	Faults   []Fault   `json:"faults,omitempty"`
 	Listings []Listing `json:"listings,omitempty"`
 	Results  []Result  `json:"results,omitempty"`
+	Misses   []Miss    `json:"misses,omitempty"`
+	Statuses []Status  `json:"statuses,omitempty"`
 	Commands []Command `json:"commands,omitempty"`
 	KeyScans []KeyScan `json:"key_scans,omitempty"`
 	Failures []Failure `json:"failures,omitempty"`
@@ -115,13 +117,36 @@ type Result struct {
 	Totals       *api.Totals `json:"totals,omitempty"`
 }
 
-// Command is one run of `kalcount verify` or `kalcount results` on a published round.
+// Miss is an HTTP status other than 200 for a result that the same collector has served before.
+type Miss struct {
+	Collector  string `json:"collector"`
+	Round      string `json:"round"`
+	StatusCode int    `json:"status_code"`
+}
+
+// Status is the first line of one run of `kalcount status` on a relay. Time is before the run.
+type Status struct {
+	Relay    string    `json:"relay"`
+	Time     time.Time `json:"time"`
+	Headline string    `json:"headline"`
+}
+
+// The names of commands. SeriesCommand is `results --from --to`, and VerifyAlteredCommand is `verify`
+// on a result with one bit flipped.
+const (
+	VerifyCommand        = "verify"
+	VerifyAlteredCommand = "verify-altered"
+	ResultsCommand       = "results"
+	SeriesCommand        = "series"
+)
+
+// Command is one run of `kalcount verify` or `kalcount results` on published rounds.
 type Command struct {
 	Name      string `json:"name"`
 	Collector string `json:"collector"`
 	Round     string `json:"round"`
 	Error     string `json:"error,omitempty"`
-	// MatchesTotals is whether `results` printed the counters and relays of totals.json.
+	// MatchesTotals is whether `results` printed the content of totals.json.
 	MatchesTotals bool `json:"matches_totals,omitempty"`
 }
 

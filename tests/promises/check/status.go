@@ -1,0 +1,45 @@
+package check
+
+import (
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// statusPrediction matches a first line of `kalcount status` that states no condition, unlike "will not
+// count while no source is connected".
+var statusPrediction = regexp.MustCompile(`^Round (\w+) will (count\.$|not count[:.])`)
+
+// checkStatuses compares what each relay predicted with the round's result.
+func (c *checker) checkStatuses() {
+	for _, status := range c.Statuses {
+		match := statusPrediction.FindStringSubmatch(status.Headline)
+		if match == nil || c.totals[match[1]] == nil {
+			continue
+		}
+		willCount := match[2] == "count."
+		if !c.isPredictionBinding(status, willCount, c.firstResults[match[1]].Time) {
+			continue
+		}
+		c.report.StatusCounts[willCount]++
+		if isIncluded := slices.Contains(c.totals[match[1]].Included, status.Relay); isIncluded != willCount {
+			c.addViolation("status", "%s said %q at %s, but included is %t", status.Relay, status.Headline, status.Time.UTC().Format(time.TimeOnly), isIncluded)
+		}
+	}
+}
+
+// isPredictionBinding reports whether no fault before servedTime can have changed what status predicts.
+func (c *checker) isPredictionBinding(status record.Status, willCount bool, servedTime time.Time) bool {
+	// A copy of the relay or of the tally can decide otherwise, unknown to this process.
+	previousRoundTime := status.Time.Add(-2 * c.roundDuration)
+	if c.hasFault(status.Relay, previousRoundTime, servedTime, record.Duplicate) || c.hasFault("tally", previousRoundTime, servedTime, record.Duplicate) {
+		return false
+	}
+	if !willCount {
+		return !c.hasFault(status.Relay, status.Time, servedTime, record.Rollback)
+	}
+	// The relay needs the settle time to learn that the tally refuses its enrollment.
+	return c.areFaultFree([]string{status.Relay, "tally"}, status.Time.Add(-c.settle), servedTime)
+}
