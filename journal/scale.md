@@ -1,0 +1,80 @@
+# Growth from 650 relays, on separate machines
+
+**Problem.** The target is 100,000 relays with a turnaround of at most 30 s, or twice the limit of the tally's link, and at most
+2 GiB per collector. **That size was not measured.** The machines had a hard limit of 20,000 open files per process and refused
+`ulimit -n 110000`. That leaves the tally 18,464 relay connections, so the largest regular run had 18,000 relays.
+
+**Method.** 27 rented virtual machines of 8 cores (AMD EPYC, Linux, TCP BBR, MTU 60,000): one for the tally, one for each of 6 keepers,
+and 20 for the relays. Traffic passed through tunnels on the machines' own cores, which drop packets in bursts, and processors can differ by a
+factor of 2. The workloads were `hundred-thousand.toml` with fewer relays and shorter rounds: 2,000 counters, the sketch, 20 million events,
+100 relays per process, and 3% killed in each of two rounds. At 650 relays, events, clients and relays per process were a tenth of that.
+The commit was 8f75520 unless a change is named. Every run is listed, and a pair of figures is the two rounds.
+
+**The link.** Plain TCP carried 429 MB/s into the tally's machine (80 connections, 7 samples of 1 s, 373 to 509) and 486 MB/s out of it
+(6 connections). A relay sends 90.7 KB per round, so the limit is 1.3 s at 6,500 relays, 3.6 s at 18,000 and 21 s at 100,000.
+
+## Runs
+
+Times are seconds. CPU is milliseconds per relay and round, and memory is the peak in MiB. The tally's figures include serving each result to 27 machines.
+Every round was published with exact counters.
+
+| Run | Relays | Grace | Enroll | Report | Finalize | Turnaround | Tally CPU | Keeper CPU | Tally memory | Keeper memory | Excluded without a fault |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 650 | 3 | 0.31, 0.21 | 0.26, 0.22 | 0.13, 0.13 | 0.71, 0.56 | 2.75 | 1.37 | 53 | 32 | 0 |
+| 2 | 6,500 | 5 | 1.09, 1.13 | 3.60, 3.15 | 0.26, 0.27 | 4.95, 4.55 | 1.53 | 0.55 | 264 | 53 | 0 |
+| 3 | 18,000 | 10 | 2.32, 2.33 | 9.27, 9.41 | 0.51, 0.48 | 12.1, 12.2 | 1.47 | 0.44 | 604 | 95 | **84**, 0 |
+| 4, profiled | 25,000 | 12 | 28.4, 55.9 | 26.2, 27.3 | 15.0, 15.7 | 69.5, 98.8 | 9.30 | 0.55 | 754 | 131 | **609, 766** |
+| 5, low-water mark | 18,000 | 10 | 2.20, 2.23 | 8.23, 7.26 | 0.42, 0.39 | 10.9, 9.9 | 1.48 | 0.42 | 583 | 99 | **160**, 0 |
+| 6 | 18,000 | 20 | 2.12, 2.12 | 14.8, 7.01 | 0.50, 0.48 | 17.4, 9.6 | 1.40 | 0.43 | 632 | 97 | 0 |
+| 7, low-water mark | 18,000 | 20 | 2.31, 3.53 | 14.5, 6.55 | 0.48, 0.43 | 17.3, 10.5 | 1.49 | 0.44 | 671 | 102 | 0 |
+| 8, the same with a random delay | 18,000 | 10 | 1.98, 1.96 | 6.77, 4.16 | 0.58, 0.38 | 9.3, 6.5 | 1.44 | 0.41 | 608 | 103 | 0 |
+| 9, low-water mark | 6,500 | 5 | 0.88, 0.86 | 1.95, 1.96 | 0.23, 0.24 | 3.07, 3.07 | 1.42 | 0.49 | 260 | 62 | 0 |
+
+Runs 3, 4 and 5 failed the check for their exclusions. Runs 6 and 7 have a longer grace period to show when the last report arrives, and do not
+replace those verdicts. Run 1 failed its `min_included_fraction` of 0.97, which was a mistake in the workload: 3% of 650 rounds up to 20 relays.
+
+Up to 18,000 relays, CPU, memory, enroll and finalize grow linearly or less. The time of the last report does not, and the turnaround at 18,000 misses twice the link's limit.
+
+## Incomplete reports held the budget
+
+In run 3 the tally's machine was nearly idle for 2 s while its kernel held about 500 MB of received data. The 16 MiB budget admits about 100 reports, and a
+report took its share once its header had arrived. After packet loss, the shares collected at relays that waited for a retransmission.
+
+A relay's frame now waits, with `SO_RCVLOWAT` and for at most 3 s, until the kernel holds its payload or 96 KiB of it. At 18,000 relays the median report
+time fell from 3.9 to 6.5 s (runs 3 and 6) to 2.5 to 2.7 s (runs 5 and 7). The maximum did not change. On loopback, three alternating runs of
+`BenchmarkReportBurst` gave 133 to 162 us per report before and 142 to 163 us after. A larger budget was not tried: it would spend the memory that the budget saves.
+
+## The last reports: open
+
+All relays send at the same instant, and the link drops what it cannot queue. One relay machine counted 7,001 retransmission timeouts by the end of run 3.
+In run 5 no confirmed report took a second attempt, and the tally was almost idle during the tail. The last reports came in groups, near 5, 8 and 14.5 s,
+which fits TCP's exponential backoff; no packet trace was taken. As a test, run 8 delayed each report by a uniform random time below 4 s in a scratch copy.
+The last report then came after 6.8 and 4.2 s. It is not in the product: a fixed delay adds to the turnaround on a fast link, so it would have to
+follow from the number of relays and a stated bandwidth. Until then a large network needs a grace period of several times the link's limit.
+
+## Above the limit on open files: open
+
+Run 4 had more relays than connections, so they took turns. The tally's machine used over 7 of its 8 cores for almost the whole run, and TLS handshakes were 55% of
+the tally's profile. Whatever closes a relay's connection, the relay reconnects within seconds to hold its status request, even when it has nothing to send.
+Totals stayed exact, but 2.5 to 3.3% of the running relays were excluded. Taking turns is therefore no way to reach 100,000. The systemd unit sets `LimitNOFILE=524288`.
+
+## Extrapolation to 100,000 relays, not measured
+
+From 6,500 to 18,000 relays the tally's peak grew by 28 to 37 KiB per relay, which gives 2.8 to 3.5 GiB, above the target. In run 3 it held 348 MiB with idle connections, and peaked
+during enrollment, not during reports. A likely cause is that enrollments wait in memory for the log without a bound, and `Append` copies each batch; the disk wrote 234 MB/s, less than the link delivers.
+A keeper extrapolates to about 400 MiB.
+
+## Other dimensions
+
+Each ran on one machine of 8 cores, with 1,000 relays and 3% killed in each of two rounds. All passed the check with exact counters.
+
+| Workload | Enroll | Report | Finalize | Turnaround | Tally CPU | Keeper CPU | Tally memory | Keeper memory | Distinct error |
+|---|---|---|---|---|---|---|---|---|---|
+| `sixteen-keepers` | 2.56, 2.36 | 0.21, 0.19 | 0.40, 0.36 | 3.17, 2.90 | 3.34 | 1.43 | 136 | 48 | 1.4%, 0.6% |
+| `many-counters` | 3.15, 3.41 | 1.60, 0.60 | 0.69, 0.49 | 5.43, 4.50 | 4.21 | 1.69 | 135 | 89 | 2.9%, 4.8% |
+| `many-clients` | 1.01, 1.21 | 0.34, 0.21 | 0.17, 0.10 | 1.52, 1.51 | 1.83 | 1.04 | 70 | 33 | 1.8%, 1.2% |
+
+The declared standard error in round 2 was 1.8%, 1.9% and 1.6% of the true count, so the 4.8% is 2.6 standard errors.
+
+`many-clients` failed to start twice with `address already in use`. The machine's ephemeral ports began at 16,384 and included the tally's port, which 1,000 relays had been dialing
+before the tally started. The test network now chooses ports below 16,300, and the third run had that change.
