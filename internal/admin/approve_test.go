@@ -38,3 +38,32 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 		t.Errorf("%d rosters and %d measurements are approved, expected 2 and 2", len(settings.Rosters), len(settings.Measurements))
 	}
 }
+
+func TestComparisonNamesNewlyRequiredFields(t *testing.T) {
+	after, err := measurement.Parse("new.toml", []byte(measurement.DefaultTOML+`
+[[statistic]]
+name = "cells"
+event = "exit_circuit"
+sum = ["cells"]
+user_bound = 1
+[[statistic]]
+name = "bytes_read_by_country"
+event = "exit_stream"
+sum = ["bytes_read"]
+user_bound = 1
+group_by = "country"
+values = ["de"]
+[[statistic]]
+name = "lookup_bytes"
+event = "lookup"
+sum = ["bytes"]
+user_bound = 1
+`))
+	configtest.Check(t, err)
+	var output strings.Builder
+	configtest.Check(t, compareMeasurements(&output, measurement.Default(), after))
+	assert.ExpectText(t, output.String(), `reject every "exit_circuit" event without the field "cells"`)
+	if count := strings.Count(output.String(), "will reject"); count != 1 {
+		t.Errorf("%d fields are named as newly required, expected 1:\n%s", count, output.String())
+	}
+}

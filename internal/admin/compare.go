@@ -113,10 +113,38 @@ func compareMeasurements(output io.Writer, before, after *measurement.Measuremen
 		fmt.Fprintln(output, "Only the order of the statistics changes.")
 	}
 	if before != nil {
+		writeNewRequiredFields(output, before, after)
 		fmt.Fprintf(output, "Before: %s\n", summarizeMeasurement(before))
 	}
 	fmt.Fprintf(output, "After:  %s\n", summarizeMeasurement(after))
 	return nil
+}
+
+// listRequiredFields maps each event type that m uses to the fields without which a relay rejects its events.
+func listRequiredFields(m *measurement.Measurement) map[string][]string {
+	fields := map[string][]string{}
+	for _, statistic := range m.Statistics {
+		fields[statistic.Event] = append(fields[statistic.Event], statistic.Sum...)
+		if len(statistic.Edges) > 0 {
+			fields[statistic.Event] = append(fields[statistic.Event], statistic.GroupBy)
+		}
+	}
+	for _, distinct := range m.Distincts {
+		fields[distinct.Event] = append(fields[distinct.Event], distinct.Field)
+	}
+	return fields
+}
+
+// writeNewRequiredFields names each field that after begins to require of an event type that before already counts.
+func writeNewRequiredFields(output io.Writer, before, after *measurement.Measurement) {
+	oldFields, newFields := listRequiredFields(before), listRequiredFields(after)
+	for _, eventType := range listKeys(oldFields, nil) {
+		for _, field := range slices.Compact(slices.Sorted(slices.Values(newFields[eventType]))) {
+			if !slices.Contains(oldFields[eventType], field) {
+				fmt.Fprintf(output, "! Relays will reject every %q event without the field %q, for all statistics: check that sources send it.\n", eventType, field)
+			}
+		}
+	}
 }
 
 // listMeasurementProperties derives its items from the canonical file, so that it covers every key.

@@ -98,5 +98,8 @@ func (v *View) DescribeRound() string {
 	if len(names) > 0 {
 		fmt.Fprintf(&text, "Excluded  %s\n", strings.Join(names, ", "))
 	}
+	if rejections := v.DescribeRejections(); rejections != "" {
+		fmt.Fprintf(&text, "Warning   %s\n", rejections)
+	}
 	return text.String()
 }

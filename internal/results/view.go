@@ -116,6 +116,16 @@ type View struct {
 	Statistics []Statistic
 }
 
+// DescribeRejections returns a sentence on the rejected events if their count exceeds its noise, and else "".
+func (v *View) DescribeRejections() string {
+	// v.Statistics may be a selection, so the statistic comes from a complete view.
+	rejected := &NewView(v.Round, v.Totals).Statistics[len(v.Round.Measurement.Statistics)-1]
+	if rejected.IsLostInNoise(rejected.Values[0]) {
+		return ""
+	}
+	return fmt.Sprintf("Relays rejected about %s event lines, which are in no other total.", FormatQuantity(float64(rejected.Values[0]), false))
+}
+
 // NewView returns the view of totals, which must have the shape of round.
 func NewView(round *protocol.Round, totals *protocol.Totals) *View {
 	view := &View{Round: round, Totals: totals}

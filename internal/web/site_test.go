@@ -99,6 +99,16 @@ func TestOverview(t *testing.T) {
 	requireText(t, getBody(t, handler, "/"), "at least", "saturated: a lower bound", `<circle class="saturated"`)
 }
 
+func TestOverviewShowsRejectedEventsAboveTheirNoise(t *testing.T) {
+	for rejectedCount, isExpected := range map[int64]bool{1000: false, 2e9: true} {
+		collector := webtest.NewCollector(2, 10)
+		collector.Publish(t, webtest.GetToday()-webtest.Day, protocoltest.Outcome{Counts: map[string][]int64{measurement.RejectedEventsName: {rejectedCount}}})
+		if isShown := strings.Contains(getBody(t, web.NewHandler(collector.GetSource()), "/"), "Relays rejected about"); isShown != isExpected {
+			t.Errorf("with %d rejected events the warning is shown: %t, expected %t", rejectedCount, isShown, isExpected)
+		}
+	}
+}
+
 func TestSiteFollowsChangingMeasurement(t *testing.T) {
 	const definition = "[[statistic]]\nname = %q\nevent = \"fetch\"\nuser_bound = 1\n%s\n"
 	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
