@@ -38,6 +38,7 @@ func newInitCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote a tally, %d keepers and %d relays to %s. The tally will serve http://%s:%d\n",
 				options.keeperCount, options.relayCount, options.directory, layout.Loopback, options.basePort)
+			fmt.Fprintln(command.OutOrStdout(), "A relay reports no round until a source, such as kalcount send, has connected to its events.sock.")
 			return nil
 		},
 	}

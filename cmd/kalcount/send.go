@@ -33,7 +33,9 @@ func newSendCommand() *cobra.Command {
 		Long: `Send JSON Lines events from FILE, or from standard input if FILE is absent or "-", to a relay.
 
 The command first waits until the relay is counting. It exits 0 only once the relay has counted
-every event in a round. A rejected line is reported on standard error and affects no other line.`,
+every event in a round. A rejected line is reported on standard error and affects no other line.
+
+A relay reports no round until a source has connected. To have it report zeros, send /dev/null.`,
 		Example: `  kalcount send --socket myrelay/events.sock events.jsonl
   echo '{"type":"exit_circuit"}' | kalcount send --socket myrelay/events.sock`,
 		Args: cobra.MaximumNArgs(1),
@@ -103,7 +105,7 @@ func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 	if err == nil && status.RejectedCount == 0 {
 		return nil
 	}
-	return errors.Join(err, fmt.Errorf("%s: of %d events sent, %d were rejected, up to %d were not counted and %d were not acknowledged",
+	return errors.Join(err, fmt.Errorf("%s: events sent: %d, rejected: %d, possibly in no round: %d, not acknowledged: %d",
 		s.inputName, status.SentCount, status.RejectedCount, status.UncountedCount, status.DiscardedCount))
 }
 

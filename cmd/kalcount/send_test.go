@@ -51,7 +51,7 @@ func TestSendNamesRejectedLines(t *testing.T) {
 		t.Fatal(err)
 	}
 	stderr, err := runSendCommand(t.Context(), relay, nil, path)
-	if err == nil || !strings.Contains(err.Error(), "of 5 events sent, 3 were rejected") {
+	if err == nil || !strings.Contains(err.Error(), "events sent: 5, rejected: 3,") {
 		t.Errorf("error is %v", err)
 	}
 	if expected := path + ":3: not a JSON object\n" + path + ":6: line is too long\n" + path + ":8: not a JSON object\n"; !strings.HasSuffix(stderr, expected) {

@@ -59,7 +59,7 @@ func (r *Relay) assessCurrentRound(now time.Time) (string, []node.Problem) {
 			}
 		} else {
 			return explain(node.NoDescriptor, "This relay is not counting, because it has no descriptor for a current round",
-				"check that the tally is reachable and that the approved roster lists this relay's public key")
+				"check that the tally is reachable, that every keeper is running and that the approved roster lists this relay's public key")
 		}
 	}
 	switch reason := r.explainWait(round); {

@@ -207,7 +207,7 @@ func (c *Client) FetchLatestResult(ctx context.Context) (*View, error) {
 			return c.FetchResult(ctx, entry.RoundID())
 		}
 	}
-	return nil, fmt.Errorf("%w: none of the %d rounds that the collector lists has a result yet", ErrNotPublished, len(entries))
+	return nil, fmt.Errorf("%w: the collector has no result yet (rounds listed: %d)", ErrNotPublished, len(entries))
 }
 
 // ExplainError adds the listed state and reason of round id to an ErrNotPublished. It returns other errors unchanged.

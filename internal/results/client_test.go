@@ -177,7 +177,7 @@ func TestClientHandlesBadResponses(t *testing.T) {
 		"invalid character":      respondWith(http.StatusOK, "<html>"),
 		"out of order":           respondWith(http.StatusOK, "["+entry+","+entry+"]"),
 		"inconsistent times":     respondWith(http.StatusOK, "["+strings.Replace(entry, "01-07", "01-06", 1)+"]"),
-		"none of the 1 rounds": func(writer http.ResponseWriter, request *http.Request) {
+		"no result yet (rounds listed: 1)": func(writer http.ResponseWriter, request *http.Request) {
 			if requestCount.Add(1) == 1 {
 				respondWith(http.StatusServiceUnavailable, "", "Retry-After", "1")(writer, request)
 			} else {

@@ -129,6 +129,7 @@ func (c *collection) checkParticipation(entry *ledger.Entry, progress *node.Roun
 	return []node.Problem{{
 		Kind:        node.TooFewRelays,
 		Description: fmt.Sprintf("Too few relays have %s for round %s: %v.", subject, c.round.ID, shortfall),
-		Action:      "Check that relays can reach the tally. If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
+		Action: "Check that relays can reach the tally and have an event source; kalcount status on a relay says why it does not report. " +
+			"If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
 	}}
 }

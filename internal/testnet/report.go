@@ -109,7 +109,9 @@ func printAnswers(output io.Writer, summary *oracle.Summary) {
 			if answer.Bin != "" {
 				name += ": " + answer.Bin
 			}
-			if answer.True > 0 {
+			if answer.True < results.NoiseSigmas*answer.Sigma {
+				relativeError = "lost in the noise"
+			} else if answer.True > 0 {
 				relativeError = fmt.Sprintf("%+.2f%%", 100*(answer.Published/answer.True-1))
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", name, formatCount(answer.True), formatCount(answer.Published), formatCount(answer.Sigma), relativeError)
