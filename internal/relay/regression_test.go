@@ -69,6 +69,19 @@ func TestReturningSourceOutdatesCheckpointThatListsItAsDisconnected(t *testing.T
 	f.requireCounts([2]int64{noReport, 4})
 }
 
+// Every keeper must accept the enrollment of the report, so the check does not depend on the tally's disk.
+func TestReportedEnrollmentContradictsCopyThatResumedPeriodicCheckpoint(t *testing.T) {
+	f := newDescribedFixture(t, time.Second)
+	f.advanceTo(5)
+	f.connectSource(prologue + formatTicks(0, 4, 2) + goodbye)
+	f.advanceTo(10)
+	checkpointEpoch := f.enrollments[len(f.enrollments)-1].Header.Lineage.Epoch
+	resumed := protocol.Lineage{Epoch: checkpointEpoch + 1<<24, Downtimes: []protocol.Downtime{{From: checkpointEpoch, To: checkpointEpoch + 1<<24}}}
+	f.requireCounts([2]int64{2, 0})
+	index := slices.IndexFunc(f.enrollments, func(e protocol.Enrollment) bool { return e.Header.Digest() == f.reports[0].Enrollment })
+	assert.RequireError(t, protocol.CheckLineage(f.enrollments[index].Header.Lineage, []protocol.Lineage{resumed}), "outdated checkpoint")
+}
+
 func TestOutdatedCheckpointIsDetectedAfterBackwardClockStep(t *testing.T) {
 	for name, clockAtRestore := range map[string]int64{"before the lost source": 15, "before the round": -3, "before the first run": -20} {
 		t.Run(name, func(t *testing.T) {

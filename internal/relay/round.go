@@ -175,8 +175,10 @@ func (r *Relay) installVector(round *roundState, masked vector.Vector, enrollmen
 	}
 }
 
-func (r *Relay) signEnrollment(round *roundState) {
-	round.enrollment.Header.Lineage = protocol.Lineage{Epoch: r.epoch, Downtimes: round.downtimes}
+func (r *Relay) signEnrollment(round *roundState) { r.signEnrollmentInEpoch(round, r.epoch) }
+
+func (r *Relay) signEnrollmentInEpoch(round *roundState, epoch int64) {
+	round.enrollment.Header.Lineage = protocol.Lineage{Epoch: epoch, Downtimes: round.downtimes}
 	round.submission = &submission{enrollment: round.SignEnrollment(r.env.Key, &round.enrollment)}
 	round.enrollmentCount++
 	r.env.Wake()
@@ -207,6 +209,11 @@ func (r *Relay) isSealDue(round *roundState, alarm *node.Alarm) bool {
 }
 
 func (r *Relay) seal(round *roundState) {
+	// A copy of this relay may have resumed from a periodic checkpoint. The next epoch is inside that copy's downtime,
+	// so the keepers refuse it even if the tally has lost the copy's enrollment.
+	if r.options.CheckpointInterval > 0 {
+		r.signEnrollmentInEpoch(round, r.epoch+1)
+	}
 	round.report, round.classifier = round.SignReport(r.env.Key, round.submission.enrollment, round.masked.Bytes()), nil
 }
 

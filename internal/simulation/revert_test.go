@@ -20,6 +20,7 @@ var revertedFixes = []struct {
 	{"relay.TestOutdatedCheckpointIsDetectedAfterBackwardClockStep", edit{"relay/checkpoint.go", "resumeEpochGap+int64(r.env.Random()%resumeEpochGap)", "1"}},
 	{"relay.TestOutdatedCheckpointIsDetectedAfterBackwardClockStep", edit{"relay/checkpoint.go", "r.resumeVector(round, saved)",
 		"if now.Before(round.ID.Time()) && round.ID > r.startedRound { round.downtimes = saved.Downtimes }; r.resumeVector(round, saved)"}},
+	{"relay.TestReportedEnrollmentContradictsCopyThatResumedPeriodicCheckpoint", edit{"relay/round.go", "r.signEnrollmentInEpoch(round, r.epoch+1)", ""}},
 	{"relay.TestOutdatedCheckpointDoesNotCostRoundThatHasNotStarted", edit{"relay/link.go", "r.clearDowntimes(round, time.UnixMilli(status.Time))", ""}},
 	{"relay.TestCleanRestartBeforeRoundKeepsWithdrawnDowntime", edit{"relay/checkpoint.go", "max(len(round.downtimes)-protocol.MaxLayerCount/2, 0)", "len(round.downtimes)"}},
 	{"relay.TestWithdrawnDowntimeContradictsSecondRunFromItsCheckpoint", edit{"relay/checkpoint.go", "round.downtimes[index].IsWithdrawn = true",
