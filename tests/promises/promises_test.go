@@ -54,16 +54,25 @@ func TestPromises(t *testing.T) {
 	}
 	group.Wait()
 
-	var total check.Report
+	total := check.Report{StatusCounts: map[bool]int{}}
 	for _, report := range reports {
 		total.Rounds = append(total.Rounds, report.Rounds...)
 		total.FaultCount += report.FaultCount
 		total.WrongTotalCount += report.WrongTotalCount
+		total.UnavailableCount += report.UnavailableCount
+		for willCount, statusCount := range report.StatusCounts {
+			total.StatusCounts[willCount] += statusCount
+		}
 	}
-	t.Logf("total: rounds=%d published=%d faults=%d wrong_totals=%d", len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount)
+	t.Logf("total: rounds=%d published=%d faults=%d wrong_totals=%d unavailable=%d statuses=%v",
+		len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount, total.UnavailableCount, total.StatusCounts)
 }
 
 func checkExpectations(t *testing.T, s scenario, report check.Report) {
+	// A reworded status would otherwise match nothing and disable its check.
+	if s.comparesStatuses && (report.StatusCounts[true] == 0 || report.StatusCounts[false] == 0) {
+		t.Errorf("the numbers of statuses compared with a result are %v, expected some of each prediction", report.StatusCounts)
+	}
 	if report.UnavailableCount < s.minUnavailableCount {
 		t.Errorf("readers got status 503 %d times, expected at least %d", report.UnavailableCount, s.minUnavailableCount)
 	}

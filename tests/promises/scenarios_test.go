@@ -22,6 +22,8 @@ type scenario struct {
 	tickBinsPerRelay int
 	// minUnavailableCount is the least number of responses with status 503 that the readers must get.
 	minUnavailableCount int
+	// comparesStatuses requires a checked prediction of inclusion and one of exclusion.
+	comparesStatuses bool
 }
 
 type expectation struct {
@@ -155,9 +157,10 @@ var scriptedScenarios = []scenario{
 		fault{2, "relay-3", record.SourceStop, 4}, fault{4, "relay-3", record.Duplicate, 28},
 		fault{2, "relay-4", record.SourceStop, 4}, fault{4, "relay-4", record.Duplicate, 28},
 	),
-	newScenario("concurrent_resubmissions", []expectation{published},
-		// Every copy holds the sealed report on its disk, and sends it when the tally returns.
-		fault{19, "tally", record.Kill, 13}, fault{24, "relay-1", resubmit, 14},
+	newScenario("concurrent_resubmissions", []expectation{published, published, published, published},
+		// Every copy holds the sealed report on its disk, and sends it when the tally returns. On 2 cores the
+		// copies delay every process by seconds, so they run after the other scenarios' last report deadline.
+		fault{79, "tally", record.Kill, 13}, fault{84, "relay-1", resubmit, 14},
 	),
 	{
 		// Each collector returns without its results, and reaches no other collector for 4 s.
@@ -168,6 +171,23 @@ var scriptedScenarios = []scenario{
 			{63, "keeper-2", record.Partition, 6}, {64, "keeper-2", corruptAll, 1},
 		},
 	},
+	{
+		// Each of these relays is back early in a round that it cannot report.
+		name: "relay_status", roundCount: 3, comparesStatuses: true,
+		expected: []expectation{expectExcluded(1, 2, 3), expectExcluded(0, 4, 5), expectExcluded(1, 2, 3)},
+		faults: []fault{
+			{2, "relay-1", record.Kill, 0}, {2, "relay-2", record.Wipe, 0}, {2, "relay-3", record.SourceCrash, 0},
+			{26, "relay-0", record.Kill, 0}, {26, "relay-4", record.Wipe, 0}, {26, "relay-5", corruptAll, 0},
+			{46, "relay-1", record.Kill, 0}, {46, "relay-2", record.Kill, 0}, {46, "relay-3", record.Kill, 0},
+		},
+	},
+	newScenario("relay_enrolls_again_after_start", []expectation{{check.MustPublish, nil, []int{1, 2, 3, 7}}},
+		// Each relay has enrolled, crashes before the start, and reaches the tally with a new vector after it.
+		fault{-4, "relay-1", record.Kill, 1}, fault{-5, "relay-1", record.Partition, 6},
+		fault{-4, "relay-2", record.Kill, 1}, fault{-5, "relay-2", record.Partition, 6},
+		fault{-4, "relay-3", record.Kill, 1}, fault{-5, "relay-3", record.Partition, 6},
+		fault{-4, "relay-7", record.Kill, 1}, fault{-5, "relay-7", record.Partition, 6},
+	),
 	newScenario("corrupt_state_files", []expectation{{check.MustPublish, []int{1, 6}, []int{2}}, published, published},
 		fault{4, "relay-1", corruptAll, 1}, fault{4, "relay-6", corruptAll, 1}, fault{4, "relay-2", corruptSome, 1},
 		// While counting, with the reports, and after the last publication.

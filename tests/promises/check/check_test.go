@@ -126,9 +126,9 @@ var editedRecords = []struct {
 	}},
 	{"status predicts inclusion after a crash", "status", excludeAfterStatus(newStatus("relay-7", 10, "will count."))},
 	{"status predicts inclusion before a crash", "", excludeAfterStatus(newStatus("relay-7", 2, "will count."))},
-	{"status predicts exclusion after a crash", "", excludeAfterStatus(newStatus("relay-7", 10, "will not count: the relay started late."))},
+	{"status predicts exclusion after a crash", "", excludeAfterStatus(newStatus("relay-7", 10, "will not count, because the relay started late."))},
 	{"status predicts exclusion of an included relay", "status", func(r *record.Record) {
-		r.Statuses = append(r.Statuses, newStatus("relay-2", 10, "will not count: the relay started late."))
+		r.Statuses = append(r.Statuses, newStatus("relay-2", 10, "will not count, because the relay started late."))
 	}},
 	{"key kept after the vote", "erasure", func(r *record.Record) { r.KeyScans[1].Files = r.KeyScans[0].Files }},
 	{"key kept after the expiry", "erasure", func(r *record.Record) { r.KeyScans[1].Files = []string{getKeyFileName(-4)} }},

@@ -10,7 +10,7 @@ import (
 
 // statusPrediction matches a first line of `kalcount status` that states no condition, unlike "will not
 // count while no source is connected".
-var statusPrediction = regexp.MustCompile(`^Round (\w+) will (count\.$|not count[:.])`)
+var statusPrediction = regexp.MustCompile(`^Round (\w+) will (count\.$|not count, because )`)
 
 // checkStatuses compares what each relay predicted with the round's result.
 func (c *checker) checkStatuses() {
