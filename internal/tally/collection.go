@@ -29,6 +29,8 @@ type collection struct {
 	// before mutex. log is nil once they are deleted.
 	fileMutex sync.RWMutex
 	log       node.Log
+	// appendMutex keeps the log in the order of enrollments. It is taken between fileMutex and mutex.
+	appendMutex sync.Mutex
 
 	mutex sync.Mutex
 	// discarded is the answer to every request once the files are deleted.
@@ -39,7 +41,6 @@ type collection struct {
 	relays        []relayState
 	enrolledCount int
 	unwritten     []unwrittenRecord
-	isAppending   bool
 	queues        []partQueue
 
 	sum           vector.Vector

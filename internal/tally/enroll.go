@@ -9,6 +9,10 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// maxUnwrittenCount bounds the memory for enrollments that arrive faster than the disk takes them. Past it, a
+// handler writes them itself, and meanwhile the transport reads no further request in its place.
+const maxUnwrittenCount = 512
+
 // unwrittenRecord waits for the next append. enrollment is nil unless the record holds one.
 type unwrittenRecord struct {
 	data       []byte
@@ -22,6 +26,8 @@ func (t *Tally) handleEnroll(peer identity.PublicKey, request *protocol.EnrollRe
 	}
 	if refusal != nil {
 		respond(refusal)
+	} else if c.countUnwritten() >= maxUnwrittenCount {
+		c.appendUnwritten()
 	}
 }
 
@@ -107,9 +113,16 @@ func (e *enrollment) answer(message protocol.Message) {
 
 func (c *collection) isConfirmed(e *enrollment) bool { return e.tagged == c.round.AllKeepers() }
 
+func (c *collection) refuseLateVector() *protocol.Refusal {
+	return protocol.Refuse(protocol.Rejected, "the relay replaced its vector after round %s had started, so it may have lost events", c.round.ID)
+}
+
 func (c *collection) answerIfDecided(e *enrollment) {
 	if e.refusal != nil {
 		e.answer(e.refusal)
+	} else if e.isStored && e.isLate {
+		// The enrollment is stored all the same, so that a continuation of it is late too.
+		e.answer(c.refuseLateVector())
 	} else if c.isConfirmed(e) || (e.isStored && e.storeOnly) {
 		e.answer(c.confirmation)
 	}
@@ -118,18 +131,29 @@ func (c *collection) answerIfDecided(e *enrollment) {
 // appendLater adds record to the next group commit of the log.
 func (c *collection) appendLater(record unwrittenRecord) {
 	c.unwritten = append(c.unwritten, record)
-	if !c.isAppending {
-		c.isAppending = true
+	if len(c.unwritten) == 1 {
 		c.env.Go(c.appendUnwritten)
 	}
 }
 
+func (c *collection) countUnwritten() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.unwritten)
+}
+
+// appendUnwritten waits for the append that is running, and then writes all records that have arrived meanwhile.
 func (c *collection) appendUnwritten() {
 	c.useFiles(func() {
+		c.appendMutex.Lock()
+		defer c.appendMutex.Unlock()
 		c.mutex.Lock()
 		batch := c.unwritten
 		c.unwritten = nil
 		c.mutex.Unlock()
+		if len(batch) == 0 {
+			return
+		}
 
 		records := make([][]byte, len(batch))
 		for index, record := range batch {
@@ -146,10 +170,6 @@ func (c *collection) appendUnwritten() {
 				c.enqueue(e)
 				c.answerIfDecided(e)
 			}
-		}
-		c.isAppending = len(c.unwritten) > 0
-		if c.isAppending {
-			c.env.Go(c.appendUnwritten)
 		}
 		c.env.Wake()
 	})

@@ -34,7 +34,9 @@ func (f *fixture) requireExclusion(report *protocol.Report, cause string) {
 func TestTallyRefusesLateReplacementVector(t *testing.T) {
 	f := newEnrolledFixture(t)
 	replacement := f.buildReplacement(protocol.Lineage{Epoch: 1})
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, replacement.Enrollment), "")
+	for range 2 {
+		nodetest.RequireRefusal(t, f.sendEnrollment(7, replacement.Enrollment), "replaced its vector")
+	}
 	f.requireExclusion(replacement.Report, "replaced its vector")
 }
 

@@ -66,7 +66,7 @@ func (c *collection) addReport(relayIndex int, report *protocol.Report, respond 
 		relay.hasInvalidReport = true
 		return protocol.Refuse(protocol.Rejected, "the report fails its checksum, so its masks would not cancel")
 	case e.isLate:
-		return protocol.Refuse(protocol.Rejected, "the relay replaced its vector after round %s had started, so it may have lost events", c.round.ID)
+		return c.refuseLateVector()
 	default:
 		c.sum.Add(masked)
 		c.markIncluded(e)
