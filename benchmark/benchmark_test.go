@@ -53,7 +53,7 @@ func TestComputeTurnaroundCountsOperations(t *testing.T) {
 		{costs{encapsulate: 1}, 2 * 6},
 		{costs{expandMask: 1}, 2 * (6 + 6)},
 		{costs{verify: 1}, 2*(1+6+1) + 3*6},
-		{costs{writeDurably: 1, sign: 0.5}, 2*0.5 + 2*1 + finalizeWriteCount},
+		{costs{writeDurably: 1, sign: 0.5}, 2*0.5 + 2*0.5 + finalizeWriteCount},
 	} {
 		figures := primitiveFigures{oneCore: test.costs, allCores: test.costs}
 		if actual := figures.computeTurnaround(size).getTotal(); math.Abs(actual-test.expected) > 1e-9 {
