@@ -4,6 +4,7 @@ package promises
 import (
 	"flag"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -19,13 +20,13 @@ var (
 	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
-	concurrency      = flag.Int("concurrency", 28, "scenarios that run at once; each has 12 node processes")
+	concurrency      = flag.Int("concurrency", min(28, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 
 // TestPromises starts its subtests from goroutines instead of with t.Parallel: they mostly wait, so
-// the number of cores should not limit them.
+// one core carries several.
 func TestPromises(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs real rounds for over two minutes")
