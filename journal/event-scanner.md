@@ -46,6 +46,19 @@ A table indexed by port was not built: at 2 bytes per port it is 128 KiB per sta
 
 ## What a missing field means
 
-Treating an absent summed field as 0 would turn a misspelled `bytes_read` into a plausible, wrong total, so the line is rejected and shows
-in `rejected_events`. An absent `group_by` field counts in `other`: the total stays right, and a new breakdown does not discard the events of
-sources that lack its field. Histograms have no such bin, so they reject.
+An absent or `null` field adds nothing to the statistics that need it, and the event counts in all others.
+
+| option | a new statistic on a field that sources do not send yet | a misspelled field name |
+|---|---|---|
+| reject the line (built first) | every statistic of that event type loses all events | the same loss, shown in `rejected_events` |
+| reject the line, warn in `approve` and beside the results (built second) | the same loss, with a warning | the same |
+| add nothing (chosen) | only the new statistic stays near zero | only the statistics on that field are too low, with no error |
+
+The first rule was meant to keep a misspelled `bytes_read` from becoming a plausible, wrong total. It overlooked that the measurement
+changes without a release of the sources: adding one statistic emptied totals that had been right, under default settings, and a warning
+does not restore a round's events. The cost of the chosen rule is the case that the first one guarded against: a sum of two fields of which
+one is misspelled is plausible and too low. `kalcount approve` names each newly required field, which exposes a misspelling in the
+measurement but not one in a source.
+
+An absent `group_by` field with classes or values counts in `other`, so the total over the bins stays right. A histogram has no such bin and
+skips the event. A value of a wrong type or out of range, and a missing `type`, still reject the line: they show a defective source, not an older one.

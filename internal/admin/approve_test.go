@@ -62,8 +62,8 @@ user_bound = 1
 	configtest.Check(t, err)
 	var output strings.Builder
 	configtest.Check(t, compareMeasurements(&output, measurement.Default(), after))
-	assert.ExpectText(t, output.String(), `reject every "exit_circuit" event without the field "cells"`)
-	if count := strings.Count(output.String(), "will reject"); count != 1 {
-		t.Errorf("%d fields are named as newly required, expected 1:\n%s", count, output.String())
+	assert.ExpectText(t, output.String(), `"cells" of "exit_circuit" events stays near zero until sources send`, `"bytes" of "lookup" events`)
+	if count := strings.Count(output.String(), "stays near zero"); count != 2 {
+		t.Errorf("%d fields are named as newly required, expected 2:\n%s", count, output.String())
 	}
 }

@@ -120,7 +120,7 @@ func compareMeasurements(output io.Writer, before, after *measurement.Measuremen
 	return nil
 }
 
-// listRequiredFields maps each event type that m uses to the fields without which a relay rejects its events.
+// listRequiredFields maps each event type that m uses to the fields that it sums, bins by edges or counts distinct values of.
 func listRequiredFields(m *measurement.Measurement) map[string][]string {
 	fields := map[string][]string{}
 	for _, statistic := range m.Statistics {
@@ -135,13 +135,14 @@ func listRequiredFields(m *measurement.Measurement) map[string][]string {
 	return fields
 }
 
-// writeNewRequiredFields names each field that after begins to require of an event type that before already counts.
+// writeNewRequiredFields names each field that after requires of an event type and before does not.
+// A relay reports no error for an absent field, so this is where a misspelled name shows.
 func writeNewRequiredFields(output io.Writer, before, after *measurement.Measurement) {
 	oldFields, newFields := listRequiredFields(before), listRequiredFields(after)
-	for _, eventType := range listKeys(oldFields, nil) {
+	for _, eventType := range listKeys(newFields, nil) {
 		for _, field := range slices.Compact(slices.Sorted(slices.Values(newFields[eventType]))) {
 			if !slices.Contains(oldFields[eventType], field) {
-				fmt.Fprintf(output, "! Relays will reject every %q event without the field %q, for all statistics: check that sources send it.\n", eventType, field)
+				fmt.Fprintf(output, "! A statistic on the field %q of %q events stays near zero until sources send the field.\n", field, eventType)
 			}
 		}
 	}

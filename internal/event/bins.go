@@ -8,6 +8,9 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
+// noCounter is the counter index of an event that a statistic skips.
+const noCounter = -1
+
 // binTable maps the value of a group_by field to a counter. Its size follows the number of ranges, not of values.
 type binTable struct {
 	// segments partition the integers, in ascending order. The first starts at math.MinInt64 / 2.
@@ -16,6 +19,8 @@ type binTable struct {
 	// stringCounters holds the counter of each name in strings.
 	stringCounters []int
 	otherCounter   int
+	// absentCounter is the counter of an absent value: otherCounter, or noCounter for a histogram.
+	absentCounter int
 }
 
 // segment covers the integers from low up to the next segment. Integer low+i counts in counter+i*stride.
@@ -29,12 +34,14 @@ func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
 	// Half of the int64 range, so that the difference in findInteger does not overflow.
 	const lowest = math.MinInt64 / 2
 	if len(statistic.Edges) > 0 {
+		table.absentCounter = noCounter
 		table.segments = []segment{{lowest, int32(firstCounter), 0}}
 		for index, edge := range statistic.Edges {
 			table.segments = append(table.segments, segment{edge, int32(firstCounter + index + 1), 0})
 		}
 		return table
 	}
+	table.absentCounter = table.otherCounter
 
 	type span struct {
 		segment
@@ -73,13 +80,13 @@ func (t *binTable) addString(text string, counter int) {
 	t.stringCounters = append(t.stringCounters, counter)
 }
 
-// findCounter returns the counter for a value that has passed the checks of its field.
+// findCounter returns the counter for a value that has passed the checks of its field, or noCounter.
 func (t *binTable) findCounter(line []byte, value *fieldValue) int {
 	switch value.kind {
 	case kindInteger, kindFraction:
 		return t.findInteger(value.integer)
 	case kindAbsent, kindNull:
-		return t.otherCounter
+		return t.absentCounter
 	}
 	if index := t.strings.findText(line[value.start:value.end], value.kind); index >= 0 {
 		return t.stringCounters[index]

@@ -112,7 +112,8 @@ func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCount
 // CountEvent adds the event in line to counters, and sets the bit of each sampled identifier in touched.
 // Their lengths are the measurement's CounterCount and SketchWordCount. line may end in CR, LF or both.
 //
-// A blank line and an event of an unused type change nothing. A bad line changes only rejected_events,
+// A blank line and an event of an unused type change nothing. An absent or null field, except "type", is no
+// error and adds nothing to the statistics that need it. A bad line changes only rejected_events,
 // and gets an error that names the cause and quotes nothing from line.
 func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) (err error) {
 	if len(line) > MaxLineBytes {
@@ -175,7 +176,7 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 
 	eventType := &values[typeField]
 	if !eventType.isString() {
-		return fmt.Errorf(`malformed event: field "type" %w`, fieldRule{uses: useDistinct}.checkValue(line, eventType))
+		return fmt.Errorf(`malformed event: field "type" %w`, getTypeError(eventType))
 	}
 	planIndex := c.types.findText(line[eventType.start:eventType.end], eventType.kind)
 	if planIndex < 0 {
@@ -204,12 +205,18 @@ func (p *typePlan) addEvent(line []byte, values []fieldValue, counters, touched 
 		counter := statistic.firstCounter
 		if statistic.bins != nil {
 			counter = statistic.bins.findCounter(line, &values[statistic.groupField])
+			if counter == noCounter {
+				continue
+			}
 		}
 		counters[counter] += increment
 	}
 	for index := range p.distincts {
 		distinct := &p.distincts[index]
 		value := &values[distinct.field]
+		if value.isAbsent() {
+			continue
+		}
 		// The kind is kindInteger if a statistic also groups by this field and the string spells an integer.
 		if text := line[value.start:value.end]; value.kind == kindString {
 			distinct.markIdentifier(text, touched)

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -88,6 +89,13 @@ var validLines = map[string]totals{
 	`{"\u0074ype":"\u0073","p":"8\u0031","r":-0,"w":1.0}`:                {"n": 1, "bytes/x": 1},
 	`{"type":"s","x":{"r":[1,{"w":"}"}],"y":{}},"x":[],"r":1,"w":2}`:     {"n": 1, "bytes/other": 3},
 	`{"type":"s","p":18446744073709551696,"r":281474976710656,"w":0e99}`: {"n": 1, "bytes/other": 1 << 48},
+	`{"type":"s"}`:                                       {"n": 1},
+	`{"type":"s","p":80,"r":1}`:                          {"n": 1, "bytes/web": 1},
+	`{"type":"s","x":5,"r":null,"w":2}`:                  {"n": 1, "bytes/other": 2},
+	`{"type":"h"}`:                                       {},
+	`{"type":"h","r":null}`:                              {},
+	`{"type":"c"}`:                                       {},
+	`{"type":"g","c":null}`:                              {"label/other": 1},
 	`{"type":"v","p":7}`:                                 {"value/7": 1},
 	`{"type":"v","p":-1}`:                                {"value/-1": 1},
 	`{"type":"v","p":12}`:                                {"value/12": 1},
@@ -118,7 +126,9 @@ var badLines = map[string]string{
 	`{"c":"secret"}`:                              `"type" is missing`,
 	`{"type":1}`:                                  `"type" is not a string`,
 	`{"type":"s","type":"s","r":1,"w":1}`:         `"type" occurs more than once`,
-	`{"type":"s","r":1}`:                          `"w" is missing`,
+	`{"type":null}`:                               `"type" is missing or null`,
+	`{"type":"s","w":"1"}`:                        "0 to 2^48",
+	`{"type":"s","w":1,"w":null}`:                 `"w" occurs more than once`,
 	`{"type":"s","r":1,"w":01}`:                   "invalid JSON",
 	`{"type":"s","r":1,"w":-1}`:                   "0 to 2^48",
 	`{"type":"s","r":1,"w":0.5}`:                  "0 to 2^48",
@@ -153,6 +163,44 @@ func TestBadLinesChangeOnlyRejectedEvents(t *testing.T) {
 		if !maps.Equal(state.getTotals(), totals{"rejected_events": 1}) || state.countTouchedBits() != 0 {
 			t.Errorf("%.80s: totals %v, %d touched bits", line, state.getTotals(), state.countTouchedBits())
 		}
+	}
+}
+
+func TestStatisticsOnUnsentFieldsChangeNoOtherTotal(t *testing.T) {
+	before, after := newTestState(measurement.Default()), newTestState(parseMeasurement(t, measurement.DefaultTOML+`
+[[statistic]]
+name = "stream_cells"
+event = "exit_stream"
+sum = ["cells"]
+user_bound = 1
+[[statistic]]
+name = "connections_by_duration"
+event = "guard_connection"
+group_by = "duration"
+edges = [0, 10]
+user_bound = 1
+[[distinct]]
+name = "guard_networks"
+event = "guard_connection"
+field = "network"
+epsilon = 1
+expected_total = 10
+`))
+	for _, line := range []string{
+		`{"type":"exit_stream","port":443,"bytes_read":1234,"bytes_written":567}`,
+		`{"type":"exit_stream","port":80,"bytes_read":1,"bytes_written":2,"cells":null}`,
+		`{"type":"guard_connection","client":"192.0.2.7"}`,
+		`{"type":"guard_connection","client":"192.0.2.8","duration":null,"network":null}`,
+	} {
+		if err := errors.Join(before.countEvent([]byte(line)), after.countEvent([]byte(line))); err != nil {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+	if actual := after.getTotals(); !maps.Equal(actual, before.getTotals()) || actual["exit_bytes"] != 1804 || actual["guard_connections"] != 2 {
+		t.Errorf("totals %v; expected %v with exit_bytes 1804 and guard_connections 2", actual, before.getTotals())
+	}
+	if after.countTouchedBits() != 2 || !slices.Equal(after.touched[:len(before.touched)], before.touched) {
+		t.Errorf("%d touched bits; expected only the 2 of guard_clients", after.countTouchedBits())
 	}
 }
 

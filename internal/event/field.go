@@ -39,21 +39,22 @@ var (
 	errNotGroupValue = errors.New("is not a string, an integer or a boolean")
 )
 
-// checkValue returns why value does not satisfy every use. For grouping, it turns "443" into 443.
+// checkValue returns why value does not satisfy every use. An absent value satisfies all of them.
+// For grouping, it turns "443" into 443.
 func (r fieldRule) checkValue(line []byte, value *fieldValue) error {
 	kind := value.kind
 	switch {
 	case kind == kindDuplicate:
 		return errDuplicate
-	case kind <= kindNull && r.uses&(useSum|useEdges|useDistinct) != 0:
-		return errMissing
+	case value.isAbsent():
+		return nil
 	case r.uses&useSum != 0 && (kind != kindInteger || uint64(value.integer) > maxSummedValue):
 		return errNotSummable
 	case r.uses&useEdges != 0 && kind != kindInteger && kind != kindFraction:
 		return errNotNumber
 	case r.uses&useDistinct != 0 && !value.isString():
 		return errNotString
-	case r.uses&useGroup == 0 || kind <= kindInteger || (value.isString() && value.convertToInteger(line)):
+	case r.uses&useGroup == 0 || kind == kindInteger || (value.isString() && value.convertToInteger(line)):
 		return nil
 	case r.uses&useGroupByString == 0:
 		return errNotInteger
@@ -62,6 +63,20 @@ func (r fieldRule) checkValue(line []byte, value *fieldValue) error {
 	}
 	return nil
 }
+
+// getTypeError returns the cause of rejection for a value of the field "type" that is not a string.
+func getTypeError(value *fieldValue) error {
+	switch {
+	case value.kind == kindDuplicate:
+		return errDuplicate
+	case value.isAbsent():
+		return errMissing
+	}
+	return errNotString
+}
+
+// isAbsent reports whether the field is missing or null. v.integer is then 0.
+func (v *fieldValue) isAbsent() bool { return v.kind <= kindNull }
 
 func (v *fieldValue) isString() bool { return v.kind == kindString || v.kind == kindEscapedString }
 

@@ -71,6 +71,9 @@ func (e *referenceEvent) getNumber(key string) *big.Rat {
 }
 
 func (e *referenceEvent) getSummand(key string) uint64 {
+	if e.getValue(key) == nil {
+		return 0
+	}
 	number := e.getNumber(key)
 	e.require(number.IsInt() && number.Sign() >= 0 && number.Cmp(big.NewRat(1<<48, 1)) <= 0)
 	return number.Num().Uint64()
@@ -102,6 +105,9 @@ func (e *referenceEvent) getBin(key string, acceptsStrings bool, bins ...string)
 
 func (e *referenceEvent) computeTotals(state *testState, touched []uint64) totals {
 	markClient := func(distinctIndex, firstWord int) {
+		if e.getValue("c") == nil {
+			return
+		}
 		identifier := []byte(e.getString("c"))
 		if address, err := netip.ParseAddr(string(identifier)); err == nil && address.Zone() == "" {
 			identifier = append([]byte{addressPrefix}, new(address.As16())[:]...)
@@ -125,6 +131,9 @@ func (e *referenceEvent) computeTotals(state *testState, touched []uint64) total
 	case "v":
 		return totals{"value/" + e.getBin("p", true, "-1", "7", "10", "11", "12", "dé", "true"): 1}
 	case "h":
+		if e.getValue("r") == nil {
+			break
+		}
 		index, _ := slices.BinarySearchFunc([]int64{-1, 0, 10}, e.getNumber("r"), func(edge int64, number *big.Rat) int {
 			return 2*big.NewRat(edge, 1).Cmp(number) - 1
 		})
