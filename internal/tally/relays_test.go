@@ -10,6 +10,9 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// cleanRestart keeps a second vector from being refused as a late replacement.
+var cleanRestart = protocol.Downtime{From: -2, IsWithdrawn: true}
+
 func TestTallyChecksEnrollment(t *testing.T) {
 	f := newEnrolledFixture(t)
 	key := nodetest.GetRelayKey(7)
@@ -33,6 +36,7 @@ func TestTallyChecksEnrollment(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			enrollment := nodetest.BuildContribution(t, f.round, 7, test.layerCount).Enrollment
 			test.change(&enrollment)
+			enrollment.Header.Lineage.Downtimes = append(enrollment.Header.Lineage.Downtimes, cleanRestart)
 			f.round.SignEnrollment(key, &enrollment)
 			nodetest.RequireRefusal(t, f.sendEnrollment(7, enrollment), test.cause)
 		})
@@ -87,6 +91,8 @@ func TestTallyCountsConcurrentResubmissionsOnce(t *testing.T) {
 	const submissionCount = 50
 	f := newEnrolledFixture(t)
 	second := nodetest.BuildContribution(t, f.round, 0, 1)
+	second.Enrollment.Header.Lineage.Downtimes = []protocol.Downtime{cleanRestart}
+	second.Report = f.round.SignReport(nodetest.GetRelayKey(0), f.round.SignEnrollment(nodetest.GetRelayKey(0), &second.Enrollment), second.Report.Vector)
 	nodetest.RequireRefusal(t, f.sendEnrollment(0, second.Enrollment), "")
 	var confirmationCount atomic.Int32
 	var group sync.WaitGroup
