@@ -9,10 +9,9 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// includedReport is the origin of a vector in a total. The reporter created its last layer.
+// includedReport is the origin of a vector in a total. creator made its first layer, and reporter its last.
 type includedReport struct {
-	firstLayer layerOrigin
-	reporter   *host
+	creator, reporter *host
 }
 
 // checkTotals checks invariants 1 and 2. It redraws the included relays' noise and subtracts it, which leaves
@@ -37,7 +36,7 @@ func (w *world) checkTotals(round *observedRound) {
 				noise := vector.New(round.Shape)
 				round.Noise.AddSlice(origin.noiseSeed, &round.Measurement, noise.Counters(), noise.Sketch())
 				counts.Subtract(noise)
-				reports = append(reports, includedReport{firstLayer: origin})
+				reports = append(reports, includedReport{creator: origin.host})
 			}
 			reports[len(reports)-1].reporter = origin.host
 		}
@@ -74,7 +73,8 @@ func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, 
 		ticks = nil
 	}
 	isReporter := report.reporter == s.host
-	isExemptCopy := len(ticks) > 0 && !isReporter && report.firstLayer.isVectorBeforeStart(round, report.reporter) && w.hasVectorBeforeStart(round, s.host)
+	isExemptCopy := len(ticks) > 0 && !isReporter && report.creator == report.reporter &&
+		w.hasVectorBeforeStart(round, report.reporter) && w.hasVectorBeforeStart(round, s.host)
 	isKnown := isReporter && !s.host.hasOldDisk && slices.ContainsFunc(s.heardTicks, isInRound)
 	var expected int64
 	for _, recorded := range ticks {
@@ -97,14 +97,10 @@ func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, 
 	return ticks
 }
 
-// isVectorBeforeStart reports whether the layer is the first of a vector of h, in a process that ran before the round's start.
-func (o layerOrigin) isVectorBeforeStart(round *observedRound, h *host) bool {
-	return o.host == h && o.hasNoise && o.round == round.ID && o.isFromBeforeStart
-}
-
+// hasVectorBeforeStart reports whether a process of h that ran before the round's start created a vector for it.
 func (w *world) hasVectorBeforeStart(round *observedRound, h *host) bool {
 	for _, origin := range w.observations.layers {
-		if origin.isVectorBeforeStart(round, h) {
+		if origin.host == h && origin.hasNoise && origin.round == round.ID && origin.isFromBeforeStart {
 			return true
 		}
 	}
