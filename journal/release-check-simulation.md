@@ -40,7 +40,7 @@ start, with the clock set right. The check has no exemption for it, and the seed
 
 ## Fault workloads
 
-34 runs of 31 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
+34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
 both. Of 174 rounds, 168 were published, all exact, and none that had to publish was missed. `checkpoint-faults.toml` and `collector-faults.toml` are kept.
 
 - Four rounds were aborted by a wiped keeper. Two more followed such a round, when the tally was cut off until a second before their start: a new
