@@ -33,3 +33,56 @@ Loopback, on a shared machine.
    `concurrent_resubmissions` ran at that moment; they now run later.
 3. **The default set can saturate 2 shared cores.** In the fourth run even the test process stalled for up to 7 s, and a vote took up to
    17 s, which exceeds the settle time. Two rounds were lost because a scripted fault then arrived before the vote had ended.
+
+Commit da1df73 fixes the first finding: `relay_enrolls_again_after_start` passed there, with 4 predictions of each kind.
+
+## Review of three test changes
+
+A third model, which wrote neither the product nor the tests, reviewed them.
+
+- **Five scenarios per core.** Scenarios, limits and assertions are unchanged, but below 6 cores the processes compete less for CPU. The change avoids
+  the starvation of finding 3 and does not show that the product tolerates it. At da1df73 the default set passed on 2 cores without busy loops in
+  310 s: 71 rounds, 66 published, 222 faults, no wrong total.
+- **`concurrent_resubmissions` 60 s later.** As strict: the faults meet the same phase of a round, and four rounds must be published instead of one.
+  With 10 scenarios at once, its copies can again overlap other scenarios' deadlines.
+- **`TestExhaustedBudgetDelaysOnlyLargeRelayRequests`.** As strict: the stalled relay now sends all but one byte, so that it still takes the budget, and
+  no assertion changed. Neither it nor the new test beside it covers a relay that stops after the header until the stall interval ends.
+
+## Separate machines: one promise broken
+
+Commit da1df73 ran once, for 14 minutes, on 9 rented virtual machines. The five networks, round trips of 100 to 200 ms, 1% loss and disk limits were those of
+[several-machines.md](several-machines.md). The scripted faults had new times, and 13 power losses were drawn with a new seed. Three relays with
+`checkpoint_interval` had their sources on another machine, which never failed. The probe does not run `kalcount status` there.
+
+| Injected | Count |
+|---|---|
+| Power loss of one keeper | 7 |
+| Power loss of all keepers, once together with the tally | 6 |
+| Power loss of the tally, once inside a partition of 18 s | 8 |
+| Power loss of a machine with 5 relays | 5 |
+| Partition of a keeper, of a site, of the tally, and of the tally's outbound traffic | 4 |
+| Tally destroyed 8 s after a round's end, and replaced 34 s later with an empty disk | 1 |
+| Clock steps of 3 s on two keepers, the tally and a relay machine, and each step undone | 8 |
+
+| Rounds | Published | Required to be published | Of these, published | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| 184 | 180 | 162 | 162 | 0 | **2, both `included`** |
+
+The 4 rounds without a result started while the tally was being replaced. The clock steps caused no violation, so the probe's fix holds.
+The three relays with remote sources were included in the rounds in which they lost power.
+
+**The verdict is a failure.** In the network with rounds of 23 s and a grace period of 6 s, one round excluded two relays that had no fault. Both have
+`checkpoint_interval`. The total over the other 18 is exact. Times are seconds after the round's end:
+
+| Time | Event |
+|---|---|
+| -7 to 11 | The tally is partitioned, and loses power meanwhile |
+| 9.0 to 9.6 | The 16 relays without checkpoints time out on their connections. All are confirmed by 15.7 |
+| 11.3, 12.5 | Two relays with checkpoints get a TCP reset, and are confirmed in time |
+| 17.1, 17.3 | The other two time out |
+| 18.6 | The tally proposes 18 relays |
+| 19.0 | It refuses both, because the set is fixed |
+
+The likely cause follows from the logs and the code, and was not confirmed by an experiment. Since 4311d9a, such a relay sends a new enrollment when it seals,
+before its report. The transport derives `TCP_USER_TIMEOUT` from the shortest timeout of the pending calls. That of a report gives 8 s here, but an enrollment
+has the timeout of a held request, two rounds, which gives 16 s. For rounds of 10 minutes or more it gives 8 minutes, whatever the grace period.

@@ -78,3 +78,8 @@ The declared standard error in round 2 was 1.8%, 1.9% and 1.6% of the true count
 
 `many-clients` failed to start twice with `address already in use`. The machine's ephemeral ports began at 16,384 and included the tally's port, which 1,000 relays had been dialing
 before the tally started. The test network now chooses ports below 16,300, and the third run had that change.
+
+## Later changes, not measured
+
+Commit e5003c7 spreads the reports of a large network, and 98265ea bounds the enrollments that wait for the tally's disk. Neither has run at 18,000 relays:
+that run was cancelled when the [release check](release-check-promises.md) failed.
