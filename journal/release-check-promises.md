@@ -69,7 +69,8 @@ Commit da1df73 ran once, for 14 minutes, on 9 rented virtual machines. The five 
 | 184 | 180 | 162 | 162 | 0 | **2, both `included`** |
 
 The 4 rounds without a result started while the tally was being replaced. The clock steps caused no violation, so the probe's fix holds.
-The three relays with remote sources were included in the rounds in which they lost power.
+The relays with remote sources resumed from their checkpoints after a power loss and were included, with one exception that the checker permits:
+that relay lost power 0.3 s after the end of a round with a grace period of 5 s.
 
 **The verdict is a failure.** In the network with rounds of 23 s and a grace period of 6 s, one round excluded two relays that had no fault. Both have
 `checkpoint_interval`. The total over the other 18 is exact. Times are seconds after the round's end:
