@@ -177,3 +177,22 @@ func TestRelayLimitsHeldRounds(t *testing.T) {
 		t.Errorf("the relay holds %d rounds, expected %d", len(f.latestPoll.Rounds), protocol.MaxHeldRoundCount)
 	}
 }
+
+// With the long timeout of an ordinary enrollment, the relay noticed a vanished tally only after the deadline.
+func TestEnrollmentOfSealedRoundHasTimeoutOfReport(t *testing.T) {
+	f := newDescribedFixture(t, time.Second)
+	f.advanceTo(5)
+	f.connectSource(prologue + formatTicks(0, 4, 2) + goodbye)
+	f.advanceTo(59)
+	var timeouts []time.Duration
+	f.runtime.OnCall = func(request protocol.Message, timeout time.Duration) {
+		enrollment, isEnrollment := request.(*protocol.EnrollRequest)
+		if _, isReport := request.(*protocol.Report); isReport || isEnrollment && enrollment.Round == roundID {
+			timeouts = append(timeouts, timeout)
+		}
+	}
+	f.advanceTo(70)
+	if len(timeouts) != 2 || timeouts[0] != timeouts[1] {
+		t.Errorf("the timeouts of the enrollment and the report are %v, expected two equal ones", timeouts)
+	}
+}

@@ -48,9 +48,15 @@ func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
 	if awaitsFirstStatus || !s.retry.Begin(alarm) {
 		return
 	}
+	// The timeout also sets how soon the transport gives up a dead connection, which after the seal must be well
+	// inside the grace period.
+	timeout := round.computeHoldTimeout()
+	if round.report != nil {
+		timeout = max(round.Measurement.Schedule.ReportGrace, minReportTimeout)
+	}
 	if s.enrolledAt == 0 {
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: round.enrollment, StoreOnly: round.mustRegister}
-		r.requestConfirmation(round, l, request, round.computeHoldTimeout(), func(incarnation uint64) {
+		r.requestConfirmation(round, l, request, timeout, func(incarnation uint64) {
 			round.mustRegister = false
 			if !request.StoreOnly {
 				s.enrolledAt = incarnation
@@ -58,7 +64,7 @@ func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
 		})
 		return
 	}
-	r.requestConfirmation(round, l, round.report, max(round.Measurement.Schedule.ReportGrace, minReportTimeout), func(incarnation uint64) {
+	r.requestConfirmation(round, l, round.report, timeout, func(incarnation uint64) {
 		s.reportedTo = incarnation
 		r.env.Logger.Info("report confirmed", "round", round.ID)
 	})

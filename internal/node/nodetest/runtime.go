@@ -21,6 +21,9 @@ type Responder func(peer network.Collector, request protocol.Message) protocol.M
 
 // Runtime is a node.Runtime whose clock and tasks advance only when the test says so.
 type Runtime struct {
+	// OnCall, if set, observes each call.
+	OnCall func(request protocol.Message, timeout time.Duration)
+
 	mutex   sync.Mutex
 	now     time.Time
 	tasks   []func(Responder)
@@ -54,7 +57,10 @@ func (r *Runtime) SetTime(now time.Time) {
 func (r *Runtime) Random() uint64 { return rand.Uint64() }
 
 // Call implements node.Runtime. RunUntilIdle delivers the request and the answer through their wire encoding.
-func (r *Runtime) Call(peer network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
+func (r *Runtime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	if r.OnCall != nil {
+		r.OnCall(request, timeout)
+	}
 	r.addTask(func(respond Responder) {
 		if answer := respond(peer, CopyMessage(request)); answer != nil {
 			done(CopyMessage(answer), nil)
