@@ -159,7 +159,7 @@ var scriptedScenarios = []scenario{
 	),
 	newScenario("concurrent_resubmissions", []expectation{published, published, published, published},
 		// Every copy holds the sealed report on its disk, and sends it when the tally returns. On 2 cores the
-		// copies delay every process by seconds, so they run after the other scenarios' last report deadline.
+		// copies delay every process by seconds, so they run late, when the scenarios that began with this one have closed.
 		fault{79, "tally", record.Kill, 13}, fault{84, "relay-1", resubmit, 14},
 	),
 	{
