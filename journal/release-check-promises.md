@@ -87,3 +87,34 @@ that relay lost power 0.3 s after the end of a round with a grace period of 5 s.
 The likely cause follows from the logs and the code, and was not confirmed by an experiment. Since 4311d9a, such a relay sends a new enrollment when it seals,
 before its report. The transport derives `TCP_USER_TIMEOUT` from the shortest timeout of the pending calls. That of a report gives 8 s here, but an enrollment
 has the timeout of a held request, two rounds, which gives 16 s. For rounds of 10 minutes or more it gives 8 minutes, whatever the grace period.
+
+## The repetition at 89e4acb: the fix holds, and two simulation seeds fail
+
+Commit 9a25384 gives that enrollment the report's timeout. Commit 89e4acb adds only documents and a comment. The same networks ran on 9 rented virtual machines,
+under the same conditions. The run was stopped after 205 s because the simulation had found a violation. Only the fault that broke the promise was
+injected, twice, with the same durations and at the same phase of a 23 s round. The other scripted faults and the drawn power losses were **not repeated**.
+
+| Run | Commit | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|---|
+| Separate machines | 89e4acb | 36 | 36 | 2 partitions, each with a power loss of the tally | 0 | 0 |
+| Simulation, seeds 2,000,000 to 2,003,599 | 9a25384 | 10,474 | 9,809 | 19,467 | 0 | **2, both `liveness`** |
+
+Both affected rounds of 23 s include all 20 relays. The four relays with checkpoints lost their connections 8.8 to 9.3 s after the round's end, instead of
+up to 17.3 s, and logged their confirmations after 13.7 to 16.9 s.
+
+Both seeds also fail at 94dbb45, before the fix. No check was changed.
+
+- **Seed 2000292: a lost round does not name the wiped keeper**, which `docs/failures.md` promises. The keeper lost its key during the round and returned 56 ms before
+  the expiry. Its clock had passed the expiry, so it aborted with cause `expired` instead of `key_lost`. The other keeper followed before its own expiry, when it
+  had recorded no unreachable peer. The reason is the general one, "too few relays reported, or a collector was down for too long".
+- **Seed 2003304: a killed relay with `checkpoint_interval` is excluded.** It was paused for 7 s from 3 ms after its enrollment, crashed at a write as soon as it
+  continued, and was down at the round's start. Its checkpoint lacked the round. The check allows such a loss for one interval and a second after the descriptor's
+  delivery, and does not extend that by a pause. By the log, the relay behaved safely and the check and the manual demand too much; no experiment confirmed this.
+
+### Review of two more test changes
+
+- **The exemption for relay copies (bb115fe, 8896c48)** is slightly wider than the threat model, which exempts two *processes* that run from before the start.
+  Since 8896c48 it exempts two *hosts* that each had such a process, whichever later process created the included vector, even after a wipe. With the narrower check
+  of bb115fe, seeds 2,000,000 to 2,001,599 have no wrong total either. A copy that starts after the round's start, or that continues the other's vector, is never exempt.
+- **A clean restart for the tests' second vectors (e350e0e)** is as strict. No assertion or expected cause changed. Without it, three cases fail on the refusal of a
+  late replacement, which `TestTallyRefusesLateReplacementVector` covers.
