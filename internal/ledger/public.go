@@ -118,7 +118,13 @@ func explainAborts(entry *Entry) string {
 	case unreachable != 0:
 		return "expired with no answer from " + formatKeeperNames(entry, unreachable)
 	}
-	return "expired before the keepers had voted: too few relays reported, or a collector was down for too long"
+	var expired protocol.KeeperSet
+	for index, abort := range entry.Aborts {
+		if abort.Cause == protocol.AbortExpired {
+			expired.Add(index)
+		}
+	}
+	return "expired without the vote of " + formatKeeperNames(entry, expired) + ": too few relays reported, or a collector was down for too long"
 }
 
 func (l *Ledger) explainUnconfirmed(entry *Entry) string {
