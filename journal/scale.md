@@ -29,9 +29,14 @@ Every round was published with exact counters.
 | 7, low-water mark | 18,000 | 20 | 2.31, 3.53 | 14.5, 6.55 | 0.48, 0.43 | 17.3, 10.5 | 1.49 | 0.44 | 671 | 102 | 0 |
 | 8, the same with a random delay | 18,000 | 10 | 1.98, 1.96 | 6.77, 4.16 | 0.58, 0.38 | 9.3, 6.5 | 1.44 | 0.41 | 608 | 103 | 0 |
 | 9, low-water mark | 6,500 | 5 | 0.88, 0.86 | 1.95, 1.96 | 0.23, 0.24 | 3.07, 3.07 | 1.42 | 0.49 | 260 | 62 | 0 |
+| 10, commit 371b059 | 18,000 | 20 | 4.77, 1.88 | 6.31, 6.08 | 0.48, 0.47 | 11.6, 8.4 | 1.61 | 0.44 | 489 | 100 | 0 |
 
 Runs 3, 4 and 5 failed the check for their exclusions. Runs 6 and 7 have a longer grace period to show when the last report arrives, and do not
 replace those verdicts. Run 1 failed its `min_included_fraction` of 0.97, which was a mistake in the workload: 3% of 650 rounds up to 20 relays.
+
+Run 10 passed the check. It adds the report spread (e5003c7) and the bound on unwritten enrollments (98265ea) to the low-water mark. It is a single run on
+27 newly rented machines of the same kind, with no control run and no new measurement of the link, and 36 commits separate it from 8f75520.
+Its differences from run 7 therefore cannot be assigned to these two changes alone. In its first round, 99% of the enrollments took at most 2.24 s; the cause of the 4.77 s maximum is unknown.
 
 Up to 18,000 relays, CPU, memory, enroll and finalize grow linearly or less. The time of the last report does not, and the turnaround at 18,000 misses twice the link's limit.
 
@@ -44,13 +49,18 @@ A relay's frame now waits, with `SO_RCVLOWAT` and for at most 3 s, until the ker
 time fell from 3.9 to 6.5 s (runs 3 and 6) to 2.5 to 2.7 s (runs 5 and 7). The maximum did not change. On loopback, three alternating runs of
 `BenchmarkReportBurst` gave 133 to 162 us per report before and 142 to 163 us after. A larger budget was not tried: it would spend the memory that the budget saves.
 
-## The last reports: open
+## The last reports
 
-All relays send at the same instant, and the link drops what it cannot queue. One relay machine counted 7,001 retransmission timeouts by the end of run 3.
+In runs 1 to 7 and 9 all relays sent at the same instant, and the link dropped what it could not queue. One relay machine counted 7,001 retransmission timeouts by the end of run 3.
 In run 5 no confirmed report took a second attempt, and the tally was almost idle during the tail. The last reports came in groups, near 5, 8 and 14.5 s,
 which fits TCP's exponential backoff; no packet trace was taken. As a test, run 8 delayed each report by a uniform random time below 4 s in a scratch copy.
-The last report then came after 6.8 and 4.2 s. It is not in the product: a fixed delay adds to the turnaround on a fast link, so it would have to
-follow from the number of relays and a stated bandwidth. Until then a large network needs a grace period of several times the link's limit.
+The last report then came after 6.8 and 4.2 s. A fixed delay would add to the turnaround of every small network.
+
+A relay now delays its report by a uniform random time below `computeReportSpread`: the vector bytes of the noise's honest count of relays, less 350 MB, at 170 MB/s,
+and at most half the grace period. That is zero in a small network and about 3 s at 18,000 relays. The 350 MB and 170 MB/s are constants, and do not follow the tally's actual link.
+In run 10 the last report came after 6.3 and 6.1 s, against 14.5 and 6.6 s in run 7. The median was 2.4 and 2.0 s, the 99th percentile 4.9 and 4.3 s,
+and no confirmed report took a second attempt. Both rounds would have fitted a 10 s grace period, but none was run with it.
+A tail of about 3 s past the spread remains, and the turnaround of 11.6 and 8.4 s still misses twice the link's limit, 7.2 s.
 
 ## Above the limit on open files: open
 
@@ -58,10 +68,16 @@ Run 4 had more relays than connections, so they took turns. The tally's machine 
 the tally's profile. Whatever closes a relay's connection, the relay reconnects within seconds to hold its status request, even when it has nothing to send.
 Totals stayed exact, but 2.5 to 3.3% of the running relays were excluded. Taking turns is therefore no way to reach 100,000. The systemd unit sets `LimitNOFILE=524288`.
 
-## Extrapolation to 100,000 relays, not measured
+## Memory
 
-From 6,500 to 18,000 relays the tally's peak grew by 28 to 37 KiB per relay, which gives 2.8 to 3.5 GiB, above the target. In run 3 it held 348 MiB with idle connections, and peaked
-during enrollment, not during reports. A likely cause is that enrollments wait in memory for the log without a bound, and `Append` copies each batch; the disk wrote 234 MB/s, less than the link delivers.
+Before the bound, the tally peaked at 583 to 671 MiB with 18,000 relays. In run 3 it held 348 MiB with idle connections, and peaked during enrollment, not during reports.
+Enrollments waited in memory for the log without a bound, and the disk wrote 234 MB/s, less than the link delivers.
+
+Once 512 records are unwritten (`maxUnwrittenCount`), the handler now appends them itself before it returns. In run 10 the peak was 489 MiB. Samples of the resident set, one per second, showed
+338 MiB with idle connections, up to 412 MiB during reports and up to 478 MiB during enrollment. The tally's CPU per relay was 1.61 ms, against 1.40 to 1.49 ms before.
+
+**Extrapolation to 100,000 relays, not measured.** Today's code ran at one size only. Scaling run 10's peak in proportion gives 2.7 GiB. The slope from run 9,
+which had no bound, is 20 KiB per relay and gives 2.1 GiB. Both are above the target; before the bound the estimate was 2.8 to 3.5 GiB. Idle connections alone scale to 1.8 GiB.
 A keeper extrapolates to about 400 MiB.
 
 ## Other dimensions
@@ -78,8 +94,3 @@ The declared standard error in round 2 was 1.8%, 1.9% and 1.6% of the true count
 
 `many-clients` failed to start twice with `address already in use`. The machine's ephemeral ports began at 16,384 and included the tally's port, which 1,000 relays had been dialing
 before the tally started. The test network now chooses ports below 16,300, and the third run had that change.
-
-## Later changes, not measured
-
-Commit e5003c7 spreads the reports of a large network, and 98265ea bounds the enrollments that wait for the tally's disk. Neither has run at 18,000 relays:
-that run was cancelled when the [release check](release-check-promises.md) failed.
