@@ -118,3 +118,16 @@ Both seeds also fail at 94dbb45, before the fix. No check was changed.
   of bb115fe, seeds 2,000,000 to 2,001,599 have no wrong total either. A copy that starts after the round's start, or that continues the other's vector, is never exempt.
 - **A clean restart for the tests' second vectors (e350e0e)** is as strict. No assertion or expected cause changed. Without it, three cases fail on the refusal of a
   late replacement, which `TestTallyRefusesLateReplacementVector` covers.
+
+## After the last fix
+
+Commit 1f62564 names the keepers whose vote an expired round lacked, which fixes seed 2000292. Seed 2003304 still fails its liveness check, which was not
+changed; the manual now says that a periodic checkpoint resumes only the rounds that it knew of. The threat model's row on copies now says machines, as the check does.
+A first run of seeds 7000 to 7015 at 9a25384 was ended before it had a result.
+
+| Run at 371b059 | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| Promise check on one machine, seeds 7000 to 7015 | 256 | 238 | 1,569 | 0 | 0 |
+| Simulation, seeds 3,000,000 to 3,005,999 | 17,341 | 16,191 | 33,090 | 0 | 0 |
+
+The whole fault plan on separate machines last ran at da1df73.
