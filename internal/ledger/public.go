@@ -100,35 +100,32 @@ func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
 	return strings.Join(names, ", ")
 }
 
-func collectAbortCauses(entry *Entry) (keyLost, unreachable protocol.KeeperSet) {
+func collectAbortCauses(entry *Entry) (keyLost, expired, unreachable protocol.KeeperSet) {
 	for index, abort := range entry.Aborts {
-		if abort.Cause == protocol.AbortKeyLost {
+		switch abort.Cause {
+		case protocol.AbortKeyLost:
 			keyLost.Add(index)
+		case protocol.AbortExpired:
+			expired.Add(index)
 		}
 		unreachable |= abort.Unreachable & entry.AllKeepers()
 	}
-	return keyLost, unreachable
+	return keyLost, expired, unreachable
 }
 
 func explainAborts(entry *Entry) string {
-	keyLost, unreachable := collectAbortCauses(entry)
+	keyLost, expired, unreachable := collectAbortCauses(entry)
 	switch {
 	case keyLost != 0:
 		return "round key lost by " + formatKeeperNames(entry, keyLost)
 	case unreachable != 0:
 		return "expired with no answer from " + formatKeeperNames(entry, unreachable)
 	}
-	var expired protocol.KeeperSet
-	for index, abort := range entry.Aborts {
-		if abort.Cause == protocol.AbortExpired {
-			expired.Add(index)
-		}
-	}
 	return "expired without the vote of " + formatKeeperNames(entry, expired) + ": too few relays reported, or a collector was down for too long"
 }
 
 func (l *Ledger) explainUnconfirmed(entry *Entry) string {
-	keyLost, _ := collectAbortCauses(entry)
+	keyLost, _, _ := collectAbortCauses(entry)
 	missing := entry.AllKeepers() &^ (entry.Outline.Votes | entry.Outline.Aborts)
 	if entry.Outline.HasResult() {
 		missing = entry.AllKeepers() &^ entry.Outline.Receipts
