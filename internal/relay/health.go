@@ -86,7 +86,7 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 	case round.exclusion != "":
 		progress.Detail = "excluded: " + round.exclusion
 	case s == nil:
-		progress.Detail = "enrolls at " + round.EnrollTime().Format(time.RFC3339)
+		progress.Detail = "enrolls at " + round.EnrollTime().Add(round.enrollDelay).Format(time.RFC3339)
 	case s.reportedTo != 0:
 		progress.Detail = "report confirmed"
 	case s.enrolledAt == 0:

@@ -127,7 +127,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.isCounting() {
 		r.checkSourceClocks(round, alarm.Now.Unix())
 	}
-	if round.exclusion != "" || (!alarm.IsDue(round.EnrollTime()) && !round.masked.IsAllocated()) {
+	if round.exclusion != "" || (!alarm.IsDue(round.EnrollTime().Add(round.enrollDelay)) && !round.masked.IsAllocated()) {
 		return
 	}
 	if !round.masked.IsAllocated() {

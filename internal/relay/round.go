@@ -21,6 +21,8 @@ import (
 type roundState struct {
 	*protocol.Round
 	classifier *event.Classifier
+	// enrollDelay separates the opening of the enroll window from the creation of the vector.
+	enrollDelay time.Duration
 	// masked is the live vector. Once report is set, it is that report's vector and does not change.
 	masked     vector.Vector
 	maskRetry  node.Retry
@@ -84,6 +86,7 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 		r.dropRounds(func(round *roundState) bool { return round == oldest })
 	}
 	round := &roundState{Round: described}
+	round.enrollDelay = r.drawDelay(round, len(round.RoundKeys)*mask.EncapsulationSize, round.Measurement.Schedule.EnrollWindow)
 	r.insertRound(round)
 	switch {
 	case r.startedAt.After(round.ID.Time()) || r.startedRound >= round.ID:
@@ -203,22 +206,9 @@ func (r *Relay) isSealDue(round *roundState, alarm *node.Alarm) bool {
 	}
 	if round.sealAt.IsZero() {
 		slot := max(grace/100, time.Millisecond)
-		round.sealAt = end.Add(alarm.Now.Sub(end).Truncate(slot) + slot)
-		if spread := computeReportSpread(round.Noise.HonestCount, round.Shape.ByteCount(), grace); spread > 0 {
-			round.sealAt = round.sealAt.Add(time.Duration(r.env.Random() % uint64(spread)))
-		}
+		round.sealAt = end.Add(alarm.Now.Sub(end).Truncate(slot) + slot + r.drawDelay(round, round.Shape.ByteCount(), grace))
 	}
 	return alarm.IsDue(round.sealAt)
-}
-
-// computeReportSpread returns the interval over which relays spread their reports. A burst larger than the tally's
-// socket buffers loses packets, and the last reports then wait for TCP's backoff. See journal/scale.md.
-//
-// A relay does not have the roster. The noise's honestCount, 60% of it by default, stands in for its size.
-func computeReportSpread(honestCount, vectorBytes int, grace time.Duration) time.Duration {
-	const burstBytes, bytesPerSecond = 350e6, 170e6
-	seconds := (float64(honestCount)*float64(vectorBytes) - burstBytes) / bytesPerSecond
-	return min(time.Duration(max(seconds, 0)*float64(time.Second)), grace/2)
 }
 
 func (r *Relay) seal(round *roundState) {

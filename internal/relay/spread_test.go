@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestReportSpreadGrowsWithTheNetwork(t *testing.T) {
+func TestSpreadGrowsWithTheNetwork(t *testing.T) {
 	const vectorBytes = 81_552
 	for _, test := range []struct {
 		honestCount     int
@@ -13,10 +13,10 @@ func TestReportSpreadGrowsWithTheNetwork(t *testing.T) {
 	}{
 		{3900, 10 * time.Minute, 0},
 		{10_800, 10 * time.Minute, 3 * time.Second},
-		{60_000, 10 * time.Minute, 27 * time.Second},
+		{60_000, 10 * time.Minute, 21 * time.Second},
 		{60_000, 20 * time.Second, 10 * time.Second},
 	} {
-		if actual := computeReportSpread(test.honestCount, vectorBytes, test.grace).Round(time.Second); actual != test.expected {
+		if actual := computeSpread(test.honestCount, vectorBytes, test.grace).Round(time.Second); actual != test.expected {
 			t.Errorf("spread for honestCount %d and grace %s is %s, expected %s", test.honestCount, test.grace, actual, test.expected)
 		}
 	}
