@@ -58,6 +58,8 @@ type Config struct {
 	Roster            string `toml:"roster,omitempty"`
 	ApprovedDirectory string `toml:"approved_directory,omitempty"`
 	RoundKeyDirectory string `toml:"round_key_directory,omitempty"`
+	// MaxHeldConnections is transport.ServerOptions.MaxHeldConnections, or 0 for the default.
+	MaxHeldConnections int `toml:"max_held_connections,omitempty"`
 
 	EventSocket string `toml:"event_socket,omitempty"`
 	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
@@ -131,6 +133,12 @@ func (c *Config) resolve() (key string, err error) {
 	}
 	if c.Role != Relay && c.CheckpointInterval.Duration != 0 {
 		return "checkpoint_interval", fmt.Errorf("does not apply to a %s", c.Role)
+	}
+	if c.Role != Tally && c.MaxHeldConnections != 0 {
+		return "max_held_connections", fmt.Errorf("does not apply to a %s", c.Role)
+	}
+	if c.MaxHeldConnections < 0 {
+		return "max_held_connections", fmt.Errorf("is %d, expected a positive number", c.MaxHeldConnections)
 	}
 	for _, key := range c.listStringKeys() {
 		value := cmp.Or(*key.value, key.defaultValue)

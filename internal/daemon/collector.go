@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/keeper"
@@ -47,7 +49,10 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err
 	}
-	server := transport.NewServer(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger)
+	server := transport.NewServer(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger, transport.ServerOptions{
+		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, transport.DefaultMaxHeldConnections),
+		GetPollInterval:    func() time.Duration { return machine.Ledger().GetTiming().RelayPollInterval },
+	})
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
 	getReport := func() *status.Report { return d.buildCollectorReport(machine) }

@@ -10,6 +10,9 @@ type Timing struct {
 	SyncTimeout time.Duration
 	// RequestTimeout bounds the requests that make a keeper compute or write.
 	RequestTimeout time.Duration
+	// RelayPollInterval is how long a relay's connection may stay suspended. It leaves a relay that a tally has
+	// forgotten half a grace period to report again.
+	RelayPollInterval time.Duration
 }
 
 // GetTiming returns the intervals for the shortest schedule among the measurement in use and the newest approved one.
@@ -29,5 +32,5 @@ func (l *Ledger) computeTiming() Timing {
 		shortest = min(shortest, inUse.Schedule.ReportGrace, inUse.Schedule.EnrollWindow)
 	}
 	syncTimeout := max(shortest/2, time.Second)
-	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
+	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout, RelayPollInterval: shortest / 2}
 }

@@ -48,14 +48,21 @@ type clientConnection struct {
 	client *Client
 	peer   network.Collector
 	sender sender
+	stream stream
 	// cancel ends the dial, the handshake and the connection.
+	ctx    context.Context
 	cancel context.CancelFunc
+	// requestWithheld has capacity 1, and wakes the reader of a suspended connection.
+	requestWithheld chan struct{}
 
-	// socket is nil until the dial has succeeded, and calls is nil once the connection has failed.
+	// socket is nil until a dial has succeeded, and calls is nil once the connection has failed.
 	socket          net.Conn
 	calls           map[uint64]*call
 	lastRequestID   uint64
 	keepalivePeriod time.Duration
+	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in withheld.
+	isSuspended bool
+	withheld    []outgoingFrame
 }
 
 type call struct {
@@ -86,16 +93,25 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 	connection := c.connections[endpoint{peer.PublicKey, peer.Address}]
 	if connection == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		connection = &clientConnection{client: c, peer: peer, cancel: cancel, calls: map[uint64]*call{}}
+		connection = &clientConnection{client: c, peer: peer, ctx: ctx, cancel: cancel, requestWithheld: make(chan struct{}, 1), calls: map[uint64]*call{}}
 		c.connections[endpoint{peer.PublicKey, peer.Address}] = connection
-		go connection.connect(ctx, min(dialPeriodCount*computeKeepalivePeriod(timeout), maxDialTimeout))
+		go connection.connect(min(dialPeriodCount*computeKeepalivePeriod(timeout), maxDialTimeout))
 	}
 	connection.lastRequestID++
 	requestID := connection.lastRequestID
 	timer := time.AfterFunc(timeout, func() { connection.expireCall(requestID) })
 	connection.calls[requestID] = &call{done, timeout, timer}
 	connection.updateKeepalive()
-	connection.sender.send(outgoingFrame{requestID: requestID, message: request})
+	frame := outgoingFrame{requestID: requestID, message: request}
+	if !connection.isSuspended {
+		connection.sender.send(frame)
+		return
+	}
+	connection.withheld = append(connection.withheld, frame)
+	select {
+	case connection.requestWithheld <- struct{}{}:
+	default:
+	}
 }
 
 // Close closes all connections. Pending and later calls fail with an error that wraps net.ErrClosed.
@@ -109,21 +125,14 @@ func (c *Client) Close() error {
 	return nil
 }
 
-func (c *clientConnection) connect(ctx context.Context, dialTimeout time.Duration) {
-	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	socket, err := c.client.dial(dialContext, "tcp", c.peer.Address)
-	cancelDial()
+func (c *clientConnection) connect(dialTimeout time.Duration) {
+	socket, err := c.dial(c.ctx, dialTimeout)
 	if err != nil {
 		c.fail(err)
 		return
 	}
-	context.AfterFunc(ctx, func() { socket.Close() })
-	c.client.mutex.Lock()
-	c.socket = socket
-	c.updateKeepalive()
-	c.client.mutex.Unlock()
-
-	stream := &stream{records: recordConn{Conn: socket}}
+	c.attachSocket(socket)
+	stream := &c.stream
 	stream.tls = tls.Client(&stream.records, newTLSConfig(c.client.certificate, c.checkPeer))
 	if err := stream.handshake(clientHandshakeTimeout); err != nil {
 		c.fail(err)
@@ -132,6 +141,24 @@ func (c *clientConnection) connect(ctx context.Context, dialTimeout time.Duratio
 	c.sender.start(stream)
 	// A new goroutine does not keep the large stack of the handshake.
 	go func() { c.fail(c.readResponses(stream)) }()
+}
+
+func (c *clientConnection) dial(ctx context.Context, timeout time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.client.dial(ctx, "tcp", c.peer.Address)
+}
+
+// attachSocket makes socket that of the connection. If the connection has failed, it closes socket.
+func (c *clientConnection) attachSocket(socket net.Conn) {
+	c.stream.records.replaceSocket(socket)
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.socket = socket
+	c.updateKeepalive()
+	if c.calls == nil {
+		socket.Close()
+	}
 }
 
 func (c *clientConnection) checkPeer(key identity.PublicKey) error {
@@ -153,6 +180,12 @@ func (c *clientConnection) readResponses(stream *stream) error {
 		}
 		if header.payloadSize > protocol.MaxCollectorMessageSize {
 			return fmt.Errorf("response of %d bytes exceeds the limit of %d", header.payloadSize, protocol.MaxCollectorMessageSize)
+		}
+		if header.requestID == controlRequestID {
+			if err := c.handleControl(header); err != nil {
+				return err
+			}
+			continue
 		}
 		response, err := stream.readResponse(header)
 		if err != nil {
@@ -214,6 +247,9 @@ func (c *clientConnection) failLocked(cause error) {
 	delete(c.client.connections, endpoint{c.peer.PublicKey, c.peer.Address})
 	c.sender.stop()
 	c.cancel()
+	if c.socket != nil {
+		go c.socket.Close()
+	}
 	err := fmt.Errorf("call %s at %s: %w", c.peer.Name, c.peer.Address, cause)
 	for _, call := range c.calls {
 		call.timer.Stop()

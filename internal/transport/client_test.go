@@ -129,7 +129,7 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 	assert.RequireNoError(t, err)
 	server := NewServer(createKey(serverIndex), handlerFunc(func(identity.PublicKey, protocol.Message, func(protocol.Message)) {
 		t.Error("the handler ran")
-	}), slog.New(slog.NewTextHandler(&log, nil)))
+	}), slog.New(slog.NewTextHandler(&log, nil)), testOptions)
 	peer := serveListener(t, server, listener)
 
 	unlisted := startClient(t, unlistedIndex, nil)

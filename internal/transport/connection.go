@@ -20,7 +20,7 @@ var errSlowSender = errors.New("peer sends its request too slowly")
 type serverConnection struct {
 	server *Server
 	stream stream
-	sender *sender
+	sender sender
 	peer   identity.PublicKey
 
 	budget *budget
@@ -29,18 +29,36 @@ type serverConnection struct {
 	// nextRequest is when the next request of a relay is read at the earliest.
 	nextRequest time.Time
 
+	// releaseUploadSlot is set from a resumption until its first request has arrived.
+	releaseUploadSlot func()
+
 	// The server's mutex guards these fields. group is nil once the connection is closed.
-	group   *list.List
-	element *list.Element
-	joined  time.Time
+	group      *list.List
+	element    *list.Element
+	joined     time.Time
+	handle     *connectionHandle
+	suspension suspension
 }
+
+// connectionHandle lets a respond function that a handler keeps retain no closed connection.
+type connectionHandle struct{ connection *serverConnection }
 
 func (c *serverConnection) authenticate() {
 	server, socket := c.server, c.stream.records.Conn
 	defer func() { <-server.handshakeSlots }()
-	setKeepalive(socket, serverKeepalivePeriod)
-	c.stream.tls = tls.Server(&c.stream.records, server.tlsConfig)
-	err := c.stream.handshake(serverHandshakeTimeout)
+	resumed, err := readPreface(&c.stream.records)
+	if resumed != nil {
+		// An unknown token is usual after a restart. The client then connects anew.
+		if !server.handOver(c, resumed) {
+			c.close()
+		}
+		return
+	}
+	if err == nil {
+		setKeepalive(socket, serverKeepalivePeriod)
+		c.stream.tls = tls.Server(&c.stream.records, server.tlsConfig)
+		err = c.stream.handshake(serverHandshakeTimeout)
+	}
 	if err == nil {
 		c.peer, err = getPeerKey(c.stream.tls.ConnectionState())
 	}
@@ -51,6 +69,7 @@ func (c *serverConnection) authenticate() {
 		c.close()
 		return
 	}
+	c.suspension.isSupported = c.stream.tls.ConnectionState().NegotiatedProtocol == suspendableProtocolName
 	isCollector := server.handler.IsCollector(c.peer)
 	c.budget = server.relayBudget
 	if isCollector {
@@ -71,13 +90,25 @@ func (c *serverConnection) close() {
 	c.server.running.Done()
 }
 
-// waitForRequest is all that runs for an idle connection.
-func (c *serverConnection) waitForRequest() {
-	if c.stream.records.waitForRecord() != nil {
-		c.close()
+func (c *serverConnection) waitForRequest() { c.readRequest(c.beginWaiting()) }
+
+// readRequest is all that runs for an idle connection.
+func (c *serverConnection) readRequest(deadline time.Time) {
+	_ = c.stream.records.SetReadDeadline(deadline) // This fails only on a closed socket, which the read reports.
+	if err := c.stream.records.waitForRecord(); err != nil {
+		c.endUpload()
+		c.handleIdleError(err)
 		return
 	}
+	c.beginServing()
 	c.beginRequest()
+}
+
+func (c *serverConnection) endUpload() {
+	if c.releaseUploadSlot != nil {
+		c.releaseUploadSlot()
+		c.releaseUploadSlot = nil
+	}
 }
 
 // beginRequest reads a frame header and reserves memory for the payload.
@@ -136,9 +167,11 @@ func (c *serverConnection) serveRequest(header frameHeader, cost int64) {
 		request, releaseRequest, err = decodeRequest(payload)
 		return err
 	})
+	c.endUpload()
 	// The call is deferred because node.Runtime.Fail may end the handler's goroutine.
 	defer func() { c.endRequest(err) }()
-	respond := c.createResponder(header.requestID)
+	_, isHeld := request.(*protocol.StatusRequest)
+	respond := c.createResponder(header.requestID, isHeld)
 	handle := func() {
 		defer c.budget.semaphore.Release(cost)
 		defer releaseRequest()
@@ -168,7 +201,7 @@ func (c *serverConnection) endRequest(err error) {
 		c.server.logWarning("closed the connection of a slow peer", "peer", c.peer)
 	}
 	c.stream.records.onTimeout = nil
-	if err != nil || c.stream.records.SetReadDeadline(time.Time{}) != nil {
+	if err != nil {
 		c.close()
 		return
 	}
@@ -180,7 +213,7 @@ func (c *serverConnection) refuseOversized(header frameHeader, requestLimit int)
 	c.server.logWarning("refused an oversized request", "peer", c.peer, "size", header.payloadSize, "limit", requestLimit)
 	// The refusal is not final, because the limit rises when the collector learns of a larger measurement.
 	refusal := protocol.Refuse(protocol.Unavailable, "request of %d bytes exceeds the limit of %d", header.payloadSize, requestLimit)
-	c.createResponder(header.requestID)(refusal)
+	c.createResponder(header.requestID, false)(refusal)
 	c.stream.records.onTimeout = nil
 	if err := c.stream.records.SetReadDeadline(time.Now().Add(discardTimeout)); err != nil {
 		return err
@@ -190,16 +223,23 @@ func (c *serverConnection) refuseOversized(header frameHeader, requestLimit int)
 }
 
 // createResponder returns the respond function of a request. A handler may keep it for hours or drop it.
-func (c *serverConnection) createResponder(requestID uint64) func(protocol.Message) {
-	sender, isCollector := c.sender, c.handlerSlots != nil
+func (c *serverConnection) createResponder(requestID uint64, isHeld bool) func(protocol.Message) {
+	server, isCollector := c.server, c.handlerSlots != nil
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	handle := c.handle
+	c.suspension.countUnanswered(isHeld, 1)
 	return func(response protocol.Message) {
 		frame := outgoingFrame{requestID: requestID, message: response}
 		// The tally answers all relays at once while it holds a lock, so those responses are encoded later.
 		if isCollector {
 			frame = outgoingFrame{requestID: requestID, payload: protocol.EncodeMessage(response)}
 		}
-		if count, size := sender.send(frame); count > maxQueuedResponseCount || size > maxQueuedResponseSize {
-			sender.abort()
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		if connection := handle.connection; connection != nil {
+			connection.suspension.countUnanswered(isHeld, -1)
+			connection.sendFrames(frame)
 		}
 	}
 }

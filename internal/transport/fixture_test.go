@@ -68,12 +68,14 @@ func echoUnlessStatus(_ identity.PublicKey, request protocol.Message, respond fu
 	}
 }
 
+var testOptions = ServerOptions{DefaultMaxHeldConnections, func() time.Duration { return 100 * time.Millisecond }}
+
 func startServer(t testing.TB, handler handlerFunc, changeLimits ...func(*limits)) (*Server, network.Collector) {
-	limits := computeLimits()
+	limits := computeLimits(DefaultMaxHeldConnections)
 	for _, change := range changeLimits {
 		change(&limits)
 	}
-	server := newServerWithLimits(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), limits)
+	server := newServerWithLimits(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), limits, testOptions.GetPollInterval)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
 	return server, serveListener(t, server, listener)
@@ -123,12 +125,16 @@ func createReport(vectorSize int) *protocol.Report {
 }
 
 // dialStream returns an authenticated connection on which a test writes whatever bytes it likes.
-func dialStream(t testing.TB, keyIndex int, peer network.Collector) *stream {
+func dialStream(t testing.TB, keyIndex int, peer network.Collector, changeConfig ...func(*tls.Config)) *stream {
 	socket, err := net.Dial("tcp", peer.Address)
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	stream := &stream{records: recordConn{Conn: socket}}
-	stream.tls = tls.Client(&stream.records, newTLSConfig(createCertificate(createKey(keyIndex)), acceptAnyPeer))
+	config := newTLSConfig(createCertificate(createKey(keyIndex)), acceptAnyPeer)
+	for _, change := range changeConfig {
+		change(config)
+	}
+	stream.tls = tls.Client(&stream.records, config)
 	assert.RequireNoError(t, stream.handshake(testTimeout))
 	assert.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
 	return stream

@@ -67,17 +67,14 @@ func (s *stream) readResponse(header frameHeader) (response protocol.Message, er
 	return response, err
 }
 
+// writeFrame is called between beginBatch and endBatch of records.
 func (s *stream) writeFrame(requestID uint64, payload []byte) error {
 	firstSize := min(len(payload), recordPayloadSize-frameHeaderSize)
 	first := binary.BigEndian.AppendUint32(make([]byte, 0, frameHeaderSize+firstSize), uint32(len(payload)))
 	first = append(binary.BigEndian.AppendUint64(first, requestID), payload[:firstSize]...)
-	s.records.beginBatch()
 	_, err := s.tls.Write(first)
 	for start := firstSize; start < len(payload) && err == nil; start += recordPayloadSize {
 		_, err = s.tls.Write(payload[start:min(start+recordPayloadSize, len(payload))])
-	}
-	if flushErr := s.records.endBatch(); err == nil {
-		return flushErr
 	}
 	return err
 }

@@ -35,6 +35,13 @@ const (
 	maxAwaitedSize = 96 << 10
 	// discardTimeout bounds the time for which the payload of an oversized frame is read and discarded.
 	discardTimeout = time.Second
+
+	// DefaultMaxHeldConnections keeps the reports that arrive without pacing to about 1 GB.
+	DefaultMaxHeldConnections = 12000
+	// maxUploadCount bounds the resumed relays that send at once. It fills 1 Gbit/s at round trips of 200 ms.
+	maxUploadCount = 1024
+	// A suspended connection is closed after twice the poll interval and suspensionSlack.
+	suspensionSlack = time.Minute
 )
 
 // limits holds the limits that depend on the machine, or that tests lower.
@@ -47,23 +54,30 @@ type limits struct {
 	// connection replaces the oldest if that has lasted minRelayConnectionTime, so that relays take turns.
 	maxRelayConnections    int
 	minRelayConnectionTime time.Duration
+	// With more than maxHeldConnections relays, idle connections are suspended. With more than maxQueuedConnections
+	// sockets of relays, one that resumes in order to send is told to return later.
+	maxHeldConnections, maxQueuedConnections int
 	// relayBudgetSize bounds the requests of all relays that are being read or handled.
 	relayBudgetSize int64
 	// A relay that holds part of the budget and sends nothing for stallInterval is disconnected if others wait.
+	// It also bounds each wait for a relay whose socket another may need.
 	stallInterval time.Duration
 }
 
-func computeLimits() limits {
+func computeLimits(maxHeldConnections int) limits {
 	descriptorCount := 1024
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
 		descriptorCount = int(min(limit.Cur, 1<<30))
 	}
 	maxHandshakes := min(1024, descriptorCount/8)
+	maxRelayConnections := descriptorCount - maxHandshakes - min(512, descriptorCount/4)
 	return limits{
 		maxHandshakes:          maxHandshakes,
 		handshakeStallTime:     time.Second,
-		maxRelayConnections:    descriptorCount - maxHandshakes - min(512, descriptorCount/4),
+		maxRelayConnections:    maxRelayConnections,
+		maxHeldConnections:     min(maxHeldConnections, maxRelayConnections*3/4),
+		maxQueuedConnections:   maxRelayConnections * 7 / 8,
 		minRelayConnectionTime: 5 * time.Second,
 		relayBudgetSize:        16 << 20,
 		stallInterval:          3 * time.Second,

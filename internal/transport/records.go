@@ -23,7 +23,9 @@ const (
 // it. recordConn never returns bytes of two records from one Read, so that buffer stays at the size of one record.
 // It also means that between frames no byte waits inside crypto/tls, so waitForRecord can bypass it.
 type recordConn struct {
+	// Conn is the socket. Only the reader replaces it, and holds socketMutex and writeMutex for that.
 	net.Conn
+	socketMutex sync.Mutex
 
 	// header is that of the current record. headerCount bytes of it have been received, and offset bytes of the
 	// record have been returned by Read.
@@ -42,6 +44,22 @@ type recordConn struct {
 	writeMutex sync.Mutex
 	// output collects records between beginBatch and endBatch.
 	output *[]byte
+}
+
+// replaceSocket continues on socket. The previous one has been closed between two records.
+func (c *recordConn) replaceSocket(socket net.Conn) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.socketMutex.Lock()
+	defer c.socketMutex.Unlock()
+	c.Conn = socket
+}
+
+// Close closes the current socket.
+func (c *recordConn) Close() error {
+	c.socketMutex.Lock()
+	defer c.socketMutex.Unlock()
+	return c.Conn.Close()
 }
 
 // waitForRecord blocks until the header of the next record has arrived. It needs only a small stack.

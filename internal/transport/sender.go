@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 	"time"
 
@@ -48,13 +49,15 @@ func (s *sender) stop() {
 	s.stream, s.queue, s.queuedSize, s.isStopped = nil, nil, 0, true
 }
 
-// send queues frame, and returns the number of queued frames and the size of those that are encoded.
-func (s *sender) send(frame outgoingFrame) (queuedCount, queuedSize int) {
+// send queues frames, and returns the number of queued frames and the size of those that are encoded.
+func (s *sender) send(frames ...outgoingFrame) (queuedCount, queuedSize int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isStopped {
-		s.queue = append(s.queue, frame)
-		s.queuedSize += len(frame.payload)
+		s.queue = append(s.queue, frames...)
+		for _, frame := range frames {
+			s.queuedSize += len(frame.payload)
+		}
 		s.wakeWriter()
 	}
 	return len(s.queue), s.queuedSize
@@ -82,23 +85,37 @@ func (s *sender) writeQueue(stream *stream) {
 	growStack()
 	buffer := encodingBuffers.Get().(*bytes.Buffer)
 	defer encodingBuffers.Put(buffer)
-	for frame, found := s.takeFrame(); found; frame, found = s.takeFrame() {
-		if frame.payload == nil {
-			buffer.Reset()
-			protocol.EncodeMessageTo(buffer, frame.message)
-			frame.payload = buffer.Bytes()
+	for s.continueWriting() {
+		// Frames that are queued together leave in one segment.
+		stream.records.beginBatch()
+		var err error
+		for frame, found := s.takeFrame(); found && err == nil; frame, found = s.takeFrame() {
+			if frame.payload == nil {
+				buffer.Reset()
+				protocol.EncodeMessageTo(buffer, frame.message)
+				frame.payload = buffer.Bytes()
+			}
+			err = stream.writeFrame(frame.requestID, frame.payload)
 		}
-		if stream.writeFrame(frame.requestID, frame.payload) != nil {
+		if errors.Join(err, stream.records.endBatch()) != nil {
 			s.abort()
 		}
 	}
+}
+
+// continueWriting reports whether frames are queued. If not, the next one starts a new writer.
+func (s *sender) continueWriting() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isWriting = len(s.queue) > 0
+	return s.isWriting
 }
 
 func (s *sender) takeFrame() (frame outgoingFrame, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue) == 0 {
-		s.queue, s.isWriting = nil, false
+		s.queue = nil
 		return frame, false
 	}
 	frame, s.queue[0] = s.queue[0], outgoingFrame{}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -22,27 +24,40 @@ const (
 	warningInterval = 10 * time.Second
 )
 
+// ServerOptions says when and for how long a server suspends the connections of relays.
+type ServerOptions struct {
+	// MaxHeldConnections is the number of relays above which it does. The limit on open files can lower it.
+	MaxHeldConnections int
+	// GetPollInterval returns the longest time for which a suspension may delay a response.
+	GetPollInterval func() time.Duration
+}
+
 // Server authenticates peers and passes their requests to a node.Server.
 //
 // A response to a relay is encoded after respond has returned, so the handler must not modify it afterwards.
 type Server struct {
-	handler   node.Server
-	logger    *slog.Logger
-	tlsConfig *tls.Config
-	limits    limits
+	handler         node.Server
+	logger          *slog.Logger
+	tlsConfig       *tls.Config
+	limits          limits
+	getPollInterval func() time.Duration
 
 	ctx            context.Context
 	cancel         context.CancelFunc
 	relayBudget    *budget
 	handshakeSlots chan struct{}
-	// running counts open connections and running handlers.
+	uploadSlots    *semaphore.Weighted
+	// running counts connections that have a socket, and running handlers.
 	running sync.WaitGroup
 
 	mutex sync.Mutex
 	// Every open *serverConnection is in one of these lists, which are ordered by age.
-	handshakes, relays, collectors list.List
-	connectionsByKey               map[identity.PublicKey][]*serverConnection
-	warnings                       map[string]warningState
+	handshakes, relays, suspended, collectors list.List
+	offers                                    map[resumptionToken]*serverConnection
+	// pollInterval is the latest result of getPollInterval, and uploadWait the latest wait for an upload slot.
+	pollInterval, uploadWait time.Duration
+	connectionsByKey         map[identity.PublicKey][]*serverConnection
+	warnings                 map[string]warningState
 }
 
 type warningState struct {
@@ -51,15 +66,18 @@ type warningState struct {
 }
 
 // NewServer returns a server that authenticates with key.
-func NewServer(key identity.PrivateKey, handler node.Server, logger *slog.Logger) *Server {
-	return newServerWithLimits(key, handler, logger, computeLimits())
+func NewServer(key identity.PrivateKey, handler node.Server, logger *slog.Logger, options ServerOptions) *Server {
+	return newServerWithLimits(key, handler, logger, computeLimits(options.MaxHeldConnections), options.GetPollInterval)
 }
 
-func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits) *Server {
+func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollInterval func() time.Duration) *Server {
 	server := &Server{
 		handler:          handler,
 		logger:           logger,
 		limits:           limits,
+		getPollInterval:  getPollInterval,
+		uploadSlots:      semaphore.NewWeighted(maxUploadCount),
+		offers:           map[resumptionToken]*serverConnection{},
 		relayBudget:      newBudget(limits.relayBudgetSize),
 		handshakeSlots:   make(chan struct{}, limits.maxHandshakes),
 		connectionsByKey: map[identity.PublicKey][]*serverConnection{},
@@ -100,7 +118,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) Close() error {
 	s.mutex.Lock()
 	s.cancel()
-	for _, group := range []*list.List{&s.handshakes, &s.relays, &s.collectors} {
+	for _, group := range []*list.List{&s.handshakes, &s.relays, &s.suspended, &s.collectors} {
 		for group.Len() > 0 {
 			s.evict(group.Front().Value.(*serverConnection))
 		}
@@ -112,13 +130,16 @@ func (s *Server) Close() error {
 
 func (s *Server) beginHandshake(socket net.Conn) {
 	s.acquireHandshakeSlot()
-	connection := &serverConnection{server: s, stream: stream{records: recordConn{Conn: socket}}, sender: new(sender)}
+	connection := &serverConnection{server: s, stream: stream{records: recordConn{Conn: socket}}}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
 		socket.Close()
 		<-s.handshakeSlots
 		return
+	}
+	for isEvicted := true; isEvicted; {
+		isEvicted = s.evictOldest(&s.suspended, 2*s.pollInterval+suspensionSlack)
 	}
 	s.moveTo(connection, &s.handshakes)
 	s.running.Add(1)
@@ -150,8 +171,10 @@ func (s *Server) admit(connection *serverConnection, isCollector bool) (isAdmitt
 			s.logWarning("relays must take turns to connect: raise the limit on open files (LimitNOFILE)", "connection_limit", s.limits.maxRelayConnections)
 		}
 	}()
+	pollInterval := s.getPollInterval()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.pollInterval = pollInterval
 	if connection.group == nil {
 		return false
 	}
@@ -167,6 +190,7 @@ func (s *Server) admit(connection *serverConnection, isCollector bool) (isAdmitt
 		}
 	}
 	s.moveTo(connection, group)
+	connection.handle = &connectionHandle{connection}
 	s.connectionsByKey[connection.peer] = append(s.connectionsByKey[connection.peer], connection)
 	return true
 }
@@ -195,6 +219,11 @@ func (s *Server) evict(connection *serverConnection) {
 		return
 	}
 	if connection.group != &s.handshakes {
+		connection.handle.connection = nil
+		connection.closeOffer()
+		if next := connection.suspension.next; next != nil {
+			next.socket.Close()
+		}
 		others := slices.DeleteFunc(s.connectionsByKey[connection.peer], func(other *serverConnection) bool { return other == connection })
 		s.connectionsByKey[connection.peer] = others
 		if len(others) == 0 {

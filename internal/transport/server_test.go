@@ -211,7 +211,7 @@ func (l *exhaustedListener) Accept() (net.Conn, error) {
 func TestNamedCollectorIsServedAfterAcceptErrorUntilDelisted(t *testing.T) {
 	handler := &changingHandler{handlerFunc: echoUnlessStatus}
 	handler.limit.Store(100)
-	server := NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler))
+	server := NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), testOptions)
 	server.limits.maxRelayConnections = 0
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)

@@ -14,8 +14,12 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// protocolName is the ALPN identifier. Its number changes with any incompatible change of frames or messages.
-const protocolName = "kalcount/1"
+// The ALPN identifiers. Their number changes with any incompatible change of frames or messages.
+const (
+	protocolName = "kalcount/1"
+	// suspendableProtocolName adds control frames.
+	suspendableProtocolName = "kalcount/1+suspend"
+)
 
 // createCertificate wraps key in a self-signed certificate. Peers use nothing from it but the public key.
 func createCertificate(key identity.PrivateKey) tls.Certificate {
@@ -37,7 +41,7 @@ func newTLSConfig(certificate tls.Certificate, checkPeer func(identity.PublicKey
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
-		NextProtos:                  []string{protocolName},
+		NextProtos:                  []string{suspendableProtocolName, protocolName},
 		Certificates:                []tls.Certificate{certificate},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
@@ -55,7 +59,7 @@ func newTLSConfig(certificate tls.Certificate, checkPeer func(identity.PublicKey
 }
 
 func getPeerKey(state tls.ConnectionState) (identity.PublicKey, error) {
-	if state.NegotiatedProtocol != protocolName {
+	if state.NegotiatedProtocol == "" {
 		return identity.PublicKey{}, fmt.Errorf("peer does not speak protocol %s", protocolName)
 	}
 	if len(state.PeerCertificates) != 1 {

@@ -2,7 +2,6 @@ package failpoint
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -55,7 +54,7 @@ func (l *Link) wrapConnection(inner net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: inner, link: l, closed: make(chan struct{})}, nil
+	return &connection{tcpSocket: inner.(tcpSocket), link: l, closed: make(chan struct{})}, nil
 }
 
 type listener struct {
@@ -65,15 +64,23 @@ type listener struct {
 
 func (l *listener) Accept() (net.Conn, error) { return l.link.wrapConnection(l.Listener.Accept()) }
 
-type connection struct {
+type tcpSocket interface {
 	net.Conn
+	syscall.Conn
+	SetKeepAliveConfig(config net.KeepAliveConfig) error
+	SetLinger(seconds int) error
+}
+
+// connection has the methods of a TCP connection, so that the transport sets the same socket options as without the link.
+type connection struct {
+	tcpSocket
 	link      *Link
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
 func (c *connection) Read(data []byte) (int, error) {
-	count, err := c.Conn.Read(data)
+	count, err := c.tcpSocket.Read(data)
 	c.link.waitUntilHealed(c.closed)
 	return count, err
 }
@@ -83,21 +90,13 @@ func (c *connection) Write(data []byte) (int, error) {
 	if c.link.IsCorrupting.Load() && rand.N(corruptedWriteDivisor) == 0 {
 		data = flipBit(data)
 	}
-	count, err := c.Conn.Write(data)
+	count, err := c.tcpSocket.Write(data)
 	c.link.SentBytes.Add(int64(count))
 	return count, err
 }
 
-// SyscallConn lets the transport set the same socket options as without the link.
-func (c *connection) SyscallConn() (syscall.RawConn, error) {
-	if socket, isSupported := c.Conn.(syscall.Conn); isSupported {
-		return socket.SyscallConn()
-	}
-	return nil, errors.ErrUnsupported
-}
-
 func (c *connection) Close() error {
-	err := c.Conn.Close()
+	err := c.tcpSocket.Close()
 	c.closeOnce.Do(func() { close(c.closed) })
 	return err
 }

@@ -58,6 +58,7 @@ type Layout struct {
 	// Relays holds the rows of the roster. Write derives their public keys.
 	Relays             []roster.Relay
 	CheckpointInterval textfile.Duration
+	MaxHeldConnections int
 	// DeriveKey returns the seed of the identity key of a node. It returns the same seed for the same name.
 	DeriveKey func(name string) [32]byte
 }
@@ -149,7 +150,7 @@ func (l *Layout) WriteCollector(directoryName string, index int) error {
 		Measurement: "../" + measurementFile, Roster: "../" + rosterFile,
 	}
 	if index%CopyCollectorIndex == 0 {
-		cfg.Role = config.Tally
+		cfg.Role, cfg.MaxHeldConnections = config.Tally, l.MaxHeldConnections
 	}
 	return l.writeNode(directoryName, FormatCollectorName(index%CopyCollectorIndex), cfg)
 }

@@ -62,7 +62,8 @@ func (r *run) writeNetwork(basePort int) (err error) {
 	r.layout = &layout.Layout{
 		Directory: filepath.Join(r.options.OutputDirectory, networkDirectory), BasePort: basePort,
 		Measurement: r.plan.Measurement, Relays: r.plan.Relays, CheckpointInterval: r.plan.Network.CheckpointInterval,
-		DeriveKey: func(name string) [32]byte { return workload.DeriveSeed(r.plan.Seed, "key", name) },
+		MaxHeldConnections: r.plan.Network.MaxHeldConnections,
+		DeriveKey:          func(name string) [32]byte { return workload.DeriveSeed(r.plan.Seed, "key", name) },
 	}
 	collectorIndexes, relayIndexes := r.createProcesses()
 	if err := checkThreadLimit(len(r.processes), len(relayIndexes)); err != nil {

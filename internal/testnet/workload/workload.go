@@ -37,6 +37,7 @@ type Network struct {
 	ExitFraction       float64           `toml:"exit_fraction"`
 	RelaysPerProcess   int               `toml:"relays_per_process"`
 	CheckpointInterval textfile.Duration `toml:"checkpoint_interval"`
+	MaxHeldConnections int               `toml:"max_held_connections"`
 }
 
 // Traffic is the table [traffic]. The skews are Zipf exponents.

@@ -1,0 +1,228 @@
+package transport
+
+import (
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"os"
+	"sync"
+	"time"
+)
+
+// suspension is the server's state for suspending one connection. The server's mutex guards it.
+type suspension struct {
+	isSupported  bool
+	requestCount uint64
+	// heldCount is the number of unanswered status requests, which wait for hours. promptCount is that of the other
+	// unanswered requests, and has been positive since promptSince.
+	heldCount, promptCount int
+	promptSince            time.Time
+	// isServing is set from the arrival of a request until its handler has returned.
+	isServing bool
+	// offeredAt is zero unless an offer is open. Responses then wait in withheld.
+	offeredAt time.Time
+	token     resumptionToken
+	withheld  []outgoingFrame
+	// next is the socket of a client that has resumed before the server saw it close the last one.
+	next *resumption
+}
+
+// isCrowded reports whether relays' connections are to be suspended. It counts the suspended ones too, so that in a
+// large network all of them are. The caller holds the mutex, as for every method here that does not take it.
+func (s *Server) isCrowded() bool {
+	return s.relays.Len()+s.suspended.Len() > s.limits.maxHeldConnections
+}
+
+func (c *serverConnection) canOffer() bool {
+	return c.suspension.isSupported && c.suspension.offeredAt.IsZero() && c.group == &c.server.relays && c.server.isCrowded()
+}
+
+func (state *suspension) countUnanswered(isHeld bool, change int) {
+	if isHeld {
+		state.heldCount += change
+		return
+	}
+	if state.promptCount == 0 {
+		state.promptSince = time.Now()
+	}
+	state.promptCount += change
+}
+
+// isIdle reports whether the relay is only waiting for news. A relay without a status request is about to send one.
+func (state *suspension) isIdle() bool {
+	return !state.isServing && state.heldCount > 0 && state.promptCount == 0
+}
+
+// sendFrames sends frames, and an offer if they leave the connection idle.
+func (c *serverConnection) sendFrames(frames ...outgoingFrame) {
+	state := &c.suspension
+	if !state.offeredAt.IsZero() {
+		state.withheld = append(state.withheld, frames...)
+		return
+	}
+	if state.isIdle() && c.canOffer() {
+		frames = append(frames, c.createOffer(0))
+	}
+	if count, size := c.sender.send(frames...); count > maxQueuedResponseCount || size > maxQueuedResponseSize {
+		c.sender.abort()
+	}
+}
+
+// createOffer opens an offer. A relay that awaits an answer polls at doubling intervals.
+func (c *serverConnection) createOffer(minDelay time.Duration) outgoingFrame {
+	server, state := c.server, &c.suspension
+	state.offeredAt = time.Now()
+	_, _ = rand.Read(state.token[:])
+	server.offers[state.token] = c
+	maxDelay := server.pollInterval
+	if state.promptCount > 0 {
+		maxDelay = min(maxDelay, max(time.Since(state.promptSince), server.limits.stallInterval))
+	}
+	maxDelay -= mathrand.N(maxDelay/4 + 1)
+	return createControlFrame(&suspensionOffer{state.token, state.requestCount, min(minDelay, maxDelay), maxDelay})
+}
+
+// closeOffer returns the responses that the offer has withheld.
+func (c *serverConnection) closeOffer() (withheld []outgoingFrame) {
+	state := &c.suspension
+	delete(c.server.offers, state.token)
+	withheld, state.withheld, state.offeredAt = state.withheld, nil, time.Time{}
+	return withheld
+}
+
+// beginServing voids an offer that has crossed the request.
+func (c *serverConnection) beginServing() {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	c.suspension.isServing = true
+	c.suspension.requestCount++
+	if !c.suspension.offeredAt.IsZero() {
+		c.sendFrames(c.closeOffer()...)
+	}
+}
+
+// beginWaiting ends the current request, if any, and returns the deadline for the next one. It is zero unless the
+// socket may be needed for another relay.
+func (c *serverConnection) beginWaiting() time.Time {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	state := &c.suspension
+	state.isServing = false
+	c.sendFrames()
+	if state.offeredAt.IsZero() && !c.canOffer() {
+		return time.Time{}
+	}
+	return time.Now().Add(c.server.limits.stallInterval)
+}
+
+// handleIdleError handles the error of waiting for a request. After a timeout it takes the next step towards a
+// suspension, and after the client has accepted an offer it releases the goroutine and the socket.
+func (c *serverConnection) handleIdleError(err error) {
+	server, state := c.server, &c.suspension
+	server.mutex.Lock()
+	isOffered := !state.offeredAt.IsZero()
+	isBetweenRecords := c.group != nil && c.stream.records.headerCount == 0
+	mayWait := errors.Is(err, os.ErrDeadlineExceeded) && (!isOffered || time.Since(state.offeredAt) < server.limits.stallInterval)
+	switch {
+	case mayWait:
+		if c.canOffer() {
+			c.sender.send(c.createOffer(0))
+		}
+		go c.waitForRequest()
+	case !isOffered || !isBetweenRecords:
+		go c.close()
+	case state.next != nil:
+		c.stream.records.Close()
+		go c.resume(state.next)
+		state.next = nil
+	default:
+		c.stream.records.Close()
+		server.moveTo(c, &server.suspended)
+		server.running.Done()
+	}
+	server.mutex.Unlock()
+}
+
+// handOver gives the socket of accepted to the connection that its preface names, and reports whether there is one.
+func (s *Server) handOver(accepted *serverConnection, resumed *resumption) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.offers[resumed.token]
+	if c == nil || accepted.group == nil || c.suspension.next != nil {
+		return false
+	}
+	delete(s.offers, resumed.token)
+	s.handshakes.Remove(accepted.element)
+	if c.group == &s.suspended {
+		s.moveTo(c, &s.relays)
+		go c.resume(resumed)
+	} else {
+		c.suspension.next = resumed
+		c.stream.records.Close()
+		s.running.Done()
+	}
+	return true
+}
+
+// resume continues on a new socket. It sends the withheld responses, and then either lets the client send or offers
+// the next suspension.
+func (c *serverConnection) resume(resumed *resumption) {
+	server, state := c.server, &c.suspension
+	c.stream.records.replaceSocket(resumed.socket)
+	if server.handler.GetRequestLimit(c.peer) == 0 {
+		resumed.socket.Close()
+		c.close()
+		return
+	}
+	isDeferred := resumed.hasRequests && !c.waitForUploadSlot()
+	pollInterval := server.getPollInterval()
+
+	server.mutex.Lock()
+	server.pollInterval = pollInterval
+	frames := c.closeOffer()
+	// An answered status request is followed by a new one, and an unanswered request is waited for without a socket.
+	hasNothingToSend := !resumed.hasRequests && state.heldCount > 0
+	switch {
+	case c.group == nil:
+		resumed.socket.Close()
+	case isDeferred:
+		delay := max(server.uploadWait, server.limits.stallInterval)
+		frames = append(frames, c.createOffer(delay-mathrand.N(delay/2+1)))
+	case hasNothingToSend && c.canOffer():
+		frames = append(frames, c.createOffer(0))
+	default:
+		// The first request must not meet an offer.
+		state.isServing = resumed.hasRequests
+		frames = append(frames, createControlFrame(nil))
+	}
+	c.sender.send(frames...)
+	isAttached := state.offeredAt.IsZero()
+	server.mutex.Unlock()
+
+	if isAttached {
+		setKeepalive(resumed.socket, serverKeepalivePeriod)
+	}
+	go c.readRequest(time.Now().Add(server.limits.stallInterval))
+}
+
+// waitForUploadSlot paces the resumed relays' requests by the rate at which they arrive, so that a burst does not
+// overflow the link. It returns false at once if the queue would use up the sockets.
+func (c *serverConnection) waitForUploadSlot() bool {
+	server, began := c.server, time.Now()
+	server.mutex.Lock()
+	isFull := server.relays.Len() > server.limits.maxQueuedConnections
+	server.mutex.Unlock()
+	if isFull || server.uploadSlots.Acquire(server.ctx, 1) != nil {
+		return false
+	}
+	release := sync.OnceFunc(func() { server.uploadSlots.Release(1) })
+	timer := time.AfterFunc(server.limits.stallInterval, release)
+	c.releaseUploadSlot = func() {
+		timer.Stop()
+		release()
+	}
+	server.mutex.Lock()
+	server.uploadWait = time.Since(began)
+	server.mutex.Unlock()
+	return true
+}
