@@ -54,7 +54,14 @@ func (l *Link) wrapConnection(inner net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{tcpSocket: inner.(tcpSocket), link: l, closed: make(chan struct{})}, nil
+	wrapped := &connection{Conn: inner, link: l, closed: make(chan struct{})}
+	if options, isTCP := inner.(socketOptions); isTCP {
+		return struct {
+			*connection
+			socketOptions
+		}{wrapped, options}, nil
+	}
+	return wrapped, nil
 }
 
 type listener struct {
@@ -64,23 +71,22 @@ type listener struct {
 
 func (l *listener) Accept() (net.Conn, error) { return l.link.wrapConnection(l.Listener.Accept()) }
 
-type tcpSocket interface {
-	net.Conn
+// socketOptions has the methods of a TCP connection with which the transport sets its options.
+type socketOptions interface {
 	syscall.Conn
 	SetKeepAliveConfig(config net.KeepAliveConfig) error
 	SetLinger(seconds int) error
 }
 
-// connection has the methods of a TCP connection, so that the transport sets the same socket options as without the link.
 type connection struct {
-	tcpSocket
+	net.Conn
 	link      *Link
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
 func (c *connection) Read(data []byte) (int, error) {
-	count, err := c.tcpSocket.Read(data)
+	count, err := c.Conn.Read(data)
 	c.link.waitUntilHealed(c.closed)
 	return count, err
 }
@@ -90,13 +96,13 @@ func (c *connection) Write(data []byte) (int, error) {
 	if c.link.IsCorrupting.Load() && rand.N(corruptedWriteDivisor) == 0 {
 		data = flipBit(data)
 	}
-	count, err := c.tcpSocket.Write(data)
+	count, err := c.Conn.Write(data)
 	c.link.SentBytes.Add(int64(count))
 	return count, err
 }
 
 func (c *connection) Close() error {
-	err := c.tcpSocket.Close()
+	err := c.Conn.Close()
 	c.closeOnce.Do(func() { close(c.closed) })
 	return err
 }
