@@ -51,16 +51,13 @@ func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsReq
 func verifyParts(round *protocol.Round, relays *node.Roster, keeperIndex int, enrollments []protocol.Enrollment) []checkedPart {
 	parts := make([]checkedPart, len(enrollments))
 	parallel.ForRanges(len(parts), func(start, end int) {
+		digests, errs := round.VerifyParts(enrollments[start:end], keeperIndex)
 		for index := start; index < end; index++ {
-			part := &parts[index]
-			part.Enrollment = &enrollments[index]
-			var isListed bool
-			part.relayIndex, isListed = relays.Indexes[part.Header.Relay]
+			relayIndex, isListed := relays.Indexes[enrollments[index].Header.Relay]
+			parts[index] = checkedPart{&enrollments[index], digests[index-start], relayIndex, errs[index-start]}
 			if !isListed {
-				part.err = errors.New("relay is not in the roster")
-				continue
+				parts[index].err = errors.New("relay is not in the roster")
 			}
-			part.digest, part.err = round.VerifyPart(part.Enrollment, keeperIndex)
 		}
 	})
 	return parts

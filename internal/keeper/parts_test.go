@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -93,5 +94,22 @@ func TestKeeperDoesNotMixRevisions(t *testing.T) {
 	f.enrollRelays(f.round)
 	if f.sendProposal(f.buildProposal(), allKeepers).Release == nil {
 		t.Fatal("keeper did not release for the enrollments of the current descriptor")
+	}
+}
+
+func TestKeeperRefusesOnlyInvalidPartsOfBatch(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	request := &protocol.PartsRequest{Round: f.round.ID, Descriptor: f.round.Digest}
+	for _, contribution := range f.contributions {
+		request.Parts = append(request.Parts, contribution.Enrollment.ExtractPart(f.index))
+	}
+	clear(request.Parts[1].Encapsulations)
+	request.Parts[3].Signature = request.Parts[4].Signature
+	causes := map[int]string{1: "signed digests", 3: "signature"}
+	tags := nodetest.RequireAnswer[protocol.PartsResponse](t, f.sendRequest(request)).Tags
+	for index := range request.Parts {
+		if refusal := tags[index].Refusal; (refusal == "") != (causes[index] == "") || !strings.Contains(refusal, causes[index]) {
+			t.Errorf("part %d has refusal %q, expected %q", index, refusal, causes[index])
+		}
 	}
 }
