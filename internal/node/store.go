@@ -29,7 +29,7 @@ type Store interface {
 
 // Log is an append-only sequence of records. It is safe for concurrent use.
 type Log interface {
-	// Append durably adds records and returns their positions.
+	// Append durably adds records and returns their positions. It does not retain records.
 	Append(records [][]byte) ([]int64, error)
 	// Read returns the record at a position that Append or OpenLog gave. It may reuse and grow *buffer for it.
 	Read(position int64, buffer *[]byte) ([]byte, error)

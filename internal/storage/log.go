@@ -13,6 +13,11 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
+// writeChunkSize bounds the bytes of one write system call, unless a single record is larger.
+const writeChunkSize = 128 << 10
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // appendLog is a file of consecutive records. A position is the offset of a record.
 type appendLog struct {
 	store *Store
@@ -109,16 +114,12 @@ func (l *appendLog) Append(records [][]byte) ([]int64, error) {
 		positions[index] = int64(batchSize)
 		batchSize += RecordHeaderSize + len(record)
 	}
-	batch := make([]byte, 0, batchSize)
-	for _, record := range records {
-		batch = AppendRecord(batch, record)
-	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	start := l.size.Load()
 	if l.failure == nil {
-		l.failure = l.store.withPath(l.name, func(string) error { return l.writeBatch(batch) })
+		l.failure = l.store.withPath(l.name, func(string) error { return l.writeBatch(records) })
 	}
 	if l.failure != nil {
 		return nil, l.failure
@@ -129,8 +130,25 @@ func (l *appendLog) Append(records [][]byte) ([]int64, error) {
 	return positions, nil
 }
 
-func (l *appendLog) writeBatch(batch []byte) error {
-	_, err := l.file.WriteAt(batch, l.size.Load())
+// writeRecords writes records after the durable prefix, without a sync, and returns the offset of their end.
+func (l *appendLog) writeRecords(records [][]byte) (end int64, err error) {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	if len(records) > 1 {
+		*buffer = slices.Grow((*buffer)[:0], writeChunkSize)
+	}
+	for end = l.size.Load(); len(records) > 0 && err == nil; end += int64(len(*buffer)) {
+		*buffer, records = AppendRecord((*buffer)[:0], records[0]), records[1:]
+		for len(records) > 0 && len(*buffer)+RecordHeaderSize+len(records[0]) <= writeChunkSize {
+			*buffer, records = AppendRecord(*buffer, records[0]), records[1:]
+		}
+		_, err = l.file.WriteAt(*buffer, end)
+	}
+	return end, err
+}
+
+func (l *appendLog) writeBatch(records [][]byte) error {
+	end, err := l.writeRecords(records)
 	if err == nil {
 		err = l.sync(l.file)
 	}
@@ -139,7 +157,7 @@ func (l *appendLog) writeBatch(batch []byte) error {
 		// truncation, the next process would read them and its own sync would not write them.
 		return errors.Join(fmt.Errorf("append to %s: %w", l.file.Name(), err), l.truncate())
 	}
-	l.size.Add(int64(len(batch)))
+	l.size.Store(end)
 	return nil
 }
 

@@ -120,3 +120,19 @@ func FuzzOpenLog(f *testing.F) {
 		}
 	})
 }
+
+func TestAppendLargerThanOneWriteIsReplayedWhole(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	log, _ := openLog(t, store)
+	var records [][]byte
+	var expected []string
+	for index, size := range []int{1, writeChunkSize / 2, writeChunkSize / 2, 0, 2 * writeChunkSize, writeChunkSize - RecordHeaderSize, 1} {
+		records = append(records, bytes.Repeat([]byte{byte(index)}, size))
+		expected = append(expected, string(records[index]))
+	}
+	_, err := log.Append(records)
+	assert.RequireNoError(t, errors.Join(err, log.Close()))
+	if _, actual := openLog(t, store); !slices.Equal(actual, expected) {
+		t.Errorf("the %d replayed records differ from the %d appended ones", len(actual), len(expected))
+	}
+}

@@ -42,6 +42,8 @@ type collection struct {
 	enrolledCount int
 	unwritten     []unwrittenRecord
 	queues        []partQueue
+	// cachedSize is the number of bytes of encapsulations that the enrollments hold in memory.
+	cachedSize int
 
 	sum           vector.Vector
 	includedCount int
@@ -83,6 +85,10 @@ type enrollment struct {
 	// position is valid once isStored is set.
 	position int64
 	isStored bool
+	// cached is the content of the log record, or nil. It is released once unsent, the keepers whose part has not
+	// been taken from it, is empty.
+	cached *protocol.Enrollment
+	unsent protocol.KeeperSet
 	// residue is the sum of the tags of the keepers in tagged.
 	tagged  protocol.KeeperSet
 	residue vector.Residue

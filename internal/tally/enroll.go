@@ -4,20 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
-
-// maxUnwrittenCount bounds the memory for enrollments that arrive faster than the disk takes them. Past it, a
-// handler writes them itself, and meanwhile the transport reads no further request in its place.
-const maxUnwrittenCount = 512
-
-// unwrittenRecord waits for the next append. enrollment is nil unless the record holds one.
-type unwrittenRecord struct {
-	data       []byte
-	enrollment *enrollment
-}
 
 func (t *Tally) handleEnroll(peer identity.PublicKey, request *protocol.EnrollRequest, respond func(protocol.Message)) {
 	c, relayIndex, refusal := t.findCollection(peer, request.Round)
@@ -45,7 +34,6 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	if err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
-	data := encodeEnrollment(digest, request.Enrollment, false)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -69,12 +57,9 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 			return protocol.Refuse(protocol.Rejected, "round %s includes a report of the run that wrote the checkpoint", c.round.ID)
 		}
 		isLate := c.isLateRestart(relayIndex, header)
-		if isLate {
-			data = encodeEnrollment(digest, request.Enrollment, true)
-		}
 		e = c.addEnrollment(digest, relayIndex, header)
 		e.isLate = isLate
-		c.appendLater(unwrittenRecord{data, e})
+		c.appendLater(unwrittenRecord{logRecord{Digest: digest, Enrollment: &request.Enrollment, IsLate: isLate}, e})
 	}
 	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))
 	e.respond, e.storeOnly = respond, request.StoreOnly
@@ -92,15 +77,10 @@ func (c *collection) isLateRestart(relayIndex int, header *protocol.EnrollmentHe
 	return len(known) > 0 && len(header.Lineage.Downtimes) == 0 && !c.env.Now().Before(c.round.ID.Time())
 }
 
-func encodeEnrollment(digest codec.Digest, whole protocol.Enrollment, isLate bool) []byte {
-	record := logRecord{Digest: digest, Enrollment: &protocol.Enrollment{Header: whole.Header, Signature: whole.Signature}, IsLate: isLate}
-	return slices.Concat(codec.Encode(record), whole.Encapsulations)
-}
-
 func (c *collection) markForked(relayIndex int) {
 	if relay := &c.relays[relayIndex]; !relay.isForked {
 		relay.isForked = true
-		c.appendLater(unwrittenRecord{data: codec.Encode(logRecord{Forked: &relayIndex})})
+		c.appendLater(unwrittenRecord{logRecord: logRecord{Forked: &relayIndex}})
 	}
 }
 
@@ -126,51 +106,4 @@ func (c *collection) answerIfDecided(e *enrollment) {
 	} else if c.isConfirmed(e) || (e.isStored && e.storeOnly) {
 		e.answer(c.confirmation)
 	}
-}
-
-// appendLater adds record to the next group commit of the log.
-func (c *collection) appendLater(record unwrittenRecord) {
-	c.unwritten = append(c.unwritten, record)
-	if len(c.unwritten) == 1 {
-		c.env.Go(c.appendUnwritten)
-	}
-}
-
-func (c *collection) countUnwritten() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.unwritten)
-}
-
-// appendUnwritten waits for the append that is running, and then writes all records that have arrived meanwhile.
-func (c *collection) appendUnwritten() {
-	c.useFiles(func() {
-		c.appendMutex.Lock()
-		defer c.appendMutex.Unlock()
-		c.mutex.Lock()
-		batch := c.unwritten
-		c.unwritten = nil
-		c.mutex.Unlock()
-		if len(batch) == 0 {
-			return
-		}
-
-		records := make([][]byte, len(batch))
-		for index, record := range batch {
-			records[index] = record.data
-		}
-		positions, err := c.log.Append(records)
-		c.env.Check(err)
-
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for index, record := range batch {
-			if e := record.enrollment; e != nil {
-				e.position, e.isStored = positions[index], true
-				c.enqueue(e)
-				c.answerIfDecided(e)
-			}
-		}
-		c.env.Wake()
-	})
 }

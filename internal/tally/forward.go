@@ -17,6 +17,8 @@ const (
 	maxBatchLayerCount = 256
 	// batchesInFlight lets a keeper compute while other batches are being read, sent, verified and written.
 	batchesInFlight = 8
+	// maxCachedSize bounds the bytes of stored encapsulations that wait in memory for a keeper's free slot.
+	maxCachedSize = 8 << 20
 )
 
 // partQueue holds the stored enrollments whose parts one keeper has yet to answer.
@@ -76,20 +78,49 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 	}
 }
 
-// sendParts reads the enrollments back from the log, so that the tally's memory does not depend on how long a
-// keeper is down.
+// cacheEnrollment keeps whole, the content of e, in memory for the keepers' first requests if maxCachedSize allows.
+func (c *collection) cacheEnrollment(e *enrollment, whole *protocol.Enrollment) {
+	if size := len(whole.Encapsulations); c.cachedSize+size <= maxCachedSize {
+		e.cached, e.unsent = whole, c.round.AllKeepers()
+		c.cachedSize += size
+	}
+}
+
+// takeCachedParts returns one part per enrollment of batch. The part of one that is not cached is the zero value.
+func (c *collection) takeCachedParts(keeperIndex int, batch []*enrollment) []protocol.Enrollment {
+	parts := make([]protocol.Enrollment, len(batch))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, e := range batch {
+		whole := e.cached
+		if whole == nil {
+			continue
+		}
+		if len(whole.Header.Layers) == 1 {
+			// Nothing modifies whole, so a contiguous part needs no copy.
+			parts[index] = *whole
+			parts[index].Encapsulations = whole.Encapsulations[keeperIndex*mask.EncapsulationSize:][:mask.EncapsulationSize]
+		} else {
+			parts[index] = whole.ExtractPart(keeperIndex)
+		}
+		if e.unsent &^= 1 << keeperIndex; e.unsent == 0 {
+			e.cached = nil
+			c.cachedSize -= len(whole.Encapsulations)
+		}
+	}
+	return parts
+}
+
+// sendParts reads the enrollments that are not cached back from the log, so that the tally's memory does not depend
+// on how long a keeper is down.
 func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.Retry, timing ledger.Timing) {
-	request := &protocol.PartsRequest{Round: c.round.ID, Descriptor: c.round.Digest, Parts: make([]protocol.Enrollment, len(batch))}
+	request := &protocol.PartsRequest{Round: c.round.ID, Descriptor: c.round.Digest, Parts: c.takeCachedParts(keeperIndex, batch)}
 	isOpen := c.useFiles(func() {
 		var buffer []byte
 		for index, e := range batch {
-			data, err := c.log.Read(e.position, &buffer)
-			c.env.Check(err)
-			var record logRecord
-			encapsulations, err := codec.DecodeFirst(data, &record)
-			c.env.Check(err)
-			record.Enrollment.Encapsulations = encapsulations
-			request.Parts[index] = record.Enrollment.ExtractPart(keeperIndex)
+			if request.Parts[index].Encapsulations == nil {
+				request.Parts[index] = c.readEnrollment(e.position, &buffer).ExtractPart(keeperIndex)
+			}
 		}
 	})
 	if !isOpen {
@@ -129,7 +160,7 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 	}
 	if c.isConfirmed(e) {
 		// The relay need not wait for this record: without it, the tally asks the keepers for the same tags again.
-		c.appendLater(unwrittenRecord{data: codec.Encode(logRecord{Digest: e.digest, Residue: &e.residue})})
+		c.appendLater(unwrittenRecord{logRecord: logRecord{Digest: e.digest, Residue: new(e.residue)}})
 		c.markEnrolled(e)
 	}
 	c.answerIfDecided(e)

@@ -1,0 +1,67 @@
+package tally_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/tally"
+)
+
+// readCountingStore counts the records that are read from its logs.
+type readCountingStore struct {
+	node.Store
+	readCount int
+}
+
+type readCountingLog struct {
+	node.Log
+	store *readCountingStore
+}
+
+func (s *readCountingStore) OpenLog(name string, visit func(int64, []byte)) (node.Log, error) {
+	log, err := s.Store.OpenLog(name, visit)
+	return readCountingLog{log, s}, err
+}
+
+func (l readCountingLog) Read(position int64, buffer *[]byte) ([]byte, error) {
+	l.store.readCount++
+	return l.Log.Read(position, buffer)
+}
+
+func TestTallyReadsLogOnlyToRepeatParts(t *testing.T) {
+	f := newFixture(t)
+	env, runtime := nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, f.runtime.Now())
+	store := &readCountingStore{Store: f.store}
+	env.Store = store
+	f.tally, f.runtime = tally.New(env), runtime
+	f.runUntilIdle()
+	f.round = f.tally.Ledger().Get(roundID).Round
+
+	for relayIndex, layerCount := range []int{1, 3} {
+		enrollment := nodetest.BuildContribution(t, f.round, relayIndex, layerCount).Enrollment
+		nodetest.RequireAnswer[protocol.Confirmation](t, f.sendEnrollment(relayIndex, enrollment))
+	}
+	if store.readCount != 0 {
+		t.Fatalf("the first requests to the keepers took %d log reads, expected 0", store.readCount)
+	}
+
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if _, isParts := answer.(*protocol.PartsResponse); isParts {
+			return protocol.Refuse(protocol.Unavailable, "the keeper is starting")
+		}
+		return answer
+	}
+	contribution := nodetest.BuildContribution(t, f.round, 2, 1)
+	if answer := f.sendEnrollment(2, contribution.Enrollment); answer != nil {
+		t.Fatalf("the tally answered %v without tags", answer)
+	}
+	f.tamper = nil
+	f.advanceTo(f.runtime.Now().Add(10 * time.Second))
+	nodetest.RequireAnswer[protocol.Confirmation](t, f.sendEnrollment(2, contribution.Enrollment))
+	if store.readCount < nodetest.KeeperCount {
+		t.Errorf("the repeated requests took %d log reads, expected at least %d", store.readCount, nodetest.KeeperCount)
+	}
+}

@@ -1,0 +1,105 @@
+package tally
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// maxUnwrittenCount bounds the memory for enrollments that arrive faster than the disk takes them. Past it, a
+// handler writes them itself, and meanwhile the transport reads no further request in its place.
+const maxUnwrittenCount = 512
+
+// recordBuffers holds buffers of one enrollment each. A buffer per batch would be regrown for every processor.
+var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// unwrittenRecord waits for the next append. enrollment is nil unless the record holds one.
+type unwrittenRecord struct {
+	logRecord
+	enrollment *enrollment
+}
+
+// encodeEnrollment replaces the content of buffer with the encoding of r and the encapsulations of its enrollment.
+func (r logRecord) encodeEnrollment(buffer *bytes.Buffer) {
+	whole := r.Enrollment
+	r.Enrollment = &protocol.Enrollment{Header: whole.Header, Signature: whole.Signature}
+	buffer.Reset()
+	codec.EncodeTo(buffer, &r)
+	buffer.Write(whole.Encapsulations)
+}
+
+// readEnrollment returns the enrollment at position in the log. Its encapsulations alias *buffer.
+func (c *collection) readEnrollment(position int64, buffer *[]byte) *protocol.Enrollment {
+	data, err := c.log.Read(position, buffer)
+	c.env.Check(err)
+	var record logRecord
+	encapsulations, err := codec.DecodeFirst(data, &record)
+	c.env.Check(err)
+	record.Enrollment.Encapsulations = encapsulations
+	return record.Enrollment
+}
+
+// appendLater adds record to the next group commit of the log.
+func (c *collection) appendLater(record unwrittenRecord) {
+	c.unwritten = append(c.unwritten, record)
+	if len(c.unwritten) == 1 {
+		c.env.Go(c.appendUnwritten)
+	}
+}
+
+func (c *collection) countUnwritten() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.unwritten)
+}
+
+// appendUnwritten waits for the append that is running, and then writes all records that have arrived meanwhile.
+func (c *collection) appendUnwritten() {
+	c.useFiles(func() {
+		c.appendMutex.Lock()
+		defer c.appendMutex.Unlock()
+		c.mutex.Lock()
+		batch := c.unwritten
+		c.unwritten = nil
+		c.mutex.Unlock()
+		if len(batch) == 0 {
+			return
+		}
+		positions := c.appendBatch(batch)
+
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for index, record := range batch {
+			if e := record.enrollment; e != nil {
+				e.position, e.isStored = positions[index], true
+				c.cacheEnrollment(e, record.Enrollment)
+				c.enqueue(e)
+				c.answerIfDecided(e)
+			}
+		}
+		c.env.Wake()
+	})
+}
+
+// appendBatch durably appends batch to the log, and returns the positions of its records.
+func (c *collection) appendBatch(batch []unwrittenRecord) []int64 {
+	records := make([][]byte, len(batch))
+	buffers := make([]*bytes.Buffer, 0, len(batch))
+	for index, record := range batch {
+		if record.Enrollment == nil {
+			records[index] = codec.Encode(&batch[index].logRecord)
+			continue
+		}
+		buffer := recordBuffers.Get().(*bytes.Buffer)
+		record.encodeEnrollment(buffer)
+		records[index], buffers = buffer.Bytes(), append(buffers, buffer)
+	}
+	positions, err := c.log.Append(records)
+	c.env.Check(err)
+	for _, buffer := range buffers {
+		recordBuffers.Put(buffer)
+	}
+	return positions
+}
