@@ -10,7 +10,7 @@ import (
 
 // AddResult durably records a result that the caller has assembled from verified parts.
 func (l *Ledger) AddResult(round *protocol.Round, result *protocol.Result) error {
-	return l.storeResult(round, result, codec.Encode(result), &protocol.Evidence{})
+	return l.storeResult(round, result, result.Encode(), &protocol.Evidence{})
 }
 
 // storeResult writes the result and its summary before the record that refers to them. After a crash in between,

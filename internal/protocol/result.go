@@ -151,7 +151,7 @@ func VerifyResult(chain network.Chain, data []byte) (*Round, *Result, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if !bytes.Equal(codec.Encode(result), data) {
+	if !result.hasEncoding(data) {
 		return nil, nil, fmt.Errorf("round %s: the totals or their encoding do not follow from the signed parts", round.ID)
 	}
 	return round, result, nil

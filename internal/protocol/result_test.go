@@ -155,6 +155,15 @@ func requireMutationsRejected(t *testing.T, data []byte, verify func([]byte) err
 	}
 }
 
+func TestResultEncodeEqualsCodecEncode(t *testing.T) {
+	for _, relayCount := range []int{8, 500} {
+		publication := protocoltest.NewBuilder("test", 3, relayCount).BuildPublication(t, publishedRoundID, protocoltest.Outcome{HasNoise: true})
+		if !bytes.Equal(publication.Result.Encode(), codec.Encode(publication.Result)) {
+			t.Errorf("the two encodings of a result of %d relays differ", relayCount)
+		}
+	}
+}
+
 func TestVerifyResultRejectsEveryChange(t *testing.T) {
 	t.Parallel()
 	builder, publication := buildSmallPublication(t)

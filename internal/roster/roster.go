@@ -1,10 +1,7 @@
 // Package roster defines the list of relays that take part in a measurement, and its CSV file.
 package roster
 
-import (
-	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/identity"
-)
+import "github.com/kalvane/kalcount/internal/identity"
 
 // Relay is one row of a roster.
 type Relay struct {
@@ -21,9 +18,6 @@ type Relay struct {
 type Roster struct {
 	Relays []Relay `cbor:"relays"`
 }
-
-// Digest returns the digest of the canonical encoding.
-func (r *Roster) Digest() codec.Digest { return codec.HashValue(r) }
 
 // IndexByKey maps each public key to its index in Relays.
 func (r *Roster) IndexByKey() map[identity.PublicKey]int {
