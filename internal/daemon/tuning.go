@@ -4,15 +4,21 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 )
+
+// relayTimerSlack exceeds a relay's longest computation. While a goroutine runs, the runtime's monitor thread otherwise
+// wakes every 70 microseconds. See journal/relay-cpu.md.
+const relayTimerSlack = 4 * time.Millisecond
 
 // TuneProcess sets the Go runtime's parallelism and heap growth for a process that runs one role. GOMAXPROCS and GOGC
 // in the environment take precedence. See journal/relay-footprint.md and journal/collector-speed.md.
 func TuneProcess(role config.Role) {
 	settings := map[config.Role]struct{ maxThreadCount, heapGrowthPercent int }{
-		config.Relay: {2, 25},
+		// A second thread would be woken for every goroutine. With less growth, a round would need a second collection.
+		config.Relay: {1, 50},
 		// A keeper's heap is small, and its worker does most of the computing.
 		config.Keeper: {8, 150},
 		// Most of the tally's heap is idle connections, which a larger growth would double.
@@ -20,6 +26,10 @@ func TuneProcess(role config.Role) {
 	}[role]
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), settings.maxThreadCount))
+	}
+	// With more threads, the slack would also extend the scheduler's short sleeps while goroutines are runnable.
+	if role == config.Relay && runtime.GOMAXPROCS(0) == 1 {
+		setTimerSlack(relayTimerSlack)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(settings.heapGrowthPercent)
