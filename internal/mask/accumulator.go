@@ -44,89 +44,136 @@ type Sum struct {
 // so that the sum over a set costs one expansion per enrollment outside the set. It is safe for concurrent use.
 type Accumulator struct {
 	key RoundKey
-	// scratch holds *vector.Vector with arbitrary contents.
-	scratch sync.Pool
+	// partialSums holds *partialSum with arbitrary contents.
+	partialSums sync.Pool
 
 	mutex   sync.Mutex
 	scope   Scope
-	entries map[codec.Digest]accumulatorEntry
+	entries map[codec.Digest]*accumulatorEntry
 	total   vector.Vector
 }
 
 type accumulatorEntry struct {
-	seeds   []Seed
-	residue vector.Residue
+	enrollment codec.Digest
+	seeds      []Seed
+	residue    vector.Residue
 }
 
 // NewAccumulator returns an empty accumulator for key.
 func NewAccumulator(key RoundKey) *Accumulator { return &Accumulator{key: key} }
 
-func (a *Accumulator) takeScratch(shape vector.Shape) *vector.Vector {
-	if scratch, found := a.scratch.Get().(*vector.Vector); found && scratch.GetShape() == shape {
-		return scratch
+// partialSum is a sum of masks that one goroutine forms without the mutex.
+type partialSum struct{ masks, scratch vector.Vector }
+
+// takePartialSum returns a sum of no masks. The caller puts it back in partialSums.
+func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
+	partial, found := a.partialSums.Get().(*partialSum)
+	if !found || partial.masks.GetShape() != shape {
+		partial = &partialSum{vector.New(shape), vector.New(shape)}
 	}
-	return new(vector.New(shape))
+	partial.masks.Clear()
+	return partial
+}
+
+func (p *partialSum) addMasks(seeds []Seed) {
+	for index := range seeds {
+		p.masks.AddKeyStream(seeds[index].NewKeyStream(), p.scratch)
+	}
 }
 
 // selectScope discards the state of any other scope, which belongs to a superseded revision of the descriptor.
 func (a *Accumulator) selectScope(scope Scope) {
 	if a.scope != scope || a.entries == nil {
-		a.scope, a.entries, a.total = scope, map[codec.Digest]accumulatorEntry{}, vector.New(scope.Shape)
+		a.scope, a.entries, a.total = scope, map[codec.Digest]*accumulatorEntry{}, vector.New(scope.Shape)
 	}
 }
 
 // Add recovers the masks of parts and returns one tag per part. Adding a part again changes nothing.
 func (a *Accumulator) Add(scope Scope, parts []Part) []Tag {
 	tags := make([]Tag, len(parts))
-	parallel.ForRanges(len(parts), func(start, end int) {
-		masks, share := a.takeScratch(scope.Shape), a.takeScratch(scope.Shape)
-		defer a.scratch.Put(masks)
-		defer a.scratch.Put(share)
-		for index := start; index < end; index++ {
-			residue, err := a.addPart(scope, &parts[index], *masks, *share)
-			tags[index].Residue = residue
-			if err != nil {
-				tags[index].Refusal = err.Error()
-			}
-		}
-	})
+	parallel.ForRanges(len(parts), func(start, end int) { a.addRange(scope, parts[start:end], tags[start:end]) })
 	return tags
 }
 
-// addPart uses masks and share as scratch space.
-func (a *Accumulator) addPart(scope Scope, part *Part, masks, share vector.Vector) (vector.Residue, error) {
-	a.mutex.Lock()
-	a.selectScope(scope)
-	entry, found := a.entries[part.Enrollment]
-	a.mutex.Unlock()
-	if found {
-		return entry.residue, nil
-	}
-	if len(part.Contexts) == 0 || len(part.Encapsulations) != len(part.Contexts)*EncapsulationSize {
-		return vector.Residue{}, fmt.Errorf("part has %d bytes for %d layers", len(part.Encapsulations), len(part.Contexts))
-	}
-	for layerIndex, context := range part.Contexts {
-		seed, err := a.key.Decapsulate(part.Encapsulations[layerIndex*EncapsulationSize:][:EncapsulationSize], context, scope.KeeperIndex)
-		if err != nil {
-			return vector.Residue{}, fmt.Errorf("layer %d: %w", layerIndex, err)
+// addRange expands the masks directly into a partial sum. Residues are linear, so a part's tag is the change that it
+// causes in the residue of that sum.
+func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
+	partial := a.takePartialSum(scope.Shape)
+	defer a.partialSums.Put(partial)
+	var previous vector.Residue
+	added := make([]accumulatorEntry, 0, len(parts))
+	for index := range parts {
+		if entry, found := a.findEntry(scope, parts[index].Enrollment); found {
+			tags[index].Residue = entry.residue
+			continue
 		}
-		entry.seeds = append(entry.seeds, seed)
+		seeds, err := a.recoverSeeds(&parts[index], scope.KeeperIndex)
+		if err != nil {
+			tags[index].Refusal = err.Error()
+			continue
+		}
+		partial.addMasks(seeds)
+		current := partial.masks.ComputeResidue()
+		tags[index].Residue, previous = current.Subtract(previous), current
+		added = append(added, accumulatorEntry{parts[index].Enrollment, seeds, tags[index].Residue})
 	}
-	entry.seeds[0].Expand(masks)
-	for _, seed := range entry.seeds[1:] {
-		seed.Expand(share)
-		masks.Add(share)
-	}
-	entry.residue = masks.ComputeResidue()
+	a.commitEntries(scope, added, partial)
+}
 
+func (a *Accumulator) findEntry(scope Scope, enrollment codec.Digest) (*accumulatorEntry, bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.selectScope(scope)
-	if _, found := a.entries[part.Enrollment]; !found {
-		a.entries[part.Enrollment] = entry
-		a.total.Add(masks)
+	entry, found := a.entries[enrollment]
+	return entry, found
+}
+
+func (a *Accumulator) recoverSeeds(part *Part, keeperIndex int) ([]Seed, error) {
+	if len(part.Contexts) == 0 || len(part.Encapsulations) != len(part.Contexts)*EncapsulationSize {
+		return nil, fmt.Errorf("part has %d bytes for %d layers", len(part.Encapsulations), len(part.Contexts))
 	}
-	return entry.residue, nil
+	seeds := make([]Seed, len(part.Contexts))
+	for layerIndex, context := range part.Contexts {
+		var err error
+		seeds[layerIndex], err = a.key.Decapsulate(part.Encapsulations[layerIndex*EncapsulationSize:][:EncapsulationSize], context, keeperIndex)
+		if err != nil {
+			return nil, fmt.Errorf("layer %d: %w", layerIndex, err)
+		}
+	}
+	return seeds, nil
+}
+
+// commitEntries adds partial, the sum of the masks of added, to the total. An enrollment that added repeats, or that
+// another goroutine has committed meanwhile, is subtracted again.
+func (a *Accumulator) commitEntries(scope Scope, added []accumulatorEntry, partial *partialSum) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.selectScope(scope)
+	var repeated []Seed
+	for index, entry := range added {
+		if a.entries[entry.enrollment] != nil {
+			repeated = append(repeated, entry.seeds...)
+		} else {
+			a.entries[entry.enrollment] = &added[index]
+		}
+	}
+	a.total.Add(partial.masks)
+	a.subtractMasks(a.total, repeated)
+}
+
+func (a *Accumulator) subtractMasks(sum vector.Vector, seeds []Seed) {
+	if len(seeds) == 0 {
+		return
+	}
+	var sumMutex sync.Mutex
+	parallel.ForRanges(len(seeds), func(start, end int) {
+		partial := a.takePartialSum(sum.GetShape())
+		defer a.partialSums.Put(partial)
+		partial.addMasks(seeds[start:end])
+		sumMutex.Lock()
+		defer sumMutex.Unlock()
+		sum.Subtract(partial.masks)
+	})
 }
 
 // Sum returns the sum of the masks of the given enrollments. An enrollment that is listed twice counts once.
@@ -153,19 +200,6 @@ func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest) Sum {
 	}
 	sum := vector.New(scope.Shape)
 	sum.Add(a.total)
-	var sumMutex sync.Mutex
-	parallel.ForRanges(len(excluded), func(start, end int) {
-		masks, share := a.takeScratch(scope.Shape), a.takeScratch(scope.Shape)
-		defer a.scratch.Put(masks)
-		defer a.scratch.Put(share)
-		masks.Clear()
-		for _, seed := range excluded[start:end] {
-			seed.Expand(*share)
-			masks.Add(*share)
-		}
-		sumMutex.Lock()
-		defer sumMutex.Unlock()
-		sum.Subtract(*masks)
-	})
+	a.subtractMasks(sum, excluded)
 	return Sum{Vector: sum.Bytes()}
 }

@@ -102,10 +102,15 @@ func (k RoundKey) Decapsulate(encapsulation []byte, context Context, keeperIndex
 
 // Expand overwrites output with the AES-256-CTR key stream of the seed, from counter block zero.
 func (s *Seed) Expand(output vector.Vector) {
+	output.Clear()
+	s.NewKeyStream().XORKeyStream(output.Bytes(), output.Bytes())
+}
+
+// NewKeyStream returns the stream that Expand writes.
+func (s *Seed) NewKeyStream() cipher.Stream {
 	block, err := aes.NewCipher(s[:])
 	if err != nil {
 		panic(err) // Only a wrong key length fails.
 	}
-	output.Clear()
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output.Bytes(), output.Bytes())
+	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
 }

@@ -14,3 +14,22 @@ func BenchmarkAddWithResidue(b *testing.B) {
 		term.ComputeResidue()
 	}
 }
+
+func BenchmarkAddMask(b *testing.B) {
+	shape := vector.Shape{CounterCount: 2000, SketchWordCount: 8192}
+	sum, term, stream := vector.New(shape), vector.New(shape), newKeyStream(b)
+	b.Run("expand_then_add", func(b *testing.B) {
+		for b.Loop() {
+			term.Clear()
+			stream.XORKeyStream(term.Bytes(), term.Bytes())
+			term.ComputeResidue()
+			sum.Add(term)
+		}
+	})
+	b.Run("add_key_stream", func(b *testing.B) {
+		for b.Loop() {
+			sum.AddKeyStream(stream, term)
+			sum.ComputeResidue()
+		}
+	})
+}

@@ -7,10 +7,10 @@
 package vector
 
 import (
+	"crypto/cipher"
 	"crypto/subtle"
 	"fmt"
 	"math/bits"
-	"slices"
 	"unsafe"
 )
 
@@ -66,12 +66,27 @@ func (v Vector) Clear() { clear(v.words) }
 
 // Add adds other, which must have the same shape, to v.
 func (v Vector) Add(other Vector) {
+	v.addCounters(other)
+	v.xorSketch(other)
+}
+
+func (v Vector) addCounters(other Vector) {
 	source := other.words[:v.counterCount+1]
 	target := v.words[:len(source)]
 	for index, word := range source {
 		target[index] += word
 	}
-	v.xorSketch(other)
+}
+
+// AddKeyStream adds the next bytes of stream, read as a vector of the same shape, to v. The cipher combines the sketch
+// segment in place. scratch, a vector of the same shape, is left with the counter segment of the stream.
+func (v Vector) AddKeyStream(stream cipher.Stream, scratch Vector) {
+	offset := (v.counterCount + 1) * wordSize
+	counterBytes, sketchBytes := scratch.Bytes()[:offset], v.Bytes()[offset:]
+	clear(counterBytes)
+	stream.XORKeyStream(counterBytes, counterBytes)
+	stream.XORKeyStream(sketchBytes, sketchBytes)
+	v.addCounters(scratch)
 }
 
 // Subtract subtracts other, which must have the same shape, from v.
@@ -100,25 +115,50 @@ func (r Residue) Add(other Residue) Residue {
 	return Residue{Counters: r.Counters + other.Counters, Sketch: r.Sketch ^ other.Sketch}
 }
 
+// Subtract returns the residue of the difference of two vectors with residues r and other.
+func (r Residue) Subtract(other Residue) Residue {
+	return Residue{Counters: r.Counters - other.Counters, Sketch: r.Sketch ^ other.Sketch}
+}
+
 // ComputeResidue returns the residue of v.
 //
 // The coefficients must never change: a keeper discloses the residue of a mask, and a second linear function
 // of the same mask would no longer be hidden by the mask's checksum word.
 func (v Vector) ComputeResidue() Residue {
-	var counterSum, sketchSum uint64
-	for index, word := range v.Counters() {
-		counterSum += word * computeCoefficient(index)
+	return Residue{
+		Counters: v.words[v.counterCount] - computeCounterChecksum(v.Counters()),
+		Sketch:   v.words[len(v.words)-1] ^ computeSketchChecksum(v.Sketch()),
 	}
-	// Words whose indexes are equal modulo 64 have the same rotation, so they are combined first, in vector registers.
+}
+
+// computeCounterChecksum multiplies each counter by an odd, hence invertible, coefficient: a change of one counter
+// always changes the checksum.
+func computeCounterChecksum(counters []uint64) (checksum uint64) {
+	var product uint64
+	for _, word := range counters {
+		product += 0x9e3779b97f4a7c15
+		checksum += word * (product ^ product>>32 | 1)
+	}
+	return checksum
+}
+
+// computeSketchChecksum returns the XOR of the words, each rotated left by its index. Words whose indexes are equal
+// modulo 64 have the same rotation, so they are combined first, eight rows at a time.
+func computeSketchChecksum(words []uint64) (checksum uint64) {
 	var columns [64]uint64
-	for block := range slices.Chunk(v.Bytes()[(v.counterCount+1)*wordSize:(len(v.words)-1)*wordSize], len(columns)*wordSize) {
-		columnBytes := Vector{words: columns[:]}.Bytes()
-		subtle.XORBytes(columnBytes, columnBytes, block)
+	for ; len(words) >= 8*64; words = words[8*64:] {
+		rows := (*[8 * 64]uint64)(words)
+		for i := range columns {
+			columns[i] ^= rows[i] ^ rows[64+i] ^ rows[2*64+i] ^ rows[3*64+i] ^ rows[4*64+i] ^ rows[5*64+i] ^ rows[6*64+i] ^ rows[7*64+i]
+		}
 	}
-	for index, word := range columns {
-		sketchSum ^= bits.RotateLeft64(word, index)
+	for index, word := range words {
+		columns[index%64] ^= word
 	}
-	return Residue{Counters: v.words[v.counterCount] - counterSum, Sketch: v.words[len(v.words)-1] ^ sketchSum}
+	for index, word := range &columns {
+		checksum ^= bits.RotateLeft64(word, index)
+	}
+	return checksum
 }
 
 // SetChecksums sets the checksum words so that the residue of v is zero.
@@ -126,10 +166,4 @@ func (v Vector) SetChecksums() {
 	residue := v.ComputeResidue()
 	v.words[v.counterCount] -= residue.Counters
 	v.words[len(v.words)-1] ^= residue.Sketch
-}
-
-// computeCoefficient returns an odd, hence invertible, multiplier: a change of one counter always changes the checksum.
-func computeCoefficient(index int) uint64 {
-	product := uint64(index+1) * 0x9e3779b97f4a7c15
-	return product ^ product>>32 | 1
 }

@@ -2,13 +2,16 @@ package vector_test
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-var shapes = []vector.Shape{{}, {CounterCount: 3}, {SketchWordCount: 2}, {CounterCount: 70, SketchWordCount: 67}}
+var shapes = []vector.Shape{{}, {CounterCount: 3}, {SketchWordCount: 2}, {CounterCount: 70, SketchWordCount: 67}, {SketchWordCount: 1091}}
 
 func newRandomVector(shape vector.Shape, seed byte) vector.Vector {
 	v := vector.New(shape)
@@ -36,6 +39,28 @@ func TestAddAndSubtract(t *testing.T) {
 		sum.Subtract(second)
 		if !bytes.Equal(sum.Bytes(), first.Bytes()) {
 			t.Errorf("%+v: Subtract does not invert Add", shape)
+		}
+	}
+}
+
+func newKeyStream(t testing.TB) cipher.Stream {
+	block, err := aes.NewCipher(make([]byte, 32))
+	assert.RequireNoError(t, err)
+	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
+}
+
+func TestAddKeyStreamEqualsAdd(t *testing.T) {
+	for _, shape := range shapes {
+		term, expected, actual := vector.New(shape), newRandomVector(shape, 1), newRandomVector(shape, 1)
+		newKeyStream(t).XORKeyStream(term.Bytes(), term.Bytes())
+		expected.Add(term)
+		previous := actual.ComputeResidue()
+		actual.AddKeyStream(newKeyStream(t), newRandomVector(shape, 2))
+		if !bytes.Equal(actual.Bytes(), expected.Bytes()) {
+			t.Errorf("%+v: AddKeyStream differs from Add of the key stream", shape)
+		}
+		if actual.ComputeResidue().Subtract(previous) != term.ComputeResidue() {
+			t.Errorf("%+v: the change of the residue is not the residue of the key stream", shape)
 		}
 	}
 }

@@ -56,14 +56,14 @@ func BenchmarkKeeperRound(b *testing.B) {
 	const relayCount, batchSize = 6500, 128
 	scope := mask.Scope{Shape: vector.Shape{CounterCount: 2000, SketchWordCount: 8192}}
 	keys := openKeys(b, b.TempDir())
-	var cpu float64
+	var cpu, faults float64
 	var sumTime, eraseTime time.Duration
 	for b.Loop() {
 		info, err := keys.Create(testTimes)
 		assert.RequireNoError(b, err)
 		b.StopTimer()
 		parts, _ := createParts(b, info.PublicKey, relayCount)
-		initialCPU, _ := readUsage(b)
+		initialCPU, initialFaults := readUsage(b)
 		b.StartTimer()
 		for batch := range slices.Chunk(parts, batchSize) {
 			_, err := keys.Add(testTimes, scope, batch)
@@ -76,10 +76,11 @@ func BenchmarkKeeperRound(b *testing.B) {
 		start = time.Now()
 		assert.RequireNoError(b, keys.Erase(testTimes))
 		eraseTime += time.Since(start)
-		finalCPU, _ := readUsage(b)
-		cpu += finalCPU - initialCPU
+		finalCPU, finalFaults := readUsage(b)
+		cpu, faults = cpu+finalCPU-initialCPU, faults+finalFaults-initialFaults
 	}
 	b.ReportMetric(cpu/relayCount/float64(b.N), "cpu-us/relay")
+	b.ReportMetric(faults/relayCount/float64(b.N), "faults/relay")
 	b.ReportMetric(sumTime.Seconds()*1000/float64(b.N), "ms/sum")
 	b.ReportMetric(eraseTime.Seconds()*1000/float64(b.N), "ms/erase")
 }
