@@ -31,11 +31,16 @@ var getChecksumTable = sync.OnceValue(func() *crc32.Table { return crc32.MakeTab
 
 // AppendRecord appends the record that holds payload, of at most 1 GiB, to buffer.
 func AppendRecord(buffer, payload []byte) []byte {
+	return append(appendRecordHeader(buffer, payload), payload...)
+}
+
+// appendRecordHeader appends the bytes that precede payload in its record.
+func appendRecordHeader(buffer, payload []byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, 0, 0, 0, 0)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
-	buffer = append(append(buffer, formatVersion), payload...)
-	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+lengthOffset:], getChecksumTable()))
+	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(payload))), formatVersion)
+	checksum := crc32.Checksum(buffer[start+lengthOffset:], getChecksumTable())
+	binary.LittleEndian.PutUint32(buffer[start:], crc32.Update(checksum, getChecksumTable(), payload))
 	return buffer
 }
 

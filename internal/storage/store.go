@@ -137,7 +137,9 @@ func (s *Store) Write(name string, data []byte) error {
 		if err != nil {
 			return err
 		}
-		_, err = file.Write(AppendRecord(make([]byte, 0, RecordHeaderSize+len(data)), data))
+		if _, err = file.Write(appendRecordHeader(nil, data)); err == nil {
+			_, err = file.Write(data)
+		}
 		err = errors.Join(err, file.Sync(), file.Close())
 		if err == nil {
 			err = os.Rename(file.Name(), path)
