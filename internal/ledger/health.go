@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -46,7 +45,7 @@ func countRelays(entry *Entry, progress *node.RoundProgress) {
 	if entry.Roster == nil {
 		return
 	}
-	if thresholds, err := privacy.ComputeThresholds(&entry.Round.Measurement, entry.Roster.Roster); err == nil {
+	if thresholds, err := entry.Round.GetThresholds(entry.Roster.Roster); err == nil {
 		progress.ListedCount, progress.RequiredCount = thresholds[0].ListedCount, thresholds[0].MinIncludedCount
 	}
 }

@@ -103,7 +103,7 @@ func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
 // mergeProposal adopts a proposal only with the vote of keeper 0. described is the descriptor of evidence, or nil.
 func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence *protocol.Evidence) error {
 	offered := protocol.Outline{Votes: protocol.CollectSigners(evidence.Votes)}
-	if evidence.Proposal == nil || !offered.Votes.Has(0) || entry.IsAborted() {
+	if evidence.Proposal == nil || evidence.Proposal == entry.Proposal || !offered.Votes.Has(0) || entry.IsAborted() {
 		return nil
 	}
 	round := entry.Round

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -52,6 +53,8 @@ type Round struct {
 	MeasurementDigest codec.Digest
 	// RoundKeyDigests holds the digest by which each keeper lists its round key.
 	RoundKeyDigests []codec.Digest
+
+	thresholds atomic.Pointer[cachedThresholds]
 }
 
 // ParseDescriptor decodes and validates a descriptor without looking at its signatures.

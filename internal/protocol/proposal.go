@@ -90,16 +90,38 @@ func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 	return digest, r.verify(r.Network.Tally.Name, r.Network.Tally.PublicKey, purposeProposal, digest, proposal.Signature)
 }
 
+// cachedThresholds is the result of privacy.ComputeThresholds for a round's measurement and relays.
+type cachedThresholds struct {
+	relays     *roster.Roster
+	thresholds []privacy.Threshold
+	err        error
+}
+
+// GetThresholds is privacy.ComputeThresholds, computed once for repeated calls with the same immutable relays.
+func (r *Round) GetThresholds(relays *roster.Roster) ([]privacy.Threshold, error) {
+	cached := r.thresholds.Load()
+	if cached == nil || cached.relays != relays {
+		cached = &cachedThresholds{relays: relays}
+		cached.thresholds, cached.err = privacy.ComputeThresholds(&r.Measurement, relays)
+		r.thresholds.Store(cached)
+	}
+	return cached.thresholds, cached.err
+}
+
 // CheckInclusions checks that the included relays carry the full noise without those that may collude.
 func (r *Round) CheckInclusions(relays *roster.Roster, inclusions []Inclusion) error {
 	if len(inclusions) != len(relays.Relays) {
 		return fmt.Errorf("proposal covers %d relays, but the roster has %d", len(inclusions), len(relays.Relays))
 	}
+	thresholds, err := r.GetThresholds(relays)
+	if err != nil {
+		return err
+	}
 	included := make([]bool, len(inclusions))
 	for index, inclusion := range inclusions {
 		included[index] = inclusion == Included
 	}
-	return privacy.CheckIncluded(&r.Measurement, relays, included)
+	return privacy.CheckThresholds(&r.Measurement, relays, thresholds, included)
 }
 
 // SignVote returns a keeper's vote for a proposal. The votes of all keepers are the certificate.
