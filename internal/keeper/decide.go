@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -18,7 +19,11 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	if request.Outline.Times.ID != id {
 		return protocol.Refuse(protocol.Rejected, "outline is for round %s, but evidence for round %s", request.Outline.Times.ID, id)
 	}
-	if err := k.ledger.Merge(&request.Evidence); err != nil {
+	var releasesErr error
+	if len(request.Releases) > 0 {
+		releasesErr = k.ledger.MergeReleases(request.Outline, request.Releases)
+	}
+	if err := errors.Join(releasesErr, k.ledger.Merge(&request.Evidence)); err != nil {
 		// The tally may be a second one, with another proposal. The answer shows it the proposal that has votes.
 		k.env.Logger.Warn("the tally sent evidence that does not verify", "round", id, "error", err)
 	}
@@ -68,6 +73,7 @@ func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, respo
 	// The ledger has saved the certificate, so this keeper will not abort after a restart either.
 	if b := k.findBallot(id); b != nil && entry != nil && entry.IsCertified() && entry.Outline.Proposal == b.Proposal {
 		response.Release = entry.SignRelease(k.env.Key, b.Proposal, b.MaskSum)
+		response.AcceptsReleases = entry.IsAssemblable()
 	}
 	return nil
 }

@@ -53,6 +53,9 @@ func (e *Entry) IsClosed() bool { return e.IsPublished() || e.IsAborted() }
 // NeedsMasks reports whether enrollments, reports and mask sums can still contribute to a result.
 func (e *Entry) NeedsMasks() bool { return !e.Outline.HasResult() && !e.IsAborted() }
 
+// IsAssemblable reports whether the entry lacks the result, and holds all its parts but the releases.
+func (e *Entry) IsAssemblable() bool { return e.NeedsMasks() && e.IsCertified() && e.Roster != nil }
+
 // acceptsDescriptor reports whether described becomes the entry's descriptor. A proposal fixes the descriptor.
 func (e *Entry) acceptsDescriptor(described *protocol.Round) bool {
 	if !e.NeedsMasks() || e.Proposal != nil {

@@ -23,7 +23,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 		var result *protocol.Result
 		round, result, err = protocol.VerifyResult(chain, evidence.Result)
 		if err == nil && round.ID == evidence.Round {
-			return l.storeResult(round, result, evidence.Result, evidence)
+			return l.storeResult(newEncodedResult(round, result, evidence.Result), evidence)
 		}
 	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Outline.Descriptor):
 		round, err = protocol.VerifyDescriptor(chain, *evidence.Descriptor)

@@ -8,29 +8,73 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// AddResult durably records a result that the caller has assembled from verified parts.
-func (l *Ledger) AddResult(round *protocol.Round, result *protocol.Result) error {
-	return l.storeResult(round, result, result.Encode(), &protocol.Evidence{})
+// encodedResult holds the contents of a result's two files.
+type encodedResult struct {
+	round           *protocol.Round
+	result, summary []byte
+}
+
+func newEncodedResult(round *protocol.Round, result *protocol.Result, encoded []byte) *encodedResult {
+	return &encodedResult{round, encoded, codec.Encode(result.Summarize(encoded))}
+}
+
+func assembleResult(entry *Entry, releases []*protocol.Release) (*encodedResult, error) {
+	result, err := entry.Round.AssembleResult(entry.Roster.Roster, entry.Proposal, entry.Votes, releases)
+	if err != nil {
+		return nil, err
+	}
+	return newEncodedResult(entry.Round, result, result.Encode()), nil
+}
+
+// AddResult assembles and durably records the result of an entry for which IsAssemblable holds.
+// The caller has verified releases.
+func (l *Ledger) AddResult(entry *Entry, releases []*protocol.Release) error {
+	assembled, err := assembleResult(entry, releases)
+	if err != nil {
+		return err
+	}
+	return l.storeResult(assembled, &protocol.Evidence{})
+}
+
+// MergeReleases is Merge for the result that remote describes, given only the releases. It does nothing if the ledger
+// lacks another part of the result, or has the result.
+func (l *Ledger) MergeReleases(remote protocol.Outline, releases []*protocol.Release) error {
+	entry := l.Get(remote.Times.ID)
+	if entry == nil || !entry.IsAssemblable() {
+		return nil
+	}
+	if err := entry.VerifyReleases(entry.Outline.Proposal, releases); err != nil {
+		return err
+	}
+	assembled, err := assembleResult(entry, releases)
+	if err != nil {
+		return err
+	}
+	// A signer can give two collectors different valid signatures, and their results then differ in those bytes.
+	if digest := codec.HashBytes(assembled.summary); digest != remote.Summary {
+		return fmt.Errorf("round %s: the releases give summary %s, expected %s", entry.ID, digest, remote.Summary)
+	}
+	return l.storeResult(assembled, &protocol.Evidence{})
 }
 
 // storeResult writes the result and its summary before the record that refers to them. After a crash in between,
 // the files are unreferenced and are written again. A keeper adds its receipt in the same write as the reference.
-func (l *Ledger) storeResult(round *protocol.Round, result *protocol.Result, encoded []byte, evidence *protocol.Evidence) error {
-	summary := codec.Encode(result.Summarize(encoded))
+func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence) error {
+	round := encoded.round
 	// The large writes happen outside the ledger's mutex. This one keeps two results from mixing their files.
 	resultMutex := &l.resultMutexes[int64(round.ID)%int64(len(l.resultMutexes))]
 	resultMutex.Lock()
 	defer resultMutex.Unlock()
 	if current := l.Get(round.ID); current == nil || current.NeedsMasks() {
-		l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded))
-		l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), summary))
+		l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded.result))
+		l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), encoded.summary))
 	}
 	return l.updateEntry(round.ID, round, func(entry *Entry) error {
 		if entry.IsAborted() {
 			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
 		}
 		if !entry.Outline.HasResult() {
-			entry.record = record{Times: round.Times, Summary: codec.HashBytes(summary), Receipts: entry.Receipts}
+			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts}
 			entry.Round, entry.Roster = nil, nil
 			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {
 				entry.Receipts[index] = entry.SignReceipt(l.env.Key, entry.Summary)

@@ -133,6 +133,8 @@ type AdvanceRequest struct {
 	// NeedsRelease is set while the tally has neither this keeper's release nor the result. A keeper that has
 	// lost its key and its sum aborts only then, because otherwise the round can be published without it.
 	NeedsRelease bool `cbor:"needs_release,omitempty"`
+	// Releases replaces Evidence.Result for a keeper that holds the result's other parts and has set AcceptsReleases.
+	Releases []*Release `cbor:"releases,omitempty"`
 }
 
 // AdvanceResponse answers AdvanceRequest.
@@ -143,4 +145,6 @@ type AdvanceResponse struct {
 	Release  *Release `cbor:"release,omitempty"`
 	// Missing lists enrollments of the proposal whose parts the keeper needs before it can vote.
 	Missing []codec.Digest `cbor:"missing,omitempty"`
+	// AcceptsReleases accompanies Release if the keeper can assemble the result from AdvanceRequest.Releases.
+	AcceptsReleases bool `cbor:"accepts_releases,omitempty"`
 }

@@ -169,11 +169,21 @@ func (r *Round) verifySignedParts(result *Result) error {
 	if err != nil {
 		return err
 	}
-	for index, release := range result.Releases {
-		if release == nil {
+	for index, vote := range result.Votes {
+		if err := r.VerifyVote(index, proposal, vote); err != nil {
+			return err
+		}
+	}
+	return r.VerifyReleases(proposal, result.Releases)
+}
+
+// VerifyReleases checks that releases holds each keeper's release for a proposal.
+func (s Scope) VerifyReleases(proposal codec.Digest, releases []*Release) error {
+	for index := range max(len(s.Network.Keepers), len(releases)) {
+		if index >= len(releases) || releases[index] == nil {
 			return fmt.Errorf("release of keeper %d is missing", index)
 		}
-		if err := errors.Join(r.VerifyVote(index, proposal, result.Votes[index]), r.VerifyRelease(index, proposal, release)); err != nil {
+		if err := s.VerifyRelease(index, proposal, releases[index]); err != nil {
 			return err
 		}
 	}

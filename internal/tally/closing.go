@@ -19,6 +19,8 @@ type closing struct {
 	retries  []node.Retry
 	releases []*protocol.Release
 	proposal codec.Digest
+	// assemblers holds the keepers that get the releases instead of the result. Each gets them once.
+	assemblers protocol.KeeperSet
 	// isAssembled is set once the result has been attempted, and failure holds why there is none.
 	isAssembled bool
 	failure     error
@@ -37,15 +39,27 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		remote := t.ledger.GetPeerOutline(keeper.PublicKey, r.id)
 		needsRelease := entry.NeedsMasks() && state.releases[keeperIndex] == nil
 		if t.hasStepToTake(entry, keeperIndex, remote, needsRelease, alarm) && state.retries[keeperIndex].Begin(alarm) {
-			t.env.Go(func() { t.requestAdvance(r, entry, keeperIndex, remote, needsRelease, timing) })
+			request := &protocol.AdvanceRequest{Outline: entry.Outline, NeedsRelease: needsRelease}
+			if entry.Outline.HasResult() && !remote.HasResult() {
+				request.Releases = state.takeReleases(keeperIndex)
+			}
+			t.env.Go(func() { t.requestAdvance(r, entry, keeperIndex, remote, request, timing) })
 		}
 	}
-	hasAllParts := entry.IsCertified() && entry.Roster != nil && !slices.Contains(state.releases, nil)
-	if entry.NeedsMasks() && hasAllParts && !state.isAssembled {
+	if entry.IsAssemblable() && !slices.Contains(state.releases, nil) && !state.isAssembled {
 		state.isAssembled = true
 		releases := state.releases
 		t.env.Go(func() { t.assembleResult(r, entry, releases) })
 	}
+}
+
+// takeReleases returns the releases if the keeper can assemble the result from them, and otherwise nil.
+func (c *closing) takeReleases(keeperIndex int) []*protocol.Release {
+	if !c.isAssembled || !c.assemblers.Has(keeperIndex) {
+		return nil
+	}
+	c.assemblers &^= 1 << keeperIndex
+	return c.releases
 }
 
 // hasStepToTake reports whether an AdvanceRequest would change the state of the keeper whose outline is remote.
@@ -80,13 +94,17 @@ func (t *Tally) hasLostKey(entry *ledger.Entry, keeperIndex int) bool {
 	return status.IsReachable && status.RequestSequence >= entry.DescribedSequence && !slices.Contains(status.Keeper.RoundKeys, entry.Round.RoundKeyDigests[keeperIndex])
 }
 
-func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, remote protocol.Outline, needsRelease bool, timing ledger.Timing) {
-	evidence := t.ledger.SelectEvidence(entry, remote)
+// requestAdvance adds the evidence that the keeper lacks to request, and sends it.
+func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, remote protocol.Outline, request *protocol.AdvanceRequest, timing ledger.Timing) {
+	assumed := remote
+	if request.Releases != nil {
+		assumed.Summary = entry.Outline.Summary
+	}
+	request.Evidence = t.ledger.SelectEvidence(entry, assumed)
 	if keeperIndex == 0 && entry.Outline.Votes == 0 {
-		evidence.Proposal = entry.Proposal
+		request.Evidence.Proposal = entry.Proposal
 	}
 	keeper := entry.Network.Keepers[keeperIndex]
-	request := &protocol.AdvanceRequest{Outline: entry.Outline, Evidence: evidence, NeedsRelease: needsRelease}
 	node.Request(t.env, keeper, request, timing.RequestTimeout, func(response *protocol.AdvanceResponse, err error) {
 		var release *protocol.Release
 		if err == nil {
@@ -96,6 +114,9 @@ func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, r
 		defer t.mutex.Unlock()
 		if release != nil && r.closing.proposal == entry.Outline.Proposal && r.closing.releases[keeperIndex] == nil {
 			r.closing.releases[keeperIndex] = release
+			if response.AcceptsReleases {
+				r.closing.assemblers.Add(keeperIndex)
+			}
 		}
 		if response != nil && len(response.Missing) > 0 && r.collection != nil {
 			r.collection.resendParts(keeperIndex, response.Missing)
@@ -130,11 +151,7 @@ func (t *Tally) mergeAdvance(entry *ledger.Entry, keeperIndex int, remote protoc
 }
 
 func (t *Tally) assembleResult(r *round, entry *ledger.Entry, releases []*protocol.Release) {
-	result, err := entry.Round.AssembleResult(entry.Roster.Roster, entry.Proposal, entry.Votes, releases)
-	if err == nil {
-		err = t.ledger.AddResult(entry.Round, result)
-	}
-	if err != nil {
+	if err := t.ledger.AddResult(entry, releases); err != nil {
 		t.env.Logger.Error("the round has no valid result", "round", r.id, "error", err)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()

@@ -1,0 +1,64 @@
+package keeper_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// buildResultRequest certifies a proposal, and returns the request that carries its releases.
+func (f *fixture) buildResultRequest() *protocol.AdvanceRequest {
+	proposal := f.buildProposal()
+	releases := make([]*protocol.Release, keeperCount)
+	for index := range releases {
+		for _, contribution := range f.contributions {
+			f.AddParts(f.t, f.round, index, contribution.Enrollment.ExtractPart(index))
+		}
+		releases[index] = f.round.SignRelease(f.GetKeeperKey(index), proposal.Digest(), f.SumMasks(f.t, f.round, index, proposal.ListEnrollments()))
+	}
+	if !f.sendProposal(proposal, allKeepers).AcceptsReleases {
+		f.t.Fatal("the keeper's release does not have AcceptsReleases set")
+	}
+	result, err := f.round.AssembleResult(f.Roster, proposal, f.SignVotes(f.round.Scope, proposal.Digest(), allKeepers), releases)
+	assert.RequireNoError(f.t, err)
+	outline := protocol.Outline{Times: f.round.Times, Summary: codec.HashValue(result.Summarize(codec.Encode(result)))}
+	return &protocol.AdvanceRequest{Outline: outline, Evidence: protocol.Evidence{Round: roundID}, Releases: releases}
+}
+
+func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	valid := f.buildResultRequest()
+	for name, change := range map[string]func(*protocol.AdvanceRequest){
+		"other summary":   func(request *protocol.AdvanceRequest) { request.Outline.Summary[0]++ },
+		"null release":    func(request *protocol.AdvanceRequest) { request.Releases[2] = nil },
+		"too few":         func(request *protocol.AdvanceRequest) { request.Releases = request.Releases[:keeperCount-1] },
+		"too many":        func(request *protocol.AdvanceRequest) { request.Releases = slices.Repeat(request.Releases, 2) },
+		"changed sum":     func(request *protocol.AdvanceRequest) { request.Releases[0].MaskSum[0]++ },
+		"swapped keepers": func(request *protocol.AdvanceRequest) { slices.Reverse(request.Releases) },
+		"swapped keepers with their summary": func(request *protocol.AdvanceRequest) {
+			slices.Reverse(request.Releases)
+			entry := f.keeper.Ledger().Get(roundID)
+			result, err := f.round.AssembleResult(f.Roster, entry.Proposal, entry.Votes, request.Releases)
+			assert.RequireNoError(t, err)
+			request.Outline.Summary = codec.HashValue(result.Summarize(result.Encode()))
+		},
+	} {
+		request := nodetest.CopyMessage(valid).(*protocol.AdvanceRequest)
+		change(request)
+		if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Outline.HasResult() {
+			t.Fatalf("%s: the keeper has stored a result", name)
+		}
+	}
+	for range 2 {
+		response := nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(valid))
+		assert.RequireNoError(t, f.round.VerifyReceipt(f.index, valid.Outline.Summary, response.Evidence.Receipts[f.index]))
+	}
+	f.restartKeeper()
+	stored := nodetest.RequireAnswer[protocol.Evidence](t, f.sendRequest(&protocol.FetchRequest{Outline: protocol.Outline{Times: f.round.Times}}))
+	_, _, err := protocol.VerifyResult(f.Chain, stored.Result)
+	assert.RequireNoError(t, err)
+}

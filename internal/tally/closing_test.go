@@ -1,0 +1,48 @@
+package tally_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Keeper 0 assembles the result, keeper 1 offers to and then fails, and keeper 2 does not offer to.
+func TestTallySendsResultToKeepersThatDoNotAssembleIt(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0xff)
+	var received [nodetest.KeeperCount][]string
+	answer := func(keeper network.Collector, message protocol.Message) protocol.Message {
+		keeperIndex := f.Chain[0].FindKeeper(keeper.PublicKey)
+		request, isAdvance := message.(*protocol.AdvanceRequest)
+		if !isAdvance {
+			return f.answerAsKeeper(keeperIndex, message)
+		}
+		if len(request.Releases) > 0 {
+			received[keeperIndex] = append(received[keeperIndex], "releases")
+		}
+		if len(request.Evidence.Result) > 0 {
+			received[keeperIndex] = append(received[keeperIndex], "result")
+		}
+		if keeperIndex == 1 && len(request.Releases) > 0 {
+			return &protocol.AdvanceResponse{Outline: f.tally.Ledger().GetPeerOutline(keeper.PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
+		} else if keeperIndex == 2 && len(request.Evidence.Result) > 0 {
+			return nil
+		}
+		response := f.answerAdvance(keeperIndex, request)
+		response.AcceptsReleases = keeperIndex != 2
+		return response
+	}
+	for !f.tally.Ledger().Get(roundID).IsPublished() && f.runtime.Now().Before(f.round.Times.ExpiryTime()) {
+		f.runtime.SetTime(f.runtime.Now().Add(f.tally.Ledger().GetTiming().SyncInterval))
+		f.runtime.RunUntilIdle(f.tally, answer)
+	}
+	for keeperIndex, expected := range [][]string{{"releases"}, {"releases", "result"}, {"result"}} {
+		if actual := slices.Compact(received[keeperIndex]); !slices.Equal(actual, expected) {
+			t.Errorf("keeper %d received %q, expected %q", keeperIndex, actual, expected)
+		}
+	}
+	f.requireTotal(0xff)
+}
