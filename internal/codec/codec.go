@@ -84,3 +84,21 @@ func HashValue(value any) Digest { return HashBytes(Encode(value)) }
 
 // String returns the digest in hexadecimal.
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// JoinDigests returns the concatenation of digests.
+func JoinDigests(digests []Digest) []byte {
+	data := make([]byte, 0, len(digests)*sha256.Size)
+	for index := range digests {
+		data = append(data, digests[index][:]...)
+	}
+	return data
+}
+
+// SplitDigests is the inverse of JoinDigests. It ignores the bytes after the last whole digest.
+func SplitDigests(data []byte) []Digest {
+	digests := make([]Digest, len(data)/sha256.Size)
+	for index := range digests {
+		digests[index] = Digest(data[index*sha256.Size:])
+	}
+	return digests
+}

@@ -27,6 +27,9 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 		// The tally may be a second one, with another proposal. The answer shows it the proposal that has votes.
 		k.env.Logger.Warn("the tally sent evidence that does not verify", "round", id, "error", err)
 	}
+	if len(request.Forecast) > 0 {
+		k.prepareVote(id, keeperIndex, request.Forecast)
+	}
 	response := new(protocol.AdvanceResponse)
 	if request.NeedsRelease {
 		if refusal := k.decide(keeperIndex, request, response); refusal != nil {
@@ -35,6 +38,17 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	}
 	response.Outline, response.Evidence = k.ledger.Answer(request.Outline)
 	return response
+}
+
+// prepareVote does in advance the work of a vote for a proposal whose enrollments are close to forecast. The sum stays
+// in the key's worker, and is erased with it. The vote repeats whatever fails here, and reports the error.
+func (k *Keeper) prepareVote(id protocol.RoundID, keeperIndex int, forecast []byte) {
+	entry := k.ledger.Get(id)
+	if entry == nil || entry.Roster == nil || !k.hasKey(entry.Round, keeperIndex) {
+		return
+	}
+	_, _ = entry.Round.GetThresholds(entry.Roster.Roster)
+	_ = k.keys.PrepareSum(entry.Times, newMaskScope(entry.Round, keeperIndex), codec.SplitDigests(forecast))
 }
 
 // decide takes every step towards a release that the evidence allows, or aborts.

@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -61,4 +62,21 @@ func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
 	stored := nodetest.RequireAnswer[protocol.Evidence](t, f.sendRequest(&protocol.FetchRequest{Outline: protocol.Outline{Times: f.round.Times}}))
 	_, _, err := protocol.VerifyResult(f.Chain, stored.Result)
 	assert.RequireNoError(t, err)
+}
+
+func TestForecastChangesNoVoteOrRelease(t *testing.T) {
+	runForKeepers(t, func(t *testing.T, f *fixture) {
+		proposal := f.buildProposal(7)
+		expected := f.SumMasks(t, f.round, f.index, proposal.ListEnrollments())
+		for _, forecast := range [][]byte{{1, 2, 3}, bytes.Repeat([]byte{1}, 64), f.buildProposal(0, 6).Enrollments} {
+			request := buildAdvanceRequest(protocol.Evidence{Round: roundID})
+			request.Forecast = forecast
+			if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Release != nil || f.hasVoted() || f.countRoundKeys() != 1 {
+				t.Fatalf("forecast %x has caused a release, a vote or an erasure", forecast)
+			}
+		}
+		if release := f.sendProposal(proposal, allKeepers).Release; release == nil || !bytes.Equal(release.MaskSum, expected) {
+			t.Fatal("the release after a forecast is not the sum over the proposal")
+		}
+	})
 }

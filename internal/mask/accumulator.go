@@ -50,13 +50,20 @@ type Accumulator struct {
 	mutex   sync.Mutex
 	scope   Scope
 	entries map[codec.Digest]*accumulatorEntry
-	total   vector.Vector
+	// total is the sum of the masks of the entries that are not excluded.
+	total vector.Vector
+	// selection lists exactly those entries, or is nil. selectionCount is the number of selections so far.
+	selection      []codec.Digest
+	selectionCount uint64
 }
 
 type accumulatorEntry struct {
 	enrollment codec.Digest
 	seeds      []Seed
 	residue    vector.Residue
+	// lastSelection is the selectionCount of the latest selection that listed the entry.
+	lastSelection uint64
+	isExcluded    bool
 }
 
 // NewAccumulator returns an empty accumulator for key.
@@ -84,7 +91,7 @@ func (p *partialSum) addMasks(seeds []Seed) {
 // selectScope discards the state of any other scope, which belongs to a superseded revision of the descriptor.
 func (a *Accumulator) selectScope(scope Scope) {
 	if a.scope != scope || a.entries == nil {
-		a.scope, a.entries, a.total = scope, map[codec.Digest]*accumulatorEntry{}, vector.New(scope.Shape)
+		a.scope, a.entries, a.total, a.selection = scope, map[codec.Digest]*accumulatorEntry{}, vector.New(scope.Shape), nil
 	}
 }
 
@@ -115,7 +122,7 @@ func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
 		partial.addMasks(seeds)
 		current := partial.masks.ComputeResidue()
 		tags[index].Residue, previous = current.Subtract(previous), current
-		added = append(added, accumulatorEntry{parts[index].Enrollment, seeds, tags[index].Residue})
+		added = append(added, accumulatorEntry{enrollment: parts[index].Enrollment, seeds: seeds, residue: tags[index].Residue})
 	}
 	a.commitEntries(scope, added, partial)
 }
@@ -154,52 +161,25 @@ func (a *Accumulator) commitEntries(scope Scope, added []accumulatorEntry, parti
 		if a.entries[entry.enrollment] != nil {
 			repeated = append(repeated, entry.seeds...)
 		} else {
-			a.entries[entry.enrollment] = &added[index]
+			a.entries[entry.enrollment], a.selection = &added[index], nil
 		}
 	}
 	a.total.Add(partial.masks)
-	a.subtractMasks(a.total, repeated)
+	a.applyMasks(repeated, a.total.Subtract)
 }
 
-func (a *Accumulator) subtractMasks(sum vector.Vector, seeds []Seed) {
+// applyMasks passes apply, one at a time, partial sums that add up to the masks of seeds.
+func (a *Accumulator) applyMasks(seeds []Seed, apply func(vector.Vector)) {
 	if len(seeds) == 0 {
 		return
 	}
 	var sumMutex sync.Mutex
 	parallel.ForRanges(len(seeds), func(start, end int) {
-		partial := a.takePartialSum(sum.GetShape())
+		partial := a.takePartialSum(a.scope.Shape)
 		defer a.partialSums.Put(partial)
 		partial.addMasks(seeds[start:end])
 		sumMutex.Lock()
 		defer sumMutex.Unlock()
-		sum.Subtract(partial.masks)
+		apply(partial.masks)
 	})
-}
-
-// Sum returns the sum of the masks of the given enrollments. An enrollment that is listed twice counts once.
-func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest) Sum {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.selectScope(scope)
-	var missing []codec.Digest
-	included := make(map[codec.Digest]bool, len(enrollments))
-	for _, digest := range enrollments {
-		if _, found := a.entries[digest]; !found {
-			missing = append(missing, digest)
-		}
-		included[digest] = true
-	}
-	if len(missing) > 0 {
-		return Sum{Missing: missing}
-	}
-	var excluded []Seed
-	for digest, entry := range a.entries {
-		if !included[digest] {
-			excluded = append(excluded, entry.seeds...)
-		}
-	}
-	sum := vector.New(scope.Shape)
-	sum.Add(a.total)
-	a.subtractMasks(sum, excluded)
-	return Sum{Vector: sum.Bytes()}
 }

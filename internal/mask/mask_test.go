@@ -100,7 +100,11 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 			t.Errorf("malformed part %d has tag %+v and sum %+v", index, tag, sum)
 		}
 	}
-	for _, includedCount := range []int{0, 1, partCount - 1, partCount} {
+	for _, includedCount := range []int{0, 1, partCount - 1, partCount - 1, partCount, 2, 2} {
+		if includedCount == 2 {
+			accumulator.PrepareSum(scope, []codec.Digest{{1}, {7}})
+			accumulator.PrepareSum(scope, []codec.Digest{{2}, {100}})
+		}
 		expected, enrollments := vector.New(shape), []codec.Digest{}
 		for index := range includedCount {
 			expected.Add(masks[index])
@@ -111,7 +115,13 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 		}
 	}
 	scope.Descriptor[0]++
-	if len(accumulator.Sum(scope, []codec.Digest{{}}).Missing) != 1 {
+	if len(accumulator.Sum(scope, []codec.Digest{{}, {}, {1}, {1}}).Missing) != 4 {
 		t.Error("a part counts in the scope of another descriptor")
+	}
+	accumulator.Add(scope, parts[:1])
+	accumulator.PrepareSum(scope, []codec.Digest{{}})
+	accumulator.Add(scope, parts[1:2])
+	if !bytes.Equal(accumulator.Sum(scope, []codec.Digest{{}}).Vector, masks[0].Bytes()) {
+		t.Error("a part that was added after PrepareSum counts in the sum over the prepared set")
 	}
 }

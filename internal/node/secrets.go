@@ -37,4 +37,6 @@ type RoundKeys interface {
 	Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
 	// Sum is mask.Accumulator.Sum.
 	Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) (mask.Sum, error)
+	// PrepareSum is mask.Accumulator.PrepareSum.
+	PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error
 }

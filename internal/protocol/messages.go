@@ -133,6 +133,9 @@ type AdvanceRequest struct {
 	// NeedsRelease is set while the tally has neither this keeper's release nor the result. A keeper that has
 	// lost its key and its sum aborts only then, because otherwise the round can be published without it.
 	NeedsRelease bool `cbor:"needs_release,omitempty"`
+	// Forecast is the Proposal.Enrollments that the tally expects to propose. It binds nobody, and lets the keeper
+	// prepare its sum before the deadline.
+	Forecast []byte `cbor:"forecast,omitempty"`
 	// Releases replaces Evidence.Result for a keeper that holds the result's other parts and has set AcceptsReleases.
 	Releases []*Release `cbor:"releases,omitempty"`
 }

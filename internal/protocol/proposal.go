@@ -50,13 +50,7 @@ func (p *Proposal) Digest() codec.Digest {
 }
 
 // ListEnrollments returns the included relays' enrollment digests, in roster order.
-func (p *Proposal) ListEnrollments() []codec.Digest {
-	digests := make([]codec.Digest, 0, len(p.Enrollments)/len(codec.Digest{}))
-	for digest := range slices.Chunk(p.Enrollments, len(codec.Digest{})) {
-		digests = append(digests, codec.Digest(digest))
-	}
-	return digests
-}
+func (p *Proposal) ListEnrollments() []codec.Digest { return codec.SplitDigests(p.Enrollments) }
 
 // Includes reports whether the proposal includes the relay with the given index by the given enrollment.
 func (p *Proposal) Includes(relayIndex int, enrollment codec.Digest) bool {

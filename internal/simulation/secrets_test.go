@@ -132,3 +132,11 @@ func (k *roundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []co
 	}
 	return accumulator.Sum(scope, enrollments), nil
 }
+
+func (k *roundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {
+	accumulator, err := k.getAccumulator(times)
+	if err == nil {
+		accumulator.PrepareSum(scope, enrollments)
+	}
+	return err
+}

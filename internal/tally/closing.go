@@ -24,6 +24,8 @@ type closing struct {
 	// isAssembled is set once the result has been attempted, and failure holds why there is none.
 	isAssembled bool
 	failure     error
+	// isForecastDone is set once the time for the forecast has passed.
+	isForecastDone bool
 }
 
 // advanceKeepers sends an AdvanceRequest to each keeper that has a step to take.

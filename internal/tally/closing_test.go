@@ -1,8 +1,10 @@
 package tally_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -44,5 +46,25 @@ func TestTallySendsResultToKeepersThatDoNotAssembleIt(t *testing.T) {
 			t.Errorf("keeper %d received %q, expected %q", keeperIndex, actual, expected)
 		}
 	}
+	f.requireTotal(0xff)
+}
+
+func TestTallyIncludesReportThatFollowsItsForecast(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x7f)
+	f.advanceTo(f.round.ReportDeadline().Add(-3 * time.Second))
+	var forecasts [][]byte
+	f.runtime.SetTime(f.round.ReportDeadline().Add(-time.Second))
+	f.runtime.RunUntilIdle(f.tally, func(keeper network.Collector, message protocol.Message) protocol.Message {
+		if request, isAdvance := message.(*protocol.AdvanceRequest); isAdvance && !request.NeedsRelease {
+			forecasts = append(forecasts, request.Forecast)
+		}
+		return f.answerAsKeeper(f.Chain[0].FindKeeper(keeper.PublicKey), message)
+	})
+	expected := f.BuildProposal(f.round, append(slices.Clone(f.contributions[:7]), nil)).Enrollments
+	if !slices.EqualFunc(forecasts, slices.Repeat([][]byte{expected}, nodetest.KeeperCount), bytes.Equal) {
+		t.Errorf("forecasts are %x, expected %x for each keeper", forecasts, expected)
+	}
+	f.sendReports(0x80)
 	f.requireTotal(0xff)
 }

@@ -53,6 +53,8 @@ type collection struct {
 	commitWaiters  []func(protocol.Message)
 	// isProposed is set once the set is fixed by this tally's own proposal.
 	isProposed bool
+	// joinedEnrollments is the latest result of joinEnrollments.
+	joinedEnrollments []byte
 
 	// lastKeeperOutage is the latest time at which an enrollment was waiting for a keeper that did not answer.
 	lastKeeperOutage time.Time

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -74,18 +75,7 @@ func (c *collection) draftProposal(connectedSince time.Time, alarm *node.Alarm) 
 		c.extendDeadline(alarm)
 		return nil
 	}
-	proposal := &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: make([]protocol.Inclusion, len(c.relays))}
-	for index := range c.relays {
-		switch relay := &c.relays[index]; {
-		case relay.included != nil:
-			proposal.Inclusions[index] = protocol.Included
-			proposal.Enrollments = append(proposal.Enrollments, relay.included.digest[:]...)
-		case relay.hasInvalidReport:
-			proposal.Inclusions[index] = protocol.InvalidReport
-		case relay.isEnrolled:
-			proposal.Inclusions[index] = protocol.NoReport
-		}
-	}
+	proposal := &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: c.listInclusions(), Enrollments: c.joinEnrollments()}
 	wasShort := c.shortfall != nil
 	c.shortfall = c.round.CheckInclusions(c.roster.Roster, proposal.Inclusions)
 	if c.shortfall != nil {
@@ -98,6 +88,34 @@ func (c *collection) draftProposal(connectedSince time.Time, alarm *node.Alarm) 
 	c.isProposed, proposal.MaskedSum = true, bytes.Clone(c.sum.Bytes())
 	c.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", c.includedCount, "listed", len(c.relays))
 	return proposal
+}
+
+func (c *collection) listInclusions() []protocol.Inclusion {
+	inclusions := make([]protocol.Inclusion, len(c.relays))
+	for index := range c.relays {
+		switch relay := &c.relays[index]; {
+		case relay.included != nil:
+			inclusions[index] = protocol.Included
+		case relay.hasInvalidReport:
+			inclusions[index] = protocol.InvalidReport
+		case relay.isEnrolled:
+			inclusions[index] = protocol.NoReport
+		}
+	}
+	return inclusions
+}
+
+// joinEnrollments returns the Enrollments of a proposal. The included set only grows, so its size identifies it.
+func (c *collection) joinEnrollments() []byte {
+	if size := c.includedCount * len(codec.Digest{}); len(c.joinedEnrollments) != size {
+		c.joinedEnrollments = make([]byte, 0, size)
+		for index := range c.relays {
+			if e := c.relays[index].included; e != nil {
+				c.joinedEnrollments = append(c.joinedEnrollments, e.digest[:]...)
+			}
+		}
+	}
+	return c.joinedEnrollments
 }
 
 // extendDeadline waits a further grace period, so that relays that return together are included together.

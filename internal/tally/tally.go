@@ -78,6 +78,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 	}
 	if r.collection != nil {
 		t.forwardParts(r.collection, entry, alarm, timing)
+		t.sendForecastIfDue(r, entry, alarm, timing)
 		if t.proposeIfDue(r.collection, entry, alarm) {
 			entry = t.ledger.Get(r.id)
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"syscall"
@@ -40,13 +41,15 @@ type startResponse struct {
 	IsLost bool
 }
 
-// keyRequest is a call of mask.Accumulator.Sum if IsSum is set, and otherwise of Add.
+// keyRequest is a call of mask.Accumulator.Sum or PrepareSum if its flag is set, and otherwise of Add.
 type keyRequest struct {
-	ID          uint64
-	IsSum       bool
-	Scope       mask.Scope
-	Parts       []mask.Part
-	Enrollments []codec.Digest
+	ID           uint64
+	IsSum        bool
+	IsPrepareSum bool
+	Scope        mask.Scope
+	Parts        []mask.Part
+	// Enrollments is a concatenation of digests.
+	Enrollments []byte
 }
 
 // keyResponse answers the keyRequest with the same ID. Responses may be out of order.
@@ -174,9 +177,14 @@ func serveRoundKey() error {
 		}
 		go func() {
 			response := keyResponse{ID: request.ID}
-			if request.IsSum {
-				response.Sum = accumulator.Sum(request.Scope, request.Enrollments)
-			} else {
+			switch {
+			case request.IsSum:
+				response.Sum = accumulator.Sum(request.Scope, codec.SplitDigests(request.Enrollments))
+			case request.IsPrepareSum:
+				accumulator.PrepareSum(request.Scope, codec.SplitDigests(request.Enrollments))
+				// The vote waits until the kernel has freed every page of this process.
+				debug.FreeOSMemory()
+			default:
 				response.Tags = accumulator.Add(request.Scope, request.Parts)
 			}
 			writeMutex.Lock()

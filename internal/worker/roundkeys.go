@@ -231,9 +231,15 @@ func (k *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 
 // Sum implements node.RoundKeys.
 func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) (mask.Sum, error) {
-	response, err := k.callWorker(times, keyRequest{IsSum: true, Scope: scope, Enrollments: enrollments})
+	response, err := k.callWorker(times, keyRequest{IsSum: true, Scope: scope, Enrollments: codec.JoinDigests(enrollments)})
 	if err != nil {
 		return mask.Sum{}, err
 	}
 	return response.Sum, nil
+}
+
+// PrepareSum implements node.RoundKeys.
+func (k *RoundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {
+	_, err := k.callWorker(times, keyRequest{IsPrepareSum: true, Scope: scope, Enrollments: codec.JoinDigests(enrollments)})
+	return err
 }

@@ -24,7 +24,7 @@ import (
 const (
 	argumentPrefix   = "--kalcount-worker="
 	layerArgument    = argumentPrefix + "layer/1"
-	roundKeyArgument = argumentPrefix + "round-key/1"
+	roundKeyArgument = argumentPrefix + "round-key/2"
 )
 
 const maxMessageSize = 1 << 30

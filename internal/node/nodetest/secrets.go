@@ -114,3 +114,12 @@ func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []co
 	}
 	return accumulator.Sum(scope, enrollments), nil
 }
+
+// PrepareSum implements node.RoundKeys.
+func (r *RoundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {
+	accumulator, err := r.findAccumulator(times)
+	if err == nil {
+		accumulator.PrepareSum(scope, enrollments)
+	}
+	return err
+}
