@@ -53,6 +53,11 @@ func BenchmarkCreateLayer(b *testing.B) {
 
 // BenchmarkKeeperRound measures the life of one key: 6,500 parts in batches of 128, a sum over 97%, and erasure.
 func BenchmarkKeeperRound(b *testing.B) {
+	b.Run("unprepared", func(b *testing.B) { measureKeeperRound(b, false) })
+	b.Run("prepared", func(b *testing.B) { measureKeeperRound(b, true) })
+}
+
+func measureKeeperRound(b *testing.B, isPrepared bool) {
 	const relayCount, batchSize = 6500, 128
 	scope := mask.Scope{Shape: vector.Shape{CounterCount: 2000, SketchWordCount: 8192}}
 	keys := openKeys(b, b.TempDir())
@@ -69,8 +74,12 @@ func BenchmarkKeeperRound(b *testing.B) {
 			_, err := keys.Add(testTimes, scope, batch)
 			assert.RequireNoError(b, err)
 		}
+		included := listEnrollments(parts[:relayCount*97/100])
+		if isPrepared {
+			assert.RequireNoError(b, keys.PrepareSum(testTimes, scope, included))
+		}
 		start := time.Now()
-		_, err = keys.Sum(testTimes, scope, listEnrollments(parts[:relayCount*97/100]))
+		_, err = keys.Sum(testTimes, scope, included)
 		assert.RequireNoError(b, err)
 		sumTime += time.Since(start)
 		start = time.Now()
