@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -40,7 +42,8 @@ type Downtime struct {
 type Lineage struct {
 	// Epoch increases whenever the relay may acknowledge events that an earlier checkpoint knows nothing of.
 	Epoch int64 `cbor:"epoch"`
-	// Downtimes has one element for each time that the relay resumed this round from a checkpoint.
+	// Downtimes has one element for each time that the relay resumed this round from a checkpoint, and at most
+	// one start claim.
 	Downtimes []Downtime `cbor:"downtimes"`
 }
 
@@ -91,6 +94,12 @@ func (h *EnrollmentHeader) Digest() codec.Digest { return codec.HashValue(h) }
 // ComputeContext returns the context of the layer with the given index, which may be len(h.Layers).
 func (h *EnrollmentHeader) ComputeContext(layerIndex int) mask.Context {
 	return mask.Context{Descriptor: h.Descriptor, Relay: h.Relay, Preceding: codec.HashValue(h.Layers[:layerIndex])}
+}
+
+// ComputeStartClaim returns the claim that no other vector of the relay has counted in the round. It has the form of a
+// resume from a checkpoint that all vectors share, so those of two vectors contradict each other. No epoch is inside it.
+func (h *EnrollmentHeader) ComputeStartClaim() Downtime {
+	return Downtime{From: math.MinInt64, To: math.MinInt64 + 1 + int64(binary.BigEndian.Uint64(h.Layers[0][0][:])>>2)}
 }
 
 // Enrollment lists the mask layers on a relay's vector.

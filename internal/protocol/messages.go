@@ -49,7 +49,7 @@ type RoundStatus struct {
 type EnrollRequest struct {
 	Round      RoundID    `cbor:"round"`
 	Enrollment Enrollment `cbor:"enrollment"`
-	// StoreOnly asks for the answer once the tally has stored the enrollment, without waiting for the keepers.
+	// StoreOnly asks for the answer once a majority of the keepers have stored the enrollment, without waiting for the others.
 	StoreOnly bool `cbor:"store_only,omitempty"`
 }
 

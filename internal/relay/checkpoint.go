@@ -28,9 +28,10 @@ type checkpointRecord struct {
 }
 
 type checkpointRound struct {
-	Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
-	Exclusion  string                    `cbor:"exclusion,omitempty"`
-	Downtimes  []protocol.Downtime       `cbor:"downtimes"`
+	Descriptor        protocol.SignedDescriptor `cbor:"descriptor"`
+	Exclusion         string                    `cbor:"exclusion,omitempty"`
+	Downtimes         []protocol.Downtime       `cbor:"downtimes"`
+	IsStartUnverified bool                      `cbor:"is_start_unverified,omitempty"`
 	// Vector is empty if no tick of the round has arrived. It has one layer more than the live vector, so that
 	// neither their difference nor that of two checkpoints is a count.
 	Vector     []byte              `cbor:"vector"`
@@ -42,7 +43,7 @@ type checkpointRound struct {
 func (round *roundState) hasReachedRestartLimit() bool {
 	return len(round.enrollment.Header.Layers)+2 > protocol.MaxLayerCount ||
 		len(round.downtimes) >= protocol.MaxLayerCount ||
-		round.enrollmentCount >= maxEpochsPerRound
+		len(round.signedEnrollments) >= maxEpochsPerRound
 }
 
 func (r *Relay) writeCheckpoint() error {
@@ -51,7 +52,7 @@ func (r *Relay) writeCheckpoint() error {
 		if round.report != nil {
 			continue
 		}
-		saved := checkpointRound{Descriptor: round.Signed, Exclusion: round.exclusion, Downtimes: round.downtimes}
+		saved := checkpointRound{Descriptor: round.Signed, Exclusion: round.exclusion, Downtimes: round.downtimes, IsStartUnverified: round.isStartUnverified}
 		switch {
 		case round.exclusion != "":
 		case round.hasReachedRestartLimit():
@@ -93,7 +94,7 @@ func (r *Relay) writePeriodicCheckpoint() {
 func (r *Relay) beginEpoch() {
 	r.epoch++
 	for _, round := range r.rounds {
-		if round.isCounting() && round.enrollmentCount < maxEpochsPerRound {
+		if round.isCounting() && len(round.signedEnrollments) < maxEpochsPerRound {
 			round.mustRegister = true
 			if round.masked.IsAllocated() {
 				r.signEnrollment(round)
@@ -124,7 +125,7 @@ func (r *Relay) resume() {
 	}
 	for _, saved := range record.Rounds {
 		if described := r.verifyStoredDescriptor(saved.Descriptor); described != nil {
-			round := &roundState{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, mustRegister: true}
+			round := &roundState{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, isStartUnverified: saved.IsStartUnverified}
 			r.insertRound(round)
 			// A round that has not started gets the downtime too, because the clock may have stepped back.
 			round.downtimes = append(slices.Clip(round.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})
@@ -172,5 +173,7 @@ func (r *Relay) resumeVector(round *roundState, saved checkpointRound) {
 		r.exclude(round, "the checkpoint cannot be resumed: %v", err)
 		return
 	}
+	// The enrollments of earlier runs would prompt the claim later, at the cost of another enrollment.
+	round.claimStart()
 	r.signEnrollment(round)
 }

@@ -69,6 +69,8 @@ func newDescribedFixture(t testing.TB, checkpointInterval time.Duration) *fixtur
 func (f *fixture) startRelay(now time.Time) {
 	var env *node.Environment
 	env, f.runtime = nodetest.NewEnvironment(nodetest.GetRelayKey(0), f.store, f.settings, now)
+	startedAt := now.Add(-f.clockOffset)
+	f.options.GetUptime = func() time.Duration { return f.runtime.Now().Add(-f.clockOffset).Sub(startedAt) }
 	f.relay = relay.New(env, f.options)
 }
 

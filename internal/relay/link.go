@@ -26,6 +26,8 @@ type link struct {
 	// token and incarnation are those of the latest status. token is zero after a failure.
 	token, incarnation uint64
 	lastPoll           time.Time
+	// pollUptime is the relay's uptime just before the poll that is running.
+	pollUptime time.Duration
 	// refused holds the descriptors of the latest status that did not verify. The tally repeats them only with its
 	// next change, which may be a round later, so they are verified again when a network file is installed.
 	refused []protocol.SignedDescriptor
@@ -119,6 +121,7 @@ func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
 }
 
 func (r *Relay) applyStatus(l *link, status *protocol.Status) {
+	r.recordTallyTime(l, time.UnixMilli(status.Time))
 	isChanged := r.adoptSuccessors(status.Successors)
 	for _, roundStatus := range status.Rounds {
 		round := r.findRound(int64(roundStatus.Round))
@@ -128,6 +131,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 		if !roundStatus.Closed {
 			r.clearDowntimes(round, time.UnixMilli(status.Time))
 			round.submission.forgetIfLost(status.Incarnation, roundStatus)
+			r.contradictOtherRuns(round, roundStatus.Enrollments)
 		} else if r.env.Now().Before(round.Times.EndTime()) {
 			r.exclude(round, "the collectors have aborted the round")
 		} else {

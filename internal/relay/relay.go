@@ -35,6 +35,8 @@ type Options struct {
 	// default because the source then holds raw events for this long, and only one source can be connected.
 	// Turn it on where the relay process is killed more often than the relay daemon. See journal/relay-restarts.md.
 	CheckpointInterval time.Duration
+	// GetUptime returns the time since New by a clock that never steps. The default is the system's monotonic clock.
+	GetUptime func() time.Duration
 }
 
 // Relay implements node.Machine.
@@ -58,8 +60,9 @@ type Relay struct {
 	// ended with a goodbye. It is zero if there is none.
 	coveredFrom int64
 
-	schedule  scheduleWriter
-	startedAt time.Time
+	schedule   scheduleWriter
+	startedAt  time.Time
+	tallyClock tallyClock
 	// epoch is protocol.Lineage.Epoch.
 	epoch int64
 	// consumedThrough is the latest tick that a source has sent or lost. A round that starts by then cannot be
@@ -78,6 +81,10 @@ type Relay struct {
 
 // New restores a relay from its store. If it resumes from a checkpoint, it removes or replaces that checkpoint before it returns.
 func New(env *node.Environment, options Options) *Relay {
+	if options.GetUptime == nil {
+		start := time.Now()
+		options.GetUptime = func() time.Duration { return time.Since(start) }
+	}
 	now := env.Now()
 	r := &Relay{env: env, options: options, startedAt: now, interruptedAt: now, nextStep: now, epoch: now.UnixNano()}
 	r.restore()
@@ -109,6 +116,9 @@ func (r *Relay) Step() time.Time {
 		r.stepRound(round, alarm)
 	}
 	for _, l := range r.links {
+		if !l.retry.IsRunning() {
+			l.pollUptime = r.options.GetUptime()
+		}
 		r.pollStatus(l, alarm)
 	}
 	if interval := r.options.CheckpointInterval; interval > 0 && alarm.HasElapsed(r.lastCheckpoint, interval) {
@@ -135,6 +145,9 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 			r.env.Go(func() { r.createVectorAhead(round) })
 		}
 		return
+	}
+	if delay := r.computeStartDelay(round); delay > 0 && r.consumedThrough >= int64(round.ID) {
+		alarm.IsDue(alarm.Now.Add(min(delay, stepInterval)))
 	}
 	if round.report == nil && r.isSealDue(round, alarm) {
 		r.seal(round)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
@@ -29,11 +30,16 @@ type roundState struct {
 	enrollment protocol.Enrollment
 	downtimes  []protocol.Downtime
 	submission *submission
-	// enrollmentCount is the number of enrollments that this run has signed for the round.
-	enrollmentCount int
+	// signedEnrollments holds the digests of the enrollments that this run has signed for the round.
+	signedEnrollments []codec.Digest
 	// mustRegister is set while a checkpoint may exist that no stored enrollment contradicts. Restoring it would
 	// lose events unnoticed, so the round's ticks are counted but not acknowledged.
 	mustRegister bool
+	// isStartUnverified is set until the tally's clock shows that a run which held the round began before its start.
+	// Until then the vector is neither enrolled nor saved as a report.
+	isStartUnverified bool
+	// hasStartedAtTally is set once the round has started by the tally's clock. Until then no tick of it is acknowledged.
+	hasStartedAtTally bool
 
 	sealAt        time.Time
 	report        *protocol.Report
@@ -85,7 +91,7 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 		oldest := r.rounds[0]
 		r.dropRounds(func(round *roundState) bool { return round == oldest })
 	}
-	round := &roundState{Round: described}
+	round := &roundState{Round: described, isStartUnverified: true}
 	round.enrollDelay = r.drawDelay(round, len(round.RoundKeys)*mask.EncapsulationSize, round.Measurement.Schedule.EnrollWindow)
 	r.insertRound(round)
 	switch {
@@ -93,6 +99,12 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 		r.exclude(round, "the relay has not been running since the round started, and has no checkpoint for it")
 	case r.consumedThrough >= int64(round.ID):
 		r.exclude(round, "the round's descriptor arrived after its start")
+	default:
+		r.verifyStart(round)
+	}
+	// A crash before the next periodic checkpoint would cost the round, and a pause can delay that one.
+	if r.options.CheckpointInterval > 0 {
+		r.writePeriodicCheckpoint()
 	}
 	return true
 }
@@ -183,7 +195,7 @@ func (r *Relay) signEnrollment(round *roundState) { r.signEnrollmentInEpoch(roun
 func (r *Relay) signEnrollmentInEpoch(round *roundState, epoch int64) {
 	round.enrollment.Header.Lineage = protocol.Lineage{Epoch: epoch, Downtimes: round.downtimes}
 	round.submission = &submission{enrollment: round.SignEnrollment(r.env.Key, &round.enrollment)}
-	round.enrollmentCount++
+	round.signedEnrollments = append(round.signedEnrollments, round.submission.enrollment)
 	r.env.Wake()
 }
 

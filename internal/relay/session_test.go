@@ -53,6 +53,7 @@ func TestSessionHandlesSplitAndLongLines(t *testing.T) {
 		padEvent(event.MaxLineBytes+1) + strings.Repeat("x", 3*event.MaxLineBytes) + streamEvent + streamEvent + goodbye
 	for _, chunkSize := range []int{7, 4096, event.MaxLineBytes + 1, len(text)} {
 		f := newDescribedFixture(t, 0)
+		f.advanceTo(0)
 		session := f.connectSource("")
 		if remainder := sendChunks(session, text, chunkSize); remainder > event.MaxLineBytes+1 {
 			t.Errorf("chunkSize %d: Consume left %d bytes", chunkSize, remainder)
@@ -88,6 +89,7 @@ func TestSessionReportsUncountedTicks(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	session := f.connectSource(prologue)
 	requireOutput(t, session, `"counted":false,"reason":"the next round is`, false)
+	f.advanceTo(0)
 	sendChunks(session, formatTicks(0, 0, 1), 1)
 	requireOutput(t, session, `"counted":true`, false)
 	sendChunks(session, formatTicks(2, 2, 1), 1)

@@ -44,6 +44,7 @@ func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
 
 func TestServeConnectionCountsAcrossBufferGrowth(t *testing.T) {
 	f := newDescribedFixture(t, 0)
+	f.advanceTo(0)
 	replies := f.exchangeOverSocket(func(socket io.Writer) {
 		_, err := io.WriteString(socket, prologue+formatTicks(0, 0, 20_000)+formatLine(tick.Begin(startTick+1))+
 			padEvent(event.MaxLineBytes)+padEvent(10*event.MaxLineBytes)+streamEvent+goodbye)

@@ -33,7 +33,7 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 }
 
 func (r *Relay) saveReport(round *roundState) {
-	if round.report != nil && !round.isReportSaved {
+	if round.report != nil && !round.isReportSaved && !round.isStartUnverified {
 		record := reportRecord{Descriptor: round.Signed, Enrollment: round.enrollment, Report: round.report}
 		round.isReportSaved = r.recordStorageOutcome(r.env.Store.Write(formatReportName(round.ID), codec.Encode(record)))
 	}
@@ -56,6 +56,10 @@ func (r *Relay) restore() {
 		if described := r.verifyStoredDescriptor(signed); described != nil {
 			r.adoptDescriptor(described)
 		}
+	}
+	// An earlier run may have checkpointed these rounds, also those that this one has no checkpoint for.
+	for _, round := range r.rounds {
+		round.mustRegister = round.report == nil
 	}
 }
 

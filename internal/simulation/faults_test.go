@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -50,9 +51,11 @@ var faults = []fault{
 func (w *world) planFaults() {
 	roundCount := 1 + w.random.IntN(2)
 	w.faultHorizon = time.Duration(roundCount)*w.schedule.RoundDuration + w.schedule.ReportGrace + time.Second
+	selector := regexp.MustCompile(*faultNames)
+	selected := slices.DeleteFunc(slices.Clone(faults), func(kind fault) bool { return !selector.MatchString(kind.name) })
 	kinds := make([]fault, 1+w.random.IntN(6))
 	for index := range kinds {
-		kinds[index] = drawElement(w, faults)
+		kinds[index] = drawElement(w, selected)
 	}
 	for range w.random.IntN(12) {
 		kind := drawElement(w, kinds)

@@ -186,7 +186,8 @@ func (w *world) canReport(h *host, round *observedRound) bool {
 		return false
 	}
 	deliveredAt, isDelivered := w.observations.deliveries[delivery{h, round.Digest}]
-	if isDelivered && w.isDisturbed(h, checkpointResumed, deliveredAt, deliveredAt+h.checkpointInterval+time.Second) {
+	// A crash in the write that follows a descriptor loses it.
+	if isDelivered && w.isDisturbed(h, checkpointResumed, deliveredAt, deliveredAt) {
 		return false
 	}
 	isKept := isDelivered && !w.isDisturbed(h, stateLost|storageFailed, deliveredAt, start)

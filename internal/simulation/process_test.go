@@ -71,8 +71,8 @@ type process struct {
 	ledger  *ledger.Ledger
 	relay   *relay.Relay
 
-	// startedAt is a reading of the host's clock.
-	startedAt     time.Time
+	// startedAt is a true time.
+	startedAt     time.Duration
 	isWakePending bool
 	timerSequence int
 	// served holds the calls that the process has not answered, and connections its sources' connections.
@@ -98,13 +98,14 @@ func (h *host) start() {
 		return
 	}
 	w.writeLog(h.name, "starts")
-	p := &process{host: h, startedAt: h.readClock(), entries: map[protocol.RoundID]*ledger.Entry{}}
+	p := &process{host: h, startedAt: w.now, entries: map[protocol.RoundID]*ledger.Entry{}}
 	h.process, h.pausedUntil, h.disk.isDirty = p, w.now, true
 	env := &node.Environment{Runtime: p, Key: h.key, Store: store{p}, Logger: p.newLogger(), GetSettings: func() *node.Settings { return h.settings }}
 	p.execute(func() {
 		switch h.role {
 		case relayRole:
-			p.relay = relay.New(env, relay.Options{Masker: masker{p}, CheckpointInterval: h.checkpointInterval})
+			getUptime := func() time.Duration { return w.now - p.startedAt }
+			p.relay = relay.New(env, relay.Options{Masker: masker{p}, CheckpointInterval: h.checkpointInterval, GetUptime: getUptime})
 			p.machine = p.relay
 		case keeperRole:
 			machine := keeper.New(env, &roundKeys{process: p})

@@ -25,6 +25,8 @@ type observations struct {
 	checkpointMasks, liveMasks map[codec.Digest]bool
 	// deliveries holds when each relay last received each descriptor.
 	deliveries map[delivery]time.Duration
+	// sightings holds when a relay that had counted in a round first saw a copy's enrollment for it in a status.
+	sightings map[delivery]time.Duration
 }
 
 type layerOrigin struct {
@@ -32,7 +34,7 @@ type layerOrigin struct {
 	noiseSeed [32]byte
 	hasNoise  bool
 	round     protocol.RoundID
-	// isFromBeforeStart is set if the creating process ran before the round's start, by its host's clock.
+	// isFromBeforeStart is set if the creating process ran before the round's start, give or take the tally's clock skew.
 	isFromBeforeStart bool
 }
 
@@ -64,6 +66,7 @@ func newObservations() observations {
 	return observations{
 		layers: map[codec.Digest]layerOrigin{}, enrollments: map[codec.Digest]protocol.EnrollmentHeader{}, vectors: map[codec.Digest][]byte{},
 		checkpointMasks: map[codec.Digest]bool{}, liveMasks: map[codec.Digest]bool{}, deliveries: map[delivery]time.Duration{},
+		sightings: map[delivery]time.Duration{},
 	}
 }
 
@@ -222,6 +225,9 @@ func (p *process) observeResponse(message protocol.Message) {
 	if status, isStatus := message.(*protocol.Status); isStatus {
 		for _, signed := range status.Descriptors {
 			p.world.observations.deliveries[delivery{p.host, codec.HashBytes(signed.Body)}] = p.world.now
+		}
+		for _, roundStatus := range status.Rounds {
+			p.observeCopies(roundStatus)
 		}
 	}
 }

@@ -22,7 +22,7 @@ type masker struct{ *process }
 
 func (m masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
 	layer := layerOrigin{host: m.host, hasNoise: request.Slice != nil, round: protocol.RoundID(request.RoundStart)}
-	layer.isFromBeforeStart = min(m.startedAt.Unix(), m.Now().Unix()) < request.RoundStart
+	layer.isFromBeforeStart = m.startedAt < convertTick(request.RoundStart)+maxClockSkew
 	_, _ = rand.Read(layer.noiseSeed[:])
 	encapsulations, err := mask.CreateLayer(request, layer.noiseSeed, output)
 	if err == nil {

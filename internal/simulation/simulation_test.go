@@ -14,6 +14,7 @@ const tracedSeedInterval = 16
 var (
 	seedRange  = flag.String("seeds", "0:48", "`first:end` range of seeds that TestSchedules runs, end exclusive")
 	stopsEarly = flag.Bool("stop", false, "end TestSchedules at the first violation")
+	faultNames = flag.String("faults", "", "`regexp` that limits the kinds of fault, by name; it changes each seed's schedule")
 	isLogged   = flag.Bool("log", false, "print the faults, calls and node logs of each schedule")
 )
 

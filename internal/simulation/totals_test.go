@@ -62,7 +62,7 @@ func (w *world) checkTotals(round *observedRound) {
 // The total must have all of a source's events. The exception is a source of which the included relay knows nothing
 // in the round, because it never connected then or the relay's disk is old: the total may lack its later ticks,
 // but none that was acknowledged as counted. That also holds for the source of a copy that is not included, unless
-// both copies ran before the round's start and each created a vector of its own.
+// the two copies are undetectable.
 func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, reports []includedReport) []*recordedTick {
 	isInRound := func(tick int64) bool { return int64(round.ID) <= tick && tick < round.Times.End }
 	ticks := slices.DeleteFunc(slices.Clone(s.ticks), func(recorded *recordedTick) bool { return !isInRound(recorded.first) })
@@ -73,8 +73,7 @@ func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, 
 		ticks = nil
 	}
 	isReporter := report.reporter == s.host
-	isExemptCopy := len(ticks) > 0 && !isReporter && report.creator == report.reporter &&
-		w.hasVectorBeforeStart(round, report.reporter) && w.hasVectorBeforeStart(round, s.host)
+	isExemptCopy := len(ticks) > 0 && !isReporter && report.creator == report.reporter && w.areCopiesUndetectable(round, report.reporter, s.host)
 	isKnown := isReporter && !s.host.hasOldDisk && slices.ContainsFunc(s.heardTicks, isInRound)
 	var expected int64
 	for _, recorded := range ticks {
@@ -95,16 +94,6 @@ func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, 
 		w.statistics["sources of an exempt copy"]++
 	}
 	return ticks
-}
-
-// hasVectorBeforeStart reports whether a process of h that ran before the round's start created a vector for it.
-func (w *world) hasVectorBeforeStart(round *observedRound, h *host) bool {
-	for _, origin := range w.observations.layers {
-		if origin.host == h && origin.hasNoise && origin.round == round.ID && origin.isFromBeforeStart {
-			return true
-		}
-	}
-	return false
 }
 
 func (r *observedRound) includesRelay(h *host) bool {

@@ -103,7 +103,8 @@ func (c *collection) answerIfDecided(e *enrollment) {
 	} else if e.isStored && e.isLate {
 		// The enrollment is stored all the same, so that a continuation of it is late too.
 		e.answer(c.refuseLateVector())
-	} else if c.isConfirmed(e) || (e.isStored && e.storeOnly) {
+	} else if c.isConfirmed(e) || (e.storeOnly && c.round.IsMajority(e.tagged)) {
+		// The relay then acknowledges events, so the enrollment must outlast the tally's disk and those of a minority.
 		e.answer(c.confirmation)
 	}
 }

@@ -96,7 +96,8 @@ func TestTallyExcludesRelayWhoseLineageAKeeperRefuses(t *testing.T) {
 		}
 		return answer
 	}
-	resumed := f.buildReplacement(protocol.Lineage{Epoch: 2, Downtimes: []protocol.Downtime{{From: 0, To: 2}}})
+	// The tally's own enrollment, of epoch 0, neither contradicts this one nor is superseded by it.
+	resumed := f.buildReplacement(protocol.Lineage{Epoch: 2, Downtimes: []protocol.Downtime{{From: 1, To: 2}}})
 	nodetest.RequireRefusal(t, f.sendEnrollment(7, resumed.Enrollment), "outdated checkpoint")
 	f.tamper = nil
 	f.requireExclusion(f.contributions[7].Report, "two runs")
@@ -150,4 +151,21 @@ func TestTallyLimitsRoundsInStatusRequest(t *testing.T) {
 	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "at most 256 rounds")
 	request.Rounds = []protocol.HeldRound{{Round: roundID}, {Round: roundID}}
 	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "ascending order")
+}
+
+// The relay acknowledges events after this confirmation, so it must not depend on the tally's disk.
+func TestTallyConfirmsStorageOnlyWithMajorityOfKeepers(t *testing.T) {
+	for answeringCount, isExpected := range []bool{false, false, true} {
+		f := newEnrolledFixture(t)
+		f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+			if keeperIndex >= answeringCount {
+				return nil
+			}
+			return answer
+		}
+		answer := f.sendFromRelay(7, &protocol.EnrollRequest{Round: roundID, Enrollment: f.buildResumedCopy().Enrollment, StoreOnly: true})
+		if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed != isExpected {
+			t.Errorf("%d of 3 keepers answer: isConfirmed is %t, expected %t", answeringCount, isConfirmed, isExpected)
+		}
+	}
 }

@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"slices"
+	"time"
+)
+
+// maxClockError is the round trip above which a status is too imprecise to overrule the relay's own clock.
+const maxClockError = time.Second
+
+// tallyClock places this run on the tally's clock, without reading the relay's own. A run acknowledges a round's ticks
+// only after the round's start on that clock, and reports a new vector only if it began before that start. So no
+// run that has ended can have acknowledged a tick that a later run's new vector lacks. See journal/lost-acknowledgments.md.
+type tallyClock struct {
+	// earliestStart and latestStart bound the tally's time at uptime zero. Both are zero before the first status.
+	earliestStart, latestStart time.Time
+	// isRepeating is set while the relay waits for a status that it has requested for its time alone.
+	isRepeating bool
+}
+
+// recordTallyTime takes the time in a status, which the tally has read since the link's latest poll.
+func (r *Relay) recordTallyTime(l *link, tallyTime time.Time) {
+	c, uptime := &r.tallyClock, r.options.GetUptime()
+	// The lower bound is replaced, so that it accumulates neither drift nor a passing error of the tally's clock.
+	c.earliestStart = tallyTime.Add(-uptime)
+	// Status.Time is rounded down to a millisecond.
+	if latest := tallyTime.Add(time.Millisecond - l.pollUptime); c.latestStart.IsZero() || latest.Before(c.latestStart) {
+		c.latestStart = latest
+	}
+	// A pause of either side makes the bounds wide, and the next change of the status may be a round away.
+	isInDoubt := r.env.Now().Sub(tallyTime) > maxClockError ||
+		slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.isStartUnverified && round.exclusion == "" })
+	c.isRepeating = isInDoubt && uptime-l.pollUptime > maxClockError && !c.isRepeating
+	if c.isRepeating {
+		l.token = 0
+	}
+	for _, round := range r.rounds {
+		r.verifyStart(round)
+	}
+}
+
+// verifyStart excludes a round with a new vector if this run began after its start, by the tally's clock.
+func (r *Relay) verifyStart(round *roundState) {
+	switch c := &r.tallyClock; {
+	case !round.isStartUnverified || c.latestStart.IsZero():
+	case c.latestStart.Before(round.ID.Time()):
+		round.isStartUnverified = false
+	case !c.isRepeating:
+		r.exclude(round, "by the tally's clock the relay has not been running since the round started, and it has no checkpoint for it")
+	}
+}
+
+// computeStartDelay returns the longest time until the round starts by the tally's clock, or zero once it has.
+func (r *Relay) computeStartDelay(round *roundState) time.Duration {
+	if round.hasStartedAtTally {
+		return 0
+	}
+	delay := max(round.ID.Time().Sub(r.tallyClock.earliestStart.Add(r.options.GetUptime())), 0)
+	round.hasStartedAtTally = delay == 0
+	return delay
+}
