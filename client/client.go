@@ -70,6 +70,7 @@ type Client struct {
 	session         *session // the connection of streams[0], or nil
 	status          Status
 	uncountedReason string
+	warnedCauses    map[string]bool
 	bufferedBytes   int           // chunk memory of all streams
 	unflushedBytes  int           // recorded since the writer last ran
 	attemptCount    int           // connection attempts that were welcomed or failed
@@ -86,12 +87,13 @@ func Open(socketPath string, options Options) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		socketPath: socketPath,
-		options:    options,
-		stop:       stop,
-		writable:   make(chan struct{}, 1),
-		streams:    []*stream{newStream(toTick(options.Now()))},
-		status:     Status{Reason: "the relay has not answered"},
+		socketPath:   socketPath,
+		options:      options,
+		stop:         stop,
+		warnedCauses: map[string]bool{},
+		writable:     make(chan struct{}, 1),
+		streams:      []*stream{newStream(toTick(options.Now()))},
+		status:       Status{Reason: "the relay has not answered"},
 	}
 	c.flushTimer = time.AfterFunc(flushDelay, c.wakeWriter)
 	c.goroutines.Go(func() { c.runClock(ctx) })

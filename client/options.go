@@ -37,6 +37,10 @@ type Options struct {
 	// OnRejected, if set, is called once for each line that the relay rejects, in order, from one
 	// goroutine. No acknowledgment is read until it returns, so it must not call Close or block.
 	OnRejected func(Rejection)
+	// OnWarning, if set, is called like OnRejected for the first event that lacks each field which
+	// the measurement reads. The event counts, but adds nothing where the field is needed. A
+	// misspelled field name shows nowhere else. A field that is null gets no warning.
+	OnWarning func(Warning)
 
 	// Now reads the clock, which must advance at the rate of real time between steps. It must not
 	// call the Client. Default: time.Now.
@@ -55,6 +59,9 @@ type Rejection struct {
 	// Cause is the relay's explanation.
 	Cause string
 }
+
+// Warning identifies a line that the relay counted although it lacks a field.
+type Warning Rejection
 
 func (o *Options) applyDefaults() error {
 	o.Retention = cmp.Or(o.Retention, DefaultRetention)

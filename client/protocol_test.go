@@ -174,3 +174,19 @@ func TestRefusal(t *testing.T) {
 		s.expectCounts(0, 0, 0, 1)
 	})
 }
+
+func TestWarningIsReportedOncePerCauseAndIsNoRejection(t *testing.T) {
+	var warnings []Warning
+	runScript(t, Options{OnWarning: func(w Warning) { warnings = append(warnings, w) }}, func(s *script) {
+		s.sendEvent("a", 100)
+		time.Sleep(time.Second)
+		s.sendEvent("b", 101)
+		s.writeReply(tick.Warning{Tick: 100, Line: 0, Cause: "first"})
+		s.writeReply(tick.Warning{Tick: 101, Line: 0, Cause: "first"})
+		s.writeReply(tick.Warning{Tick: 101, Line: 0, Cause: "second"})
+		expected := []Warning{{100, 0, "first"}, {101, 1, "second"}}
+		if status := s.client.GetStatus(); !slices.Equal(warnings, expected) || status.RejectedCount != 0 || !status.Connected {
+			s.Errorf("warnings are %v and status is %+v, expected %v, a connection and no rejection", warnings, status, expected)
+		}
+	})
+}

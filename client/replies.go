@@ -17,10 +17,15 @@ func (c *Client) readReplies(connection io.Reader, current *session) error {
 		if err != nil {
 			return fmt.Errorf("invalid reply from the relay: %w", err)
 		}
-		if rejected, ok := m.(tick.EventError); ok {
-			c.reportRejection(current.stream, rejected)
-		} else if err := c.handleReply(current, m); err != nil {
-			return err
+		switch m := m.(type) {
+		case tick.EventError:
+			c.reportRejection(current.stream, m)
+		case tick.Warning:
+			c.reportWarning(current.stream, m)
+		default:
+			if err := c.handleReply(current, m); err != nil {
+				return err
+			}
 		}
 	}
 	return fmt.Errorf("the connection to the relay ended: %w", cmp.Or(scanner.Err(), io.EOF))
@@ -86,18 +91,35 @@ func (c *Client) acknowledgeTicks(current *session, ack tick.Ack) {
 
 // reportRejection calls Options.OnRejected unless m repeats an earlier error after a resend.
 func (c *Client) reportRejection(s *stream, m tick.EventError) {
-	rejection := Rejection{Tick: m.Tick, EventIndex: -1, Cause: m.Cause}
 	c.mutex.Lock()
+	rejection := s.locateLine(m)
 	isNew := cmp.Or(cmp.Compare(m.Tick, s.lastRejected.Tick), cmp.Compare(m.Line, s.lastRejected.Line)) > 0
 	if isNew {
 		s.lastRejected = m
 		c.status.RejectedCount++
-		if b := s.findBatch(m.Tick); b != nil && b.tick == m.Tick {
-			rejection.EventIndex = b.firstEventIndex + int64(m.Line)
-		}
 	}
 	c.mutex.Unlock()
 	if isNew && c.options.OnRejected != nil {
 		c.options.OnRejected(rejection)
 	}
+}
+
+// reportWarning calls Options.OnWarning for the first warning with each cause.
+func (c *Client) reportWarning(s *stream, m tick.Warning) {
+	c.mutex.Lock()
+	warning, isNew := Warning(s.locateLine(tick.EventError(m))), !c.warnedCauses[m.Cause]
+	c.warnedCauses[m.Cause] = true
+	c.mutex.Unlock()
+	if isNew && c.options.OnWarning != nil {
+		c.options.OnWarning(warning)
+	}
+}
+
+// locateLine returns m with the index of its event. The caller holds Client.mutex.
+func (s *stream) locateLine(m tick.EventError) Rejection {
+	located := Rejection{Tick: m.Tick, EventIndex: -1, Cause: m.Cause}
+	if b := s.findBatch(m.Tick); b != nil && b.tick == m.Tick {
+		located.EventIndex = b.firstEventIndex + int64(m.Line)
+	}
+	return located
 }

@@ -19,6 +19,8 @@ const MaxLineBytes = 64 << 10
 // ErrLineTooLong is the cause of rejection for a line of more than MaxLineBytes.
 var ErrLineTooLong = errors.New("event line is longer than 64 KiB")
 
+var errCounterOverflow = errors.New("would take a counter to 2^63 within one tick")
+
 // typeField is the index of "type" in Classifier.fields.
 const typeField = 0
 
@@ -60,7 +62,11 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters) *Cl
 			ruleIndex = len(plan.rules)
 			plan.rules, ruleIndexes[[2]int{planIndex, field}] = append(plan.rules, fieldRule{field: field}), ruleIndex
 		}
-		plan.rules[ruleIndex].uses |= use
+		rule := &plan.rules[ruleIndex]
+		rule.uses |= use
+		if use&(useSum|useEdges|useDistinct) != 0 {
+			rule.warning = fmt.Sprintf("%s event: field %q is missing, so it adds nothing to the statistics that read it", c.types.names[planIndex], fieldName)
+		}
 		return field
 	}
 
@@ -114,8 +120,15 @@ func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCount
 //
 // A blank line and an event of an unused type change nothing. An absent or null field, except "type", is no
 // error and adds nothing to the statistics that need it. A bad line changes only rejected_events,
-// and gets an error that names the cause and quotes nothing from line.
-func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) (err error) {
+// and gets an error that names the cause and quotes nothing from line. A line is also bad if it would take
+// one of counters to 2^63.
+func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) error {
+	return c.CountEventWithWarnings(line, counters, touched, nil)
+}
+
+// CountEventWithWarnings is CountEvent. For a counted event it also calls warn, unless that is nil, with a cause for
+// each absent field that thus adds nothing. A null field gets no warning, because its name is spelled right.
+func (c *Classifier) CountEventWithWarnings(line []byte, counters, touched []uint64, warn func(cause string)) (err error) {
 	if len(line) > MaxLineBytes {
 		line = trimSuffix(trimSuffix(line, '\n'), '\r')
 	}
@@ -125,14 +138,14 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) (err er
 		err = ErrLineTooLong
 	case fieldCount <= 16:
 		var values [16]fieldValue
-		err = c.countLine(line, values[:fieldCount], counters, touched)
+		err = c.countLine(line, values[:fieldCount], counters, touched, warn)
 		confine.Erase(values[:fieldCount])
 	case fieldCount <= 256:
 		var values [256]fieldValue
-		err = c.countLine(line, values[:fieldCount], counters, touched)
+		err = c.countLine(line, values[:fieldCount], counters, touched, warn)
 		confine.Erase(values[:fieldCount])
 	default:
-		err = c.countLineWithMaxFields(line, counters, touched)
+		err = c.countLineWithMaxFields(line, counters, touched, warn)
 	}
 	if err != nil {
 		c.CountRejected(counters)
@@ -143,10 +156,10 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) (err er
 // countLineWithMaxFields is not inlined, so that other measurements do not pay for its stack frame.
 //
 //go:noinline
-func (c *Classifier) countLineWithMaxFields(line []byte, counters, touched []uint64) error {
+func (c *Classifier) countLineWithMaxFields(line []byte, counters, touched []uint64, warn func(string)) error {
 	var values [measurement.MaxFieldCount + 1]fieldValue
 	defer confine.Erase(values[:len(c.fields.names)])
-	return c.countLine(line, values[:], counters, touched)
+	return c.countLine(line, values[:], counters, touched, warn)
 }
 
 func trimSuffix(line []byte, suffix byte) []byte {
@@ -156,8 +169,8 @@ func trimSuffix(line []byte, suffix byte) []byte {
 	return line
 }
 
-// countLine checks the whole event before it changes a counter.
-func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touched []uint64) error {
+// countLine changes nothing if it returns an error.
+func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touched []uint64, warn func(string)) error {
 	offset := skipSpace(line, 0)
 	if offset == len(line) {
 		return nil
@@ -183,16 +196,30 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 		return nil
 	}
 	plan := &c.plans[planIndex]
-	for _, rule := range plan.rules {
+	for index := range plan.rules {
+		rule := &plan.rules[index]
 		if err := rule.checkValue(line, &values[rule.field]); err != nil {
 			return fmt.Errorf("%s event: field %q %w", c.types.names[planIndex], c.fields.names[rule.field], err)
 		}
 	}
-	plan.addEvent(line, values, counters, touched)
+	if plan.addToCounters(line, values, counters, 1) {
+		plan.addToCounters(line, values, counters, -1)
+		return fmt.Errorf("%s event: it %w", c.types.names[planIndex], errCounterOverflow)
+	}
+	plan.markIdentifiers(line, values, touched)
+	if warn != nil {
+		for index := range plan.rules {
+			if rule := &plan.rules[index]; values[rule.field].kind == kindAbsent && rule.warning != "" {
+				warn(rule.warning)
+			}
+		}
+	}
 	return nil
 }
 
-func (p *typePlan) addEvent(line []byte, values []fieldValue, counters, touched []uint64) {
+// addToCounters adds the event's increments times sign, and reports whether one of their counters has reached 2^63.
+func (p *typePlan) addToCounters(line []byte, values []fieldValue, counters []uint64, sign int64) (hasOverflowed bool) {
+	var union uint64
 	for index := range p.statistics {
 		statistic := &p.statistics[index]
 		var increment uint64
@@ -209,8 +236,13 @@ func (p *typePlan) addEvent(line []byte, values []fieldValue, counters, touched 
 				continue
 			}
 		}
-		counters[counter] += increment
+		counters[counter] += increment * uint64(sign)
+		union |= counters[counter]
 	}
+	return int64(union) < 0
+}
+
+func (p *typePlan) markIdentifiers(line []byte, values []fieldValue, touched []uint64) {
 	for index := range p.distincts {
 		distinct := &p.distincts[index]
 		value := &values[distinct.field]

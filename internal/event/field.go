@@ -26,6 +26,8 @@ const (
 type fieldRule struct {
 	field int
 	uses  fieldUse
+	// warning is empty if an event without the field still counts in every statistic.
+	warning string
 }
 
 // The causes of rejection never quote a value, which could identify a user.
@@ -41,7 +43,7 @@ var (
 
 // checkValue returns why value does not satisfy every use. An absent value satisfies all of them.
 // For grouping, it turns "443" into 443.
-func (r fieldRule) checkValue(line []byte, value *fieldValue) error {
+func (r *fieldRule) checkValue(line []byte, value *fieldValue) error {
 	kind := value.kind
 	switch {
 	case kind == kindDuplicate:

@@ -36,6 +36,9 @@ type Session struct {
 	// stage holds the open tick's increments and the sketch bits that it has touched. Otherwise it is zero.
 	stage      vector.Vector
 	stageShape vector.Shape
+	// warn is nil unless the source has asked for warnings. warned holds the causes of those in the open tick.
+	warn   func(cause string)
+	warned map[string]bool
 
 	// These fields are guarded by the relay's mutex. source is nil before hello and after the session has ended.
 	source       *sourceState
@@ -61,25 +64,6 @@ func (r *Relay) OpenSession(notify func()) *Session {
 		s.refuse(true, "the limit of %d connections is reached", maxSessionCount)
 	}
 	return s
-}
-
-// TakeOutput appends the pending reply lines to buffer, and reports whether the connection must close after them.
-func (s *Session) TakeOutput(buffer []byte) (lines []byte, isClosing bool) {
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	lines = append(buffer, s.output...)
-	clear(s.output)
-	s.output = s.output[:0]
-	return lines, s.isClosing
-}
-
-func (s *Session) reply(message tick.Message) {
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	if !s.isClosing {
-		s.output = tick.Append(s.output, message)
-		_, s.isClosing = message.(tick.Refused)
-	}
 }
 
 // Consume processes the complete lines at the start of data and returns their length. It leaves at most
@@ -109,7 +93,7 @@ func (s *Session) Consume(data []byte) int {
 func (s *Session) consumeLine(line []byte) {
 	if s.isTickOpen && !tick.IsControl(line) {
 		if s.classifier != nil {
-			if err := s.classifier.CountEvent(line, s.stage.Counters(), s.stage.Sketch()); err != nil {
+			if err := s.classifier.CountEventWithWarnings(line, s.stage.Counters(), s.stage.Sketch(), s.warn); err != nil {
 				s.reply(tick.EventError{Tick: s.openTick, Line: s.lineIndex, Cause: err.Error()})
 			}
 		}
@@ -165,6 +149,9 @@ func (s *Session) handleHello(hello tick.Hello) {
 		previous.notify()
 	}
 	s.source, s.acknowledged = source, hello.Acknowledged
+	if hello.Warnings {
+		s.warn, s.warned = s.sendWarning, map[string]bool{}
+	}
 	source.session, source.DisconnectedAt = s, 0
 	if r.coveredFrom == 0 || source.Start < r.coveredFrom {
 		r.coveredFrom = source.Start
@@ -228,6 +215,7 @@ func (s *Session) endTick(last int64) {
 
 func (s *Session) discardTick() {
 	s.stage.Clear()
+	clear(s.warned)
 	s.isTickOpen, s.lineIndex, s.round, s.classifier = false, 0, nil, nil
 }
 

@@ -59,6 +59,8 @@ func parseJSON(line []byte) (Message, error) {
 		m, err = decodeArgument(arguments, Ack{Tick: -1})
 	case "error":
 		m, err = decodeArgument(arguments, EventError{Tick: -1, Line: -1})
+	case "warning":
+		m, err = decodeArgument(arguments, Warning{Tick: -1, Line: -1})
 	case "bye":
 		m, err = decodeArgument(arguments, Bye{})
 	case "refused":
@@ -110,6 +112,8 @@ func validate(m Message) error {
 		return checkRange("tick", int64(m), MaxTick)
 	case Ack:
 		return checkRange("tick", m.Tick, MaxTick)
+	case Warning:
+		return validate(EventError(m))
 	case EventError:
 		if err := checkRange("line", int64(m.Line), math.MaxInt); err != nil {
 			return err

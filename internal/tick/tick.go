@@ -35,6 +35,8 @@ type Hello struct {
 	// Acknowledged is the last tick that the source can no longer send, because it was
 	// acknowledged or discarded. It is Start-1 at first.
 	Acknowledged int64 `json:"acknowledged"`
+	// Warnings asks for Warning lines. A source that does not know them would fail on one.
+	Warnings bool `json:"warnings,omitempty"`
 }
 
 // Welcome is the relay's answer to Hello.
@@ -78,6 +80,9 @@ type EventError struct {
 	Cause string `json:"cause"`
 }
 
+// Warning reports that the relay counted an event which lacks a field. It comes once per tick and cause.
+type Warning EventError
+
 // Refused is the relay's last line before it closes a connection that it will not serve.
 type Refused struct {
 	Cause string `json:"cause"`
@@ -107,6 +112,7 @@ func (m Hello) appendLine(buffer []byte) []byte      { return appendObject(buffe
 func (m Welcome) appendLine(buffer []byte) []byte    { return appendObject(buffer, "welcome", m) }
 func (m Bye) appendLine(buffer []byte) []byte        { return appendObject(buffer, "bye", m) }
 func (m EventError) appendLine(buffer []byte) []byte { return appendObject(buffer, "error", m) }
+func (m Warning) appendLine(buffer []byte) []byte    { return appendObject(buffer, "warning", m) }
 func (m Refused) appendLine(buffer []byte) []byte    { return appendObject(buffer, "refused", m) }
 func (Goodbye) appendLine(buffer []byte) []byte      { return append(buffer, `["goodbye"]`...) }
 

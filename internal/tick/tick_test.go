@@ -7,8 +7,9 @@ import (
 )
 
 var encodings = map[string]Message{
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9}]`: Hello{Version, "a", 10, 9},
-	`["welcome",{"next":10,"counting":true,"reason":""}]`:              Welcome{10, true, ""},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9}]`:                 Hello{Version, "a", 10, 9, false},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"warnings":true}]`: Hello{Version, "a", 10, 9, true},
+	`["welcome",{"next":10,"counting":true,"reason":""}]`:                              Welcome{10, true, ""},
 	`["tick",0]`:            Begin(0),
 	`["tick",1800000000]`:   Begin(1800000000),
 	`["end",1099511627776]`: End(MaxTick),
@@ -17,6 +18,7 @@ var encodings = map[string]Message{
 	`["ack",{"tick":10,"counted":false,"reason":"a\nb"}]`: Ack{10, false, "a\nb"},
 	`["bye",{"counted":true,"reason":""}]`:                Bye{true, ""},
 	`["error",{"tick":10,"line":0,"cause":"c"}]`:          EventError{10, 0, "c"},
+	`["warning",{"tick":10,"line":0,"cause":"c"}]`:        Warning{10, 0, "c"},
 	`["refused",{"cause":"c","retry":true}]`:              Refused{"c", true},
 }
 
