@@ -60,5 +60,23 @@ does not restore a round's events. The cost of the chosen rule is the case that 
 one is misspelled is plausible and too low. `kalcount approve` names each newly required field, which exposes a misspelling in the
 measurement but not one in a source.
 
+The relay therefore warns the source, which is the only party that may learn of single events. Released sources fail on an unknown reply, so
+`hello` must ask for it. The relay remembers a warning only until the tick ends: a longer memory would show whoever seizes it that such an event
+occurred. Rejecting near misses such as `bytesRead` was not built, because the released manual promises that unknown fields are ignored.
+
 An absent `group_by` field with classes or values counts in `other`, so the total over the bins stays right. A histogram has no such bin and
 skips the event. A value of a wrong type or out of range, and a missing `type`, still reject the line: they show a defective source, not an older one.
+
+## Totals of 2^63 and more
+
+A total from 2^63 to 2^64 reads as negative and gives no result. A larger one wraps and can be published. That takes 65,536 values of 2^48, or 18 EB.
+
+| option | outcome |
+|---|---|
+| the relay keeps its running total, or excludes itself past a limit | a side count |
+| a second, masked word per counter for the high bits | detects every wrap, but changes the vector, which version 1 fixes |
+| a limit per tick that no network can wrap: 2^63 / (86,400 ticks x 6,500 relays) = 1.6e10 | rejects single values that the manual accepts |
+| reject a line that takes a counter to 2^63 within one tick (chosen) | uses only the open tick, and rejects nothing that could have been published right |
+
+The chosen rule exposes a source that floods its relay with huge values, through its errors and `rejected_events`. It does not see a wrap that builds up
+over many ticks or relays. `BenchmarkCountEvent` showed no difference above the noise of a loaded machine.
