@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"flag"
 	"fmt"
+	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -19,7 +21,13 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-var benchmarkRelayCount = flag.Int("relays", 6500, "number of connections in BenchmarkReportBurst")
+var (
+	benchmarkRelayCount = flag.Int("relays", 6500, "number of connections in BenchmarkReportBurst")
+	benchmarkHeldCount  = flag.Int("held", DefaultMaxHeldConnections, "number of connections above which BenchmarkReportBurst suspends them")
+)
+
+// maxOpenCallCount keeps the relays' process below its limit on open files.
+const maxOpenCallCount = 6500
 
 const relaysArgument = "--benchmark-relays"
 
@@ -40,15 +48,21 @@ func runRelays(address, countText string) {
 	for index := range clients {
 		clients[index] = NewClient(createKey(firstRelayIndex+index), nil)
 	}
+	openCalls := make(chan struct{}, maxOpenCallCount)
 	var request protocol.Message = &protocol.SyncRequest{}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); request = createReport(reportVectorSize) {
 		var calls sync.WaitGroup
 		for _, client := range clients {
 			calls.Add(1)
+			openCalls <- struct{}{}
+			if _, isFirst := request.(*protocol.SyncRequest); isFirst {
+				client.Call(peer, &protocol.StatusRequest{}, time.Hour, func(protocol.Message, error) {})
+			}
 			client.Call(peer, request, 10*time.Minute, func(_ protocol.Message, err error) {
 				if err != nil {
 					panic(err)
 				}
+				<-openCalls
 				calls.Done()
 			})
 		}
@@ -74,9 +88,15 @@ func measureLiveMemory() (heapSize, stackSize float64) {
 // BenchmarkReportBurst measures a server alone: the relays run in a child process. One operation is one report
 // from every relay, all sent at once.
 func BenchmarkReportBurst(b *testing.B) {
-	_, peer := startServer(b, func(_ identity.PublicKey, _ protocol.Message, respond func(protocol.Message)) {
-		respond(&protocol.Confirmation{})
+	handler := handlerFunc(func(_ identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+		if _, isStatus := request.(*protocol.StatusRequest); !isStatus {
+			respond(&protocol.Confirmation{})
+		}
 	})
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(b.Context(), "tcp", "127.0.0.1:0")
+	assert.RequireNoError(b, err)
+	options := ServerOptions{*benchmarkHeldCount, func() time.Duration { return time.Hour }}
+	peer := serveListener(b, NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), options), listener)
 	command := exec.Command(os.Args[0], relaysArgument, peer.Address, strconv.Itoa(*benchmarkRelayCount))
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()

@@ -55,8 +55,9 @@ type limits struct {
 	maxRelayConnections    int
 	minRelayConnectionTime time.Duration
 	// With more than maxHeldConnections relays, idle connections are suspended. With more than maxQueuedConnections
-	// sockets of relays, one that resumes in order to send is told to return later.
-	maxHeldConnections, maxQueuedConnections int
+	// sockets of relays, one that resumes in order to send is told to return later. With more than
+	// maxWaitingConnections, a connection is suspended after each request, answered or not.
+	maxHeldConnections, maxQueuedConnections, maxWaitingConnections int
 	// relayBudgetSize bounds the requests of all relays that are being read or handled.
 	relayBudgetSize int64
 	// A relay that holds part of the budget and sends nothing for stallInterval is disconnected if others wait.
@@ -76,8 +77,9 @@ func computeLimits(maxHeldConnections int) limits {
 		maxHandshakes:          maxHandshakes,
 		handshakeStallTime:     time.Second,
 		maxRelayConnections:    maxRelayConnections,
-		maxHeldConnections:     min(maxHeldConnections, maxRelayConnections*3/4),
-		maxQueuedConnections:   maxRelayConnections * 7 / 8,
+		maxHeldConnections:     min(maxHeldConnections, maxRelayConnections*2/3),
+		maxQueuedConnections:   maxRelayConnections * 3 / 4,
+		maxWaitingConnections:  maxRelayConnections * 7 / 8,
 		minRelayConnectionTime: 5 * time.Second,
 		relayBudgetSize:        16 << 20,
 		stallInterval:          3 * time.Second,

@@ -168,7 +168,7 @@ func (s *Server) admit(connection *serverConnection, isCollector bool) (isAdmitt
 	var isFull bool
 	defer func() {
 		if isFull {
-			s.logWarning("relays must take turns to connect: raise the limit on open files (LimitNOFILE)", "connection_limit", s.limits.maxRelayConnections)
+			s.logWarning("relays must take turns to connect: upgrade them, or raise the limit on open files (LimitNOFILE)", "connection_limit", s.limits.maxRelayConnections)
 		}
 	}()
 	pollInterval := s.getPollInterval()

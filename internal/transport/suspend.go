@@ -53,14 +53,15 @@ func (state *suspension) isIdle() bool {
 	return !state.isServing && state.heldCount > 0 && state.promptCount == 0
 }
 
-// sendFrames sends frames, and an offer if they leave the connection idle.
+// sendFrames sends frames, and an offer if they leave the connection idle or the last sockets are being taken.
 func (c *serverConnection) sendFrames(frames ...outgoingFrame) {
 	state := &c.suspension
 	if !state.offeredAt.IsZero() {
 		state.withheld = append(state.withheld, frames...)
 		return
 	}
-	if state.isIdle() && c.canOffer() {
+	isSocketNeeded := !state.isServing && state.requestCount > 0 && c.server.relays.Len() > c.server.limits.maxWaitingConnections
+	if (state.isIdle() || isSocketNeeded) && c.canOffer() {
 		frames = append(frames, c.createOffer(0))
 	}
 	if count, size := c.sender.send(frames...); count > maxQueuedResponseCount || size > maxQueuedResponseSize {

@@ -116,15 +116,20 @@ func TestSuspendedConnectionCarriesRequestsAndResponsesWithOneHandshake(t *testi
 }
 
 func TestRequestsThatCrossOffersAreAnswered(t *testing.T) {
-	server := startHoldingServer(t)
+	for _, maxWaitingCount := range []int{0, 1000} {
+		checkConcurrentRequests(t, startHoldingServer(t, func(l *limits) { l.maxWaitingConnections = maxWaitingCount }))
+	}
+}
+
+func checkConcurrentRequests(t *testing.T, server *holdingServer) {
 	var relays sync.WaitGroup
 	const relayCount = 20
 	for index := range relayCount {
 		client, _, _ := server.startRelay(t, index, false)
 		for range 2 {
 			relays.Go(func() {
-				for size := range 30 {
-					checkReportEcho(t, client, server.peer, 1000*size)
+				for size := range 15 {
+					checkReportEcho(t, client, server.peer, 2000*size)
 					time.Sleep(time.Duration(size*index) * time.Microsecond)
 				}
 			})
