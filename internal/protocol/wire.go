@@ -40,8 +40,8 @@ const MaxCollectorMessageSize = MaxResultSize + 1<<20
 
 // EncodeMessage returns the kind byte of message followed by its encoding.
 func EncodeMessage(message Message) []byte {
-	var buffer bytes.Buffer
-	EncodeMessageTo(&buffer, message)
+	buffer := bytes.NewBuffer(make([]byte, 0, EstimateMessageSize(message)))
+	EncodeMessageTo(buffer, message)
 	return buffer.Bytes()
 }
 
@@ -52,7 +52,33 @@ func EncodeMessageTo(buffer *bytes.Buffer, message Message) {
 		panic(fmt.Sprintf("%T is not a protocol message", message))
 	}
 	buffer.WriteByte(byte(kind))
-	codec.EncodeTo(buffer, message)
+	if request, isParts := message.(*PartsRequest); isParts {
+		buffer.Write(request.appendTo(buffer.AvailableBuffer()))
+	} else {
+		codec.EncodeTo(buffer, message)
+	}
+}
+
+// EstimateMessageSize returns a buffer capacity that holds the encoding of a usual message of the kinds that are sent
+// per relay. The encoding of another message may exceed it.
+func EstimateMessageSize(message Message) int {
+	const fieldsSize = 1 << 10
+	size := fieldsSize
+	switch message := message.(type) {
+	case *Status:
+		for _, descriptor := range message.Descriptors {
+			size += len(descriptor.Body) + fieldsSize
+		}
+	case *EnrollRequest:
+		size += len(message.Enrollment.Encapsulations)
+	case *Report:
+		size += len(message.Vector)
+	case *PartsRequest:
+		for index := range message.Parts {
+			size += len(message.Parts[index].Encapsulations) + fieldsSize/2
+		}
+	}
+	return size
 }
 
 // DecodeMessage is the inverse of EncodeMessage. The message does not alias data.

@@ -70,7 +70,9 @@ func (s *stream) readResponse(header frameHeader) (response protocol.Message, er
 // writeFrame is called between beginBatch and endBatch of records.
 func (s *stream) writeFrame(requestID uint64, payload []byte) error {
 	firstSize := min(len(payload), recordPayloadSize-frameHeaderSize)
-	first := binary.BigEndian.AppendUint32(make([]byte, 0, frameHeaderSize+firstSize), uint32(len(payload)))
+	pooled := acquireBuffer(recordPayloadSize)
+	defer releaseBuffer(pooled)
+	first := binary.BigEndian.AppendUint32((*pooled)[:0], uint32(len(payload)))
 	first = append(binary.BigEndian.AppendUint64(first, requestID), payload[:firstSize]...)
 	_, err := s.tls.Write(first)
 	for start := firstSize; start < len(payload) && err == nil; start += recordPayloadSize {

@@ -74,7 +74,7 @@ func (c *recordConn) waitForRecord() error {
 	return nil
 }
 
-// Read returns bytes of either the header or the body of one record.
+// Read returns bytes of one record. It reads the socket only if no part of the record's header is left to return.
 func (c *recordConn) Read(target []byte) (count int, err error) {
 	if err := c.waitForRecord(); err != nil {
 		return 0, err
@@ -82,6 +82,11 @@ func (c *recordConn) Read(target []byte) (count int, err error) {
 	recordSize := recordHeaderSize + int(binary.BigEndian.Uint16(c.header[3:]))
 	if c.offset < recordHeaderSize {
 		count = copy(target, c.header[c.offset:])
+		// Each call costs crypto/tls an allocation, so a buffered body is returned with its header.
+		if body := target[count:min(len(target), recordSize-c.offset)]; c.input != nil && len(body) > 0 {
+			bodyCount, _ := c.readBuffered(body) // Only a read of the socket can fail.
+			count += bodyCount
+		}
 	} else {
 		count, err = c.readBuffered(target[:min(len(target), recordSize-c.offset)])
 	}

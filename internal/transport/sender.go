@@ -12,13 +12,23 @@ import (
 // abortDelay lets the reader receive the TLS alert that explains a failed write before the socket closes.
 const abortDelay = 200 * time.Millisecond
 
-var encodingBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 // outgoingFrame holds either a message or its encoding.
 type outgoingFrame struct {
 	requestID uint64
 	message   protocol.Message
 	payload   []byte
+}
+
+// writeTo encodes the message of f, unless f has a payload, and writes the frame.
+func (f outgoingFrame) writeTo(stream *stream) error {
+	if f.payload != nil {
+		return stream.writeFrame(f.requestID, f.payload)
+	}
+	pooled := acquireBuffer(protocol.EstimateMessageSize(f.message))
+	defer releaseBuffer(pooled)
+	buffer := bytes.NewBuffer((*pooled)[:0])
+	protocol.EncodeMessageTo(buffer, f.message)
+	return stream.writeFrame(f.requestID, buffer.Bytes())
 }
 
 // sender writes frames in order without blocking its callers. It has a goroutine only while frames are queued.
@@ -83,19 +93,12 @@ func (s *sender) wakeWriter() {
 
 func (s *sender) writeQueue(stream *stream) {
 	growStack()
-	buffer := encodingBuffers.Get().(*bytes.Buffer)
-	defer encodingBuffers.Put(buffer)
 	for s.continueWriting() {
 		// Frames that are queued together leave in one segment.
 		stream.records.beginBatch()
 		var err error
 		for frame, found := s.takeFrame(); found && err == nil; frame, found = s.takeFrame() {
-			if frame.payload == nil {
-				buffer.Reset()
-				protocol.EncodeMessageTo(buffer, frame.message)
-				frame.payload = buffer.Bytes()
-			}
-			err = stream.writeFrame(frame.requestID, frame.payload)
+			err = frame.writeTo(stream)
 		}
 		if errors.Join(err, stream.records.endBatch()) != nil {
 			s.abort()

@@ -1,0 +1,32 @@
+package protocol
+
+import "github.com/kalvane/kalcount/internal/codec"
+
+// appendTo appends the bytes of codec.Encode(r) without reflection, which the tally would pay once per relay and
+// keeper. TestPartsRequestEncodingEqualsCodec fails if a field is missing here. See journal/tally-cpu.md.
+func (r *PartsRequest) appendTo(data []byte) []byte {
+	data = codec.AppendMapHead(data, 3)
+	data = codec.AppendArrayHead(codec.AppendText(data, "parts"), len(r.Parts))
+	for index := range r.Parts {
+		part := &r.Parts[index]
+		data = part.Header.appendTo(codec.AppendText(codec.AppendMapHead(data, 3), "header"))
+		data = codec.AppendBytes(codec.AppendText(data, "signature"), part.Signature)
+		data = codec.AppendBytes(codec.AppendText(data, "encapsulations"), part.Encapsulations)
+	}
+	data = codec.AppendInt(codec.AppendText(data, "round"), int64(r.Round))
+	return codec.AppendBytes(codec.AppendText(data, "descriptor"), r.Descriptor[:])
+}
+
+func (h *EnrollmentHeader) appendTo(data []byte) []byte {
+	data = codec.AppendMapHead(data, 4)
+	data = codec.AppendBytes(codec.AppendText(data, "relay"), h.Relay[:])
+	data = codec.AppendArrayHead(codec.AppendText(data, "layers"), len(h.Layers))
+	for _, layer := range h.Layers {
+		data = codec.AppendArrayHead(data, len(layer))
+		for index := range layer {
+			data = codec.AppendBytes(data, layer[index][:])
+		}
+	}
+	data = append(codec.AppendText(data, "lineage"), codec.Encode(&h.Lineage)...)
+	return codec.AppendBytes(codec.AppendText(data, "descriptor"), h.Descriptor[:])
+}
