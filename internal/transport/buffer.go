@@ -32,15 +32,3 @@ func releaseBuffer(buffer *[]byte) {
 		bufferPools[class].Put(buffer)
 	}
 }
-
-// growStack makes the runtime enlarge a new goroutine's stack once, while it has few frames to adjust, instead of
-// twice deep inside TLS or CBOR.
-//
-//go:noinline
-func growStack() byte {
-	var frame [6 << 10]byte
-	return readFirst(frame[:])
-}
-
-//go:noinline
-func readFirst(data []byte) byte { return data[0] }

@@ -71,9 +71,10 @@ func (c *serverConnection) authenticate() {
 	}
 	c.suspension.isSupported = c.stream.tls.ConnectionState().NegotiatedProtocol == suspendableProtocolName
 	isCollector := server.handler.IsCollector(c.peer)
-	c.budget = server.relayBudget
 	if isCollector {
 		c.budget, c.handlerSlots = newBudget(collectorBudgetSize), make(chan struct{}, maxCollectorHandlers)
+	} else {
+		c.budget, c.sender.workers = server.relayBudget, &server.relayWorkers
 	}
 	if !server.admit(c, isCollector) {
 		c.close()
@@ -101,7 +102,7 @@ func (c *serverConnection) readRequest(deadline time.Time) {
 		return
 	}
 	c.beginServing()
-	c.beginRequest()
+	c.sender.workers.run(c.beginRequest)
 }
 
 func (c *serverConnection) endUpload() {
@@ -130,7 +131,7 @@ func (c *serverConnection) beginRequest() {
 	case header.payloadSize <= recordPayloadSize-frameHeaderSize:
 		// The payload is in memory already, so a status request need not wait behind reports.
 		c.serveRequest(header, 0)
-	case c.handlerSlots == nil:
+	case c.handlerSlots == nil && countUnreadBytes(c.stream.records.Conn) < computeAwaitedSize(header):
 		go c.waitForPayload(header, cost)
 	case c.budget.semaphore.TryAcquire(cost):
 		c.serveRequest(header, cost)
@@ -142,10 +143,14 @@ func (c *serverConnection) beginRequest() {
 // waitForPayload lets a relay's payload arrive before it takes the shared budget. Otherwise the few relays that wait
 // for a retransmission hold all of it. The wait ends after one stall interval. See journal/scale.md.
 func (c *serverConnection) waitForPayload(header frameHeader, cost int64) {
-	// Ciphertext is longer than plaintext, so at least this many bytes of the frame follow its first record.
-	remainingSize := header.payloadSize - (recordPayloadSize - frameHeaderSize)
-	waitForBytes(c.stream.records.Conn, int(min(remainingSize, maxAwaitedSize)))
+	waitForBytes(c.stream.records.Conn, computeAwaitedSize(header))
 	c.waitForBudget(header, cost)
+}
+
+// computeAwaitedSize returns a lower bound, at most maxAwaitedSize, for the bytes of a frame that follow its first
+// record. Ciphertext is longer than plaintext.
+func computeAwaitedSize(header frameHeader) int {
+	return int(min(header.payloadSize-(recordPayloadSize-frameHeaderSize), maxAwaitedSize))
 }
 
 // waitForBudget leaves the payload in the kernel, where TCP flow control bounds it.
@@ -154,12 +159,11 @@ func (c *serverConnection) waitForBudget(header frameHeader, cost int64) {
 		c.close()
 		return
 	}
-	c.serveRequest(header, cost)
+	c.sender.workers.run(func() { c.serveRequest(header, cost) })
 }
 
 // serveRequest reads and handles a request, and then releases cost bytes of the budget.
 func (c *serverConnection) serveRequest(header frameHeader, cost int64) {
-	growStack()
 	c.limitReadTime(header.payloadSize, cost > 0 && c.handlerSlots == nil)
 	var request protocol.Message
 	var releaseRequest func()

@@ -7,15 +7,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// getRawConnection returns nil if socket has no file descriptor.
+func getRawConnection(socket net.Conn) syscall.RawConn {
+	if systemSocket, isSupported := socket.(syscall.Conn); isSupported {
+		if raw, err := systemSocket.SyscallConn(); err == nil {
+			return raw
+		}
+	}
+	return nil
+}
+
+// countUnreadBytes returns the number of bytes that the kernel holds for socket, or 0 after an error.
+func countUnreadBytes(socket net.Conn) int {
+	var count uint32
+	if raw := getRawConnection(socket); raw != nil {
+		_ = raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ) })
+	}
+	return int(count)
+}
+
 // waitForBytes blocks until the kernel holds byteCount unread bytes of socket, the socket has ended, or its read
 // deadline has passed. It ignores errors, which the next read repeats.
 func waitForBytes(socket net.Conn, byteCount int) {
-	systemSocket, isSupported := socket.(syscall.Conn)
-	if !isSupported {
-		return
-	}
-	raw, err := systemSocket.SyscallConn()
-	if err != nil {
+	raw := getRawConnection(socket)
+	if raw == nil {
 		return
 	}
 	setLowWaterMark := func(value int) {

@@ -33,6 +33,9 @@ func (f outgoingFrame) writeTo(stream *stream) error {
 
 // sender writes frames in order without blocking its callers. It has a goroutine only while frames are queued.
 type sender struct {
+	// workers is nil except on the server's side of a relay's connection, and is set before start.
+	workers *workerPool
+
 	mutex sync.Mutex
 	// stream is nil before start and after stop, so that a respond function that a handler keeps retains no
 	// closed connection.
@@ -87,12 +90,12 @@ func (s *sender) abort() {
 func (s *sender) wakeWriter() {
 	if !s.isWriting && s.stream != nil && len(s.queue) > 0 {
 		s.isWriting = true
-		go s.writeQueue(s.stream)
+		stream := s.stream
+		s.workers.run(func() { s.writeQueue(stream) })
 	}
 }
 
 func (s *sender) writeQueue(stream *stream) {
-	growStack()
 	for s.continueWriting() {
 		// Frames that are queued together leave in one segment.
 		stream.records.beginBatch()

@@ -47,6 +47,8 @@ type Server struct {
 	relayBudget    *budget
 	handshakeSlots chan struct{}
 	uploadSlots    *semaphore.Weighted
+	// relayWorkers reads and answers the requests of relays.
+	relayWorkers workerPool
 	// running counts connections that have a socket, and running handlers.
 	running sync.WaitGroup
 
@@ -125,6 +127,7 @@ func (s *Server) Close() error {
 	}
 	s.mutex.Unlock()
 	s.running.Wait()
+	s.relayWorkers.close()
 	return nil
 }
 
