@@ -81,7 +81,7 @@ func (c *serverConnection) authenticate() {
 		return
 	}
 	c.sender.start(&c.stream)
-	go c.waitForRequest()
+	c.waitForRequest()
 }
 
 func (c *serverConnection) close() {
@@ -91,18 +91,40 @@ func (c *serverConnection) close() {
 	c.server.running.Done()
 }
 
-func (c *serverConnection) waitForRequest() { c.readRequest(c.beginWaiting()) }
+// waitForRequest does not block. It passes the connection to the poller or to a new goroutine.
+func (c *serverConnection) waitForRequest() {
+	deadline, records := c.beginWaiting(), &c.stream.records
+	// The timer of the last request would otherwise fire while the connection is idle.
+	_ = records.SetReadDeadline(time.Time{})
+	readOnWorker := func() {
+		c.sender.workers.run(func() {
+			if c.receiveRecordHeader(deadline) {
+				c.beginRequest()
+			}
+		})
+	}
+	if !deadline.IsZero() || records.input != nil || !c.server.poller.notifyWhenReadable(records, readOnWorker) {
+		go c.readRequest(deadline)
+	}
+}
 
-// readRequest is all that runs for an idle connection.
+// readRequest is all that runs for an idle connection outside the poller.
 func (c *serverConnection) readRequest(deadline time.Time) {
+	if c.receiveRecordHeader(deadline) {
+		c.sender.workers.run(c.beginRequest)
+	}
+}
+
+// receiveRecordHeader waits for the start of a request. If the result is false, the caller is no longer the reader.
+func (c *serverConnection) receiveRecordHeader(deadline time.Time) bool {
 	_ = c.stream.records.SetReadDeadline(deadline) // This fails only on a closed socket, which the read reports.
 	if err := c.stream.records.waitForRecord(); err != nil {
 		c.endUpload()
 		c.handleIdleError(err)
-		return
+		return false
 	}
 	c.beginServing()
-	c.sender.workers.run(c.beginRequest)
+	return true
 }
 
 func (c *serverConnection) endUpload() {
@@ -209,7 +231,7 @@ func (c *serverConnection) endRequest(err error) {
 		c.close()
 		return
 	}
-	go c.waitForRequest()
+	c.waitForRequest()
 }
 
 // refuseOversized answers before the payload has arrived, and then discards the payload.

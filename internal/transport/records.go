@@ -26,6 +26,8 @@ type recordConn struct {
 	// Conn is the socket. Only the reader replaces it, and holds socketMutex and writeMutex for that.
 	net.Conn
 	socketMutex sync.Mutex
+	// onReadable is set while the reader waits in an idlePoller. socketMutex guards it.
+	onReadable func()
 
 	// header is that of the current record. headerCount bytes of it have been received, and offset bytes of the
 	// record have been returned by Read.
@@ -55,8 +57,20 @@ func (c *recordConn) replaceSocket(socket net.Conn) {
 	c.Conn = socket
 }
 
+// notifyReader ends the reader's wait in an idlePoller, if there is one.
+func (c *recordConn) notifyReader() {
+	c.socketMutex.Lock()
+	onReadable := c.onReadable
+	c.onReadable = nil
+	c.socketMutex.Unlock()
+	if onReadable != nil {
+		onReadable()
+	}
+}
+
 // Close closes the current socket.
 func (c *recordConn) Close() error {
+	defer c.notifyReader()
 	c.socketMutex.Lock()
 	defer c.socketMutex.Unlock()
 	return c.Conn.Close()

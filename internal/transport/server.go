@@ -49,6 +49,7 @@ type Server struct {
 	uploadSlots    *semaphore.Weighted
 	// relayWorkers reads and answers the requests of relays.
 	relayWorkers workerPool
+	poller       *idlePoller
 	// running counts connections that have a socket, and running handlers.
 	running sync.WaitGroup
 
@@ -76,6 +77,7 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 	server := &Server{
 		handler:          handler,
 		logger:           logger,
+		poller:           openIdlePoller(),
 		limits:           limits,
 		getPollInterval:  getPollInterval,
 		uploadSlots:      semaphore.NewWeighted(maxUploadCount),
@@ -128,6 +130,7 @@ func (s *Server) Close() error {
 	s.mutex.Unlock()
 	s.running.Wait()
 	s.relayWorkers.close()
+	s.poller.close()
 	return nil
 }
 

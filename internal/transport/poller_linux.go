@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// idlePoller waits for all idle connections on one goroutine. A goroutine for each would take 2.7 KB, and every
+// garbage collection would scan its stack. See journal/tally-cpu.md.
+type idlePoller struct {
+	// file is an epoll instance, for which the runtime's own poller waits.
+	file       *os.File
+	descriptor int
+
+	mutex sync.Mutex
+	// waiting maps a socket's descriptor to its connection. It is nil after close.
+	waiting map[int32]*recordConn
+}
+
+// openIdlePoller returns nil if the system has no epoll instance to spare.
+func openIdlePoller() *idlePoller {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	if unix.SetNonblock(descriptor, true) != nil {
+		_ = unix.Close(descriptor)
+		return nil
+	}
+	p := &idlePoller{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor, waiting: map[int32]*recordConn{}}
+	go p.dispatchEvents()
+	return p
+}
+
+// close ends dispatchEvents, and makes later calls of notifyWhenReadable return false.
+func (p *idlePoller) close() {
+	if p != nil {
+		p.mutex.Lock()
+		p.waiting = nil
+		p.mutex.Unlock()
+		p.file.Close()
+	}
+}
+
+// notifyWhenReadable calls notify once, when the socket of records has data, has failed or is closed, and possibly
+// earlier. notify must not block. If the result is false, notify is never called.
+func (p *idlePoller) notifyWhenReadable(records *recordConn, notify func()) (isWaiting bool) {
+	raw := getRawConnection(records.Conn)
+	if p == nil || raw == nil {
+		return false
+	}
+	// The mutex orders this call with records.Close: either Control fails, or Close finds onReadable.
+	records.socketMutex.Lock()
+	defer records.socketMutex.Unlock()
+	_ = raw.Control(func(descriptor uintptr) {
+		if isWaiting = p.addSocket(int32(descriptor), records); isWaiting {
+			records.onReadable = func() {
+				p.removeSocket(int32(descriptor), records)
+				notify()
+			}
+		}
+	})
+	return isWaiting
+}
+
+// addSocket arms one event. The kernel forgets the socket when it is closed.
+func (p *idlePoller) addSocket(descriptor int32, records *recordConn) (isAdded bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: descriptor}
+	isAdded = p.waiting != nil && (unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_MOD, int(descriptor), event) == nil ||
+		unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, int(descriptor), event) == nil)
+	if isAdded {
+		p.waiting[descriptor] = records
+	}
+	return isAdded
+}
+
+func (p *idlePoller) removeSocket(descriptor int32, records *recordConn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.waiting[descriptor] == records {
+		delete(p.waiting, descriptor)
+	}
+}
+
+// dispatchEvents returns after close.
+func (p *idlePoller) dispatchEvents() {
+	raw, _ := p.file.SyscallConn() // This fails only for a nil file.
+	events := make([]unix.EpollEvent, 256)
+	_ = raw.Read(func(descriptor uintptr) (isDone bool) {
+		for {
+			// A timeout of 0 never sleeps, so no signal interrupts the call.
+			count, _ := unix.EpollWait(int(descriptor), events, 0)
+			for _, event := range events[:max(count, 0)] {
+				p.mutex.Lock()
+				records := p.waiting[event.Fd]
+				p.mutex.Unlock()
+				if records != nil {
+					records.notifyReader()
+				}
+			}
+			if count < len(events) {
+				return false
+			}
+		}
+	})
+}
