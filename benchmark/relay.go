@@ -18,6 +18,9 @@ const (
 	shortEnrollWindow  = 2 * time.Second
 	shortReportGrace   = 2 * time.Second
 	publishTimeout     = 15 * time.Second
+	// emptyEnrollWindow opens after the previous round has closed. The test network samples CPU time until the last
+	// round has closed, so with a longer window the sample would hold one more enrollment than there are rounds.
+	emptyEnrollWindow = time.Second
 )
 
 // emptyWorkload has one process per relay, and sources that send no events.
@@ -50,7 +53,7 @@ func (b *benchmark) measureRelay(ctx context.Context) error {
 	roundCount := int(2 * b.roundDuration / shortRoundDuration)
 	var summary *oracle.Summary
 	group.Go(func() (err error) {
-		summary, err = b.runWorkload(ctx, "empty", fmt.Appendf(nil, emptyWorkload, roundCount, shortRoundDuration, shortEnrollWindow,
+		summary, err = b.runWorkload(ctx, "empty", fmt.Appendf(nil, emptyWorkload, roundCount, shortRoundDuration, emptyEnrollWindow,
 			shortReportGrace, publishTimeout, b.scaleCount(20, localRelayCount), b.plan.Network.KeeperCount, b.plan.Network.CounterCount))
 		return err
 	})
