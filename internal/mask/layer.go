@@ -32,8 +32,8 @@ func CreateLayer(request *LayerRequest, noiseSeed [32]byte, output vector.Vector
 		slice.Parameters.AddSlice(noiseSeed, slice.Measurement, output.Counters(), output.Sketch())
 		output.SetChecksums()
 	}
-	share := vector.New(request.Shape)
-	defer share.Clear()
+	scratch := vector.New(vector.Shape{CounterCount: request.Shape.CounterCount})
+	defer scratch.Clear()
 	encapsulations := make([]byte, 0, len(request.RoundKeys)*EncapsulationSize)
 	for keeperIndex, publicKey := range request.RoundKeys {
 		encapsulation, seed, err := Encapsulate(publicKey, request.Context, keeperIndex)
@@ -41,8 +41,7 @@ func CreateLayer(request *LayerRequest, noiseSeed [32]byte, output vector.Vector
 			output.Clear()
 			return nil, err
 		}
-		seed.Expand(share)
-		output.Add(share)
+		output.AddKeyStream(seed.NewKeyStream(), scratch)
 		encapsulations = append(encapsulations, encapsulation...)
 	}
 	return encapsulations, nil

@@ -79,7 +79,7 @@ func (v Vector) addCounters(other Vector) {
 }
 
 // AddKeyStream adds the next bytes of stream, read as a vector of the same shape, to v. The cipher combines the sketch
-// segment in place. scratch, a vector of the same shape, is left with the counter segment of the stream.
+// segment in place. scratch, a vector with as many counters, is left with the counter segment of the stream.
 func (v Vector) AddKeyStream(stream cipher.Stream, scratch Vector) {
 	offset := (v.counterCount + 1) * wordSize
 	counterBytes, sketchBytes := scratch.Bytes()[:offset], v.Bytes()[offset:]
