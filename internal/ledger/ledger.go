@@ -34,8 +34,9 @@ type Ledger struct {
 	env         *node.Environment
 	incarnation uint64
 
-	// resultMutexes is indexed by round start modulo a prime, and taken before mutex.
-	resultMutexes [31]sync.Mutex
+	// roundMutexes serializes the changes of a round, so that its result can be written without mutex. It is indexed
+	// by round start modulo a prime, and taken before mutex.
+	roundMutexes [61]sync.Mutex
 
 	mutex sync.Mutex
 	// entries is ordered by round. open holds those that are not closed, in the same order.
@@ -75,6 +76,10 @@ func (l *Ledger) restoreEntry(stored record) *Entry {
 	}
 	entry.updateOutline()
 	return entry
+}
+
+func (l *Ledger) getRoundMutex(id protocol.RoundID) *sync.Mutex {
+	return &l.roundMutexes[uint64(id)%uint64(len(l.roundMutexes))]
 }
 
 func formatName(directory string, id protocol.RoundID) string { return directory + "/" + id.String() }

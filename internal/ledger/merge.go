@@ -46,6 +46,14 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 // updateEntry applies change to a copy of a round's entry and, if the outline changes, saves and installs it.
 // A round without an entry gets one if described is not nil.
 func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, change func(*Entry) error) error {
+	roundMutex := l.getRoundMutex(id)
+	roundMutex.Lock()
+	defer roundMutex.Unlock()
+	return l.updateLockedEntry(id, described, change)
+}
+
+// updateLockedEntry is updateEntry for a caller that holds the round's mutex.
+func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Round, change func(*Entry) error) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	current := l.findEntry(id)
@@ -71,7 +79,7 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 	l.saveRoster(entry)
 	l.retireOlderFiles(entry)
 	if l.needsSave(current, entry) {
-		l.env.Save(formatName(recordDirectory, id), entry.record)
+		l.saveRecord(entry)
 	}
 	l.putEntry(entry)
 	if entry.IsClosed() && !current.IsClosed() {
@@ -80,6 +88,16 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 	}
 	l.env.Wake()
 	return err
+}
+
+// saveRecord releases mutex while it writes a record with a result, so that catch-up writes many at once. Any other
+// record may refer to a stored roster, which saveRoster keeps only for installed entries.
+func (l *Ledger) saveRecord(entry *Entry) {
+	if entry.Outline.HasResult() {
+		l.mutex.Unlock()
+		defer l.mutex.Lock()
+	}
+	l.env.Save(formatName(recordDirectory, entry.ID), entry.record)
 }
 
 // needsSave reports whether a change must be durable. Single votes and receipts need not be, because their signers

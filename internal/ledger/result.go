@@ -61,15 +61,14 @@ func (l *Ledger) MergeReleases(remote protocol.Outline, releases []*protocol.Rel
 // the files are unreferenced and are written again. A keeper adds its receipt in the same write as the reference.
 func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence) error {
 	round := encoded.round
-	// The large writes happen outside the ledger's mutex. This one keeps two results from mixing their files.
-	resultMutex := &l.resultMutexes[int64(round.ID)%int64(len(l.resultMutexes))]
-	resultMutex.Lock()
-	defer resultMutex.Unlock()
+	roundMutex := l.getRoundMutex(round.ID)
+	roundMutex.Lock()
+	defer roundMutex.Unlock()
 	if current := l.Get(round.ID); current == nil || current.NeedsMasks() {
 		l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded.result))
 		l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), encoded.summary))
 	}
-	return l.updateEntry(round.ID, round, func(entry *Entry) error {
+	return l.updateLockedEntry(round.ID, round, func(entry *Entry) error {
 		if entry.IsAborted() {
 			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
 		}
