@@ -186,6 +186,30 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 	requireResult(nil)
 }
 
+func TestLedgerFetchesEachRoundOnceDespiteFailures(t *testing.T) {
+	const roundCount = 20
+	peers := nodetest.NewPeers(t)
+	source, empty := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+	for index := range protocol.RoundID(roundCount) {
+		published := peers.BuildPublication(t, roundID-60*index, protocoltest.Outcome{})
+		assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+	}
+	answeredCount := 0
+	empty.runtime.RunUntilIdle(empty, func(peer network.Collector, request protocol.Message) protocol.Message {
+		fetch, isFetch := request.(*protocol.FetchRequest)
+		if !isFetch {
+			return source.HandleSync(request.(*protocol.SyncRequest))
+		} else if peer.Name == "keeper-0" {
+			return nil
+		}
+		answeredCount++
+		return source.HandleFetch(fetch)
+	})
+	if rounds, err := empty.ListRounds(); err != nil || len(rounds) != roundCount || answeredCount != roundCount {
+		t.Fatalf("%d answers gave %d rounds and error %v, expected %d of each", answeredCount, len(rounds), err, roundCount)
+	}
+}
+
 // FuzzMerge merges mutated evidence, and requires that whatever the ledger holds afterwards is genuine and durable.
 func FuzzMerge(f *testing.F) {
 	peers := nodetest.NewPeers(f)

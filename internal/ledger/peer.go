@@ -26,17 +26,34 @@ type PeerStatus struct {
 
 type peer struct {
 	PeerStatus
-	sync, fetch node.Retry
-	nextSync    time.Time
-	cursor      protocol.SyncCursor
-	outlines    map[protocol.RoundID]protocol.Outline
+	sync     node.Retry
+	nextSync time.Time
+	cursor   protocol.SyncCursor
+	outlines map[protocol.RoundID]protocol.Outline
 	// pending lists, in ascending order, the rounds for which the peer may hold evidence that the ledger lacks.
 	pending []protocol.RoundID
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
 	backlog  []protocol.RoundID
 	isSynced bool
-	// fetching is the round of the running fetch.
-	fetching protocol.RoundID
+	fetches  [maxFetchesPerPeer]fetch
+}
+
+// maxFetchesPerPeer lets the transfer of one result overlap with the verification and the writes of others.
+const maxFetchesPerPeer = 3
+
+// fetch is a slot for one FetchRequest at a time.
+type fetch struct {
+	node.Retry
+	// round is valid while the request is running.
+	round protocol.RoundID
+}
+
+func (p *peer) isFetching(id protocol.RoundID) bool {
+	return slices.ContainsFunc(p.fetches[:], func(f fetch) bool { return f.IsRunning() && f.round == id })
+}
+
+func (p *peer) isResponsive() bool {
+	return p.sync.LastError == nil && p.fetches[0].LastError == nil
 }
 
 func (p *peer) restartSync() {

@@ -24,8 +24,19 @@ func (l *Ledger) Step(alarm *node.Alarm) {
 		if alarm.IsDue(p.nextSync) && p.sync.Begin(alarm) {
 			l.requestOutlines(p, timing)
 		}
-		if id, found := l.choosePending(p); found && p.fetch.Begin(alarm) {
-			l.requestEvidence(p, id, timing)
+		l.startFetches(p, alarm, timing)
+	}
+}
+
+// startFetches uses only the first slot of a peer that fails to answer.
+func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
+	for index := range p.fetches {
+		id, found := l.choosePending(p)
+		if !found || index > 0 && !p.isResponsive() {
+			return
+		}
+		if slot := &p.fetches[index]; slot.Begin(alarm) {
+			l.requestEvidence(p, slot, id, timing)
 		}
 	}
 }
@@ -96,10 +107,7 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 	for index := len(p.pending) - 1; index >= 0; index-- {
 		id := p.pending[index]
 		// A peer that has stopped answering must not delay a round that others can supply.
-		isFetching := func(other *peer) bool {
-			isResponsive := other.fetch.LastError == nil && other.sync.LastError == nil
-			return other.fetch.IsRunning() && other.fetching == id && (other == p || isResponsive)
-		}
+		isFetching := func(other *peer) bool { return other.isFetching(id) && (other == p || other.isResponsive()) }
 		if !l.lacksEvidence(p.outlines[id]) {
 			p.removePending(id)
 		} else if !slices.ContainsFunc(l.peers, isFetching) {
@@ -109,9 +117,9 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 	return 0, false
 }
 
-func (l *Ledger) requestEvidence(p *peer, id protocol.RoundID, timing Timing) {
+func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timing Timing) {
 	local, remote := l.getOutline(id), p.outlines[id]
-	p.fetching = id
+	slot.round = id
 	node.Request(l.env, p.Collector, &protocol.FetchRequest{Outline: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
 			if mergeErr := l.Merge(evidence); mergeErr != nil {
@@ -120,7 +128,7 @@ func (l *Ledger) requestEvidence(p *peer, id protocol.RoundID, timing Timing) {
 		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		p.fetch.End(l.env, err, timing.SyncInterval)
+		slot.End(l.env, err, timing.SyncInterval)
 		// An answer that changes nothing will not improve until the peer's outline does.
 		if err == nil && l.getOutline(id) == local && p.outlines[id] == remote {
 			p.removePending(id)
