@@ -1,0 +1,173 @@
+package finalize
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/daemon"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/tally"
+	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+const (
+	keeperCount     = 6
+	reportedPercent = 97
+	// relaysPerSecond sets round_duration, which bounds the time to create and enroll all vectors.
+	relaysPerSecond = 2500
+	maxRequestCount = 512
+	pollInterval    = 2 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
+
+// collectors is a tally in this process, and a process for each keeper.
+type collectors struct {
+	layout.Layout
+	chain network.Chain
+	tally *tally.Tally
+}
+
+func startCollectors(b *testing.B, relayCount int) *collectors {
+	basePort, reservation, err := layout.ReservePorts()
+	assert.RequireNoError(b, err)
+	b.Cleanup(func() { _ = reservation.Close() })
+	m := nodetest.NewPeers(b).Measurement
+	m.Schedule.RoundDuration = time.Duration(max(relayCount/relaysPerSecond, 6)) * time.Second
+	m.Schedule.EnrollWindow, m.Schedule.ReportGrace = m.Schedule.RoundDuration/4, m.Schedule.RoundDuration/4
+	c := &collectors{Layout: layout.Layout{
+		Directory: b.TempDir(), BasePort: basePort, CollectorHosts: slices.Repeat([]string{layout.Loopback}, 1+keeperCount),
+		Measurement: m, Relays: protocoltest.NewRoster(relayCount).Relays,
+		// This gives the keys of protocoltest.NewKey.
+		DeriveKey: func(name string) [32]byte { return codec.HashBytes([]byte(name)) },
+	}}
+	var collectorIndexes []int
+	for index := range c.CollectorHosts {
+		collectorIndexes = append(collectorIndexes, index)
+	}
+	c.chain, err = c.Write(collectorIndexes, nil)
+	assert.RequireNoError(b, err)
+
+	var running sync.WaitGroup
+	b.Cleanup(running.Wait)
+	for _, keeper := range c.chain.Latest().Keepers {
+		command := exec.CommandContext(b.Context(), harness.GetBinaries(b).Kalcount, "keeper", "--config", c.GetPath(keeper.Name, config.FileName))
+		assert.RequireNoError(b, command.Start())
+		running.Go(func() { _ = command.Wait() })
+	}
+	cfg, err := config.Load(c.GetPath(layout.TallyName, config.FileName))
+	assert.RequireNoError(b, err)
+	daemon.TuneProcess(config.Tally)
+	started, startErr := make(chan node.Server), make(chan error, 1)
+	running.Go(func() {
+		startErr <- daemon.Run(b.Context(), cfg, daemon.Options{Logger: slog.New(slog.DiscardHandler), WrapServer: func(server node.Server) node.Server {
+			started <- server
+			return server
+		}})
+	})
+	select {
+	case server := <-started:
+		c.tally = server.(*tally.Tally)
+	case err := <-startErr:
+		b.Fatal(err)
+	}
+	return c
+}
+
+// waitForRound returns the next round to start.
+func (c *collectors) waitForRound(b *testing.B) (round *protocol.Round) {
+	assert.RequireNoError(b, harness.WaitUntil(2*c.Measurement.Schedule.RoundDuration, "a round is described", func() bool {
+		for _, entry := range c.tally.Ledger().ListOpen() {
+			if round == nil && entry.ID.Time().After(time.Now()) {
+				round = entry.Round
+			}
+		}
+		return round != nil
+	}))
+	return round
+}
+
+// sendRequests returns once the tally has confirmed buildRequest(index) of each relay below relayCount.
+func (c *collectors) sendRequests(b *testing.B, relayCount int, deadline time.Time, buildRequest func(index int) protocol.Message) {
+	var group errgroup.Group
+	group.SetLimit(maxRequestCount)
+	for index := range relayCount {
+		group.Go(func() error {
+			request, answers := buildRequest(index), make(chan protocol.Message, 1)
+			for ; time.Now().Before(deadline); time.Sleep(pollInterval) {
+				c.tally.Handle(c.Relays[index].PublicKey, request, func(answer protocol.Message) { answers <- answer })
+				if refusal, isRefusal := (<-answers).(*protocol.Refusal); !isRefusal {
+					return nil
+				} else if refusal.Code != protocol.Unavailable {
+					return refusal
+				}
+			}
+			return fmt.Errorf("%T of relay %d is not confirmed by %s", request, index, deadline)
+		})
+	}
+	assert.RequireNoError(b, group.Wait())
+}
+
+// runRound returns the time from the deadline of the next round until its result is verified.
+func (c *collectors) runRound(b *testing.B) time.Duration {
+	round, reports := c.waitForRound(b), make([]*protocol.Report, len(c.Relays))
+	c.sendRequests(b, len(reports), round.Times.EndTime(), func(index int) protocol.Message {
+		contribution := nodetest.BuildContribution(b, round, index, 1)
+		reports[index] = contribution.Report
+		return &protocol.EnrollRequest{Round: round.ID, Enrollment: contribution.Enrollment}
+	})
+	time.Sleep(time.Until(round.Times.EndTime()))
+	reportCount := len(reports) * reportedPercent / 100
+	c.sendRequests(b, reportCount, round.ReportDeadline(), func(index int) protocol.Message { return reports[index] })
+
+	client, err := results.NewClient("http://"+c.GetHTTPAddress(0), c.chain)
+	assert.RequireNoError(b, err)
+	defer client.Close()
+	ctx, cancel := context.WithDeadline(b.Context(), round.Times.ExpiryTime())
+	defer cancel()
+	time.Sleep(time.Until(round.ReportDeadline()))
+	view, err := client.FetchResult(ctx, round.ID)
+	for ; errors.Is(err, results.ErrNotPublished); view, err = client.FetchResult(ctx, round.ID) {
+		time.Sleep(pollInterval)
+	}
+	duration := time.Since(round.ReportDeadline())
+	assert.RequireNoError(b, err)
+	if view.Totals.IncludedCount != reportCount {
+		b.Fatalf("the result includes %d relays, expected %d", view.Totals.IncludedCount, reportCount)
+	}
+	return duration
+}
+
+func BenchmarkFinalize(b *testing.B) {
+	for _, relayCount := range []int{6500, 18_000, 100_000} {
+		b.Run(fmt.Sprint(relayCount), func(b *testing.B) {
+			c := startCollectors(b, relayCount)
+			var durations []time.Duration
+			for b.Loop() {
+				durations = append(durations, c.runRound(b))
+			}
+			b.Log(durations)
+			slices.Sort(durations)
+			b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "median-ms/finalize")
+		})
+	}
+}
