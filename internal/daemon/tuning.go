@@ -19,8 +19,8 @@ func TuneProcess(role config.Role) {
 	settings := map[config.Role]struct{ maxThreadCount, heapGrowthPercent int }{
 		// A second thread would be woken for every goroutine. With less growth, a round would need a second collection.
 		config.Relay: {1, 75},
-		// A keeper's heap is small, and its worker does most of the computing.
-		config.Keeper: {8, 150},
+		// A keeper's live heap is small beside the garbage of its parts, and its worker does most of the computing.
+		config.Keeper: {8, 400},
 		// Most of the tally's heap is idle connections, which a larger growth would double.
 		config.Tally: {16, 35},
 	}[role]
