@@ -51,8 +51,10 @@ func TestComputeTurnaroundCountsOperations(t *testing.T) {
 		expected float64
 	}{
 		{costs{encapsulate: 1}, 2 * 6},
-		{costs{expandMask: 1}, 2 * (6 + 6)},
-		{costs{verify: 1}, 2*(1+6+1) + 3*6},
+		{costs{expandMask: 1}, 2 * 6},
+		{costs{addMask: 1}, 2 * 6},
+		{costs{verify: 1}, 2*(1+1) + 3*6},
+		{costs{verifyBatch: signatureBatchLength}, 2 * 6},
 		{costs{writeDurably: 1, sign: 0.5}, 2*0.5 + 2*0.5 + finalizeWriteCount},
 	} {
 		figures := primitiveFigures{oneCore: test.costs, allCores: test.costs}

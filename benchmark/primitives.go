@@ -15,20 +15,26 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
+// signatureBatchLength is one goroutine's share of a full request of parts on a keeper.
+const signatureBatchLength = 32
+
 // costs holds the seconds that one core spends on each operation. Those that process bytes process one vector.
 type costs struct {
 	encapsulate, decapsulate, expandMask, addVector, drawNoise, sign, verify float64
+	verifyBatch, addMask                                                     float64
 	hash, encrypt, handshake, copyLoopback, writeDurably                     float64
 }
 
@@ -56,6 +62,11 @@ func (c *costs) listPrimitives() []primitive {
 		}},
 		{"expand a mask", &c.expandMask, func(s *primitiveState) error { s.seed.Expand(s.share); return nil }},
 		{"add a vector", &c.addVector, func(s *primitiveState) error { s.sum.Add(s.share); return nil }},
+		{"add a mask from its seed, with the residue", &c.addMask, func(s *primitiveState) error {
+			s.sum.AddKeyStream(s.seed.NewKeyStream(), s.share)
+			s.sum.ComputeResidue()
+			return nil
+		}},
 		{"draw a noise slice", &c.drawNoise, func(s *primitiveState) error {
 			s.seed[0]++
 			s.round.Noise.AddSlice(s.seed, &s.round.Measurement, s.sum.Counters(), s.sum.Sketch())
@@ -64,6 +75,12 @@ func (c *costs) listPrimitives() []primitive {
 		{"Ed25519 sign", &c.sign, func(s *primitiveState) error { s.signature = ed25519.Sign(s.key, s.round.Digest[:]); return nil }},
 		{"Ed25519 verify", &c.verify, func(s *primitiveState) error {
 			return ed25519.VerifyWithOptions(s.key.Public().(ed25519.PublicKey), s.round.Digest[:], s.signature, &ed25519.Options{})
+		}},
+		{fmt.Sprintf("Ed25519 verify, batch of %d", signatureBatchLength), &c.verifyBatch, func(s *primitiveState) error {
+			if slices.Contains(identity.VerifyBatch(s.signatureBatch), false) {
+				return errors.New("a signature of the batch is invalid")
+			}
+			return nil
 		}},
 		{"SHA-256 of a vector", &c.hash, func(s *primitiveState) error { s.seed = sha256.Sum256(s.share.Bytes()); return nil }},
 		{"AES-128-GCM of a vector", &c.encrypt, func(s *primitiveState) error {
@@ -92,6 +109,7 @@ type primitiveState struct {
 	seed                                                 mask.Seed
 	share, sum                                           vector.Vector
 	key                                                  ed25519.PrivateKey
+	signatureBatch                                       []identity.SignedMessage
 	aead                                                 cipher.AEAD
 	tlsConfig                                            *tls.Config
 	sender, receiver                                     net.Conn
@@ -105,6 +123,8 @@ func newPrimitiveState(round *protocol.Round, listener net.Listener, directory s
 		return nil, err
 	}
 	s.publicRoundKey, s.signature = s.roundKey.Public(), ed25519.Sign(s.key, round.Digest[:])
+	signed := identity.SignedMessage{Signer: identity.PublicKey(s.key[ed25519.SeedSize:]), Message: round.Digest[:], Signature: s.signature}
+	s.signatureBatch = slices.Repeat([]identity.SignedMessage{signed}, signatureBatchLength)
 	s.encapsulation, s.seed, err = mask.Encapsulate(s.publicRoundKey, mask.Context{}, 0)
 	if err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ func (c *costs) computeRoleCosts(size roundSize) roleCosts {
 			enroll: c.verify + keeperCount*partFraction*(c.hash+2*transfer),
 			report: transfer + c.hash + c.verify + c.addVector,
 		},
-		keeper: phaseCosts{enroll: partFraction*(transfer+c.hash) + c.verify + c.decapsulate + addMask},
+		keeper: phaseCosts{enroll: partFraction*(transfer+c.hash) + c.verifyBatch/signatureBatchLength + c.decapsulate + c.addMask},
 	}
 }
 
