@@ -113,6 +113,7 @@ func (r *Relay) resume() {
 	now := r.env.Now()
 	// The random part tells two runs from one checkpoint apart, also if the clock is behind the checkpoint.
 	r.epoch = max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))
+	r.resumedEpoch = r.epoch
 	r.sources, r.coveredFrom, r.consumedThrough = record.Sources, record.CoveredFrom, record.ConsumedThrough
 	for _, source := range r.sources {
 		source.checkpointed = source.Cursor

@@ -99,6 +99,20 @@ func TestOutdatedCheckpointIsDetectedAfterBackwardClockStep(t *testing.T) {
 	}
 }
 
+func TestOutdatedCheckpointIsDetectedWithTallyClockBehindToo(t *testing.T) {
+	f := newDescribedFixture(t, time.Second)
+	f.connectSource(formatHello("a", -11) + formatTicks(-10, -10, 0) + goodbye)
+	f.advanceTo(15)
+	f.restartCleanly()
+	backup := f.store.Clone()
+	f.advanceTo(20)
+	f.connectSource(formatNewSource("b", 20) + formatTicks(20, 20, 1) + goodbye)
+	f.advanceTo(25)
+	f.runtime.SetTime(time.Unix(startTick+5, 0))
+	f.restoreDisk(backup)
+	f.requireCounts([2]int64{noReport, 0})
+}
+
 func TestOutdatedCheckpointDoesNotCostRoundThatHasNotStarted(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	f.connectSource(prologue + goodbye)
@@ -135,6 +149,11 @@ func TestWithdrawnDowntimeContradictsSecondRunFromItsCheckpoint(t *testing.T) {
 	f.advanceTo(20)
 	f.connectSource(formatNewSource("b", 20) + formatTicks(20, 20, 1) + goodbye)
 	f.advanceTo(25)
+	// This claim ends before the epoch of the run in between.
+	checkpointEpoch := f.enrollments[0].Header.Lineage.Epoch
+	second := protocol.Lineage{Epoch: checkpointEpoch + 1, Downtimes: []protocol.Downtime{{From: checkpointEpoch, To: checkpointEpoch + 1}}}
+	lineages, _ := f.listLineages()
+	assert.RequireError(t, protocol.CheckLineage(second, lineages), "outdated checkpoint")
 	f.stepClock(-9)
 	f.restoreDisk(backup)
 	f.requireCounts([2]int64{noReport, 0})

@@ -63,8 +63,8 @@ type Relay struct {
 	schedule   scheduleWriter
 	startedAt  time.Time
 	tallyClock tallyClock
-	// epoch is protocol.Lineage.Epoch.
-	epoch int64
+	// epoch is protocol.Lineage.Epoch. resumedEpoch is its value at the resume from a checkpoint, or zero without one.
+	epoch, resumedEpoch int64
 	// consumedThrough is the latest tick that a source has sent or lost. A round that starts by then cannot be
 	// counted from its beginning any more. startedRound is the durable, coarser form of the same fact.
 	consumedThrough int64
@@ -148,6 +148,10 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	}
 	if delay := r.computeStartDelay(round); delay > 0 && r.consumedThrough >= int64(round.ID) {
 		alarm.IsDue(alarm.Now.Add(min(delay, stepInterval)))
+	}
+	// A report fixes its enrollment, which the tally's clock may yet change or forbid.
+	if r.tallyClock.latestStart.IsZero() || round.isStartUnverified {
+		return
 	}
 	if round.report == nil && r.isSealDue(round, alarm) {
 		r.seal(round)

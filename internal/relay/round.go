@@ -36,7 +36,7 @@ type roundState struct {
 	// lose events unnoticed, so the round's ticks are counted but not acknowledged.
 	mustRegister bool
 	// isStartUnverified is set until the tally's clock shows that a run which held the round began before its start.
-	// Until then the vector is neither enrolled nor saved as a report.
+	// Until then the vector is neither enrolled nor sealed.
 	isStartUnverified bool
 	// hasStartedAtTally is set once the round has started by the tally's clock. Until then no tick of it is acknowledged.
 	hasStartedAtTally bool

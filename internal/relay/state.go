@@ -33,7 +33,7 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 }
 
 func (r *Relay) saveReport(round *roundState) {
-	if round.report != nil && !round.isReportSaved && !round.isStartUnverified {
+	if round.report != nil && !round.isReportSaved {
 		record := reportRecord{Descriptor: round.Signed, Enrollment: round.enrollment, Report: round.report}
 		round.isReportSaved = r.recordStorageOutcome(r.env.Store.Write(formatReportName(round.ID), codec.Encode(record)))
 	}

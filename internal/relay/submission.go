@@ -40,7 +40,7 @@ func (s *submission) forgetIfLost(incarnation uint64, status protocol.RoundStatu
 func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
 	s, l := round.submission, r.findLink(round.Network)
 	isDone := s.enrolledAt != 0 && (round.report == nil || s.reportedTo != 0)
-	if isDone || round.isStartUnverified || l == nil || l.retry.LastError != nil {
+	if isDone || l == nil || l.retry.LastError != nil {
 		return
 	}
 	// The first status may clear the downtimes of a round that has not started.

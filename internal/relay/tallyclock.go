@@ -3,6 +3,8 @@ package relay
 import (
 	"slices"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // maxClockError is the round trip above which a status is too imprecise to overrule the relay's own clock.
@@ -21,6 +23,7 @@ type tallyClock struct {
 // recordTallyTime takes the time in a status, which the tally has read since the link's latest poll.
 func (r *Relay) recordTallyTime(l *link, tallyTime time.Time) {
 	c, uptime := &r.tallyClock, r.options.GetUptime()
+	isFirst := c.latestStart.IsZero()
 	// The lower bound is replaced, so that it accumulates neither drift nor a passing error of the tally's clock.
 	c.earliestStart = tallyTime.Add(-uptime)
 	// Status.Time is rounded down to a millisecond.
@@ -36,6 +39,35 @@ func (r *Relay) recordTallyTime(l *link, tallyTime time.Time) {
 	}
 	for _, round := range r.rounds {
 		r.verifyStart(round)
+	}
+	if isFirst {
+		// The random part tells apart two runs that get the same time.
+		r.raiseEpoch(tallyTime.UnixNano() + int64(r.env.Random()%uint64(time.Millisecond)))
+	}
+}
+
+// raiseEpoch moves the run to a later epoch before it sends its first enrollment, and extends its latest downtime to
+// there. With a clock that is behind, an epoch would otherwise precede those of earlier runs and escape their claims.
+func (r *Relay) raiseEpoch(epoch int64) {
+	if epoch <= r.epoch {
+		return
+	}
+	r.epoch = epoch
+	for _, round := range r.rounds {
+		if !round.isCounting() {
+			continue
+		}
+		if index := slices.IndexFunc(round.downtimes, func(downtime protocol.Downtime) bool { return downtime.To == r.resumedEpoch }); index >= 0 {
+			round.downtimes = slices.Clone(round.downtimes)
+			round.downtimes[index].To = epoch
+		}
+		if round.masked.IsAllocated() {
+			round.signedEnrollments = nil
+			r.signEnrollment(round)
+		}
+	}
+	if r.options.CheckpointInterval > 0 {
+		r.writePeriodicCheckpoint()
 	}
 }
 

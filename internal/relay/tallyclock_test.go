@@ -38,7 +38,7 @@ func TestRunThatBeganAfterStartByTallyClockDoesNotReport(t *testing.T) {
 			f.advanceTo(5)
 			f.restartCleanly()
 		},
-		"sealed before the first status": func(f *fixture) {
+		"ended before the first status": func(f *fixture) {
 			f.advanceTo(70)
 			f.restartCleanly()
 		},
@@ -104,4 +104,32 @@ func TestRoundSurvivesCrashBeforeFirstPeriodicCheckpointAfterItsDescriptor(t *te
 	f.startRelay(time.Unix(startTick+1, 0))
 	f.connectSource(prologue + formatTicks(0, 0, 1) + goodbye)
 	f.requireCounts([2]int64{1, noReport})
+}
+
+// The run in between follows a crash, so only its epoch contradicts the restored checkpoint.
+func TestOutdatedCheckpointIsDetectedWithClockBehind(t *testing.T) {
+	for name, isRestoredRunBehind := range map[string]bool{"of the restored run": true, "of the run in between": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, 0)
+			f.connectSource(prologue + goodbye)
+			assert.RequireNoError(t, f.relay.Shutdown())
+			backup := f.store.Clone()
+			f.restartRelay()
+			f.advanceTo(5)
+			if !isRestoredRunBehind {
+				f.stepClock(-15)
+			}
+			f.restartRelay()
+			f.advanceBy(time.Second)
+			f.stepClock(6)
+			f.advanceTo(61)
+			session := f.connectSource(formatNewSource("b", 61) + formatTicks(61, 61, 1) + goodbye)
+			requireOutput(t, session, formatLine(tick.Ack{Tick: startTick + 61, Counted: true}), false)
+			if isRestoredRunBehind {
+				f.stepClock(0)
+			}
+			f.restoreDisk(backup)
+			f.requireCounts([2]int64{noReport, noReport})
+		})
+	}
 }
