@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/keeper"
@@ -51,7 +50,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	server := transport.NewServer(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger, transport.ServerOptions{
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, transport.DefaultMaxHeldConnections),
-		GetPollInterval:    func() time.Duration { return machine.Ledger().GetTiming().RelayPollInterval },
+		GetPollSchedule:    machine.Ledger().GetPollSchedule,
 	})
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 

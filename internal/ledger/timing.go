@@ -1,6 +1,8 @@
 package ledger
 
-import "time"
+import (
+	"time"
+)
 
 // Timing holds the intervals of the exchange between collectors. They scale with the schedule.
 type Timing struct {
@@ -10,9 +12,6 @@ type Timing struct {
 	SyncTimeout time.Duration
 	// RequestTimeout bounds the requests that make a keeper compute or write.
 	RequestTimeout time.Duration
-	// RelayPollInterval is how long a relay's connection may stay suspended. It leaves a relay that a tally has
-	// forgotten half a grace period to report again.
-	RelayPollInterval time.Duration
 }
 
 // GetTiming returns the intervals for the shortest schedule among the measurement in use and the newest approved one.
@@ -20,6 +19,24 @@ func (l *Ledger) GetTiming() Timing {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.computeTiming()
+}
+
+// GetPollSchedule is transport.ServerOptions.GetPollSchedule. The interval is half a grace period, or 1 s, which
+// leaves a relay that the tally has forgotten the other half to report again.
+func (l *Ledger) GetPollSchedule() (interval, timeToBurst time.Duration) {
+	interval, now := l.GetTiming().SyncTimeout, l.env.Now()
+	timeToBurst = 24 * time.Hour
+	for _, entry := range l.ListOpen() {
+		if entry.Round == nil {
+			continue
+		}
+		for _, burst := range []time.Time{entry.Round.EnrollTime(), entry.Times.EndTime()} {
+			if burst.After(now) {
+				timeToBurst = min(timeToBurst, burst.Sub(now))
+			}
+		}
+	}
+	return interval, timeToBurst
 }
 
 func (l *Ledger) computeTiming() Timing {
@@ -32,5 +49,5 @@ func (l *Ledger) computeTiming() Timing {
 		shortest = min(shortest, inUse.Schedule.ReportGrace, inUse.Schedule.EnrollWindow)
 	}
 	syncTimeout := max(shortest/2, time.Second)
-	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout, RelayPollInterval: shortest / 2}
+	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
 }

@@ -95,7 +95,7 @@ func BenchmarkReportBurst(b *testing.B) {
 	})
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(b.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(b, err)
-	options := ServerOptions{*benchmarkHeldCount, func() time.Duration { return time.Hour }}
+	options := ServerOptions{*benchmarkHeldCount, func() (interval, timeToBurst time.Duration) { return time.Hour, 0 }}
 	peer := serveListener(b, NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), options), listener)
 	command := exec.Command(os.Args[0], relaysArgument, peer.Address, strconv.Itoa(*benchmarkRelayCount))
 	command.Stderr = os.Stderr

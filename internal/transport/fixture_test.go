@@ -68,14 +68,14 @@ func echoUnlessStatus(_ identity.PublicKey, request protocol.Message, respond fu
 	}
 }
 
-var testOptions = ServerOptions{DefaultMaxHeldConnections, func() time.Duration { return 100 * time.Millisecond }}
+var testOptions = ServerOptions{DefaultMaxHeldConnections, func() (interval, timeToBurst time.Duration) { return 100 * time.Millisecond, 0 }}
 
 func startServer(t testing.TB, handler handlerFunc, changeLimits ...func(*limits)) (*Server, network.Collector) {
 	limits := computeLimits(DefaultMaxHeldConnections)
 	for _, change := range changeLimits {
 		change(&limits)
 	}
-	server := newServerWithLimits(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), limits, testOptions.GetPollInterval)
+	server := newServerWithLimits(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), limits, testOptions.GetPollSchedule)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
 	return server, serveListener(t, server, listener)

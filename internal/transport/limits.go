@@ -40,7 +40,7 @@ const (
 	DefaultMaxHeldConnections = 12000
 	// maxUploadCount bounds the resumed relays that send at once. It fills 1 Gbit/s at round trips of 200 ms.
 	maxUploadCount = 1024
-	// A suspended connection is closed after twice the poll interval and suspensionSlack.
+	// A suspended connection is closed after three poll intervals and suspensionSlack.
 	suspensionSlack = time.Minute
 )
 

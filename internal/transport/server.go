@@ -28,8 +28,9 @@ const (
 type ServerOptions struct {
 	// MaxHeldConnections is the number of relays above which it does. The limit on open files can lower it.
 	MaxHeldConnections int
-	// GetPollInterval returns the longest time for which a suspension may delay a response.
-	GetPollInterval func() time.Duration
+	// GetPollSchedule returns the interval at which a suspended relay collects its responses, and the time until all
+	// relays next begin to send a request. No poll is scheduled into that burst, since the request replaces it.
+	GetPollSchedule func() (interval, timeToBurst time.Duration)
 }
 
 // Server authenticates peers and passes their requests to a node.Server.
@@ -40,7 +41,7 @@ type Server struct {
 	logger          *slog.Logger
 	tlsConfig       *tls.Config
 	limits          limits
-	getPollInterval func() time.Duration
+	getPollSchedule func() (interval, timeToBurst time.Duration)
 
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -57,10 +58,13 @@ type Server struct {
 	// Every open *serverConnection is in one of these lists, which are ordered by age.
 	handshakes, relays, suspended, collectors list.List
 	offers                                    map[resumptionToken]*serverConnection
-	// pollInterval is the latest result of getPollInterval, and uploadWait the latest wait for an upload slot.
-	pollInterval, uploadWait time.Duration
-	connectionsByKey         map[identity.PublicKey][]*serverConnection
-	warnings                 map[string]warningState
+	// pollInterval and nextBurst are from the latest call of getPollSchedule.
+	pollInterval time.Duration
+	nextBurst    time.Time
+	// uploadWait is the latest wait for an upload slot.
+	uploadWait       time.Duration
+	connectionsByKey map[identity.PublicKey][]*serverConnection
+	warnings         map[string]warningState
 }
 
 type warningState struct {
@@ -70,16 +74,16 @@ type warningState struct {
 
 // NewServer returns a server that authenticates with key.
 func NewServer(key identity.PrivateKey, handler node.Server, logger *slog.Logger, options ServerOptions) *Server {
-	return newServerWithLimits(key, handler, logger, computeLimits(options.MaxHeldConnections), options.GetPollInterval)
+	return newServerWithLimits(key, handler, logger, computeLimits(options.MaxHeldConnections), options.GetPollSchedule)
 }
 
-func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollInterval func() time.Duration) *Server {
+func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollSchedule func() (interval, timeToBurst time.Duration)) *Server {
 	server := &Server{
 		handler:          handler,
 		logger:           logger,
 		poller:           openIdlePoller(),
 		limits:           limits,
-		getPollInterval:  getPollInterval,
+		getPollSchedule:  getPollSchedule,
 		uploadSlots:      semaphore.NewWeighted(maxUploadCount),
 		offers:           map[resumptionToken]*serverConnection{},
 		relayBudget:      newBudget(limits.relayBudgetSize),
@@ -145,7 +149,7 @@ func (s *Server) beginHandshake(socket net.Conn) {
 		return
 	}
 	for isEvicted := true; isEvicted; {
-		isEvicted = s.evictOldest(&s.suspended, 2*s.pollInterval+suspensionSlack)
+		isEvicted = s.evictOldest(&s.suspended, 3*s.pollInterval+suspensionSlack)
 	}
 	s.moveTo(connection, &s.handshakes)
 	s.running.Add(1)
@@ -177,10 +181,9 @@ func (s *Server) admit(connection *serverConnection, isCollector bool) (isAdmitt
 			s.logWarning("relays must take turns to connect: upgrade them, or raise the limit on open files (LimitNOFILE)", "connection_limit", s.limits.maxRelayConnections)
 		}
 	}()
-	pollInterval := s.getPollInterval()
+	s.updatePollSchedule()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pollInterval = pollInterval
 	if connection.group == nil {
 		return false
 	}

@@ -27,6 +27,13 @@ type suspension struct {
 	next *resumption
 }
 
+func (s *Server) updatePollSchedule() {
+	interval, timeToBurst := s.getPollSchedule()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pollInterval, s.nextBurst = interval, time.Now().Add(timeToBurst)
+}
+
 // isCrowded reports whether relays' connections are to be suspended. It counts the suspended ones too, so that in a
 // large network all of them are. The caller holds the mutex, as for every method here that does not take it.
 func (s *Server) isCrowded() bool {
@@ -76,6 +83,9 @@ func (c *serverConnection) createOffer(minDelay time.Duration) outgoingFrame {
 	_, _ = rand.Read(state.token[:])
 	server.offers[state.token] = c
 	maxDelay := server.pollInterval
+	if wait := time.Until(server.nextBurst); wait > 0 && wait < maxDelay {
+		maxDelay += wait
+	}
 	if state.promptCount > 0 {
 		maxDelay = min(maxDelay, max(time.Since(state.promptSince), server.limits.stallInterval))
 	}
@@ -176,10 +186,9 @@ func (c *serverConnection) resume(resumed *resumption) {
 		return
 	}
 	isDeferred := resumed.hasRequests && !c.waitForUploadSlot()
-	pollInterval := server.getPollInterval()
+	server.updatePollSchedule()
 
 	server.mutex.Lock()
-	server.pollInterval = pollInterval
 	frames := c.closeOffer()
 	// An answered status request is followed by a new one, and an unanswered request is waited for without a socket.
 	hasNothingToSend := !resumed.hasRequests && state.heldCount > 0
