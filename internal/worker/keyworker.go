@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -48,8 +49,10 @@ type keyRequest struct {
 	IsPrepareSum bool
 	Scope        mask.Scope
 	Parts        []mask.Part
-	// Enrollments is a concatenation of digests.
-	Enrollments []byte
+	// enrollments crosses the pipe as JoinedEnrollments, unless it equals that of the previous Sum or PrepareSum.
+	enrollments        []codec.Digest
+	JoinedEnrollments  []byte
+	RepeatsEnrollments bool
 }
 
 // keyResponse answers the keyRequest with the same ID. Responses may be out of order.
@@ -66,7 +69,9 @@ type keyWorker struct {
 	reaped    chan struct{}
 	exitState string
 
-	writeMutex sync.Mutex
+	// writeMutex also guards lastEnrollments, which the worker holds too.
+	writeMutex      sync.Mutex
+	lastEnrollments []codec.Digest
 
 	mutex   sync.Mutex
 	lastID  uint64
@@ -130,6 +135,12 @@ func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
 	w.mutex.Unlock()
 
 	w.writeMutex.Lock()
+	if request.IsSum || request.IsPrepareSum {
+		request.RepeatsEnrollments = slices.Equal(request.enrollments, w.lastEnrollments)
+		if !request.RepeatsEnrollments {
+			request.JoinedEnrollments, w.lastEnrollments = codec.JoinDigests(request.enrollments), slices.Clone(request.enrollments)
+		}
+	}
 	if writeMessage(w.child.input, &request) != nil {
 		w.child.kill()
 	}
@@ -168,6 +179,7 @@ func serveRoundKey() error {
 	}
 	accumulator := mask.NewAccumulator(key)
 	var writeMutex sync.Mutex
+	var lastEnrollments []codec.Digest
 	for {
 		var request keyRequest
 		if err := readMessage(os.Stdin, &request); errors.Is(err, io.EOF) {
@@ -175,13 +187,17 @@ func serveRoundKey() error {
 		} else if err != nil {
 			return err
 		}
+		if (request.IsSum || request.IsPrepareSum) && !request.RepeatsEnrollments {
+			lastEnrollments = codec.SplitDigests(request.JoinedEnrollments)
+		}
+		request.enrollments, request.JoinedEnrollments = lastEnrollments, nil
 		go func() {
 			response := keyResponse{ID: request.ID}
 			switch {
 			case request.IsSum:
-				response.Sum = accumulator.Sum(request.Scope, codec.SplitDigests(request.Enrollments))
+				response.Sum = accumulator.Sum(request.Scope, request.enrollments)
 			case request.IsPrepareSum:
-				accumulator.PrepareSum(request.Scope, codec.SplitDigests(request.Enrollments))
+				accumulator.PrepareSum(request.Scope, request.enrollments)
 				// The vote waits until the kernel has freed every page of this process.
 				debug.FreeOSMemory()
 			default:

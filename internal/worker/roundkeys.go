@@ -231,7 +231,7 @@ func (k *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 
 // Sum implements node.RoundKeys.
 func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) (mask.Sum, error) {
-	response, err := k.callWorker(times, keyRequest{IsSum: true, Scope: scope, Enrollments: codec.JoinDigests(enrollments)})
+	response, err := k.callWorker(times, keyRequest{IsSum: true, Scope: scope, enrollments: enrollments})
 	if err != nil {
 		return mask.Sum{}, err
 	}
@@ -240,6 +240,6 @@ func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []co
 
 // PrepareSum implements node.RoundKeys.
 func (k *RoundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {
-	_, err := k.callWorker(times, keyRequest{IsPrepareSum: true, Scope: scope, Enrollments: codec.JoinDigests(enrollments)})
+	_, err := k.callWorker(times, keyRequest{IsPrepareSum: true, Scope: scope, enrollments: enrollments})
 	return err
 }

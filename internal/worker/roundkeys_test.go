@@ -70,6 +70,28 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 	}
 }
 
+func TestSumsAfterPrepareSumCoverTheirOwnSets(t *testing.T) {
+	keys, info := createKey(t)
+	parts, seeds := createParts(t, info.PublicKey, 3)
+	_, err := keys.Add(testTimes, smallScope, parts)
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, keys.PrepareSum(testTimes, smallScope, listEnrollments(parts[:2])))
+	for _, count := range []int{2, 2, 0, 0, 3, 1} {
+		expected, masks := vector.New(smallScope.Shape), vector.New(smallScope.Shape)
+		for _, seed := range seeds[:count] {
+			seed.Expand(masks)
+			expected.Add(masks)
+		}
+		if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:count])); err != nil || !bytes.Equal(sum.Vector, expected.Bytes()) {
+			t.Errorf("the sum over %d parts differs from the sum of their masks; error %v", count, err)
+		}
+	}
+	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
+	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:1])); err != nil || len(sum.Missing) != 1 {
+		t.Errorf("a new worker lacks %d parts of the repeated set, expected 1; error %v", len(sum.Missing), err)
+	}
+}
+
 func TestKeysSurviveRestart(t *testing.T) {
 	keys, later := createKey(t)
 	earlier, err := keys.Create(protocol.Times{ID: 900, End: 1000, Expiry: 1100})
