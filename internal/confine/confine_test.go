@@ -46,8 +46,11 @@ func TestRunWithHeapReportsAMovedStack(t *testing.T) {
 	if err := RunWithHeap(func() { useStack(60); runtime.GC() }); err != nil {
 		t.Errorf("60 KiB of stack and a collection: %v", err)
 	}
-	if err := RunWithHeap(func() { useStack(1000) }); err == nil {
-		t.Error("1,000 KiB of stack gave no error")
+	// A later call must not inherit the grown stack, on which it would succeed.
+	for callIndex := range 3 {
+		if err := RunWithHeap(func() { useStack(1000) }); err == nil {
+			t.Errorf("call %d with 1,000 KiB of stack gave no error", callIndex)
+		}
 	}
 }
 

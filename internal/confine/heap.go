@@ -32,15 +32,38 @@ func RestartForHeap() error {
 	return fmt.Errorf("restart with %s=%s: %w", name, value, err)
 }
 
+// heapTask is one call of RunWithHeap.
+type heapTask struct {
+	process  func()
+	isErased chan bool
+}
+
+// heapTasks reaches the idle goroutines of serveHeapTasks. A new goroutine per task would have the kernel map and
+// unmap its stack each time. See journal/relay-cpu.md.
+var heapTasks = make(chan heapTask)
+
 // RunWithHeap is Run for code that leaves secrets in unreachable heap objects and uses up to 80 KiB of stack.
 // It requires CanEraseHeap. After an error secrets may remain, and the caller must discard whatever they protect.
 func RunWithHeap(process func()) error {
-	// A goroutine of its own gives the large stack back.
-	isErased := make(chan bool)
-	go func() { isErased <- runOnStack[largePadding, largeFrame](process) }()
+	task := heapTask{process, make(chan bool, 1)}
+	select {
+	case heapTasks <- task:
+	default:
+		go serveHeapTasks(task)
+	}
 	defer runtime.GC()
-	if !<-isErased {
+	if !<-task.isErased {
 		return errors.New("the stack has moved while it held secrets")
 	}
 	return nil
+}
+
+// serveHeapTasks runs task and later ones on one stack. It ends once that stack has moved: on the larger one, a task
+// could exceed largeFrame unnoticed.
+func serveHeapTasks(task heapTask) {
+	for runOnStack[largePadding, largeFrame](task.process) {
+		task.isErased <- true
+		task = <-heapTasks
+	}
+	task.isErased <- false
 }
