@@ -94,11 +94,10 @@ func (c *serverConnection) close() {
 // waitForRequest does not block. It passes the connection to the poller or to a new goroutine.
 func (c *serverConnection) waitForRequest() {
 	deadline, records := c.beginWaiting(), &c.stream.records
-	// The timer of the last request would otherwise fire while the connection is idle.
 	_ = records.SetReadDeadline(time.Time{})
 	readOnWorker := func() {
 		c.sender.workers.run(func() {
-			if c.receiveRecordHeader(deadline) {
+			if c.receiveRecordHeader() {
 				c.beginRequest()
 			}
 		})
@@ -110,14 +109,14 @@ func (c *serverConnection) waitForRequest() {
 
 // readRequest is all that runs for an idle connection outside the poller.
 func (c *serverConnection) readRequest(deadline time.Time) {
-	if c.receiveRecordHeader(deadline) {
+	_ = c.stream.records.SetReadDeadline(deadline) // This fails only on a closed socket, which the read reports.
+	if c.receiveRecordHeader() {
 		c.sender.workers.run(c.beginRequest)
 	}
 }
 
 // receiveRecordHeader waits for the start of a request. If the result is false, the caller is no longer the reader.
-func (c *serverConnection) receiveRecordHeader(deadline time.Time) bool {
-	_ = c.stream.records.SetReadDeadline(deadline) // This fails only on a closed socket, which the read reports.
+func (c *serverConnection) receiveRecordHeader() bool {
 	if err := c.stream.records.waitForRecord(); err != nil {
 		c.endUpload()
 		c.handleIdleError(err)
@@ -155,9 +154,16 @@ func (c *serverConnection) beginRequest() {
 		c.serveRequest(header, 0)
 	case c.handlerSlots == nil && countUnreadBytes(c.stream.records.Conn) < computeAwaitedSize(header):
 		go c.waitForPayload(header, cost)
-	case c.budget.semaphore.TryAcquire(cost):
-		c.serveRequest(header, cost)
 	default:
+		c.serveWithinBudget(header, cost)
+	}
+}
+
+// serveWithinBudget runs on a worker. A request takes the budget only there, so that none holds it in the workers' queue.
+func (c *serverConnection) serveWithinBudget(header frameHeader, cost int64) {
+	if c.budget.semaphore.TryAcquire(cost) {
+		c.serveRequest(header, cost)
+	} else {
 		go c.waitForBudget(header, cost)
 	}
 }
@@ -166,7 +172,7 @@ func (c *serverConnection) beginRequest() {
 // for a retransmission hold all of it. The wait ends after one stall interval. See journal/scale.md.
 func (c *serverConnection) waitForPayload(header frameHeader, cost int64) {
 	waitForBytes(c.stream.records.Conn, computeAwaitedSize(header))
-	c.waitForBudget(header, cost)
+	c.sender.workers.run(func() { c.serveWithinBudget(header, cost) })
 }
 
 // computeAwaitedSize returns a lower bound, at most maxAwaitedSize, for the bytes of a frame that follow its first
@@ -181,7 +187,8 @@ func (c *serverConnection) waitForBudget(header frameHeader, cost int64) {
 		c.close()
 		return
 	}
-	c.sender.workers.run(func() { c.serveRequest(header, cost) })
+	growStack()
+	c.serveRequest(header, cost)
 }
 
 // serveRequest reads and handles a request, and then releases cost bytes of the budget.

@@ -3,6 +3,7 @@ package transport
 import (
 	"os"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,11 +12,11 @@ import (
 // garbage collection would scan its stack. See journal/tally-cpu.md.
 type idlePoller struct {
 	// file is an epoll instance, for which the runtime's own poller waits.
-	file       *os.File
-	descriptor int
+	file *os.File
+	raw  syscall.RawConn
 
 	mutex sync.Mutex
-	// waiting maps a socket's descriptor to its connection. It is nil after close.
+	// waiting maps a socket's descriptor to its connection.
 	waiting map[int32]*recordConn
 }
 
@@ -29,7 +30,8 @@ func openIdlePoller() *idlePoller {
 		_ = unix.Close(descriptor)
 		return nil
 	}
-	p := &idlePoller{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor, waiting: map[int32]*recordConn{}}
+	p := &idlePoller{file: os.NewFile(uintptr(descriptor), "epoll"), waiting: map[int32]*recordConn{}}
+	p.raw, _ = p.file.SyscallConn() // This fails only for a nil file.
 	go p.dispatchEvents()
 	return p
 }
@@ -37,9 +39,6 @@ func openIdlePoller() *idlePoller {
 // close ends dispatchEvents, and makes later calls of notifyWhenReadable return false.
 func (p *idlePoller) close() {
 	if p != nil {
-		p.mutex.Lock()
-		p.waiting = nil
-		p.mutex.Unlock()
 		p.file.Close()
 	}
 }
@@ -51,7 +50,7 @@ func (p *idlePoller) notifyWhenReadable(records *recordConn, notify func()) (isW
 	if p == nil || raw == nil {
 		return false
 	}
-	// The mutex orders this call with records.Close: either Control fails, or Close finds onReadable.
+	// With socketMutex, an event or a Close that follows Control finds onReadable, and after a Close, Control fails.
 	records.socketMutex.Lock()
 	defer records.socketMutex.Unlock()
 	_ = raw.Control(func(descriptor uintptr) {
@@ -68,12 +67,15 @@ func (p *idlePoller) notifyWhenReadable(records *recordConn, notify func()) (isW
 // addSocket arms one event. The kernel forgets the socket when it is closed.
 func (p *idlePoller) addSocket(descriptor int32, records *recordConn) (isAdded bool) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: descriptor}
-	isAdded = p.waiting != nil && (unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_MOD, int(descriptor), event) == nil ||
-		unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, int(descriptor), event) == nil)
-	if isAdded {
-		p.waiting[descriptor] = records
+	p.waiting[descriptor] = records
+	p.mutex.Unlock()
+	_ = p.raw.Control(func(instance uintptr) {
+		event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: descriptor}
+		isAdded = unix.EpollCtl(int(instance), unix.EPOLL_CTL_MOD, int(descriptor), event) == nil ||
+			unix.EpollCtl(int(instance), unix.EPOLL_CTL_ADD, int(descriptor), event) == nil
+	})
+	if !isAdded {
+		p.removeSocket(descriptor, records)
 	}
 	return isAdded
 }
@@ -88,9 +90,8 @@ func (p *idlePoller) removeSocket(descriptor int32, records *recordConn) {
 
 // dispatchEvents returns after close.
 func (p *idlePoller) dispatchEvents() {
-	raw, _ := p.file.SyscallConn() // This fails only for a nil file.
 	events := make([]unix.EpollEvent, 256)
-	_ = raw.Read(func(descriptor uintptr) (isDone bool) {
+	_ = p.raw.Read(func(descriptor uintptr) (isDone bool) {
 		for {
 			// A timeout of 0 never sleeps, so no signal interrupts the call.
 			count, _ := unix.EpollWait(int(descriptor), events, 0)
