@@ -13,6 +13,11 @@ import (
 // wakes every 70 microseconds. See journal/relay-cpu.md.
 const relayTimerSlack = 4 * time.Millisecond
 
+// tallyBallast holds buffers of 1 MiB that are never touched, so they take no physical memory. The garbage collector
+// counts them as live, which adds a constant 22 MiB to the tally's heap growth; a larger percentage would scale with the
+// number of relays. The runtime would clear one large buffer whole if it began on a used page. See journal/tally-cpu.md.
+var tallyBallast [64][]byte
+
 // TuneProcess sets the Go runtime's parallelism and heap growth for a process that runs one role. GOMAXPROCS and GOGC
 // in the environment take precedence. See journal/relay-footprint.md and journal/collector-speed.md.
 func TuneProcess(role config.Role) {
@@ -33,5 +38,10 @@ func TuneProcess(role config.Role) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(settings.heapGrowthPercent)
+		if role == config.Tally {
+			for index := range tallyBallast {
+				tallyBallast[index] = make([]byte, 1<<20)
+			}
+		}
 	}
 }
