@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"crypto/subtle"
 	"sync"
 	"time"
 
@@ -47,6 +46,8 @@ type collection struct {
 
 	sum           vector.Vector
 	includedCount int
+	// sets is the next sum file without its Sum. It is updated per report, so that a commit need not visit every relay.
+	sets sumRecord
 	// committedCount is the number of included reports that the sum file holds.
 	committedCount int
 	isCommitting   bool
@@ -79,7 +80,9 @@ type relayState struct {
 type enrollment struct {
 	digest     codec.Digest
 	relayIndex int
-	lineage    protocol.Lineage
+	// logIndex is the index in collection.enrollments.
+	logIndex int
+	lineage  protocol.Lineage
 	// firstLayer identifies the vector, which keeps its first layer through every checkpoint.
 	firstLayer codec.Digest
 	// isLate is the result of isLateRestart when the enrollment arrived.
@@ -110,22 +113,6 @@ type logRecord struct {
 	IsLate     bool                 `cbor:"is_late,omitempty"`
 }
 
-// sumRecord is the content of a sum file.
-type sumRecord struct {
-	Sum []byte `cbor:"sum"`
-	// Included has one bit per enrollment of the log, and Invalid one per relay.
-	Included []byte `cbor:"included"`
-	Invalid  []byte `cbor:"invalid"`
-	// Check is the XOR of the included enrollments' digests. It detects a log that has lost records.
-	Check codec.Digest `cbor:"check"`
-}
-
-func hasBit(bitmap []byte, index int) bool {
-	return index/8 < len(bitmap) && bitmap[index/8]>>(index%8)&1 != 0
-}
-
-func setBit(bitmap []byte, index int) { bitmap[index/8] |= 1 << (index % 8) }
-
 func openCollection(env *node.Environment, round *protocol.Round, roster *node.Roster, incarnation uint64) *collection {
 	c := &collection{
 		env: env, round: round, roster: roster,
@@ -135,6 +122,7 @@ func openCollection(env *node.Environment, round *protocol.Round, roster *node.R
 		relays:       make([]relayState, len(roster.Relays)),
 		queues:       make([]partQueue, len(round.RoundKeys)),
 		sum:          vector.New(round.Shape),
+		sets:         sumRecord{Invalid: make([]byte, len(roster.Relays)/8+1)},
 	}
 	var err error
 	c.log, err = env.Store.OpenLog(enrollmentDirectory+"/"+c.name, c.replayRecord)
@@ -170,7 +158,10 @@ func (c *collection) replayRecord(position int64, data []byte) {
 }
 
 func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
-	e := &enrollment{digest: digest, relayIndex: relayIndex, lineage: header.Lineage, firstLayer: header.Layers[0][0]}
+	e := &enrollment{digest: digest, relayIndex: relayIndex, logIndex: len(c.enrollments), lineage: header.Lineage, firstLayer: header.Layers[0][0]}
+	if e.logIndex%8 == 0 {
+		c.sets.Included = append(c.sets.Included, 0)
+	}
 	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
 	c.relays[relayIndex].enrollments = append(c.relays[relayIndex].enrollments, e)
 	return e
@@ -181,53 +172,6 @@ func (c *collection) markEnrolled(e *enrollment) {
 		relay.isEnrolled = true
 		c.enrolledCount++
 	}
-}
-
-func (c *collection) markIncluded(e *enrollment) {
-	c.includedCount++
-	c.relays[e.relayIndex].included, c.relays[e.relayIndex].includedAt = e, c.includedCount
-}
-
-// snapshotSum returns a copy of the sum with the set that it covers.
-func (c *collection) snapshotSum() *sumRecord {
-	record := &sumRecord{
-		Sum:      append([]byte(nil), c.sum.Bytes()...),
-		Included: make([]byte, len(c.enrollments)/8+1),
-		Invalid:  make([]byte, len(c.relays)/8+1),
-	}
-	for index, e := range c.enrollments {
-		relay := &c.relays[e.relayIndex]
-		if relay.included == e {
-			setBit(record.Included, index)
-			subtle.XORBytes(record.Check[:], record.Check[:], e.digest[:])
-		} else if relay.hasInvalidReport {
-			setBit(record.Invalid, e.relayIndex)
-		}
-	}
-	return record
-}
-
-func (c *collection) restoreSum(record *sumRecord) bool {
-	var included []*enrollment
-	var check codec.Digest
-	for index, e := range c.enrollments {
-		if hasBit(record.Included, index) {
-			included = append(included, e)
-			subtle.XORBytes(check[:], check[:], e.digest[:])
-		}
-	}
-	sum, err := vector.FromBytes(c.round.Shape, record.Sum)
-	if err != nil || check != record.Check {
-		return false
-	}
-	for _, e := range included {
-		c.markIncluded(e)
-	}
-	for index := range c.relays {
-		c.relays[index].hasInvalidReport = hasBit(record.Invalid, index)
-	}
-	c.sum, c.committedCount = sum, c.includedCount
-	return true
 }
 
 // useFiles calls use unless the files are deleted, and keeps them from being deleted meanwhile.

@@ -168,3 +168,20 @@ func TestTallyBoundsStatusSize(t *testing.T) {
 		t.Errorf("a request of %d bytes got an answer of %d bytes, expected at most %d", len(protocol.EncodeMessage(request)), size, limit)
 	}
 }
+
+func TestTallyRestoresIncludedAndInvalidReportsOverTwoRestarts(t *testing.T) {
+	f := newEnrolledFixture(t)
+	report := f.contributions[7].Report
+	report.Vector[0] ^= 1
+	nodetest.RequireRefusal(t, f.sendFromRelay(7, report), "signature")
+	for _, relayBits := range []uint8{0x0f, 0x70} {
+		f.sendReports(relayBits)
+		f.restartTally()
+	}
+	f.requireTotal(0x7f)
+	for _, proposal := range f.proposals {
+		if state := proposal.Inclusions[7]; state != protocol.InvalidReport {
+			t.Errorf("relay 7 has state %v, expected %v", state, protocol.InvalidReport)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (c *collection) addReport(relayIndex int, report *protocol.Report, respond 
 	case e == nil || e.relayIndex != relayIndex || (relay.included != e && !c.isConfirmed(e)):
 		return protocol.Refuse(protocol.EnrollFirst, "enrollment %s is not confirmed", report.Enrollment)
 	case err != nil:
-		relay.hasInvalidReport = true
+		c.markInvalid(relayIndex)
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	case relay.included == e:
 	case relay.included != nil:
@@ -63,7 +63,7 @@ func (c *collection) addReport(relayIndex int, report *protocol.Report, respond 
 		c.markForked(relayIndex)
 		return protocol.Refuse(protocol.Rejected, "two runs of this relay were counting: another has resumed from a checkpoint of epoch %d", e.lineage.Epoch)
 	case residue != e.residue:
-		relay.hasInvalidReport = true
+		c.markInvalid(relayIndex)
 		return protocol.Refuse(protocol.Rejected, "the report fails its checksum, so its masks would not cancel")
 	case e.isLate:
 		return c.refuseLateVector()
