@@ -14,9 +14,9 @@ import (
 const relayTimerSlack = 4 * time.Millisecond
 
 // tallyBallast holds buffers of 1 MiB that are never touched, so they take no physical memory. The garbage collector
-// counts them as live, which adds a constant 22 MiB to the tally's heap growth; a larger percentage would scale with the
+// counts them as live, which adds a constant 17 MiB to the tally's heap growth; a larger percentage would scale with the
 // number of relays. The runtime would clear one large buffer whole if it began on a used page. See journal/tally-cpu.md.
-var tallyBallast [64][]byte
+var tallyBallast [48][]byte
 
 // TuneProcess sets the Go runtime's parallelism and heap growth for a process that runs one role. GOMAXPROCS and GOGC
 // in the environment take precedence. See journal/relay-footprint.md and journal/collector-speed.md.
