@@ -31,6 +31,8 @@ import (
 // signatureBatchLength is one goroutine's share of a full request of parts on a keeper.
 const signatureBatchLength = 32
 
+const ballastSizePerCore = 4 << 20
+
 // costs holds the seconds that one core spends on each operation. Those that process bytes process one vector.
 type costs struct {
 	encapsulate, decapsulate, expandMask, addVector, drawNoise, sign, verify float64
@@ -182,6 +184,9 @@ func (b *benchmark) measurePrimitives(context.Context) error {
 		defer states[index].receiver.Close()
 		defer states[index].file.Close()
 	}
+	// With a small heap that all cores share, the primitives that allocate would mostly wait for garbage collections.
+	ballast := make([]byte, len(states)*ballastSizePerCore)
+	defer runtime.KeepAlive(ballast)
 	b.primitives = &primitiveFigures{vectorBytes: round.Shape.ByteCount()}
 	duration := time.Duration(b.scaleCount(400, 50)) * time.Millisecond
 	return errors.Join(b.primitives.oneCore.measureCosts(states[:1], duration), b.primitives.allCores.measureCosts(states, duration))
