@@ -113,6 +113,6 @@ A wrong guess: a disk that loses only its last write gave no violation in 200 se
 - A relay that is wiped while its clock is before the start goes unnoticed if the tally does not hold its earlier enrollment. We considered dating the relay's start by
   the tally's clock, as `Status.Time` minus the relay's uptime. That misses a clock that is set right before the first status, and any step within the tolerance that skew
   needs, and a tally whose clock is ahead would exclude sound relays. Refusing every first enrollment after the start would exclude relays that only reach the tally late.
-  The threat model states the case.
+  [lost-acknowledgments.md](lost-acknowledgments.md) closes the case with a monotonic clock.
 - A relay that withdraws a downtime also withdraws the evidence that it resumed that checkpoint. If the checkpoint is restored in the round with the clock before that
   resume, neither the epoch nor a downtime contradicts it. A scripted test showed the wrong count. A withdrawn downtime now keeps its epochs.

@@ -16,7 +16,8 @@ such as `kalcount send`, which began and ended in the lost run, leaves no trace 
 | Epochs and claimed downtimes in the enrollment header (chosen) | Independent of layers, so it covers rounds that start during the downtime. Keepers check it too, so it survives a replaced tally. |
 
 To close the second hole, a resumed relay withholds acknowledgements until the tally has stored its enrollment. It still counts.
-The price: `kalcount send` waits if the relay has just restarted and the tally is down at the same time.
+The price: `kalcount send` waits if the relay has just restarted and the tally is down at the same time. It now waits for a majority of keepers:
+see [lost-acknowledgments.md](lost-acknowledgments.md).
 
 ## Periodic checkpoints are off by default
 

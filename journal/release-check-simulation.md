@@ -36,7 +36,7 @@ restarts before its vector has been checkpointed creates another (1039391, 10905
 | violations | 2, which pass with the corrected check | 1 wrong total |
 
 Seed 1109185 is a case that the threat model lists: a relay's clock was 12.8 s ahead, it counted in a round early, and it was wiped before the true
-start, with the clock set right. The check has no exemption for it, and the seed fails.
+start, with the clock set right. The check has no exemption for it, and the seed failed until the fix in [lost-acknowledgments.md](lost-acknowledgments.md).
 
 ## Fault workloads
 
