@@ -75,7 +75,7 @@ func CheckLineage(candidate Lineage, known []Lineage) error {
 		return fmt.Errorf("relay has reached the limit of %d enrollments in one round", MaxEnrollmentCount)
 	}
 	if slices.ContainsFunc(known, func(other Lineage) bool { return candidate.Contradicts(other) || other.Contradicts(candidate) }) {
-		return fmt.Errorf("%w in epoch %d", ErrOutdatedCheckpoint, candidate.Epoch)
+		return fmt.Errorf("%w, or a copy of it is running (epoch %d)", ErrOutdatedCheckpoint, candidate.Epoch)
 	}
 	return nil
 }

@@ -42,6 +42,17 @@ func TestCopiesThatBothCountContradictEachOther(t *testing.T) {
 	}
 }
 
+func TestExcludedCopyStillContradictsTheOther(t *testing.T) {
+	runCopy := func(laterTicks string) protocol.Lineage {
+		f := newDescribedFixture(t, 0)
+		f.advanceTo(9)
+		f.connectSource(prologue + formatTicks(0, 4, 1) + laterTicks)
+		return f.announceForeignEnrollment()
+	}
+	ticksAfterGap := formatTicks(7, 8, 1)
+	assert.RequireError(t, protocol.CheckLineage(runCopy(""), []protocol.Lineage{runCopy(ticksAfterGap)}), "outdated checkpoint")
+}
+
 func TestRunContradictsCopyThatResumedItsPeriodicCheckpoint(t *testing.T) {
 	f := newDescribedFixture(t, time.Second)
 	f.advanceTo(5)

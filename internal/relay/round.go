@@ -136,7 +136,7 @@ func (r *Relay) exclude(round *roundState, format string, arguments ...any) {
 	if round.report != nil {
 		r.env.Delete(formatReportName(round.ID))
 	}
-	round.masked, round.report, round.enrollment = vector.Vector{}, nil, protocol.Enrollment{}
+	round.masked, round.report = vector.Vector{}, nil
 	r.env.Logger.Warn("this relay will not be counted in a round", "round", round.ID, "reason", round.exclusion)
 	r.env.Wake()
 }

@@ -39,7 +39,7 @@ var mutations = []mutation{
 	{"relay counts a replayed tick", "0:2000", "exact", edit{"relay/session.go", "s.openTick > source.Cursor &&", ""}},
 	{"relay ignores a gap", "0:2000", "exact", edit{"relay/source.go", "if round.report == nil && source.Cursor+1 < round.Times.End &&", "if false &&"}},
 	{"two runs from one checkpoint share an epoch", "0:2000", "exact", edit{"relay/checkpoint.go",
-		"max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))", "record.Epoch + 1 + int64(r.env.Random()&0)"}},
+		"max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))", "max(record.Epoch+1, 1<<62) + int64(r.env.Random()&0)"}},
 	{"relay ignores a copy's enrollment", "0:2000", "exact", edit{"relay/link.go", "r.contradictOtherRuns(round, roundStatus.Enrollments)", ""}},
 	{"checkpoint has the live masks", "0:2000", "fresh masks", edit{"relay/checkpoint.go", "r.addLayer(round, round.masked, round.enrollment)", "round.masked, round.enrollment, error(nil)"}},
 	{"relay logs a count", "0:2000", "no side counts", edit{"relay/session.go", "source := s.source\n", "source := s.source\ns.relay.env.Logger.Debug(\"tick\", \"lines\", s.lineIndex)\n"}},

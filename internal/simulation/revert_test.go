@@ -39,6 +39,7 @@ var revertedFixes = []struct {
 	{"relay.TestRoundSurvivesCrashBeforeFirstPeriodicCheckpointAfterItsDescriptor", edit{"relay/round.go", "r.writePeriodicCheckpoint()", ""}},
 	{"relay.TestCopiesThatBothCountContradictEachOther", edit{"relay/link.go", "r.contradictOtherRuns(round, roundStatus.Enrollments)", ""}},
 	{"relay.TestCopiesThatBothCountContradictEachOther", edit{"relay/copies.go", " && round.ID <= r.startedRound", ""}},
+	{"relay.TestExcludedCopyStillContradictsTheOther", edit{"relay/copies.go", "r.contradictAfterExclusion(round, stored)", ""}},
 	{"relay.TestRunContradictsCopyThatResumedItsPeriodicCheckpoint", edit{"relay/copies.go", "index >= 0 &&", "false &&"}},
 	{"relay.TestEnrollmentOfEarlierRunDoesNotCostRound", edit{"relay/copies.go", "r.beginEpoch()", "r.signEnrollment(round)"}},
 	{"tally.TestTallyConfirmsStorageOnlyWithMajorityOfKeepers", edit{"tally/enroll.go", "c.round.IsMajority(e.tagged)", "e.isStored"}},

@@ -56,7 +56,7 @@ func (c *collection) addReport(relayIndex int, report *protocol.Report, respond 
 	case relay.included != nil:
 		return protocol.Refuse(protocol.Rejected, "round %s includes another report of this relay", c.round.ID)
 	case relay.isForked:
-		return protocol.Refuse(protocol.Rejected, "two runs of this relay have resumed from one checkpoint")
+		return protocol.Refuse(protocol.Rejected, "two runs of this relay have counted in the round, or resumed from one checkpoint")
 	case c.isProposed:
 		return protocol.Refuse(protocol.Rejected, "the included set of round %s is fixed", c.round.ID)
 	case slices.ContainsFunc(relay.enrollments, func(other *enrollment) bool { return other.lineage.Supersedes(e.lineage) }):
