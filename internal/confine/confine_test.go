@@ -5,7 +5,9 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"weak"
 
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -51,6 +53,33 @@ func TestRunWithHeapReportsAMovedStack(t *testing.T) {
 		if err := RunWithHeap(func() { useStack(1000) }); err == nil {
 			t.Errorf("call %d with 1,000 KiB of stack gave no error", callIndex)
 		}
+	}
+}
+
+func TestConcurrentCallsFreeTheirObjectsBeforeReturning(t *testing.T) {
+	var callers sync.WaitGroup
+	for range 8 {
+		callers.Go(func() {
+			for range 10 {
+				var secret weak.Pointer[[64]byte]
+				err := RunWithHeap(func() { secret = weak.Make(new([64]byte)) })
+				if err != nil || secret.Value() != nil {
+					t.Errorf("an unreachable object outlived RunWithHeap (error %v)", err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+// A layer's function refers to the vector, which must not stay reachable from the idle goroutine.
+func TestRunWithHeapDoesNotRetainTheFunction(t *testing.T) {
+	output := new([64]byte)
+	reference := weak.Make(output)
+	err := RunWithHeap(func() { Erase(output[:]) })
+	runtime.GC()
+	if err != nil || reference.Value() != nil {
+		t.Errorf("the object that the function captured is still reachable (error %v)", err)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -51,7 +53,7 @@ func RunWithHeap(process func()) error {
 	default:
 		go serveHeapTasks(task)
 	}
-	defer runtime.GC()
+	defer collectGarbage()
 	if !<-task.isErased {
 		return errors.New("the stack has moved while it held secrets")
 	}
@@ -66,4 +68,21 @@ func serveHeapTasks(task heapTask) {
 		task = <-heapTasks
 	}
 	task.isErased <- false
+}
+
+// collections counts the collections that collectGarbage has begun. The mutex is held until the latest has ended.
+var collections struct {
+	mutex      sync.Mutex
+	beginCount atomic.Uint64
+}
+
+// collectGarbage returns once a collection that began after the call has ended. Concurrent callers share one.
+func collectGarbage() {
+	previousCount := collections.beginCount.Load()
+	runtime.Gosched()
+	collections.mutex.Lock()
+	defer collections.mutex.Unlock()
+	if collections.beginCount.CompareAndSwap(previousCount, previousCount+1) {
+		runtime.GC()
+	}
 }
