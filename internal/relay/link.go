@@ -25,7 +25,9 @@ type link struct {
 	retry node.Retry
 	// token and incarnation are those of the latest status. token is zero after a failure.
 	token, incarnation uint64
-	lastPoll           time.Time
+	// The next poll follows lastPoll by pollDelay, and by minPollInterval at least.
+	lastPoll  time.Time
+	pollDelay time.Duration
 	// pollUptime is the relay's uptime just before the poll that is running.
 	pollUptime time.Duration
 	// refused holds the descriptors of the latest status that did not verify. The tally repeats them only with its
@@ -92,7 +94,7 @@ func (round *roundState) computeHoldTimeout() time.Duration {
 }
 
 func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
-	if l.retry.IsRunning() || !alarm.HasElapsed(l.lastPoll, minPollInterval) || !l.retry.Begin(alarm) {
+	if l.retry.IsRunning() || !alarm.HasElapsed(l.lastPoll, max(l.pollDelay, minPollInterval)) || !l.retry.Begin(alarm) {
 		return
 	}
 	request := &protocol.StatusRequest{Token: l.token, Network: r.chain.Latest().Digest()}
@@ -103,7 +105,7 @@ func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
 			timeout, retryLimit = round.computeHoldTimeout(), min(retryLimit, round.computeRetryLimit())
 		}
 	}
-	l.lastPoll = alarm.Now
+	l.lastPoll, l.pollDelay = alarm.Now, 0
 	node.Request(r.env, l.Collector, request, timeout, func(status *protocol.Status, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -113,6 +115,9 @@ func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
 		// Without a token the next poll is answered at once, which shows when the tally is back.
 		l.token = 0
 		l.retry.End(r.env, err, retryLimit)
+		if err != nil {
+			r.delayReconnection(l)
+		}
 		if err == nil && !r.isStopped {
 			l.token, l.incarnation = status.Token, status.Incarnation
 			r.applyStatus(l, status)

@@ -22,3 +22,15 @@ func (r *Relay) drawDelay(round *roundState, requestBytes int, phaseDuration tim
 	}
 	return time.Duration(r.env.Random() % uint64(spread))
 }
+
+// delayReconnection spreads the handshakes of a large network at a tally that has restarted.
+func (r *Relay) delayReconnection(l *link) {
+	// A handshake takes the tally about as long as a request of handshakeBytes does.
+	const handshakeBytes = 60_000
+	if count := len(r.rounds); count > 0 {
+		round := r.rounds[count-1]
+		if delay := r.drawDelay(round, handshakeBytes, 4*round.computeRetryLimit()); delay > 0 {
+			l.lastPoll, l.pollDelay = r.env.Now(), delay
+		}
+	}
+}
