@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+
+	"github.com/kalvane/kalcount/internal/transport"
 )
 
 const (
@@ -46,9 +48,7 @@ func (d *daemon) serveConnections(listener net.Listener, serve func(net.Conn)) {
 
 // listenTCP opens a listener that is closed when the node stops.
 func (d *daemon) listenTCP(ctx context.Context, configKey, address string) (net.Listener, error) {
-	// The transport sets keepalive itself, and the HTTP server has timeouts.
-	listenConfig := net.ListenConfig{KeepAlive: -1}
-	listener, err := listenConfig.Listen(ctx, "tcp", address)
+	listener, err := transport.Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configKey, err)
 	}

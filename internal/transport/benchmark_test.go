@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -93,7 +92,7 @@ func BenchmarkReportBurst(b *testing.B) {
 			respond(&protocol.Confirmation{})
 		}
 	})
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(b.Context(), "tcp", "127.0.0.1:0")
+	listener, err := Listen(b.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(b, err)
 	options := ServerOptions{*benchmarkHeldCount, func() (interval, timeToBurst time.Duration) { return time.Hour, 0 }}
 	peer := serveListener(b, NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), options), listener)

@@ -71,10 +71,10 @@ type call struct {
 	timer   *time.Timer
 }
 
-// NewClient returns a client that authenticates with key. If dial is nil, it uses TCP.
+// NewClient returns a client that authenticates with key. If dial is nil, it uses Dial.
 func NewClient(key identity.PrivateKey, dial DialFunc) *Client {
 	if dial == nil {
-		dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		dial = Dial
 	}
 	return &Client{certificate: createCertificate(key), dial: dial, connections: map[endpoint]*clientConnection{}}
 }

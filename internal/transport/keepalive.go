@@ -32,11 +32,3 @@ func setKeepalive(connection net.Conn, period time.Duration) {
 		setUserTimeout(socket, (keepaliveProbeCount+1)*period)
 	}
 }
-
-// closeWithReset closes a socket whose bytes the peer has read. One segment does it, and no port stays in TIME-WAIT.
-func closeWithReset(connection net.Conn) {
-	if socket, isTCP := connection.(interface{ SetLinger(seconds int) error }); isTCP {
-		_ = socket.SetLinger(0)
-	}
-	connection.Close()
-}

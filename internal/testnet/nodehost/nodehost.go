@@ -27,6 +27,7 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/failpoint"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
+	"github.com/kalvane/kalcount/internal/transport"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -128,7 +129,7 @@ func buildOptions(injector *failpoint.Injector, position int, cfg *config.Config
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.LogLevel})).With("node", filepath.Base(filepath.Dir(cfg.Path))),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			wrapper.ObserveDial()
-			return injector.Link.Dial(ctx, func() (net.Conn, error) { return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address) })
+			return injector.Link.Dial(ctx, func() (net.Conn, error) { return transport.Dial(ctx, network, address) })
 		},
 		WrapListener: injector.Link.WrapListener,
 		WrapStore:    injector.WrapStore,
