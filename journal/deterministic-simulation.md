@@ -96,7 +96,7 @@ A wrong guess: a disk that loses only its last write gave no violation in 200 se
 - A total may lack events of a source that the included relay could not know of: it never connected during the round, it first connected after the
   report because the clock had stepped back, or the relay's disk is old. No such event may have been acknowledged as counted.
 - Of two copies of a relay, only the included one answers for its source. The other's acknowledged events are lost. This was too wide, and hid
-  wrong totals: see [release-check-simulation.md](release-check-simulation.md).
+  wrong totals: see [release-check-simulation.md](release-check-simulation.md) and [lost-acknowledgments.md](lost-acknowledgments.md).
 - A keeper whose round keys came back from a backup may hold a used key until expiry and vote again. It must still release only one sum.
 - A round need not publish if a collector's clock was wrong by more than the 200 ms skew between its enroll window and its expiry, or if two tallies ran during its enroll window.
 
