@@ -1,0 +1,49 @@
+# More relays than the tally has sockets
+
+**Problem.** Every relay held a status request open on its own socket. The machines at hand allow 20,000 open files per process, so
+100,000 relays could not connect. At 25,000 they took turns, handshakes used 55% of the tally's CPU time, and 3% of healthy relays
+missed the deadline ([scale.md](scale.md)). Even with enough sockets, all reports would arrive without pacing.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Poll on a new connection, with a full handshake | 820 to 1,060 us for both ends | Two requests per relay alone would take the tally's 8 cores 25 s (derived, at 1 ms per handshake), before any poll. |
+| The same with TLS session tickets | 650 to 880 us | `crypto/tls` resumes only with a new key exchange, so a ticket saves just the two signatures. It would need no memory. |
+| **Keep the TLS state, and replace only the socket** | 77 to 79 us, and 9.4 KB per relay | Chosen. |
+| An own record layer, keyed from the TLS exporter | About 100 bytes per relay (derived) | Not built: it replaces reviewed cryptography, and the memory target is met without it. |
+| QUIC | | Not built. It needs one socket, but does per-packet work in user space, and UDP that relays' firewalls may drop. |
+
+The costs are from `BenchmarkReconnection`, three runs on one core of a loaded machine. With `BenchmarkReportBurst` (8 threads), a report cost the server
+146 us on a held connection and 324 us on a suspended one, and 100,000 suspended connections peaked at 1,345 MiB. Small networks therefore keep their sockets.
+
+The suspension is in the transport, and the state machines do not know of it: to them it is a network that delays some answers, which the
+simulation covers already. A `poll_after` field in the status answer would have changed relay, tally and simulation.
+
+The server makes the offer, because only it knows whether a status request is being held. The offer carries the number of requests read, which settles
+the race with a request in flight without a further message. The decision counts suspended connections too, so that a large network has all of them suspended, and
+all of its sockets are free for the queue of uploads.
+
+A token is not a credential. Whoever presents it first gets a socket on which every byte must still pass TLS, so an observer on the path can end
+that connection, as it could with a reset, and nothing else.
+
+## Pacing
+
+A resumed relay sends only when the server lets it, and the server lets 1,024 do so at once. That follows the link's real rate, which the relays' random delay
+can only guess. When the queue would use up the sockets, a relay is told to return after about the queue's waiting time. Letting the kernel drop its SYN would need no code,
+but a connection whose final ACK is dropped waits for exponential backoff.
+
+## What each step gained
+
+The method and the runs are in [scale.md](scale.md). A probe with plain TCP first showed that the tally's tunnelled link carries about 20,000 empty
+connections per second, 12,000 with an enrollment and 4,500 with a report. Packets, not bytes, limit everything but reports.
+
+| Step | Evidence |
+|---|---|
+| Suspend after each request once seven eighths of the sockets are taken | With 25,000 relays on one machine, connections that had been answered and had yet to send their next request filled the table, and new ones were refused after their handshake. That run then ran out of process IDs and gave no figures. |
+| No poll in a burst | In run 11, polls came at 4,400 per s, 40% of what the link carried when saturated. In run 12 they fell to zero before each burst. |
+| Enrollments spread over 11 s instead of 7 | Run 11 dropped up to 43,000 SYN segments per second, and its last enrollment took 25 s. |
+| Delayed first acknowledgments at both ends | 15.8 to 13.5 segments per resumed report on loopback. I had expected 4 fewer. |
+| Spread reconnections | In run 12 some relays needed over 85 s for their first handshake, which made the run fail. A first start is still not spread, since a relay then knows no descriptor. |
+
+The second and third step were made together, so their gains on the turnaround are not separate.
