@@ -12,8 +12,6 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-var errSlowSender = errors.New("peer sends its request too slowly")
-
 // serverConnection is the server's side of a connection. One goroutine at a time reads it. Before each long wait
 // that goroutine passes the connection to a new one, because a stack that has grown shrinks only at collections.
 // The last one calls close.
@@ -49,7 +47,9 @@ func (c *serverConnection) authenticate() {
 	resumed, err := readPreface(&c.stream.records)
 	if resumed != nil {
 		// An unknown token is usual after a restart. The client then connects anew.
-		if !server.handOver(c, resumed) {
+		if server.handOver(c, resumed) {
+			server.waitForRelayLimit()
+		} else {
 			c.close()
 		}
 		return
@@ -85,6 +85,7 @@ func (c *serverConnection) authenticate() {
 }
 
 func (c *serverConnection) close() {
+	c.endUpload()
 	c.server.mutex.Lock()
 	c.server.evict(c)
 	c.server.mutex.Unlock()
@@ -275,30 +276,4 @@ func (c *serverConnection) createResponder(requestID uint64, isHeld bool) func(p
 			connection.sendFrames(frame)
 		}
 	}
-}
-
-func (c *serverConnection) limitRequestRate() {
-	now := time.Now()
-	if earliest := now.Add(-relayRequestBurst * relayRequestInterval); c.nextRequest.Before(earliest) {
-		c.nextRequest = earliest
-	}
-	c.nextRequest = c.nextRequest.Add(relayRequestInterval)
-	time.Sleep(c.nextRequest.Sub(now))
-}
-
-// limitReadTime bounds the time to read payloadSize bytes. It counts intervals instead of setting one deadline,
-// so that a pause of this process does not count against the peer.
-func (c *serverConnection) limitReadTime(payloadSize int64, holdsSharedBudget bool) {
-	records := &c.stream.records
-	extendDeadline := func() error { return records.SetReadDeadline(time.Now().Add(c.server.limits.stallInterval)) }
-	remainingCount := baseStallCount + payloadSize/bytesPerStallInterval
-	records.onTimeout = func(hasProgressed bool) error {
-		remainingCount--
-		isBlockingOthers := holdsSharedBudget && !hasProgressed && c.budget.waiterCount.Load() > 0
-		if remainingCount == 0 || isBlockingOthers {
-			return errSlowSender
-		}
-		return extendDeadline()
-	}
-	_ = extendDeadline() // This fails only on a closed socket, which the read reports.
 }

@@ -76,6 +76,12 @@ func (s *sender) send(frames ...outgoingFrame) (queuedCount, queuedSize int) {
 	return len(s.queue), s.queuedSize
 }
 
+func (s *sender) hasUnwrittenFrames() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isWriting
+}
+
 // abort stops the sender and closes its stream without blocking.
 func (s *sender) abort() {
 	s.mutex.Lock()

@@ -132,6 +132,10 @@ func (c *serverConnection) handleIdleError(err error) {
 	server, state := c.server, &c.suspension
 	server.mutex.Lock()
 	isOffered := !state.offeredAt.IsZero()
+	if isOffered && c.sender.hasUnwrittenFrames() {
+		// The client cannot accept before the responses that precede the offer are written. writeTimeout bounds that.
+		state.offeredAt = time.Now()
+	}
 	isBetweenRecords := c.group != nil && c.stream.records.headerCount == 0
 	mayWait := errors.Is(err, os.ErrDeadlineExceeded) && (!isOffered || time.Since(state.offeredAt) < server.limits.stallInterval)
 	switch {
@@ -173,6 +177,23 @@ func (s *Server) handOver(accepted *serverConnection, resumed *resumption) bool 
 		s.running.Done()
 	}
 	return true
+}
+
+// waitForRelayLimit returns once relays have at most maxRelayConnections sockets. The caller holds a handshake slot,
+// which accounts for one socket beyond that. After stallInterval the oldest sockets are closed, as in admit.
+func (s *Server) waitForRelayLimit() {
+	began := time.Now()
+	isExceeded := func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.relays.Len() <= s.limits.maxRelayConnections {
+			return false
+		}
+		return time.Since(began) < s.limits.stallInterval || !s.evictOldest(&s.relays, s.limits.minRelayConnectionTime)
+	}
+	for isExceeded() {
+		time.Sleep(acceptRetryDelay)
+	}
 }
 
 // resume continues on a new socket. It sends the withheld responses, and then either lets the client send or offers
