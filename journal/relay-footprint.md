@@ -18,8 +18,9 @@ the default measurement.
 | 1 | 25 | 16,496 | 4,540 | 7 |
 
 The defaults left 1.2 MiB of margin. Each setting gains about 0.9 MiB by itself, and both together 2.6 MiB. The
-remaining 11.5 MiB are pages of the executable, which the relays of one machine share. `kalcount relay` uses 2 and 25:
-a second processor costs 0.1 MiB, and keeps a report from competing with event counting.
+remaining 11.5 MiB are pages of the executable, which the relays of one machine share. `kalcount relay` first used 2 and 25:
+a second processor costs 0.1 MiB, and keeps a report from competing with event counting. Both proved expensive in CPU
+time, and [relay-cpu.md](relay-cpu.md) replaced them by 1 and 75.
 
 **Idle CPU** over 60 s within a round of 3 minutes was 0.05 to 0.06% without a source, and 0.08 to 0.095% with a source
 that sends empty ticks. One processor gave 0.075 to 0.08%. With so little to spend, a relay polls its network file every
