@@ -4,11 +4,16 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
+
+// ballastSize raises the garbage collector's heap goal during a series. The live heap is so small that a collection
+// would otherwise start every few rounds and stall all fetches. See journal/finalize.md.
+const ballastSize = 32 << 20
 
 // SeriesOptions selects the rows of a time series.
 type SeriesOptions struct {
@@ -37,6 +42,7 @@ func (c *Client) WriteSeries(ctx context.Context, output io.Writer, options Seri
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, ballastSize))
 	now := time.Now()
 	if options.To.IsZero() {
 		options.To = now
