@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -151,6 +152,23 @@ func TestMergeOrderDoesNotMatter(t *testing.T) {
 		_ = c.mergeAll(evidence, names...)
 		if entry := c.Get(roundID); !entry.IsCertified() || entry.Outline.Proposal != evidence["second certified"].Proposal.Digest() {
 			t.Fatalf("%q gives %+v", names, entry.Outline)
+		}
+	}
+}
+
+func TestConcurrentMergesLeaveTheSameOutcomeInMemoryAndOnDisk(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	evidence := buildEvidence(t, peers)
+	for range 20 {
+		store := nodetest.NewStore()
+		c := openCollector(peers, store)
+		var group sync.WaitGroup
+		for _, names := range [][]string{{"result", "receipts"}, {"result"}, {"descriptor", "first by 0", "abort by 0"}, {"revision", "receipts"}} {
+			group.Go(func() { _ = c.mergeAll(evidence, names...) })
+		}
+		group.Wait()
+		if entry, stored := c.Get(roundID), openCollector(peers, store).Get(roundID); !entry.IsPublished() || stored.Outline != entry.Outline {
+			t.Fatalf("outline is %+v in memory and %+v on disk, expected the same published one", entry.Outline, stored.Outline)
 		}
 	}
 }
