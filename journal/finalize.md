@@ -1,0 +1,92 @@
+# Finalize: from the report deadline to a verified result
+
+## Problem
+
+At full size the figure was 198 ms against a target of 150, and it grew with the roster.
+
+## Method
+
+A scratch build logged the start and duration of about 30 functions in every process. The machine was shared with builds and
+tests, so single runs vary by tens of milliseconds. `tests/finalize` runs the same closing for up to 100,000 relays, with a small vector.
+
+| Link, ms, one round each | 6,500 before | 6,500 after | 100,000 after |
+|---|---|---|---|
+| Proposal drafted, saved and delivered | 40 | 46 | 36 |
+| Keeper 0's vote | 56 | 11 | 32 |
+| The other votes | 40 | 22 | 58 |
+| Certificate saved, releases | 15 | 10 | 29 |
+| The tally's result | 22 | 10 | 46 |
+| The keepers' results, receipts | 53 | 21 | 65 |
+| Download and verification | 15 | 13 | 57 |
+
+The first row at 6,500 is about 4 ms of work. The deadline is a whole second, at which every relay on the machine handles a tick, and
+the traces show the tally stalled for 18 to 35 ms in one of several short functions.
+
+| Build | Full size, ms, each round | 100,000 relays, ms |
+|---|---|---|
+| Before | 179, 241, 217, 178 | 1,375 |
+| With 1 to 3 | 179, 186 | |
+| With 4 | 132, 99 | 528 |
+| With 5 | 97, 140, 101, 109, 113, 82 | 323 |
+
+Only about 80 ms between the last two figures at 100,000 is in the sums and erasures; the rest is in steps that did not change. The last
+row also has concurrent changes to the tally, the keeper and the relay. At 18,000 relays the last build took 92 to 107 ms.
+
+## Changes
+
+| # | Change | Gain by itself |
+|---|---|---|
+| 1 | The roster is encoded, hashed and decoded without reflection, and a result is compared with its encoding in chunks. | `BenchmarkVerifyResult`: 14.2 to 5.1 ms at 6,500 relays, and 122 to 177 ms to 44 ms at 100,000. Tests compare it with the reflected encoding. |
+| 2 | A round's thresholds are computed once per collector, and a state file is written without a copy. | A check of the set: about 15 ms to 1 ms at 100,000. Each collector made two. The copy was not measured. |
+| 3 | Keepers get the releases and assemble the result. | With 1 and 2, the last three rows went from 90 to 41 ms. At 100,000 a keeper receives 0.45 MB instead of about 10 MB (derived). |
+| 4 | The tally forecasts the set. The worker moves its running sum to that set and frees its garbage. | A sum in the full network: 6 to 34 ms to 2 ms. Ending the worker, alone: 5.3 to 2.7 ms, with 7 MB resident instead of 20. |
+| 5 | A set that equals the previous one does not cross the worker's pipe again. | A sum at 100,000: 27 to 36 ms to under 3 ms. |
+
+No write or fsync was removed or reordered.
+
+- **A keeper stores the result that it assembles only if its summary is the tally's.** Ed25519 lets a signer make many valid
+  signatures. A dishonest keeper could otherwise give two collectors different votes, and split the receipts over two results.
+- **A prepared sum never leaves the worker.** Two forecasts that differ in one relay would leave that relay's mask in the keeper's
+  heap, which the vote does not erase.
+- **Released keepers** ignore the forecast and do not offer to assemble. Either tally published with released, new and mixed keepers.
+- **A report after the forecast** costs the pipe and one map lookup per relay again, but only that relay's expansion.
+
+## Failed or not built
+
+| Attempt | Outcome |
+|---|---|
+| `MarshalCBOR` on the roster, and nothing else | 14.3 to 8.8 ms only. The library copied and checked its output twice more. |
+| Keepers get the releases before the tally has stored the result | Not built. A collector with an empty disk counts on the tally holding every published result. |
+| Keepers write their files while the tally does, and sign after a second request | Not built. At most the tally's 10 ms, or 46 ms at 100,000, for a cache of unreferenced files and a second request. |
+| The other keepers prepare while keeper 0 votes | Not built. The forecast also helps keeper 0. |
+| The tally does not save the certificate | Not built: 3 to 6 ms. |
+
+At 100,000 relays the largest remaining steps are the two writes of a 10 MB result (25 and 40 ms, with six keepers on one disk),
+the client's grouping by operator (16 ms) and `findMissing` (8 to 20 ms in each of the two votes).
+
+## Catch-up of ten years
+
+The limit is the disk. A round is a result of 594 KB, a summary and a record, each with two fsyncs. `Store.Write` alone took 5.4, 2.5 and
+2.0 ms per round with 1, 6 and 24 writers, which makes 7.2 s for 3,650 rounds.
+
+| Build | 913 rounds, s, two runs | 3,650 rounds, s |
+|---|---|---|
+| Before | 7.5, 5.8, with changes 1 to 4 | 17.5 |
+| A result's record is written outside the ledger's mutex | 4.9, 4.2 | |
+| Three fetches at once per collector | 2.7, 2.2 | 8.2 |
+| Concurrent writers share a directory's fsync (reverted) | 3.0, 2.6 | |
+
+The tally's peak memory rose from 52 to 67 MiB. Up to 18 results are now in memory at once, not 6. One file per round would lower the limit
+to 2.7 s, but changes the stored format.
+
+## Reading ten years
+
+`results --from` took 1.8 s here; the earlier 3.9 s did not recur. Its limit is its output: 978 MB take 1.2 s through a pipe, by `dd`.
+With `--statistic` the output is small and it still took 1.2 to 1.7 s. The first guess, the collector's CPU budget, was wrong. The
+client's live heap is a few megabytes, and `GOGC=1000` gave 0.35 s. A ballast of 32 MiB does nearly the same without
+multiplying the heap of `--verify-full`.
+
+| Seconds, two runs | Before | With the ballast |
+|---|---|---|
+| All statistics | 1.84, 1.76 | 1.45, 1.47 |
+| One statistic | 1.66, 1.43 | 0.43, 0.42 |
