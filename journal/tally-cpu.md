@@ -1,0 +1,80 @@
+# The tally's CPU time per relay and round
+
+**Problem.** The tally used 1.38 ms per relay and round at full size. The target is 1 ms, within 256 MiB.
+
+**Method.** `full-size.toml` on a shared 32-core virtual machine, with `perf record -e cpu-clock -F 999 -g` on the tally for the whole run.
+Each sample of the measured interval goes to one category. Other work on the machine moves every category, the cryptography included, by about 10%,
+so a change is judged by its own category. Other roles changed between the runs too. Every run is listed, and every total was exact.
+
+## What the figure contains
+
+The interval runs from the start of round 1 to the close of round 2, 45 s. The samples show two bursts each of enrollments, descriptors and reports, and two
+closings, as intended. Two errors remain, and the method was not changed for them. Relays learn the last outcome one sync interval after the close, so one of the two
+announcements is **missing: 37 and 46 us** in two profiles. The 5 s of idle time beyond two rounds add about 5 us. A round in a long run therefore costs about 0.04 ms more than the figure.
+
+## Runs
+
+| Run | Change, on top of the previous row | Figure, ms | Peak, MiB | Report phase, s |
+|---|---|---|---|---|
+| 1 | None, 17c7b31 | 1.24 | 241 | 0.32, 0.29 |
+| 2 | Parts from memory, with one pooled buffer per log batch. Go's profiler instead of `perf`. | 0.98 | **279** | 0.29, 0.30 |
+| 3 | One buffer per record, message buffers by size, parts without reflection | 1.10 | 229 | 0.41, 0.33 |
+| 4 | Pooled goroutines | 1.11 | 221 | 0.33, 0.33 |
+| 5 | Idle connections in one epoll instance | 0.91 | 214 | 0.48, 0.41 |
+| 6 | The same binary, with Go's profiler | 0.85 | 215 | 0.83, 0.39 |
+| 7 | The same change on a later commit | 1.07 | 211 | 0.40, 0.35 |
+| 8 | Budget taken on the worker, `epoll_ctl` outside the mutex | 0.86 | 204 | 0.31, 0.30 |
+| 9 | 64 MiB of ballast | 0.90 | 235 | 0.40, 0.37 |
+| 10 | 48 MiB of ballast, incremental bitmaps | 0.86 | 237 | 0.36, 0.29 |
+| 11 | The same binary, without a profiler | 0.88 | 232 | 0.44, 0.38 |
+| 12 | The same binary, without a profiler | 0.85 | 222 | 0.48, 0.39 |
+
+| Microseconds per relay and round | Run 1 | 3 | 4 | 5 | 8 | 9 | 10 | What the protocol requires |
+|---|---|---|---|---|---|---|---|---|
+| Garbage collection, with assists | 318 | 202 | 191 | 121 | 109 | 78 | 79 | Nothing |
+| Stack growth | 46 | 44 | 9 | 11 | 15 | 18 | 19 | Nothing |
+| Ed25519 | 129 | 135 | 145 | 130 | 117 | 139 | 119 | Two verifications |
+| SHA-256 and AES-GCM | 107 | 118 | 113 | 109 | 106 | 113 | 104 | 89 KB hashed, 112 KB through TLS |
+| Socket reads and writes | 165 | 161 | 178 | 133 | 135 | 138 | 135 | Four exchanges. On loopback a write includes the delivery. |
+| Polling and low-water mark | 10 | 11 | 4 | 36 | 33 | 36 | 34 | Nothing |
+| Storage | 46 | 30 | 42 | 33 | 24 | 30 | 27 | 7 KB appended |
+| CBOR | 86 | 65 | 63 | 45 | 55 | 54 | 48 | Copies |
+| Other code of transport and `crypto/tls` | 110 | 124 | 146 | 114 | 102 | 114 | 119 | About 75 TLS records |
+| Tally, vectors and `Step` | 76 | 75 | 77 | 69 | 59 | 66 | 63 | One addition and residue, 10 to 15 |
+| Scheduler and monitor thread | 101 | 94 | 97 | 80 | 66 | 77 | 79 | Nothing |
+| All samples | 1,199 | 1,063 | 1,068 | 884 | 826 | 867 | 827 | |
+
+Cryptography, socket calls, storage and the vector add up to 0.40 ms in run 10, which is the limit of this protocol with the standard library.
+The other 0.43 ms has no function above about 10 us outside the runtime. Much of it is probably cache misses, since each request touches the state of a connection that has been idle for seconds.
+
+## Each change
+
+**Parts from memory.** Each enrollment was read, checked and decoded once per keeper. Up to 8 MiB of stored enrollments now wait in memory until every keeper's part is taken;
+repeated requests and a longer backlog still read the log. Forwarding fell from 73 to 24 us. The cache admits no entry when full, because evicting the oldest would drop those that are sent next.
+
+**A failure: pooled buffers of any size.** In run 2 one `bytes.Buffer` per log batch allocated 337 MB and the senders' buffers 295 MB. A `sync.Pool` keeps one per processor and loses it after two collections,
+and each regrows by doubling. With buffers per record and per size class, the whole run allocated 1,020 MB instead of 1,498, of which 312 are handshakes.
+
+**Parts without reflection.** 256 parts take 54 us instead of 365 (`BenchmarkEncodePartsRequest`), which is 7 us per relay with six keepers.
+
+**Pooled goroutines.** Stack growth fell from 44 to 9 us. Run 4 shows no gain in the total. The first version let a report wait in the workers' queue while it held the budget; run 8 has the correction.
+
+**One epoll instance.** `collector-speed.md` rejected an own poller as a second network layer. This one only replaces the wait of an idle connection without a deadline, and other systems keep the goroutine.
+Collection fell by 70 us and socket reads by 32, and polling rose by 32. An idle connection takes 9.7 KB instead of 12.2 (`BenchmarkReportBurst`). The first version called `epoll_ctl` under the poller's mutex.
+Its report phases were the slowest (runs 5 to 7), and its bursts took 93 to 132 ms in that benchmark against 77 to 97 ms with neither pool nor poller. After the correction they took 0.29 to 0.44 s in runs 8 to 11, against 0.29 to 0.41 s without the poller, so a small remaining delay is not ruled out.
+
+**Ballast.** The live heap is about 85 MB, so `GOGC` 35 left less room than one enrollment burst needs. A higher percentage would cost hundreds of megabytes at 100,000 relays, and the ballast adds a constant.
+It saves 30 us of collection and costs about 30 MiB of peak; the totals of runs 8 to 10 do not resolve that gain. If memory becomes the tighter target, remove it first.
+
+**Incremental bitmaps.** Each commit of the sum visited every enrollment under the collection's mutex. That is 3 us per relay at full size, but at 100,000 relays it took 3.0 to 5.2 ms per commit, and now takes 7 to 10 us
+(`BenchmarkSnapshotSum`, with a small vector). The same benchmark gives 321 bytes per relay for a round with enrollments, or 32 MB at that size.
+
+## Not done
+
+| Option | Upper bound on the gain | Why not |
+|---|---|---|
+| Announce the outcome with the next descriptor | About 90 us | The descriptor comes after the time at which a relay saves an undecided report. |
+| Delay the descriptor until the outcome, or until the report's confirmation | About 90 us | A relay would no longer hold the next descriptor a whole round ahead, which lets it count through an outage of the tally. |
+| Send only what changed in the descriptor | Below 15 us | Encrypting and encoding it take 11 us of that exchange's 107. The rest does not depend on its size. |
+| Batch verification | About 60 us, half of Ed25519 | It pays from about 16 signatures. Enrollments arrive 0.3 ms apart and would have to wait, reports would hold their vectors meanwhile, and it accepts more signatures than the present rule. |
+| Fewer calls of `Step`, fewer commits of the sum | 11 us and about 10 us | Too small for a further delay. |
