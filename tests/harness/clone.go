@@ -21,10 +21,14 @@ func (n *Network) CloneNode(node *Node) (*Node, error) {
 	if err := copyDirectory(node.Directory, directory, "."); err != nil {
 		return nil, err
 	}
+	clone := n.newNode(node.Role, filepath.Base(directory), 0)
+	node.mutex.Lock()
+	clone.binary, clone.openFileLimit = node.binary, node.openFileLimit
+	node.mutex.Unlock()
 	if node != n.Tally {
-		return n.newNode(node.Role, filepath.Base(directory), 0), nil
+		return clone, nil
 	}
-	clone := n.newNode(node.Role, filepath.Base(directory), n.basePort+cloneHTTPPortOffset)
+	clone.URL = fmt.Sprint("http://127.0.0.1:", n.basePort+cloneHTTPPortOffset)
 	clone.listenAddress = fmt.Sprint("127.0.0.1:", n.basePort+cloneListenPortOffset)
 	return clone, errors.Join(
 		clone.SetConfigValue("listen", clone.listenAddress),

@@ -26,12 +26,14 @@ type Node struct {
 	// URL is the public HTTP API of a collector, and empty for a relay.
 	URL string
 
-	binary        string
-	listenAddress string // of a collector in a network with Options.Proxied
-	linkMode      atomic.Int32
-	proxies       []*proxy
+	listenAddress   string // of a collector in a network with Options.Proxied
+	linkMode        atomic.Int32
+	proxies         []*proxy
+	resumptionCount atomic.Int64
 
 	mutex           sync.Mutex
+	binary          string
+	openFileLimit   int // 0 keeps the limit of the test process
 	process         *process
 	unexpectedExits []string
 }
@@ -52,6 +54,20 @@ func (n *Node) GetEventSocket() string { return filepath.Join(n.Directory, "even
 // GetLogFile returns the path of the file that holds the output of all the node's processes.
 func (n *Node) GetLogFile() string { return n.Directory + ".log" }
 
+// SetBinary selects the kalcount binary for the node's next start.
+func (n *Node) SetBinary(path string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.binary = path
+}
+
+// SetOpenFileLimit sets the soft and hard RLIMIT_NOFILE of the node's process, for its next start.
+func (n *Node) SetOpenFileLimit(fileCount int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.openFileLimit = fileCount
+}
+
 // Start starts the node in a new process group. It does not wait until the node listens.
 func (n *Node) Start() error {
 	n.mutex.Lock()
@@ -65,6 +81,10 @@ func (n *Node) Start() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.binary, n.Role, "--config", n.GetConfigFile())
+	if n.openFileLimit > 0 {
+		script := fmt.Sprintf(`ulimit -n %d && exec "$@"`, n.openFileLimit)
+		command = exec.Command("sh", append([]string{"-c", script, "sh"}, command.Args...)...)
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	// Pdeathsig ends the node if the test process dies without running its cleanups.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

@@ -31,6 +31,14 @@ func (n *Node) SetLinkMode(mode LinkMode) {
 	}
 }
 
+// resumptionMarker is the first byte of a socket that continues a suspended connection. That of a TLS
+// handshake is 0x16.
+const resumptionMarker = 0x80
+
+// GetResumptionCount returns the number of sockets on which a relay has resumed a suspended
+// connection, in a network with Options.Proxied.
+func (n *Node) GetResumptionCount() int64 { return n.resumptionCount.Load() }
+
 // proxy carries the connections that one node opens to one collector.
 type proxy struct {
 	client, server *Node
@@ -100,10 +108,13 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 	defer output.Close()
 	buffer := make([]byte, 16<<10)
 	isDamaged := false
-	for {
+	for isFirstRead := true; ; isFirstRead = false {
 		byteCount, err := input.Read(buffer)
 		if err != nil {
 			return
+		}
+		if isFirstRead && buffer[0] == resumptionMarker {
+			sender.resumptionCount.Add(1)
 		}
 		isDamaged = isDamaged || p.markIfBlocked(input, sender, receiver)
 		if isDamaged {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/promises/probe"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -25,6 +26,13 @@ const corruptAll, corruptSome record.Action = "corrupt_all", "corrupt_some"
 const resubmit record.Action = "resubmit"
 
 const resubmissionCount = 50
+
+// duplicateWithSource is a record.Duplicate of a relay whose copy has a source too. The record holds
+// the events of both, so a result that includes the relay is a wrong total.
+const duplicateWithSource record.Action = "duplicate_with_source"
+
+// upgrade is a record.Stop after which the node runs the binary under test.
+const upgrade record.Action = "upgrade"
 
 // goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
 const goodbyeTimeout = time.Minute
@@ -109,10 +117,16 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		node.Kill()
 		return restartNode, node.RestoreSnapshot()
 	case record.Duplicate:
-		return r.duplicateNode(node, 1)
+		return r.duplicateNode(node, 1, false)
+	case duplicateWithSource:
+		entry.Action = record.Duplicate
+		return r.duplicateNode(node, 1, true)
+	case upgrade:
+		entry.Action = record.Stop
+		return restartNode, errors.Join(node.Stop(), r.installCurrentBinary(node))
 	case resubmit:
 		entry.Action = record.Duplicate
-		return r.duplicateNode(node, resubmissionCount-1)
+		return r.duplicateNode(node, resubmissionCount-1, false)
 	case corruptAll, corruptSome:
 		probability := map[record.Action]float64{corruptAll: 1, corruptSome: 0.3}[entry.Action]
 		entry.Action = record.Rollback
@@ -146,8 +160,8 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 }
 
 // duplicateNode restarts node cleanly just after its clones. A clone of the tally serves the relays
-// with an odd index; a clone of a relay has no source.
-func (r *run) duplicateNode(node *harness.Node, cloneCount int) (undo func() error, err error) {
+// with an odd index; a clone of a relay has a source only if hasSource is set.
+func (r *run) duplicateNode(node *harness.Node, cloneCount int, hasSource bool) (undo func() error, err error) {
 	err = node.Stop()
 	var clones []*harness.Node
 	for range cloneCount {
@@ -158,12 +172,19 @@ func (r *run) duplicateNode(node *harness.Node, cloneCount int) (undo func() err
 		clones = append(clones, clone)
 	}
 	routeRelays := func(tally *harness.Node) {
-		for index := 1; node.Role == "tally" && index < relayCount; index += 2 {
+		for index := 1; node.Role == "tally" && index < len(r.network.Relays); index += 2 {
 			r.network.Relays[index].RouteToTally(tally)
 		}
 	}
 	routeRelays(clones[0])
+	stopSource := func() {}
+	if hasSource {
+		relay := r.describeRelay(slices.Index(r.network.Relays, node))
+		relay.Socket = clones[0].GetEventSocket()
+		stopSource = probe.StartSource(relay, r.scenario.getTickBinsPerRelay(), r.writer).Crash
+	}
 	undo = func() error {
+		stopSource()
 		routeRelays(node)
 		for _, clone := range clones {
 			clone.Kill()

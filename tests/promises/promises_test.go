@@ -20,7 +20,9 @@ var (
 	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
-	concurrency      = flag.Int("concurrency", min(28, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
+	isExtended       = flag.Bool("extended", false, "add the open file limit scenarios and more with suspended connections; off because they take minutes on 2 cores")
+	olderBinary      = flag.String("older-binary", "", "absolute path of an earlier release's kalcount; adds the scenarios that mix releases")
+	concurrency      = flag.Int("concurrency", min(33, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
@@ -32,10 +34,7 @@ func TestPromises(t *testing.T) {
 		t.Skip("runs real rounds for over two minutes")
 	}
 	harness.GetBinaries(t)
-	scenarios := slices.Clone(scriptedScenarios)
-	for index := range *seedCount {
-		scenarios = append(scenarios, generateScenario(*firstSeed+index, *randomRoundCount, *faultRate, *corruptsFiles))
-	}
+	scenarios := listScenarios()
 	reports := make([]check.Report, len(scenarios))
 	semaphore := make(chan struct{}, *concurrency)
 	var group sync.WaitGroup
@@ -69,6 +68,26 @@ func TestPromises(t *testing.T) {
 		len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount, total.UnavailableCount, total.StatusCounts)
 }
 
+// listScenarios returns the scenarios that the flags select. Each even seed runs a second time with
+// suspended connections.
+func listScenarios() []scenario {
+	scenarios := slices.Concat(scriptedScenarios, listSuspendedScenarios(*isExtended))
+	if *isExtended {
+		scenarios = append(scenarios, newOpenFileLimitScenario(64), newOpenFileLimitScenario(160))
+	}
+	if *olderBinary != "" {
+		scenarios = append(scenarios, listMixedScenarios()...)
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		s := generateScenario(seed, *randomRoundCount, *faultRate, *corruptsFiles)
+		scenarios = append(scenarios, s)
+		if seed%2 == 0 {
+			scenarios = append(scenarios, s.suspendConnections())
+		}
+	}
+	return scenarios
+}
+
 func checkExpectations(t *testing.T, s scenario, report check.Report) {
 	// A reworded status would otherwise match nothing and disable its check.
 	if s.comparesStatuses && (report.StatusCounts[true] == 0 || report.StatusCounts[false] == 0) {
@@ -85,7 +104,7 @@ func checkExpectations(t *testing.T, s scenario, report check.Report) {
 		if isPublished := round.Totals != nil; isPublished != (expected.outcome == check.MustPublish) {
 			t.Errorf("round %d (%s): published is %t, expected outcome %s", roundIndex, round.ID, isPublished, expected.outcome)
 		}
-		for relayIndex := range relayCount {
+		for relayIndex := range s.getRelayCount() {
 			if round.Totals == nil || slices.Contains(expected.undecided, relayIndex) {
 				continue
 			}

@@ -20,12 +20,12 @@ import (
 
 // The network and schedule of every scenario. Times are in seconds.
 const (
-	relayCount     = 8
-	keeperCount    = 3
-	roundSeconds   = 20
-	graceSeconds   = 10
-	timeoutSeconds = 30
-	settleSeconds  = 5
+	defaultRelayCount = 8
+	keeperCount       = 3
+	roundSeconds      = 20
+	graceSeconds      = 10
+	timeoutSeconds    = 30
+	settleSeconds     = 5
 
 	// mixedRelay has a tick protocol source and `kalcount send`; sendOnlyRelay has only the latter.
 	mixedRelay    = 0
@@ -46,11 +46,12 @@ type run struct {
 	writer   *record.Writer
 	setup    record.Setup
 	// sources is indexed by relay. Only that relay's source faults access an element during the run.
-	sources [relayCount]*probe.Source
+	sources []*probe.Source
 }
 
 func runScenario(t *testing.T, s scenario) check.Report {
-	r := &run{t: t, scenario: s}
+	relayCount := s.getRelayCount()
+	r := &run{t: t, scenario: s, sources: make([]*probe.Source, relayCount)}
 	r.network = harness.NewNetwork(t, harness.Options{
 		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: true,
 		RoundDuration: convertSeconds(roundSeconds), ReportGrace: convertSeconds(graceSeconds), PublishTimeout: convertSeconds(timeoutSeconds),
@@ -61,6 +62,7 @@ func runScenario(t *testing.T, s scenario) check.Report {
 	r.writer, err = record.OpenWriter(recordFile)
 	requireNoError(t, err)
 	r.recordRun()
+	r.checkResumptions()
 	r.recordNodeFailures()
 	requireNoError(t, r.writer.Close())
 	input, err := record.ReadFiles(recordFile)
@@ -77,6 +79,7 @@ func requireNoError(t *testing.T, err error) {
 
 func (r *run) recordRun() {
 	requireNoError(r.t, r.network.Relays[checkpointRelay].SetConfigValue("checkpoint_interval", "2s"))
+	r.configureNodes()
 	requireNoError(r.t, r.network.StartAll())
 	for _, node := range r.network.ListNodes() {
 		requireNoError(r.t, node.WaitUntilListening(startupTimeout))
@@ -90,7 +93,8 @@ func (r *run) recordRun() {
 	})
 	requireNoError(r.t, err)
 	r.setup = record.Setup{
-		RelayCount: relayCount, KeeperCount: keeperCount, MinIncludedCount: relayCount / 2,
+		RelayCount: len(r.sources), KeeperCount: keeperCount, MinIncludedCount: len(r.sources) / 2,
+		HasOlderNodes:    r.scenario.olderNodes != nil,
 		CheckpointRelays: []string{record.FormatRelayName(checkpointRelay)},
 		RoundSeconds:     roundSeconds, GraceSeconds: graceSeconds, PublishTimeoutSeconds: timeoutSeconds, SettleSeconds: settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
@@ -108,21 +112,20 @@ func (r *run) startProbes() func() {
 	for _, collector := range r.network.ListCollectors() {
 		reader := &probe.Reader{
 			Collector: collector.Name, URL: collector.URL, KeyDirectory: collector.GetRoundKeyDirectory(),
-			Kalcount: r.network.Binaries.Kalcount, NetworkFile: r.network.GetNetworkFile(), Writer: r.writer,
+			Kalcount: r.selectClientBinary(collector), NetworkFile: r.network.GetNetworkFile(), Writer: r.writer,
 		}
 		readers.Go(func() { reader.Run(readerContext) })
 	}
-	for index := range relayCount {
+	for index, relay := range r.network.Relays {
 		if index != sendOnlyRelay {
 			r.startSource(index)
 		}
 		if index == mixedRelay || index == sendOnlyRelay {
 			senders.Go(func() {
-				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index), nil, r.writer)
+				probe.SendBatches(senderContext, r.selectClientBinary(relay), r.describeRelay(index), nil, r.writer)
 			})
 		}
 		readers.Go(func() {
-			relay := r.network.Relays[index]
 			probe.PollStatus(readerContext, r.network.Binaries.Kalcount, relay.Name, relay.GetConfigFile(), convertSeconds(roundSeconds), r.writer)
 		})
 	}
@@ -140,7 +143,7 @@ func (r *run) startProbes() func() {
 }
 
 func (r *run) describeRelay(index int) probe.Relay {
-	return probe.Relay{Index: index, RelayCount: relayCount, Socket: r.network.Relays[index].GetEventSocket()}
+	return probe.Relay{Index: index, RelayCount: len(r.sources), Socket: r.network.Relays[index].GetEventSocket()}
 }
 
 func (r *run) startSource(index int) {

@@ -3,6 +3,7 @@ package promises
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 
 	"github.com/kalvane/kalcount/tests/promises/check"
@@ -24,6 +25,14 @@ type scenario struct {
 	minUnavailableCount int
 	// comparesStatuses requires a checked prediction of inclusion and one of exclusion.
 	comparesStatuses bool
+	// relayCount is defaultRelayCount if zero.
+	relayCount int
+	// isSuspended sets max_held_connections = 1, unless the tally runs the older binary.
+	isSuspended bool
+	// tallyOpenFileLimit is the tally's RLIMIT_NOFILE, unless it is zero.
+	tallyOpenFileLimit int
+	// olderNodes matches the names of the nodes that start with the older binary. It is nil if none does.
+	olderNodes *regexp.Regexp
 }
 
 type expectation struct {
@@ -43,6 +52,8 @@ func expectExcluded(relays ...int) expectation {
 }
 
 func (s scenario) getTickBinsPerRelay() int { return max(s.tickBinsPerRelay, 16) }
+
+func (s scenario) getRelayCount() int { return max(s.relayCount, defaultRelayCount) }
 
 func newScenario(name string, expected []expectation, faults ...fault) scenario {
 	return scenario{name: name, roundCount: len(expected), faults: faults, expected: expected}
@@ -194,6 +205,24 @@ var scriptedScenarios = []scenario{
 		fault{6, "tally", corruptAll, 1}, fault{23, "tally", corruptSome, 1}, fault{43, "tally", corruptAll, 1},
 		fault{80, "keeper-0", corruptAll, 1},
 	),
+	newScenario("relay_restarts_without_collectors", []expectation{published, published},
+		// Each relay resumes from its disk while the tally, and then a majority of keepers, is down.
+		fault{2, "tally", record.Kill, 14}, fault{4, "relay-1", record.Stop, 1}, fault{4, "relay-7", record.Stop, 1},
+		fault{0.3, "relay-6", record.Kill, 0}, fault{4, "relay-6", record.Kill, 1},
+		fault{21, "keeper-1", record.Kill, 14}, fault{21, "keeper-2", record.Partition, 14},
+		fault{23, "relay-0", record.Stop, 1}, fault{23, "relay-2", record.Stop, 1}, fault{23, "relay-6", record.Kill, 1},
+	),
+	newScenario("set_changes_after_forecast", []expectation{{check.MustPublish, nil, []int{1}}, expectExcluded(2)},
+		// The forecasts are at 28 and 48. The first set gains a relay, which seals 2.5 s after its pause,
+		// and a keeper loses its prepared sum.
+		fault{19, "relay-1", record.Pause, 7}, fault{28.5, "keeper-1", record.Kill, 0},
+		// The second set loses a relay, whose report only the tally's disk held.
+		fault{48, "relay-2", record.Kill, permanent}, fault{48.6, "tally", record.Wipe, 0},
+	),
+	newScenario("relay_copies_with_sources", []expectation{expectExcluded(1, 6), expectExcluded(1, 6)},
+		// The copies resume round 0 from one checkpoint, and count round 1 from its start.
+		fault{4, "relay-1", duplicateWithSource, 48}, fault{4, "relay-6", duplicateWithSource, 48},
+	),
 	newScenario("too_few_relays", []expectation{noResult, published},
 		fault{5, "relay-0", record.Kill, 1}, fault{5, "relay-1", record.Kill, 1}, fault{5, "relay-2", record.Kill, 1},
 		fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Wipe, 1},
@@ -237,7 +266,7 @@ func generateScenario(seed uint64, roundCount int, faultRate float64, corruptsFi
 		}
 		addFaults(fmt.Sprint("keeper-", index), 50, actions)
 	}
-	for index := range relayCount {
+	for index := range s.getRelayCount() {
 		actions := slices.Concat(recoverable, diskLoss, []record.Action{record.Stop, record.Stop})
 		if index != sendOnlyRelay {
 			actions = append(actions, record.SourceStop, record.SourceStop, record.SourceCrash, record.Replay)

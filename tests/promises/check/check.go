@@ -67,6 +67,7 @@ func VerifyRecord(input *record.Record) Report {
 	c.checkCommands()
 	c.checkStatuses()
 	c.checkErasure()
+	c.checkEarlyAcknowledgments()
 	noise := c.checkTotals()
 	for index := range input.Setup.RoundCount {
 		roundReport := c.checkRound(c.newRound(input.Setup.FirstRound.Add(time.Duration(index) * c.roundDuration)))

@@ -33,12 +33,33 @@ func abortAfterFault(reason string, fault record.Fault) func(*record.Record) {
 	}
 }
 
+// restartDuringOutage restarts relay-0 at 4 s while collectors are down from 2 s to 16 s. The relay
+// acknowledges no tick of that outage before firstAcknowledgmentSeconds.
+func restartDuringOutage(firstAcknowledgmentSeconds int, collectors ...string) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Statuses = nil
+		r.Faults = append(r.Faults, newFault("relay-0", record.Stop, 4, 5))
+		for _, collector := range collectors {
+			r.Faults = append(r.Faults, newFault(collector, record.Kill, 2, 16))
+		}
+		for index := 4; index < 16; index++ {
+			r.Acknowledgments[index].Time = getLater(r.Acknowledgments[index].Time, getTime(firstAcknowledgmentSeconds))
+		}
+	}
+}
+
 // Each case edits a valid record. promise is the only one that the edit breaks, or "" if it is legal.
 var editedRecords = []struct {
 	name, promise string
 	edit          func(*record.Record)
 }{
 	{"unchanged", "", func(*record.Record) {}},
+	{"acknowledgment after the tally's outage", "", restartDuringOutage(17, "tally")},
+	{"acknowledgment without the tally", "ack-early", restartDuringOutage(7, "tally")},
+	{"acknowledgment without half of the keepers", "ack-early", restartDuringOutage(7, "keeper-1")},
+	{"acknowledgment within the settle time", "", func(r *record.Record) { r.Acknowledgments[3].Time = getTime(8) }},
+	{"delayed acknowledgment", "ack-delay", func(r *record.Record) { r.Acknowledgments[3].Time = getTime(10) }},
+	{"missing acknowledgment", "ack-delay", func(r *record.Record) { r.Acknowledgments = r.Acknowledgments[1:] }},
 	{"lost event", "exact", func(r *record.Record) { getCounter(r, 0, 3).Value -= record.Unit }},
 	{"repeated event", "exact", func(r *record.Record) { getCounter(r, 0, 3).Value += record.Unit }},
 	{"event in the next round", "exact", func(r *record.Record) { r.Ticks[19].Tick++ }},

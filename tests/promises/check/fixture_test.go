@@ -64,6 +64,7 @@ func newValidRecord() *record.Record {
 			for second := range 20 {
 				tick := getTime(20*roundIndex + second).Unix()
 				r.Ticks = append(r.Ticks, record.Tick{Relay: relay, Tick: tick, Sums: map[int]int64{relayIndex: record.Unit}})
+				r.Acknowledgments = append(r.Acknowledgments, record.Acknowledgment{Relay: relay, Time: time.Unix(tick+1, 0), FirstTick: tick, LastTick: tick, Counted: true})
 				totals.Counters[relayIndex].Value += record.Unit
 			}
 		}

@@ -53,6 +53,7 @@ func (c *checker) checkRound(r round) RoundReport {
 			c.addViolation("included", "round %s excludes %s, which had no fault that permits it", r.id, relay)
 		}
 		c.checkRefusals(relay, r)
+		c.checkAcknowledgmentDelays(relay, r)
 	}
 	limit := closingTime.Add(c.grace)
 	if served := c.firstResults[r.id].Time; report.Obligation == MustPublish && served.After(limit) && c.areFaultFree(collectors, closingTime, limit) {

@@ -170,7 +170,12 @@ func (s *Source) connect() {
 	}
 	s.connection = &connection{Conn: socket, replies: make(chan reply, 1024), lastOpened: s.acknowledged}
 	go s.connection.readReplies()
-	s.writeLines(fmt.Appendf(nil, `["hello",{"version":1,"source":%q,"start":%d,"acknowledged":%d}]`+"\n", s.id, s.start, s.acknowledged))
+	// Every event has all fields, so a source that asks for warnings must get none.
+	warnings := ""
+	if s.relay.Index%2 == 1 {
+		warnings = `,"warnings":true`
+	}
+	s.writeLines(fmt.Appendf(nil, `["hello",{"version":1,"source":%q,"start":%d,"acknowledged":%d%s}]`+"\n", s.id, s.start, s.acknowledged, warnings))
 }
 
 func (c *connection) readReplies() {
@@ -217,6 +222,17 @@ func (s *Source) sendTicks(isClosing bool) {
 	}
 }
 
+func (s *Source) recordAcknowledgment(message reply, lastTick int64) {
+	relayName, firstTick := record.FormatRelayName(s.relay.Index), s.acknowledged+1
+	line := record.Record{Acknowledgments: []record.Acknowledgment{
+		{Relay: relayName, Time: time.Now(), FirstTick: firstTick, LastTick: lastTick, Counted: message.Counted},
+	}}
+	if !message.Counted {
+		line.Refusals = []record.Refusal{{Relay: relayName, FirstTick: firstTick, LastTick: lastTick, Reason: message.Reason}}
+	}
+	s.writer.Append(line)
+}
+
 // handleReply reports whether the run has ended.
 func (s *Source) handleReply(message reply) bool {
 	relayName := record.FormatRelayName(s.relay.Index)
@@ -229,11 +245,10 @@ func (s *Source) handleReply(message reply) bool {
 		if message.kind == "ack" {
 			lastTick = min(message.Tick, lastTick)
 		}
-		if !message.Counted && lastTick > s.acknowledged {
-			refusal := record.Refusal{Relay: relayName, FirstTick: s.acknowledged + 1, LastTick: lastTick, Reason: message.Reason}
-			s.writer.Append(record.Record{Refusals: []record.Refusal{refusal}})
+		if lastTick > s.acknowledged {
+			s.recordAcknowledgment(message, lastTick)
+			s.acknowledged = lastTick
 		}
-		s.acknowledged = max(s.acknowledged, lastTick)
 		return message.kind == "bye"
 	case "refused":
 		if !message.Retry {

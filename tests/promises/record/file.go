@@ -87,6 +87,7 @@ func (r *Record) readFile(path string) error {
 			r.Setup = line.Setup
 		}
 		r.Ticks = append(r.Ticks, line.Ticks...)
+		r.Acknowledgments = append(r.Acknowledgments, line.Acknowledgments...)
 		r.Refusals = append(r.Refusals, line.Refusals...)
 		r.Batches = append(r.Batches, line.Batches...)
 		r.Faults = append(r.Faults, line.Faults...)

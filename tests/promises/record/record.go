@@ -11,18 +11,19 @@ import (
 
 // Record is the content of one line, of one file, or of a whole run.
 type Record struct {
-	Setup    *Setup    `json:"setup,omitempty"`
-	Ticks    []Tick    `json:"ticks,omitempty"`
-	Refusals []Refusal `json:"refusals,omitempty"`
-	Batches  []Batch   `json:"batches,omitempty"`
-	Faults   []Fault   `json:"faults,omitempty"`
-	Listings []Listing `json:"listings,omitempty"`
-	Results  []Result  `json:"results,omitempty"`
-	Misses   []Miss    `json:"misses,omitempty"`
-	Statuses []Status  `json:"statuses,omitempty"`
-	Commands []Command `json:"commands,omitempty"`
-	KeyScans []KeyScan `json:"key_scans,omitempty"`
-	Failures []Failure `json:"failures,omitempty"`
+	Setup           *Setup           `json:"setup,omitempty"`
+	Ticks           []Tick           `json:"ticks,omitempty"`
+	Acknowledgments []Acknowledgment `json:"acknowledgments,omitempty"`
+	Refusals        []Refusal        `json:"refusals,omitempty"`
+	Batches         []Batch          `json:"batches,omitempty"`
+	Faults          []Fault          `json:"faults,omitempty"`
+	Listings        []Listing        `json:"listings,omitempty"`
+	Results         []Result         `json:"results,omitempty"`
+	Misses          []Miss           `json:"misses,omitempty"`
+	Statuses        []Status         `json:"statuses,omitempty"`
+	Commands        []Command        `json:"commands,omitempty"`
+	KeyScans        []KeyScan        `json:"key_scans,omitempty"`
+	Failures        []Failure        `json:"failures,omitempty"`
 }
 
 // Setup describes the network. Its nodes are "tally", "keeper-I" and "relay-I", with I from 0.
@@ -33,6 +34,8 @@ type Setup struct {
 	MinIncludedCount int `json:"min_included_count"`
 	// CheckpointRelays have checkpoint_interval set, to less than SettleSeconds.
 	CheckpointRelays []string `json:"checkpoint_relays,omitempty"`
+	// HasOlderNodes is set if any node starts with the binary of an earlier release.
+	HasOlderNodes bool `json:"has_older_nodes,omitempty"`
 
 	RoundSeconds          int `json:"round_seconds"`
 	GraceSeconds          int `json:"grace_seconds"`
@@ -50,6 +53,15 @@ type Tick struct {
 	Relay string        `json:"relay"`
 	Tick  int64         `json:"tick"`
 	Sums  map[int]int64 `json:"sums"`
+}
+
+// Acknowledgment is an ack or bye that newly covers FirstTick to LastTick. Time is after its receipt.
+type Acknowledgment struct {
+	Relay     string    `json:"relay"`
+	Time      time.Time `json:"time"`
+	FirstTick int64     `json:"first_tick"`
+	LastTick  int64     `json:"last_tick"`
+	Counted   bool      `json:"counted"`
 }
 
 // Refusal is an ack or bye with "counted":false that covers FirstTick to LastTick.
