@@ -69,7 +69,7 @@ func TestPromises(t *testing.T) {
 }
 
 // listScenarios returns the scenarios that the flags select. Each even seed runs a second time with
-// suspended connections.
+// suspended connections, and with -older-binary each odd seed with mixed releases.
 func listScenarios() []scenario {
 	scenarios := slices.Concat(scriptedScenarios, listSuspendedScenarios(*isExtended))
 	if *isExtended {
@@ -83,6 +83,10 @@ func listScenarios() []scenario {
 		scenarios = append(scenarios, s)
 		if seed%2 == 0 {
 			scenarios = append(scenarios, s.suspendConnections())
+		} else if *olderBinary != "" && seed%4 == 1 {
+			scenarios = append(scenarios, s.mixReleases("older_relays", "relay"))
+		} else if *olderBinary != "" {
+			scenarios = append(scenarios, s.mixReleases("older_collectors", "tally|keeper"))
 		}
 	}
 	return scenarios
