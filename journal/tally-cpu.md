@@ -61,7 +61,14 @@ and each regrows by doubling. With buffers per record and per size class, the wh
 
 **One epoll instance.** `collector-speed.md` rejected an own poller as a second network layer. This one only replaces the wait of an idle connection without a deadline, and other systems keep the goroutine.
 Collection fell by 70 us and socket reads by 32, and polling rose by 32. An idle connection takes 9.7 KB instead of 12.2 (`BenchmarkReportBurst`). The first version called `epoll_ctl` under the poller's mutex.
-Its report phases were the slowest (runs 5 to 7), and its bursts took 93 to 132 ms in that benchmark against 77 to 97 ms with neither pool nor poller. After the correction they took 0.29 to 0.44 s in runs 8 to 11, against 0.29 to 0.41 s without the poller, so a small remaining delay is not ruled out.
+Its report phases were the slowest (runs 5 to 7), and its bursts took 93 to 132 ms in that benchmark against 77 to 97 ms with neither pool nor poller. After the correction they took 0.29 to 0.48 s in runs 8 to 12, against 0.29 to 0.41 s before the poller.
+Further runs of one commit, in turn with and without pool and poller, do not resolve a difference in that phase. Without the poller, as on other systems, the peak can exceed 256 MiB.
+
+| Pool and poller | Figure, ms | Peak, MiB | Report phase, s |
+|---|---|---|---|
+| Without | 1.08 | 245 | 0.44, 0.35 |
+| With | 0.88 | 221 | 0.35, 0.28 |
+| Without | 0.93 | 270 | 0.30, 0.26 |
 
 **Ballast.** The live heap is about 85 MB, so `GOGC` 35 left less room than one enrollment burst needs. A higher percentage would cost hundreds of megabytes at 100,000 relays, and the ballast adds a constant.
 It saves 30 us of collection and costs about 30 MiB of peak; the totals of runs 8 to 10 do not resolve that gain. If memory becomes the tighter target, remove it first.
