@@ -79,6 +79,7 @@ func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 		ConnectTimeout: min(s.timeout, client.DefaultConnectTimeout),
 		Retention:      max(s.timeout, client.DefaultRetention),
 		OnRejected:     s.printRejection,
+		OnWarning:      s.printWarning,
 	})
 	if err != nil {
 		return err
@@ -188,6 +189,11 @@ func (s *eventSender) printRejection(rejection client.Rejection) {
 	} else {
 		fmt.Fprintf(s.stderr, "%s: a line that is no longer buffered: %s\n", s.inputName, rejection.Cause)
 	}
+}
+
+func (s *eventSender) printWarning(warning client.Warning) {
+	warning.Cause = "warning: " + warning.Cause
+	s.printRejection(client.Rejection(warning))
 }
 
 // lineRun is the start of a sequence of events on consecutive lines.
