@@ -119,34 +119,33 @@ func (r *Round) SignEnrollment(key identity.PrivateKey, enrollment *Enrollment) 
 
 // VerifyEnrollment checks a whole enrollment, as the tally receives it, and returns its digest.
 func (r *Round) VerifyEnrollment(enrollment *Enrollment) (codec.Digest, error) {
-	return r.verifyEncapsulations(enrollment, 0, len(r.RoundKeys))
+	if err := r.checkEncapsulations(enrollment, 0, len(r.RoundKeys)); err != nil {
+		return codec.Digest{}, err
+	}
+	digest := enrollment.Header.Digest()
+	return digest, r.verify("the relay", enrollment.Header.Relay, purposeEnrollment, digest, enrollment.Signature)
 }
 
-// VerifyPart checks one keeper's part of an enrollment and returns the enrollment's digest.
-func (r *Round) VerifyPart(part *Enrollment, keeperIndex int) (codec.Digest, error) {
-	return r.verifyEncapsulations(part, keeperIndex, 1)
-}
-
-func (r *Round) verifyEncapsulations(enrollment *Enrollment, firstKeeper, keeperCount int) (codec.Digest, error) {
+// checkEncapsulations checks everything but the signature.
+func (r *Round) checkEncapsulations(enrollment *Enrollment, firstKeeper, keeperCount int) error {
 	header := &enrollment.Header
 	layerCount := len(header.Layers)
 	switch {
 	case header.Descriptor != r.Digest:
-		return codec.Digest{}, fmt.Errorf("enrollment is for descriptor %s, expected %s", header.Descriptor, r.Digest)
+		return fmt.Errorf("enrollment is for descriptor %s, expected %s", header.Descriptor, r.Digest)
 	case layerCount < 1 || layerCount > MaxLayerCount || len(header.Lineage.Downtimes) > MaxLayerCount:
-		return codec.Digest{}, fmt.Errorf("enrollment has %d layers and %d downtimes, limit %d", layerCount, len(header.Lineage.Downtimes), MaxLayerCount)
+		return fmt.Errorf("enrollment has %d layers and %d downtimes, limit %d", layerCount, len(header.Lineage.Downtimes), MaxLayerCount)
 	case len(enrollment.Encapsulations) != layerCount*keeperCount*mask.EncapsulationSize:
-		return codec.Digest{}, fmt.Errorf("enrollment has %d bytes of encapsulations for %d layers", len(enrollment.Encapsulations), layerCount)
+		return fmt.Errorf("enrollment has %d bytes of encapsulations for %d layers", len(enrollment.Encapsulations), layerCount)
 	}
 	const size = mask.EncapsulationSize
 	for layerIndex, layer := range header.Layers {
 		actual := NewLayer(enrollment.Encapsulations[layerIndex*keeperCount*size:][:keeperCount*size])
 		if len(layer) != len(r.RoundKeys) || !slices.Equal(actual, layer[firstKeeper:][:keeperCount]) {
-			return codec.Digest{}, fmt.Errorf("encapsulations of layer %d do not match the signed digests", layerIndex)
+			return fmt.Errorf("encapsulations of layer %d do not match the signed digests", layerIndex)
 		}
 	}
-	digest := header.Digest()
-	return digest, r.verify("the relay", header.Relay, purposeEnrollment, digest, enrollment.Signature)
+	return nil
 }
 
 // ExtractPart returns what the keeper with the given index needs of a verified whole enrollment.

@@ -58,9 +58,13 @@ func (s Scope) sign(key identity.PrivateKey, purpose purpose, payload codec.Dige
 
 func (s Scope) verify(signerName string, key identity.PublicKey, purpose purpose, payload codec.Digest, signature Signature) error {
 	if !ed25519.Verify(key[:], s.encodeSignedMessage(purpose, payload), signature) {
-		return fmt.Errorf("round %s: %s signature of %s is missing or invalid", s.ID, purpose, signerName)
+		return s.newSignatureError(signerName, purpose)
 	}
 	return nil
+}
+
+func (s Scope) newSignatureError(signerName string, purpose purpose) error {
+	return fmt.Errorf("round %s: %s signature of %s is missing or invalid", s.ID, purpose, signerName)
 }
 
 func (s Scope) verifyKeeper(keeperIndex int, purpose purpose, payload codec.Digest, signature Signature) error {
