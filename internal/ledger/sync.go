@@ -63,7 +63,9 @@ func (l *Ledger) requestOutlines(p *peer, timing Timing) {
 		peerTime := time.UnixMilli(response.Time)
 		p.ClockOffset = max(peerTime.Sub(now), 0) + min(peerTime.Sub(sent), 0)
 		p.Keeper, p.RequestSequence = response.Keeper, sequence
-		p.LastContact, p.nextSync = now, now.Add(timing.SyncInterval)
+		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
+		// between the multiples of the interval, on which a round's deadlines fall.
+		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
 		l.recordOutlines(p, response)
 	})
 }
