@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
 
@@ -42,8 +43,8 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.addCloser(d.runtime.tasks.stop)
 
-	peerListener, peerErr := d.listenTCP(ctx, "listen", d.config.Listen)
-	httpListener, httpErr := d.listenTCP(ctx, "http_listen", d.config.HTTPListen)
+	peerListener, peerErr := d.listenTCP(ctx, transport.Listen, "listen", d.config.Listen)
+	httpListener, httpErr := d.listenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)
 	listeners, statusErr := d.listenForStatus(ctx)
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err

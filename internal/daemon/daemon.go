@@ -131,7 +131,7 @@ func (d *daemon) listenForStatus(ctx context.Context) (listeners statusListeners
 	}
 	d.addCloser(listeners.socket.Close)
 	if d.config.MetricsListen != "" {
-		listeners.metrics, err = d.listenTCP(ctx, "metrics_listen", d.config.MetricsListen)
+		listeners.metrics, err = d.listenTCP(ctx, new(net.ListenConfig).Listen, "metrics_listen", d.config.MetricsListen)
 	}
 	return listeners, err
 }

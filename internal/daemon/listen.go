@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
-
-	"github.com/kalvane/kalcount/internal/transport"
 )
 
 const (
@@ -46,9 +44,11 @@ func (d *daemon) serveConnections(listener net.Listener, serve func(net.Conn)) {
 	})
 }
 
+type listenFunc func(ctx context.Context, network, address string) (net.Listener, error)
+
 // listenTCP opens a listener that is closed when the node stops.
-func (d *daemon) listenTCP(ctx context.Context, configKey, address string) (net.Listener, error) {
-	listener, err := transport.Listen(ctx, "tcp", address)
+func (d *daemon) listenTCP(ctx context.Context, listen listenFunc, configKey, address string) (net.Listener, error) {
+	listener, err := listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", configKey, err)
 	}

@@ -9,7 +9,7 @@ import (
 // Dial is the DialFunc for TCP. The client sets keepalive itself.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
-		delayAcknowledgments(raw)
+		tuneSocket(raw)
 		return nil
 	}}
 	return dialer.DialContext(ctx, network, address)
@@ -25,7 +25,7 @@ func Listen(ctx context.Context, network, address string) (net.Listener, error) 
 		return nil, err
 	}
 	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
-		delayAcknowledgments(raw)
+		tuneSocket(raw)
 	}
 	return listener, nil
 }

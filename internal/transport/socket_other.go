@@ -4,4 +4,4 @@ package transport
 
 import "syscall"
 
-func delayAcknowledgments(syscall.RawConn) {}
+func tuneSocket(syscall.RawConn) {}
