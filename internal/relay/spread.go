@@ -9,7 +9,7 @@ import "time"
 // A relay does not have the roster. The noise's honestCount, 60% of it by default, stands in for its size.
 func computeSpread(honestCount, requestBytes int, phaseDuration time.Duration) time.Duration {
 	// Resuming a connection takes the tally's link as long as connectionBytes do.
-	const connectionBytes, burstBytes, bytesPerSecond = 60e3, 600e6, 320e6
+	const connectionBytes, burstBytes, bytesPerSecond = 80e3, 650e6, 320e6
 	seconds := (float64(honestCount)*(float64(requestBytes)+connectionBytes) - burstBytes) / bytesPerSecond
 	return min(time.Duration(max(seconds, 0)*float64(time.Second)), phaseDuration/2)
 }

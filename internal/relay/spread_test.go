@@ -13,7 +13,7 @@ func TestSpreadGrowsWithTheNetwork(t *testing.T) {
 	}{
 		{3900, 10 * time.Minute, 0},
 		{10_800, 10 * time.Minute, 3 * time.Second},
-		{60_000, 10 * time.Minute, 25 * time.Second},
+		{60_000, 10 * time.Minute, 28 * time.Second},
 		{60_000, 20 * time.Second, 10 * time.Second},
 	} {
 		if actual := computeSpread(test.honestCount, vectorBytes, test.grace).Round(time.Second); actual != test.expected {
