@@ -85,9 +85,7 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 			return err
 		}
 	}
-	if len(configs) == 1 {
-		daemon.TuneProcess(configs[0].Role)
-	}
+	daemon.TuneProcess(configs[0].Role)
 	settings, err := configs[0].LoadSettings()
 	if err != nil {
 		return err

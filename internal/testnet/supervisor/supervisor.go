@@ -154,7 +154,15 @@ func (r *run) runRounds() {
 		}
 	})
 	forEach(r.rounds, r.watchRound)
-	background.Go(func() { forEach(r.processes, func(p *process) { p.sampleUsage(&p.usage.Final) }) })
+	background.Go(func() {
+		forEach(r.processes, func(p *process) {
+			// The tally announces an outcome to the relays a tenth of the grace period after it.
+			if p.role == workload.Tally {
+				sleepUntil(r.ctx, time.Now().Add(r.plan.GetSchedule().ReportGrace/5))
+			}
+			p.sampleUsage(&p.usage.Final)
+		})
+	})
 	r.faults.Wait()
 	if r.ctx.Err() == nil {
 		r.auditRounds()
