@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"weak"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -86,7 +87,8 @@ func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 
 // cachedThresholds is the result of privacy.ComputeThresholds for a round's measurement and relays.
 type cachedThresholds struct {
-	relays     *roster.Roster
+	// relays is weak, because the Round of an aborted round outlives its roster.
+	relays     weak.Pointer[roster.Roster]
 	thresholds []privacy.Threshold
 	err        error
 }
@@ -94,8 +96,8 @@ type cachedThresholds struct {
 // GetThresholds is privacy.ComputeThresholds, computed once for repeated calls with the same immutable relays.
 func (r *Round) GetThresholds(relays *roster.Roster) ([]privacy.Threshold, error) {
 	cached := r.thresholds.Load()
-	if cached == nil || cached.relays != relays {
-		cached = &cachedThresholds{relays: relays}
+	if cached == nil || cached.relays.Value() != relays {
+		cached = &cachedThresholds{relays: weak.Make(relays)}
 		cached.thresholds, cached.err = privacy.ComputeThresholds(&r.Measurement, relays)
 		r.thresholds.Store(cached)
 	}
