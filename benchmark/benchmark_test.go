@@ -46,11 +46,19 @@ func TestCheckSeriesDetectsWrongRows(t *testing.T) {
 
 func TestComputeTurnaroundCountsOperations(t *testing.T) {
 	size := roundSize{relayCount: 64, keeperCount: 6, vectorBytes: 80_000, coreCount: 32}
+	// Both are in vectors: a relay's six encapsulations, and what one keeper receives and sends after the deadline.
+	const partsPerRelay, finalizeVectorCount = 6 * 1136 / 80_000.0, 9
 	for _, test := range []struct {
 		costs    costs
 		expected float64
 	}{
 		{costs{encapsulate: 1}, 2 * 6},
+		{costs{decapsulate: 1}, 2 * 6},
+		{costs{drawNoise: 1}, 2},
+		{costs{addVector: 1}, 2 * (6 + 1)},
+		{costs{hash: 1}, 2*(3*partsPerRelay+2) + 2*finalizeVectorCount},
+		{costs{encrypt: 1}, 2*(4*partsPerRelay+2) + 2*finalizeVectorCount},
+		{costs{copyLoopback: 2}, 2*(4*partsPerRelay+2) + 2*finalizeVectorCount},
 		{costs{expandMask: 1}, 2 * 6},
 		{costs{addMask: 1}, 2 * 6},
 		{costs{verify: 1}, 2*(1+1) + 3*6},
