@@ -51,3 +51,55 @@ Exactness assumes that ChaCha8Rand is indistinguishable from uniform bits.
 | `net/http` | Reading | Read, write and idle timeouts and a header limit are set. The limit of 512 connections is shared by all clients. |
 | Files | Reading | Write, fsync, rename, and fsync of the directory; a failed log sync truncates; start-up syncs what a crashed run left. |
 | systemd 252 | `systemd-analyze security --offline` | The drop-in applies to instances. By reading, `@system-service` allows the re-execution, workers, pipes, `prctl`, `flock` and `chown`. No unit was run. |
+
+## Second review: the changes since 17c7b31
+
+A model that wrote none of these changes read them. Findings and verdicts are model-labelled.
+
+| Question | Answer |
+|---|---|
+| Can a forecast yield a second sum? | No. `PrepareSum` returns nothing, and the only sum that leaves the worker is the ballot's, as before. A forecast that races with a revision resets the accumulator, which costs a reload or a refusal, not a wrong sum. `TestSumCoversItsSetUnderConcurrentCalls` mixes all calls and two scopes. |
+| Does a prepared sum outlive the vote or an abort? | No. It exists only in the worker, which erasure kills and reaps. A later forecast finds no key file, so it starts no worker. |
+| Can a release precede the durable certificate? | No. Only a record with a result is written outside the ledger's mutex. The round's mutex is held meanwhile, and the entry is installed afterwards. |
+| Can releases give a keeper a wrong result? | No. It verifies each against its own certified proposal, repeats the threshold, checksum and deficit checks, and requires the tally's summary. |
+| Can two verifiers disagree? | Only about a signature that the key's owner crafted. The tally has the stricter rule, so an honest one forwards nothing that a keeper refuses. No result holds an enrollment's signature. The batch has random 128-bit coefficients and requires a canonical scalar. |
+| Masks and noise | `AddKeyStream` consumes the same key stream in the same order. The checksum's coefficients and the samplers are unchanged. |
+| The shared erasing collection | A caller skips its own only if another began after its task had ended, and waits for that one's end. The reused stack is erased after each task, and dropped once it has moved. |
+| Encoders without reflection | Their tests compare them with the CBOR library. The roster's decoder is stricter than the library: it accepts only the canonical form. |
+| What does a token allow? | It is in clear text only in its one use. Whoever uses it first gets ciphertext and can end that connection, as by a reset. A used or guessed token only closes its own socket. |
+
+### Findings
+
+5. **Resumptions ignored the limit on relays' sockets. Fixed.** They could take the descriptors that are reserved for storage, whose failure
+   ends the tally. `TestResumptionsStayWithinTheSocketLimits` saw 12 sockets where the limits allow 6. A resumption beyond the limit now keeps
+   its handshake slot until there is room. Refusing it instead would add a handshake to an overload.
+6. **An offer's timeout cut off a response that was still being written. Fixed.** A relay had about 6 s for whatever exceeded the socket
+   buffers, instead of the write timeout. The test is `TestOfferDoesNotCutOffAResponseThatIsBeingWritten`.
+7. **A resumed connection that failed in its frame header kept its upload slot for 3 s. Fixed.** A seed of `FuzzResumedSocket` showed it.
+8. **The threshold cache kept the roster of each aborted round. Fixed** with a weak pointer: `TestGetThresholdsDoesNotRetainTheRoster`.
+9. **The tally can make every source keep raw events. Documented, not fixed.** A relay acknowledges a round's ticks only after its start
+   by the tally's clock, so a tally that reports an early time fills each source's buffer up to its retention, 15 minutes by default. It reads nothing
+   by that, but a seizure of the source then finds more. Before, it could do so only after a relay's restart. A bound by the relay's own clock would reopen
+   the loss that [lost-acknowledgments.md](lost-acknowledgments.md) closes.
+
+`TestCallsEndAndResourcesAreReleasedUnderRandomFaults` resets, delays and splits at random, and closes the server at a random moment. In 200 runs
+on 1, 2 and 4 threads, 100 of them with the race detector, it found no race, hanging call or leak.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `TestRunWithHeapReportsAMovedStack`, `TestAccumulatorSumsExactlyTheSet`, `TestWithdrawnDowntimeContradictsSecondRunFromItsCheckpoint`, the regression seeds, `tests/promises`, the new shape in `vector`, the new lines in `tick` and `client` | Stricter: they only gain cases or assertions. |
+| `TestTallyExcludesRelayWhoseLineageAKeeperRefuses`, downtime from 1 | Stricter: only the keeper's refusal can now exclude the relay. |
+| Two session tests and one socket test advance to the round's start; the relay fixture has an uptime | As strict: the assertions are the same, and acknowledgments now wait for that start. |
+| `TestSpreadGrowsWithTheNetwork`, 25 s for 27 s | As strict: it pins a formula that changed on purpose. |
+| Simulation: the exemption for copies, and for a crash after a descriptor | Stricter, except that a start up to 200 ms after the round's, the tally's largest skew, now counts as before it. |
+| Simulation: one rewritten mutation, and two reverted fixes with another test | As strict: that mutation, the new one and all 42 reverted fixes were run again and are caught. |
+| Transport fixtures | As strict: only new parameters. |
+| `hundred-thousand.toml`, windows of 45 s for 40 s and 35 s | Looser in timing, and stricter by a round with a killed tally. The earlier file had never been run. |
+| The benchmark's enroll window of 1 s for 2 s | A correction of the method, which by itself lowers a relay's CPU figure: see [relay-cpu.md](relay-cpu.md). |
+| The roofline's test before the release (5701411, e5003c7) | As strict. One test left with its function. The other expectation follows 202e103, which rightly dropped the report's write. |
+| The roofline's test since | As strict, and the counts are right. It left six primitives unchecked, which now have cases. |
+
+The roofline itself is slightly too high in two places, which favours the product: it charges a relay a separate expansion and addition per
+mask, and a keeper the transfer of the masked sum with the result.
