@@ -81,6 +81,8 @@ A model that wrote none of these changes read them. Findings and verdicts are mo
    by the tally's clock, so a tally that reports an early time fills each source's buffer up to its retention, 15 minutes by default. It reads nothing
    by that, but a seizure of the source then finds more. Before, it could do so only after a relay's restart. A bound by the relay's own clock would reopen
    the loss that [lost-acknowledgments.md](lost-acknowledgments.md) closes.
+10. **The bound of 2 s on TCP's retransmission timeout is not tested here.** A path with a longer round trip would retransmit needlessly. It also
+    shortens the kernel's own time to give up, which `TCP_USER_TIMEOUT` overrides on every socket that stays attached. This is from memory of the kernel's source.
 
 `TestCallsEndAndResourcesAreReleasedUnderRandomFaults` resets, delays and splits at random, and closes the server at a random moment. In 200 runs
 on 1, 2 and 4 threads, 100 of them with the race detector, it found no race, hanging call or leak.
@@ -92,12 +94,13 @@ on 1, 2 and 4 threads, 100 of them with the race detector, it found no race, han
 | `TestRunWithHeapReportsAMovedStack`, `TestAccumulatorSumsExactlyTheSet`, `TestWithdrawnDowntimeContradictsSecondRunFromItsCheckpoint`, the regression seeds, `tests/promises`, the new shape in `vector`, the new lines in `tick` and `client` | Stricter: they only gain cases or assertions. |
 | `TestTallyExcludesRelayWhoseLineageAKeeperRefuses`, downtime from 1 | Stricter: only the keeper's refusal can now exclude the relay. |
 | Two session tests and one socket test advance to the round's start; the relay fixture has an uptime | As strict: the assertions are the same, and acknowledgments now wait for that start. |
-| `TestSpreadGrowsWithTheNetwork`, 25 s for 27 s | As strict: it pins a formula that changed on purpose. |
+| `TestSpreadGrowsWithTheNetwork`, 28 s for 27 s | As strict: it pins a formula that changed on purpose. |
 | Simulation: the exemption for copies, and for a crash after a descriptor | Stricter, except that a start up to 200 ms after the round's, the tally's largest skew, now counts as before it. |
 | Simulation: one rewritten mutation, and two reverted fixes with another test | As strict: that mutation, the new one and all 42 reverted fixes were run again and are caught. |
 | Transport fixtures | As strict: only new parameters. |
 | `hundred-thousand.toml`, windows of 45 s for 40 s and 35 s | Looser in timing, and stricter by a round with a killed tally. The earlier file had never been run. |
 | The benchmark's enroll window of 1 s for 2 s | A correction of the method, which by itself lowers a relay's CPU figure: see [relay-cpu.md](relay-cpu.md). |
+| The test network samples the tally later, and tunes shared relay processes (4d5e467) | The sample is stricter. The tuning is that of `kalcount relay`, but runs before and after it differ in it. |
 | The roofline's test before the release (5701411, e5003c7) | As strict. One test left with its function. The other expectation follows 202e103, which rightly dropped the report's write. |
 | The roofline's test since | As strict, and the counts are right. It left six primitives unchecked, which now have cases. |
 
