@@ -25,6 +25,8 @@ type observation struct {
 	// tickCount and layerCount describe the live vector. memory is nil while the relay is stopped.
 	tickCount, layerCount int
 	memory, output        snapshot
+	// priorDisk was read before memory. The layer of a later checkpoint may be in creation while memory is read.
+	priorDisk snapshot
 }
 
 func TestRelay(t *testing.T) {
@@ -58,9 +60,10 @@ func TestRelay(t *testing.T) {
 func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
 	s, layerCount := f.openSource(t, r), 1
 	observe := func(description string) {
+		priorDisk := captureDisk(t, r.Node)
 		memory := captureMemory(t, r.Node)
 		output := append(f.captureOutput(t, r), r.traffic.captureTraffic()...)
-		observations = append(observations, observation{description, int(s.nextTick - s.start), layerCount, memory, output})
+		observations = append(observations, observation{description, int(s.nextTick - s.start), layerCount, memory, output, priorDisk})
 	}
 	observe("before the first tick")
 	for tickIndex := range tickCount {
@@ -75,7 +78,7 @@ func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool
 		observe(fmt.Sprint("after tick ", tickIndex))
 		if isRestarted && tickIndex == 1 {
 			assert.RequireNoError(t, r.Stop())
-			observations = append(observations, observation{"after the stop", tickIndex + 1, layerCount, nil, captureDisk(t, r.Node)})
+			observations = append(observations, observation{"after the stop", tickIndex + 1, layerCount, nil, captureDisk(t, r.Node), nil})
 			assert.RequireNoError(t, r.Start())
 			s.connect(r)
 			layerCount += 2
@@ -140,9 +143,13 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 
 	final := states[len(states)-1]
 	for index, o := range observations {
-		all := slices.Concat(secrets, f.describeCheckpoint(t, keys, o, noise))
+		all := slices.Concat(secrets, f.describeCheckpoint(t, keys, o, o.priorDisk, noise))
 		if o.memory != nil {
 			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(all, describeOtherStates(states, observations, states[index]))...)
+		}
+		all = append(all, f.describeCheckpoint(t, keys, o, o.output, noise)...)
+		if o.memory == nil && o.output.findRegion("state/checkpoint") == nil {
+			t.Errorf("%s: there is no checkpoint", o.description)
 		}
 		// Only the report leaves the relay's memory with the masks of the live vector.
 		expectAbsent(t, "output "+o.description, o.output, slices.Concat(all, describeOtherStates(states, observations, final))...)
@@ -195,14 +202,11 @@ func describeOtherStates(states []vector.Vector, observations []observation, all
 	return secrets
 }
 
-// describeCheckpoint returns the secrets of the layers of the observed checkpoint, if there is one. It checks that
+// describeCheckpoint returns the secrets of the layers of the checkpoint on disk, if there is one. It checks that
 // the checkpoint has one layer more than the live vector, and that exactly those layers mask it.
-func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o observation, noise vector.Vector) []secret {
-	content := o.output.findRegion("state/checkpoint")
+func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o observation, disk snapshot, noise vector.Vector) []secret {
+	content := disk.findRegion("state/checkpoint")
 	if content == nil {
-		if o.memory == nil {
-			t.Errorf("%s: there is no checkpoint", o.description)
-		}
 		return nil
 	}
 	payload, err := storage.ParseRecord(content)
