@@ -83,6 +83,10 @@ A model that wrote none of these changes read them. Findings and verdicts are mo
    the loss that [lost-acknowledgments.md](lost-acknowledgments.md) closes.
 10. **The bound of 2 s on TCP's retransmission timeout is not tested here.** A path with a longer round trip would retransmit needlessly. It also
     shortens the kernel's own time to give up, which `TCP_USER_TIMEOUT` overrides on every socket that stays attached. This is from memory of the kernel's source.
+11. **`TestRelay` in `tests/erasure` raced with the checkpoint after a restarted relay's first status. The test is fixed.** It read memory while that
+    layer was being created, and then took its seeds from the disk. It now searches memory for the checkpoint that was on disk before the capture.
+    Side by side, the old test failed in 5 of 12 runs and the new one in none, nor in 20 further runs. Without the erasing collection, the new
+    one finds a seed in all four cases, also after the restart. The reviewer wrote this change, so it has had no independent check.
 
 `TestCallsEndAndResourcesAreReleasedUnderRandomFaults` resets, delays and splits at random, and closes the server at a random moment. In 200 runs
 on 1, 2 and 4 threads, 100 of them with the race detector, it found no race, hanging call or leak.
