@@ -5,8 +5,8 @@ import (
 	"math"
 )
 
-// The functions of this file produce the same bytes as Encode without reflection, for the few structures that are
-// encoded once per relay and keeper. The caller appends map keys in the order of their length, and then of their bytes.
+// The functions of this file produce the same bytes as Encode without reflection, for the few structures that have
+// an element per relay. The caller appends map keys in the order of their length, and then of their bytes.
 
 // Major types of RFC 8949, in the upper three bits of an item's first byte.
 const (
@@ -16,20 +16,24 @@ const (
 	majorText
 	majorArray
 	majorMap
+	majorTypeMask = 7 << 5
 )
+
+// firstSizedArgument is the additional information for a 1-byte argument. The next three are for 2, 4 and 8 bytes.
+const firstSizedArgument = 24
 
 func appendHead(data []byte, major byte, argument uint64) []byte {
 	switch {
-	case argument < 24:
+	case argument < firstSizedArgument:
 		return append(data, major|byte(argument))
 	case argument <= math.MaxUint8:
-		return append(data, major|24, byte(argument))
+		return append(data, major|firstSizedArgument, byte(argument))
 	case argument <= math.MaxUint16:
-		return binary.BigEndian.AppendUint16(append(data, major|25), uint16(argument))
+		return binary.BigEndian.AppendUint16(append(data, major|(firstSizedArgument+1)), uint16(argument))
 	case argument <= math.MaxUint32:
-		return binary.BigEndian.AppendUint32(append(data, major|26), uint32(argument))
+		return binary.BigEndian.AppendUint32(append(data, major|(firstSizedArgument+2)), uint32(argument))
 	}
-	return binary.BigEndian.AppendUint64(append(data, major|27), argument)
+	return binary.BigEndian.AppendUint64(append(data, major|(firstSizedArgument+3)), argument)
 }
 
 // AppendInt appends an integer.
@@ -39,6 +43,9 @@ func AppendInt(data []byte, value int64) []byte {
 	}
 	return appendHead(data, majorUnsigned, uint64(value))
 }
+
+// AppendUint appends an unsigned integer.
+func AppendUint(data []byte, value uint64) []byte { return appendHead(data, majorUnsigned, value) }
 
 // AppendBytes appends a byte string.
 func AppendBytes(data, value []byte) []byte {

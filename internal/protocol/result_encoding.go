@@ -9,10 +9,9 @@ import (
 // encodeAroundRoster returns the parts of the canonical encoding of r before and after the roster, which is most of
 // it and has a faster encoder of its own. Keys are in canonical order: by length, then bytewise.
 func (r *Result) encodeAroundRoster() (before, after []byte) {
-	const mapOfSevenPairs = 0xa7
-	const smallPartsSize = 64 << 10
+	const fieldCount, smallPartsSize = 7, 64 << 10
 	size := smallPartsSize + len(r.Descriptor.Body) + len(r.Proposal.Inclusions) + len(r.Proposal.Enrollments) + (len(r.Releases)+1)*len(r.Proposal.MaskedSum)
-	buffer := bytes.NewBuffer(append(make([]byte, 0, size), mapOfSevenPairs))
+	buffer := bytes.NewBuffer(codec.AppendMapHead(make([]byte, 0, size), fieldCount))
 	encodeItems := func(items ...any) {
 		for _, item := range items {
 			codec.EncodeTo(buffer, item)
