@@ -38,8 +38,9 @@ type Options struct {
 	// goroutine. No acknowledgment is read until it returns, so it must not call Close or block.
 	OnRejected func(Rejection)
 	// OnWarning, if set, is called like OnRejected for the first event that lacks each field which
-	// the measurement reads. The event counts, but adds nothing where the field is needed. A
-	// misspelled field name shows nowhere else. A field that is null gets no warning.
+	// the measurement reads. The event counts, but adds nothing where the field is needed. A field
+	// that is null gets no warning. It is off by default because the client has no log of its own.
+	// Set it in every daemon: a misspelled field name shows nowhere else. See journal/event-scanner.md.
 	OnWarning func(Warning)
 
 	// Now reads the clock, which must advance at the rate of real time between steps. It must not

@@ -59,16 +59,8 @@ func ComputeThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshol
 // CheckIncluded returns an error unless the total over the included relays may be released:
 // the set carries the full noise without the colluding relays, and hides each role's relays among
 // enough others. included[i] refers to r.Relays[i]. A set that is too small gives ErrTooFewIncluded.
-func CheckIncluded(m *measurement.Measurement, r *roster.Roster, included []bool) error {
-	thresholds, err := ComputeThresholds(m, r)
-	if err != nil {
-		return err
-	}
-	return CheckThresholds(m, r, thresholds, included)
-}
-
-// CheckThresholds is CheckIncluded for a caller that has the result of ComputeThresholds(m, r).
-func CheckThresholds(m *measurement.Measurement, r *roster.Roster, thresholds []Threshold, included []bool) error {
+// thresholds is the result of ComputeThresholds(m, r).
+func CheckIncluded(m *measurement.Measurement, r *roster.Roster, thresholds []Threshold, included []bool) error {
 	if len(included) != len(r.Relays) {
 		return fmt.Errorf("included set has %d entries, expected one for each of %d relays", len(included), len(r.Relays))
 	}

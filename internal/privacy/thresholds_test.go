@@ -36,6 +36,14 @@ func excludeRange(relayCount, startIndex, endIndex int) []bool {
 	return included
 }
 
+func checkWithThresholds(m *measurement.Measurement, r *roster.Roster, included []bool) error {
+	thresholds, err := ComputeThresholds(m, r)
+	if err != nil {
+		return err
+	}
+	return CheckIncluded(m, r, thresholds, included)
+}
+
 func TestCheckIncludedAtEachBoundary(t *testing.T) {
 	for name, test := range map[string]struct {
 		roster                     *roster.Roster
@@ -49,17 +57,17 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, relayCount, endIndex := measurement.Default(), len(test.roster.Relays), test.startIndex+test.maxAbsentCount
-			if err := CheckIncluded(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex)); err != nil {
+			if err := checkWithThresholds(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex)); err != nil {
 				t.Error(err)
 			}
-			err := CheckIncluded(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex+1))
+			err := checkWithThresholds(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex+1))
 			assert.ExpectError(t, err, test.expectedText)
 			if !errors.Is(err, ErrTooFewIncluded) {
 				t.Errorf("error is %v, expected ErrTooFewIncluded", err)
 			}
 		})
 	}
-	assert.ExpectError(t, CheckIncluded(measurement.Default(), newRoster(10, 10), make([]bool, 9)), "9 entries")
+	assert.ExpectError(t, checkWithThresholds(measurement.Default(), newRoster(10, 10), make([]bool, 9)), "9 entries")
 }
 
 func TestFractionsAreExact(t *testing.T) {
@@ -73,11 +81,11 @@ func TestFractionsAreExact(t *testing.T) {
 
 func TestOnlyNamedRolesHaveThresholds(t *testing.T) {
 	m, r := newUnitMeasurement(1), newRoster(10, 0)
-	if err := CheckIncluded(m, r, excludeRange(10, 0, 0)); err != nil {
+	if err := checkWithThresholds(m, r, excludeRange(10, 0, 0)); err != nil {
 		t.Error(err)
 	}
 	m.Distincts = []measurement.Distinct{{Role: roster.Exit}}
-	assert.ExpectError(t, CheckIncluded(m, r, excludeRange(10, 0, 0)), "0 exit relays")
+	assert.ExpectError(t, checkWithThresholds(m, r, excludeRange(10, 0, 0)), "0 exit relays")
 }
 
 func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
@@ -100,8 +108,10 @@ func BenchmarkCheckIncluded(b *testing.B) {
 	for _, relayCount := range []int{6500, 100_000} {
 		b.Run(strconv.Itoa(relayCount), func(b *testing.B) {
 			m, r, included := measurement.Default(), newRoster(relayCount, relayCount/4), excludeRange(relayCount, 0, 10)
+			thresholds, err := ComputeThresholds(m, r)
+			assert.RequireNoError(b, err)
 			for b.Loop() {
-				if err := CheckIncluded(m, r, included); err != nil {
+				if err := CheckIncluded(m, r, thresholds, included); err != nil {
 					b.Fatal(err)
 				}
 			}

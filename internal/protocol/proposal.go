@@ -117,7 +117,7 @@ func (r *Round) CheckInclusions(relays *roster.Roster, inclusions []Inclusion) e
 	for index, inclusion := range inclusions {
 		included[index] = inclusion == Included
 	}
-	return privacy.CheckThresholds(&r.Measurement, relays, thresholds, included)
+	return privacy.CheckIncluded(&r.Measurement, relays, thresholds, included)
 }
 
 // SignVote returns a keeper's vote for a proposal. The votes of all keepers are the certificate.

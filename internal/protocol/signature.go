@@ -84,6 +84,9 @@ func (s KeeperSet) Has(keeperIndex int) bool { return s>>keeperIndex&1 != 0 }
 // Add puts keeperIndex in the set.
 func (s *KeeperSet) Add(keeperIndex int) { *s |= 1 << keeperIndex }
 
+// Remove removes the keeper with the given index.
+func (s *KeeperSet) Remove(keeperIndex int) { *s &^= 1 << keeperIndex }
+
 // AllKeepers returns the set of all keepers of the scope.
 func (s Scope) AllKeepers() KeeperSet { return KeeperSet(uint64(1)<<len(s.Network.Keepers) - 1) }
 

@@ -95,7 +95,7 @@ func (r *Relay) beginEpoch() {
 	r.epoch++
 	for _, round := range r.rounds {
 		if round.isCounting() && len(round.signedEnrollments) < maxEpochsPerRound {
-			round.mustRegister = true
+			round.needsStoredEnrollment = true
 			if round.masked.IsAllocated() {
 				r.signEnrollment(round)
 			}
@@ -111,7 +111,7 @@ func (r *Relay) resume() {
 		return
 	}
 	now := r.env.Now()
-	// The random part tells two runs from one checkpoint apart, also if the clock is behind the checkpoint.
+	// The random part distinguishes two runs from one checkpoint, also if the clock is behind the checkpoint.
 	r.epoch = max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))
 	r.resumedEpoch = r.epoch
 	r.sources, r.coveredFrom, r.consumedThrough = record.Sources, record.CoveredFrom, record.ConsumedThrough

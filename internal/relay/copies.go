@@ -12,9 +12,9 @@ import (
 // That of an earlier run contradicts nothing in the new one. That of a copy which counts too does, and the collectors
 // then take neither's report. stored is in the tally's order of arrival. See journal/lost-acknowledgments.md.
 func (r *Relay) contradictOtherRuns(round *roundState, stored []codec.Digest) {
-	isForeign := func(digest codec.Digest) bool { return !slices.Contains(round.signedEnrollments, digest) }
+	isFromOtherRun := func(digest codec.Digest) bool { return !slices.Contains(round.signedEnrollments, digest) }
 	hasCounted := round.report == nil && round.submission != nil && round.ID <= r.startedRound
-	if !hasCounted || len(round.signedEnrollments) >= maxEpochsPerRound || !slices.ContainsFunc(stored, isForeign) {
+	if !hasCounted || len(round.signedEnrollments) >= maxEpochsPerRound || !slices.ContainsFunc(stored, isFromOtherRun) {
 		return
 	}
 	if round.exclusion != "" {
@@ -30,7 +30,7 @@ func (r *Relay) contradictOtherRuns(round *roundState, stored []codec.Digest) {
 	}
 	// A copy that has resumed a periodic checkpoint shares this vector, and has the next epoch inside its downtime.
 	// beginEpoch also checkpoints the vector, so that no later run replaces one that has claimed the start.
-	if index := slices.Index(stored, round.submission.enrollment); isClaimNew || index >= 0 && slices.ContainsFunc(stored[index:], isForeign) {
+	if index := slices.Index(stored, round.submission.enrollment); isClaimNew || index >= 0 && slices.ContainsFunc(stored[index:], isFromOtherRun) {
 		r.beginEpoch()
 	}
 }

@@ -32,9 +32,9 @@ type roundState struct {
 	submission *submission
 	// signedEnrollments holds the digests of the enrollments that this run has signed for the round.
 	signedEnrollments []codec.Digest
-	// mustRegister is set while a checkpoint may exist that no stored enrollment contradicts. Restoring it would
+	// needsStoredEnrollment is set while a checkpoint may exist that no stored enrollment contradicts. Restoring it would
 	// lose events unnoticed, so the round's ticks are counted but not acknowledged.
-	mustRegister bool
+	needsStoredEnrollment bool
 	// isStartUnverified is set until the tally's clock shows that a run which held the round began before its start.
 	// Until then the vector is neither enrolled nor sealed.
 	isStartUnverified bool

@@ -199,7 +199,7 @@ func (r *Relay) computeAcknowledgeable(source *sourceState) int64 {
 		last = source.checkpointed
 	}
 	for _, round := range r.rounds {
-		if round.exclusion == "" && last >= int64(round.ID) && (round.mustRegister || r.computeStartDelay(round) > 0) {
+		if round.exclusion == "" && last >= int64(round.ID) && (round.needsStoredEnrollment || r.computeStartDelay(round) > 0) {
 			last = min(last, int64(round.ID)-1)
 		}
 	}

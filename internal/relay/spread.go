@@ -6,7 +6,7 @@ import "time"
 // up to half of phaseDuration. A burst that overflows the tally's link or accept queue loses packets, and the last
 // requests then wait for TCP's backoff. See journal/scale.md.
 //
-// A relay does not have the roster. The noise's honestCount, 60% of it by default, stands in for its size.
+// A relay does not have the roster. The noise's honestCount, 60% of it by default, approximates its size.
 func computeSpread(honestCount, requestBytes int, phaseDuration time.Duration) time.Duration {
 	// Resuming a connection takes the tally's link as long as connectionBytes do.
 	const connectionBytes, burstBytes, bytesPerSecond = 80e3, 650e6, 320e6
@@ -14,7 +14,7 @@ func computeSpread(honestCount, requestBytes int, phaseDuration time.Duration) t
 	return min(time.Duration(max(seconds, 0)*float64(time.Second)), phaseDuration/2)
 }
 
-// drawDelay returns a uniformly random part of computeSpread.
+// drawDelay returns a uniformly random duration below computeSpread.
 func (r *Relay) drawDelay(round *roundState, requestBytes int, phaseDuration time.Duration) time.Duration {
 	spread := computeSpread(round.Noise.HonestCount, requestBytes, phaseDuration)
 	if spread == 0 {

@@ -59,7 +59,7 @@ func (r *Relay) restore() {
 	}
 	// An earlier run may have checkpointed these rounds, also those that this one has no checkpoint for.
 	for _, round := range r.rounds {
-		round.mustRegister = round.report == nil
+		round.needsStoredEnrollment = round.report == nil
 	}
 }
 

@@ -55,9 +55,9 @@ func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
 		timeout = max(round.Measurement.Schedule.ReportGrace, minReportTimeout)
 	}
 	if s.enrolledAt == 0 {
-		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: round.enrollment, StoreOnly: round.mustRegister}
+		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: round.enrollment, StoreOnly: round.needsStoredEnrollment}
 		r.requestConfirmation(round, l, request, timeout, func(incarnation uint64) {
-			round.mustRegister = false
+			round.needsStoredEnrollment = false
 			if !request.StoreOnly {
 				s.enrolledAt = incarnation
 			}

@@ -10,7 +10,7 @@ import (
 // maxClockError is the round trip above which a status is too imprecise to overrule the relay's own clock.
 const maxClockError = time.Second
 
-// tallyClock places this run on the tally's clock, without reading the relay's own. A run acknowledges a round's ticks
+// tallyClock bounds the start of this run by the tally's clock, without reading the relay's own. A run acknowledges a round's ticks
 // only after the round's start on that clock, and reports a new vector only if it began before that start. So no
 // run that has ended can have acknowledged a tick that a later run's new vector lacks. See journal/lost-acknowledgments.md.
 type tallyClock struct {
@@ -24,16 +24,16 @@ type tallyClock struct {
 func (r *Relay) recordTallyTime(l *link, tallyTime time.Time) {
 	c, uptime := &r.tallyClock, r.options.GetUptime()
 	isFirst := c.latestStart.IsZero()
-	// The lower bound is replaced, so that it accumulates neither drift nor a passing error of the tally's clock.
+	// The lower bound is replaced, so that it accumulates neither drift nor a transient error of the tally's clock.
 	c.earliestStart = tallyTime.Add(-uptime)
 	// Status.Time is rounded down to a millisecond.
 	if latest := tallyTime.Add(time.Millisecond - l.pollUptime); c.latestStart.IsZero() || latest.Before(c.latestStart) {
 		c.latestStart = latest
 	}
 	// A pause of either side makes the bounds wide, and the next change of the status may be a round away.
-	isInDoubt := r.env.Now().Sub(tallyTime) > maxClockError ||
+	needsPreciseTime := r.env.Now().Sub(tallyTime) > maxClockError ||
 		slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.isStartUnverified && round.exclusion == "" })
-	c.isRepeating = isInDoubt && uptime-l.pollUptime > maxClockError && !c.isRepeating
+	c.isRepeating = needsPreciseTime && uptime-l.pollUptime > maxClockError && !c.isRepeating
 	if c.isRepeating {
 		l.token = 0
 	}
@@ -41,7 +41,7 @@ func (r *Relay) recordTallyTime(l *link, tallyTime time.Time) {
 		r.verifyStart(round)
 	}
 	if isFirst {
-		// The random part tells apart two runs that get the same time.
+		// The random part distinguishes two runs that get the same time.
 		r.raiseEpoch(tallyTime.UnixNano() + int64(r.env.Random()%uint64(time.Millisecond)))
 	}
 }

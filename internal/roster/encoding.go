@@ -10,7 +10,7 @@ import (
 )
 
 // Every result holds a roster, and reflection over its rows would dominate the time to assemble or verify one.
-// These methods therefore spell out the encoding that package codec gives the type. See journal/finalize.md.
+// These methods therefore produce the bytes of codec.Encode without it. See journal/finalize.md.
 
 const (
 	relaysKey       = "relays"

@@ -60,7 +60,7 @@ func (c *closing) takeReleases(keeperIndex int) []*protocol.Release {
 	if !c.isAssembled || !c.assemblers.Has(keeperIndex) {
 		return nil
 	}
-	c.assemblers &^= 1 << keeperIndex
+	c.assemblers.Remove(keeperIndex)
 	return c.releases
 }
 

@@ -103,16 +103,6 @@ type enrollment struct {
 	storeOnly bool
 }
 
-// logRecord is an enrollment, the sum of all keepers' tags for an earlier one, or the index of a forked relay.
-// An enrollment's encapsulations follow the record's encoding, so that one keeper's can be read without copying all.
-type logRecord struct {
-	Digest     codec.Digest         `cbor:"digest"`
-	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
-	Residue    *vector.Residue      `cbor:"residue,omitempty"`
-	Forked     *int                 `cbor:"forked,omitempty"`
-	IsLate     bool                 `cbor:"is_late,omitempty"`
-}
-
 func openCollection(env *node.Environment, round *protocol.Round, roster *node.Roster, incarnation uint64) *collection {
 	c := &collection{
 		env: env, round: round, roster: roster,
@@ -139,22 +129,6 @@ func openCollection(env *node.Environment, round *protocol.Round, roster *node.R
 		env.Delete(sumDirectory + "/" + c.name)
 	}
 	return c
-}
-
-func (c *collection) replayRecord(position int64, data []byte) {
-	var record logRecord
-	_, err := codec.DecodeFirst(data, &record)
-	c.env.Check(err)
-	if record.Enrollment != nil {
-		header := &record.Enrollment.Header
-		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
-		e.position, e.isStored, e.isLate = position, true, record.IsLate
-	} else if record.Forked != nil {
-		c.relays[*record.Forked].isForked = true
-	} else if e := c.byDigest[record.Digest]; e != nil {
-		e.tagged, e.residue = c.round.AllKeepers(), *record.Residue
-		c.markEnrolled(e)
-	}
 }
 
 func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {

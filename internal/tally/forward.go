@@ -103,7 +103,7 @@ func (c *collection) takeCachedParts(keeperIndex int, batch []*enrollment) []pro
 		} else {
 			parts[index] = whole.ExtractPart(keeperIndex)
 		}
-		if e.unsent &^= 1 << keeperIndex; e.unsent == 0 {
+		if e.unsent.Remove(keeperIndex); e.unsent == 0 {
 			e.cached = nil
 			c.cachedSize -= len(whole.Encapsulations)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // maxUnwrittenCount bounds the memory for enrollments that arrive faster than the disk takes them. Past it, a
@@ -14,6 +15,16 @@ const maxUnwrittenCount = 512
 
 // recordBuffers holds buffers of one enrollment each. A buffer per batch would be regrown for every processor.
 var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// logRecord is an enrollment, the sum of all keepers' tags for an earlier one, or the index of a forked relay.
+// An enrollment's encapsulations follow the record's encoding, so that one keeper's can be read without copying all.
+type logRecord struct {
+	Digest     codec.Digest         `cbor:"digest"`
+	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
+	Residue    *vector.Residue      `cbor:"residue,omitempty"`
+	Forked     *int                 `cbor:"forked,omitempty"`
+	IsLate     bool                 `cbor:"is_late,omitempty"`
+}
 
 // unwrittenRecord waits for the next append. enrollment is nil unless the record holds one.
 type unwrittenRecord struct {
@@ -28,6 +39,22 @@ func (r logRecord) encodeEnrollment(buffer *bytes.Buffer) {
 	buffer.Reset()
 	codec.EncodeTo(buffer, &r)
 	buffer.Write(whole.Encapsulations)
+}
+
+func (c *collection) replayRecord(position int64, data []byte) {
+	var record logRecord
+	_, err := codec.DecodeFirst(data, &record)
+	c.env.Check(err)
+	if record.Enrollment != nil {
+		header := &record.Enrollment.Header
+		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
+		e.position, e.isStored, e.isLate = position, true, record.IsLate
+	} else if record.Forked != nil {
+		c.relays[*record.Forked].isForked = true
+	} else if e := c.byDigest[record.Digest]; e != nil {
+		e.tagged, e.residue = c.round.AllKeepers(), *record.Residue
+		c.markEnrolled(e)
+	}
 }
 
 // readEnrollment returns the enrollment at position in the log. Its encapsulations alias *buffer.
