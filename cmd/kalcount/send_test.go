@@ -62,6 +62,23 @@ func TestSendNamesRejectedLines(t *testing.T) {
 	}
 }
 
+func TestSendWarnsOncePerMissingFieldAndSucceeds(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{WarningCauses: map[string]string{
+		`{"a":1}`: `field "b" is missing`,
+		`{"b":2}`: `field "a" is missing`,
+	}})
+	events := []string{`{"a":1,"b":2}`, `{"a":1}`, `{"a":1}`, `{"b":2}`}
+	stderr, err := runSendCommand(t.Context(), relay, strings.NewReader(strings.Join(events, "\n\n")))
+	if actual := relay.GetRecord().Events; err != nil || !slices.Equal(actual, events) {
+		t.Errorf("events are %q with error %v, expected %q", actual, err, events)
+	}
+	expected := "stdin:3: warning: field \"b\" is missing\nstdin:7: warning: field \"a\" is missing\n"
+	if !strings.HasSuffix(stderr, expected) || strings.Count(stderr, "warning:") != 2 {
+		t.Errorf("stderr is %q, expected %q", stderr, expected)
+	}
+}
+
 func TestSendFailsUnlessEventsAreCounted(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {

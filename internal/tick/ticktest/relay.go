@@ -25,6 +25,8 @@ type Behavior struct {
 	UncountedReason string
 	// OmitAcks suppresses every ack and bye.
 	OmitAcks bool
+	// WarningCauses maps event lines to the cause of their warning, which a source gets only on request.
+	WarningCauses map[string]string
 	// IgnoreEvents neither validates nor records event lines, for benchmarks.
 	IgnoreEvents bool
 }
@@ -121,12 +123,13 @@ func (r *Relay) WaitUntil(condition func(Record) bool) {
 
 // sourceConnection is the state of one connection.
 type sourceConnection struct {
-	source       string
-	isOpen       bool
-	open         int64
-	lineCount    int
-	staged       []string
-	ignoreEvents bool
+	source        string
+	isOpen        bool
+	open          int64
+	lineCount     int
+	staged        []string
+	ignoreEvents  bool
+	warningCauses map[string]string
 }
 
 func (r *Relay) serveConnection(connection net.Conn) {
@@ -162,6 +165,9 @@ func (c *sourceConnection) stageEvent(line []byte) tick.Message {
 		rejection.Cause = "not a JSON object"
 	default:
 		c.staged = append(c.staged, string(line))
+		if cause := c.warningCauses[string(line)]; cause != "" {
+			return tick.Warning{Tick: rejection.Tick, Line: rejection.Line, Cause: cause}
+		}
 		return nil
 	}
 	return rejection
@@ -176,6 +182,9 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 	case tick.Hello:
 		r.record.HelloCount++
 		c.source, c.ignoreEvents = m.Source, r.behavior.IgnoreEvents
+		if m.Warnings {
+			c.warningCauses = r.behavior.WarningCauses
+		}
 		if _, isKnown := r.cursors[m.Source]; !isKnown {
 			r.cursors[m.Source] = m.Start - 1
 		}
