@@ -18,6 +18,16 @@ for shell in bash zsh fish; do
 	"$tools/kalcount" completion "$shell" >"$OUTPUT/completions/$shell"
 done
 
+# The binary links these modules, whose licenses require their text beside it.
+{
+	echo "Go $(go env GOROOT)"
+	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/kalcount | sort -u
+} | while read -r module directory; do
+	printf '== %s\n\n' "$module"
+	cat "$directory"/LICENSE*
+	echo
+done >"$OUTPUT/THIRD-PARTY-LICENSES"
+
 # Go derives the version from the latest tag. In Debian's order, "~" puts a pre-release before its release.
 VERSION=$("$tools/kalcount" --version | sed 's/.* //; s/^v//; s/-/~/g; s/(devel)/0.0.0/')
 export VERSION

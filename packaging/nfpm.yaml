@@ -22,6 +22,7 @@ contents:
   - {src: packaging/prometheus/alerts.yml, dst: /usr/share/kalcount/alerts.yml}
   - {src: docs/*.md, dst: /usr/share/doc/kalcount/}
   - {src: LICENSE, dst: /usr/share/doc/kalcount/copyright}
+  - {src: "${OUTPUT}/THIRD-PARTY-LICENSES", dst: /usr/share/doc/kalcount/THIRD-PARTY-LICENSES, expand: true}
   - {src: "${OUTPUT}/completions/bash", dst: /usr/share/bash-completion/completions/kalcount, expand: true}
   - {src: "${OUTPUT}/completions/zsh", dst: /usr/share/zsh/vendor-completions/_kalcount, expand: true}
   - {src: "${OUTPUT}/completions/fish", dst: /usr/share/fish/vendor_completions.d/kalcount.fish, expand: true}

@@ -48,6 +48,7 @@ func TestDebianPackageRunsARoundWithTheCommandLinesOfItsUnits(t *testing.T) {
 	}
 	runTool(t, d.directory, "dpkg", "-x", packages[0], "root")
 	expectText(t, d.readFile("root/usr/share/doc/kalcount/relay-operators.md"), "kalcount-relay@")
+	expectText(t, d.readFile("root/usr/share/doc/kalcount/THIRD-PARTY-LICENSES"), "== filippo.io/edwards25519\n\nCopyright")
 	expectText(t, d.readFile("root/usr/share/kalcount/alerts.yml"), "KalcountRoundAtRisk")
 
 	root := filepath.Join(d.directory, "root")
