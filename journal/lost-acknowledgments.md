@@ -21,7 +21,7 @@ A run acknowledges a round's ticks only after its start by the lower bound, and 
 err on the safe side, so no tolerance is needed, and no collector has to store anything. A run's epoch is raised to the tally's time, so that a clock which is behind
 does not hide it from a restored checkpoint's claim.
 
-**A run that may have a rival leaves a contradiction with the keepers.** A relay that has read a round from its disk acknowledges only once a majority of keepers hold
+**A run that may not be the only one leaves a contradiction with the keepers.** A relay that has read a round from its disk acknowledges only once a majority of keepers hold
 its enrollment; the tally's disk used to suffice, and a run after a crash waited for nothing. A counting run that sees a foreign enrollment adds a start claim, a
 downtime from a checkpoint that all vectors share, so the existing comparison refuses the second. A copy without a source claims nothing and costs no round.
 The claim is sent on a status, not on the first tick, whose arrival depends on its events.

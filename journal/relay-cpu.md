@@ -3,7 +3,7 @@
 ## Problem
 
 A relay used 9.4 ms per round, against a target of 6 ms and a roofline of 2.2 ms. **The target is still missed:** the benchmark now
-gives 6.0 to 6.3 ms at best. Every figure here is from a machine that others kept busy, so only those of one comparison can be compared.
+gives 6.0 to 6.3 ms at best. Every figure here is from a machine under other load, so only those of one comparison can be compared.
 
 ## Two defects of the method
 
