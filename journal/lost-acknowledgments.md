@@ -31,6 +31,8 @@ The claim is sent on a status, not on the first tick, whose arrival depends on i
 - A restarted relay's sources wait while half of the keepers are down, not only while the tally is. With 2 keepers that is one.
 - A relay that crashes, hears nothing from the tally, and restarts again after a round's start loses that round.
 - A tally whose clock is behind delays each round's first acknowledgments by as much. One that is ahead excludes relays that start within its error of the round's start.
+- The review noticed that a dishonest tally could thereby make sources hold raw events for their whole retention time. The relay now gives up the round after a minute and
+  answers its ticks as not counted. A relay whose clock is more than a minute ahead, or every relay of a tally that is so far behind, therefore loses the round.
 
 ## What cannot be closed
 

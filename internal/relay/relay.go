@@ -146,8 +146,8 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 		}
 		return
 	}
-	if delay := r.computeStartDelay(round); delay > 0 && r.consumedThrough >= int64(round.ID) {
-		alarm.IsDue(alarm.Now.Add(min(delay, stepInterval)))
+	if r.awaitStart(round, alarm); round.exclusion != "" {
+		return
 	}
 	// A report fixes its enrollment, which the tally's clock may yet change or forbid.
 	if r.tallyClock.latestStart.IsZero() || round.isStartUnverified {

@@ -4,11 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // maxClockError is the round trip above which a status is too imprecise to overrule the relay's own clock.
 const maxClockError = time.Second
+
+// maxStartDelay bounds the time for which a wrong or dishonest clock can make sources hold raw events.
+const maxStartDelay = time.Minute
 
 // tallyClock bounds the start of this run by the tally's clock, without reading the relay's own. A run acknowledges a round's ticks
 // only after the round's start on that clock, and reports a new vector only if it began before that start. So no
@@ -80,6 +84,19 @@ func (r *Relay) verifyStart(round *roundState) {
 	case !c.isRepeating:
 		r.exclude(round, "by the tally's clock the relay has not been running since the round started, and it has no checkpoint for it")
 	}
+}
+
+// awaitStart schedules a Step for the round's start by the tally's clock, or gives up the round after maxStartDelay.
+func (r *Relay) awaitStart(round *roundState, alarm *node.Alarm) {
+	delay := r.computeStartDelay(round)
+	if delay == 0 || r.consumedThrough < int64(round.ID) {
+		return
+	}
+	if !r.tallyClock.latestStart.IsZero() && alarm.IsDue(round.ID.Time().Add(maxStartDelay)) {
+		r.exclude(round, "the relay's clock is more than %s ahead of the tally's", maxStartDelay)
+		return
+	}
+	alarm.IsDue(alarm.Now.Add(min(delay, stepInterval)))
 }
 
 // computeStartDelay returns the longest time until the round starts by the tally's clock, or zero once it has.

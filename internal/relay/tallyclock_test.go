@@ -31,6 +31,20 @@ func TestRelayAcknowledgesOnlyAfterStartByTallyClock(t *testing.T) {
 	requireOutput(t, session, formatLine(tick.Ack{Tick: startTick + 2, Counted: true}), false)
 }
 
+func TestEarlyTimeFromTallyHoldsEventsForOneMinuteAtMost(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.clockOffset += time.Hour
+	f.restartRelay()
+	f.advanceTo(3)
+	session := f.connectSource(prologue + formatTicks(0, 2, 1))
+	f.advanceTo(59)
+	requireNoCountedAck(t, session)
+	f.advanceTo(61)
+	if output := readOutput(session); !strings.Contains(output, "ahead of the tally's") || strings.Contains(output, `"counted":true`) {
+		t.Errorf("output is %q, expected the ticks to be released as not counted", output)
+	}
+}
+
 func TestRunThatBeganAfterStartByTallyClockDoesNotReport(t *testing.T) {
 	for name, hideStart := range map[string]func(*fixture){
 		"same run": func(*fixture) {},
