@@ -17,7 +17,10 @@ import (
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
-const tickCount = 3
+const (
+	tickCount        = 3
+	checkpointRegion = "state/checkpoint"
+)
 
 // observation is the state of a relay at one moment. It is searched once the report has revealed the noise.
 type observation struct {
@@ -25,8 +28,8 @@ type observation struct {
 	// tickCount and layerCount describe the live vector. memory is nil while the relay is stopped.
 	tickCount, layerCount int
 	memory, output        snapshot
-	// priorDisk was read before memory. The layer of a later checkpoint may be in creation while memory is read.
-	priorDisk snapshot
+	// checkpoint was read from the disk before memory, so the relay had finished its layer when the capture began.
+	checkpoint []byte
 }
 
 func TestRelay(t *testing.T) {
@@ -60,10 +63,7 @@ func TestRelay(t *testing.T) {
 func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
 	s, layerCount := f.openSource(t, r), 1
 	observe := func(description string) {
-		priorDisk := captureDisk(t, r.Node)
-		memory := captureMemory(t, r.Node)
-		output := append(f.captureOutput(t, r), r.traffic.captureTraffic()...)
-		observations = append(observations, observation{description, int(s.nextTick - s.start), layerCount, memory, output, priorDisk})
+		observations = append(observations, f.observeRelay(t, r, description, int(s.nextTick-s.start), layerCount)...)
 	}
 	observe("before the first tick")
 	for tickIndex := range tickCount {
@@ -78,7 +78,8 @@ func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool
 		observe(fmt.Sprint("after tick ", tickIndex))
 		if isRestarted && tickIndex == 1 {
 			assert.RequireNoError(t, r.Stop())
-			observations = append(observations, observation{"after the stop", tickIndex + 1, layerCount, nil, captureDisk(t, r.Node), nil})
+			disk := captureDisk(t, r.Node)
+			observations = append(observations, observation{"after the stop", tickIndex + 1, layerCount, nil, disk, disk.findRegion(checkpointRegion)})
 			assert.RequireNoError(t, r.Start())
 			s.connect(r)
 			layerCount += 2
@@ -89,6 +90,22 @@ func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool
 	f.waitForReport(t, r)
 	observe("after the report")
 	return observations
+}
+
+// observeRelay captures a running relay. A checkpoint that is written during the capture has its layer's secrets in
+// memory legitimately, so they are searched for in a second capture. The first is still searched for all others.
+func (f *fixture) observeRelay(t *testing.T, r *relay, description string, countedTickCount, layerCount int) []observation {
+	first := observation{description: description, tickCount: countedTickCount, layerCount: layerCount}
+	first.checkpoint = captureDisk(t, r.Node).findRegion(checkpointRegion)
+	first.memory = captureMemory(t, r.Node)
+	first.output = append(f.captureOutput(t, r), r.traffic.captureTraffic()...)
+	second := first
+	second.checkpoint = first.output.findRegion(checkpointRegion)
+	if bytes.Equal(first.checkpoint, second.checkpoint) {
+		return []observation{first}
+	}
+	second.description, second.memory = description+" and a concurrent checkpoint", captureMemory(t, r.Node)
+	return []observation{first, second}
 }
 
 // sendWhileScraping makes the relay allocate while it counts, so that its garbage collector preempts the counting.
@@ -143,16 +160,13 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 
 	final := states[len(states)-1]
 	for index, o := range observations {
-		all := slices.Concat(secrets, f.describeCheckpoint(t, keys, o, o.priorDisk, noise))
+		// The layers of earlier checkpoints stay secret too.
+		secrets = append(secrets, f.describeCheckpoint(t, keys, o, noise)...)
 		if o.memory != nil {
-			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(all, describeOtherStates(states, observations, states[index]))...)
-		}
-		all = append(all, f.describeCheckpoint(t, keys, o, o.output, noise)...)
-		if o.memory == nil && o.output.findRegion("state/checkpoint") == nil {
-			t.Errorf("%s: there is no checkpoint", o.description)
+			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(secrets, describeOtherStates(states, observations, states[index]))...)
 		}
 		// Only the report leaves the relay's memory with the masks of the live vector.
-		expectAbsent(t, "output "+o.description, o.output, slices.Concat(all, describeOtherStates(states, observations, final))...)
+		expectAbsent(t, "output "+o.description, o.output, slices.Concat(secrets, describeOtherStates(states, observations, final))...)
 	}
 	reportVector := newRandomSecret("the report", final.Bytes())
 	expectPresent(t, "traffic", r.traffic.captureTraffic(), reportVector)
@@ -202,14 +216,16 @@ func describeOtherStates(states []vector.Vector, observations []observation, all
 	return secrets
 }
 
-// describeCheckpoint returns the secrets of the layers of the checkpoint on disk, if there is one. It checks that
+// describeCheckpoint returns the secrets of the layers of the observed checkpoint, if there is one. It checks that
 // the checkpoint has one layer more than the live vector, and that exactly those layers mask it.
-func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o observation, disk snapshot, noise vector.Vector) []secret {
-	content := disk.findRegion("state/checkpoint")
-	if content == nil {
+func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o observation, noise vector.Vector) []secret {
+	if o.checkpoint == nil {
+		if o.memory == nil {
+			t.Errorf("%s: there is no checkpoint", o.description)
+		}
 		return nil
 	}
-	payload, err := storage.ParseRecord(content)
+	payload, err := storage.ParseRecord(o.checkpoint)
 	assert.RequireNoError(t, err)
 	var record struct {
 		Rounds []struct {
