@@ -57,6 +57,15 @@ func (i diskImage) listNames(prefix string) (names []string) {
 	return names
 }
 
+func (i diskImage) containsBytes(data []byte) bool {
+	for _, content := range i {
+		if slices.ContainsFunc(content, func(record []byte) bool { return bytes.Contains(record, data) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // commit is the one path of every write. An interrupted write leaves one of the outcomes or the old content;
 // the last outcome is the complete write.
 func (p *process) commit(name string, outcomes ...file) error {

@@ -157,6 +157,7 @@ func (h *host) recordCrash() {
 	}
 	if h.role == relayRole && h.checkpointInterval == 0 {
 		w.addDisturbance(h, eventsLost, w.now, h.downUntil)
+		w.discardInterruptedDeliveries(h)
 	} else if h.role == relayRole {
 		w.addDisturbance(h, checkpointResumed, w.now, h.downUntil)
 	}

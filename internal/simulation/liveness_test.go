@@ -153,6 +153,17 @@ func (w *world) isRecoverable(round *observedRound) bool {
 		(!w.isDisturbed(nil, anyEffect, expiry-grace, expiry) || !w.isDisturbed(nil, anyEffect, end-grace, min(end+3*grace, expiry)))
 }
 
+// discardInterruptedDeliveries forgets each descriptor that a relay received at the instant of its crash, unless the
+// interrupted write has stored it. The relay has to receive it again before the round's start.
+func (w *world) discardInterruptedDeliveries(h *host) {
+	for _, round := range w.observations.rounds {
+		key := delivery{h, round.Digest}
+		if w.observations.deliveries[key] == w.now && !h.disk.image.containsBytes(round.Signed.Body) {
+			delete(w.observations.deliveries, key)
+		}
+	}
+}
+
 // canReport reports whether a relay had the descriptor in time and has lost nothing of the round.
 func (w *world) canReport(h *host, round *observedRound) bool {
 	start, end, expiry := round.getTimes()

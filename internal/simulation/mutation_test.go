@@ -41,6 +41,7 @@ var mutations = []mutation{
 	{"two runs from one checkpoint share an epoch", "0:2000", "exact", edit{"relay/checkpoint.go",
 		"max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))", "max(record.Epoch+1, 1<<62) + int64(r.env.Random()&0)"}},
 	{"relay ignores a copy's enrollment", "0:2000", "exact", edit{"relay/link.go", "r.contradictOtherRuns(round, roundStatus.Enrollments)", ""}},
+	{"keeper releases the sum over the forecast", "0:2000", "liveness", edit{"mask/sum.go", "a.selection != nil && slices.Equal(a.selection, enrollments)", "a.selection != nil"}},
 	{"checkpoint has the live masks", "0:2000", "fresh masks", edit{"relay/checkpoint.go", "r.addLayer(round, round.masked, round.enrollment)", "round.masked, round.enrollment, error(nil)"}},
 	{"relay logs a count", "0:2000", "no side counts", edit{"relay/session.go", "source := s.source\n", "source := s.source\ns.relay.env.Logger.Debug(\"tick\", \"lines\", s.lineIndex)\n"}},
 }
