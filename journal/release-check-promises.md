@@ -131,3 +131,49 @@ A first run of seeds 7000 to 7015 at 9a25384 was ended before it had a result.
 | Simulation, seeds 3,000,000 to 3,005,999 | 17,341 | 16,191 | 33,090 | 0 | 0 |
 
 The whole fault plan on separate machines last ran at da1df73.
+
+## Suspended connections, acknowledgments and upgrades: three findings, no wrong total
+
+Another model that wrote none of the product added the [variants](../tests/promises/README.md#variants), the checks `ack-early`, `ack-delay` and `suspended`,
+and three scenarios. No existing limit, fault or seed changed. At a concurrency of 10, that of 2 cores, the default set now takes 379 s instead of 310 s.
+
+As a control, two new scenarios ran with 17c7b31 on every node. `relay_restarts_without_collectors` gave 3 `ack-early` violations, and
+`relay_copies_with_sources` a wrong total, so both detect what was fixed since.
+
+Loopback, on a shared machine; the older binary is 17c7b31. The workloads are `suspended-faults`, `demo`, `faults-tour`, `checkpoint-faults`,
+`collector-faults` and two that were not kept, each with and without `max_held_connections = 1`.
+
+| Commit | Run | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|---|
+| a20005f | New scenarios, variants, seeds 1 and 2 | 172 | 167 | 580 | 0 | 1, finding 1 |
+| a20005f | Open file limit 160 | 3 | 3 | 5 | 0 | 0 |
+| a20005f | Workloads | 68 | 62 | 222 | 0 | 2, finding 3 |
+| 6ff49ce | Open file limits 64 and 160 | 6 | 6 | 10 | 0 | 1, finding 1 |
+| 6ff49ce | Default set | 86 | 81 | 293 | 0 | 0 |
+| 3d016e9 | Seeds 7900 to 7915, 12 rounds, suspended or mixed | 192 | 179 | 1,275 | 0 | 0 |
+| 4d5e467 | Seeds 8000 to 8015, 16 rounds | 256 | 228 | 1,535 | 0 | 0 |
+| 4d5e467 | Their even seeds, suspended | 128 | 106 | 790 | 0 | **2, finding 2** |
+| 4d5e467 | Their odd seeds, mixed releases | 128 | 122 | 745 | 0 | 0 |
+| 4d5e467 | 28 scripted scenarios | 71 | 66 | 180 | 0 | 0 |
+| 4d5e467 | The same, suspended | 71 | 66 | 180 | 0 | 0 |
+| 4d5e467 | 24 scenarios with mixed releases | 68 | 68 | 232 | 0 | 0 |
+| 4d5e467 | 5 rolling upgrades | 15 | 15 | 60 | 0 | 0 |
+| 4d5e467 | Open file limits 64 and 160 | 6 | 5 | 10 | 0 | **3, finding 1** |
+| 4d5e467 | Workloads | 68 | 62 | 222 | 0 | **2, finding 3** |
+
+1. **A tally with 64 file descriptors and 80 relays exits**, in 3 runs of 3, with `storage failed: ... too many open files`. `computeLimits` in
+   `internal/transport` reserves a quarter of the limit, here 16, and the tally uses 21 to 24 besides its relays' sockets with 3 keepers. At 4d5e467 it exited
+   while it wrote a result and nothing restarted it, so that round was not published. A limit of 160 with 200 relays passed 3 times. By the code, the same
+   reserve must also cover up to 512 HTTP connections; no run tried that.
+2. **A suspended relay misses a late revision.** In `seed_8010_suspended`, a wiped keeper returned 5.01 s before a round's start, and the revision followed 4.76 s
+   before it. The poll interval is 5 s, and `createOffer` skips a poll that would fall after the round's end. One relay got the revision 0.2 s after the
+   start and was excluded; with held connections it was included. `docs/protocol.md` states this loss, and the checker, which was not changed, does not allow it.
+   A script confirms the cause: wipe a keeper from 15 s to 16.2 s of a round, and pause two relays from 13 s to 15.5 s, so that they poll just before the revision.
+   Both lose the next round, but only if suspended. Two earlier scripts lost no relay to suspension: one only wiped the keeper, at four times, and one restarted a
+   relay instead of pausing it. In the first, a keeper that returned 2 s before the start cost the next round with either kind of connection.
+3. **The test network demands too much of a paused relay.** A workload with a grace period of 8 s paused three relays over the round's end, until 1.3 s before the
+   deadline. They were excluded, because a relay waits a quarter of the grace period for its sources after a pause, as `docs/protocol.md` says. The test network
+   and `docs/testnet.md` allow 1 s. The same happens at 17c7b31.
+
+The pause in `set_changes_after_forecast` first ended too late for the same reason. The scenario passed, but its report could not arrive between the forecast and
+the deadline; the pause now ends 2.4 s earlier, and the set gained the relay in the default run at 6ff49ce.
