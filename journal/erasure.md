@@ -58,6 +58,27 @@ One of the first runs found a word of the mask sum in memory before the first ti
 vector. A masked word equals its mask wherever noise and counts are zero, which for 64 sparse noise bits is rare but expected.
 Outside the counters with wide noise, the search for mask sums now needs two adjacent words.
 
+## A race in the test
+
+At 4d5e467, `TestRelay` sometimes found a seed or a sum of masks in a relay with `checkpoint_interval`, mostly after its restart. One suspect was
+the shared collection and the kept stack in `internal/confine`. The other was the test: it took a checkpoint's secrets from the disk after the
+memory capture, and a restarted relay now checkpoints at its first status. The second is the cause.
+
+| Relay | Old test fails | New test fails |
+|---|---|---|
+| As it is | 0 of 8, but 5 of the new test's 24 runs had a capture that would have failed it | 0 of 84 |
+| `internal/confine` from before both changes | 2 of 12 | not run |
+| No checkpoint at the first status | 0 of 12 | not run |
+| `CreateLayer` takes 50 ms longer, and erases before it returns | 6 of 6, with either `internal/confine` | 0 of 6 |
+| No collection | 6 of 6 | 6 of 6 |
+| The collection follows the return by 50 ms; by 500 ms | 6 of 6 each | 6 of 6 each |
+
+In the first and fourth rows, 14 captures held a secret. Each belonged to the layer of a checkpoint that reached the disk after the capture had begun,
+and none was in the next capture. A periodic checkpoint can overlap a capture in the same way.
+
+Memory is now searched for the secrets of every checkpoint that the test had seen before the capture. A checkpoint that appears meanwhile gets a second
+capture, and the first is still searched for everything else. Without the second, that checkpoint's layer would not be searched for at all.
+
 ## Limits
 
 - The tally's running sum over the first report equals that report, until the second arrives; the test uses this as its control.

@@ -29,6 +29,8 @@ setting only from the environment, so the relay executes itself once more at sta
 - If the stack moved during a layer, the layer is discarded, and whatever was left behind protects nothing.
 - `tests/erasure` searches the real process for seeds, masks and noise. With the forced collection removed, it found a seed in
   six memory captures; with it, none.
+- Concurrent layers share a collection. A caller reads the count of collections after its layer has ended, and skips its own only if another
+  has begun since. That one holds the mutex until it has swept.
 
 One weakness is known from the runtime's source and was never observed: a conservative scan of another, preempted goroutine can
 keep a dead object until the next collection, which the runtime forces within two minutes.
