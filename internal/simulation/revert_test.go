@@ -43,6 +43,7 @@ var revertedFixes = []struct {
 	{"relay.TestRunContradictsCopyThatResumedItsPeriodicCheckpoint", edit{"relay/copies.go", "index >= 0 &&", "false &&"}},
 	{"relay.TestEnrollmentOfEarlierRunDoesNotCostRound", edit{"relay/copies.go", "r.beginEpoch()", "r.signEnrollment(round)"}},
 	{"tally.TestTallyConfirmsStorageOnlyWithMajorityOfKeepers", edit{"tally/enroll.go", "c.round.IsMajority(e.tagged)", "e.isStored"}},
+	{"tally.TestTallyRevisesLastRoundBeforeChangeOfRoundDuration", edit{"tally/schedule.go", "hasOtherDuration && times.ID < id", "hasOtherDuration && false"}},
 	{"tally.TestTallyRefusesLateReplacementVector", edit{"tally/report.go", "case e.isLate:", "case false:"}},
 	{"tally.TestTallyExcludesBothRunsFromOneCheckpoint", edit{"tally/enroll.go", "c.markForked(relayIndex)", ""}},
 	{"tally.TestTallyExcludesRunThatReportsAfterItsCheckpointWasResumed", edit{"tally/report.go", "other.lineage.Supersedes(e.lineage)", "false"}},

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -115,6 +116,26 @@ func TestTallyDescribesRoundThatLaterDescriptorSkipped(t *testing.T) {
 	f.runUntilIdle()
 	if f.tally.Ledger().Get(roundID+60) == nil {
 		t.Error("the second round has no descriptor")
+	}
+}
+
+func TestTallyRevisesLastRoundBeforeChangeOfRoundDuration(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilIdle()
+	f.advanceTo(roundID.Time())
+	const lastID, nextID = roundID + 60, roundID + 120
+	longer := *f.settings.Measurements[0].Content
+	longer.Schedule.RoundDuration = 2 * time.Minute
+	f.settings.Measurements = append(f.settings.Measurements, node.ApproveMeasurement(&longer))
+	f.advanceTo((roundID + 20).Time())
+
+	assert.RequireNoError(t, f.RoundKeys[0].Erase(f.tally.Ledger().Get(lastID).Times))
+	f.advanceTo(lastID.Time())
+	if revision := f.tally.Ledger().Get(lastID).Round.Revision; revision != 2 {
+		t.Errorf("the round whose key was lost has revision %d, expected 2", revision)
+	}
+	if next := f.tally.Ledger().Get(nextID); next == nil || next.Round.Measurement.Schedule != longer.Schedule {
+		t.Error("the next round has no descriptor with the new round_duration")
 	}
 }
 

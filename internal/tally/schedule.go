@@ -25,7 +25,8 @@ type candidate struct {
 // listCandidates returns the ways to describe the most urgent round, newest measurement first.
 func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timing ledger.Timing) (candidates []candidate) {
 	// A descriptor must leave time to collect signatures and to reach the relays.
-	earliest := alarm.Now.Add(2 * timing.SyncInterval)
+	minimumLead := 2 * timing.SyncInterval
+	earliest := alarm.Now.Add(minimumLead)
 	revised, described := t.findRoundToRevise(earliest), t.ledger.ListTimesFrom(earliest)
 	for _, approved := range slices.Backward(approvals.Measurements) {
 		schedule := approved.Content.Schedule
@@ -51,7 +52,12 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 		if len(described) == 0 && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix()) {
 			lead = 3 * schedule.RoundDuration
 		}
-		if found && alarm.IsDue(id.Time().Add(-lead)) {
+		// The descriptor retires the older measurements, and a round of another duration needs one of those for a revision.
+		isBlocked := slices.ContainsFunc(described, func(times protocol.Times) bool {
+			hasOtherDuration := times.EndTime().Sub(times.ID.Time()) != schedule.RoundDuration
+			return hasOtherDuration && times.ID < id && !alarm.IsDue(times.ID.Time().Add(-minimumLead))
+		})
+		if found && !isBlocked && alarm.IsDue(id.Time().Add(-lead)) {
 			candidates = append(candidates, candidate{id, 1, approved})
 		} else if found && t.checkApproval(approvals.Chain.At(int64(id)), approved.Digest, "measurement") == nil {
 			// An older schedule must not take the next round only because it would describe it sooner.
