@@ -179,7 +179,9 @@ func (h *host) damageDisk() {
 			effect = keysLost
 		}
 		// A delayed restart lets the running process find the file first.
-		w.runAfter(drawElement(w, []time.Duration{0, w.drawOutage()}), func() {
+		delay := drawElement(w, []time.Duration{0, w.drawOutage()})
+		w.lastDelayedRestartAt = max(w.lastDelayedRestartAt, w.now+delay)
+		w.runAfter(delay, func() {
 			h.stop(w.drawOutage(), false)
 			w.addDisturbance(h, effect, w.now, h.downUntil)
 		})

@@ -86,6 +86,10 @@ func (w *world) hasRecovered() bool {
 		w.reportViolation("bounded wait", "no round is published after the last fault, which ended at %s", recoveredAt)
 		return true
 	}
+	// A corrupt file that nothing reads is found only by the restart that ends its fault.
+	if w.now <= w.lastDelayedRestartAt {
+		return false
+	}
 	for _, round := range w.observations.rounds {
 		if !w.isPropagated(round) {
 			return false

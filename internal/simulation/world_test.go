@@ -70,6 +70,7 @@ type world struct {
 	conditions                networkConditions
 	disturbances              []disturbance
 	faultHorizon              time.Duration
+	lastDelayedRestartAt      time.Duration
 	hasRoundDurationChange    bool
 	observations              observations
 	trace                     []string
