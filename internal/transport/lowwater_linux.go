@@ -2,20 +2,9 @@ package transport
 
 import (
 	"net"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-// getRawConnection returns nil if socket has no file descriptor.
-func getRawConnection(socket net.Conn) syscall.RawConn {
-	if systemSocket, isSupported := socket.(syscall.Conn); isSupported {
-		if raw, err := systemSocket.SyscallConn(); err == nil {
-			return raw
-		}
-	}
-	return nil
-}
 
 // countUnreadBytes returns the number of bytes that the kernel holds for socket, or 0 after an error.
 func countUnreadBytes(socket net.Conn) int {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,4 +18,14 @@ func tuneSocket(raw syscall.RawConn) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionTimeoutMS)
 	})
+}
+
+// getRawConnection returns nil if socket has no file descriptor.
+func getRawConnection(socket net.Conn) syscall.RawConn {
+	if systemSocket, isSupported := socket.(syscall.Conn); isSupported {
+		if raw, err := systemSocket.SyscallConn(); err == nil {
+			return raw
+		}
+	}
+	return nil
 }
