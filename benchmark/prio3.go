@@ -52,7 +52,7 @@ func (b *benchmark) countVectors(vectorCount int) (vectors [][]uint64) {
 		for eventIndex := range model.CountEvents(relayIndex) {
 			generated := model.Generate(relayIndex, 1, eventIndex)
 			line = generated.AppendJSON(line[:0])
-			_ = classifier.CountEvent(line, counters, touched) // A malformed line is counted in rejected_events.
+			_ = classifier.CountEvent(line, counters, touched, nil) // A malformed line is counted in rejected_events.
 		}
 		if model.CountEvents(relayIndex) > 0 {
 			vectors = append(vectors, counters)

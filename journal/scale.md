@@ -56,7 +56,7 @@ In run 5 no confirmed report took a second attempt, and the tally was almost idl
 which fits TCP's exponential backoff; no packet trace was taken. As a test, run 8 delayed each report by a uniform random time below 4 s in a scratch copy.
 The last report then came after 6.8 and 4.2 s. A fixed delay would add to the turnaround of every small network.
 
-A relay now delays its report by a uniform random time below `computeReportSpread`: the vector bytes of the noise's honest count of relays, less 350 MB, at 170 MB/s,
+A relay now delays its report by a uniform random time below a spread, which at that commit was the vector bytes of the noise's honest count of relays, less 350 MB, at 170 MB/s,
 and at most half the grace period. That is zero in a small network and about 3 s at 18,000 relays. The 350 MB and 170 MB/s are constants, and do not follow the tally's actual link.
 In run 10 the last report came after 6.3 and 6.1 s, against 14.5 and 6.6 s in run 7. The median was 2.4 and 2.0 s, the 99th percentile 4.9 and 4.3 s,
 and no confirmed report took a second attempt. Both rounds would have fitted a 10 s grace period, but none was run with it.

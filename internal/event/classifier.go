@@ -122,13 +122,10 @@ func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCount
 // error and adds nothing to the statistics that need it. A bad line changes only rejected_events,
 // and gets an error that names the cause and quotes nothing from line. A line is also bad if it would take
 // one of counters to 2^63.
-func (c *Classifier) CountEvent(line []byte, counters, touched []uint64) error {
-	return c.CountEventWithWarnings(line, counters, touched, nil)
-}
-
-// CountEventWithWarnings is CountEvent. For a counted event it also calls warn, unless that is nil, with a cause for
+//
+// For a counted event it calls warn, unless that is nil, with a cause for
 // each absent field that thus adds nothing. A null field gets no warning, because its name is spelled right.
-func (c *Classifier) CountEventWithWarnings(line []byte, counters, touched []uint64, warn func(cause string)) (err error) {
+func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn func(cause string)) (err error) {
 	if len(line) > MaxLineBytes {
 		line = trimSuffix(trimSuffix(line, '\n'), '\r')
 	}

@@ -54,7 +54,7 @@ func parseMeasurement(t testing.TB, text string) *measurement.Measurement {
 }
 
 func (s *testState) countEvent(line []byte) error {
-	return s.classifier.CountEvent(line, s.counters, s.touched)
+	return s.classifier.CountEvent(line, s.counters, s.touched, nil)
 }
 
 // getTotals returns the counters that are not 0, by "statistic/bin".

@@ -40,7 +40,7 @@ func TestAbsentFieldThatAddsNothingGetsWarning(t *testing.T) {
 		`{"type":"s","w":-1}`:             nil,
 	} {
 		var fields []string
-		_ = state.classifier.CountEventWithWarnings([]byte(line), state.counters, state.touched, func(cause string) {
+		_ = state.classifier.CountEvent([]byte(line), state.counters, state.touched, func(cause string) {
 			field, _, _ := strings.Cut(cause, " is missing")
 			fields = append(fields, field)
 		})

@@ -93,7 +93,7 @@ func (s *Session) Consume(data []byte) int {
 func (s *Session) consumeLine(line []byte) {
 	if s.isTickOpen && !tick.IsControl(line) {
 		if s.classifier != nil {
-			if err := s.classifier.CountEventWithWarnings(line, s.stage.Counters(), s.stage.Sketch(), s.warn); err != nil {
+			if err := s.classifier.CountEvent(line, s.stage.Counters(), s.stage.Sketch(), s.warn); err != nil {
 				s.reply(tick.EventError{Tick: s.openTick, Line: s.lineIndex, Cause: err.Error()})
 			}
 		}

@@ -86,7 +86,7 @@ func (r *Relay) verifyStart(round *roundState) {
 	}
 }
 
-// awaitStart schedules a Step for the round's start by the tally's clock, or gives up the round after maxStartDelay.
+// awaitStart schedules a Step for the round's start by the tally's clock, or excludes the round after maxStartDelay.
 func (r *Relay) awaitStart(round *roundState, alarm *node.Alarm) {
 	delay := r.computeStartDelay(round)
 	if delay == 0 || r.consumedThrough < int64(round.ID) {

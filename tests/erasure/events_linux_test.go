@@ -54,7 +54,7 @@ func (f *fixture) newWorkload(t *testing.T) *workload {
 	w.lines = bytes.Repeat(w.lines, repetitionCount)
 	classifier := event.NewClassifier(&f.round.Measurement, f.round.Sketches)
 	for line := range bytes.Lines(w.lines) {
-		assert.RequireNoError(t, classifier.CountEvent(line, w.increments.Counters(), w.increments.Sketch()))
+		assert.RequireNoError(t, classifier.CountEvent(line, w.increments.Counters(), w.increments.Sketch(), nil))
 	}
 	classifier.CountRejected(w.increments.Counters())
 	return w
