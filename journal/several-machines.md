@@ -3,7 +3,7 @@
 **Problem.** A killed process keeps its page cache, and loopback has neither delay nor loss. Neither shows whether the fsyncs, the
 reconnections and the timeouts hold on a real network.
 
-Both runs used commit 6bbb0b1, once, on rented virtual machines (AMD EPYC, Linux, TCP BBR) in four sites. Round trips between sites
+The first two runs used commit 6bbb0b1, once, on rented virtual machines (AMD EPYC, Linux, TCP BBR) in four sites. Round trips between sites
 were 100 to 200 ms, with 1% loss each way and an MTU of 1,500 bytes. The tally had a site without keepers or relays. Traffic passed
 through tunnels on the machines' own cores, and processors can differ by a factor of 2, so the times are approximate.
 
@@ -78,3 +78,58 @@ Peak memory was 113 MiB for the tally, 32 MiB for a keeper and 16 MiB for a rela
 slowest of six connections from the tally to the keepers, which is also why the median enrollment is close to its p99. In round 2 one
 keeper voted 3.6 s after all others, and in round 3 another 1.8 s after. A TCP connection that recovers slowly from loss would explain
 it, but no packet trace was taken, and a loss-based congestion control was not measured.
+
+## The whole plan at 4d5e467
+
+A model that wrote none of the product ran commit 4d5e467 once, for 20 minutes, with the same machine sizes, networks, round trips, loss and disk limits.
+Two networks, with rounds of 20 and 23 s, had `max_held_connections = 1`. In three samples their tallies held 7 to 10 connections, and the others 23 to 25.
+Three relays with `checkpoint_interval` had their sources on a machine that never failed. The scripted faults above kept their times, 7 power losses were
+drawn with the new seed 20270106, and further faults were aimed at suspended connections, prepared sums, assembled results and the tally's clock.
+
+| Injected | Count |
+|---|---|
+| Power loss of one keeper | 13 |
+| Power loss of two keepers for 16 s, during which a relay machine restarted | 1 |
+| Power loss of all keepers, once together with the tally | 6 |
+| Power loss of the tally, once inside a partition of 26 s | 8 |
+| Power loss of a machine with 5 relays, twice near a round's start while the tally's clock was 3 s ahead or behind | 8 |
+| Partition of a keeper (twice), of a site, of the tally, and of the tally in each direction alone | 6 |
+| Partition of a relay machine from before a round's end until about the forecast | 2 |
+| Partition of a relay machine for 75 s, which exceeds the limit of a suspension, 69 s | 1 |
+| Tally destroyed 9 s after a round's end, and replaced 35 s later with an empty disk and the same key | 1 |
+| Full disk on a keeper for 16 s | 1 |
+| Clock step of 3 s on the tally (three times), two keepers and a relay machine, each undone later | 6 |
+
+| Step that a collector's power loss met | Tally | A keeper |
+|---|---|---|
+| From the scheduled forecast to the scheduled deadline | 4 | 8 |
+| From the proposal to the last vote | 5 | 17 |
+| From the last vote to the result | 8 | 38 |
+
+| Rounds | Published | Required to be published | Of these, published | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| 283 | 274 | 241 | 241 | 0 | 0 |
+
+The record holds 122,332 ticks, 110,219 acknowledgments and 7,638 completed runs of `kalcount send`. The checker was unchanged and not told of the clock steps.
+With one tick deleted from a copy of the record, it reported `exact`.
+
+- Of the 9 rounds without a result, 5 started while the tally was being replaced. The other 4 were described as the tally's partition of 26 s began,
+  so the relays got the descriptor after the start, and the rounds expired without a report.
+- **The reason given for those 4 misleads.** It begins "expired without the vote of" and names two or three keepers, not the same ones at every collector.
+  The keepers had nothing to vote on. The reason goes on to mention too few reports, and no promise is broken.
+- In one network with suspended connections, two relays reconnected only after the forecast, and the result includes them and is exact.
+- The relay that resumed its checkpoint while two keepers were down acknowledged no tick as counted until they were back, in all five networks.
+- Only the keeper with the full disk exited by itself, with status 1 and the cause in its log.
+
+Not covered: a set that loses a relay after the forecast, `kalcount status`, mixed releases, torn blocks, and the tally's open file limit.
+
+`examples/workloads/wide-area.toml` ran at the same time on 16 other machines, sized as above. All 3 rounds were published and exact, and excluded only the killed relays.
+
+| Round | Included | Enrollment p50 | p99 | Maximum | Report p50 | p99 | Maximum | Finalize |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 970 | 2.14 | 2.36 | 2.87 | 0.85 | 1.37 | 1.71 | 1.72 |
+| 2 | 940 | 1.13 | 1.33 | 1.83 | 0.73 | 1.62 | 2.01 | 4.27 |
+| 3 | 910 | 1.10 | 1.56 | 1.94 | 0.67 | 1.28 | 1.99 | 10.04 |
+
+Peak memory was 87 MiB for the tally, 45 MiB for a keeper and 16 MiB for a relay. Finalization still waits for the slowest keeper: in round 3 one voted
+7.0 s after the proposal, and 3.9 s after all others. The cause is unknown, because again no packet trace was taken.
