@@ -38,6 +38,39 @@ restarts before its vector has been checkpointed creates another (1039391, 10905
 Seed 1109185 is a case that the threat model lists: a relay's clock was 12.8 s ahead, it counted in a round early, and it was wiped before the true
 start, with the clock set right. The check has no exemption for it, and the seed failed until the fix in [lost-acknowledgments.md](lost-acknowledgments.md).
 
+## The release candidate
+
+Twelve processes in all, with the same overlay. 79c4e88 has the three changes below.
+
+| Figure | Seeds 5,000,000 to 5,087,599, at 4d5e467 | Seeds 5,500,000 to 5,531,099, at 79c4e88 |
+|---|---|---|
+| schedules | 87,600 | 31,100 |
+| faults | 480,829 | 171,478 |
+| rounds run; published; aborted; unconfirmed | 254,361; 237,809; 16,402; 150 | 90,132; 84,254; 5,833; 45 |
+| rounds that had to publish; missed | 172,125; 1 | 61,101; 0 |
+| relays that had to be included; excluded | 1,072,660; 0 | 381,391; 0 |
+| wrong totals | 0 | 0 |
+| violations | 2 | 0 |
+| deliberate bugs; reverted fixes; all caught | 14; 42 | 15; 43 |
+
+- **5054446: the system was wrong.** The first descriptor of a longer `round_duration` was due 7 s before the last short round started, and retired the old
+  measurement. A keeper had lost that round's key, and no measurement was left for the revision. The tally now drafts a descriptor of another duration only when
+  the preceding round can no longer be revised. Letting keepers sign a revision with a retired measurement was not built: it would weaken retirement, and earlier keepers
+  would refuse. By reasoning, the case remains if the new duration starts with a successor's tally that does not hold the preceding round.
+- **5057355: the check was wrong.** A result file became corrupt, and the schedule ended before the restart that belongs to that fault. The check was the file's first reader
+  and got the documented 503. With a read 4 s earlier, the tally fetches the result again and the old check passes. A schedule now lasts until that restart.
+- **4101838 at 8ce6312: the check was wrong.** A relay crashed while it stored a descriptor, and the tally was down until after the round. Nothing promises that round,
+  and `docs/failures.md` now says so. The check forgets such a delivery only if the descriptor is not on the disk. At 8ce6312 the seed passes with it, and fails
+  again if the write is kept and the relay ignores it.
+
+By statement coverage, seeds 5,000,000 to 5,000,099 had 259 forecasts, 703 prepared sums, 729 results that a keeper assembled, and 95 exclusions by the tally's clock.
+Seed 13 catches a keeper that releases the sum over the forecast. The schedules are weak in three places:
+
+- A relay that ignores the tally's clock at a round's start passes 2,000 seeds, and 2,000 with only the related faults. One that acknowledges early passes the latter too.
+  `TestRevertedFixes` catches both.
+- A relay that does not store a new descriptor passes 2,000 seeds.
+- In those 100 seeds, no keeper assembled another summary than the tally.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
