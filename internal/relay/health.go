@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,14 @@ func (r *Relay) GetHealth() node.Health {
 	health.Headline, health.Problems = r.assessCurrentRound(now)
 	for _, round := range r.rounds {
 		health.Rounds = append(health.Rounds, r.describeRound(round, now))
+		waitFrom := slices.MaxFunc([]time.Time{r.startedAt, round.ID.Time()}, time.Time.Compare)
+		if round.needsStoredEnrollment && round.isCounting() && now.Sub(waitFrom) > maxStartDelay {
+			health.Problems = append(health.Problems, node.Problem{
+				Kind:        node.CollectorUnreachable,
+				Description: fmt.Sprintf("The collectors have not stored this relay's enrollment for round %s, so its sources keep their events.", round.ID),
+				Action:      "Check that the tally and a majority of the keepers are running. The round is lost once a source's buffer is full or too old.",
+			})
+		}
 	}
 	for _, l := range r.links {
 		if err := l.retry.LastError; err != nil {
