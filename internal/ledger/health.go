@@ -8,6 +8,9 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// maxClockOffset is half of the offset at which relays give up a round.
+const maxClockOffset = 30 * time.Second
+
 // GetHealth returns the problems and the open rounds as every collector sees them. The role supplies each
 // round's counts and detail through describe, and adds its own problems.
 func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Health {
@@ -68,7 +71,7 @@ func (l *Ledger) listPeerProblems(now time.Time) (problems []node.Problem) {
 				Description: fmt.Sprintf("%s at %s does not answer: %v.", p.Name, p.Address, status.LastError),
 				Action:      "Check the network path and tell its operator: no round is described or published without it.",
 			})
-		} else if status.ClockOffset.Abs() > timing.SyncTimeout {
+		} else if status.ClockOffset.Abs() > min(timing.SyncTimeout, maxClockOffset) {
 			problems = append(problems, node.Problem{
 				Kind:        node.ClockSkew,
 				Description: fmt.Sprintf("The clock of %s differs from this one by %s.", p.Name, status.ClockOffset.Round(time.Second)),
