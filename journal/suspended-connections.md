@@ -47,3 +47,11 @@ connections per second, 12,000 with an enrollment and 4,500 with a report. Packe
 | Spread reconnections | In run 12 some relays needed over 85 s for their first handshake, which made the run fail. A first start is still not spread, since a relay then knows no descriptor. |
 
 The second and third step were made together, so their gains on the turnaround are not separate.
+
+## What the checks found
+
+| Finding | Change |
+|---|---|
+| A keeper was wiped shortly before a round's start, and a suspended relay learned of the revision too late (promise check, seed 8010). I had documented that loss instead of avoiding it. | A last poll after the latest possible revision, where the rate allows it. |
+| With a limit of 64 open files the tally ran out of descriptors and exited. The reserve also had to cover 512 HTTP connections, at any limit. | Separate shares for the tally's own files and for HTTP. |
+| The review: resumptions ignored the limit on sockets, an offer's timeout could cut off a response, and a failed connection kept its upload slot. | Fixed, with a stress test. |

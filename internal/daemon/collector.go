@@ -63,7 +63,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		Ledger: machine.Ledger(), GetHealth: machine.GetHealth,
 		GetChain: func() network.Chain { return d.environment.GetSettings().Chain },
 	}))
-	d.serveHTTP("http_listen", httpListener, mux)
+	d.serveHTTP("http_listen", httpListener, transport.ComputeMaxHTTPConnections(), mux)
 	return machine, nil
 }
 

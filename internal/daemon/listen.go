@@ -15,12 +15,11 @@ import (
 )
 
 const (
-	acceptRetryDelay = 100 * time.Millisecond
-	// maxHTTPConnections keeps readers of the public site from using up the descriptors that relays need.
-	maxHTTPConnections = 512
-	maxHTTPHeaderBytes = 16 << 10
-	httpReadTimeout    = 10 * time.Second
-	httpIdleTimeout    = 30 * time.Second
+	acceptRetryDelay      = 100 * time.Millisecond
+	maxMetricsConnections = 16
+	maxHTTPHeaderBytes    = 16 << 10
+	httpReadTimeout       = 10 * time.Second
+	httpIdleTimeout       = 30 * time.Second
 	// httpWriteTimeout lets a slow reader download the result of a large network.
 	httpWriteTimeout = 5 * time.Minute
 )
@@ -57,14 +56,14 @@ func (d *daemon) listenTCP(ctx context.Context, listen listenFunc, configKey, ad
 }
 
 // serveHTTP serves handler until the node stops.
-func (d *daemon) serveHTTP(configKey string, listener net.Listener, handler http.Handler) {
+func (d *daemon) serveHTTP(configKey string, listener net.Listener, maxConnections int, handler http.Handler) {
 	server := &http.Server{
 		Handler:     handler,
 		ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, IdleTimeout: httpIdleTimeout,
 		MaxHeaderBytes: maxHTTPHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn),
 	}
-	d.startService(configKey, func() error { return server.Serve(netutil.LimitListener(listener, maxHTTPConnections)) }, server.Close)
+	d.startService(configKey, func() error { return server.Serve(netutil.LimitListener(listener, maxConnections)) }, server.Close)
 }
 
 // lookUpGroup returns the ID of a group given by name or number, and -1 for the empty string.

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 // Timing holds the intervals of the exchange between collectors. They scale with the schedule.
@@ -23,20 +25,23 @@ func (l *Ledger) GetTiming() Timing {
 
 // GetPollSchedule is transport.ServerOptions.GetPollSchedule. The interval is half a grace period, or 1 s, which
 // leaves a relay that the tally has forgotten the other half to report again.
-func (l *Ledger) GetPollSchedule() (interval, timeToBurst time.Duration) {
-	interval, now := l.GetTiming().SyncTimeout, l.env.Now()
-	timeToBurst = 24 * time.Hour
-	for _, entry := range l.ListOpen() {
-		if entry.Round == nil {
-			continue
-		}
-		for _, burst := range []time.Time{entry.Round.EnrollTime(), entry.Times.EndTime()} {
-			if burst.After(now) {
-				timeToBurst = min(timeToBurst, burst.Sub(now))
-			}
+func (l *Ledger) GetPollSchedule() node.PollSchedule {
+	timing, now := l.GetTiming(), l.env.Now()
+	schedule := node.PollSchedule{Interval: timing.SyncTimeout, LastPollWindow: timing.SyncInterval}
+	keepEarliest := func(wait *time.Duration, instant time.Time) {
+		if instant.After(now) && (*wait == 0 || instant.Sub(now) < *wait) {
+			*wait = instant.Sub(now)
 		}
 	}
-	return interval, timeToBurst
+	for _, entry := range l.ListOpen() {
+		if entry.Round != nil {
+			keepEarliest(&schedule.TimeToBurst, entry.Round.EnrollTime())
+			keepEarliest(&schedule.TimeToBurst, entry.Times.EndTime())
+			// The tally drafts no revision in the last two intervals before the start.
+			keepEarliest(&schedule.TimeToLastPoll, entry.ID.Time().Add(-timing.SyncInterval*3/2))
+		}
+	}
+	return schedule
 }
 
 func (l *Ledger) computeTiming() Timing {

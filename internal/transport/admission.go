@@ -18,7 +18,7 @@ func (s *Server) beginHandshake(socket net.Conn) {
 		return
 	}
 	for isEvicted := true; isEvicted; {
-		isEvicted = s.evictOldest(&s.suspended, 3*s.pollInterval+suspensionSlack)
+		isEvicted = s.evictOldest(&s.suspended, 3*s.pollSchedule.Interval+suspensionSlack)
 	}
 	s.moveTo(connection, &s.handshakes)
 	s.running.Add(1)

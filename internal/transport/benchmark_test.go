@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -94,7 +95,7 @@ func BenchmarkReportBurst(b *testing.B) {
 	})
 	listener, err := Listen(b.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(b, err)
-	options := ServerOptions{*benchmarkHeldCount, func() (interval, timeToBurst time.Duration) { return time.Hour, 0 }}
+	options := ServerOptions{*benchmarkHeldCount, func() node.PollSchedule { return node.PollSchedule{Interval: time.Hour} }}
 	peer := serveListener(b, NewServer(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), options), listener)
 	command := exec.Command(os.Args[0], relaysArgument, peer.Address, strconv.Itoa(*benchmarkRelayCount))
 	command.Stderr = os.Stderr

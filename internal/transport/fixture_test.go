@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -68,7 +69,7 @@ func echoUnlessStatus(_ identity.PublicKey, request protocol.Message, respond fu
 	}
 }
 
-var testOptions = ServerOptions{DefaultMaxHeldConnections, func() (interval, timeToBurst time.Duration) { return 100 * time.Millisecond, 0 }}
+var testOptions = ServerOptions{DefaultMaxHeldConnections, func() node.PollSchedule { return node.PollSchedule{Interval: 100 * time.Millisecond} }}
 
 func startServer(t testing.TB, handler handlerFunc, changeLimits ...func(*limits)) (*Server, network.Collector) {
 	limits := computeLimits(DefaultMaxHeldConnections)

@@ -65,14 +65,24 @@ type limits struct {
 	stallInterval time.Duration
 }
 
-func computeLimits(maxHeldConnections int) limits {
-	descriptorCount := 1024
+// maxOwnDescriptorCount is kept for a collector's files, listeners and connections to other collectors.
+const maxOwnDescriptorCount = 256
+
+func getDescriptorLimit() int {
 	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
-		descriptorCount = int(min(limit.Cur, 1<<30))
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return 1024
 	}
+	return int(min(limit.Cur, 1<<30))
+}
+
+// ComputeMaxHTTPConnections returns the number of descriptors that a server leaves to the process's public site.
+func ComputeMaxHTTPConnections() int { return min(512, getDescriptorLimit()/8) }
+
+func computeLimits(maxHeldConnections int) limits {
+	descriptorCount := getDescriptorLimit()
 	maxHandshakes := min(1024, descriptorCount/8)
-	maxRelayConnections := descriptorCount - maxHandshakes - min(512, descriptorCount/4)
+	maxRelayConnections := descriptorCount - maxHandshakes - ComputeMaxHTTPConnections() - min(maxOwnDescriptorCount, descriptorCount/2)
 	return limits{
 		maxHandshakes:          maxHandshakes,
 		handshakeStallTime:     time.Second,

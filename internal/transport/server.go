@@ -27,9 +27,8 @@ const (
 type ServerOptions struct {
 	// MaxHeldConnections is the number of relays above which it does. The limit on open files can lower it.
 	MaxHeldConnections int
-	// GetPollSchedule returns the interval at which a suspended relay collects its responses, and the time until all
-	// relays next begin to send a request. No poll is scheduled into that burst, since the request replaces it.
-	GetPollSchedule func() (interval, timeToBurst time.Duration)
+	// GetPollSchedule is called for each handshake and resumption.
+	GetPollSchedule func() node.PollSchedule
 }
 
 // Server authenticates peers and passes their requests to a node.Server.
@@ -40,7 +39,7 @@ type Server struct {
 	logger          *slog.Logger
 	tlsConfig       *tls.Config
 	limits          limits
-	getPollSchedule func() (interval, timeToBurst time.Duration)
+	getPollSchedule func() node.PollSchedule
 
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -57,9 +56,9 @@ type Server struct {
 	// Every open *serverConnection is in one of these lists, which are ordered by age.
 	handshakes, relays, suspended, collectors list.List
 	offers                                    map[resumptionToken]*serverConnection
-	// pollInterval and nextBurst are from the latest call of getPollSchedule.
-	pollInterval time.Duration
-	nextBurst    time.Time
+	// pollSchedule is the latest result of getPollSchedule, from pollScheduleTime.
+	pollSchedule     node.PollSchedule
+	pollScheduleTime time.Time
 	// uploadWait is the latest wait for an upload slot.
 	uploadWait       time.Duration
 	connectionsByKey map[identity.PublicKey][]*serverConnection
@@ -76,7 +75,7 @@ func NewServer(key identity.PrivateKey, handler node.Server, logger *slog.Logger
 	return newServerWithLimits(key, handler, logger, computeLimits(options.MaxHeldConnections), options.GetPollSchedule)
 }
 
-func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollSchedule func() (interval, timeToBurst time.Duration)) *Server {
+func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollSchedule func() node.PollSchedule) *Server {
 	server := &Server{
 		handler:          handler,
 		logger:           logger,

@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -47,7 +48,7 @@ func (l *trackingListener) countOpenSockets() int {
 func startTrackedServer(t *testing.T, handler handlerFunc, changeLimits func(*limits)) (*Server, network.Collector, *trackingListener) {
 	limits := computeLimits(0)
 	changeLimits(&limits)
-	getPollSchedule := func() (interval, timeToBurst time.Duration) { return 30 * time.Millisecond, 0 }
+	getPollSchedule := func() node.PollSchedule { return node.PollSchedule{Interval: 30 * time.Millisecond} }
 	server := newServerWithLimits(createKey(serverIndex), handler, slog.New(slog.DiscardHandler), limits, getPollSchedule)
 	listener, err := Listen(t.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)

@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/rand"
 	"errors"
-	mathrand "math/rand/v2"
 	"os"
 	"time"
 )
@@ -24,13 +23,6 @@ type suspension struct {
 	withheld  []outgoingFrame
 	// next is the socket of a client that has resumed before the server saw it close the last one.
 	next *resumption
-}
-
-func (s *Server) updatePollSchedule() {
-	interval, timeToBurst := s.getPollSchedule()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.pollInterval, s.nextBurst = interval, time.Now().Add(timeToBurst)
 }
 
 // exceedsHeldLimit reports whether relays' connections are to be suspended. It counts the suspended ones too, so that in a
@@ -81,14 +73,10 @@ func (c *serverConnection) createOffer(minDelay time.Duration) outgoingFrame {
 	state.offeredAt = time.Now()
 	_, _ = rand.Read(state.token[:])
 	server.offers[state.token] = c
-	maxDelay := server.pollInterval
-	if wait := time.Until(server.nextBurst); wait > 0 && wait < maxDelay {
-		maxDelay += wait
-	}
+	maxDelay := drawPollDelay(server.pollSchedule, time.Since(server.pollScheduleTime), server.relays.Len()+server.suspended.Len())
 	if state.promptCount > 0 {
-		maxDelay = min(maxDelay, max(time.Since(state.promptSince), server.limits.stallInterval))
+		maxDelay = min(maxDelay, addJitter(max(time.Since(state.promptSince), server.limits.stallInterval)))
 	}
-	maxDelay -= mathrand.N(maxDelay/4 + 1)
 	return createControlFrame(&suspensionOffer{state.token, state.requestCount, min(minDelay, maxDelay), maxDelay})
 }
 
