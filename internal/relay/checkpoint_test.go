@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,20 @@ func TestResumedRelayAcknowledgesOnlyOnceEnrolled(t *testing.T) {
 	f.isUnreachable = false
 	f.advanceTo(20)
 	requireOutput(t, session, formatLine(tick.Ack{Tick: startTick + 10, Counted: true}), false)
+}
+
+func TestRelayReportsLongWaitForStoredEnrollment(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.advanceTo(10)
+	f.connectSource(prologue + formatTicks(0, 9, 1))
+	f.isUnreachable = true
+	f.restartCleanly()
+	for _, offset := range []int64{60, 75} {
+		f.advanceTo(offset)
+		if problems := fmt.Sprint(f.relay.GetHealth().Problems); strings.Contains(problems, "sources keep their events") != (offset == 75) {
+			t.Errorf("problems at second %d are %s", offset, problems)
+		}
+	}
 }
 
 func TestRelayAcknowledgesOnlyCheckpointedTicks(t *testing.T) {
