@@ -92,6 +92,10 @@ var scriptedScenarios = []scenario{
 		fault{44, "tally", saveSnapshot, 0}, fault{64, "tally", record.Rollback, 1},
 	),
 	newScenario("keeper_wiped", []expectation{noResult, published, published}, fault{4, "keeper-1", record.Wipe, 2}),
+	// The wipe costs the current round, and the next one's descriptor is revised shortly before its start.
+	newScenario("late_revision", []expectation{noResult, published},
+		fault{15, "keeper-2", record.Wipe, 1.2}, fault{13, "relay-4", record.Pause, 2.5}, fault{13, "relay-5", record.Pause, 2.5},
+	),
 	newScenario("keeper_gone", []expectation{published, noResult}, fault{36, "keeper-0", record.Kill, permanent}),
 	newScenario("keeper_back_after_expiry", []expectation{noResult, published}, fault{17, "keeper-2", record.Kill, 45}),
 	newScenario("keeper_rolled_back", []expectation{published, either, either},
