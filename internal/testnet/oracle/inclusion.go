@@ -8,8 +8,13 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
-// recoveryTime is the time that a relay gets after a fault to reconnect and create its masks.
-const recoveryTime = time.Second
+const (
+	// recoveryTime is the time that a relay gets after a fault to reconnect and create its masks.
+	recoveryTime = time.Second
+	// maxSourceWait is the relay's longest wait for sources, and uploadTime the time that it gets after that wait.
+	maxSourceWait = 5 * time.Second
+	uploadTime    = 250 * time.Millisecond
+)
 
 // verdict says whether a relay must be in a result. An included relay must be exact in any case.
 type verdict int
@@ -54,6 +59,11 @@ func (o *oracle) judgeFault(fault firedFault, times roundTimes) verdict {
 	isCrash := fault.Action == workload.Kill || fault.Action == workload.Wipe
 	canResume := o.plan.Network.CheckpointInterval.Duration > 0 && fault.Action == workload.Kill && fault.Target != workload.Source
 	isUnreachable := fault.Action.EndsProcess() || fault.Action == workload.Pause || fault.Action == workload.Partition
+	reportTime := recoveryTime
+	if fault.Action == workload.Stop || fault.Action == workload.Pause {
+		// After an interruption a relay waits for its sources before it seals.
+		reportTime = max(recoveryTime, min(times.deadline.Sub(times.end)/4, maxSourceWait)+uploadTime)
+	}
 	switch {
 	case fault.Action.IsInstant(), fault.ended.Add(recoveryTime).Before(times.start) && isUnreachable:
 		return mustBeIncluded
@@ -61,7 +71,7 @@ func (o *oracle) judgeFault(fault firedFault, times roundTimes) verdict {
 		return mustBeExcluded
 	case isInRound && isUnreachable && fault.Target != workload.Source && fault.ended.After(times.closed):
 		return mustBeExcluded
-	case fault.began.Before(times.start) || fault.ended.Add(recoveryTime).After(times.deadline):
+	case fault.began.Before(times.start) || fault.ended.Add(reportTime).After(times.deadline):
 		return mayBeIncluded
 	case fault.Action == workload.Stop || fault.Action == workload.Pause || fault.Action == workload.Partition:
 		return mustBeIncluded
