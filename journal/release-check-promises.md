@@ -177,3 +177,39 @@ Loopback, on a shared machine; the older binary is 17c7b31. The workloads are `s
 
 The pause in `set_changes_after_forecast` first ended too late for the same reason. The scenario passed, but its report could not arrive between the forecast and
 the deadline; the pause now ends 2.4 s earlier, and the set gained the relay in the default run at 6ff49ce.
+
+## The repetition at bc7b6be: no violation, and two findings from reading
+
+Another model that wrote none of the product repeated the checks after the fixes for those findings. Each ran once, on loopback, on a shared machine.
+
+| Run | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| Seeds 8000 to 8015 and their variants, 16 rounds | 512 | 456 | 3,070 | 0 | 0 |
+| Seeds 9000 to 9015 and their variants, 16 rounds | 512 | 464 | 3,190 | 0 | 0 |
+| 89 scripted scenarios and variants, with both open file limits | 235 | 223 | 668 | 0 | 0 |
+| Workloads | 68 | 62 | 222 | 0 | 0 |
+| One relay paused until 1.3 s before the deadline, and excluded | 1 | 1 | 1 | 0 | 0 |
+
+### Review of the changes
+
+The verdicts are model-labelled.
+
+- **`maxStartDelay` causes no wrong total, by reading, but can cost a relay with a correct clock its round.** Giving up discards the vector, like any exclusion.
+  `awaitStart` decides from the lower bound of the latest status, however old. Two unit tests, not kept, lose the round, and pass with a `maxStartDelay` of 1,000 hours:
+  - A relay is paused from 2 s before the start until 61 s after it, and then reads a status from before the pause. Its source's ticks arrive before the next status.
+    `docs/failures.md` promises that round. The order is a race: on loopback, 30 real relays that were paused for 76 s, until 64 s after the start, were all included.
+  - One status has a time that is 2 minutes early, and no other follows until a minute after the start. Every relay that got it loses the round, even if
+    the tally's clock was corrected before the start.
+
+  A relay could ask for a new status at the limit, and give up only on the answer to that request.
+- **The last poll fixes seed 8010, but does not cover a late first descriptor.** `GetPollSchedule` derives it only from rounds that are described. A script killed a keeper
+  from 8 s to 36.2 s and paused two relays from 33 s to 35.5 s. The round at 40 s was described 2.9 s before its start, and both suspended relays learned of it 0.2 s after.
+  That happened in 1 of 2 suspended runs, and not in the run with held connections. With the kill at 12 s, one run of each kind lost no relay. The checker requires
+  no relay in such a round, and `docs/protocol.md` no longer states this loss.
+- **The descriptor shares** add up to the limit. The 16 connections of `metrics_listen` have no share: with the 21 to 24 descriptors measured above, they could exceed the
+  tally's 32 at a limit of 64. No run tried that. At a limit of 1,024, relays now get 512 sockets instead of 640.
+- **The allowance for a paused relay** is looser than the old check, which was wrong: `isSealDue` and `docs/protocol.md` have that wait. It is slightly wider than needed,
+  because it also applies to a paused source, after which the relay does not wait.
+- **The second capture in `tests/erasure`** is as strict, except for a layer that is being created during the first, which the relay must hold. There the old test was wrong.
+  It is stricter for earlier checkpoints, whose layers it now keeps searching for. `TestRelay` passed 3 runs of 3. Without the collection in `internal/confine` all four
+  of its cases failed, one of them also in a second capture.

@@ -71,6 +71,29 @@ Seed 13 catches a keeper that releases the sum over the forecast. The schedules 
 - A relay that does not store a new descriptor passes 2,000 seeds.
 - In those 100 seeds, no keeper assembled another summary than the tally.
 
+## The repetition at bc7b6be
+
+Another model that wrote none of the product ran ten processes for 22 minutes, without the overlay.
+
+| Figure | Seeds between 6,000,000 and 6,061,799, in blocks of 100 |
+|---|---|
+| schedules | 60,500 |
+| faults | 334,531 |
+| rounds run; published; aborted; unconfirmed | 175,886; 164,477; 11,294; 115 |
+| rounds that had to publish; missed | 118,945; 0 |
+| relays that had to be included; excluded | 743,875; 0 |
+| wrong totals; violations | 0; 0 |
+| deliberate bugs; reverted fixes; all caught | 15; 43 |
+
+It also reviewed the three changes. The verdicts are model-labelled.
+
+- **5054446: the fix is right.** It delays the new descriptor until the instant after which `findRoundToRevise` no longer returns the preceding round, and an older
+  measurement cannot take the next round meanwhile. The seed passes.
+- **5057355: the old check was wrong, and the new one is as strict.** With the old check the seed still fails, and the tally logs the corrupt file at the instant of the
+  check's own read. No assertion changed, and the limit on the wait for a published round is still tested first.
+- **4101838: the old check was wrong, and the new one is looser only in that case.** At 8ce6312 the write was not kept, and the tally was down from before the relay's
+  restart until after the round's end, so the relay could not have had the descriptor.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
