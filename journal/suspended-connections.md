@@ -52,6 +52,6 @@ The second and third step were made together, so their gains on the turnaround a
 
 | Finding | Change |
 |---|---|
-| A keeper was wiped shortly before a round's start, and a suspended relay learned of the revision too late (promise check, seed 8010). I had documented that loss instead of avoiding it. | A last poll after the latest possible revision, where the rate allows it. |
+| A keeper was wiped shortly before a round's start, and a suspended relay learned of the revision too late (promise check, seed 8010). I had documented that loss instead of avoiding it. | A last poll after the latest possible revision, where the rate allows it. It first covered only described rounds, and so missed a late first descriptor. |
 | With a limit of 64 open files the tally ran out of descriptors and exited. The reserve also had to cover 512 HTTP connections, at any limit. | Separate shares for the tally's own files and for HTTP. |
 | The review: resumptions ignored the limit on sockets, an offer's timeout could cut off a response, and a failed connection kept its upload slot. | Fixed, with a stress test. |

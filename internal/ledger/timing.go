@@ -37,8 +37,10 @@ func (l *Ledger) GetPollSchedule() node.PollSchedule {
 		if entry.Round != nil {
 			keepEarliest(&schedule.TimeToBurst, entry.Round.EnrollTime())
 			keepEarliest(&schedule.TimeToBurst, entry.Times.EndTime())
-			// The tally drafts no revision in the last two intervals before the start.
-			keepEarliest(&schedule.TimeToLastPoll, entry.ID.Time().Add(-timing.SyncInterval*3/2))
+			// The tally drafts no descriptor in the last two intervals before a start. The next round may have none yet.
+			for _, start := range []time.Time{entry.ID.Time(), entry.Times.EndTime()} {
+				keepEarliest(&schedule.TimeToLastPoll, start.Add(-timing.SyncInterval*3/2))
+			}
 		}
 	}
 	return schedule
