@@ -33,6 +33,7 @@ The claim is sent on a status, not on the first tick, whose arrival depends on i
 - A tally whose clock is behind delays each round's first acknowledgments by as much. One that is ahead excludes relays that start within its error of the round's start.
 - The review noticed that a dishonest tally could thereby make sources hold raw events for their whole retention time. The relay now gives up the round after a minute and
   answers its ticks as not counted. A relay whose clock is more than a minute ahead, or every relay of a tally that is so far behind, therefore loses the round.
+  The first version decided on a stale status after a long pause, or after the tally's clock had been corrected. The minute now starts again after a pause, and the tally announces a step.
 
 ## What cannot be closed
 

@@ -92,7 +92,9 @@ func (r *Relay) awaitStart(round *roundState, alarm *node.Alarm) {
 	if delay == 0 || r.consumedThrough < int64(round.ID) {
 		return
 	}
-	if !r.tallyClock.latestStart.IsZero() && alarm.IsDue(round.ID.Time().Add(maxStartDelay)) {
+	// A status that was read after a pause is stale, so the next one gets the whole time.
+	waitFrom := slices.MaxFunc([]time.Time{round.ID.Time(), r.interruptedAt}, time.Time.Compare)
+	if !r.tallyClock.latestStart.IsZero() && alarm.IsDue(waitFrom.Add(maxStartDelay)) {
 		r.exclude(round, "the relay's clock is more than %s ahead of the tally's", maxStartDelay)
 		return
 	}

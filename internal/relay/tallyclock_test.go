@@ -147,3 +147,24 @@ func TestOutdatedCheckpointIsDetectedWithClockBehind(t *testing.T) {
 		})
 	}
 }
+
+// Both clocks are right. A status from before the start is read after a pause, and ticks precede the next status.
+func TestStaleStatusAfterLongPauseDoesNotCostRound(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	session := f.connectSource(prologue)
+	f.advanceTo(-2)
+	f.runtime.SetTime(f.runtime.Now().Add(100 * time.Millisecond))
+	f.runtime.RunUntilIdle(f.relay, func(tally network.Collector, request protocol.Message) protocol.Message {
+		response := f.answerAsTally(tally, request)
+		if _, isStatus := request.(*protocol.StatusRequest); isStatus && !f.isUnreachable {
+			f.runtime.SetTime(time.Unix(startTick+61, 0))
+			f.isUnreachable = true
+		}
+		return response
+	})
+	text := formatTicks(0, 0, 1) + formatTicks(1, 59, 0) + goodbye
+	sendChunks(session, text, len(text))
+	f.advanceBy(time.Millisecond)
+	f.isUnreachable = false
+	f.requireCounts([2]int64{1, 0})
+}

@@ -17,11 +17,13 @@ const (
 	// A change reaches announceBatchLength relays per announceInterval, which bounds the answers in memory.
 	announceBatchLength = 256
 	announceInterval    = 10 * time.Millisecond
+	// minAnnouncedClockStep is below the error at which relays that still have the earlier time give up a round.
+	minAnnouncedClockStep = 30 * time.Second
 )
 
 // announcer holds the relays' StatusRequests until there is something new to tell them.
 type announcer struct {
-	// token changes whenever rounds or generation does.
+	// token changes whenever rounds or generation does, and after a forward step of the clock.
 	token      uint64
 	rounds     []protocol.HeldRound
 	generation *network.Generation
@@ -31,6 +33,7 @@ type announcer struct {
 	waiting   []identity.PublicKey
 	dueCount  int
 	lastBatch time.Time
+	lastStep  time.Time
 }
 
 type pendingRequest struct {
@@ -75,7 +78,9 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm) {
 			rounds[index] = a.rounds[oldIndex]
 		}
 	}
-	if generation := t.env.GetSettings().Chain.Latest(); !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
+	hasClockStepped := !a.lastStep.IsZero() && alarm.Now.Sub(a.lastStep) > minAnnouncedClockStep
+	a.lastStep = alarm.Now
+	if generation := t.env.GetSettings().Chain.Latest(); hasClockStepped || !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
 		a.token, a.rounds, a.generation, a.dueCount = a.token+1, rounds, generation, len(a.waiting)
 	}
 	if a.dueCount == 0 || !alarm.HasElapsed(a.lastBatch, announceInterval) {
