@@ -1,7 +1,7 @@
 # Growth from 650 relays, on separate machines
 
 **Problem.** The target is 100,000 relays with a turnaround of at most 30 s, or twice the limit of the tally's link, and at most
-2 GiB per collector. **That size was not measured.** The machines had a hard limit of 20,000 open files per process and refused
+2 GiB per collector. The first ten runs did not reach that size; [the later ones](#with-suspended-connections) did. The machines had a hard limit of 20,000 open files per process and refused
 `ulimit -n 110000`. That leaves the tally 18,464 relay connections, so the largest regular run had 18,000 relays.
 
 **Method.** 27 rented virtual machines of 8 cores (AMD EPYC, Linux, TCP BBR, MTU 60,000): one for the tally, one for each of 6 keepers,
@@ -62,7 +62,7 @@ In run 10 the last report came after 6.3 and 6.1 s, against 14.5 and 6.6 s in ru
 and no confirmed report took a second attempt. Both rounds would have fitted a 10 s grace period, but none was run with it.
 A tail of about 3 s past the spread remains, and the turnaround of 11.6 and 8.4 s still misses twice the link's limit, 7.2 s.
 
-## Above the limit on open files: open
+## Above the limit on open files
 
 Run 4 had more relays than connections, so they took turns. The tally's machine used over 7 of its 8 cores for almost the whole run, and TLS handshakes were 55% of
 the tally's profile. Whatever closes a relay's connection, the relay reconnects within seconds to hold its status request, even when it has nothing to send.
@@ -94,3 +94,46 @@ The declared standard error in round 2 was 1.8%, 1.9% and 1.6% of the true count
 
 `many-clients` failed to start twice with `address already in use`. The machine's ephemeral ports began at 16,384 and included the tally's port, which 1,000 relays had been dialing
 before the tally started. The test network now chooses ports below 16,300, and the third run had that change.
+
+## With suspended connections
+
+[suspended-connections.md](suspended-connections.md) has the design. The method is the same, with rounds of 90 s and 45 s each for the enroll window and the grace period. I lengthened
+those from 40 and 35 s before the workload's first run. Each run had newly rented machines. "Stolen" is the tally's cores that the host gave to others.
+
+| Run | Relays | Change | Link, MB/s | Stolen | Enroll | Report | Finalize | Turnaround | Tally memory | Excluded without a fault |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 11, profiled | 100,000 | 8ce6312, enrollments over 7 s | | 0.2 | 24.9 | 25.5 | 0.75 | 51.1 | 1,744 | 0 |
+| 12 | 100,000 | No polls in bursts, enrollments over 11 s | | up to 2 | | | | No result: 6 of 20 relay machines were not connected in time | 1,676 | |
+| 13 | 100,000 | a20005f, fewer segments, spread reconnections | 608 | 1 to 3 | 112, 25.0, 31.7 | 41.8, 30.5, 30.4 | 3.0, 0.56, 0.59 | 157, 56.0, 62.7 | 1,929 | **2**, 0, 0 |
+| 14 | 650 | A few commits later; the machines of run 13, with 4 for relays | 608 | | 0.13, 0.14 | 0.80, 0.66 | 0.09, 0.10 | 1.02, 0.90 | 64 | 0 |
+| 15, grace 5 | 6,500 | The same | 608 | | 0.96, 0.97 | 4.06, 3.93 | 0.12, 0.13 | 5.14, 5.02 | 183 | **295, 477** |
+| 16, grace 5 | 6,500 | The same, `burst-restart` | 608 | | 1.27, 1.44 | 7.9, 4.8 | 3.04, 0.53 | Recovery 5.2 | | **48, 496** |
+| 17, grace 20 | 25,000 | The same | 608 | | 9.93, 7.31 | 15.6, 6.45 | 0.18, 0.19 | 25.7, 14.0 | 553 | 0 |
+| 18 | 100,000 | bc7b6be, retransmission timeout of at most 2 s, enrollments over 14 s | 479 | up to 1.9 | 15.1, 14.8, 14.9 | 30.1, 23.3, 23.2 | 1.08, 0.96, 1.17 | 46.3, 39.0, 39.2 | 1,863 | 0 |
+
+Runs 12, 13, 15 and 16 failed their checks. Every published total was exact. In round 3 of runs 13 and 18 the tally was killed, and all relays were back before the deadline.
+
+**Overload costs more than it saves.** When enrollments arrive faster than the tally takes them, its accept queue overflows, and repeated SYN segments then use a third of the packets that the
+tunnel carries. The median stays near 11 s, but single connections back off for up to 112 s. In run 18 the tally took 6,700 enrollments per second with 2.7 cores in user space and 2.7 in the
+kernel and the tunnel, dropped no SYN, and the last enrollment followed the 99th percentile by 0.1 to 0.4 s. Reports ran at 365 MB/s. The limit on these machines is thus about 12 s for enrollment and 19 s for reports.
+The delays are constants that fit this link. A tally that announced its own rate would suit a faster one; that was not built.
+
+**Were runs 15 and 16 a regression?** Run 9 had taken 1.95 s, from 20 relay machines. Six variants ran in turn on the machines of run 15, two rounds each, with a grace period of 7 s:
+
+| Variant | Last report, s | Last enrollment, s |
+|---|---|---|
+| 17c7b31 | 4.1 and 5.6, with 181 and 17 relays excluded | 1.8, 1.6 |
+| Current, without delayed acknowledgments | 5.4, 4.4 | 1.7, 1.8 |
+| Current | 5.0, 4.7 | 1.9, 1.8 |
+| With a retransmission timeout of at most 1 s, and linear timeouts for thin streams | 3.0, 4.1 | 1.7, 1.4 |
+| All connections suspended, and so paced | 3.9, 2.6 | 3.4, 5.6 |
+| Both | 3.9, 3.9 | 3.2, 2.9 |
+
+They were not: the burst overflows this network with either release. I kept the bound on the timeout, at 2 s so that it stays above real round trips, and not the linear timeouts, which add load to a congested link. Their gains are not
+separate. Pacing held connections would cost the tally a further exchange per relay, to save seconds of a grace period that is 10 minutes by default. Run 15 was not repeated after the change.
+
+## The restart in the report burst
+
+On one machine the recovery took 1.7 to 2.9 s, and I had blamed the handshakes. A timeline of dials and confirmations showed instead that the new tally needed 1 s to start, and that its commits stalled for another second. Both fell
+2.5 s after the round's end, when 3,500 relays save their unconfirmed reports to the same disk. With a grace period of 9 s, which moves those writes, recovery took 1.40, 1.48 and 1.41 s against 2.89, 2.05 and 2.19 s.
+The saves stay, because a tally outage is when they matter, and real relays do not share the tally's disk.
