@@ -133,3 +133,24 @@ Not covered: a set that loses a relay after the forecast, `kalcount status`, mix
 
 Peak memory was 87 MiB for the tally, 45 MiB for a keeper and 16 MiB for a relay. Finalization still waits for the slowest keeper: in round 3 one voted
 7.0 s after the proposal, and 3.9 s after all others. The cause is unknown, because again no packet trace was taken.
+
+## The whole plan at bc7b6be
+
+A model that wrote none of the product ran commit bc7b6be once, for 20 minutes, without the wide-area workload. Machine sizes, networks, conditions, the
+times of the faults, the seed 20270106 and the checker were those of 4d5e467, so its table of injected faults applies: 36 power losses, 9 partitions,
+1 replaced tally, 1 full disk and 6 clock steps. Later commits were not run.
+
+| Rounds | Published | Required to be published | Of these, published | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| 292 | 285 | 256 | 256 | 0 | 0 |
+
+With one tick deleted from a copy of the record, the checker reported `exact`. Only the keeper with the full disk exited by itself, with status 1 and the cause in its log.
+
+- Of the 7 rounds without a result, 5 started while the tally was being replaced, and had no descriptor.
+- The other 2 expired in the two networks with suspended connections, around the tally's partition of 26 s. One was described 0.4 s before the partition,
+  and all 20 relays got the descriptor after the start; the three networks that hold their connections published the round with that start. The other was described
+  1.6 s before its start, and 16 relays got the descriptor 0.2 to 0.8 s late. The checker required neither round. Their reason still begins "expired without the vote of".
+- **Relays logged 86 false warnings, which the checker does not read.** "this relay will not be counted in a round" appeared for 9 results that include the relay
+  and are exact. Each followed "report confirmed". When a restarted or replaced tally does not list the report, `forgetIfLost` in
+  `internal/relay/submission.go` discards the confirmation and the relay submits again. The tally rejects that because the round is closed or its included set is fixed,
+  and `requestConfirmation` treats every rejection as an exclusion. The logs of 4d5e467 hold 126 such warnings. This run changed nothing in the product.
