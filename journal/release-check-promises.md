@@ -213,3 +213,26 @@ The verdicts are model-labelled.
 - **The second capture in `tests/erasure`** is as strict, except for a layer that is being created during the first, which the relay must hold. There the old test was wrong.
   It is stricter for earlier checkpoints, whose layers it now keeps searching for. `TestRelay` passed 3 runs of 3. Without the collection in `internal/confine` all four
   of its cases failed, one of them also in a second capture.
+
+## The repetition at 761913b: no violation
+
+Another model that wrote none of the product repeated the checks after the fixes for the first two findings. Each ran once, on loopback, all at the same time.
+The simulation at this commit has [two violations](release-check-simulation.md#the-repetition-at-761913b-two-violations-with-one-cause).
+
+| Run | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| Seeds 10000 to 10015 and their variants, 16 rounds | 512 | 468 | 3,258 | 0 | 0 |
+| 89 scripted scenarios and variants, with both open file limits | 235 | 223 | 668 | 0 | 0 |
+| Workloads | 68 | 62 | 222 | 0 | 0 |
+| The late first descriptor, suspended, 4 runs | 12 | 12 | 12 | 0 | 0 |
+| The same, with a keeper wiped at 22 s, 4 runs | 12 | 4 | 16 | 0 | 0 |
+| Control: the late first descriptor with `GetPollSchedule` of bc7b6be, 4 runs | 12 | 12 | 12 | 0 | 0, but 2 relays excluded in each run |
+
+The last three rows use the script from the review above, which was not kept. With the fix, the round at 40 s included all 8 relays in every run. No kept test covers that fix.
+The unit tests of the other two changes fail with the code of bc7b6be.
+
+By reading, the changes cause no wrong total and no new lost round: they alter only when a relay polls, gets a status or gives up. These verdicts are model-labelled.
+
+- Each pause of a relay of more than 1 s restarts `maxStartDelay`. A relay that pauses every minute lets a tally whose clock is behind make its sources hold raw events for longer.
+- A suspended relay learns of the tally's clock step only at its next poll, up to 5 minutes later, so it can still give up on a stale time.
+- The last poll still needs an open round that is described.

@@ -94,6 +94,29 @@ It also reviewed the three changes. The verdicts are model-labelled.
 - **4101838: the old check was wrong, and the new one is looser only in that case.** At 8ce6312 the write was not kept, and the tally was down from before the relay's
   restart until after the round's end, so the relay could not have had the descriptor.
 
+## The repetition at 761913b: two violations with one cause
+
+Another model that wrote none of the product ran ten processes once, without the overlay. The deliberate bugs and reverted fixes were not repeated.
+
+| Figure | Seeds 7,000,000 to 7,019,999 |
+|---|---|
+| schedules | 20,000 |
+| faults | 110,937 |
+| rounds run; published; aborted; unconfirmed | 58,365; 54,473; 3,854; 38 |
+| rounds that had to publish; missed | 39,376; 0 |
+| relays that had to be included; excluded | 244,934; 0 |
+| wrong totals | 0 |
+| violations | **2, both `fatal error`** |
+
+**Seeds 7006298 and 7008072: a collector cannot restart after it installs a successor.** Both also fail with the product code of bc7b6be. The tally's clock steps
+forward by 1.6 rounds, and it describes the successor's first round in the old generation. The collectors then install the successor. At their next start,
+`restoreEntry` cannot verify that descriptor and exits with "the state directory does not belong to the installed network file".
+
+The simulation installs the successor without `kalcount network endorse`, but that command's guard has a gap. `checkNoRoundDescribed` asks the node only if the start is
+less than `safeRoundsAhead`, 2 rounds, ahead, and keepers sign up to `maxRoundsAhead`, 4 rounds. In both seeds every keeper installs at least 2 rounds ahead.
+In a unit test, not kept, a keeper endorsed 2.5 rounds ahead although its node reported that round. By reading, the tally refuses while its clock is still ahead,
+and keepers can then withdraw. If its clock is corrected first, the successor becomes final. 17c7b31 has the same two constants. This diagnosis is model-labelled.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
