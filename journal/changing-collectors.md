@@ -18,5 +18,9 @@ collector have installed a successor and its start passes, they may not withdraw
 real condition is that this collector holds no round from the start on. Close to the start, the command now asks the
 running node for its latest round, and refuses only then or if the node cannot tell.
 
+**A wrong lead time.** The command asked the node only within two rounds, but a keeper signs four ahead. In simulation seeds 7006298 and 7008072 a tally's clock was
+1.6 rounds ahead, the collectors installed a successor over a described round, and they then refused to start. The command now asks within five rounds. The two seeds still fail, because
+the simulation installs a successor directly and does not model the command's refusal.
+
 **Tried.** On a loopback network with rounds of 6 s, a keeper was replaced three rounds ahead and the roster pruned in
 the same minute. Every round published, and no relay was told about either change.

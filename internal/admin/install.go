@@ -16,8 +16,9 @@ import (
 	"github.com/kalvane/kalcount/internal/status"
 )
 
-// safeRoundsAhead is a lead time at which no round of a new generation has been described yet.
-const safeRoundsAhead = 2
+// safeRoundsAhead is a lead time at which no round of a new generation has been described yet, even by a tally whose
+// clock is ahead.
+const safeRoundsAhead = protocol.MaxRoundsAhead + 1
 
 // EndorseSuccessor signs the successor in the file at path, installs it, and adds the signature to that file.
 func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config, path string, now time.Time) error {

@@ -37,10 +37,10 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	originalPath := configtest.NewNode(t, config.Relay, 100).Network
 	path := proposeReplacementOfKeeperB(t, keeperA)
 	endorse := func(cfg *config.Config) error {
-		return EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime)
+		return EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))
 	}
 	install := func(cfg *config.Config, path string) error {
-		return InstallNetwork(t.Context(), io.Discard, cfg, path, proposalTime)
+		return InstallNetwork(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))
 	}
 
 	configtest.Check(t, endorse(keeperA))
@@ -75,10 +75,9 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 	keeper := configtest.NewNode(t, config.Keeper, 1)
 	path := proposeReplacementOfKeeperB(t, keeper)
-	endorse := func() error {
-		return EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime.AddDate(0, 0, 3))
-	}
-	assert.ExpectError(t, endorse(), "less than 2 rounds ahead")
+	// A tally whose clock is ahead can have a round signed this early.
+	endorse := func() error { return EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime) }
+	assert.ExpectError(t, endorse(), "less than 5 rounds ahead")
 
 	configtest.Check(t, os.Mkdir(keeper.StateDirectory, 0o700))
 	listener, err := unixsocket.Listen(t.Context(), keeper.GetStatusSocket(), 0o600, -1)

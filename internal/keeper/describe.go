@@ -10,17 +10,14 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// maxRoundsAhead bounds the number and the lifetime of the keys that a tally can make a keeper hold.
-const maxRoundsAhead = 4
-
 // checkSchedulable refuses a round that has begun, is far ahead, overlaps another or is already being decided.
 // Overlapping rounds would spend the privacy budget twice on the same events.
 func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
 	start := times.ID.Time()
 	leadTime, roundDuration := start.Sub(k.env.Now()), times.EndTime().Sub(start)
-	if leadTime <= 0 || leadTime/maxRoundsAhead > roundDuration {
+	if leadTime <= 0 || leadTime/protocol.MaxRoundsAhead > roundDuration {
 		return protocol.Refuse(protocol.Rejected, "round %s starts in %s by this keeper's clock, expected within %d rounds",
-			times.ID, leadTime.Round(time.Millisecond), maxRoundsAhead)
+			times.ID, leadTime.Round(time.Millisecond), protocol.MaxRoundsAhead)
 	}
 	if !k.ledger.IsCaughtUp(times.ID) {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")

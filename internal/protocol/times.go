@@ -7,6 +7,10 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
+// MaxRoundsAhead bounds how early a keeper signs a descriptor, and so the number and the lifetime of the keys that a
+// tally can make it hold.
+const MaxRoundsAhead = 4
+
 const roundIDLayout = "20060102T150405Z"
 
 // RoundID is the start of a round in Unix seconds.
