@@ -236,3 +236,15 @@ By reading, the changes cause no wrong total and no new lost round: they alter o
 - Each pause of a relay of more than 1 s restarts `maxStartDelay`. A relay that pauses every minute lets a tally whose clock is behind make its sources hold raw events for longer.
 - A suspended relay learns of the tally's clock step only at its next poll, up to 5 minutes later, so it can still give up on a stale time.
 - The last poll still needs an open round that is described.
+
+## The repetition at 8262f7b: no violation
+
+Another model that wrote none of the product repeated the check. Each run was made once, on loopback, at the same time as
+[the simulation](release-check-simulation.md#the-repetition-at-8262f7b-no-violation-in-new-seeds). The older binary is 17c7b31.
+
+| Run | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| Seeds 11000 to 11015 and their variants, 16 rounds | 512 | 472 | 3,166 | 0 | 0 |
+| 89 scripted scenarios and variants, with both open file limits | 235 | 223 | 668 | 0 | 0 |
+
+The model-labelled verdict is a pass. The workloads and the fault plan on separate machines were not repeated.

@@ -117,6 +117,31 @@ less than `safeRoundsAhead`, 2 rounds, ahead, and keepers sign up to `maxRoundsA
 In a unit test, not kept, a keeper endorsed 2.5 rounds ahead although its node reported that round. By reading, the tally refuses while its clock is still ahead,
 and keepers can then withdraw. If its clock is corrected first, the successor becomes final. 17c7b31 has the same two constants. This diagnosis is model-labelled.
 
+## The repetition at 8262f7b: no violation in new seeds
+
+Another model that wrote none of the product ran ten processes once, without the overlay. The deliberate bugs and reverted fixes were not repeated.
+
+| Figure | Seeds 8,000,000 to 8,011,999 |
+|---|---|
+| schedules | 12,000 |
+| faults | 65,759 |
+| rounds run; published; aborted; unconfirmed | 34,872; 32,594; 2,252; 26 |
+| rounds that had to publish; missed | 23,492; 0 |
+| relays that had to be included; excluded | 147,111; 0 |
+| wrong totals; violations | 0; 0 |
+
+**Seeds 7006298 and 7008072 still fail**, because the simulation bypasses the commands. So the new seeds are no evidence for the fix. The verdicts below are model-labelled.
+
+- **The fix closes the defect for an operator who uses the commands.** With a log statement that was not kept, all nine collectors of the two seeds listed the successor's first
+  round as their latest when they installed it, at most 2.8 rounds ahead. `checkNoRoundDescribed` refuses that. No test combines the commands with a real node
+  whose clock is ahead. The four successor tests of `tests/paths` pass.
+- **The node is unchanged.** A network file that is copied over the installed one can still prevent a restart. By reading, so can an endorsement while that round is being
+  described, because the check and the installation are not atomic. The tally then refuses to endorse, and the keeper can withdraw.
+- **`TestLateEndorsementDependsOnTheRoundsOfTheRunningNode` is stricter for this defect.** It endorses 3.5 rounds ahead instead of 0.5, and fails with a `safeRoundsAhead` of 2.
+  The case of 0.5 rounds is no longer kept; it passes with the new number in the expected message.
+- **`TestSuccessorIsEndorsedByKeepersAndThenTheTally` keeps every assertion**, but runs 5.5 rounds ahead instead of 3.5, where it now fails. That is the intended change:
+  a stopped collector can no longer endorse 2 to 5 rounds ahead, which 17c7b31 allowed. The changelog has the upgrade step.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
