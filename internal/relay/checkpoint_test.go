@@ -59,12 +59,18 @@ func TestRelayResumesExactlyOrNotAtAll(t *testing.T) {
 	}
 }
 
-func TestResumedRelayAcknowledgesOnlyOnceEnrolled(t *testing.T) {
+// resumeWithUnreachableTally returns a relay that has counted ticks 0 to 9 and restarted cleanly at second 10.
+func resumeWithUnreachableTally(t *testing.T) *fixture {
 	f := newDescribedFixture(t, 0)
 	f.advanceTo(10)
 	f.connectSource(prologue + formatTicks(0, 9, 1))
 	f.isUnreachable = true
 	f.restartCleanly()
+	return f
+}
+
+func TestResumedRelayAcknowledgesOnlyOnceEnrolled(t *testing.T) {
+	f := resumeWithUnreachableTally(t)
 	session := f.connectSource(formatHello("a", 9) + formatTicks(10, 10, 1))
 	f.advanceTo(15)
 	if strings.Contains(readOutput(session), `"ack"`) {
@@ -76,11 +82,7 @@ func TestResumedRelayAcknowledgesOnlyOnceEnrolled(t *testing.T) {
 }
 
 func TestRelayReportsLongWaitForStoredEnrollment(t *testing.T) {
-	f := newDescribedFixture(t, 0)
-	f.advanceTo(10)
-	f.connectSource(prologue + formatTicks(0, 9, 1))
-	f.isUnreachable = true
-	f.restartCleanly()
+	f := resumeWithUnreachableTally(t)
 	for _, offset := range []int64{60, 75} {
 		f.advanceTo(offset)
 		if problems := fmt.Sprint(f.relay.GetHealth().Problems); strings.Contains(problems, "sources keep their events") != (offset == 75) {

@@ -17,9 +17,7 @@ func (s *Server) beginHandshake(socket net.Conn) {
 		<-s.handshakeSlots
 		return
 	}
-	for isEvicted := true; isEvicted; {
-		isEvicted = s.evictOldest(&s.suspended, 3*s.pollSchedule.Interval+suspensionSlack)
-	}
+	s.evictExpired(&s.suspended, 3*s.pollSchedule.Interval+suspensionSlack)
 	s.moveTo(connection, &s.handshakes)
 	s.running.Add(1)
 	go connection.authenticate()
@@ -35,9 +33,7 @@ func (s *Server) acquireHandshakeSlot() {
 		case <-time.After(s.limits.handshakeStallTime):
 		}
 		s.mutex.Lock()
-		for isEvicted := true; isEvicted; {
-			isEvicted = s.evictOldest(&s.handshakes, 2*s.limits.handshakeStallTime)
-		}
+		s.evictExpired(&s.handshakes, 2*s.limits.handshakeStallTime)
 		s.mutex.Unlock()
 	}
 }
@@ -79,6 +75,13 @@ func (s *Server) moveTo(connection *serverConnection, group *list.List) {
 		connection.group.Remove(connection.element)
 	}
 	connection.group, connection.element, connection.joined = group, group.PushBack(connection), time.Now()
+}
+
+// evictExpired evicts every connection of group that has reached minAge. The caller holds the mutex.
+func (s *Server) evictExpired(group *list.List, minAge time.Duration) {
+	for isEvicted := true; isEvicted; {
+		isEvicted = s.evictOldest(group, minAge)
+	}
 }
 
 // evictOldest evicts the oldest connection of group if it has reached minAge. The caller holds the mutex.
