@@ -34,13 +34,13 @@ type Options struct {
 	BlockTimeout time.Duration
 	// ConnectTimeout bounds the wait in Open. Default: DefaultConnectTimeout.
 	ConnectTimeout time.Duration
-	// OnRejected, if set, is called once for each line that the relay rejects, in order, from one
-	// goroutine. No acknowledgment is read until it returns, so it must not call Close or block.
+	// OnRejected is called once for each line that the relay rejects, in order, from one goroutine.
+	// No acknowledgment is read until it returns, so it must not call Close or block.
+	// Default: log each cause once with slog.Warn, in at most 32 entries together with the warnings.
 	OnRejected func(Rejection)
-	// OnWarning, if set, is called like OnRejected for the first event that lacks each field which
-	// the measurement reads. The event counts, but adds nothing where the field is needed. A field
-	// that is null gets no warning. It is off by default because the client has no log of its own.
-	// Set it in every daemon: a misspelled field name shows nowhere else. See journal/event-scanner.md.
+	// OnWarning is called like OnRejected for the first event that lacks each field which the
+	// measurement reads, or whose type is nearly one that it uses. Either can be a misspelling that
+	// lowers a total. A field that is null gets no warning. Default: as for OnRejected.
 	OnWarning func(Warning)
 
 	// Now reads the clock, which must advance at the rate of real time between steps. It must not
@@ -61,13 +61,20 @@ type Rejection struct {
 	Cause string
 }
 
-// Warning identifies a line that the relay counted although it lacks a field.
+// Warning identifies a line that the relay accepted, but that may have a misspelled field or type.
 type Warning Rejection
 
 func (o *Options) applyDefaults() error {
 	o.Retention = cmp.Or(o.Retention, DefaultRetention)
 	o.BufferBytes = cmp.Or(o.BufferBytes, DefaultBufferBytes)
 	o.ConnectTimeout = cmp.Or(o.ConnectTimeout, DefaultConnectTimeout)
+	loggedCauses := causeLog{}
+	if o.OnRejected == nil {
+		o.OnRejected = loggedCauses.logRejection
+	}
+	if o.OnWarning == nil {
+		o.OnWarning = loggedCauses.logWarning
+	}
 	if o.Now == nil {
 		o.Now = time.Now
 	}

@@ -99,7 +99,7 @@ func (c *Client) reportRejection(s *stream, m tick.EventError) {
 		c.status.RejectedCount++
 	}
 	c.mutex.Unlock()
-	if isNew && c.options.OnRejected != nil {
+	if isNew {
 		c.options.OnRejected(rejection)
 	}
 }
@@ -110,7 +110,7 @@ func (c *Client) reportWarning(s *stream, m tick.Warning) {
 	warning, isNew := Warning(s.locateLine(tick.EventError(m))), !c.warnedCauses[m.Cause]
 	c.warnedCauses[m.Cause] = true
 	c.mutex.Unlock()
-	if isNew && c.options.OnWarning != nil {
+	if isNew {
 		c.options.OnWarning(warning)
 	}
 }

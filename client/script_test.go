@@ -18,12 +18,11 @@ import (
 // script plays the relay's side line by line, in a synctest bubble whose clock starts at tick 100.
 type script struct {
 	*testing.T
-	client          *Client
-	expectsWarnings bool
-	isDown          atomic.Bool
-	clockOffset     atomic.Int64
-	dialCount       atomic.Int64
-	writeCount      atomic.Int64
+	client      *Client
+	isDown      atomic.Bool
+	clockOffset atomic.Int64
+	dialCount   atomic.Int64
+	writeCount  atomic.Int64
 
 	mutex      sync.Mutex
 	connection net.Conn
@@ -43,7 +42,7 @@ func (c countingConnection) Write(data []byte) (int, error) {
 // runScript calls body with a client that has been welcomed at tick 100.
 func runScript(t *testing.T, options Options, body func(*script)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &script{T: t, expectsWarnings: options.OnWarning != nil}
+		s := &script{T: t}
 		s.clockOffset.Store(int64(time.Until(time.Unix(100, 0))))
 		options.Now = func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
 		options.Dial = s.dial
@@ -123,7 +122,7 @@ func (s *script) expectHello(start, acknowledged int64) string {
 	lines := append([]string{""}, s.takeLines()...)
 	m, _ := tick.Parse([]byte(lines[len(lines)-1]))
 	hello, _ := m.(tick.Hello)
-	if hello != (tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: s.expectsWarnings}) {
+	if hello != (tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true}) {
 		s.Fatalf("last line is %#v, expected a hello with start %d and acknowledged %d", m, start, acknowledged)
 	}
 	return hello.Source

@@ -80,7 +80,7 @@ func (c *Client) runSession(ctx context.Context) error {
 	s.announced = true
 	current := &session{stream: s, cancel: cancel, next: s.released + 1}
 	c.session = current
-	hello := tick.Hello{Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: c.options.OnWarning != nil}
+	hello := tick.Hello{Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true}
 	c.mutex.Unlock()
 
 	writerDone := make(chan struct{})

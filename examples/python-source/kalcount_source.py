@@ -21,6 +21,7 @@ from collections.abc import Mapping
 RECONNECT_SECONDS = 0.25
 RETENTION_SECONDS = 900
 BUFFER_BYTES = 64 << 20
+MAX_LOGGED_COUNT = 32
 
 logger = logging.getLogger("kalcount_source")
 
@@ -42,6 +43,7 @@ class Source:
         self._ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
         self._buffered_bytes = 0
         self._all_counted = True
+        self._logged: set[str] = set()
         self._closing = asyncio.Event()
         self._task = asyncio.create_task(self._run_connections())
 
@@ -67,7 +69,13 @@ class Source:
 
     def _report_loss(self, cause: str) -> None:
         self._all_counted = False
-        logger.error("events were not counted: %s", cause)
+        self._log_once(logging.ERROR, f"events were not counted: {cause}")
+
+    def _log_once(self, level: int, message: str) -> None:
+        """Log each message once: an entry per event would be an unmasked count."""
+        if message not in self._logged and len(self._logged) < MAX_LOGGED_COUNT:
+            self._logged.add(message)
+            logger.log(level, message)
 
     def _advance_clock(self) -> None:
         if not self._closing.is_set():
@@ -78,7 +86,7 @@ class Source:
             if not is_expired and self._buffered_bytes <= BUFFER_BYTES:
                 break
             self._release_ticks(oldest)
-            self._report_loss(f"tick {oldest} was discarded from the buffer")
+            self._report_loss("a tick was discarded from the buffer")
 
     def _release_ticks(self, last: int) -> None:
         for tick in [tick for tick in self._ticks if tick <= last]:
@@ -101,6 +109,7 @@ class Source:
             "source": self._source_id,
             "start": self._start,
             "acknowledged": self._released,
+            "warnings": True,
         }
         writer.write(encode_line(["hello", hello]))
         writing: asyncio.Task[None] | None = None
@@ -112,7 +121,10 @@ class Source:
                         self._open = max(self._open, body["next"])
                     writing = asyncio.create_task(self._write_ticks(writer))
                 elif name == "error":
-                    self._report_loss(f"line rejected: {body['cause']}")
+                    cause = body["cause"].partition(" at byte ")[0]
+                    self._report_loss(f"line rejected: {cause}")
+                elif name == "warning":
+                    self._log_once(logging.WARNING, body["cause"])
                 elif name in ("ack", "bye"):
                     if not body["counted"]:
                         self._report_loss(body["reason"])

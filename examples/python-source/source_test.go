@@ -56,3 +56,12 @@ func TestSourceReportsInvalidAndUncountedEvents(t *testing.T) {
 		t.Errorf("error is %v, stderr is %q", err, output)
 	}
 }
+
+func TestSourceLogsEachWarningOnceAndSucceeds(t *testing.T) {
+	t.Parallel()
+	command, stderr := newSourceCommand(t, ticktest.StartRelay(t, ticktest.Behavior{WarningCauses: map[string]string{"{}": "a field is missing"}}))
+	command.Stdin = strings.NewReader("{}\n{}\n")
+	if err := command.Run(); err != nil || stderr.String() != "a field is missing\n" {
+		t.Errorf("error is %v, stderr is %q, expected one warning", err, stderr)
+	}
+}

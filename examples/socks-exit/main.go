@@ -56,6 +56,7 @@ func listenOnLoopback(address string) (net.Listener, error) {
 
 // runExit serves connections until ctx ends, then reports the open streams and says goodbye.
 func runExit(ctx context.Context, listener net.Listener, socketPath string) error {
+	// By default the client logs the cause of rejected events, and misspelled fields and types.
 	events, err := client.Open(socketPath, client.Options{})
 	if err != nil {
 		return err
