@@ -34,7 +34,7 @@ func newSendCommand() *cobra.Command {
 
 The command first waits until the relay is counting. It exits 0 only once the relay has counted
 every event in a round. A rejected line is reported on standard error and affects no other line.
-The first event that lacks each field which a statistic needs gets a warning, and still counts.
+A missing field that a statistic reads, or a type that looks misspelled, gets one warning and is no failure.
 
 A relay reports no round until a source has connected. To have it report zeros, send /dev/null.`,
 		Example: `  kalcount send --socket myrelay/events.sock events.jsonl

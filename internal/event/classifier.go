@@ -38,6 +38,8 @@ type typePlan struct {
 	rules      []fieldRule
 	statistics []statisticCounter
 	distincts  []distinctCounter
+	// similarTypeWarning is the warning for an unused type that resembles this one.
+	similarTypeWarning string
 }
 
 // statisticCounter adds events to one statistic.
@@ -64,9 +66,11 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters) *Cl
 		}
 		rule := &plan.rules[ruleIndex]
 		rule.uses |= use
-		if use&(useSum|useEdges|useDistinct) != 0 {
-			rule.warning = fmt.Sprintf("%s event: field %q is missing, so it adds nothing to the statistics that read it", c.types.names[planIndex], fieldName)
+		consequence := "adds nothing to the statistics that read it"
+		if rule.uses&(useSum|useEdges|useDistinct) == 0 {
+			consequence = `counts in the bin "` + measurement.OtherBinName + `"`
 		}
+		rule.warning = fmt.Sprintf("%s event: field %q is missing, so it %s", c.types.names[planIndex], fieldName, consequence)
 		return field
 	}
 
@@ -107,7 +111,8 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters) *Cl
 func (c *Classifier) addPlan(eventType string) int {
 	index := c.types.addName(eventType)
 	if index == len(c.plans) {
-		c.plans = append(c.plans, typePlan{})
+		warning := fmt.Sprintf("an event's type resembles %q, but no statistic uses it, so the event adds nothing", eventType)
+		c.plans = append(c.plans, typePlan{similarTypeWarning: warning})
 	}
 	return index
 }
@@ -123,8 +128,8 @@ func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCount
 // and gets an error that names the cause and quotes nothing from line. A line is also bad if it would take
 // one of counters to 2^63.
 //
-// For a counted event it calls warn, unless that is nil, with a cause for
-// each absent field that thus adds nothing. A null field gets no warning, because its name is spelled right.
+// For a line that is not bad it calls warn, unless that is nil, with a cause for each absent field that a statistic reads,
+// and for an unused type that resembles a used one. A null field gets no warning, because its name is spelled right.
 func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn func(cause string)) (err error) {
 	if len(line) > MaxLineBytes {
 		line = trimSuffix(trimSuffix(line, '\n'), '\r')
@@ -190,6 +195,9 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 	}
 	planIndex := c.types.findText(line[eventType.start:eventType.end], eventType.kind)
 	if planIndex < 0 {
+		if warn != nil {
+			c.warnOfSimilarType(line[eventType.start:eventType.end], warn)
+		}
 		return nil
 	}
 	plan := &c.plans[planIndex]
@@ -206,7 +214,7 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 	plan.markIdentifiers(line, values, touched)
 	if warn != nil {
 		for index := range plan.rules {
-			if rule := &plan.rules[index]; values[rule.field].kind == kindAbsent && rule.warning != "" {
+			if rule := &plan.rules[index]; values[rule.field].kind == kindAbsent {
 				warn(rule.warning)
 			}
 		}

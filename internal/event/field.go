@@ -26,7 +26,7 @@ const (
 type fieldRule struct {
 	field int
 	uses  fieldUse
-	// warning is empty if an event without the field still counts in every statistic.
+	// warning is the cause that a source gets for an event without the field.
 	warning string
 }
 

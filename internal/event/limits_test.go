@@ -28,16 +28,16 @@ func TestEventThatWouldOverflowCounterIsRejected(t *testing.T) {
 	}
 }
 
-func TestAbsentFieldThatAddsNothingGetsWarning(t *testing.T) {
+func TestAbsentFieldGetsWarning(t *testing.T) {
 	state := newTestState(parseMeasurement(t, testTOML))
 	for line, expected := range map[string][]string{
-		`{"type":"s","p":80,"r":1,"W":2}`: {`s event: field "w"`},
-		`{"type":"s"}`:                    {`s event: field "r"`, `s event: field "w"`},
-		`{"type":"h"}`:                    {`h event: field "r"`},
-		`{"type":"g"}`:                    {`g event: field "c"`},
-		`{"type":"s","r":1,"w":null}`:     nil,
-		`{"type":"v"}`:                    nil,
-		`{"type":"s","w":-1}`:             nil,
+		`{"type":"s","p":80,"r":1,"W":2}`:      {`s event: field "w"`},
+		`{"type":"s"}`:                         {`s event: field "r"`, `s event: field "w"`, `s event: field "p"`},
+		`{"type":"h"}`:                         {`h event: field "r"`},
+		`{"type":"g"}`:                         {`g event: field "c"`},
+		`{"type":"s","p":null,"r":1,"w":null}`: nil,
+		`{"type":"v"}`:                         {`v event: field "p"`},
+		`{"type":"s","w":-1}`:                  nil,
 	} {
 		var fields []string
 		_ = state.classifier.CountEvent([]byte(line), state.counters, state.touched, func(cause string) {
