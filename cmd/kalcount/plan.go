@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -30,12 +31,12 @@ and state the privacy loss over 30 and 365 days. A roster that is too small to p
 			if err != nil {
 				return err
 			}
-			prediction, err := computePlanForFile(measurementPath, relays, rosterPath)
+			prediction, err := computePlanForFile(command.ErrOrStderr(), measurementPath, relays, rosterPath)
 			if err != nil {
 				return err
 			}
 			if otherPath != "" {
-				other, err := computePlanForFile(otherPath, relays, rosterPath)
+				other, err := computePlanForFile(command.ErrOrStderr(), otherPath, relays, rosterPath)
 				if err != nil {
 					return err
 				}
@@ -59,7 +60,7 @@ and state the privacy loss over 30 and 365 days. A roster that is too small to p
 	return command
 }
 
-func computePlanForFile(measurementPath string, relays *roster.Roster, rosterPath string) (*plan.Plan, error) {
+func computePlanForFile(stderr io.Writer, measurementPath string, relays *roster.Roster, rosterPath string) (*plan.Plan, error) {
 	m, err := measurement.Load(measurementPath)
 	if err != nil {
 		return nil, err
@@ -67,6 +68,9 @@ func computePlanForFile(measurementPath string, relays *roster.Roster, rosterPat
 	prediction, err := plan.Compute(m, relays)
 	if err != nil {
 		return nil, fmt.Errorf("%s with %s: %w", measurementPath, rosterPath, err)
+	}
+	if err := m.CheckCounterRange(); err != nil {
+		fmt.Fprintf(stderr, "%s: warning: approve will refuse this file: %v\n", measurementPath, err)
 	}
 	return prediction, nil
 }

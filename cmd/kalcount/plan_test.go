@@ -10,8 +10,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const planTestMeasurementPath = "../../internal/measurement/default.toml"
@@ -64,4 +68,15 @@ func TestPlanRefusesBadInput(t *testing.T) {
 			t.Errorf("%s %s: error is %v, expected one that names the value", flag, value, err)
 		}
 	}
+}
+
+func TestPlanWarnsOfTotalThatCouldWrap(t *testing.T) {
+	path := configtest.WriteFile(t, filepath.Join(t.TempDir(), "large.toml"),
+		measurement.DefaultTOML+"[[statistic]]\nname = 'time'\nevent = 'e'\nsum = ['nanoseconds']\nuser_bound = 1e13\n")
+	relays, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(12)))
+	configtest.Check(t, err)
+	var stderr strings.Builder
+	_, err = computePlanForFile(&stderr, path, relays, "roster.csv")
+	configtest.Check(t, err)
+	assert.ExpectText(t, stderr.String(), `large.toml: warning: approve will refuse this file: statistic "time"`)
 }

@@ -23,7 +23,7 @@ type approval struct {
 }
 
 // Approve writes what the measurement (*.toml) or roster at path changes, and unless isDryRun is set, makes it
-// the collector's latest approval. It refuses a file with which no round could be published.
+// the collector's latest approval. It refuses a file with which no round could be published, or a total could wrap.
 func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) error {
 	// The text that is compared is the text that is stored.
 	text, err := textfile.Read(path, MaxInputBytes)
@@ -44,10 +44,8 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 	if err != nil {
 		return err
 	}
-	if after.measurement != nil && after.roster != nil {
-		if _, err := privacy.Calibrate(after.measurement, after.roster); err != nil {
-			return fmt.Errorf("%s is not approved: %w", path, err)
-		}
+	if err := after.check(kind); err != nil {
+		return fmt.Errorf("%s is not approved: %w", path, err)
 	}
 	isChanged, err := compareApprovals(output, kind, before, after)
 	switch {
@@ -70,6 +68,19 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 		return err
 	}
 	fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n", storedPath)
+	return nil
+}
+
+// check returns why a, in which the file of changedKind is new, must not be approved.
+func (a approval) check(changedKind config.Kind) error {
+	if a.measurement != nil && a.roster != nil {
+		if _, err := privacy.Calibrate(a.measurement, a.roster); err != nil {
+			return err
+		}
+	}
+	if changedKind == config.MeasurementKind {
+		return a.measurement.CheckCounterRange()
+	}
 	return nil
 }
 

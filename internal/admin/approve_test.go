@@ -62,8 +62,21 @@ user_bound = 1
 	configtest.Check(t, err)
 	var output strings.Builder
 	configtest.Check(t, compareMeasurements(&output, measurement.Default(), after))
-	assert.ExpectText(t, output.String(), `"cells" of "exit_circuit" events stays near zero until sources send`, `"bytes" of "lookup" events`)
-	if count := strings.Count(output.String(), "stays near zero"); count != 2 {
-		t.Errorf("%d fields are named as newly required, expected 2:\n%s", count, output.String())
+	assert.ExpectText(t, output.String(), `"cells" of "exit_circuit" events stays near zero`, `"country" of "exit_stream" events`,
+		`on "lookup" events`, `"bytes" of "lookup" events`)
+	if count := strings.Count(output.String(), "stays near zero"); count != 4 {
+		t.Errorf("%d types and fields are named as newly required, expected 4:\n%s", count, output.String())
 	}
+}
+
+func TestApproveRefusesTotalThatCouldWrap(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	approve := func(keys string) error {
+		text := measurement.DefaultTOML + "[[statistic]]\nname = 'open_time'\nevent = 'exit_stream'\nsum = ['nanoseconds']\n" + keys
+		return Approve(io.Discard, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), "new.toml"), text), true)
+	}
+	assert.ExpectError(t, approve("user_bound = 86400e9"), `"open_time": 106752 users at user_bound 86400000000000 could overflow`)
+	assert.ExpectError(t, approve("user_bound = 86400e9\nexpected_total = 2e19"), "expected_total")
+	configtest.Check(t, approve("user_bound = 86400e9\nexpected_total = 1e18"))
+	configtest.Check(t, approve("user_bound = 86400e6"))
 }

@@ -120,12 +120,12 @@ func compareMeasurements(output io.Writer, before, after *measurement.Measuremen
 	return nil
 }
 
-// listRequiredFields maps each event type that m uses to the fields that it sums, bins by edges or counts distinct values of.
+// listRequiredFields maps each event type that m uses to the fields that it reads.
 func listRequiredFields(m *measurement.Measurement) map[string][]string {
 	fields := map[string][]string{}
 	for _, statistic := range m.Statistics {
 		fields[statistic.Event] = append(fields[statistic.Event], statistic.Sum...)
-		if len(statistic.Edges) > 0 {
+		if statistic.GroupBy != "" {
 			fields[statistic.Event] = append(fields[statistic.Event], statistic.GroupBy)
 		}
 	}
@@ -135,14 +135,17 @@ func listRequiredFields(m *measurement.Measurement) map[string][]string {
 	return fields
 }
 
-// writeNewRequiredFields names each field that after requires of an event type and before does not.
-// A relay reports no error for an absent field, so this is where a misspelled name shows.
+// writeNewRequiredFields names each event type and field that after reads and before does not.
+// Relays warn only their sources, so this is where a name that is misspelled in the measurement shows.
 func writeNewRequiredFields(output io.Writer, before, after *measurement.Measurement) {
 	oldFields, newFields := listRequiredFields(before), listRequiredFields(after)
 	for _, eventType := range listKeys(newFields, nil) {
+		if _, isUsed := oldFields[eventType]; !isUsed {
+			fmt.Fprintf(output, "! A statistic on %q events stays near zero until sources send that type.\n", eventType)
+		}
 		for _, field := range slices.Compact(slices.Sorted(slices.Values(newFields[eventType]))) {
 			if !slices.Contains(oldFields[eventType], field) {
-				fmt.Fprintf(output, "! A statistic on the field %q of %q events stays near zero until sources send the field.\n", field, eventType)
+				fmt.Fprintf(output, "! A statistic on the field %q of %q events stays near zero, or in the bin \"other\", until sources send the field.\n", field, eventType)
 			}
 		}
 	}
