@@ -64,7 +64,15 @@ The relay therefore warns the source, which is the only party that may learn of 
 `hello` must ask for it. The relay remembers a warning only until the tick ends: a longer memory would show whoever seizes it that such an event
 occurred. Rejecting near misses such as `bytesRead` was not built, because the released manual promises that unknown fields are ignored.
 
-An absent `group_by` field with classes or values counts in `other`, so the total over the bins stays right. A histogram has no such bin and
+The Go client at first asked only with `OnWarning`, because a library has no log of its own. That left the default silent, so it now logs through `log/slog`,
+and rejections too, because the noise of `rejected_events` hides a single relay's. The log is the daemon's, so the relay still stores nothing about events. An entry
+per event would be an unmasked count, so each cause appears once, without its tick, its index or the byte offset of a syntax error. Its timestamp still shows
+one defective event.
+
+A misspelled type lowers a total in the same way. A warning for every unused type would fire in each correct daemon that sends more than is measured, and since a
+cause may not quote the event, it would hide the real one. The relay warns only of a type that is close to a used one, and names the used one.
+
+An absent `group_by` field with classes or values counts in `other`, so the total over the bins stays right. Each other bin is too low, so it gets a warning too. A histogram has no such bin and
 skips the event. A value of a wrong type or out of range, and a missing `type`, still reject the line: they show a defective source, not an older one.
 
 ## Totals of 2^63 and more
@@ -80,3 +88,8 @@ A total from 2^63 to 2^64 reads as negative and gives no result. A larger one wr
 
 The chosen rule exposes a source that floods its relay with huge values, through its errors and `rejected_events`. It does not see a wrap that builds up
 over many ticks or relays. `BenchmarkCountEvent` showed no difference above the noise of a loaded machine.
+
+Honest sources can get there: 213,504 users who are each connected for a day add 2^64 to a sum of nanoseconds, whose `user_bound` of 8.64e13 is valid. No file states
+the number of users, but `expected_total` is at most 1e18, an eighteenth of 2^64. So `approve` requires it from a `user_bound` of 2^39 on, at which 2^24 users, eight times
+Kalvane's, reach 2^63. A lower limit on `user_bound` itself would refuse safe statistics of small networks, and a check in the nodes would make approved files and
+stored descriptors invalid. `plan` only warns, because its prediction of the noise is still right.
