@@ -15,7 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/tally"
-	"github.com/kalvane/kalcount/internal/transport"
+	"github.com/kalvane/kalcount/internal/transport/peerserver"
 	"github.com/kalvane/kalcount/internal/web"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -43,14 +43,14 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.addCloser(d.runtime.tasks.stop)
 
-	peerListener, peerErr := d.listenTCP(ctx, transport.Listen, "listen", d.config.Listen)
+	peerListener, peerErr := d.listenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
 	httpListener, httpErr := d.listenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)
 	listeners, statusErr := d.listenForStatus(ctx)
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err
 	}
-	server := transport.NewServer(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger, transport.ServerOptions{
-		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, transport.DefaultMaxHeldConnections),
+	server := peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger, peerserver.Options{
+		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
 		GetPollSchedule:    machine.Ledger().GetPollSchedule,
 	})
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
@@ -63,7 +63,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		Ledger: machine.Ledger(), GetHealth: machine.GetHealth,
 		GetChain: func() network.Chain { return d.environment.GetSettings().Chain },
 	}))
-	d.serveHTTP("http_listen", httpListener, transport.ComputeMaxHTTPConnections(), mux)
+	d.serveHTTP("http_listen", httpListener, peerserver.ComputeMaxHTTPConnections(), mux)
 	return machine, nil
 }
 

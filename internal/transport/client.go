@@ -1,3 +1,4 @@
+// Package transport sends multiplexed requests to collectors. Package peerserver is the other end, which no relay runs.
 package transport
 
 import (
@@ -13,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
 const (
@@ -22,11 +24,10 @@ const (
 	maxDialTimeout  = 10 * time.Second
 	// clientHandshakeTimeout includes the wait in the accept queue of a server that all relays dial at once.
 	clientHandshakeTimeout = 30 * time.Second
-)
 
-// DialFunc opens a connection, like net.Dialer.DialContext. It must return soon after ctx is done. Keepalive
-// applies only to a connection that has the methods of *net.TCPConn.
-type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+	minKeepalivePeriod = time.Second
+	maxKeepalivePeriod = time.Minute
+)
 
 // Client calls collectors, over one connection per collector. It is safe for concurrent use.
 type Client struct {
@@ -47,8 +48,8 @@ type endpoint struct {
 type clientConnection struct {
 	client *Client
 	peer   network.Collector
-	sender sender
-	stream stream
+	sender wire.Sender
+	stream wire.Stream
 	// cancel ends the dial, the handshake and the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -62,7 +63,7 @@ type clientConnection struct {
 	keepalivePeriod time.Duration
 	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in withheld.
 	isSuspended bool
-	withheld    []outgoingFrame
+	withheld    []wire.OutgoingFrame
 }
 
 type call struct {
@@ -76,7 +77,7 @@ func NewClient(key identity.PrivateKey, dial DialFunc) *Client {
 	if dial == nil {
 		dial = Dial
 	}
-	return &Client{certificate: createCertificate(key), dial: dial, connections: map[endpoint]*clientConnection{}}
+	return &Client{certificate: wire.CreateCertificate(key), dial: dial, connections: map[endpoint]*clientConnection{}}
 }
 
 // Call is node.Runtime.Call. It never blocks, and calls done exactly once, on another goroutine.
@@ -102,9 +103,9 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 	timer := time.AfterFunc(timeout, func() { connection.expireCall(requestID) })
 	connection.calls[requestID] = &call{done, timeout, timer}
 	connection.updateKeepalive()
-	frame := outgoingFrame{requestID: requestID, message: request}
+	frame := wire.OutgoingFrame{RequestID: requestID, Message: request}
 	if !connection.isSuspended {
-		connection.sender.send(frame)
+		connection.sender.Send(frame)
 		return
 	}
 	connection.withheld = append(connection.withheld, frame)
@@ -133,12 +134,12 @@ func (c *clientConnection) connect(dialTimeout time.Duration) {
 	}
 	c.attachSocket(socket)
 	stream := &c.stream
-	stream.tls = tls.Client(&stream.records, newTLSConfig(c.client.certificate, c.checkPeer))
-	if err := stream.handshake(clientHandshakeTimeout); err != nil {
+	stream.TLS = tls.Client(&stream.Records, wire.NewTLSConfig(c.client.certificate, c.checkPeer))
+	if err := stream.Handshake(clientHandshakeTimeout); err != nil {
 		c.fail(err)
 		return
 	}
-	c.sender.start(stream)
+	c.sender.Start(stream, wire.StartTask)
 	// A new goroutine does not keep the large stack of the handshake.
 	go func() { c.fail(c.readResponses(stream)) }()
 }
@@ -151,7 +152,7 @@ func (c *clientConnection) dial(ctx context.Context, timeout time.Duration) (net
 
 // attachSocket makes socket that of the connection. If the connection has failed, it closes socket.
 func (c *clientConnection) attachSocket(socket net.Conn) {
-	c.stream.records.replaceSocket(socket)
+	c.stream.Records.ReplaceSocket(socket)
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.socket = socket
@@ -169,30 +170,30 @@ func (c *clientConnection) checkPeer(key identity.PublicKey) error {
 }
 
 // readResponses returns the error that ends the connection.
-func (c *clientConnection) readResponses(stream *stream) error {
+func (c *clientConnection) readResponses(stream *wire.Stream) error {
 	for {
-		header, err := stream.readHeader()
+		header, err := stream.ReadHeader()
 		if alert, isNetError := errors.AsType[*net.OpError](err); isNetError && alert.Op == "remote error" {
 			// In TLS 1.3 the client finishes its handshake before the server has checked its certificate.
 			return fmt.Errorf("peer refused this node's key, which its roster or network file may not list: %w", err)
 		} else if err != nil {
 			return fmt.Errorf("connection lost: %w", err)
 		}
-		if header.payloadSize > protocol.MaxCollectorMessageSize {
-			return fmt.Errorf("response of %d bytes exceeds the limit of %d", header.payloadSize, protocol.MaxCollectorMessageSize)
+		if header.PayloadSize > protocol.MaxCollectorMessageSize {
+			return fmt.Errorf("response of %d bytes exceeds the limit of %d", header.PayloadSize, protocol.MaxCollectorMessageSize)
 		}
-		if header.requestID == controlRequestID {
+		if header.RequestID == wire.ControlRequestID {
 			if err := c.handleControl(header); err != nil {
 				return err
 			}
 			continue
 		}
-		response, err := stream.readResponse(header)
+		response, err := stream.ReadResponse(header)
 		if err != nil {
 			return fmt.Errorf("read response: %w", err)
 		}
-		if !c.completeCall(header.requestID, response) {
-			return fmt.Errorf("response to request %d, which is not pending", header.requestID)
+		if !c.completeCall(header.RequestID, response) {
+			return fmt.Errorf("response to request %d, which is not pending", header.RequestID)
 		}
 	}
 }
@@ -218,6 +219,12 @@ func (c *clientConnection) expireCall(requestID uint64) {
 	}
 }
 
+// computeKeepalivePeriod returns the probe period that suits a call with the given timeout. A peer that was
+// replaced answers the first probe with a reset, so it is noticed after one period.
+func computeKeepalivePeriod(timeout time.Duration) time.Duration {
+	return min(max((timeout/20).Truncate(time.Second), minKeepalivePeriod), maxKeepalivePeriod)
+}
+
 // updateKeepalive adopts the period of the pending call with the shortest timeout. The caller holds the mutex.
 func (c *clientConnection) updateKeepalive() {
 	if c.socket == nil || len(c.calls) == 0 {
@@ -229,7 +236,7 @@ func (c *clientConnection) updateKeepalive() {
 	}
 	if period != c.keepalivePeriod {
 		c.keepalivePeriod = period
-		setKeepalive(c.socket, period)
+		wire.SetKeepalive(c.socket, period)
 	}
 }
 
@@ -245,7 +252,7 @@ func (c *clientConnection) failLocked(cause error) {
 		return
 	}
 	delete(c.client.connections, endpoint{c.peer.PublicKey, c.peer.Address})
-	c.sender.stop()
+	c.sender.Stop()
 	c.cancel()
 	if c.socket != nil {
 		go c.socket.Close()

@@ -10,18 +10,19 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/transporttest"
 )
 
 func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
-	_, peer := startServer(t, echoUnlessStatus)
+	_, peer := startServer(t)
 	sockets := make(chan net.Conn, 1)
-	client := startClient(t, firstRelayIndex, func(ctx context.Context, network, address string) (net.Conn, error) {
+	client := startClient(t, transporttest.FirstRelayIndex, func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
 		sockets <- socket
 		return socket, err
 	})
-	beginCall(client, peer, &protocol.StatusRequest{}, 48*time.Hour)
-	assert.RequireNoError(t, (<-beginCall(client, peer, createReport(1), testTimeout)).err)
+	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 48*time.Hour)
+	assert.RequireNoError(t, (<-transporttest.BeginCall(client, peer, transporttest.CreateReport(1), transporttest.Timeout)).Err)
 	raw, err := (<-sockets).(*net.TCPConn).SyscallConn()
 	assert.RequireNoError(t, err)
 	checkPeriod := func(expectedSeconds int) {
@@ -34,8 +35,8 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 		}))
 	}
 	checkPeriod(60)
-	beginCall(client, peer, &protocol.StatusRequest{}, 100*time.Second)
+	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 100*time.Second)
 	checkPeriod(5)
-	beginCall(client, peer, &protocol.StatusRequest{}, 19*time.Second)
+	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 19*time.Second)
 	checkPeriod(1)
 }

@@ -19,16 +19,18 @@ const (
 // without modulePrefix and "internal/".
 type layer struct{ name, packages, importableLayers string }
 
-// layers is ordered from the bottom. The roles can import neither each other nor the system layer.
+// layers is ordered from the bottom. The roles can import neither each other nor the system layer. Only the programs
+// can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
 	{"primitives", "codec confine identity noise parallel sketch textfile tick unixsocket vector", ""},
 	{"definitions", "event measurement network privacy roster", "primitives definitions"},
 	{"protocol", "mask node protocol", "primitives definitions protocol"},
 	{"evidence", "ledger", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
-	{"system", "config storage transport worker", "primitives definitions protocol system"},
+	{"system", "config storage transport transport/wire worker", "primitives definitions protocol system"},
+	{"server", "transport/peerserver", "primitives definitions protocol system"},
 	{"tools", "admin backup client plan results status web", "primitives definitions protocol evidence system tools"},
-	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system tools programs"},
+	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system server tools programs"},
 }
 
 var targetSystems = []string{"linux", "freebsd"}

@@ -1,0 +1,67 @@
+package peerserver
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/transporttest"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
+	var log bytes.Buffer
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	assert.RequireNoError(t, err)
+	server := New(transporttest.CreateKey(transporttest.ServerIndex), transporttest.HandlerFunc(func(identity.PublicKey, protocol.Message, func(protocol.Message)) {
+		t.Error("the handler ran")
+	}), slog.New(slog.NewTextHandler(&log, nil)), testOptions)
+	peer := transporttest.ServeListener(t, server, listener)
+
+	unlisted := startClient(t, transporttest.UnlistedIndex, nil)
+	for range 5 {
+		if err := (<-transporttest.BeginCall(unlisted, peer, &protocol.StatusRequest{}, transporttest.Timeout)).Err; err == nil || !strings.Contains(err.Error(), "refused this node's key") {
+			t.Errorf("unlisted key: %v", err)
+		}
+	}
+	otherPeer := peer
+	otherPeer.PublicKey = transporttest.CollectorKey
+	if err := (<-transporttest.BeginCall(startClient(t, transporttest.FirstRelayIndex, nil), otherPeer, transporttest.CreateReport(1), transporttest.Timeout)).Err; err == nil || !strings.Contains(err.Error(), "expected "+transporttest.CollectorKey.String()) {
+		t.Errorf("wrong server key: %v", err)
+	}
+	for name, change := range map[string]func(*tls.Config){
+		"another's certificate": func(config *tls.Config) {
+			config.Certificates[0].PrivateKey = transporttest.CreateKey(transporttest.UnlistedIndex).Ed25519()
+		},
+		"no certificate": func(config *tls.Config) { config.Certificates = nil },
+		"no ALPN":        func(config *tls.Config) { config.NextProtos = nil },
+		"other version":  func(config *tls.Config) { config.NextProtos = []string{"kalcount/2"} },
+		"TLS 1.2":        func(config *tls.Config) { config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
+	} {
+		config := wire.NewTLSConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), nil)
+		config.VerifyConnection = nil
+		change(config)
+		connection, err := tls.Dial("tcp", peer.Address, config)
+		if err == nil {
+			assert.RequireNoError(t, connection.SetDeadline(time.Now().Add(transporttest.Timeout)))
+			_, err = connection.Read(make([]byte, 1))
+			connection.Close()
+		}
+		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: the connection stayed open", name)
+		}
+	}
+	assert.RequireNoError(t, server.Close())
+	if count := strings.Count(log.String(), "refused a connection"); count < 1 || count > 5 || !strings.Contains(log.String(), transporttest.UnlistedKey.String()) {
+		t.Errorf("11 refusals should give few entries, the first with the key:\n%s", &log)
+	}
+}

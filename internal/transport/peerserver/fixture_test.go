@@ -1,0 +1,66 @@
+package peerserver
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/transport"
+	"github.com/kalvane/kalcount/internal/transport/transporttest"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+var testOptions = Options{DefaultMaxHeldConnections, func() node.PollSchedule { return node.PollSchedule{Interval: 100 * time.Millisecond} }}
+
+func startServer(t testing.TB, handler transporttest.HandlerFunc, changeLimits ...func(*limits)) (*Server, network.Collector) {
+	limits := computeLimits(DefaultMaxHeldConnections)
+	for _, change := range changeLimits {
+		change(&limits)
+	}
+	server := newServerWithLimits(transporttest.CreateKey(transporttest.ServerIndex), handler, slog.New(slog.DiscardHandler), limits, testOptions.GetPollSchedule)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	assert.RequireNoError(t, err)
+	return server, transporttest.ServeListener(t, server, listener)
+}
+
+func startClient(t testing.TB, keyIndex int, dial transport.DialFunc) *transport.Client {
+	client := transport.NewClient(transporttest.CreateKey(keyIndex), dial)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// dialStream returns an authenticated connection on which a test writes whatever bytes it likes.
+func dialStream(t testing.TB, keyIndex int, peer network.Collector, changeConfig ...func(*tls.Config)) *wire.Stream {
+	socket, err := net.Dial("tcp", peer.Address)
+	assert.RequireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	stream := &wire.Stream{Records: wire.RecordConn{Conn: socket}}
+	config := wire.NewTLSConfig(wire.CreateCertificate(transporttest.CreateKey(keyIndex)), transporttest.AcceptAnyPeer)
+	for _, change := range changeConfig {
+		change(config)
+	}
+	stream.TLS = tls.Client(&stream.Records, config)
+	assert.RequireNoError(t, stream.Handshake(transporttest.Timeout))
+	assert.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(transporttest.Timeout)))
+	return stream
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(transporttest.Timeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+func countConnections(server *Server) (handshakeCount, authenticatedCount int) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	return server.handshakes.Len(), server.relays.Len() + server.collectors.Len()
+}

@@ -1,0 +1,119 @@
+package peerserver
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// maxConnectionsPerKey leaves room for two copies of a node, each with a dead connection that the server has
+	// not noticed yet. One more closes the oldest.
+	maxConnectionsPerKey = 4
+	// maxCollectorHandlers is the number of handlers that run at once for a collector's connection. For a relay's
+	// it is one. A handler that has returned does not count, whether or not it has responded.
+	maxCollectorHandlers = 64
+	// collectorBudgetSize bounds the requests that are being read or handled for one connection of a collector.
+	collectorBudgetSize = 2 * protocol.MaxCollectorMessageSize
+	// A connection with more unsent responses than this is closed: its peer is not reading.
+	maxQueuedResponseCount = 1024
+	maxQueuedResponseSize  = 4 * protocol.MaxCollectorMessageSize
+	// A relay's connection is read at one request per relayRequestInterval, after a burst of relayRequestBurst.
+	relayRequestInterval = 5 * time.Millisecond
+	relayRequestBurst    = 200
+
+	handshakeTimeout = 10 * time.Second
+	// keepalivePeriod only has to release the connections of unreachable peers: clients probe for themselves.
+	keepalivePeriod = 2 * time.Minute
+	// A frame may take baseStallCount stall intervals to arrive, and one more for each bytesPerStallInterval.
+	baseStallCount        = 20
+	bytesPerStallInterval = 16 << 10
+	// maxAwaitedSize bounds the bytes of a relay's frame that the kernel collects before the frame takes the budget.
+	maxAwaitedSize = 96 << 10
+	// discardTimeout bounds the time for which the payload of an oversized frame is read and discarded.
+	discardTimeout = time.Second
+
+	// DefaultMaxHeldConnections keeps the reports that arrive without pacing to about 1 GB.
+	DefaultMaxHeldConnections = 12000
+	// maxUploadCount bounds the resumed relays that send at once. It fills 1 Gbit/s at round trips of 200 ms.
+	maxUploadCount = 1024
+	// A suspended connection is closed after three poll intervals and suspensionSlack.
+	suspensionSlack = time.Minute
+)
+
+// limits holds the limits that depend on the machine, or that tests lower.
+type limits struct {
+	// maxHandshakes bounds the connections that are not authenticated yet. At the limit, the next one waits until
+	// a handshake ends. If none ends for handshakeStallTime, those that have run for twice as long are closed.
+	maxHandshakes      int
+	handshakeStallTime time.Duration
+	// maxRelayConnections keeps file descriptors for storage, handshakes and collectors. At the limit, a new
+	// connection replaces the oldest if that has lasted minRelayConnectionTime, so that relays take turns.
+	maxRelayConnections    int
+	minRelayConnectionTime time.Duration
+	// With more than maxHeldConnections relays, idle connections are suspended. With more than maxQueuedConnections
+	// sockets of relays, one that resumes in order to send is told to return later. With more than
+	// maxWaitingConnections, a connection is suspended after each request, answered or not.
+	maxHeldConnections, maxQueuedConnections, maxWaitingConnections int
+	// relayBudgetSize bounds the requests of all relays that are being read or handled.
+	relayBudgetSize int64
+	// A relay that holds part of the budget and sends nothing for stallInterval is disconnected if others wait.
+	// It also bounds each wait for a relay whose socket another may need.
+	stallInterval time.Duration
+}
+
+// maxOwnDescriptorCount is kept for a collector's files, listeners and connections to other collectors.
+const maxOwnDescriptorCount = 256
+
+func getDescriptorLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return 1024
+	}
+	return int(min(limit.Cur, 1<<30))
+}
+
+// ComputeMaxHTTPConnections returns the number of descriptors that a server leaves to the process's public site.
+func ComputeMaxHTTPConnections() int { return min(512, getDescriptorLimit()/8) }
+
+func computeLimits(maxHeldConnections int) limits {
+	descriptorCount := getDescriptorLimit()
+	maxHandshakes := min(1024, descriptorCount/8)
+	maxRelayConnections := descriptorCount - maxHandshakes - ComputeMaxHTTPConnections() - min(maxOwnDescriptorCount, descriptorCount/2)
+	return limits{
+		maxHandshakes:          maxHandshakes,
+		handshakeStallTime:     time.Second,
+		maxRelayConnections:    maxRelayConnections,
+		maxHeldConnections:     min(maxHeldConnections, maxRelayConnections*2/3),
+		maxQueuedConnections:   maxRelayConnections * 3 / 4,
+		maxWaitingConnections:  maxRelayConnections * 7 / 8,
+		minRelayConnectionTime: 5 * time.Second,
+		relayBudgetSize:        16 << 20,
+		stallInterval:          3 * time.Second,
+	}
+}
+
+// budget is a number of bytes that frames reserve in order of arrival.
+type budget struct {
+	size        int64
+	semaphore   *semaphore.Weighted
+	waiterCount atomic.Int64
+}
+
+func newBudget(size int64) *budget {
+	return &budget{size: size, semaphore: semaphore.NewWeighted(size)}
+}
+
+// computeCost returns the memory that a payload occupies: its encoded and its decoded form.
+func (b *budget) computeCost(payloadSize int64) int64 { return min(2*payloadSize, b.size) }
+
+func (b *budget) acquire(ctx context.Context, cost int64) error {
+	b.waiterCount.Add(1)
+	defer b.waiterCount.Add(-1)
+	return b.semaphore.Acquire(ctx, cost)
+}

@@ -1,0 +1,154 @@
+package peerserver
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+// beginRequest reads a frame header and reserves memory for the payload.
+func (c *serverConnection) beginRequest() {
+	if c.isRelay() {
+		c.limitRequestRate()
+	}
+	c.limitReadTime(0, false)
+	header, err := c.stream.ReadHeader()
+	requestLimit := c.server.handler.GetRequestLimit(c.peer)
+	if err != nil || requestLimit == 0 {
+		c.close()
+		return
+	}
+	cost := c.budget.computeCost(header.PayloadSize)
+	switch {
+	case header.PayloadSize > int64(requestLimit):
+		c.endRequest(c.refuseOversized(header, requestLimit))
+	case header.PayloadSize <= wire.RecordPayloadSize-wire.FrameHeaderSize:
+		// The payload is in memory already, so a status request need not wait behind reports.
+		c.serveRequest(header, 0)
+	case c.isRelay() && countUnreadBytes(c.stream.Records.Conn) < computeAwaitedSize(header):
+		go c.waitForPayload(header, cost)
+	default:
+		c.serveWithinBudget(header, cost)
+	}
+}
+
+// serveWithinBudget runs on a worker. A request takes the budget only there, so that none holds it in the workers' queue.
+func (c *serverConnection) serveWithinBudget(header wire.FrameHeader, cost int64) {
+	if c.budget.semaphore.TryAcquire(cost) {
+		c.serveRequest(header, cost)
+	} else {
+		go c.waitForBudget(header, cost)
+	}
+}
+
+// waitForPayload lets a relay's payload arrive before it takes the shared budget. Otherwise the few relays that wait
+// for a retransmission hold all of it. The wait ends after one stall interval. See journal/scale.md.
+func (c *serverConnection) waitForPayload(header wire.FrameHeader, cost int64) {
+	waitForBytes(c.stream.Records.Conn, computeAwaitedSize(header))
+	c.startTask(func() { c.serveWithinBudget(header, cost) })
+}
+
+// computeAwaitedSize returns a lower bound, at most maxAwaitedSize, for the bytes of a frame that follow its first
+// record. Ciphertext is longer than plaintext.
+func computeAwaitedSize(header wire.FrameHeader) int {
+	return int(min(header.PayloadSize-(wire.RecordPayloadSize-wire.FrameHeaderSize), maxAwaitedSize))
+}
+
+// waitForBudget leaves the payload in the kernel, where TCP flow control bounds it.
+func (c *serverConnection) waitForBudget(header wire.FrameHeader, cost int64) {
+	if c.budget.acquire(c.server.ctx, cost) != nil {
+		c.close()
+		return
+	}
+	wire.GrowStack()
+	c.serveRequest(header, cost)
+}
+
+// serveRequest reads and handles a request, and then releases cost bytes of the budget.
+func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
+	c.limitReadTime(header.PayloadSize, cost > 0 && c.isRelay())
+	var request protocol.Message
+	var releaseRequest func()
+	err := c.stream.ReadPayload(header, func(payload []byte) (err error) {
+		request, releaseRequest, err = decodeRequest(payload)
+		return err
+	})
+	c.endUpload()
+	// The call is deferred because node.Runtime.Fail may end the handler's goroutine.
+	defer func() { c.endRequest(err) }()
+	_, isHeld := request.(*protocol.StatusRequest)
+	respond := c.createResponder(header.RequestID, isHeld)
+	handle := func() {
+		defer c.budget.semaphore.Release(cost)
+		defer releaseRequest()
+		c.server.handler.Handle(c.peer, request, respond)
+	}
+	switch {
+	case err != nil:
+		c.budget.semaphore.Release(cost)
+		if errors.Is(err, wire.ErrUndecodable) {
+			respond(protocol.Refuse(protocol.Rejected, "%.300v", err))
+			err = nil
+		}
+	case c.isRelay():
+		handle()
+	default:
+		c.handlerSlots <- struct{}{}
+		c.server.running.Go(func() {
+			defer func() { <-c.handlerSlots }()
+			handle()
+		})
+	}
+}
+
+// endRequest closes the connection after an error, and otherwise waits for the next request.
+func (c *serverConnection) endRequest(err error) {
+	if errors.Is(err, errSlowSender) {
+		c.server.logWarning("closed the connection of a slow peer", "peer", c.peer)
+	}
+	c.stream.Records.OnTimeout = nil
+	if err != nil {
+		c.close()
+		return
+	}
+	c.waitForRequest()
+}
+
+// refuseOversized answers before the payload has arrived, and then discards the payload.
+func (c *serverConnection) refuseOversized(header wire.FrameHeader, requestLimit int) error {
+	c.server.logWarning("refused an oversized request", "peer", c.peer, "size", header.PayloadSize, "limit", requestLimit)
+	// The refusal is not final, because the limit rises when the collector learns of a larger measurement.
+	refusal := protocol.Refuse(protocol.Unavailable, "request of %d bytes exceeds the limit of %d", header.PayloadSize, requestLimit)
+	c.createResponder(header.RequestID, false)(refusal)
+	c.stream.Records.OnTimeout = nil
+	if err := c.stream.Records.SetReadDeadline(time.Now().Add(discardTimeout)); err != nil {
+		return err
+	}
+	_, err := io.CopyN(io.Discard, c.stream.TLS, header.PayloadSize)
+	return err
+}
+
+// createResponder returns the respond function of a request. A handler may keep it for hours or drop it.
+func (c *serverConnection) createResponder(requestID uint64, isHeld bool) func(protocol.Message) {
+	server, isCollector := c.server, !c.isRelay()
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	handle := c.handle
+	c.suspension.countUnanswered(isHeld, 1)
+	return func(response protocol.Message) {
+		frame := wire.OutgoingFrame{RequestID: requestID, Message: response}
+		// The tally answers all relays at once while it holds a lock, so those responses are encoded later.
+		if isCollector {
+			frame = wire.OutgoingFrame{RequestID: requestID, Payload: protocol.EncodeMessage(response)}
+		}
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		if connection := handle.connection; connection != nil {
+			connection.suspension.countUnanswered(isHeld, -1)
+			connection.sendFrames(frame)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package peerserver
+
+import (
+	mathrand "math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+// transferSocket gives the socket of accepted to the connection that its preface names, and reports whether there is one.
+func (s *Server) transferSocket(accepted *serverConnection, resumed *wire.Resumption) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.offers[resumed.Token]
+	if c == nil || accepted.group == nil || c.suspension.next != nil {
+		return false
+	}
+	delete(s.offers, resumed.Token)
+	s.handshakes.Remove(accepted.element)
+	if c.group == &s.suspended {
+		s.moveTo(c, &s.relays)
+		go c.resume(resumed)
+	} else {
+		c.suspension.next = resumed
+		c.stream.Records.Close()
+		s.running.Done()
+	}
+	return true
+}
+
+// waitForRelayLimit returns once relays have at most maxRelayConnections sockets. The caller holds a handshake slot,
+// which accounts for one socket beyond that. After stallInterval the oldest sockets are closed, as in admit.
+func (s *Server) waitForRelayLimit() {
+	began := time.Now()
+	isExceeded := func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.relays.Len() <= s.limits.maxRelayConnections {
+			return false
+		}
+		return time.Since(began) < s.limits.stallInterval || !s.evictOldest(&s.relays, s.limits.minRelayConnectionTime)
+	}
+	for isExceeded() {
+		time.Sleep(acceptRetryDelay)
+	}
+}
+
+// resume continues on a new socket. It sends the withheld responses, and then either lets the client send or offers
+// the next suspension.
+func (c *serverConnection) resume(resumed *wire.Resumption) {
+	server, state := c.server, &c.suspension
+	c.stream.Records.ReplaceSocket(resumed.Socket)
+	if server.handler.GetRequestLimit(c.peer) == 0 {
+		resumed.Socket.Close()
+		c.close()
+		return
+	}
+	isDeferred := resumed.HasRequests && !c.waitForUploadSlot()
+	server.updatePollSchedule()
+
+	server.mutex.Lock()
+	frames := c.closeOffer()
+	// An answered status request is followed by a new one, and an unanswered request is waited for without a socket.
+	hasNothingToSend := !resumed.HasRequests && state.heldCount > 0
+	switch {
+	case c.group == nil:
+		resumed.Socket.Close()
+	case isDeferred:
+		delay := max(server.uploadWait, server.limits.stallInterval)
+		frames = append(frames, c.createOffer(delay-mathrand.N(delay/2+1)))
+	case hasNothingToSend && c.canOffer():
+		frames = append(frames, c.createOffer(0))
+	default:
+		// The first request must not meet an offer.
+		state.isServing = resumed.HasRequests
+		frames = append(frames, wire.CreateControlFrame(nil))
+	}
+	c.sender.Send(frames...)
+	isAttached := state.offeredAt.IsZero()
+	server.mutex.Unlock()
+
+	if isAttached {
+		wire.SetKeepalive(resumed.Socket, keepalivePeriod)
+	}
+	go c.readRequest(time.Now().Add(server.limits.stallInterval))
+}
+
+// waitForUploadSlot paces the resumed relays' requests by the rate at which they arrive, so that a burst does not
+// overflow the link. It returns false at once if the queue would use up the sockets.
+func (c *serverConnection) waitForUploadSlot() bool {
+	server, began := c.server, time.Now()
+	server.mutex.Lock()
+	isFull := server.relays.Len() > server.limits.maxQueuedConnections
+	server.mutex.Unlock()
+	if isFull || server.uploadSlots.Acquire(server.ctx, 1) != nil {
+		return false
+	}
+	release := sync.OnceFunc(func() { server.uploadSlots.Release(1) })
+	timer := time.AfterFunc(server.limits.stallInterval, release)
+	c.releaseUploadSlot = func() {
+		timer.Stop()
+		release()
+	}
+	server.mutex.Lock()
+	server.uploadWait = time.Since(began)
+	server.mutex.Unlock()
+	return true
+}
+
+func (c *serverConnection) endUpload() {
+	if c.releaseUploadSlot != nil {
+		c.releaseUploadSlot()
+		c.releaseUploadSlot = nil
+	}
+}

@@ -1,0 +1,156 @@
+// Package peerserver is the collectors' end of package transport. It admits connections, bounds the resources that
+// each peer takes, and suspends the connections of relays that it has no sockets for.
+package peerserver
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// warningInterval is the least time between two log entries with the same message.
+	warningInterval = 10 * time.Second
+)
+
+// Options says when and for how long a server suspends the connections of relays.
+type Options struct {
+	// MaxHeldConnections is the number of relays above which it does. The limit on open files can lower it.
+	MaxHeldConnections int
+	// GetPollSchedule is called for each handshake and resumption.
+	GetPollSchedule func() node.PollSchedule
+}
+
+// Server authenticates peers and passes their requests to a node.Server.
+//
+// A response to a relay is encoded after respond has returned, so the handler must not modify it afterwards.
+type Server struct {
+	handler         node.Server
+	logger          *slog.Logger
+	tlsConfig       *tls.Config
+	limits          limits
+	getPollSchedule func() node.PollSchedule
+
+	ctx            context.Context
+	cancel         context.CancelFunc
+	relayBudget    *budget
+	handshakeSlots chan struct{}
+	uploadSlots    *semaphore.Weighted
+	// relayWorkers reads and answers the requests of relays.
+	relayWorkers workerPool
+	poller       *idlePoller
+	// running counts connections that have a socket, and running handlers.
+	running sync.WaitGroup
+
+	mutex sync.Mutex
+	// Every open *serverConnection is in one of these lists, which are ordered by age.
+	handshakes, relays, suspended, collectors list.List
+	offers                                    map[wire.ResumptionToken]*serverConnection
+	// pollSchedule is the latest result of getPollSchedule, from pollScheduleTime.
+	pollSchedule     node.PollSchedule
+	pollScheduleTime time.Time
+	// uploadWait is the latest wait for an upload slot.
+	uploadWait       time.Duration
+	connectionsByKey map[identity.PublicKey][]*serverConnection
+	warnings         map[string]warningState
+}
+
+type warningState struct {
+	lastLogged      time.Time
+	suppressedCount int
+}
+
+// New returns a server that authenticates with key.
+func New(key identity.PrivateKey, handler node.Server, logger *slog.Logger, options Options) *Server {
+	return newServerWithLimits(key, handler, logger, computeLimits(options.MaxHeldConnections), options.GetPollSchedule)
+}
+
+func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollSchedule func() node.PollSchedule) *Server {
+	server := &Server{
+		handler:          handler,
+		logger:           logger,
+		poller:           openIdlePoller(),
+		limits:           limits,
+		getPollSchedule:  getPollSchedule,
+		uploadSlots:      semaphore.NewWeighted(maxUploadCount),
+		offers:           map[wire.ResumptionToken]*serverConnection{},
+		relayBudget:      newBudget(limits.relayBudgetSize),
+		handshakeSlots:   make(chan struct{}, limits.maxHandshakes),
+		connectionsByKey: map[identity.PublicKey][]*serverConnection{},
+		warnings:         map[string]warningState{},
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.tlsConfig = wire.NewTLSConfig(wire.CreateCertificate(key), func(peer identity.PublicKey) error {
+		if handler.GetRequestLimit(peer) == 0 {
+			return fmt.Errorf("public key %s is not listed", peer)
+		}
+		return nil
+	})
+	return server
+}
+
+// Serve accepts connections until Close, which closes listener, and then returns nil. It returns an error only if
+// something else closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.beginHandshake(socket)
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.logWarning("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// Close ends Serve, closes all connections and waits for running handlers. A handler must not call it.
+func (s *Server) Close() error {
+	s.mutex.Lock()
+	s.cancel()
+	for _, group := range []*list.List{&s.handshakes, &s.relays, &s.suspended, &s.collectors} {
+		for group.Len() > 0 {
+			s.evict(group.Front().Value.(*serverConnection))
+		}
+	}
+	s.mutex.Unlock()
+	s.running.Wait()
+	s.relayWorkers.close()
+	s.poller.close()
+	return nil
+}
+
+// logWarning logs each message at most once per warningInterval, so that peers cannot fill the log.
+func (s *Server) logWarning(message string, attributes ...any) {
+	s.mutex.Lock()
+	state := s.warnings[message]
+	isDue := time.Since(state.lastLogged) >= warningInterval
+	if isDue {
+		s.warnings[message] = warningState{lastLogged: time.Now()}
+	} else {
+		s.warnings[message] = warningState{state.lastLogged, state.suppressedCount + 1}
+	}
+	s.mutex.Unlock()
+	if isDue {
+		s.logger.Warn(message, append(attributes, "suppressed_count", state.suppressedCount)...)
+	}
+}

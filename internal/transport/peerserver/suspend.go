@@ -1,0 +1,148 @@
+package peerserver
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+// suspension is the server's state for suspending one connection. The server's mutex guards it.
+type suspension struct {
+	isSupported  bool
+	requestCount uint64
+	// heldCount is the number of unanswered status requests, which wait for hours. promptCount is that of the other
+	// unanswered requests, and has been positive since promptSince.
+	heldCount, promptCount int
+	promptSince            time.Time
+	// isServing is set from the arrival of a request until its handler has returned.
+	isServing bool
+	// offeredAt is zero unless an offer is open. Responses then wait in withheld.
+	offeredAt time.Time
+	token     wire.ResumptionToken
+	withheld  []wire.OutgoingFrame
+	// next is the socket of a client that has resumed before the server saw it close the last one.
+	next *wire.Resumption
+}
+
+// exceedsHeldLimit reports whether relays' connections are to be suspended. It counts the suspended ones too, so that in a
+// large network all of them are. The caller holds the mutex, as for every method here that does not take it.
+func (s *Server) exceedsHeldLimit() bool {
+	return s.relays.Len()+s.suspended.Len() > s.limits.maxHeldConnections
+}
+
+func (c *serverConnection) canOffer() bool {
+	return c.suspension.isSupported && c.suspension.offeredAt.IsZero() && c.group == &c.server.relays && c.server.exceedsHeldLimit()
+}
+
+func (state *suspension) countUnanswered(isHeld bool, change int) {
+	if isHeld {
+		state.heldCount += change
+		return
+	}
+	if state.promptCount == 0 {
+		state.promptSince = time.Now()
+	}
+	state.promptCount += change
+}
+
+// isIdle reports whether the relay is only waiting for news. A relay without a status request is about to send one.
+func (state *suspension) isIdle() bool {
+	return !state.isServing && state.heldCount > 0 && state.promptCount == 0
+}
+
+// sendFrames sends frames, and an offer if they leave the connection idle or the last sockets are being taken.
+func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
+	state := &c.suspension
+	if !state.offeredAt.IsZero() {
+		state.withheld = append(state.withheld, frames...)
+		return
+	}
+	isSocketNeeded := !state.isServing && state.requestCount > 0 && c.server.relays.Len() > c.server.limits.maxWaitingConnections
+	if (state.isIdle() || isSocketNeeded) && c.canOffer() {
+		frames = append(frames, c.createOffer(0))
+	}
+	if count, size := c.sender.Send(frames...); count > maxQueuedResponseCount || size > maxQueuedResponseSize {
+		c.sender.Abort()
+	}
+}
+
+// createOffer opens an offer. A relay that awaits an answer polls at doubling intervals.
+func (c *serverConnection) createOffer(minDelay time.Duration) wire.OutgoingFrame {
+	server, state := c.server, &c.suspension
+	state.offeredAt = time.Now()
+	_, _ = rand.Read(state.token[:])
+	server.offers[state.token] = c
+	maxDelay := drawPollDelay(server.pollSchedule, time.Since(server.pollScheduleTime), server.relays.Len()+server.suspended.Len())
+	if state.promptCount > 0 {
+		maxDelay = min(maxDelay, addJitter(max(time.Since(state.promptSince), server.limits.stallInterval)))
+	}
+	return wire.CreateControlFrame(&wire.SuspensionOffer{Token: state.token, RequestCount: state.requestCount, MinDelay: min(minDelay, maxDelay), MaxDelay: maxDelay})
+}
+
+// closeOffer returns the responses that the offer has withheld.
+func (c *serverConnection) closeOffer() (withheld []wire.OutgoingFrame) {
+	state := &c.suspension
+	delete(c.server.offers, state.token)
+	withheld, state.withheld, state.offeredAt = state.withheld, nil, time.Time{}
+	return withheld
+}
+
+// beginServing voids an offer that has crossed the request.
+func (c *serverConnection) beginServing() {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	c.suspension.isServing = true
+	c.suspension.requestCount++
+	if !c.suspension.offeredAt.IsZero() {
+		c.sendFrames(c.closeOffer()...)
+	}
+}
+
+// beginWaiting ends the current request, if any, and returns the deadline for the next one. It is zero unless the
+// socket may be needed for another relay.
+func (c *serverConnection) beginWaiting() time.Time {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	state := &c.suspension
+	state.isServing = false
+	c.sendFrames()
+	if state.offeredAt.IsZero() && !c.canOffer() {
+		return time.Time{}
+	}
+	return time.Now().Add(c.server.limits.stallInterval)
+}
+
+// handleIdleError handles the error of waiting for a request. After a timeout it takes the next step towards a
+// suspension, and after the client has accepted an offer it releases the goroutine and the socket.
+func (c *serverConnection) handleIdleError(err error) {
+	server, state := c.server, &c.suspension
+	server.mutex.Lock()
+	isOffered := !state.offeredAt.IsZero()
+	if isOffered && c.sender.HasUnwrittenFrames() {
+		// The client cannot accept before the responses that precede the offer are written. writeTimeout bounds that.
+		state.offeredAt = time.Now()
+	}
+	isBetweenRecords := c.group != nil && c.stream.Records.IsBetweenRecords()
+	mayWait := errors.Is(err, os.ErrDeadlineExceeded) && (!isOffered || time.Since(state.offeredAt) < server.limits.stallInterval)
+	switch {
+	case mayWait:
+		if c.canOffer() {
+			c.sender.Send(c.createOffer(0))
+		}
+		go c.waitForRequest()
+	case !isOffered || !isBetweenRecords:
+		go c.close()
+	case state.next != nil:
+		c.stream.Records.Close()
+		go c.resume(state.next)
+		state.next = nil
+	default:
+		c.stream.Records.Close()
+		server.moveTo(c, &server.suspended)
+		server.running.Done()
+	}
+	server.mutex.Unlock()
+}

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+// minResumeDelay keeps a faulty server from making the client resume in a loop.
+const minResumeDelay = 20 * time.Millisecond
+
+// handleControl acts on a control frame. If it accepts a suspension, it returns once the connection has a new socket.
+func (c *clientConnection) handleControl(header wire.FrameHeader) error {
+	message, err := c.stream.ReadControl(header)
+	if err != nil {
+		return fmt.Errorf("read control frame: %w", err)
+	}
+	c.client.mutex.Lock()
+	if message.Offer == nil {
+		c.sender.Send(c.withheld...)
+		c.withheld, c.isSuspended = nil, false
+	}
+	isAccepted := message.Offer != nil && message.Offer.RequestCount == c.lastRequestID-uint64(len(c.withheld))
+	if isAccepted {
+		c.isSuspended, c.keepalivePeriod = true, 0
+		wire.CloseWithReset(c.socket)
+		c.socket = nil
+	}
+	c.client.mutex.Unlock()
+	if !isAccepted {
+		return nil
+	}
+	if err := c.resume(message.Offer); err != nil {
+		return fmt.Errorf("resume the connection: %w", err)
+	}
+	return nil
+}
+
+func (c *clientConnection) resume(offer *wire.SuspensionOffer) error {
+	deadline := time.After(offer.MaxDelay)
+	select {
+	case <-time.After(max(offer.MinDelay, minResumeDelay)):
+	case <-c.ctx.Done():
+	}
+	for isDue := false; !isDue && !c.hasWithheldRequests(); {
+		select {
+		case <-c.requestWithheld:
+		case <-deadline:
+			isDue = true
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
+	socket, err := c.redial()
+	if err != nil {
+		return err
+	}
+	c.attachSocket(socket)
+	return (&wire.Resumption{Socket: socket, Token: offer.Token, HasRequests: c.hasWithheldRequests()}).WritePreface()
+}
+
+func (c *clientConnection) hasWithheldRequests() bool {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	return len(c.withheld) > 0
+}
+
+// redial repeats a dial that times out. Giving up would add a handshake to the load of a server that drops SYN segments.
+func (c *clientConnection) redial() (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, clientHandshakeTimeout)
+	defer cancel()
+	for {
+		socket, err := c.dial(ctx, dialPeriodCount*minKeepalivePeriod)
+		if dialErr, isNetError := errors.AsType[net.Error](err); !isNetError || !dialErr.Timeout() || ctx.Err() != nil {
+			return socket, err
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	recordHeaderSize = 5
+	// SocketBufferSize is the size of the pooled buffers that batch records into system calls.
+	SocketBufferSize = 32 << 10
+	// writeTimeout bounds the write of one socket buffer.
+	writeTimeout = time.Minute
+)
+
+// RecordConn lies between crypto/tls and the socket, and holds no buffer while the connection is idle.
+//
+// A tls.Conn keeps its input buffer forever, and doubles it whenever a read has left part of the next record in
+// it. RecordConn never returns bytes of two records from one Read, so that buffer stays at the size of one record.
+// It also means that between frames no byte waits inside crypto/tls, so WaitForRecord can bypass it.
+type RecordConn struct {
+	// Conn is the socket. Only the reader replaces it, and holds socketMutex and writeMutex for that.
+	net.Conn
+	socketMutex sync.Mutex
+	// onReadable is set while the reader waits for NotifyReader. socketMutex guards it.
+	onReadable func()
+
+	// header is that of the current record. headerCount bytes of it have been received, and offset bytes of the
+	// record have been returned by Read.
+	header              [recordHeaderSize]byte
+	headerCount, offset int
+	// readAhead is the number of bytes that are known to follow and may be read into input.
+	readAhead int
+	input     *[]byte
+	unread    []byte
+	// OnTimeout, if set, runs when the read deadline passes. It moves the deadline or returns an error.
+	OnTimeout func(hasProgressed bool) error
+	// hasProgressed is set if a byte has arrived since the last timeout.
+	hasProgressed bool
+
+	// writeMutex is needed because crypto/tls also writes alerts from the goroutine that reads.
+	writeMutex sync.Mutex
+	// output collects records between beginBatch and endBatch.
+	output *[]byte
+}
+
+// ReplaceSocket continues on socket. The previous one has been closed between two records.
+func (c *RecordConn) ReplaceSocket(socket net.Conn) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.socketMutex.Lock()
+	defer c.socketMutex.Unlock()
+	c.Conn = socket
+}
+
+// BeginWait lets the reader wait without a goroutine. Unless register returns nil, the next NotifyReader or Close calls
+// its result. Neither can run between the start of register and that assignment.
+func (c *RecordConn) BeginWait(register func() (onReadable func())) {
+	c.socketMutex.Lock()
+	defer c.socketMutex.Unlock()
+	c.onReadable = register()
+}
+
+// NotifyReader ends the wait that BeginWait has begun, if there is one.
+func (c *RecordConn) NotifyReader() {
+	c.socketMutex.Lock()
+	onReadable := c.onReadable
+	c.onReadable = nil
+	c.socketMutex.Unlock()
+	if onReadable != nil {
+		onReadable()
+	}
+}
+
+// Close closes the current socket.
+func (c *RecordConn) Close() error {
+	defer c.NotifyReader()
+	c.socketMutex.Lock()
+	defer c.socketMutex.Unlock()
+	return c.Conn.Close()
+}
+
+// HasBufferedInput reports whether bytes that have left the socket are yet to be read.
+func (c *RecordConn) HasBufferedInput() bool { return c.input != nil }
+
+// IsBetweenRecords reports whether no byte of the next record has been received.
+func (c *RecordConn) IsBetweenRecords() bool { return c.headerCount == 0 }
+
+// WaitForRecord blocks until the header of the next record has arrived. It needs only a small stack.
+func (c *RecordConn) WaitForRecord() error {
+	for c.headerCount < recordHeaderSize {
+		count, err := c.readBuffered(c.header[c.headerCount:])
+		c.headerCount += count
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read returns bytes of one record. It reads the socket only if no part of the record's header is left to return.
+func (c *RecordConn) Read(target []byte) (count int, err error) {
+	if err := c.WaitForRecord(); err != nil {
+		return 0, err
+	}
+	recordSize := recordHeaderSize + int(binary.BigEndian.Uint16(c.header[3:]))
+	if c.offset < recordHeaderSize {
+		count = copy(target, c.header[c.offset:])
+		// Each call costs crypto/tls an allocation, so a buffered body is returned with its header.
+		if body := target[count:min(len(target), recordSize-c.offset)]; c.input != nil && len(body) > 0 {
+			bodyCount, _ := c.readBuffered(body) // Only a read of the socket can fail.
+			count += bodyCount
+		}
+	} else {
+		count, err = c.readBuffered(target[:min(len(target), recordSize-c.offset)])
+	}
+	c.offset += count
+	if c.offset == recordSize {
+		c.headerCount, c.offset = 0, 0
+	}
+	return count, err
+}
+
+func (c *RecordConn) readBuffered(target []byte) (count int, err error) {
+	if c.input == nil {
+		if c.readAhead <= len(target) {
+			return c.readSocket(target)
+		}
+		c.input = AcquireBuffer(SocketBufferSize)
+		count, err = c.readSocket((*c.input)[:min(c.readAhead, SocketBufferSize)])
+		c.unread = (*c.input)[:count]
+	}
+	count = copy(target, c.unread)
+	c.unread = c.unread[count:]
+	if len(c.unread) == 0 {
+		ReleaseBuffer(c.input)
+		c.input, c.unread = nil, nil
+	}
+	return count, err
+}
+
+func (c *RecordConn) readSocket(target []byte) (int, error) {
+	for {
+		count, err := c.Conn.Read(target)
+		if count > 0 {
+			c.readAhead, c.hasProgressed = max(c.readAhead-count, 0), true
+			return count, nil // The next read repeats any error.
+		}
+		if c.OnTimeout == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, err
+		}
+		if err := c.OnTimeout(c.hasProgressed); err != nil {
+			return 0, err
+		}
+		c.hasProgressed = false
+	}
+}
+
+// beginBatch makes Write collect records until endBatch.
+func (c *RecordConn) beginBatch() {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.output = AcquireBuffer(SocketBufferSize)
+	*c.output = (*c.output)[:0]
+}
+
+// endBatch writes the records that remain.
+func (c *RecordConn) endBatch() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	err := c.flush()
+	ReleaseBuffer(c.output)
+	c.output = nil
+	return err
+}
+
+// Write takes one record while a batch is open.
+func (c *RecordConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.output == nil {
+		return c.Conn.Write(data)
+	}
+	if len(*c.output)+len(data) > SocketBufferSize {
+		if err := c.flush(); err != nil {
+			return 0, err
+		}
+	}
+	*c.output = append(*c.output, data...)
+	return len(data), nil
+}
+
+func (c *RecordConn) flush() error {
+	data := *c.output
+	*c.output = data[:0]
+	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	_, err := c.Conn.Write(data)
+	return err
+}
