@@ -50,6 +50,8 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		return nil, err
 	}
 	server := peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger, peerserver.Options{
+		MaxHandshakes:      d.descriptors.handshakes,
+		MaxRelaySockets:    d.descriptors.relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
 		GetPollSchedule:    machine.Ledger().GetPollSchedule,
 	})
@@ -63,7 +65,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		Ledger: machine.Ledger(), GetHealth: machine.GetHealth,
 		GetChain: func() network.Chain { return d.environment.GetSettings().Chain },
 	}))
-	d.serveHTTP("http_listen", httpListener, peerserver.ComputeMaxHTTPConnections(), mux)
+	d.serveHTTP("http_listen", httpListener, d.descriptors.http, mux)
 	return machine, nil
 }
 

@@ -47,6 +47,7 @@ type daemon struct {
 	settings    *settingsWatcher
 	runtime     *systemRuntime
 	environment *node.Environment
+	descriptors descriptorBudget
 
 	// cancel ends the node's context. Its cause is the error of a service that failed.
 	cancel context.CancelCauseFunc
@@ -60,6 +61,7 @@ type daemon struct {
 // Run runs one node until ctx ends, and returns nil after a clean stop. One process may run many nodes.
 func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	d := &daemon{config: cfg, options: options, logger: options.Logger}
+	d.descriptors = computeDescriptorBudget(getOpenFileLimit(), cfg.MetricsListen != "")
 	if d.logger == nil {
 		d.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.LogLevel}))
 	}
@@ -141,7 +143,7 @@ func (d *daemon) serveStatus(listeners statusListeners, getReport func() *status
 	if listeners.metrics != nil {
 		mux := http.NewServeMux()
 		status.RegisterHandlers(mux, getReport)
-		d.serveHTTP("metrics_listen", listeners.metrics, maxMetricsConnections, mux)
+		d.serveHTTP("metrics_listen", listeners.metrics, d.descriptors.metrics, mux)
 	}
 }
 

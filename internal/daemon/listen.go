@@ -15,11 +15,10 @@ import (
 )
 
 const (
-	acceptRetryDelay      = 100 * time.Millisecond
-	maxMetricsConnections = 16
-	maxHTTPHeaderBytes    = 16 << 10
-	httpReadTimeout       = 10 * time.Second
-	httpIdleTimeout       = 30 * time.Second
+	acceptRetryDelay   = 100 * time.Millisecond
+	maxHTTPHeaderBytes = 16 << 10
+	httpReadTimeout    = 10 * time.Second
+	httpIdleTimeout    = 30 * time.Second
 	// httpWriteTimeout lets a slow reader download the result of a large network.
 	httpWriteTimeout = 5 * time.Minute
 )

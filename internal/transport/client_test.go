@@ -24,8 +24,8 @@ import (
 
 func startServer(t *testing.T) (*peerserver.Server, network.Collector) {
 	server := peerserver.New(transporttest.CreateKey(transporttest.ServerIndex), transporttest.HandlerFunc(transporttest.EchoUnlessStatus), slog.New(slog.DiscardHandler), peerserver.Options{
-		MaxHeldConnections: peerserver.DefaultMaxHeldConnections,
-		GetPollSchedule:    func() node.PollSchedule { return node.PollSchedule{} },
+		MaxHandshakes: 16, MaxRelaySockets: 16, MaxHeldConnections: peerserver.DefaultMaxHeldConnections,
+		GetPollSchedule: func() node.PollSchedule { return node.PollSchedule{} },
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)

@@ -31,6 +31,9 @@ var (
 // maxOpenCallCount keeps the relays' process below its limit on open files.
 const maxOpenCallCount = 6500
 
+// maxRelaySocketCount is the share of a tally with 20,000 open files.
+const maxRelaySocketCount = 18_208
+
 const relaysArgument = "--benchmark-relays"
 
 func TestMain(m *testing.M) {
@@ -97,7 +100,10 @@ func BenchmarkReportBurst(b *testing.B) {
 	})
 	listener, err := Listen(b.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(b, err)
-	options := Options{*benchmarkHeldCount, func() node.PollSchedule { return node.PollSchedule{Interval: time.Hour} }}
+	options := Options{
+		MaxHandshakes: 1024, MaxRelaySockets: maxRelaySocketCount, MaxHeldConnections: *benchmarkHeldCount,
+		GetPollSchedule: func() node.PollSchedule { return node.PollSchedule{Interval: time.Hour} },
+	}
 	peer := transporttest.ServeListener(b, New(transporttest.CreateKey(transporttest.ServerIndex), handler, slog.New(slog.DiscardHandler), options), listener)
 	command := exec.Command(os.Args[0], relaysArgument, peer.Address, strconv.Itoa(*benchmarkRelayCount))
 	command.Stderr = os.Stderr

@@ -15,10 +15,13 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-var testOptions = Options{DefaultMaxHeldConnections, func() node.PollSchedule { return node.PollSchedule{Interval: 100 * time.Millisecond} }}
+var testOptions = Options{
+	MaxHandshakes: 128, MaxRelaySockets: 640, MaxHeldConnections: DefaultMaxHeldConnections,
+	GetPollSchedule: func() node.PollSchedule { return node.PollSchedule{Interval: 100 * time.Millisecond} },
+}
 
 func startServer(t testing.TB, handler transporttest.HandlerFunc, changeLimits ...func(*limits)) (*Server, network.Collector) {
-	limits := computeLimits(DefaultMaxHeldConnections)
+	limits := computeLimits(testOptions)
 	for _, change := range changeLimits {
 		change(&limits)
 	}

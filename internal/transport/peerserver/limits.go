@@ -1,12 +1,7 @@
 package peerserver
 
 import (
-	"context"
-	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -46,13 +41,13 @@ const (
 	suspensionSlack = time.Minute
 )
 
-// limits holds the limits that depend on the machine, or that tests lower.
+// limits holds the limits that follow from Options, or that tests lower.
 type limits struct {
 	// maxHandshakes bounds the connections that are not authenticated yet. At the limit, the next one waits until
 	// a handshake ends. If none ends for handshakeStallTime, those that have run for twice as long are closed.
 	maxHandshakes      int
 	handshakeStallTime time.Duration
-	// maxRelayConnections keeps file descriptors for storage, handshakes and collectors. At the limit, a new
+	// maxRelayConnections bounds the sockets of authenticated relays. At the limit, a new
 	// connection replaces the oldest if that has lasted minRelayConnectionTime, so that relays take turns.
 	maxRelayConnections    int
 	minRelayConnectionTime time.Duration
@@ -67,53 +62,16 @@ type limits struct {
 	stallInterval time.Duration
 }
 
-// maxOwnDescriptorCount is kept for a collector's files, listeners and connections to other collectors.
-const maxOwnDescriptorCount = 256
-
-func getDescriptorLimit() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return 1024
-	}
-	return int(min(limit.Cur, 1<<30))
-}
-
-// ComputeMaxHTTPConnections returns the number of descriptors that a server leaves to the process's public site.
-func ComputeMaxHTTPConnections() int { return min(512, getDescriptorLimit()/8) }
-
-func computeLimits(maxHeldConnections int) limits {
-	descriptorCount := getDescriptorLimit()
-	maxHandshakes := min(1024, descriptorCount/8)
-	maxRelayConnections := descriptorCount - maxHandshakes - ComputeMaxHTTPConnections() - min(maxOwnDescriptorCount, descriptorCount/2)
+func computeLimits(options Options) limits {
 	return limits{
-		maxHandshakes:          maxHandshakes,
+		maxHandshakes:          options.MaxHandshakes,
 		handshakeStallTime:     time.Second,
-		maxRelayConnections:    maxRelayConnections,
-		maxHeldConnections:     min(maxHeldConnections, maxRelayConnections*2/3),
-		maxQueuedConnections:   maxRelayConnections * 3 / 4,
-		maxWaitingConnections:  maxRelayConnections * 7 / 8,
+		maxRelayConnections:    options.MaxRelaySockets,
+		maxHeldConnections:     min(options.MaxHeldConnections, options.MaxRelaySockets*2/3),
+		maxQueuedConnections:   options.MaxRelaySockets * 3 / 4,
+		maxWaitingConnections:  options.MaxRelaySockets * 7 / 8,
 		minRelayConnectionTime: 5 * time.Second,
 		relayBudgetSize:        16 << 20,
 		stallInterval:          3 * time.Second,
 	}
-}
-
-// budget is a number of bytes that frames reserve in order of arrival.
-type budget struct {
-	size        int64
-	semaphore   *semaphore.Weighted
-	waiterCount atomic.Int64
-}
-
-func newBudget(size int64) *budget {
-	return &budget{size: size, semaphore: semaphore.NewWeighted(size)}
-}
-
-// computeCost returns the memory that a payload occupies: its encoded and its decoded form.
-func (b *budget) computeCost(payloadSize int64) int64 { return min(2*payloadSize, b.size) }
-
-func (b *budget) acquire(ctx context.Context, cost int64) error {
-	b.waiterCount.Add(1)
-	defer b.waiterCount.Add(-1)
-	return b.semaphore.Acquire(ctx, cost)
 }

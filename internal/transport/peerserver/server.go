@@ -26,11 +26,14 @@ const (
 	warningInterval = 10 * time.Second
 )
 
-// Options says when and for how long a server suspends the connections of relays.
+// Options holds a server's share of the process's file descriptors, and its schedule for suspended connections.
 type Options struct {
-	// MaxHeldConnections is the number of relays above which it does. The limit on open files can lower it.
+	// MaxHandshakes bounds the sockets that are not authenticated yet, and MaxRelaySockets those of relays.
+	MaxHandshakes, MaxRelaySockets int
+	// MaxHeldConnections is the number of relays above which their connections are suspended. It is at most two thirds
+	// of MaxRelaySockets in effect.
 	MaxHeldConnections int
-	// GetPollSchedule is called for each handshake and resumption.
+	// GetPollSchedule is called during handshakes and resumptions.
 	GetPollSchedule func() node.PollSchedule
 }
 
@@ -75,7 +78,7 @@ type warningState struct {
 
 // New returns a server that authenticates with key.
 func New(key identity.PrivateKey, handler node.Server, logger *slog.Logger, options Options) *Server {
-	return newServerWithLimits(key, handler, logger, computeLimits(options.MaxHeldConnections), options.GetPollSchedule)
+	return newServerWithLimits(key, handler, logger, computeLimits(options), options.GetPollSchedule)
 }
 
 func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollSchedule func() node.PollSchedule) *Server {

@@ -49,7 +49,8 @@ func (l *trackingListener) countOpenSockets() int {
 }
 
 func startTrackedServer(t *testing.T, handler transporttest.HandlerFunc, changeLimits func(*limits)) (*Server, network.Collector, *trackingListener) {
-	limits := computeLimits(0)
+	limits := computeLimits(testOptions)
+	limits.maxHeldConnections = 0
 	changeLimits(&limits)
 	getPollSchedule := func() node.PollSchedule { return node.PollSchedule{Interval: 30 * time.Millisecond} }
 	server := newServerWithLimits(transporttest.CreateKey(transporttest.ServerIndex), handler, slog.New(slog.DiscardHandler), limits, getPollSchedule)
