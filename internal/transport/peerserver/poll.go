@@ -7,10 +7,21 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// maxLastPollRate, per second, keeps the last polls from delaying the reports that follow them.
-const maxLastPollRate = 2500
+const (
+	// maxLastPollRate, per second, keeps the last polls from delaying the reports that follow them.
+	maxLastPollRate = 2500
+	// maxPollScheduleAge keeps thousands of resumptions per second from each taking the ledger's mutex.
+	maxPollScheduleAge = 50 * time.Millisecond
+)
 
+// updatePollSchedule replaces a schedule that has reached maxPollScheduleAge.
 func (s *Server) updatePollSchedule() {
+	s.mutex.Lock()
+	isCurrent := time.Since(s.pollScheduleTime) < maxPollScheduleAge
+	s.mutex.Unlock()
+	if isCurrent {
+		return
+	}
 	schedule := s.getPollSchedule()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
