@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os/user"
-	"strconv"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -63,19 +61,4 @@ func (d *daemon) serveHTTP(configKey string, listener net.Listener, maxConnectio
 		ErrorLog:       slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn),
 	}
 	d.startService(configKey, func() error { return server.Serve(netutil.LimitListener(listener, maxConnections)) }, server.Close)
-}
-
-// lookUpGroup returns the ID of a group given by name or number, and -1 for the empty string.
-func lookUpGroup(name string) (int, error) {
-	if name == "" {
-		return -1, nil
-	}
-	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
-		return int(id), nil
-	}
-	group, err := user.LookupGroup(name)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(group.Gid)
 }

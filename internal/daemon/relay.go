@@ -3,6 +3,8 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"os/user"
+	"strconv"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
@@ -37,4 +39,19 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	d.serveConnections(eventListener, machine.ServeConnection)
 	d.serveStatus(listeners, func() *status.Report { return d.buildReport(machine.GetHealth()) })
 	return machine, nil
+}
+
+// lookUpGroup returns the ID of a group given by name or number, and -1 for the empty string.
+func lookUpGroup(name string) (int, error) {
+	if name == "" {
+		return -1, nil
+	}
+	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
+		return int(id), nil
+	}
+	group, err := user.LookupGroup(name)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(group.Gid)
 }

@@ -148,8 +148,9 @@ func computeSketchChecksum(words []uint64) (checksum uint64) {
 	var columns [64]uint64
 	for ; len(words) >= 8*64; words = words[8*64:] {
 		rows := (*[8 * 64]uint64)(words)
-		for i := range columns {
-			columns[i] ^= rows[i] ^ rows[64+i] ^ rows[2*64+i] ^ rows[3*64+i] ^ rows[4*64+i] ^ rows[5*64+i] ^ rows[6*64+i] ^ rows[7*64+i]
+		for column := range columns {
+			columns[column] ^= rows[column] ^ rows[64+column] ^ rows[2*64+column] ^ rows[3*64+column] ^
+				rows[4*64+column] ^ rows[5*64+column] ^ rows[6*64+column] ^ rows[7*64+column]
 		}
 	}
 	for index, word := range words {

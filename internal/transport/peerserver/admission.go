@@ -2,46 +2,12 @@ package peerserver
 
 import (
 	"container/list"
-	"net"
 	"slices"
 	"time"
-
-	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-func (s *Server) beginHandshake(socket net.Conn) {
-	s.acquireHandshakeSlot()
-	connection := &serverConnection{server: s, stream: wire.Stream{Records: wire.RecordConn{Conn: socket}}}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.ctx.Err() != nil {
-		socket.Close()
-		<-s.handshakeSlots
-		return
-	}
-	s.evictExpired(&s.suspended, 3*s.pollSchedule.Interval+suspensionSlack)
-	s.moveTo(connection, &s.handshakes)
-	s.running.Add(1)
-	go connection.authenticate()
-}
-
-// acquireHandshakeSlot evicts only when handshakes have stopped ending. While they still end, the old ones are
-// more likely slowed by load than silent, and evicting them would add their repetition to that load.
-func (s *Server) acquireHandshakeSlot() {
-	for {
-		select {
-		case s.handshakeSlots <- struct{}{}:
-			return
-		case <-time.After(s.limits.handshakeStallTime):
-		}
-		s.mutex.Lock()
-		s.evictExpired(&s.handshakes, 2*s.limits.handshakeStallTime)
-		s.mutex.Unlock()
-	}
-}
-
-// admit registers an authenticated connection, and reports whether it may stay open.
-func (s *Server) admit(connection *serverConnection, isCollector bool) (isAdmitted bool) {
+// admitConnection registers an authenticated connection, and reports whether it may stay open.
+func (s *Server) admitConnection(connection *serverConnection) (isAdmitted bool) {
 	var isFull bool
 	defer func() {
 		if isFull {
@@ -55,28 +21,28 @@ func (s *Server) admit(connection *serverConnection, isCollector bool) (isAdmitt
 		return false
 	}
 	if others := s.connectionsByKey[connection.peer]; len(others) >= maxConnectionsPerKey {
-		s.evict(others[0])
+		s.evictConnection(others[0])
 	}
 	group := &s.collectors
-	if !isCollector {
+	if connection.isRelay {
 		group = &s.relays
 		isFull = group.Len() >= s.limits.maxRelayConnections
 		if isFull && !s.evictOldest(group, s.limits.minRelayConnectionTime) {
 			return false
 		}
 	}
-	s.moveTo(connection, group)
+	s.moveToGroup(connection, group)
 	connection.handle = &connectionHandle{connection}
 	s.connectionsByKey[connection.peer] = append(s.connectionsByKey[connection.peer], connection)
 	return true
 }
 
-// moveTo makes connection the newest of group. The caller holds the mutex.
-func (s *Server) moveTo(connection *serverConnection, group *list.List) {
+// moveToGroup makes connection the newest of group. The caller holds the mutex.
+func (s *Server) moveToGroup(connection *serverConnection, group *list.List) {
 	if connection.group != nil {
 		connection.group.Remove(connection.element)
 	}
-	connection.group, connection.element, connection.joined = group, group.PushBack(connection), time.Now()
+	connection.group, connection.element, connection.joinedAt = group, group.PushBack(connection), time.Now()
 }
 
 // evictExpired evicts every connection of group that has reached minAge. The caller holds the mutex.
@@ -89,15 +55,15 @@ func (s *Server) evictExpired(group *list.List, minAge time.Duration) {
 // evictOldest evicts the oldest connection of group if it has reached minAge. The caller holds the mutex.
 func (s *Server) evictOldest(group *list.List, minAge time.Duration) (isEvicted bool) {
 	oldest := group.Front()
-	if oldest == nil || time.Since(oldest.Value.(*serverConnection).joined) < minAge {
+	if oldest == nil || time.Since(oldest.Value.(*serverConnection).joinedAt) < minAge {
 		return false
 	}
-	s.evict(oldest.Value.(*serverConnection))
+	s.evictConnection(oldest.Value.(*serverConnection))
 	return true
 }
 
-// evict unregisters and closes a connection, unless that has been done. The caller holds the mutex.
-func (s *Server) evict(connection *serverConnection) {
+// evictConnection unregisters and closes a connection, unless that has been done. The caller holds the mutex.
+func (s *Server) evictConnection(connection *serverConnection) {
 	if connection.group == nil {
 		return
 	}

@@ -2,10 +2,6 @@ package peerserver
 
 import (
 	"container/list"
-	"crypto/tls"
-	"errors"
-	"io"
-	"net"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
@@ -21,13 +17,14 @@ type serverConnection struct {
 	sender wire.Sender
 	peer   identity.PublicKey
 
-	budget *budget
-	// startTask provides the goroutines that read and write.
+	// isRelay, budget and startTask are set by the handshake. startTask provides the goroutines that read and write.
+	isRelay   bool
+	budget    *budget
 	startTask func(task func())
 	// handlerSlots is nil for a relay, whose handlers run on the goroutine that reads.
 	handlerSlots chan struct{}
-	// nextRequest is when the next request of a relay is read at the earliest.
-	nextRequest time.Time
+	// nextRequestTime is when the next request of a relay is read at the earliest.
+	nextRequestTime time.Time
 
 	// releaseUploadSlot is set from a resumption until its first request has arrived.
 	releaseUploadSlot func()
@@ -35,7 +32,7 @@ type serverConnection struct {
 	// The server's mutex guards these fields. group is nil once the connection is closed.
 	group      *list.List
 	element    *list.Element
-	joined     time.Time
+	joinedAt   time.Time
 	handle     *connectionHandle
 	suspension suspension
 }
@@ -43,56 +40,10 @@ type serverConnection struct {
 // connectionHandle lets a respond function that a handler keeps retain no closed connection.
 type connectionHandle struct{ connection *serverConnection }
 
-// isRelay is valid after authenticate.
-func (c *serverConnection) isRelay() bool { return c.handlerSlots == nil }
-
-func (c *serverConnection) authenticate() {
-	server, socket := c.server, c.stream.Records.Conn
-	defer func() { <-server.handshakeSlots }()
-	resumed, err := wire.ReadPreface(&c.stream.Records, handshakeTimeout)
-	if resumed != nil {
-		// An unknown token is usual after a restart. The client then connects anew.
-		if server.transferSocket(c, resumed) {
-			server.waitForRelayLimit()
-		} else {
-			c.close()
-		}
-		return
-	}
-	if err == nil {
-		wire.SetKeepalive(socket, keepalivePeriod)
-		c.stream.TLS = tls.Server(&c.stream.Records, server.tlsConfig)
-		err = c.stream.Handshake(handshakeTimeout)
-	}
-	if err == nil {
-		c.peer, err = wire.GetPeerKey(c.stream.TLS.ConnectionState())
-	}
-	if err != nil {
-		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
-			server.logWarning("refused a connection", "address", socket.RemoteAddr(), "error", err)
-		}
-		c.close()
-		return
-	}
-	c.suspension.isSupported = c.stream.TLS.ConnectionState().NegotiatedProtocol == wire.SuspendableProtocolName
-	isCollector := server.handler.IsCollector(c.peer)
-	if isCollector {
-		c.budget, c.startTask, c.handlerSlots = newBudget(collectorBudgetSize), wire.StartTask, make(chan struct{}, maxCollectorHandlers)
-	} else {
-		c.budget, c.startTask = server.relayBudget, server.relayWorkers.run
-	}
-	if !server.admit(c, isCollector) {
-		c.close()
-		return
-	}
-	c.sender.Start(&c.stream, c.startTask)
-	c.waitForRequest()
-}
-
 func (c *serverConnection) close() {
 	c.endUpload()
 	c.server.mutex.Lock()
-	c.server.evict(c)
+	c.server.evictConnection(c)
 	c.server.mutex.Unlock()
 	c.server.running.Done()
 }

@@ -9,11 +9,11 @@ var errSlowSender = errors.New("peer sends its request too slowly")
 
 func (c *serverConnection) limitRequestRate() {
 	now := time.Now()
-	if earliest := now.Add(-relayRequestBurst * relayRequestInterval); c.nextRequest.Before(earliest) {
-		c.nextRequest = earliest
+	if earliest := now.Add(-relayRequestBurst * relayRequestInterval); c.nextRequestTime.Before(earliest) {
+		c.nextRequestTime = earliest
 	}
-	c.nextRequest = c.nextRequest.Add(relayRequestInterval)
-	time.Sleep(c.nextRequest.Sub(now))
+	c.nextRequestTime = c.nextRequestTime.Add(relayRequestInterval)
+	time.Sleep(c.nextRequestTime.Sub(now))
 }
 
 // limitReadTime bounds the time to read payloadSize bytes. It counts intervals instead of setting one deadline,

@@ -11,7 +11,7 @@ import (
 
 // beginRequest reads a frame header and reserves memory for the payload.
 func (c *serverConnection) beginRequest() {
-	if c.isRelay() {
+	if c.isRelay {
 		c.limitRequestRate()
 	}
 	c.limitReadTime(0, false)
@@ -28,7 +28,7 @@ func (c *serverConnection) beginRequest() {
 	case header.PayloadSize <= wire.RecordPayloadSize-wire.FrameHeaderSize:
 		// The payload is in memory already, so a status request need not wait behind reports.
 		c.serveRequest(header, 0)
-	case c.isRelay() && countUnreadBytes(c.stream.Records.Conn) < computeAwaitedSize(header):
+	case c.isRelay && countUnreadBytes(c.stream.Records.Conn) < computeAwaitedSize(header):
 		go c.waitForPayload(header, cost)
 	default:
 		c.serveWithinBudget(header, cost)
@@ -69,7 +69,7 @@ func (c *serverConnection) waitForBudget(header wire.FrameHeader, cost int64) {
 
 // serveRequest reads and handles a request, and then releases cost bytes of the budget.
 func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
-	c.limitReadTime(header.PayloadSize, cost > 0 && c.isRelay())
+	c.limitReadTime(header.PayloadSize, cost > 0 && c.isRelay)
 	var request protocol.Message
 	var releaseRequest func()
 	err := c.stream.ReadPayload(header, func(payload []byte) (err error) {
@@ -93,7 +93,7 @@ func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
 			respond(protocol.Refuse(protocol.Rejected, "%.300v", err))
 			err = nil
 		}
-	case c.isRelay():
+	case c.isRelay:
 		handle()
 	default:
 		c.handlerSlots <- struct{}{}
@@ -133,7 +133,7 @@ func (c *serverConnection) refuseOversized(header wire.FrameHeader, requestLimit
 
 // createResponder returns the respond function of a request. A handler may keep it for hours or drop it.
 func (c *serverConnection) createResponder(requestID uint64, isHeld bool) func(protocol.Message) {
-	server, isCollector := c.server, !c.isRelay()
+	server, isCollector := c.server, !c.isRelay
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	handle := c.handle

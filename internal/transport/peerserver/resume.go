@@ -1,8 +1,7 @@
 package peerserver
 
 import (
-	mathrand "math/rand/v2"
-	"sync"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/transport/wire"
@@ -19,7 +18,7 @@ func (s *Server) transferSocket(accepted *serverConnection, resumed *wire.Resump
 	delete(s.offers, resumed.Token)
 	s.handshakes.Remove(accepted.element)
 	if c.group == &s.suspended {
-		s.moveTo(c, &s.relays)
+		s.moveToGroup(c, &s.relays)
 		go c.resume(resumed)
 	} else {
 		c.suspension.next = resumed
@@ -30,16 +29,16 @@ func (s *Server) transferSocket(accepted *serverConnection, resumed *wire.Resump
 }
 
 // waitForRelayLimit returns once relays have at most maxRelayConnections sockets. The caller holds a handshake slot,
-// which accounts for one socket beyond that. After stallInterval the oldest sockets are closed, as in admit.
+// which accounts for one socket beyond that. After stallInterval the oldest sockets are closed, as in admitConnection.
 func (s *Server) waitForRelayLimit() {
-	began := time.Now()
+	startTime := time.Now()
 	isExceeded := func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.relays.Len() <= s.limits.maxRelayConnections {
 			return false
 		}
-		return time.Since(began) < s.limits.stallInterval || !s.evictOldest(&s.relays, s.limits.minRelayConnectionTime)
+		return time.Since(startTime) < s.limits.stallInterval || !s.evictOldest(&s.relays, s.limits.minRelayConnectionTime)
 	}
 	for isExceeded() {
 		time.Sleep(acceptRetryDelay)
@@ -68,7 +67,7 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 		resumed.Socket.Close()
 	case isDeferred:
 		delay := max(server.uploadWait, server.limits.stallInterval)
-		frames = append(frames, c.createOffer(delay-mathrand.N(delay/2+1)))
+		frames = append(frames, c.createOffer(delay-rand.N(delay/2+1)))
 	case hasNothingToSend && c.canOffer():
 		frames = append(frames, c.createOffer(0))
 	default:
@@ -84,33 +83,4 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 		wire.SetKeepalive(resumed.Socket, keepalivePeriod)
 	}
 	go c.readRequest(time.Now().Add(server.limits.stallInterval))
-}
-
-// waitForUploadSlot paces the resumed relays' requests by the rate at which they arrive, so that a burst does not
-// overflow the link. It returns false at once if the queue would use up the sockets.
-func (c *serverConnection) waitForUploadSlot() bool {
-	server, began := c.server, time.Now()
-	server.mutex.Lock()
-	isFull := server.relays.Len() > server.limits.maxQueuedConnections
-	server.mutex.Unlock()
-	if isFull || server.uploadSlots.Acquire(server.ctx, 1) != nil {
-		return false
-	}
-	release := sync.OnceFunc(func() { server.uploadSlots.Release(1) })
-	timer := time.AfterFunc(server.limits.stallInterval, release)
-	c.releaseUploadSlot = func() {
-		timer.Stop()
-		release()
-	}
-	server.mutex.Lock()
-	server.uploadWait = time.Since(began)
-	server.mutex.Unlock()
-	return true
-}
-
-func (c *serverConnection) endUpload() {
-	if c.releaseUploadSlot != nil {
-		c.releaseUploadSlot()
-		c.releaseUploadSlot = nil
-	}
 }

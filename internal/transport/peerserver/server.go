@@ -20,11 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-const (
-	acceptRetryDelay = 50 * time.Millisecond
-	// warningInterval is the least time between two log entries with the same message.
-	warningInterval = 10 * time.Second
-)
+const acceptRetryDelay = 50 * time.Millisecond
 
 // Options holds a server's share of the process's file descriptors, and its schedule for suspended connections.
 type Options struct {
@@ -69,11 +65,6 @@ type Server struct {
 	uploadWait       time.Duration
 	connectionsByKey map[identity.PublicKey][]*serverConnection
 	warnings         map[string]warningState
-}
-
-type warningState struct {
-	lastLogged      time.Time
-	suppressedCount int
 }
 
 // New returns a server that authenticates with key.
@@ -132,7 +123,7 @@ func (s *Server) Close() error {
 	s.cancel()
 	for _, group := range []*list.List{&s.handshakes, &s.relays, &s.suspended, &s.collectors} {
 		for group.Len() > 0 {
-			s.evict(group.Front().Value.(*serverConnection))
+			s.evictConnection(group.Front().Value.(*serverConnection))
 		}
 	}
 	s.mutex.Unlock()
@@ -140,20 +131,4 @@ func (s *Server) Close() error {
 	s.relayWorkers.close()
 	s.poller.close()
 	return nil
-}
-
-// logWarning logs each message at most once per warningInterval, so that peers cannot fill the log.
-func (s *Server) logWarning(message string, attributes ...any) {
-	s.mutex.Lock()
-	state := s.warnings[message]
-	isDue := time.Since(state.lastLogged) >= warningInterval
-	if isDue {
-		s.warnings[message] = warningState{lastLogged: time.Now()}
-	} else {
-		s.warnings[message] = warningState{state.lastLogged, state.suppressedCount + 1}
-	}
-	s.mutex.Unlock()
-	if isDue {
-		s.logger.Warn(message, append(attributes, "suppressed_count", state.suppressedCount)...)
-	}
 }

@@ -48,7 +48,7 @@ func (state *suspension) countUnanswered(isHeld bool, change int) {
 	state.promptCount += change
 }
 
-// isIdle reports whether the relay is only waiting for news. A relay without a status request is about to send one.
+// isIdle reports whether the relay is only waiting for a status. A relay without a status request is about to send one.
 func (state *suspension) isIdle() bool {
 	return !state.isServing && state.heldCount > 0 && state.promptCount == 0
 }
@@ -141,7 +141,7 @@ func (c *serverConnection) handleIdleError(err error) {
 		state.next = nil
 	default:
 		c.stream.Records.Close()
-		server.moveTo(c, &server.suspended)
+		server.moveToGroup(c, &server.suspended)
 		server.running.Done()
 	}
 	server.mutex.Unlock()
