@@ -11,7 +11,6 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/tally"
@@ -61,10 +60,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	d.serveStatus(listeners, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
-	mux.Handle("/", web.NewHandler(web.Source{
-		Ledger: machine.Ledger(), GetHealth: machine.GetHealth,
-		GetChain: func() network.Chain { return d.environment.GetSettings().Chain },
-	}))
+	mux.Handle("/", web.NewHandler(web.Source{Ledger: machine.Ledger(), GetHealth: machine.GetHealth, GetChain: machine.Ledger().GetChain}))
 	d.serveHTTP("http_listen", httpListener, d.descriptors.http, mux)
 	return machine, nil
 }

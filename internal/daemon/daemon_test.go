@@ -89,7 +89,7 @@ func TestRunningCollectorReloadsApprovalsAndReportsBadFiles(t *testing.T) {
 	waitForReport(t, cfg, func(report *status.Report) bool { return len(report.Rosters) == 2 })
 	configtest.WriteFile(t, path, "name,")
 	waitForReport(t, cfg, func(report *status.Report) bool {
-		return len(report.Rosters) == 2 && slices.ContainsFunc(report.Problems, func(problem node.Problem) bool { return problem.Kind == status.SettingsInvalid })
+		return len(report.Rosters) == 2 && slices.ContainsFunc(report.Problems, func(problem node.Problem) bool { return problem.Kind == node.SettingsInvalid })
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/status"
 )
 
 // A relay polls less often: its only file changes a few times a year, and each poll wakes an idle process.
@@ -86,7 +85,7 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 		w.logger.Error("keeping the previous settings", "error", err)
 		w.retryTime = now.Add(time.Minute)
 		w.problem.Store(&node.Problem{
-			Kind: status.SettingsInvalid, Description: "the node keeps its previous settings: " + err.Error(),
+			Kind: node.SettingsInvalid, Description: "the node keeps its previous settings: " + err.Error(),
 			Action: "correct or restore the file before the next restart; the node reloads it by itself",
 		})
 		return false

@@ -40,7 +40,7 @@ func (k *Keeper) completeBallot(b *ballot) {
 	k.mutex.Unlock()
 	k.eraseRoundKeys(b.Evidence.Round)
 
-	scope := protocol.NewScope(k.env.GetSettings().Chain, b.Evidence.Round)
+	scope := protocol.NewScope(k.ledger.GetChain(), b.Evidence.Round)
 	evidence := b.Evidence
 	evidence.Votes = make([]protocol.Signature, len(scope.Network.Keepers))
 	copy(evidence.Votes, b.Evidence.Votes)
@@ -61,16 +61,16 @@ func (k *Keeper) restoreBallots() {
 	}
 }
 
-// deleteUnusedBallots deletes the ballots of closed rounds.
+// deleteUnusedBallots deletes the ballots of rounds that are closed or that the network file has reassigned.
 func (k *Keeper) deleteUnusedBallots() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.ballots = slices.DeleteFunc(k.ballots, func(b *ballot) bool {
 		entry := k.ledger.Get(b.Evidence.Round)
-		if entry == nil || !entry.IsClosed() || k.hasKeyForRound(entry.ID) {
+		if entry != nil && !entry.IsClosed() || k.hasKeyForRound(b.Evidence.Round) {
 			return false
 		}
-		k.env.Delete(ballotDirectory + "/" + entry.ID.String())
+		k.env.Delete(ballotDirectory + "/" + b.Evidence.Round.String())
 		return true
 	})
 }

@@ -17,11 +17,12 @@ type filesInUse struct {
 	Roster      codec.Digest             `cbor:"roster"`
 }
 
-// GetApprovals returns the installed settings without the files that descriptors have retired.
+// GetApprovals returns the installed settings with the chain in force, and without the files that descriptors have retired.
 func (l *Ledger) GetApprovals() node.Settings {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	approvals := *l.env.GetSettings()
+	approvals.Chain = l.GetChain()
 	approvals.Measurements = node.RetireOlder(approvals.Measurements, l.measurementInUse)
 	approvals.Rosters = node.RetireOlder(approvals.Rosters, l.rosterInUse)
 	return approvals

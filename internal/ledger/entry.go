@@ -20,6 +20,13 @@ type record struct {
 	Receipts   []protocol.Signature       `cbor:"receipts,omitempty"`
 }
 
+// hasCertificate is Entry.IsCertified for a record whose generation is unknown.
+func (r *record) hasCertificate() bool {
+	return len(r.Votes) > 0 && !slices.ContainsFunc(r.Votes, func(vote protocol.Signature) bool { return !isSigned(vote) })
+}
+
+func isSigned(signature protocol.Signature) bool { return len(signature) > 0 }
+
 // Entry is an immutable snapshot of the verified evidence for one round. A round moves through
 //
 //	described -> proposed -> certified -> result stored -> published

@@ -15,7 +15,7 @@ const maxClockOffset = 30 * time.Second
 // round's counts and detail through describe, and adds its own problems.
 func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Health {
 	now := l.env.Now()
-	health := node.Health{Headline: "No round is counting.", Problems: l.listPeerProblems(now)}
+	health := node.Health{Headline: "No round is counting.", Problems: append(l.listChainProblems(), l.listPeerProblems(now)...)}
 	for _, entry := range l.ListOpen() {
 		info := l.DescribeEntry(entry)
 		progress := node.RoundProgress{ID: entry.ID.String(), State: string(info.State), Detail: info.Reason}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -31,14 +32,16 @@ func ListDirectories() []string {
 
 // Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
 type Ledger struct {
-	env         *node.Environment
-	incarnation uint64
+	env *node.Environment
+	// The generations in chainState change only while mutex and all roundMutexes are held.
+	chainState atomic.Pointer[chainState]
 
 	// roundMutexes serializes the changes of a round, so that its result can be written without mutex. It is indexed
 	// by round start modulo a prime, and taken before mutex.
 	roundMutexes [61]sync.Mutex
 
-	mutex sync.Mutex
+	mutex       sync.Mutex
+	incarnation uint64
 	// entries is ordered by round. open holds those that are not closed, in the same order.
 	entries, open []*Entry
 	sequence      uint64
@@ -51,23 +54,23 @@ type Ledger struct {
 // Open loads the ledger from the store of env.
 func Open(env *node.Environment) *Ledger {
 	l := &Ledger{env: env, incarnation: env.Random() | 1}
-	for _, name := range env.ListFiles(recordDirectory) {
-		var stored record
-		if env.Load(recordDirectory+"/"+name, &stored) {
-			l.putEntry(l.restoreEntry(stored))
-		}
+	settings := env.GetSettings()
+	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
+	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {
+		env.Fail(fmt.Errorf("%w: restore the previous file", err))
 	}
 	l.restoreFilesInUse()
 	return l
 }
 
-func (l *Ledger) restoreEntry(stored record) *Entry {
-	chain := l.env.GetSettings().Chain
+// restoreEntry fails if the descriptor does not verify with the chain.
+func (l *Ledger) restoreEntry(stored record) (_ *Entry, isValid bool) {
+	chain := l.GetChain()
 	entry := &Entry{record: stored, Scope: protocol.NewScope(chain, stored.Times.ID)}
 	if stored.Descriptor != nil {
 		round, err := protocol.VerifyDescriptor(chain, *stored.Descriptor)
 		if err != nil {
-			l.env.Fail(fmt.Errorf("the state directory does not belong to the installed network file: %w", err))
+			return nil, false
 		}
 		entry.Round, entry.Roster = round, l.findRoster(round.Roster)
 	}
@@ -75,7 +78,7 @@ func (l *Ledger) restoreEntry(stored record) *Entry {
 		entry.Outline.Proposal = stored.Proposal.Digest()
 	}
 	entry.updateOutline()
-	return entry
+	return entry, true
 }
 
 func (l *Ledger) getRoundMutex(id protocol.RoundID) *sync.Mutex {
@@ -104,6 +107,10 @@ func (l *Ledger) putEntry(entry *Entry) {
 		index, _ = searchEntries(l.open, entry.ID)
 		l.open = slices.Insert(l.open, index, entry)
 	}
+}
+
+func (l *Ledger) removeEntries(isSelected func(*Entry) bool) {
+	l.entries, l.open = slices.DeleteFunc(l.entries, isSelected), slices.DeleteFunc(slices.Clone(l.open), isSelected)
 }
 
 func (l *Ledger) findEntry(id protocol.RoundID) *Entry {

@@ -12,7 +12,7 @@ import (
 // Merge verifies evidence and durably adopts the parts that are new. It adopts nothing of a part that is
 // invalid, and ignores parts that refer to a descriptor or proposal that the ledger does not hold.
 func (l *Ledger) Merge(evidence *protocol.Evidence) error {
-	chain := l.env.GetSettings().Chain
+	chain := l.GetChain()
 	current := l.Get(evidence.Round)
 	hasResult := current != nil && current.Outline.HasResult()
 	var round *protocol.Round
@@ -49,6 +49,10 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 	roundMutex := l.getRoundMutex(id)
 	roundMutex.Lock()
 	defer roundMutex.Unlock()
+	// The chain may have changed since the descriptor was verified.
+	if described != nil && !described.BelongsTo(l.GetChain()) {
+		return nil
+	}
 	return l.updateLockedEntry(id, described, change)
 }
 

@@ -87,7 +87,7 @@ func (l *Ledger) findPeer(key identity.PublicKey) *peer {
 
 // listActiveCollectors returns the other collectors of the generations that have rounds to come or to close.
 func (l *Ledger) listActiveCollectors(now time.Time) (collectors []network.Collector) {
-	chain := l.env.GetSettings().Chain
+	chain := l.GetChain()
 	oldest := now.Unix()
 	if index := slices.IndexFunc(l.open, func(entry *Entry) bool { return entry.Times.Expiry >= oldest }); index >= 0 {
 		oldest = min(oldest, int64(l.open[index].ID))
@@ -119,7 +119,7 @@ func (l *Ledger) updatePeers(now time.Time) {
 // IsCollector reports whether key belongs to a collector of any generation. Evidence is public, so a former
 // collector may still read it.
 func (l *Ledger) IsCollector(key identity.PublicKey) bool {
-	return slices.ContainsFunc(l.env.GetSettings().Chain, func(generation *network.Generation) bool { return generation.HasCollector(key) })
+	return slices.ContainsFunc(l.GetChain(), func(generation *network.Generation) bool { return generation.HasCollector(key) })
 }
 
 // GetPeerStatus returns what the ledger has last heard from the collector with the given key.
@@ -165,7 +165,7 @@ func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	otherCount, caughtUpCount := 0, 0
-	for _, keeper := range l.env.GetSettings().Chain.At(int64(id)).Keepers {
+	for _, keeper := range l.GetChain().At(int64(id)).Keepers {
 		if keeper.PublicKey == l.env.Key.Public() {
 			continue
 		}

@@ -61,7 +61,7 @@ func (l *Ledger) DescribeEntry(entry *Entry) RoundInfo {
 // isReadable reports whether the ledger has fetched everything from so many collectors that one of them holds
 // each published result: the tally and a majority of keepers hold it, and this collector may have lost its copy.
 func (l *Ledger) isReadable() bool {
-	generation := l.env.GetSettings().Chain.At(l.env.Now().Unix())
+	generation := l.GetChain().At(l.env.Now().Unix())
 	caughtUpCount := 0
 	for _, p := range l.peers {
 		if p.isCaughtUp(0) && generation.HasCollector(p.PublicKey) {

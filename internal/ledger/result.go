@@ -64,6 +64,9 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 	roundMutex := l.getRoundMutex(round.ID)
 	roundMutex.Lock()
 	defer roundMutex.Unlock()
+	if !round.BelongsTo(l.GetChain()) {
+		return fmt.Errorf("the network file has moved round %s to other collectors", round.ID)
+	}
 	if current := l.Get(round.ID); current == nil || current.NeedsMasks() {
 		l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded.result))
 		l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), encoded.summary))
@@ -92,8 +95,7 @@ func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte,
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	hasID := func(entry *Entry) bool { return entry.ID == id }
-	l.entries, l.open = slices.DeleteFunc(l.entries, hasID), slices.DeleteFunc(slices.Clone(l.open), hasID)
+	l.removeEntries(func(entry *Entry) bool { return entry.ID == id })
 	for _, peer := range l.peers {
 		peer.restartSync()
 	}
@@ -106,7 +108,7 @@ func (l *Ledger) loadSummary(id protocol.RoundID) (*protocol.Round, *protocol.Su
 	if !found {
 		return nil, nil
 	}
-	round, summary, err := protocol.ParseSummary(l.env.GetSettings().Chain, body)
+	round, summary, err := protocol.ParseSummary(l.GetChain(), body)
 	if err != nil {
 		l.env.Fail(fmt.Errorf("stored summary of round %s: %w", id, err))
 	}

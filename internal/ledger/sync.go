@@ -11,8 +11,9 @@ import (
 // maxOutlineCount bounds the memory for a peer that announces invented rounds. It is 700 years of daily rounds.
 const maxOutlineCount = 1 << 18
 
-// Step polls each other collector for its outlines, and fetches the evidence that they show to be missing.
+// Step checks a newly installed network file, polls each other collector for its outlines, and fetches the evidence that they show to be missing.
 func (l *Ledger) Step(alarm *node.Alarm) {
+	l.updateChain()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(alarm.Now)

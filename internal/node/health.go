@@ -26,12 +26,13 @@ const (
 	NoSource             ProblemKind = "no_source"
 	RoundIncomplete      ProblemKind = "round_incomplete"
 	StorageFailing       ProblemKind = "storage_failing"
+	SettingsInvalid      ProblemKind = "settings_invalid"
 )
 
 // ProblemKinds lists every kind, so that metrics can report zero for those that are absent.
 var ProblemKinds = []ProblemKind{
 	CollectorUnreachable, CatchingUp, ClockSkew, NoDescriptor, RoundKeyLost,
-	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing,
+	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing, SettingsInvalid,
 }
 
 // Health is the state that a node reports to its operator.

@@ -47,6 +47,12 @@ func NewScope(chain network.Chain, id RoundID) Scope {
 	return Scope{ID: id, Network: generation, networkDigest: generation.Digest()}
 }
 
+// BelongsTo reports whether chain assigns the round to the scope's generation.
+func (s Scope) BelongsTo(chain network.Chain) bool {
+	generation := chain.At(int64(s.ID))
+	return generation == s.Network || generation.Digest() == s.networkDigest
+}
+
 func (s Scope) encodeSignedMessage(purpose purpose, payload codec.Digest) []byte {
 	return slices.Concat([]byte("kalcount/v1/"+purpose+"\x00"), s.networkDigest[:],
 		binary.BigEndian.AppendUint64(nil, uint64(s.ID)), payload[:])

@@ -116,6 +116,11 @@ func (w *world) isPropagated(round *observedRound) bool {
 func (w *world) checkLiveness() {
 	previousEnd := time.Duration(0)
 	for _, round := range w.observations.rounds {
+		// A successor has taken over this round and has not described it, so it counts as missing.
+		if !round.BelongsTo(w.chain) && round.result == nil {
+			w.statistics["rounds reassigned"]++
+			continue
+		}
 		start, end, _ := round.getTimes()
 		if start != previousEnd && !w.hasRoundDurationChange && w.isEnrollWindowFaultFree(previousEnd) && previousEnd > 0 {
 			w.reportViolation("liveness", "no round starts at %s", previousEnd)

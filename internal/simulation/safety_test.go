@@ -106,6 +106,12 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 	if entry.Round == nil {
 		return
 	}
+	switch isCurrent, wasCurrent := entry.BelongsTo(p.world.chain), round.BelongsTo(p.world.chain); {
+	case wasCurrent && !isCurrent:
+		return
+	case isCurrent && !wasCurrent && round.result == nil:
+		round.Round, round.isReplicated = entry.Round, false
+	}
 	round.isReplicated = round.isReplicated || p.role == keeperRole
 	if round.result == nil && (entry.Outline.Votes != 0 || len(round.votes) == 0 && !round.Supersedes(entry.Round)) {
 		round.Round = entry.Round

@@ -87,7 +87,8 @@ func (w *world) buildNetwork() {
 	w.writeLog("world", "%d keepers, %d relays, %+v", keeperCount, relayCount, w.schedule)
 
 	generation := &network.Generation{Name: "simulation"}
-	settings := &node.Settings{Chain: network.Chain{generation}}
+	w.chain = network.Chain{generation}
+	settings := &node.Settings{Chain: w.chain}
 	settings.Measurements = append(settings.Measurements, node.ApproveMeasurement(w.measurement))
 	settings.Rosters = append(settings.Rosters, node.ApproveRoster(protocoltest.NewRoster(relayCount)))
 	generation.Tally = w.addHost("tally", tallyRole, settings).getCollector()
@@ -156,15 +157,16 @@ func (w *world) planApprovals(relayCount int) {
 	}
 }
 
-// planSuccessor replaces the tally, a keeper or both from the third round on. Every collector installs the
-// successor before that round is due to be described, and relays learn of it from the tally.
+// planSuccessor replaces the tally, a keeper or both from the third round on, and relays learn of it from the tally. Every
+// collector installs the successor before that round is due to be described or, with every fourth seed, as late as its middle.
 func (w *world) planSuccessor(previous *network.Generation, settings *node.Settings) {
 	w.statistics["change: successor"]++
 	successor := &network.Generation{
 		Name: previous.Name, Start: firstStart.Add(2 * w.schedule.RoundDuration).Unix(), Previous: previous.Digest(),
 		Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
 	}
-	chain, endorsers := network.Chain{previous, successor}, w.collectors
+	w.chain = network.Chain{previous, successor}
+	chain, endorsers := w.chain, w.collectors
 	successorSettings := &node.Settings{Chain: chain, Measurements: settings.Measurements, Rosters: settings.Rosters}
 	kind := w.random.IntN(3)
 	if kind != 0 {
@@ -173,9 +175,19 @@ func (w *world) planSuccessor(previous *network.Generation, settings *node.Setti
 	if kind != 1 {
 		successor.Keepers[w.random.IntN(len(successor.Keepers))] = w.addHost("new-keeper", keeperRole, successorSettings).getCollector()
 	}
+	latestInstallation := time.Duration(0)
+	if w.seed%4 == 1 {
+		w.statistics["change: late successor"]++
+		latestInstallation = convertTick(successor.Start) + w.schedule.RoundDuration/2
+	}
 	for _, h := range endorsers {
 		successor.Endorsements = append(successor.Endorsements, successor.Endorse(h.key))
-		w.runAt(w.drawDuration(w.now, 0), func() { h.install(func(s *node.Settings) { s.Chain = chain }) })
+		installedAt := w.drawDuration(w.now, latestInstallation)
+		w.runAt(installedAt, func() { h.install(func(s *node.Settings) { s.Chain = chain }) })
+		// Until then the collector takes no part in the successor's rounds.
+		if from := convertTick(successor.Start) - w.schedule.EnrollWindow; installedAt > from {
+			w.addDisturbance(h, unavailable, from, installedAt)
+		}
 	}
 	w.writeLog("world", "successor at %s: %v", convertTick(successor.Start), successor.ListCollectors())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
 )
 
 // firstStart is the start of the first round. It is a multiple of every simulated round duration.
@@ -61,6 +62,8 @@ type world struct {
 	queue               taskQueue
 	sequence            uint64
 
+	// chain includes the successor that the collectors install sooner or later.
+	chain       network.Chain
 	measurement *measurement.Measurement
 	// schedule is that of the first measurement. Later ones differ from it in round duration only.
 	schedule                  measurement.Schedule

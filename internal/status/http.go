@@ -58,7 +58,7 @@ func (g gauge) writeSample(value int, labelFormat string, labelValues ...any) {
 func (r *Report) WriteMetrics(output io.Writer) {
 	declareGauge(output, "node_info", "Role and version of the node.").writeSample(1, "role=%q,version=%q", r.Role, r.Version)
 
-	problemCounts := map[node.ProblemKind]int{SettingsInvalid: 0}
+	problemCounts := map[node.ProblemKind]int{}
 	for _, kind := range node.ProblemKinds {
 		problemCounts[kind] = 0
 	}

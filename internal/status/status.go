@@ -26,9 +26,8 @@ const socketTimeout = 5 * time.Second
 
 // The kinds of problem that arise outside a role's state machine.
 const (
-	SettingsInvalid node.ProblemKind = "settings_invalid"
-	NotRunning      node.ProblemKind = "not_running"
-	NotResponding   node.ProblemKind = "not_responding"
+	NotRunning    node.ProblemKind = "not_running"
+	NotResponding node.ProblemKind = "not_responding"
 )
 
 // Report is everything that a node says about itself. No field depends on a relay's events.

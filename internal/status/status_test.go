@@ -23,7 +23,7 @@ func newTallyReport() *Report {
 		Role: config.Tally, PublicKey: configtest.NewKey(0).Public(), Version: "v1.0.0",
 		Health: node.Health{
 			Headline: "The tally is counting.",
-			Problems: []node.Problem{{Kind: SettingsInvalid, Description: "/private/roster.csv:3: bad", Action: "correct it"}},
+			Problems: []node.Problem{{Kind: node.SettingsInvalid, Description: "/private/roster.csv:3: bad", Action: "correct it"}},
 			Rounds:   []node.RoundProgress{{ID: "20270106T000000Z", State: "counting", ListedCount: 12, RequiredCount: 11, EnrolledCount: 10}},
 		},
 		History: &History{RoundCounts: map[string]int{"aborted": 1}, LatestClosed: closed},

@@ -80,7 +80,7 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm) {
 	}
 	hasClockStepped := !a.lastStep.IsZero() && alarm.Now.Sub(a.lastStep) > minAnnouncedClockStep
 	a.lastStep = alarm.Now
-	if generation := t.env.GetSettings().Chain.Latest(); hasClockStepped || !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
+	if generation := t.ledger.GetChain().Latest(); hasClockStepped || !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
 		a.token, a.rounds, a.generation, a.dueCount = a.token+1, rounds, generation, len(a.waiting)
 	}
 	if a.dueCount == 0 || !alarm.HasElapsed(a.lastBatch, announceInterval) {
@@ -107,7 +107,7 @@ func isSameGeneration(generation, other *network.Generation) bool {
 func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusRequest) *protocol.Status {
 	now := t.env.Now()
 	status := &protocol.Status{Token: t.announcer.token, Incarnation: t.incarnation, Time: now.UnixMilli()}
-	chain := t.env.GetSettings().Chain
+	chain := t.ledger.GetChain()
 	if index := slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Previous == request.Network }); index > 0 {
 		status.Successors = chain[index:]
 	}

@@ -37,6 +37,8 @@ type Tally struct {
 // round is the tally's volatile state for one round that it runs.
 type round struct {
 	id protocol.RoundID
+	// scope names the generation for which closing is sized.
+	scope protocol.Scope
 	// collection is nil while the roster is missing and once no masks are needed.
 	collection *collection
 	closing    closing
@@ -99,9 +101,18 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 
 // updateRounds makes the rounds and their collections follow the ledger.
 func (t *Tally) updateRounds() {
+	// The ledger may already hold another generation's entry for a round that the network file has reassigned.
+	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
+		isReassigned := !r.scope.BelongsTo(t.ledger.GetChain())
+		if isReassigned && r.collection != nil {
+			r.collection.discard()
+			r.collection = nil
+		}
+		return isReassigned
+	})
 	for _, entry := range t.ledger.ListOpen() {
 		if entry.Network.Tally.PublicKey == t.env.Key.Public() && t.findRound(entry.ID) == nil {
-			t.rounds = append(t.rounds, &round{id: entry.ID})
+			t.rounds = append(t.rounds, &round{id: entry.ID, scope: entry.Scope})
 		}
 	}
 	for _, r := range t.rounds {

@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// A network file can move a described round to another generation, in which its signatures do not verify. Without a
+// certificate this collector has released nothing for that round, so it ignores the round and follows the file. The
+// record stays on disk, in case the file is withdrawn. With a certificate it refuses the file.
+// See journal/changing-collectors.md.
+
+// chainState is the outcome of the latest check of the installed network file.
+type chainState struct {
+	checked *node.Settings
+	// chain is the chain in force. It is that of checked unless refusal is set.
+	chain   network.Chain
+	refusal error
+}
+
+// GetChain returns the latest installed chain that agrees with the certified and published rounds.
+func (l *Ledger) GetChain() network.Chain { return l.chainState.Load().chain }
+
+func newReassignmentError(id protocol.RoundID) error {
+	return fmt.Errorf("the network file assigns round %s to other collectors than those that have all voted in it", id)
+}
+
+// restoreEntries adds the stored records that have no entry and verify with the chain.
+func (l *Ledger) restoreEntries() (err error) {
+	for _, name := range l.env.ListFiles(recordDirectory) {
+		var stored record
+		if id, _ := protocol.ParseRoundID(name); l.findEntry(id) != nil || !l.env.Load(recordDirectory+"/"+name, &stored) {
+			continue
+		}
+		if entry, isValid := l.restoreEntry(stored); isValid {
+			l.putEntry(entry)
+		} else if stored.hasCertificate() {
+			err = newReassignmentError(stored.Times.ID)
+		} else {
+			l.env.Logger.Warn("ignoring a round that the network file assigns to other collectors", "round", stored.Times.ID)
+		}
+	}
+	return err
+}
+
+// checkStoredResults verifies the latest receipt. A generation's digest covers the earlier generations, so all
+// earlier results then belong to the chain too.
+func (l *Ledger) checkStoredResults() error {
+	for _, entry := range slices.Backward(l.entries) {
+		if index := slices.IndexFunc(entry.Receipts, isSigned); index >= 0 {
+			if entry.VerifyReceipt(index, entry.Summary, entry.Receipts[index]) != nil {
+				return newReassignmentError(entry.ID)
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// updateChain adopts or refuses the chain of newly installed settings.
+func (l *Ledger) updateChain() {
+	previous, settings := l.chainState.Load(), l.env.GetSettings()
+	if settings == previous.checked {
+		return
+	}
+	next := &chainState{checked: settings, chain: settings.Chain}
+	if settings.Chain.Latest().Digest() == previous.chain.Latest().Digest() {
+		l.chainState.Store(next)
+		return
+	}
+	// No entry changes, and no result is being stored, while rounds change their generation.
+	for index := range l.roundMutexes {
+		l.roundMutexes[index].Lock()
+		defer l.roundMutexes[index].Unlock()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isReassigned := func(entry *Entry) bool { return !entry.BelongsTo(settings.Chain) }
+	for _, entry := range l.entries {
+		if isReassigned(entry) && (entry.Outline.HasResult() || entry.IsCertified()) {
+			next.chain, next.refusal = previous.chain, newReassignmentError(entry.ID)
+			l.env.Logger.Error("keeping the previous network file", "error", next.refusal)
+			l.chainState.Store(next)
+			return
+		}
+	}
+	l.chainState.Store(next)
+	l.removeEntries(isReassigned)
+	// Every record with a certificate has an entry, and none of those is reassigned.
+	_ = l.restoreEntries()
+	// The peers forget this ledger's outlines, and it fetches again what did not verify with the previous chain.
+	l.incarnation += 2
+	for _, p := range l.peers {
+		p.cursor = protocol.SyncCursor{}
+	}
+}
+
+func (l *Ledger) listChainProblems() []node.Problem {
+	refusal := l.chainState.Load().refusal
+	if refusal == nil {
+		return nil
+	}
+	return []node.Problem{{
+		Kind:        node.SettingsInvalid,
+		Description: "the node keeps its previous collectors: " + refusal.Error(),
+		Action:      "restore the previous network file and restart the node, which does not start with this one",
+	}}
+}
