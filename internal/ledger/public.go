@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -88,61 +87,6 @@ func (l *Ledger) describeEntry(entry *Entry, now time.Time) RoundInfo {
 		info.State, info.Reason = Unconfirmed, l.explainUnconfirmed(entry)
 	}
 	return info
-}
-
-func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
-	var names []string
-	for index, keeper := range entry.Network.Keepers {
-		if keepers.Has(index) {
-			names = append(names, keeper.Name)
-		}
-	}
-	return strings.Join(names, ", ")
-}
-
-func collectAbortCauses(entry *Entry) (keyLost, expired, unreachable protocol.KeeperSet) {
-	for index, abort := range entry.Aborts {
-		switch abort.Cause {
-		case protocol.AbortKeyLost:
-			keyLost.Add(index)
-		case protocol.AbortExpired:
-			expired.Add(index)
-		}
-		unreachable |= abort.Unreachable & entry.AllKeepers()
-	}
-	return keyLost, expired, unreachable
-}
-
-func explainAborts(entry *Entry) string {
-	keyLost, expired, unreachable := collectAbortCauses(entry)
-	switch {
-	case keyLost != 0:
-		return "round key lost by " + formatKeeperNames(entry, keyLost)
-	case unreachable != 0:
-		return "expired with no answer from " + formatKeeperNames(entry, unreachable)
-	}
-	return "expired without the vote of " + formatKeeperNames(entry, expired) + ": too few relays reported, or a collector was down for too long"
-}
-
-func (l *Ledger) explainUnconfirmed(entry *Entry) string {
-	keyLost, _, _ := collectAbortCauses(entry)
-	missing := entry.AllKeepers() &^ (entry.Outline.Votes | entry.Outline.Aborts)
-	if entry.Outline.HasResult() {
-		missing = entry.AllKeepers() &^ entry.Outline.Receipts
-	}
-	// Keepers wait for keeper 0 to vote, so an unreachable keeper is the likelier cause.
-	if unreachable := l.listUnreachable(entry.Network); missing&unreachable != 0 {
-		missing &= unreachable
-	} else if missing == 0 {
-		missing = unreachable
-	}
-	switch {
-	case keyLost != 0:
-		return explainAborts(entry)
-	case missing != 0:
-		return "expired with no answer from " + formatKeeperNames(entry, missing)
-	}
-	return "expired after every keeper had voted, but the tally has not assembled a result"
 }
 
 // findPublished returns the entry of a published round. A published result never changes, so it needs no catch-up.

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"cmp"
+	"math/bits"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
+	var names []string
+	for index, keeper := range entry.Network.Keepers {
+		if keepers.Has(index) {
+			names = append(names, keeper.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func selectAborts(entry *Entry, isSelected func(protocol.Abort) bool) (keepers protocol.KeeperSet) {
+	for index, abort := range entry.Aborts {
+		if isSigned(abort.Signature) && isSelected(abort) {
+			keepers.Add(index)
+		}
+	}
+	return keepers
+}
+
+func selectAbortsByCause(entry *Entry, cause protocol.AbortCause) protocol.KeeperSet {
+	return selectAborts(entry, func(abort protocol.Abort) bool { return abort.Cause == cause })
+}
+
+// findAbsentKeepers returns the keepers that most of the others' abort votes name as unreachable, because a keeper that
+// was cut off names all others. One that has followed another's abort had voted in time. If that leaves none, it
+// returns every keeper that is named.
+func findAbsentKeepers(entry *Entry) protocol.KeeperSet {
+	var named, absent protocol.KeeperSet
+	followers := selectAbortsByCause(entry, protocol.AbortFollowed)
+	for index := range entry.Network.Keepers {
+		witnesses := selectAborts(entry, func(abort protocol.Abort) bool { return abort.Unreachable.Has(index) })
+		others := entry.Outline.Aborts
+		others.Remove(index)
+		if witnesses != 0 {
+			named.Add(index)
+		}
+		if 2*bits.OnesCount32(uint32(witnesses)) > bits.OnesCount32(uint32(others)) && !followers.Has(index) {
+			absent.Add(index)
+		}
+	}
+	return cmp.Or(absent, named)
+}
+
+func explainAborts(entry *Entry) string {
+	if keyLost := selectAbortsByCause(entry, protocol.AbortKeyLost); keyLost != 0 {
+		return "round key lost by " + formatKeeperNames(entry, keyLost)
+	}
+	if absent := findAbsentKeepers(entry); absent != 0 {
+		return "expired with no answer from " + formatKeeperNames(entry, absent)
+	}
+	return "expired while the keepers could reach each other: too few relays reported, or a collector was down for too long"
+}
+
+func (l *Ledger) explainUnconfirmed(entry *Entry) string {
+	missing := entry.AllKeepers() &^ (entry.Outline.Votes | entry.Outline.Aborts)
+	if entry.Outline.HasResult() {
+		missing = entry.AllKeepers() &^ entry.Outline.Receipts
+	}
+	// Keepers wait for keeper 0 to vote, so an unreachable keeper is the likelier cause.
+	if unreachable := l.listUnreachable(entry.Network); missing&unreachable != 0 {
+		missing &= unreachable
+	} else if missing == 0 {
+		missing = unreachable
+	}
+	switch {
+	case selectAbortsByCause(entry, protocol.AbortKeyLost) != 0:
+		return explainAborts(entry)
+	case missing != 0:
+		return "expired with no answer from " + formatKeeperNames(entry, missing)
+	}
+	return "expired after every keeper had voted, but the tally has not assembled a result"
+}

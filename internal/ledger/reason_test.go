@@ -1,0 +1,45 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func TestReasonNamesOnlyTheAbsentKeeper(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, roundID)
+	const expired, followed = protocol.AbortExpired, protocol.AbortFollowed
+	const noAnswer = "expired with no answer from "
+	for name, test := range map[string]struct {
+		aborts   [3]protocol.Abort
+		expected string
+	}{
+		"keeper 0 is down": {[3]protocol.Abort{{}, {Cause: expired, Unreachable: 0b001}, {Cause: expired, Unreachable: 0b001}}, noAnswer + "keeper-0"},
+		"keeper 0 is cut off": {
+			[3]protocol.Abort{{Cause: expired, Unreachable: 0b110}, {Cause: expired, Unreachable: 0b001}, {Cause: expired, Unreachable: 0b001}}, noAnswer + "keeper-0",
+		},
+		"keeper 2 is cut off after the others' votes": {
+			[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {}, {Cause: expired, Unreachable: 0b011}}, noAnswer + "keeper-2",
+		},
+		"keepers 1 and 2 are down":  {[3]protocol.Abort{{Cause: expired, Unreachable: 0b110}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
+		"keeper 1 has lost its key": {[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {Cause: protocol.AbortKeyLost}}, "round key lost by keeper-1"},
+		"no proposal": {
+			[3]protocol.Abort{{Cause: expired}, {Cause: expired}},
+			"expired while the keepers could reach each other: too few relays reported, or a collector was down for too long",
+		},
+	} {
+		for index, keeper := range round.Network.Keepers {
+			if test.aborts[index].Cause != "" {
+				round.SignAbort(peers.Keys[keeper.PublicKey], &test.aborts[index])
+			}
+		}
+		c := openCollector(peers, nodetest.NewStore())
+		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed, Aborts: test.aborts[:]}))
+		if reason := c.DescribeEntry(c.Get(roundID)).Reason; reason != test.expected {
+			t.Errorf("%s: reason is %q, expected %q", name, reason, test.expected)
+		}
+	}
+}
