@@ -38,7 +38,7 @@ type Status struct {
 // RoundStatus is what the tally knows of one relay in one round.
 type RoundStatus struct {
 	Round RoundID `cbor:"round"`
-	// Closed is set once the round is published or aborted.
+	// Closed is set once the round has a result or is aborted.
 	Closed bool `cbor:"closed,omitempty"`
 	// Enrollments lists the relay's enrollments that the tally has stored.
 	Enrollments []codec.Digest `cbor:"enrollments,omitempty"`

@@ -92,6 +92,8 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 		progress.State = "counting"
 	}
 	switch s := round.submission; {
+	case round.exclusion != "" && round.mayBeIncluded:
+		progress.Detail = "report sent, and the result shows whether it is included: " + round.exclusion
 	case round.exclusion != "":
 		progress.Detail = "excluded: " + round.exclusion
 	case s == nil:

@@ -44,7 +44,9 @@ type roundState struct {
 	sealAt        time.Time
 	report        *protocol.Report
 	isReportSaved bool
-	// exclusion says why the relay will not be in the round's total. It is final.
+	// mayBeIncluded is set once the report has been sent without being rejected, or was read from disk.
+	mayBeIncluded bool
+	// exclusion says why the relay has given up the round. It is final.
 	exclusion string
 }
 
@@ -137,7 +139,11 @@ func (r *Relay) exclude(round *roundState, format string, arguments ...any) {
 		r.env.Delete(formatReportName(round.ID))
 	}
 	round.masked, round.report = vector.Vector{}, nil
-	r.env.Logger.Warn("this relay will not be counted in a round", "round", round.ID, "reason", round.exclusion)
+	message := "this relay will not be counted in a round"
+	if round.mayBeIncluded {
+		message = "the tally may have this relay's report; the result shows whether it is included"
+	}
+	r.env.Logger.Warn(message, "round", round.ID, "reason", round.exclusion)
 	r.env.Wake()
 }
 

@@ -88,7 +88,7 @@ func (r *Relay) restoreReport(name string) bool {
 	masked, err := vector.FromBytes(described.Shape, record.Report.Vector)
 	r.env.Check(err)
 	r.insertRound(&roundState{
-		Round: described, masked: masked, enrollment: record.Enrollment, report: record.Report, isReportSaved: true,
+		Round: described, masked: masked, enrollment: record.Enrollment, report: record.Report, isReportSaved: true, mayBeIncluded: true,
 		submission: &submission{enrollment: record.Report.Enrollment},
 	})
 	return true

@@ -71,7 +71,8 @@ func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
 }
 
 func (r *Relay) requestConfirmation(round *roundState, l *link, request protocol.Message, timeout time.Duration, confirm func(incarnation uint64)) {
-	s := round.submission
+	s, wasPossiblyIncluded := round.submission, round.mayBeIncluded
+	round.mayBeIncluded = wasPossiblyIncluded || request == protocol.Message(round.report)
 	node.Request(r.env, l.Collector, request, timeout, func(confirmation *protocol.Confirmation, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -88,6 +89,7 @@ func (r *Relay) requestConfirmation(round *roundState, l *link, request protocol
 		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
 			s.enrolledAt = 0
 		case protocol.HasRefusalCode(err, protocol.Rejected):
+			round.mayBeIncluded = wasPossiblyIncluded
 			r.exclude(round, "the tally answered %v", err)
 		}
 	})

@@ -122,7 +122,8 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 	var described []*round
 	for _, held := range request.Rounds {
 		entry := t.ledger.Get(held.Round)
-		roundStatus := protocol.RoundStatus{Round: held.Round, Closed: entry != nil && entry.IsClosed()}
+		// Every keeper holds the masked sum of a round with a result, so no relay needs to repeat its report.
+		roundStatus := protocol.RoundStatus{Round: held.Round, Closed: entry != nil && !entry.NeedsMasks()}
 		r := t.findRound(held.Round)
 		if slices.Contains(described, r) {
 			continue
