@@ -127,6 +127,7 @@ func (r *Relay) resume() {
 	for _, saved := range record.Rounds {
 		if described := r.verifyStoredDescriptor(saved.Descriptor); described != nil {
 			round := &roundState{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, isStartUnverified: saved.IsStartUnverified}
+			round.mayBeIncluded = !r.env.Now().Before(round.Times.EndTime())
 			r.insertRound(round)
 			// A round that has not started gets the downtime too, because the clock may have stepped back.
 			round.downtimes = append(slices.Clip(round.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})

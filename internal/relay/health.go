@@ -93,7 +93,7 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 	}
 	switch s := round.submission; {
 	case round.exclusion != "" && round.mayBeIncluded:
-		progress.Detail = "report sent, and the result shows whether it is included: " + round.exclusion
+		progress.Detail = "the tally may have a report, and the result shows whether it is included: " + round.exclusion
 	case round.exclusion != "":
 		progress.Detail = "excluded: " + round.exclusion
 	case s == nil:

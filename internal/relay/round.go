@@ -44,7 +44,7 @@ type roundState struct {
 	sealAt        time.Time
 	report        *protocol.Report
 	isReportSaved bool
-	// mayBeIncluded is set once the report has been sent without being rejected, or was read from disk.
+	// mayBeIncluded is set once a report has been sent without being rejected, and if an earlier run can have sent one.
 	mayBeIncluded bool
 	// exclusion says why the relay has given up the round. It is final.
 	exclusion string

@@ -38,3 +38,18 @@ func TestRelayReportsExclusionOnlyIfTheTallyCannotHaveItsReport(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayResumedAfterTheEndDoesNotReportExclusion(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.connectSource(prologue + formatTicks(0, 0, 1) + goodbye)
+	f.advanceTo(30)
+	assert.RequireNoError(t, f.relay.Shutdown())
+	f.startRelay(time.Unix(startTick+65, 0))
+	f.runtime.RunUntilIdle(f.relay, func(peer network.Collector, request protocol.Message) protocol.Message {
+		if _, isEnrollment := request.(*protocol.EnrollRequest); isEnrollment {
+			return protocol.Refuse(protocol.Rejected, "outdated checkpoint")
+		}
+		return f.answerAsTally(peer, request)
+	})
+	assert.ExpectText(t, f.relay.GetHealth().Rounds[0].Detail, "the result shows whether it is included: ", "outdated checkpoint")
+}
