@@ -14,26 +14,36 @@ import (
 // maxArrayLength bounds every decoded array. The longest legitimate array has one element per relay.
 const maxArrayLength = 1 << 20
 
+// MaxShortArrayLength is the limit of CheckShortArrays.
+const MaxShortArrayLength = 512
+
 // ErrNotCanonical reports input that decodes but is not the encoding that Encode produces.
 var ErrNotCanonical = errors.New("encoding is not canonical")
 
-var encoder, decoder = newModes()
+var encoder, decoder, shortArrayDecoder = newEncoder(), newDecoder(maxArrayLength), newDecoder(MaxShortArrayLength)
 
-func newModes() (cbor.UserBufferEncMode, cbor.DecMode) {
-	encodeOptions := cbor.CoreDetEncOptions()
-	encodeOptions.NilContainers = cbor.NilContainerAsEmpty
-	encodeMode, encodeErr := encodeOptions.UserBufferEncMode()
-	decodeMode, decodeErr := cbor.DecOptions{
+func newEncoder() cbor.UserBufferEncMode {
+	options := cbor.CoreDetEncOptions()
+	options.NilContainers = cbor.NilContainerAsEmpty
+	mode, err := options.UserBufferEncMode()
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}
+
+func newDecoder(maxElementCount int) cbor.DecMode {
+	mode, err := cbor.DecOptions{
 		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
 		IndefLength:       cbor.IndefLengthForbidden,
 		TagsMd:            cbor.TagsForbidden,
-		MaxArrayElements:  maxArrayLength,
+		MaxArrayElements:  maxElementCount,
 		FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
 	}.DecMode()
-	if err := errors.Join(encodeErr, decodeErr); err != nil {
+	if err != nil {
 		panic(err)
 	}
-	return encodeMode, decodeMode
+	return mode
 }
 
 // Encode returns the canonical encoding of value. It panics on a type that CBOR cannot represent.
@@ -51,6 +61,10 @@ func EncodeTo(buffer *bytes.Buffer, value any) {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
 }
+
+// CheckShortArrays returns an error if data is malformed or has an array of more than MaxShortArrayLength elements.
+// It allocates nothing, whereas Decode allocates a whole element for each byte of an array of empty ones.
+func CheckShortArrays(data []byte) error { return shortArrayDecoder.Wellformed(data) }
 
 // DecodeFirst is Decode for the value at the start of data. It returns the bytes after it, which alias data.
 func DecodeFirst(data []byte, target any) (rest []byte, err error) {

@@ -34,7 +34,11 @@ func (d *daemon) openEnvironment() error {
 	if err := claimStore(store, key.Public()); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
 	}
-	client := transport.NewClient(key, d.options.Dial)
+	newClient := transport.NewClient
+	if d.config.Role == config.Relay {
+		newClient = transport.NewRelayClient
+	}
+	client := newClient(key, d.options.Dial)
 	d.addCloser(client.Close)
 	d.runtime = newRuntime(client, d.logger)
 	d.environment = &node.Environment{

@@ -4,7 +4,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -31,8 +30,10 @@ const (
 
 // Client calls collectors, over one connection per collector. It is safe for concurrent use.
 type Client struct {
-	certificate tls.Certificate
-	dial        DialFunc
+	certificate     tls.Certificate
+	dial            DialFunc
+	maxResponseSize int64
+	decodeResponse  func(payload []byte) (protocol.Message, error)
 
 	// mutex also guards the mutable fields of the connections.
 	mutex sync.Mutex
@@ -77,7 +78,18 @@ func NewClient(key identity.PrivateKey, dial DialFunc) *Client {
 	if dial == nil {
 		dial = Dial
 	}
-	return &Client{certificate: wire.CreateCertificate(key), dial: dial, connections: map[endpoint]*clientConnection{}}
+	return &Client{
+		certificate: wire.CreateCertificate(key), dial: dial, connections: map[endpoint]*clientConnection{},
+		maxResponseSize: protocol.MaxCollectorMessageSize, decodeResponse: protocol.DecodeMessage,
+	}
+}
+
+// NewRelayClient is NewClient for a relay. It accepts only the answers to a relay's requests, which are far smaller than
+// those between collectors, so that a tally cannot fill the memory of a relay's machine with one.
+func NewRelayClient(key identity.PrivateKey, dial DialFunc) *Client {
+	client := NewClient(key, dial)
+	client.maxResponseSize, client.decodeResponse = maxRelayResponseSize, decodeRelayResponse
+	return client
 }
 
 // Call is node.Runtime.Call. It never blocks, and calls done exactly once, on another goroutine.
@@ -167,35 +179,6 @@ func (c *clientConnection) checkPeer(key identity.PublicKey) error {
 		return fmt.Errorf("peer has public key %s, expected %s", key, c.peer.PublicKey)
 	}
 	return nil
-}
-
-// readResponses returns the error that ends the connection.
-func (c *clientConnection) readResponses(stream *wire.Stream) error {
-	for {
-		header, err := stream.ReadHeader()
-		if alert, isNetError := errors.AsType[*net.OpError](err); isNetError && alert.Op == "remote error" {
-			// In TLS 1.3 the client finishes its handshake before the server has checked its certificate.
-			return fmt.Errorf("peer refused this node's key, which its roster or network file may not list: %w", err)
-		} else if err != nil {
-			return fmt.Errorf("connection lost: %w", err)
-		}
-		if header.PayloadSize > protocol.MaxCollectorMessageSize {
-			return fmt.Errorf("response of %d bytes exceeds the limit of %d", header.PayloadSize, protocol.MaxCollectorMessageSize)
-		}
-		if header.RequestID == wire.ControlRequestID {
-			if err := c.handleControl(header); err != nil {
-				return err
-			}
-			continue
-		}
-		response, err := stream.ReadResponse(header)
-		if err != nil {
-			return fmt.Errorf("read response: %w", err)
-		}
-		if !c.completeCall(header.RequestID, response) {
-			return fmt.Errorf("response to request %d, which is not pending", header.RequestID)
-		}
-	}
 }
 
 func (c *clientConnection) completeCall(requestID uint64, response protocol.Message) (isPending bool) {

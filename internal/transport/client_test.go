@@ -3,12 +3,10 @@ package transport
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"os"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -141,26 +139,4 @@ func TestClientRecoversAfterServerRestart(t *testing.T) {
 	_, replacement := startServer(t)
 	address.Store(replacement.Address)
 	assert.RequireNoError(t, (<-transporttest.BeginCall(client, peer, transporttest.CreateReport(1), transporttest.Timeout)).Err)
-}
-
-func TestClientRejectsInvalidResponses(t *testing.T) {
-	confirmation := protocol.EncodeMessage(&protocol.Confirmation{})
-	for expectedError, frame := range map[string][]byte{
-		"exceeds the limit": transporttest.EncodeHeader(protocol.MaxCollectorMessageSize+1, 1),
-		"no valid message":  append(transporttest.EncodeHeader(1, 1), 0xff),
-		"not pending":       append(transporttest.EncodeHeader(uint32(len(confirmation)), 2), confirmation...),
-	} {
-		listener, err := tls.Listen("tcp", "127.0.0.1:0", wire.NewTLSConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer))
-		assert.RequireNoError(t, err)
-		call := transporttest.BeginCall(startClient(t, transporttest.FirstRelayIndex, nil), transporttest.CreatePeer(listener), &protocol.StatusRequest{}, transporttest.Timeout)
-		connection, err := listener.Accept()
-		assert.RequireNoError(t, err)
-		_, err = connection.Write(frame)
-		assert.RequireNoError(t, err)
-		if err := (<-call).Err; err == nil || !strings.Contains(err.Error(), expectedError) {
-			t.Errorf("error is %v, expected %q", err, expectedError)
-		}
-		connection.Close()
-		listener.Close()
-	}
 }

@@ -23,7 +23,7 @@ func readResponse(t testing.TB, stream *wire.Stream) protocol.Message {
 	t.Helper()
 	header, err := stream.ReadHeader()
 	assert.RequireNoError(t, err)
-	response, err := stream.ReadResponse(header)
+	response, err := stream.ReadResponse(header, protocol.DecodeMessage)
 	assert.RequireNoError(t, err)
 	return response
 }

@@ -65,6 +65,6 @@ func TestOfferDoesNotCutOffAResponseThatIsBeingWritten(t *testing.T) {
 	time.Sleep(10 * stallInterval)
 	header, err := stream.ReadHeader()
 	assert.RequireNoError(t, err)
-	_, err = stream.ReadResponse(header)
+	_, err = stream.ReadResponse(header, protocol.DecodeMessage)
 	assert.RequireNoError(t, err)
 }

@@ -62,9 +62,9 @@ func (s *Stream) ReadPayload(header FrameHeader, decode func(payload []byte) err
 }
 
 // ReadResponse reads and decodes the payload that follows header.
-func (s *Stream) ReadResponse(header FrameHeader) (response protocol.Message, err error) {
+func (s *Stream) ReadResponse(header FrameHeader, decode func(payload []byte) (protocol.Message, error)) (response protocol.Message, err error) {
 	err = s.ReadPayload(header, func(payload []byte) (err error) {
-		response, err = protocol.DecodeMessage(payload)
+		response, err = decode(payload)
 		return err
 	})
 	return response, err
