@@ -105,7 +105,7 @@ func TestRunFailsIfAnExpectationDoesNotHold(t *testing.T) {
 	_, err := executeCommand(t.Context(), "run", "--workload", "testdata/wiped-keeper.toml", "--output-dir", directory)
 	summary := readSummary(t, directory)
 	if !errors.Is(err, testnet.ErrViolated) || len(summary.Violations) != 1 || !strings.Contains(summary.Violations[0], "keeper-1") {
-		t.Errorf("error is %v, expected one violation that names keeper-1", err)
+		t.Fatalf("error is %v, expected one violation that names keeper-1", err)
 	}
 	if round := summary.Rounds[0]; round.State != "aborted" || round.TurnaroundSeconds != nil {
 		t.Errorf("round is %+v, expected an aborted one without turnaround", round)

@@ -12,10 +12,11 @@ import (
 const Loopback = "127.0.0.1"
 
 // The ports in this range are below the ephemeral range, which starts at 16,384 on some Linux systems, so that no
-// outgoing connection takes the port of a collector that is down.
+// outgoing connection takes the port of a collector that is down. They are also below those of tests/harness, which
+// start at 10,000 and are reserved in blocks of another size.
 const (
-	firstPort = 10_000
-	lastPort  = 16_300
+	firstPort = 2_000
+	lastPort  = 7_000
 )
 
 // ReservePorts finds PortCount free loopback ports. Until the returned listener is closed, it occupies the last of
