@@ -48,9 +48,11 @@ A relay reports no round until a source has connected. To have it report zeros, 
 			if len(arguments) == 1 && arguments[0] != "-" {
 				s.inputName, s.stdin = arguments[0], nil
 				// Stat, because opening a FIFO blocks until it has a writer.
-				if _, err := os.Stat(s.inputName); err != nil {
+				info, err := os.Stat(s.inputName)
+				if err != nil {
 					return err
 				}
+				s.isRegularFile = info.Mode().IsRegular()
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
@@ -72,6 +74,8 @@ type eventSender struct {
 	timeout   time.Duration
 	source    *client.Client
 	lines     lineNumberIndex
+	// isRegularFile allows event counts in the output. Those of a pipe can be a relay's live counts, which no log may hold.
+	isRegularFile bool
 }
 
 func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
@@ -104,8 +108,11 @@ func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 	err = errors.Join(err, s.closeSource(ctx, s.timeout))
 
 	status := s.source.GetStatus()
-	if err == nil && status.RejectedCount == 0 {
-		return nil
+	switch {
+	case status.RejectedCount == 0 && (err == nil || !s.isRegularFile):
+		return err
+	case !s.isRegularFile:
+		return errors.Join(err, fmt.Errorf("%s: the relay rejected at least one line", s.inputName))
 	}
 	return errors.Join(err, fmt.Errorf("%s: events sent: %d, rejected: %d, possibly in no round: %d, not acknowledged: %d",
 		s.inputName, status.SentCount, status.RejectedCount, status.UncountedCount, status.DiscardedCount))

@@ -62,6 +62,14 @@ func TestSendNamesRejectedLines(t *testing.T) {
 	}
 }
 
+func TestSendPrintsNoEventCountOfPipe(t *testing.T) {
+	t.Parallel()
+	_, err := runSendCommand(t.Context(), ticktest.StartRelay(t, ticktest.Behavior{}), strings.NewReader("{}\n{\n{}\n"))
+	if expected := "stdin: the relay rejected at least one line"; err == nil || err.Error() != expected {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+}
+
 func TestSendWarnsOncePerMissingFieldAndSucceeds(t *testing.T) {
 	t.Parallel()
 	relay := ticktest.StartRelay(t, ticktest.Behavior{WarningCauses: map[string]string{
