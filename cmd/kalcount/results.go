@@ -59,6 +59,9 @@ func (f *resultsFlags) printResults(ctx context.Context, output io.Writer) error
 	if err != nil {
 		return err
 	}
+	for index, name := range f.statistics {
+		f.statistics[index] = strings.TrimSpace(name)
+	}
 	chain, err := config.LoadNetwork(f.networkPath)
 	if err != nil {
 		return err

@@ -71,6 +71,7 @@ func TestResultsCommand(t *testing.T) {
 	} {
 		checkCommandOutput(t, newResultsCommand(), append(commonArguments, strings.Fields(arguments)...), expectedParts...)
 	}
+	checkCommandOutput(t, newResultsCommand(), append(commonArguments, "--statistic", "exit_bytes, guard_clients"), "exit_bytes", "guard_clients")
 	for period, expectedRowCount := range map[string]int{
 		"--from 2025-01-06 --to 2025-01-06": 1, "--to 2025-01-08": 3, "--from 2025-01-04 --to 20250107T000000Z": 4,
 		"--from 2025-01-07T01:00:00+01:00 --to 2025-01-11": 5,

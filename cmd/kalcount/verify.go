@@ -27,7 +27,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Verify a result offline",
 		Long: `Verify every signature in a result against the collectors that the network file pins, and recompute
 its totals. The exit status is 0 only if the result is valid.`,
-		Example: `  curl -o round.result https://tally.example.org/v1/rounds/20270106T000000Z/result
+		Example: `  curl -fo round.result https://tally.example.org/v1/rounds/20270106T000000Z/result
   kalcount verify --network network.toml round.result`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
