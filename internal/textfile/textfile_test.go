@@ -39,6 +39,28 @@ func TestParseTOMLNamesFileLineAndKey(t *testing.T) {
 	}
 }
 
+func TestParseTOMLRefusesTwoSpellingsOfOneKey(t *testing.T) {
+	for text, expected := range map[string]string{
+		"[[keeper]]\n[[Keeper]]":                         `a.toml:2: "Keeper" differs from "keeper" only by letter case`,
+		"Keeper = []\n[[keeper]]":                        `a.toml:2: "keeper" differs from "Keeper"`,
+		"[[keeper]]\nname = 'a'\nNAME = 'b'":             `a.toml:3: "NAME" differs from "name"`,
+		"[[KEEPER]]\nname = 'a'\n[[KEEPER]]\nName = 'b'": "",
+		"[[keeper]]\nclasses.web = 1\nclasses.Web = 2":   "",
+		"[[keeper]]\n[keeper.classes]\nweb = 1\nWeb = 2": "",
+	} {
+		var target struct {
+			Keeper []struct {
+				Name    string
+				Classes map[string]int
+			}
+		}
+		err := ParseTOML("a.toml", []byte(text), &target)
+		if (err == nil) != (expected == "") || (err != nil && !strings.HasPrefix(err.Error(), expected)) {
+			t.Errorf("%q: error %v, expected %q", text, err, expected)
+		}
+	}
+}
+
 func TestDurationRoundTrips(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"24h": 24 * time.Hour, "1d": 24 * time.Hour, "1D 12h": 36 * time.Hour, "0.5d": 12 * time.Hour,

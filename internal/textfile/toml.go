@@ -2,6 +2,7 @@ package textfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -30,7 +31,7 @@ func ParseTOML(name string, data []byte, target any) error {
 	}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if err == nil {
-		return nil
+		return checkKeyCase(name, text)
 	}
 	decodeErr, ok := errors.AsType[*toml.DecodeError](err)
 	if !ok {
@@ -51,6 +52,39 @@ func ParseTOML(name string, data []byte, target any) error {
 		cause = fmt.Sprintf("%.80s: %s", key, cause)
 	}
 	return fmt.Errorf("%s:%d: %s", name, line, cause)
+}
+
+// checkKeyCase refuses two spellings of one key or table that differ only by letter case. The decoder maps both to
+// one field and keeps the last, so [[Keeper]] would discard every [[keeper]] before it. The keys of a nested table
+// are exempt, because they can be names that the user chose.
+func checkKeyCase(name string, text []byte) error {
+	var parser unstable.Parser
+	parser.Reset(text)
+	topLevel := map[string]string{}
+	section := topLevel
+	for parser.NextExpression() {
+		expression := parser.Expression()
+		var parts []string
+		var first *unstable.Node
+		for keys := expression.Key(); keys.Next(); {
+			parts, first = append(parts, string(keys.Node().Data)), cmp.Or(first, keys.Node())
+		}
+		spellings, key := section, parts[0]
+		if expression.Kind != unstable.KeyValue {
+			spellings, key, section = topLevel, strings.Join(parts, "."), nil
+			if len(parts) == 1 {
+				section = map[string]string{}
+			}
+		}
+		if spellings == nil {
+			continue
+		}
+		if earlier, isKnown := spellings[strings.ToLower(key)]; isKnown && earlier != key {
+			return fmt.Errorf("%s:%d: %.80q differs from %.80q only by letter case: use one spelling", name, parser.Shape(first.Raw).Start.Line, key, earlier)
+		}
+		spellings[strings.ToLower(key)] = key
+	}
+	return nil
 }
 
 // FindTOMLLine returns the line of key in the index-th table named table, the line of that table's
