@@ -135,10 +135,14 @@ func parseHeader(record []string, delimiter rune) (*rowParser, error) {
 		}
 		name := strings.Join(strings.Fields(strings.ReplaceAll(strings.ToLower(cell), "-", " ")), "_")
 		column := slices.Index(columnNames[:], name)
-		if column < 0 {
+		switch {
+		case column < 0 && strings.Contains(cell, "\r"):
+			return nil, errors.New("lines end in CR: save the file with LF or CRLF line ends")
+		case name == "sep=":
+			return nil, errors.New(`delete the "sep=" line: the delimiter is that of the header`)
+		case column < 0:
 			return nil, fmt.Errorf("unknown column %.40q: expected the header name,public_key,operator,roles and optionally weight", cell)
-		}
-		if slices.Contains(columns, column) {
+		case slices.Contains(columns, column):
 			return nil, fmt.Errorf("duplicate column %q", name)
 		}
 		columns = append(columns, slices.Repeat([]int{-1}, cellIndex-len(columns))...)

@@ -75,6 +75,8 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		{",b,", `,"b,`, `r.csv:3: extraneous or missing "`},
 		{"guard exit", "middle", `r.csv:2: unknown role "middle"`},
 		{"weight", "wieght", `r.csv:1: unknown column "wieght"`},
+		{cleanText, strings.ReplaceAll(cleanText, "\n", "\r"), `r.csv:1: lines end in CR`},
+		{cleanText, "sep=,\n" + cleanText, `r.csv:1: delete the "sep=" line`},
 		{"weight", "Name", `r.csv:1: duplicate column`},
 		{"roles,", "", `r.csv:1: header lacks the column "roles"`},
 		{",1.25", "", `r.csv:3: row has 4 cells`},
