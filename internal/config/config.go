@@ -58,7 +58,7 @@ type Config struct {
 	Roster            string `toml:"roster,omitempty"`
 	ApprovedDirectory string `toml:"approved_directory,omitempty"`
 	RoundKeyDirectory string `toml:"round_key_directory,omitempty"`
-	// MaxHeldConnections is transport.ServerOptions.MaxHeldConnections, or 0 for the default.
+	// MaxHeldConnections is peerserver.Options.MaxHeldConnections, or 0 for the default.
 	MaxHeldConnections int `toml:"max_held_connections,omitempty"`
 
 	EventSocket string `toml:"event_socket,omitempty"`

@@ -56,7 +56,7 @@ func TestSuccessorTakesOverRoundWithoutCertificate(t *testing.T) {
 				t.Errorf("%q: the %s ledger has %d generations and entry %v, expected 2 and none", names, name, len(c.GetChain()), c.Get(roundID))
 			}
 		}
-		assert.RequireError(t, running.mergeAll(r.evidence, "result"), "3 round keys for 4 keepers")
+		assert.RequireError(t, running.mergeAll(r.evidence, "result"), "4 signatures for 5 collectors")
 		published := r.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
 		assert.RequireNoError(t, running.Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 		if !r.openCollector().Get(roundID).IsPublished() {

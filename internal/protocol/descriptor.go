@@ -108,24 +108,28 @@ func (r *Round) validate() error {
 	return nil
 }
 
-// VerifyDescriptor is ParseDescriptor, and also requires the signature of every collector.
+// VerifyDescriptor is ParseDescriptor, and also requires the signature of every collector. It checks those first,
+// because a decoded body can take 200 times its size.
 func VerifyDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, error) {
-	round, err := ParseDescriptor(chain, signed)
-	if err != nil {
-		return nil, err
+	var header struct {
+		Round RoundID `cbor:"round"`
 	}
-	collectors := round.Network.ListCollectors()
+	if err := codec.Decode(signed.Body, &header); err != nil {
+		return nil, fmt.Errorf("descriptor: %w", err)
+	}
+	unparsed := &Round{Scope: NewScope(chain, header.Round), Digest: codec.HashBytes(signed.Body)}
+	collectors := unparsed.Network.ListCollectors()
 	if len(signed.Signatures) != len(collectors) {
-		return nil, fmt.Errorf("descriptor of round %s has %d signatures for %d collectors", round.ID, len(signed.Signatures), len(collectors))
+		return nil, fmt.Errorf("descriptor of round %s has %d signatures for %d collectors", header.Round, len(signed.Signatures), len(collectors))
 	}
 	errs := make([]error, len(collectors))
 	for index, collector := range collectors {
-		errs[index] = round.VerifyDescriptorSignature(collector, signed.Signatures[index])
+		errs[index] = unparsed.VerifyDescriptorSignature(collector, signed.Signatures[index])
 	}
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	return round, nil
+	return ParseDescriptor(chain, signed)
 }
 
 // SignDescriptor returns a collector's signature on the descriptor.

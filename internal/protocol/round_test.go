@@ -27,6 +27,13 @@ func TestVoteIsBoundToItsContext(t *testing.T) {
 	assert.RequireError(t, scope.VerifyVote(2, subject, nil), "has 2 keepers")
 }
 
+func TestUnsignedDescriptorIsRefusedBeforeItsMeasurementIsDecoded(t *testing.T) {
+	body := codec.Encode(map[string]any{"round": 60, "measurement": map[string]any{"statistics": make([]struct{}, 1<<20)}})
+	chain := protocoltest.NewBuilder("test", 2, 0).Chain
+	_, err := protocol.VerifyDescriptor(chain, protocol.SignedDescriptor{Body: body, Signatures: make([]protocol.Signature, 3)})
+	assert.RequireError(t, err, "descriptor signature")
+}
+
 func TestLineageDetectsOutdatedCheckpoint(t *testing.T) {
 	resume := func(epoch int64, earlier ...protocol.Downtime) protocol.Lineage {
 		return protocol.Lineage{Epoch: epoch, Downtimes: earlier}
