@@ -80,6 +80,9 @@ func (r *Relay) assessCurrentRound(now time.Time) (string, []node.Problem) {
 	case reason != "":
 		return explain(node.RoundIncomplete, fmt.Sprintf("Round %s will not count while %s", round.ID, reason),
 			"if that source was killed, start it again so that the next round counts, and stop it cleanly in future")
+	case len(r.sessions) == 0 && now.Sub(r.lastSourceAt) > round.Measurement.Schedule.RoundDuration:
+		return explain(node.NoSource, fmt.Sprintf("Round %s will count with no events, because no source has been connected since %s", round.ID, formatTick(r.lastSourceAt.Unix())),
+			"point the relay daemon at the event socket, or stop this relay")
 	}
 	return fmt.Sprintf("Round %s will count.", round.ID), nil
 }

@@ -59,6 +59,8 @@ type Relay struct {
 	// coveredFrom is the first tick of the unbroken series of sources that reaches the present, each connected or
 	// ended with a goodbye. It is zero if there is none.
 	coveredFrom int64
+	// lastSourceAt is when the latest source disconnected, or when this run began.
+	lastSourceAt time.Time
 
 	schedule   scheduleWriter
 	startedAt  time.Time
@@ -86,7 +88,7 @@ func New(env *node.Environment, options Options) *Relay {
 		options.GetUptime = func() time.Duration { return time.Since(start) }
 	}
 	now := env.Now()
-	r := &Relay{env: env, options: options, startedAt: now, interruptedAt: now, nextStep: now, epoch: now.UnixNano()}
+	r := &Relay{env: env, options: options, startedAt: now, lastSourceAt: now, interruptedAt: now, nextStep: now, epoch: now.UnixNano()}
 	r.restore()
 	return r
 }

@@ -262,7 +262,8 @@ func (s *Session) end() {
 	if source == nil {
 		return
 	}
-	source.session, source.DisconnectedAt = nil, r.env.Now().Unix()
+	r.lastSourceAt = r.env.Now()
+	source.session, source.DisconnectedAt = nil, r.lastSourceAt.Unix()
 	if !source.HasSaidGoodbye && !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.source != nil }) {
 		r.coveredFrom = 0
 	}
