@@ -18,9 +18,9 @@ func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
 	return strings.Join(names, ", ")
 }
 
-func selectAborts(entry *Entry, isSelected func(protocol.Abort) bool) (keepers protocol.KeeperSet) {
+func selectAborts(entry *Entry, isSelected func(signerIndex int, abort protocol.Abort) bool) (keepers protocol.KeeperSet) {
 	for index, abort := range entry.Aborts {
-		if isSigned(abort.Signature) && isSelected(abort) {
+		if isSigned(abort.Signature) && isSelected(index, abort) {
 			keepers.Add(index)
 		}
 	}
@@ -28,23 +28,25 @@ func selectAborts(entry *Entry, isSelected func(protocol.Abort) bool) (keepers p
 }
 
 func selectAbortsByCause(entry *Entry, cause protocol.AbortCause) protocol.KeeperSet {
-	return selectAborts(entry, func(abort protocol.Abort) bool { return abort.Cause == cause })
+	return selectAborts(entry, func(_ int, abort protocol.Abort) bool { return abort.Cause == cause })
 }
 
-// findAbsentKeepers returns the keepers that most of the others' abort votes name as unreachable, because a keeper that
-// was cut off names all others. One that has followed another's abort had voted in time. If that leaves none, it
-// returns every keeper that is named.
+// findAbsentKeepers returns the keepers that most of the other connected keepers name as unreachable in their abort
+// votes. One that has followed another's abort had voted in time. If that leaves none, it returns all that are named.
 func findAbsentKeepers(entry *Entry) protocol.KeeperSet {
 	var named, absent protocol.KeeperSet
 	followers := selectAbortsByCause(entry, protocol.AbortFollowed)
+	connected := selectAborts(entry, func(signerIndex int, abort protocol.Abort) bool { return !abort.Unreachable.Has(signerIndex) })
 	for index := range entry.Network.Keepers {
-		witnesses := selectAborts(entry, func(abort protocol.Abort) bool { return abort.Unreachable.Has(index) })
-		others := entry.Outline.Aborts
+		witnesses := selectAborts(entry, func(signerIndex int, abort protocol.Abort) bool {
+			return signerIndex != index && abort.Unreachable.Has(index)
+		})
+		others := connected
 		others.Remove(index)
 		if witnesses != 0 {
 			named.Add(index)
 		}
-		if 2*bits.OnesCount32(uint32(witnesses)) > bits.OnesCount32(uint32(others)) && !followers.Has(index) {
+		if 2*bits.OnesCount32(uint32(witnesses&others)) > bits.OnesCount32(uint32(others)) && !followers.Has(index) {
 			absent.Add(index)
 		}
 	}

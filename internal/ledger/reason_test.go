@@ -24,8 +24,12 @@ func TestReasonNamesOnlyTheAbsentKeeper(t *testing.T) {
 		"keeper 2 is cut off after the others' votes": {
 			[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {}, {Cause: expired, Unreachable: 0b011}}, noAnswer + "keeper-2",
 		},
-		"keepers 1 and 2 are down":  {[3]protocol.Abort{{Cause: expired, Unreachable: 0b110}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
-		"keeper 1 has lost its key": {[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {Cause: protocol.AbortKeyLost}}, "round key lost by keeper-1"},
+		"keepers 0 and 2 reach no collector": {
+			[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired, Unreachable: 0b101}, {Cause: expired, Unreachable: 0b111}}, noAnswer + "keeper-0, keeper-2",
+		},
+		"all collectors but keeper 0 are down": {[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
+		"keepers 1 and 2 are down":             {[3]protocol.Abort{{Cause: expired, Unreachable: 0b110}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
+		"keeper 1 has lost its key":            {[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {Cause: protocol.AbortKeyLost}}, "round key lost by keeper-1"},
 		"no proposal": {
 			[3]protocol.Abort{{Cause: expired}, {Cause: expired}},
 			"expired while the keepers could reach each other: too few relays reported, or a collector was down for too long",
