@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -42,13 +43,42 @@ func (l *Ledger) restoreEntries() (err error) {
 			err = newReassignmentError(stored.Times.ID)
 		} else {
 			l.env.Logger.Warn("ignoring a round that the network file assigns to other collectors", "round", stored.Times.ID)
+			l.saveReassignedProposal(stored)
 		}
 	}
+	l.restoreReassignedProposals()
 	return err
 }
 
-// checkStoredResults verifies the latest receipt. A generation's digest covers the earlier generations, so all
-// earlier results then belong to the chain too.
+// saveReassignedProposal copies a record with a proposal, because the other generation's record of the round will
+// overwrite it. A tally that had forgotten its proposal could sign a second one after the file is withdrawn.
+func (l *Ledger) saveReassignedProposal(stored record) {
+	if stored.Proposal != nil {
+		l.env.Save(reassignedDirectory+"/"+codec.HashValue(stored.Descriptor).String(), stored)
+	}
+}
+
+// restoreReassignedProposals moves back the copies that verify with the chain.
+func (l *Ledger) restoreReassignedProposals() {
+	for _, name := range l.env.ListFiles(reassignedDirectory) {
+		var stored record
+		if !l.env.Load(reassignedDirectory+"/"+name, &stored) {
+			continue
+		}
+		entry, isValid := l.restoreEntry(stored)
+		if !isValid {
+			continue
+		}
+		if l.findEntry(entry.ID) == nil {
+			l.saveRecord(entry)
+			l.putEntry(entry)
+		}
+		l.env.Delete(reassignedDirectory + "/" + name)
+	}
+}
+
+// checkStoredResults verifies the latest receipt, and the later results, which have none yet. A generation's digest
+// covers the earlier generations, so all earlier results then belong to the chain too.
 func (l *Ledger) checkStoredResults() error {
 	for _, entry := range slices.Backward(l.entries) {
 		if index := slices.IndexFunc(entry.Receipts, isSigned); index >= 0 {
@@ -56,6 +86,14 @@ func (l *Ledger) checkStoredResults() error {
 				return newReassignmentError(entry.ID)
 			}
 			break
+		}
+		if !entry.Outline.HasResult() {
+			continue
+		}
+		if encoded, found := l.env.LoadBytes(formatName(resultDirectory, entry.ID)); found {
+			if _, _, err := protocol.VerifyResult(l.GetChain(), encoded); err != nil {
+				return newReassignmentError(entry.ID)
+			}
 		}
 	}
 	return nil
@@ -79,6 +117,8 @@ func (l *Ledger) updateChain() {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// A result whose file is being fetched again has a record but no entry.
+	_ = l.restoreEntries() // The previous chain has passed this check.
 	isReassigned := func(entry *Entry) bool { return !entry.BelongsTo(settings.Chain) }
 	for _, entry := range l.entries {
 		if isReassigned(entry) && (entry.Outline.HasResult() || entry.IsCertified()) {

@@ -40,6 +40,14 @@ func (r *reassignment) install(c *collector, settings *node.Settings) {
 	c.Step()
 }
 
+func (r *reassignment) requireRefusalAtStart(t *testing.T) {
+	defer func() {
+		err, _ := recover().(error)
+		assert.RequireError(t, err, "assigns round "+roundID.String()+" to other collectors")
+	}()
+	r.openCollector()
+}
+
 func hasSettingsProblem(c *collector) bool {
 	problems := c.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
 	return slices.ContainsFunc(problems, func(problem node.Problem) bool { return problem.Kind == node.SettingsInvalid })
@@ -89,13 +97,7 @@ func TestSuccessorOverCertifiedRoundIsRefused(t *testing.T) {
 		if len(c.GetChain()) != 1 || len(c.GetApprovals().Chain) != 1 || c.Get(roundID).Outline != expected || !hasSettingsProblem(c) {
 			t.Errorf("%q: the ledger has %d generations, expected 1, its entry and the problem %s", names, len(c.GetChain()), node.SettingsInvalid)
 		}
-		func() {
-			defer func() {
-				err, _ := recover().(error)
-				assert.RequireError(t, err, "assigns round "+roundID.String()+" to other collectors")
-			}()
-			r.openCollector()
-		}()
+		r.requireRefusalAtStart(t)
 		r.install(c, r.previous)
 		if hasSettingsProblem(c) || r.openCollector().Get(roundID).Outline != expected {
 			t.Errorf("%q: the previous file does not restore the collector", names)
@@ -105,6 +107,8 @@ func TestSuccessorOverCertifiedRoundIsRefused(t *testing.T) {
 
 func TestRoundOfSuccessorIsFetchedAfterLateInstallation(t *testing.T) {
 	r := newReassignment(t)
+	// The ledger keeps its cursor only for a peer that is in both generations.
+	r.peers.Chain[1].Keepers[0] = r.peers.Chain[0].Keepers[0]
 	source, late := openCollector(r.peers, nodetest.NewStore()), r.openCollector()
 	assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: roundID, Descriptor: &r.peers.BuildRound(t, roundID).Signed}))
 	for _, settings := range []*node.Settings{r.previous, r.successor} {
@@ -114,5 +118,53 @@ func TestRoundOfSuccessorIsFetchedAfterLateInstallation(t *testing.T) {
 		if hasRound, expected := late.Get(roundID) != nil, settings == r.successor; hasRound != expected {
 			t.Errorf("with %d generations the ledger has the round: %t, expected %t", len(settings.Chain), hasRound, expected)
 		}
+	}
+}
+
+// The record of the successor's round has the same name as the one that holds the proposal.
+func TestProposalSurvivesDescriptorOfWithdrawnSuccessor(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		r := newReassignment(t)
+		c := r.openCollector()
+		install := func(settings *node.Settings) {
+			if r.installed = settings; isRestarted {
+				c = r.openCollector()
+			}
+			c.Step()
+		}
+		assert.RequireNoError(t, c.mergeAll(r.evidence, "descriptor"))
+		c.Propose(roundID, r.evidence["first by 0"].Proposal)
+		expected := c.Get(roundID).Outline
+		install(r.successor)
+		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &r.peers.BuildRound(t, roundID).Signed}))
+		install(r.previous)
+		if entry := r.openCollector().Get(roundID); entry == nil || entry.Outline != expected || c.Get(roundID) == nil {
+			t.Errorf("isRestarted %t: the entry is missing or lacks the outline with proposal %s", isRestarted, expected.Proposal)
+		}
+	}
+}
+
+// A tally stores a result before any keeper has signed a receipt.
+func TestSuccessorOverResultWithoutReceiptIsRefusedAtStart(t *testing.T) {
+	r := newReassignment(t)
+	assert.RequireNoError(t, r.openCollector().Merge(&protocol.Evidence{Round: roundID, Result: r.evidence["result"].Result}))
+	r.installed = r.successor
+	r.requireRefusalAtStart(t)
+	if r.installed = r.previous; !r.openCollector().Get(roundID).Outline.HasResult() {
+		t.Error("the previous file does not restore the result")
+	}
+}
+
+// The ledger drops the entry of a result whose file is missing until it has fetched the result again.
+func TestSuccessorOverResultWithMissingFileIsRefused(t *testing.T) {
+	r := newReassignment(t)
+	c := r.openCollector()
+	assert.RequireNoError(t, c.mergeAll(r.evidence, "result", "receipts"))
+	assert.RequireNoError(t, r.store.Remove("results/"+roundID.String()))
+	_, err := c.ReadResult(roundID)
+	assert.RequireError(t, err, "catching up")
+	r.install(c, r.successor)
+	if len(c.GetChain()) != 1 || !hasSettingsProblem(c) {
+		t.Errorf("the ledger has %d generations, expected 1 and the problem %s", len(c.GetChain()), node.SettingsInvalid)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	resultDirectory  = "results"
 	summaryDirectory = "summaries"
 	rosterDirectory  = "rosters"
+	// reassignedDirectory holds the records with a proposal whose round the network file has moved.
+	reassignedDirectory = "reassigned"
 )
 
 // ListDirectories returns the ledger's directories, which hold only public evidence. A record is written after the
