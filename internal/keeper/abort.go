@@ -53,6 +53,10 @@ func (k *Keeper) abort(entry *ledger.Entry, cause protocol.AbortCause) {
 	}
 	entry.SignAbort(k.env.Key, own)
 	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {
+		// The network file may have moved the round since entry was read.
+		if !entry.BelongsTo(k.ledger.GetChain()) {
+			return
+		}
 		k.env.Fail(err)
 	}
 	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", cause)

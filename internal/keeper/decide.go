@@ -43,7 +43,7 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 // prepareVote does in advance the work of a vote for a proposal whose enrollments are close to forecast. The sum stays
 // in the key's worker, and is erased with it. The vote repeats whatever fails here, and reports the error.
 func (k *Keeper) prepareVote(id protocol.RoundID, keeperIndex int, forecast []byte) {
-	entry := k.ledger.Get(id)
+	entry := k.findOwnEntry(id, keeperIndex)
 	if entry == nil || entry.Roster == nil || !k.hasKey(entry.Round, keeperIndex) {
 		return
 	}
@@ -56,7 +56,7 @@ func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, respo
 	id := request.Evidence.Round
 	k.decisionMutex.Lock()
 	defer k.decisionMutex.Unlock()
-	entry := k.ledger.Get(id)
+	entry := k.findOwnEntry(id, keeperIndex)
 	if entry == nil || !entry.NeedsMasks() || entry.Outline.Aborts.Has(keeperIndex) {
 		return nil
 	}

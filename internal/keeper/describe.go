@@ -106,7 +106,7 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 	if refusal := k.checkSchedulable(round.Times); refusal != nil {
 		return refusal
 	}
-	if !k.hasKey(round, keeperIndex) {
+	if keeperIndex != round.Network.FindKeeper(k.env.Key.Public()) || !k.hasKey(round, keeperIndex) {
 		return protocol.Refuse(protocol.Rejected, "draft of round %s does not list this keeper's round key", round.ID)
 	}
 	return &protocol.DescribeResponse{Signature: round.SignDescriptor(k.env.Key)}

@@ -27,6 +27,7 @@ type fixture struct {
 	index    int
 	settings *node.Settings
 	store    *nodetest.Store
+	env      *node.Environment
 	runtime  *nodetest.Runtime
 	keeper   *keeper.Keeper
 
@@ -60,10 +61,9 @@ func (f *fixture) enrollRelays(round *protocol.Round) {
 }
 
 func (f *fixture) startKeeper(now time.Time) {
-	var env *node.Environment
-	env, f.runtime = nodetest.NewEnvironment(f.GetKeeperKey(f.index), f.store, f.settings, now)
+	f.env, f.runtime = nodetest.NewEnvironment(f.GetKeeperKey(f.index), f.store, f.settings, now)
 	f.RoundKeys[f.index] = f.RoundKeys[f.index].Clone()
-	f.keeper = keeper.New(env, f.RoundKeys[f.index])
+	f.keeper = keeper.New(f.env, f.RoundKeys[f.index])
 }
 
 // synchronize lets the keeper catch up with peers that deny all knowledge of any round.

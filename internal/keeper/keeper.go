@@ -114,6 +114,15 @@ func (k *Keeper) authorizeTally(peer identity.PublicKey, id protocol.RoundID) (i
 	return keeperIndex, nil
 }
 
+// findOwnEntry returns the entry of a round, or nil unless this keeper has keeperIndex in it. The network file may
+// have moved the round since authorizeTally returned keeperIndex.
+func (k *Keeper) findOwnEntry(id protocol.RoundID, keeperIndex int) *ledger.Entry {
+	if entry := k.ledger.Get(id); entry != nil && entry.Network.FindKeeper(k.env.Key.Public()) == keeperIndex {
+		return entry
+	}
+	return nil
+}
+
 func (k *Keeper) getStatus() protocol.KeeperStatus {
 	approvals := k.ledger.GetApprovals()
 	status := protocol.KeeperStatus{Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}

@@ -29,7 +29,7 @@ func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsReq
 	if refusal != nil {
 		return refusal
 	}
-	entry := k.ledger.Get(request.Round)
+	entry := k.findOwnEntry(request.Round, keeperIndex)
 	if entry == nil || entry.Roster == nil || entry.Round.Digest != request.Descriptor {
 		return protocol.Refuse(protocol.Unavailable, "keeper does not hold descriptor %s and its roster", request.Descriptor)
 	}

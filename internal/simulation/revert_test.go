@@ -57,6 +57,21 @@ var revertedFixes = []struct {
 	{"keeper.TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper", edit{"keeper/describe.go", "mask.Context{}, index); err != nil", "mask.Context{}, index); false"}},
 	{"keeper.TestKeeperLimitsOutlinesOfOnePeer", edit{"ledger/sync.go", "len(p.outlines) >= maxOutlineCount", "false"}},
 	{"keeper.TestWithheldDescriptorDoesNotReviveRetiredRoster", edit{"ledger/approvals.go", " && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil", ""}},
+	{"ledger.TestSuccessorTakesOverRoundWithoutCertificate", edit{"ledger/chain.go", "l.removeEntries(isReassigned)", ""}},
+	{"ledger.TestWithdrawnSuccessorRestoresTheProposal", edit{"ledger/chain.go", "_ = l.restoreEntries()\n", "\n"}},
+	{"ledger.TestSuccessorOverCertifiedRoundIsRefused", edit{"ledger/chain.go", " || entry.IsCertified()", ""}},
+	{"ledger.TestSuccessorOverCertifiedRoundIsRefused", edit{"ledger/chain.go", "else if stored.hasCertificate()", "else if false"}},
+	{"ledger.TestSuccessorOverCertifiedRoundIsRefused", edit{"ledger/chain.go", "entry.Receipts[index]) != nil", "entry.Receipts[index]) != nil && false"}},
+	{"ledger.TestRoundOfSuccessorIsFetchedAfterLateInstallation", edit{"ledger/chain.go", "p.cursor = protocol.SyncCursor{}", "_ = p"}},
+	{"ledger.TestProposalSurvivesDescriptorOfWithdrawnSuccessor", edit{"ledger/chain.go", "l.saveReassignedProposal(stored)", ""}},
+	{"ledger.TestSuccessorOverResultWithoutReceiptIsRefusedAtStart", edit{"ledger/chain.go", "if !entry.Outline.HasResult() {", "if true {"}},
+	{"ledger.TestSuccessorOverResultWithMissingFileIsRefused", edit{"ledger/chain.go", "_ = l.restoreEntries() //", "//"}},
+	{"keeper.TestKeeperSurvivesReassignmentWhileItAborts", edit{"keeper/abort.go", "!entry.BelongsTo(k.ledger.GetChain())", "false"}},
+	{"keeper.TestKeeperSurvivesReassignmentAfterItAuthorizesTheTally", edit{"keeper/keeper.go", " && entry.Network.FindKeeper(k.env.Key.Public()) == keeperIndex", ""}},
+	{"keeper.TestKeeperDeletesBallotOfReassignedRound", edit{"keeper/ballot.go", "entry != nil && !entry.IsClosed()", "entry == nil || !entry.IsClosed()"}},
+	{"ledger.TestReasonNamesOnlyTheAbsentKeeper", edit{"ledger/reason.go", "cmp.Or(absent, named)", "cmp.Or(named, absent)"}},
+	{"relay.TestRelayReportsExclusionOnlyIfTheTallyCannotHaveItsReport", edit{"relay/submission.go", "round.mayBeIncluded = wasPossiblyIncluded\n", "round.mayBeIncluded = false\n"}},
+	{"relay.TestRelayResumedAfterTheEndDoesNotReportExclusion", edit{"relay/checkpoint.go", "round.mayBeIncluded = !r.env.Now().Before(round.Times.EndTime())", ""}},
 }
 
 func TestRevertedFixes(t *testing.T) {
