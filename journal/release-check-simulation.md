@@ -142,6 +142,43 @@ Another model that wrote none of the product ran ten processes once, without the
 - **`TestSuccessorIsEndorsedByKeepersAndThenTheTally` keeps every assertion**, but runs 5.5 rounds ahead instead of 3.5, where it now fails. That is the intended change:
   a stopped collector can no longer endorse 2 to 5 rounds ahead, which 17c7b31 allowed. The changelog has the upgrade step.
 
+## Review of 84bb646: a network file that moves a described round
+
+Another model that wrote none of the product read 84bb646, 7d1b6b8, 147a924 and dea1071. The verdicts are model-labelled.
+
+**The rule is right, and its implementation had five defects.** Each has a unit test that fails without its fix. The other three commits showed none.
+
+| Defect | Fix |
+|---|---|
+| The successor's record of a round overwrote the tally's proposal, so after a withdrawal it could sign a second masked sum for one descriptor. | Such a record is copied to `reassigned/`. |
+| A stopped tally with a result but no receipt started with a file that moves that round. | The start verifies such results. |
+| A running collector accepted such a file while it was fetching a missing result file again. | The check includes records without an entry. |
+| A keeper panicked if the round moved during a request: it used its previous index in the successor's round keys. | It compares the index with the entry. |
+| A keeper exited if the round moved while it signed an abort vote. | It drops the vote. |
+
+**Seeds 7006298 and 7008072** fail with the product of 84bb646's parent and the new checks, and pass with the change. Nine reversions of the four commits are in
+`TestRevertedFixes`. One passed at first: `TestRoundOfSuccessorIsFetchedAfterLateInstallation` had no peer in both generations, and now has one. The deletion of a ballot had no test.
+
+**The checks are slightly looser, and hid nothing in the schedules that were run.**
+
+- A predecessor's descriptor is not checked for approval once the successor's has been seen. It was before.
+- A late installation counts as an unavailable collector. That can also excuse the predecessor's last round, and counts for a leaving keeper. The docs allow neither.
+- A round that was taken over counts as never described, and only the first round of a gap is checked. That matches the protocol and the earlier rule for gaps.
+
+A copy without the first two exemptions, and with a late successor in every schedule, had no violation in 1,200 schedules (600 each from seeds 9,300,000 and 9,301,000):
+3,577 rounds were published and 68 taken over. With the fixes it had none in 150 from 9,303,000. The copy was not kept.
+
+**Not covered.** No schedule withdraws a file, changes the number of keepers, or installs after a vote, so none reaches a refusal. A tally that keeps its state for a moved round passes 150 late schedules.
+The race detector finds nothing in the tests of the ledger and the keeper, but none of them installs a file from a second goroutine.
+
+**Limits that remain.**
+
+- An aborted round that a file moves can get a result in the new generation. Refusing the file would keep that collector out of the successor for ever. The protocol now says so.
+- After a refusal, `kalcount network install` and a running node both reject the previous file, because the successor has started. Copying it and restarting works, and the manual now says so.
+  Until the restart, the node's problem wrongly says that it reloads the file by itself.
+- By reading: without a distinct count, a successor that replaces only the tally repeats the moved descriptor's bytes, and a relay that holds the first ignores the second and loses that round.
+  300 late schedules without a distinct count did not show it.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
