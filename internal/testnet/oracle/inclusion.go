@@ -60,8 +60,8 @@ func (o *oracle) judgeFault(fault firedFault, times roundTimes) verdict {
 	canResume := o.plan.Network.CheckpointInterval.Duration > 0 && fault.Action == workload.Kill && fault.Target != workload.Source
 	isUnreachable := fault.Action.EndsProcess() || fault.Action == workload.Pause || fault.Action == workload.Partition
 	reportTime := recoveryTime
-	if fault.Action == workload.Stop || fault.Action == workload.Pause {
-		// After an interruption a relay waits for its sources before it seals.
+	if fault.Action == workload.Stop || (fault.Action == workload.Pause && fault.Target != workload.Source) {
+		// A relay waits for its sources before it seals after its own interruption, or if no source was running.
 		reportTime = max(recoveryTime, min(times.deadline.Sub(times.end)/4, maxSourceWait)+uploadTime)
 	}
 	switch {

@@ -104,6 +104,19 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestWaitForSourcesIsAllowedOnlyAfterPauseOfRelay(t *testing.T) {
+	f := newFixture(t)
+	times := f.getTimes()
+	times.deadline = times.end.Add(12 * time.Second)
+	times.closed = times.deadline
+	for target, expected := range map[workload.Target]verdict{workload.Relay: mayBeIncluded, workload.Operator: mayBeIncluded, workload.Source: mustBeIncluded} {
+		pause := firedFault{&workload.Fault{Target: target, Action: workload.Pause}, times.end.Add(-time.Second), times.deadline.Add(-2 * time.Second)}
+		if actual := f.oracle.judgeFault(pause, times); actual != expected {
+			t.Errorf("pause of a %s: verdict is %d, expected %d", target, actual, expected)
+		}
+	}
+}
+
 func TestOracleChecksOutcomes(t *testing.T) {
 	for expected, round := range map[string]record.Round{
 		"state is aborted": {State: record.StateAborted},
