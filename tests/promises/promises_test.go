@@ -20,7 +20,7 @@ var (
 	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
-	isExtended       = flag.Bool("extended", false, "add the open file limit scenarios and more with suspended connections; off because they take minutes on 2 cores")
+	isExtended       = flag.Bool("extended", false, "add the open file limit and diagnostic scenarios, and more with suspended connections; off because they take minutes on 2 cores")
 	olderBinary      = flag.String("older-binary", "", "absolute path of an earlier release's kalcount; adds the scenarios that mix releases")
 	concurrency      = flag.Int("concurrency", min(33, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
 )
@@ -74,6 +74,7 @@ func listScenarios() []scenario {
 	scenarios := slices.Concat(scriptedScenarios, listSuspendedScenarios(*isExtended))
 	if *isExtended {
 		scenarios = append(scenarios, newOpenFileLimitScenario(64), newOpenFileLimitScenario(160))
+		scenarios = append(scenarios, listDiagnosticScenarios()...)
 	}
 	if *olderBinary != "" {
 		scenarios = append(scenarios, listMixedScenarios()...)
@@ -96,6 +97,9 @@ func checkExpectations(t *testing.T, s scenario, report check.Report) {
 	// A reworded status would otherwise match nothing and disable its check.
 	if s.comparesStatuses && (report.StatusCounts[true] == 0 || report.StatusCounts[false] == 0) {
 		t.Errorf("the numbers of statuses compared with a result are %v, expected some of each prediction", report.StatusCounts)
+	}
+	if s.comparesStatuses && (report.StatementCounts[true] == 0 || report.StatementCounts[false] == 0) {
+		t.Errorf("the numbers of statements compared with a result are %v, expected some of each kind", report.StatementCounts)
 	}
 	if report.UnavailableCount < s.minUnavailableCount {
 		t.Errorf("readers got status 503 %d times, expected at least %d", report.UnavailableCount, s.minUnavailableCount)

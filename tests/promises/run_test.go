@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io/fs"
 	"os"
@@ -64,6 +65,9 @@ func runScenario(t *testing.T, s scenario) check.Report {
 	r.recordRun()
 	r.checkResumptions()
 	r.recordNodeFailures()
+	for _, relay := range r.network.Relays {
+		requireNoError(t, probe.RecordLog(relay.Name, relay.GetLogFile(), r.writer))
+	}
 	requireNoError(t, r.writer.Close())
 	input, err := record.ReadFiles(recordFile)
 	requireNoError(t, err)
@@ -99,6 +103,11 @@ func (r *run) recordRun() {
 		RoundSeconds:     roundSeconds, GraceSeconds: graceSeconds, PublishTimeoutSeconds: timeoutSeconds, SettleSeconds: settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
+	for _, relay := range r.network.Relays {
+		if r.scenario.startsWithOlderBinary(relay) {
+			r.setup.OlderRelays = append(r.setup.OlderRelays, relay.Name)
+		}
+	}
 	r.writer.Append(record.Record{Setup: &r.setup})
 	r.injectFaults()
 	r.waitForOutcomes()
@@ -126,7 +135,7 @@ func (r *run) startProbes() func() {
 			})
 		}
 		readers.Go(func() {
-			probe.PollStatus(readerContext, r.network.Binaries.Kalcount, relay.Name, relay.GetConfigFile(), convertSeconds(roundSeconds), r.writer)
+			probe.PollStatus(readerContext, r.network.Binaries.Kalcount, relay.Name, relay.GetConfigFile(), convertSeconds(cmp.Or(r.scenario.statusSeconds, roundSeconds)), r.writer)
 		})
 	}
 	return func() {

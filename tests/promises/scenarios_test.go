@@ -25,9 +25,11 @@ type scenario struct {
 	minUnavailableCount int
 	// comparesStatuses requires a checked prediction of inclusion and one of exclusion.
 	comparesStatuses bool
+	// statusSeconds is the mean interval between the runs of `kalcount status` on a relay, or a round if zero.
+	statusSeconds float64
 	// relayCount is defaultRelayCount if zero.
 	relayCount int
-	// isSuspended sets max_held_connections = 1, unless the tally runs the older binary.
+	// isSuspended sets max_held_connections = 1, unless the tally runs an older binary without that key.
 	isSuspended bool
 	// tallyOpenFileLimit is the tally's RLIMIT_NOFILE, unless it is zero.
 	tallyOpenFileLimit int

@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 
@@ -11,6 +13,8 @@ import (
 
 // A variant keeps the faults and expectations of its scenario, and changes only the tally's limits or
 // the nodes' binaries.
+
+const heldConnectionsKey = "max_held_connections"
 
 func findScenario(name string) scenario {
 	return scriptedScenarios[slices.IndexFunc(scriptedScenarios, func(s scenario) bool { return s.name == name })]
@@ -99,13 +103,23 @@ func (r *run) configureNodes() {
 			requireNoError(r.t, r.installCurrentBinary(node))
 		}
 	}
+	if r.scenario.isSuspended && r.scenario.startsWithOlderBinary(r.network.Tally) && r.canOlderBinarySuspend() {
+		requireNoError(r.t, r.network.Tally.SetConfigValue(heldConnectionsKey, 1))
+	}
 }
 
-// installCurrentBinary also sets max_held_connections, which an older tally rejects as an unknown key.
+// canOlderBinarySuspend reports whether the older release knows heldConnectionsKey, which came with suspension.
+func (r *run) canOlderBinarySuspend() bool {
+	content, err := os.ReadFile(*olderBinary)
+	requireNoError(r.t, err)
+	return bytes.Contains(content, []byte(heldConnectionsKey))
+}
+
+// installCurrentBinary also sets max_held_connections, which an older tally may reject as an unknown key.
 func (r *run) installCurrentBinary(node *harness.Node) error {
 	node.SetBinary(r.network.Binaries.Kalcount)
 	if node == r.network.Tally && r.scenario.isSuspended {
-		return node.SetConfigValue("max_held_connections", 1)
+		return node.SetConfigValue(heldConnectionsKey, 1)
 	}
 	return nil
 }
@@ -124,7 +138,7 @@ func (r *run) selectClientBinary(node *harness.Node) string {
 func (r *run) checkResumptions() {
 	isSuspending := r.scenario.isSuspended || r.scenario.tallyOpenFileLimit > 0
 	for _, relay := range r.network.Relays {
-		isExpected := isSuspending && !r.scenario.endsWithOlderBinary(relay)
+		isExpected := isSuspending && (!r.scenario.endsWithOlderBinary(relay) || r.canOlderBinarySuspend())
 		if resumptionCount := relay.GetResumptionCount(); (resumptionCount > 0) != isExpected {
 			r.writer.AppendFailure("suspended", "%s resumed %d connections, but its suspension is expected: %t", relay.Name, resumptionCount, isExpected)
 		}

@@ -22,6 +22,8 @@ type Report struct {
 	UnavailableCount int
 	// StatusCounts is the number of relay statuses compared with a result, by whether they said that the round will count.
 	StatusCounts map[bool]int
+	// StatementCounts is the same for the other statements in the relays' logs and statuses.
+	StatementCounts map[bool]int
 }
 
 // RoundReport describes one of the rounds that the Setup selects.
@@ -53,7 +55,7 @@ type checker struct {
 func VerifyRecord(input *record.Record) Report {
 	c := &checker{
 		Record:         input,
-		report:         Report{Violations: slices.Clone(input.Failures), FaultCount: len(input.Faults), StatusCounts: map[bool]int{}},
+		report:         Report{Violations: slices.Clone(input.Failures), FaultCount: len(input.Faults), StatusCounts: map[bool]int{}, StatementCounts: map[bool]int{}},
 		roundDuration:  time.Duration(input.Setup.RoundSeconds) * time.Second,
 		grace:          time.Duration(input.Setup.GraceSeconds) * time.Second,
 		publishTimeout: time.Duration(input.Setup.PublishTimeoutSeconds) * time.Second,
@@ -66,6 +68,8 @@ func VerifyRecord(input *record.Record) Report {
 	c.checkCatchUp()
 	c.checkCommands()
 	c.checkStatuses()
+	c.checkStatements()
+	c.checkReasons()
 	c.checkErasure()
 	c.checkEarlyAcknowledgments()
 	noise := c.checkTotals()
@@ -108,8 +112,8 @@ func (r Report) CountPublished() int {
 
 // String returns one line for the run, each round and each violation.
 func (r Report) String() string {
-	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d unavailable=%d statuses=%v\n",
-		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.UnavailableCount, r.StatusCounts)
+	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d unavailable=%d statuses=%v statements=%v\n",
+		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.UnavailableCount, r.StatusCounts, r.StatementCounts)
 	for _, round := range r.Rounds {
 		text += fmt.Sprintf("%s obligation=%s required=%d", round.ID, round.Obligation, len(round.RequiredRelays))
 		if round.Totals != nil {

@@ -26,6 +26,15 @@ func excludeAfterStatus(status record.Status) func(*record.Record) {
 	}
 }
 
+// excludeAfterLog kills relay-7 in round 0, adds faults, and records one statement of its log at 21 s.
+func excludeAfterLog(isCounted bool, faults ...record.Fault) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Statuses, r.Faults = nil, faults
+		r.Statements = []record.Statement{newStatement("relay-7", 21, isCounted)}
+		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
+	}
+}
+
 func abortAfterFault(reason string, fault record.Fault) func(*record.Record) {
 	return func(r *record.Record) {
 		r.Faults = append(r.Faults, fault)
@@ -116,11 +125,16 @@ var editedRecords = []struct {
 		r.Refusals = []record.Refusal{{Relay: "relay-1", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
 	}},
 
-	{"round lost to a keeper back in time", "published", abortAfterFault("keeper-1", newFault("keeper-1", record.Kill, 30, 70))},
+	{"round lost to a keeper back in time", "published", abortAfterFault("", newFault("keeper-1", record.Kill, 30, 70))},
 	{"round lost to a wiped tally", "published", abortAfterFault("", newFault("tally", record.Wipe, 41, 42))},
 	{"round lost to a late keeper", "", abortAfterFault("keeper-1", newFault("keeper-1", record.Kill, 30, 71))},
 	{"wiped keeper named", "", abortAfterFault("keeper-1 lost its key", newFault("keeper-1", record.Wipe, 35, 36))},
-	{"wrong keeper named", "keeper-named", abortAfterFault("keeper-0 lost its key", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"wrong keeper named", "keeper-named", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("keeper-0", record.Kill, 75, 76))
+		abortAfterFault("keeper-0 lost its key", newFault("keeper-1", record.Wipe, 35, 36))(r)
+	}},
+	{"fault-free keeper named too", "keeper-blamed", abortAfterFault("no answer from keeper-0, keeper-1", newFault("keeper-1", record.Partition, 30, 85))},
+	{"keeper named for the tally's outage", "keeper-blamed", abortAfterFault("no vote of keeper-0", newFault("tally", record.Kill, 39, 85))},
 	{"result without a keeper", "unconfirmed-set", func(r *record.Record) { r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36)) }},
 	{"round never closed", "bounded-wait", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36))
@@ -150,6 +164,12 @@ var editedRecords = []struct {
 	{"status predicts exclusion after a crash", "", excludeAfterStatus(newStatus("relay-7", 10, "will not count, because the relay started late."))},
 	{"status predicts exclusion of an included relay", "status", func(r *record.Record) {
 		r.Statuses = append(r.Statuses, newStatus("relay-2", 10, "will not count, because the relay started late."))
+	}},
+	{"excluded relay logs its exclusion", "", excludeAfterLog(false)},
+	{"excluded relay logs a confirmation", "statement", excludeAfterLog(true)},
+	{"confirmed report lost with the tally's disk", "", excludeAfterLog(true, newFault("tally", record.Wipe, 22, 23))},
+	{"included relay logs its exclusion", "statement", func(r *record.Record) {
+		r.Statements = []record.Statement{newStatement("relay-2", 23, false)}
 	}},
 	{"key kept after the vote", "erasure", func(r *record.Record) { r.KeyScans[1].Files = r.KeyScans[0].Files }},
 	{"key kept after the expiry", "erasure", func(r *record.Record) { r.KeyScans[1].Files = []string{getKeyFileName(-4)} }},

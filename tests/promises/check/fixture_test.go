@@ -39,6 +39,10 @@ func newStatus(relay string, offsetSeconds int, prediction string) record.Status
 	return record.Status{Relay: relay, Time: getTime(offsetSeconds), Headline: "Round " + getRoundID(0) + " " + prediction}
 }
 
+func newStatement(relay string, offsetSeconds int, isCounted bool) record.Statement {
+	return record.Statement{Relay: relay, Time: getTime(offsetSeconds), Round: getRoundID(0), IsCounted: isCounted}
+}
+
 // newValidRecord returns the record of a correct network that publishes two rounds with no fault.
 // Results 0 and 1 hold their totals, and the last three listings and six results are final.
 func newValidRecord() *record.Record {
@@ -75,7 +79,7 @@ func newValidRecord() *record.Record {
 	for _, collector := range r.Setup.ListCollectors() {
 		listing := record.Listing{Collector: collector, Time: getTime(100), Final: true}
 		for roundIndex := range 2 {
-			listing.Rounds = append(listing.Rounds, api.Round{ID: getRoundID(roundIndex), State: "published"})
+			listing.Rounds = append(listing.Rounds, api.Round{ID: getRoundID(roundIndex), Start: getTime(20 * roundIndex), State: "published"})
 			r.Results = append(r.Results, record.Result{Collector: collector, Round: getRoundID(roundIndex), Time: getTime(100), Final: true, Digest: fmt.Sprint(roundIndex)})
 		}
 		r.Listings = append(r.Listings, listing)

@@ -32,9 +32,7 @@ func (c *checker) checkStatuses() {
 
 // isPredictionBinding reports whether no fault before servedTime can have changed what status predicts.
 func (c *checker) isPredictionBinding(status record.Status, willCount bool, servedTime time.Time) bool {
-	// A copy of the relay or of the tally can decide otherwise, unknown to this process.
-	previousRoundTime := status.Time.Add(-2 * c.roundDuration)
-	if c.hasFault(status.Relay, previousRoundTime, servedTime, record.Duplicate) || c.hasFault("tally", previousRoundTime, servedTime, record.Duplicate) {
+	if c.hasCopy(status.Relay, status.Time, servedTime) {
 		return false
 	}
 	if !willCount {
@@ -42,4 +40,10 @@ func (c *checker) isPredictionBinding(status record.Status, willCount bool, serv
 	}
 	// The relay needs the settle time to learn that the tally refuses its enrollment.
 	return c.areFaultFree([]string{status.Relay, "tally"}, status.Time.Add(-c.settle), servedTime)
+}
+
+// hasCopy reports whether a copy of relay or of the tally can have decided otherwise than relay stated at statedTime.
+func (c *checker) hasCopy(relay string, statedTime, servedTime time.Time) bool {
+	previousRoundTime := statedTime.Add(-2 * c.roundDuration)
+	return c.hasFault(relay, previousRoundTime, servedTime, record.Duplicate) || c.hasFault("tally", previousRoundTime, servedTime, record.Duplicate)
 }

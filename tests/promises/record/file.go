@@ -95,6 +95,7 @@ func (r *Record) readFile(path string) error {
 		r.Results = append(r.Results, line.Results...)
 		r.Misses = append(r.Misses, line.Misses...)
 		r.Statuses = append(r.Statuses, line.Statuses...)
+		r.Statements = append(r.Statements, line.Statements...)
 		r.Commands = append(r.Commands, line.Commands...)
 		r.KeyScans = append(r.KeyScans, line.KeyScans...)
 		r.Failures = append(r.Failures, line.Failures...)

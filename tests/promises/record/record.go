@@ -21,6 +21,7 @@ type Record struct {
 	Results         []Result         `json:"results,omitempty"`
 	Misses          []Miss           `json:"misses,omitempty"`
 	Statuses        []Status         `json:"statuses,omitempty"`
+	Statements      []Statement      `json:"statements,omitempty"`
 	Commands        []Command        `json:"commands,omitempty"`
 	KeyScans        []KeyScan        `json:"key_scans,omitempty"`
 	Failures        []Failure        `json:"failures,omitempty"`
@@ -36,6 +37,8 @@ type Setup struct {
 	CheckpointRelays []string `json:"checkpoint_relays,omitempty"`
 	// HasOlderNodes is set if any node starts with the binary of an earlier release.
 	HasOlderNodes bool `json:"has_older_nodes,omitempty"`
+	// OlderRelays are the relays among those.
+	OlderRelays []string `json:"older_relays,omitempty"`
 
 	RoundSeconds          int `json:"round_seconds"`
 	GraceSeconds          int `json:"grace_seconds"`
@@ -141,6 +144,18 @@ type Status struct {
 	Relay    string    `json:"relay"`
 	Time     time.Time `json:"time"`
 	Headline string    `json:"headline"`
+}
+
+// Statement is a line of a relay's log or status that says that its report is confirmed or, if
+// IsCounted is false, that it is excluded from the round.
+type Statement struct {
+	// IsStatus is set for a line of `kalcount status`, whose Time is before the run.
+	IsStatus  bool      `json:"is_status,omitempty"`
+	Relay     string    `json:"relay"`
+	Time      time.Time `json:"time"`
+	Round     string    `json:"round"`
+	IsCounted bool      `json:"is_counted"`
+	Reason    string    `json:"reason,omitempty"`
 }
 
 // The names of commands. SeriesCommand is `results --from --to`, and VerifyAlteredCommand is `verify`

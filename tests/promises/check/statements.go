@@ -1,0 +1,42 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// checkStatements compares what each relay's log and status say of a round with its result.
+func (c *checker) checkStatements() {
+	for _, statement := range c.Statements {
+		totals := c.totals[statement.Round]
+		if totals == nil || !c.isStatementBinding(statement, c.firstResults[statement.Round].Time) {
+			continue
+		}
+		c.report.StatementCounts[statement.IsCounted]++
+		origin := map[bool]string{false: "log", true: "status"}[statement.IsStatus]
+		if isIncluded := slices.Contains(totals.Included, statement.Relay); isIncluded && !statement.IsCounted {
+			c.addViolation("statement", "round %s includes %s, whose %s says that it is excluded: %s", statement.Round, statement.Relay, origin, statement.Reason)
+		} else if !isIncluded && statement.IsCounted {
+			c.addViolation("statement", "round %s excludes %s, whose %s says that its report is confirmed", statement.Round, statement.Relay, origin)
+		}
+	}
+}
+
+// isStatementBinding reports whether no fault before servedTime can have changed what statement says.
+func (c *checker) isStatementBinding(statement record.Statement, servedTime time.Time) bool {
+	if slices.Contains(c.Setup.OlderRelays, statement.Relay) || c.hasCopy(statement.Relay, statement.Time, servedTime) {
+		return false
+	}
+	if !statement.IsCounted {
+		return !c.hasFault(statement.Relay, statement.Time, servedTime, record.Rollback)
+	}
+	// Until the vote, only the tally's disk holds a confirmed report. A relay that is connected learns of its loss
+	// within the settle time.
+	learnedTime := statement.Time.Add(-c.settle)
+	if statement.IsStatus && !c.areFaultFree([]string{statement.Relay, "tally"}, learnedTime, statement.Time) {
+		learnedTime = statement.Time.Add(-c.grace - c.publishTimeout)
+	}
+	return !c.hasFault("tally", learnedTime, servedTime, record.Wipe, record.Rollback)
+}
