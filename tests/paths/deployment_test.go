@@ -17,6 +17,7 @@ import (
 const (
 	roundDuration = 12 * time.Second
 	enrollWindow  = roundDuration / 2
+	reportGrace   = 6 * time.Second
 	waitTimeout   = 2 * time.Minute
 )
 

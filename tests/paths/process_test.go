@@ -19,10 +19,15 @@ type process struct {
 // startProcess starts a command whose output is appended to the file logName + ".log".
 func (d *deployment) startProcess(logName string, arguments ...string) *process {
 	d.t.Helper()
+	return d.startCommand(logName, exec.Command(arguments[0], arguments[1:]...))
+}
+
+func (d *deployment) startCommand(logName string, command *exec.Cmd) *process {
+	d.t.Helper()
 	logFile, err := os.OpenFile(filepath.Join(d.directory, logName+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	requireNoError(d.t, err)
 	defer logFile.Close()
-	p := &process{command: exec.Command(arguments[0], arguments[1:]...), exited: make(chan struct{})}
+	p := &process{command: command, exited: make(chan struct{})}
 	p.command.Dir, p.command.Stdout, p.command.Stderr = d.directory, logFile, logFile
 	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireNoError(d.t, p.command.Start())
