@@ -28,7 +28,7 @@ type Status struct {
 	Token uint64 `cbor:"token"`
 	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.
 	Incarnation uint64 `cbor:"incarnation"`
-	// Time is the tally's clock in Unix milliseconds.
+	// Time is in Unix milliseconds. It follows the median of the collectors' clocks.
 	Time        int64                 `cbor:"time"`
 	Successors  []*network.Generation `cbor:"successors,omitempty"`
 	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
@@ -74,7 +74,7 @@ type SyncResponse struct {
 	Cursor   SyncCursor   `cbor:"cursor"`
 	Outlines []Outline    `cbor:"outlines"`
 	Keeper   KeeperStatus `cbor:"keeper"`
-	// Time is the sender's clock in Unix milliseconds, for diagnostics.
+	// Time is the sender's clock in Unix milliseconds. The tally derives Status.Time from it.
 	Time int64 `cbor:"time"`
 }
 

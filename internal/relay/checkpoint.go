@@ -110,18 +110,14 @@ func (r *Relay) resume() {
 	if !r.env.Load(checkpointName, &record) || record.Relay != r.env.Key.Public() {
 		return
 	}
-	now := r.env.Now()
-	// The random part distinguishes two runs from one checkpoint, also if the clock is behind the checkpoint.
-	r.epoch = max(r.epoch, record.Epoch+resumeEpochGap+int64(r.env.Random()%resumeEpochGap))
+	// The random part distinguishes two runs from one checkpoint, also if the tally's clock is behind the checkpoint.
+	r.epoch = record.Epoch + resumeEpochGap + int64(r.env.Random()%resumeEpochGap)
 	r.resumedEpoch = r.epoch
 	r.sources, r.coveredFrom, r.consumedThrough = record.Sources, record.CoveredFrom, record.ConsumedThrough
 	for _, source := range r.sources {
 		source.checkpointed = source.Cursor
-		if source.DisconnectedAt == 0 {
-			source.DisconnectedAt = max(now.Unix(), source.Cursor+1)
-			if !source.HasSaidGoodbye {
-				r.coveredFrom = 0
-			}
+		if source.DisconnectedAt == 0 && !source.HasSaidGoodbye {
+			r.coveredFrom = 0
 		}
 	}
 	for _, saved := range record.Rounds {
@@ -130,7 +126,9 @@ func (r *Relay) resume() {
 			round.mayBeIncluded = !r.env.Now().Before(round.Times.EndTime())
 			r.insertRound(round)
 			// A round that has not started gets the downtime too, because the clock may have stepped back.
-			round.downtimes = append(slices.Clip(round.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch})
+			// An unverified round needs no claim: this run reports it only if it began before the start. The epoch of such a
+			// checkpoint may predate the first status, and a claim from there would contradict every earlier run.
+			round.downtimes = append(slices.Clip(round.downtimes), protocol.Downtime{From: record.Epoch, To: r.epoch, IsWithdrawn: saved.IsStartUnverified})
 			r.resumeVector(round, saved)
 		}
 	}

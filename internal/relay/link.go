@@ -160,5 +160,9 @@ func (r *Relay) adoptDescriptors(l *link, descriptors []protocol.SignedDescripto
 		}
 		r.descriptorError = err
 	}
+	// A crash before the next periodic checkpoint would cost the round, and a pause can delay that one.
+	if isChanged && r.options.CheckpointInterval > 0 {
+		r.writePeriodicCheckpoint()
+	}
 	return isChanged
 }

@@ -65,7 +65,7 @@ type Relay struct {
 	schedule   scheduleWriter
 	startedAt  time.Time
 	tallyClock tallyClock
-	// epoch is protocol.Lineage.Epoch. resumedEpoch is its value at the resume from a checkpoint, or zero without one.
+	// epoch is protocol.Lineage.Epoch, and never depends on the relay's own clock. resumedEpoch is its value at the resume from a checkpoint, or zero without one.
 	epoch, resumedEpoch int64
 	// consumedThrough is the latest tick that a source has sent or lost. A round that starts by then cannot be
 	// counted from its beginning any more. startedRound is the durable, coarser form of the same fact.
@@ -77,6 +77,8 @@ type Relay struct {
 	interruptedAt  time.Time
 	nextStep       time.Time
 	lastCheckpoint time.Time
+	// stepUptime is the uptime at the latest Step, and stepDuration the time since the Step before, without a pause.
+	stepUptime, stepDuration time.Duration
 	// storageError and descriptorError are those of the latest write and the latest descriptor received.
 	storageError, descriptorError error
 }
@@ -88,7 +90,7 @@ func New(env *node.Environment, options Options) *Relay {
 		options.GetUptime = func() time.Duration { return time.Since(start) }
 	}
 	now := env.Now()
-	r := &Relay{env: env, options: options, startedAt: now, lastSourceAt: now, interruptedAt: now, nextStep: now, epoch: now.UnixNano()}
+	r := &Relay{env: env, options: options, startedAt: now, lastSourceAt: now, interruptedAt: now, nextStep: now}
 	r.restore()
 	return r
 }
@@ -104,6 +106,8 @@ func (r *Relay) Step() time.Time {
 	if alarm.Now.Sub(r.nextStep) > pauseThreshold {
 		r.interruptedAt = alarm.Now
 	}
+	uptime := r.options.GetUptime()
+	r.stepDuration, r.stepUptime = min(uptime-r.stepUptime, stepInterval), uptime
 	// These bounds matter only after the clock has stepped back.
 	r.interruptedAt = slices.MinFunc([]time.Time{r.interruptedAt, alarm.Now}, time.Time.Compare)
 	r.startedAt = slices.MinFunc([]time.Time{r.startedAt, alarm.Now}, time.Time.Compare)

@@ -40,6 +40,8 @@ type roundState struct {
 	isStartUnverified bool
 	// hasStartedAtTally is set once the round has started by the tally's clock. Until then no tick of it is acknowledged.
 	hasStartedAtTally bool
+	// startWait is how long the relay has run between the round's start by its own clock and that by the tally's.
+	startWait time.Duration
 
 	sealAt        time.Time
 	report        *protocol.Report
@@ -103,10 +105,6 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 		r.exclude(round, "the round's descriptor arrived after its start")
 	default:
 		r.verifyStart(round)
-	}
-	// A crash before the next periodic checkpoint would cost the round, and a pause can delay that one.
-	if r.options.CheckpointInterval > 0 {
-		r.writePeriodicCheckpoint()
 	}
 	return true
 }

@@ -24,7 +24,8 @@ type sourceState struct {
 	// LateThrough is the latest tick that arrived after its round was sealed.
 	LateThrough    int64 `cbor:"late_through"`
 	HasSaidGoodbye bool  `cbor:"has_said_goodbye"`
-	// DisconnectedAt is when the latest connection ended, in Unix seconds. It is zero while session is set.
+	// DisconnectedAt is when the latest connection ended, in Unix seconds. It is zero while session is set, and for a
+	// source that was connected in the resumed checkpoint until the tally's clock has dated the resume.
 	DisconnectedAt int64 `cbor:"disconnected_at"`
 
 	session *Session
@@ -144,7 +145,7 @@ func (r *Relay) explainWait(round *roundState) string {
 	for _, source := range r.sources {
 		// A source that disconnected before the round began is taken to have ended then. After a clock step, its open
 		// tick can be later than its disconnection.
-		hasEndedBefore := source.session == nil && max(source.DisconnectedAt, source.Cursor+1) < int64(round.ID)
+		hasEndedBefore := source.DisconnectedAt != 0 && max(source.DisconnectedAt, source.Cursor+1) < int64(round.ID)
 		if source.HasSaidGoodbye || hasEndedBefore || source.Cursor >= round.Times.End-1 {
 			continue
 		}

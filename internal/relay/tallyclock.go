@@ -35,11 +35,13 @@ func (r *Relay) recordTallyTime(l *link, tallyTime time.Time) {
 		c.latestStart = latest
 	}
 	// A pause of either side makes the bounds wide, and the next change of the status may be a round away.
-	needsPreciseTime := r.env.Now().Sub(tallyTime) > maxClockError ||
+	needsPreciseTime := isFirst || r.env.Now().Sub(tallyTime) > maxClockError ||
 		slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.isStartUnverified && round.exclusion == "" })
 	c.isRepeating = needsPreciseTime && uptime-l.pollUptime > maxClockError && !c.isRepeating
 	if c.isRepeating {
 		l.token = 0
+	} else {
+		r.disconnectResumedSources()
 	}
 	for _, round := range r.rounds {
 		r.verifyStart(round)
@@ -50,8 +52,18 @@ func (r *Relay) recordTallyTime(l *link, tallyTime time.Time) {
 	}
 }
 
+// disconnectResumedSources takes the checkpoint's connections to have lasted until this run began, by the later of the two
+// clocks. If the checkpoint is outdated, those sources may have had ticks acknowledged in any round that had started by then.
+func (r *Relay) disconnectResumedSources() {
+	for _, source := range r.sources {
+		if source.session == nil && source.DisconnectedAt == 0 {
+			source.DisconnectedAt = max(r.startedAt.Unix(), r.tallyClock.latestStart.Unix(), source.Cursor+1)
+		}
+	}
+}
+
 // raiseEpoch moves the run to a later epoch before it sends its first enrollment, and extends its latest downtime to
-// there. With a clock that is behind, an epoch would otherwise precede those of earlier runs and escape their claims.
+// there. The epochs of successive runs are thereby ordered whatever the relay's clock says, so none escapes a claim.
 func (r *Relay) raiseEpoch(epoch int64) {
 	if epoch <= r.epoch {
 		return
@@ -89,12 +101,14 @@ func (r *Relay) verifyStart(round *roundState) {
 // awaitStart schedules a Step for the round's start by the tally's clock, or excludes the round after maxStartDelay.
 func (r *Relay) awaitStart(round *roundState, alarm *node.Alarm) {
 	delay := r.computeStartDelay(round)
+	if delay > 0 && !alarm.Now.Before(round.ID.Time()) {
+		// A pause does not count, because a status that is read after it is stale.
+		round.startWait += r.stepDuration
+	}
 	if delay == 0 || r.consumedThrough < int64(round.ID) {
 		return
 	}
-	// A status that was read after a pause is stale, so the next one gets the whole time.
-	waitFrom := slices.MaxFunc([]time.Time{round.ID.Time(), r.interruptedAt}, time.Time.Compare)
-	if !r.tallyClock.latestStart.IsZero() && alarm.IsDue(waitFrom.Add(maxStartDelay)) {
+	if !r.tallyClock.latestStart.IsZero() && round.startWait > maxStartDelay {
 		r.exclude(round, "the relay's clock is more than %s ahead of the tally's", maxStartDelay)
 		return
 	}

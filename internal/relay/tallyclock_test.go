@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 func requireNoCountedAck(t *testing.T, session *relay.Session) {
@@ -167,4 +170,120 @@ func TestStaleStatusAfterLongPauseDoesNotCostRound(t *testing.T) {
 	f.advanceBy(time.Millisecond)
 	f.isUnreachable = false
 	f.requireCounts([2]int64{1, 0})
+}
+
+// The run in between has no checkpoint to resume, so only its epoch contradicts the restored one.
+func TestOutdatedCheckpointIsDetectedWithClockAhead(t *testing.T) {
+	// The clock is ahead only at the start of a run, by so much that the run needs the descriptors again.
+	restartAhead := func(f *fixture) {
+		offset := f.runtime.Now().Unix() - startTick
+		f.stepClock(200)
+		f.restartRelay()
+		f.stepClock(offset)
+		f.sendStatus(&protocol.Status{Descriptors: []protocol.SignedDescriptor{f.rounds[0].Signed, f.rounds[1].Signed}})
+	}
+	for name, test := range map[string]struct{ startFirstRun, startRunInBetween func(*fixture) }{
+		"in the run that wrote it": {restartAhead, (*fixture).restartRelay},
+		"in the run in between":    {(*fixture).restartRelay, restartAhead},
+		"in a run without a status": {func(f *fixture) {
+			f.stepClock(40)
+			f.restartRelay()
+			assert.RequireNoError(f.t, f.relay.Shutdown())
+			f.stepClock(-9)
+			f.restartRelay()
+		}, (*fixture).restartRelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, 0)
+			test.startFirstRun(f)
+			f.advanceTo(-5)
+			f.connectSource(prologue + goodbye)
+			assert.RequireNoError(t, f.relay.Shutdown())
+			backup := f.store.Clone()
+			f.restartRelay()
+			f.advanceTo(5)
+			test.startRunInBetween(f)
+			f.advanceTo(61)
+			session := f.connectSource(formatNewSource("b", 61) + formatTicks(61, 61, 1) + goodbye)
+			requireOutput(t, session, formatLine(tick.Ack{Tick: startTick + 61, Counted: true}), false)
+			f.restoreDisk(backup)
+			f.requireCounts([2]int64{noReport, noReport})
+		})
+	}
+}
+
+func TestRepeatedPausesDoNotExtendStartDelayWithoutBound(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.clockOffset += time.Hour
+	f.restartRelay()
+	f.advanceTo(3)
+	session := f.connectSource(prologue + formatTicks(0, 2, 1))
+	// Each Step is 1.1 s late, which is a pause, and counts as one second of the 57 that are left.
+	for range 58 {
+		f.advanceBy(2100 * time.Millisecond)
+	}
+	requireOutput(t, session, "ahead of the tally's", false)
+}
+
+// The checkpoint's epoch is not yet the tally's time, so a claim from there would cover the run that crashed.
+func TestCheckpointBeforeFirstStatusDoesNotContradictEarlierRun(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.advanceTo(-4)
+	if lineages, _ := f.listLineages(); len(lineages) == 0 {
+		t.Fatal("the first run has not enrolled")
+	}
+	f.restartRelay()
+	f.restartCleanly()
+	f.connectSource(prologue + formatTicks(0, 0, 1) + goodbye)
+	f.requireCounts([2]int64{1, 0})
+}
+
+// countingMasker counts the layers that it creates.
+type countingMasker struct {
+	node.Masker
+	layerCount int
+}
+
+func (m *countingMasker) CreateLayer(request *mask.LayerRequest, layered vector.Vector) ([]byte, error) {
+	m.layerCount++
+	return m.Masker.CreateLayer(request, layered)
+}
+
+// Each checkpoint costs a layer for the round that is counting.
+func TestStatusWithSeveralDescriptorsCostsOneCheckpoint(t *testing.T) {
+	f := newFixture(t)
+	masker := &countingMasker{Masker: f.options.Masker}
+	f.options.Masker, f.options.CheckpointInterval = masker, time.Minute
+	f.restartRelay()
+	f.sendStatus(&protocol.Status{Descriptors: []protocol.SignedDescriptor{f.rounds[0].Signed}})
+	f.advanceTo(2)
+	f.connectSource(prologue + formatTicks(0, 0, 1))
+	masker.layerCount = 0
+	f.sendStatus(&protocol.Status{Descriptors: []protocol.SignedDescriptor{f.rounds[1].Signed, f.SignDescriptor(f.DraftDescriptor(t, roundID+120))}})
+	if len(f.latestPoll.Rounds) != 3 || masker.layerCount != 1 {
+		t.Errorf("the relay holds %d rounds and has created %d layers, expected 3 and 1", len(f.latestPoll.Rounds), masker.layerCount)
+	}
+}
+
+// By its own clock, the restored run would take the source to have ended before the round.
+func TestSourceOfRestoredCheckpointIsAwaitedWithClockBehind(t *testing.T) {
+	for name, afterRestore := range map[string]func(*fixture){"same run": func(*fixture) {}, "restart before the first status": (*fixture).restartRelay} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, time.Second)
+			session := f.connectSource(formatHello("a", -11) + formatTicks(-10, -10, 0))
+			f.advanceTo(-2)
+			backup := f.store.Clone()
+			f.advanceTo(5)
+			sendChunks(session, formatTicks(-9, -1, 0)+formatTicks(0, 4, 1)+goodbye, 1)
+			requireOutput(t, session, formatLine(tick.Ack{Tick: startTick + 4, Counted: true}), false)
+			f.stepClock(-2)
+			f.isUnreachable = true
+			f.restoreDisk(backup)
+			afterRestore(f)
+			f.isUnreachable = false
+			f.advanceTo(59)
+			f.connectSource(formatNewSource("b", 59) + formatTicks(59, 59, 2) + formatTicks(60, 119, 4)).Close()
+			f.requireCounts([2]int64{noReport, 4})
+		})
+	}
 }

@@ -101,10 +101,10 @@ func (h *host) start() {
 	p := &process{host: h, startedAt: w.now, entries: map[protocol.RoundID]*ledger.Entry{}}
 	h.process, h.pausedUntil, h.disk.isDirty = p, w.now, true
 	env := &node.Environment{Runtime: p, Key: h.key, Store: store{p}, Logger: p.newLogger(), GetSettings: func() *node.Settings { return h.settings }}
+	getUptime := func() time.Duration { return w.now - p.startedAt }
 	p.execute(func() {
 		switch h.role {
 		case relayRole:
-			getUptime := func() time.Duration { return w.now - p.startedAt }
 			p.relay = relay.New(env, relay.Options{Masker: masker{p}, CheckpointInterval: h.checkpointInterval, GetUptime: getUptime})
 			p.machine = p.relay
 		case keeperRole:
@@ -112,7 +112,7 @@ func (h *host) start() {
 			p.machine, p.server, p.ledger = machine, machine, machine.Ledger()
 			p.checkExpiredKeys()
 		case tallyRole:
-			machine := tally.New(env)
+			machine := tally.NewWithUptime(env, getUptime)
 			p.machine, p.server, p.ledger = machine, machine, machine.Ledger()
 		}
 		p.step()

@@ -77,7 +77,8 @@ func (k *roundKeys) List() (infos []node.RoundKeyInfo, err error) {
 func (k *roundKeys) Create(times protocol.Times) (node.RoundKeyInfo, error) {
 	var secret [32]byte
 	_, _ = rand.Read(secret[:])
-	if slices.Contains(k.keyTimes, times) {
+	// With skipsErasure, the key of a failed Create remains although the keeper has erased it.
+	if slices.Contains(k.keyTimes, times) && !k.world.defects.skipsErasure {
 		k.world.reportViolation("contract", "%s creates a second key for round %s", k.name, convertTick(times.ID))
 	}
 	key, err := mask.NewRoundKey(secret)

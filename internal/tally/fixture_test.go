@@ -27,6 +27,8 @@ type fixture struct {
 	store    *nodetest.Store
 	runtime  *nodetest.Runtime
 	tally    *tally.Tally
+	// clockStep is the sum of the steps of the tally's wall clock in this run.
+	clockStep time.Duration
 	// tamper may edit or replace the answer of a keeper that follows the protocol. It may be nil.
 	tamper func(keeperIndex int, answer protocol.Message) protocol.Message
 
@@ -59,8 +61,9 @@ func newEnrolledFixture(t testing.TB) *fixture {
 
 func (f *fixture) startTally(now time.Time) {
 	var env *node.Environment
+	f.clockStep = 0
 	env, f.runtime = nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, now)
-	f.tally = tally.New(env)
+	f.tally = tally.NewWithUptime(env, func() time.Duration { return f.runtime.Now().Sub(now) - f.clockStep })
 }
 
 func (f *fixture) restartTally() {

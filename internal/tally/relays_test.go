@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -136,19 +135,6 @@ func TestTallyAuthorizesRequests(t *testing.T) {
 	largest := &protocol.EnrollRequest{Round: roundID, Enrollment: nodetest.BuildContribution(t, f.round, 0, protocol.MaxLayerCount).Enrollment}
 	if limit, size := f.tally.GetRequestLimit(relay), len(protocol.EncodeMessage(largest)); limit < size || f.tally.GetRequestLimit(unlisted) != 0 {
 		t.Errorf("request limit is %d for a listed relay and %d for an unlisted one, expected at least %d and 0", limit, f.tally.GetRequestLimit(unlisted), size)
-	}
-}
-
-func TestTallyAnnouncesForwardClockStep(t *testing.T) {
-	f := newEnrolledFixture(t)
-	token := nodetest.RequireAnswer[protocol.Status](t, f.sendFromRelay(0, new(protocol.StatusRequest))).Token
-	answerCount := 0
-	f.tally.Handle(nodetest.GetRelayKey(0).Public(), &protocol.StatusRequest{Token: token}, func(protocol.Message) { answerCount++ })
-	for expectedCount, step := range []time.Duration{time.Second, 31 * time.Second} {
-		f.runtime.SetTime(f.runtime.Now().Add(step))
-		if f.tally.Step(); answerCount != expectedCount {
-			t.Errorf("%d answers after a step of %s, expected %d", answerCount, step, expectedCount)
-		}
 	}
 }
 

@@ -17,23 +17,21 @@ const (
 	// A change reaches announceBatchLength relays per announceInterval, which bounds the answers in memory.
 	announceBatchLength = 256
 	announceInterval    = 10 * time.Millisecond
-	// minAnnouncedClockStep is below the error at which relays that still have the earlier time give up a round.
-	minAnnouncedClockStep = 30 * time.Second
 )
 
 // announcer holds the relays' StatusRequests until there is something new to tell them.
 type announcer struct {
-	// token changes whenever rounds or generation does, and after a forward step of the clock.
-	token      uint64
-	rounds     []protocol.HeldRound
-	generation *network.Generation
+	// token changes whenever rounds, generation or clockVersion does.
+	token        uint64
+	rounds       []protocol.HeldRound
+	generation   *network.Generation
+	clockVersion uint64
 
 	pending map[identity.PublicKey][]pendingRequest
 	// waiting lists the keys of pending in order of arrival. The first dueCount of them predate token.
 	waiting   []identity.PublicKey
 	dueCount  int
 	lastBatch time.Time
-	lastStep  time.Time
 }
 
 type pendingRequest struct {
@@ -52,8 +50,11 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 	defer t.mutex.Unlock()
 	a := &t.announcer
 	if request.Token != a.token {
-		respond(t.buildStatus(peer, request))
-		return
+		// Without a confirmed time the request waits for the token that the next confirmed reading brings.
+		if statusTime, _, isConfirmed := t.clock.readTime(); isConfirmed {
+			respond(t.buildStatus(peer, request, statusTime))
+			return
+		}
 	}
 	pending, isWaiting := a.pending[peer]
 	if !isWaiting {
@@ -68,6 +69,10 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 
 func (t *Tally) stepAnnouncer(alarm *node.Alarm) {
 	a := &t.announcer
+	statusTime, clockVersion, isConfirmed := t.clock.readTime()
+	if !isConfirmed {
+		return
+	}
 	rounds := make([]protocol.HeldRound, len(t.rounds))
 	for index, r := range t.rounds {
 		rounds[index].Round = r.id
@@ -78,10 +83,8 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm) {
 			rounds[index] = a.rounds[oldIndex]
 		}
 	}
-	hasClockStepped := !a.lastStep.IsZero() && alarm.Now.Sub(a.lastStep) > minAnnouncedClockStep
-	a.lastStep = alarm.Now
-	if generation := t.ledger.GetChain().Latest(); hasClockStepped || !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
-		a.token, a.rounds, a.generation, a.dueCount = a.token+1, rounds, generation, len(a.waiting)
+	if generation := t.ledger.GetChain().Latest(); clockVersion != a.clockVersion || !slices.Equal(rounds, a.rounds) || !isSameGeneration(generation, a.generation) {
+		a.token, a.rounds, a.generation, a.clockVersion, a.dueCount = a.token+1, rounds, generation, clockVersion, len(a.waiting)
 	}
 	if a.dueCount == 0 || !alarm.HasElapsed(a.lastBatch, announceInterval) {
 		return
@@ -89,7 +92,7 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm) {
 	batchLength := min(a.dueCount, announceBatchLength)
 	for _, peer := range a.waiting[:batchLength] {
 		for _, pending := range a.pending[peer] {
-			pending.respond(t.buildStatus(peer, pending.request))
+			pending.respond(t.buildStatus(peer, pending.request, statusTime))
 		}
 		delete(a.pending, peer)
 	}
@@ -104,8 +107,7 @@ func isSameGeneration(generation, other *network.Generation) bool {
 	return generation == other || other != nil && codec.HashValue(generation) == codec.HashValue(other)
 }
 
-func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusRequest) *protocol.Status {
-	now := t.env.Now()
+func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusRequest, now time.Time) *protocol.Status {
 	status := &protocol.Status{Token: t.announcer.token, Incarnation: t.incarnation, Time: now.UnixMilli()}
 	chain := t.ledger.GetChain()
 	if index := slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Previous == request.Network }); index > 0 {

@@ -25,6 +25,7 @@ const (
 type Tally struct {
 	env         *node.Environment
 	ledger      *ledger.Ledger
+	clock       *statusClock
 	incarnation uint64
 
 	// mutex guards the fields below, and the rounds except for their collections, which have their own locks.
@@ -48,7 +49,15 @@ type round struct {
 
 // New restores a tally from its store.
 func New(env *node.Environment) *Tally {
-	t := &Tally{env: env, ledger: ledger.Open(env), incarnation: env.Random() | 1}
+	start := time.Now()
+	return NewWithUptime(env, func() time.Duration { return time.Since(start) })
+}
+
+// NewWithUptime is New with getUptime, which never steps, instead of the system's monotonic clock.
+func NewWithUptime(env *node.Environment, getUptime func() time.Duration) *Tally {
+	clock, ledgerEnv := newStatusClock(env.Runtime, getUptime), *env
+	ledgerEnv.Runtime = clock
+	t := &Tally{env: env, ledger: ledger.Open(&ledgerEnv), clock: clock, incarnation: env.Random() | 1}
 	t.announcer = announcer{token: t.incarnation, pending: map[identity.PublicKey][]pendingRequest{}}
 	t.updateRounds()
 	t.deleteOrphanedFiles()
@@ -62,6 +71,7 @@ func (t *Tally) Ledger() *ledger.Ledger { return t.ledger }
 func (t *Tally) Step() time.Time {
 	alarm := node.NewAlarm(t.env.Now(), time.Minute)
 	t.ledger.Step(alarm)
+	t.clock.retainSamples(func(key identity.PublicKey) bool { return t.ledger.GetPeerStatus(key).PublicKey == key })
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.updateRounds()
