@@ -18,8 +18,8 @@ We found no single rule at that price, and removed none of the earlier ones: rel
 
 **Runs that follow each other are ordered by the tally's clock.** A status and the monotonic clock bound the tally's time at the run's start from both sides.
 A run acknowledges a round's ticks only after its start by the lower bound, and enrolls a new vector only if it began before the start by the upper bound. Both
-err on the safe side, so no tolerance is needed, and no collector has to store anything. A run's epoch is raised to the tally's time, so that a clock which is behind
-does not hide it from a restored checkpoint's claim.
+err on the safe side, so no tolerance is needed, and no collector has to store anything. A run's epoch is the tally's time, so that the relay's own clock
+cannot hide it from a restored checkpoint's claim.
 
 **A run that may not be the only one leaves a contradiction with the keepers.** A relay that has read a round from its disk acknowledges only once a majority of keepers hold
 its enrollment; the tally's disk used to suffice, and a run after a crash waited for nothing. A counting run that sees a foreign enrollment adds a start claim, a
@@ -30,10 +30,10 @@ The claim is sent on a status, not on the first tick, whose arrival depends on i
 
 - A restarted relay's sources wait while half of the keepers are down, not only while the tally is. With 2 keepers that is one.
 - A relay that crashes, hears nothing from the tally, and restarts again after a round's start loses that round.
-- A tally whose clock is behind delays each round's first acknowledgments by as much. One that is ahead excludes relays that start within its error of the round's start.
+- A tally whose clock (now [the median](#one-wrong-clock)) is behind delays each round's first acknowledgments by as much. One that is ahead excludes relays that start within its error of the round's start.
 - The review noticed that a dishonest tally could thereby make sources hold raw events for their whole retention time. The relay now gives up the round after a minute and
   answers its ticks as not counted. A relay whose clock is more than a minute ahead, or every relay of a tally that is so far behind, therefore loses the round.
-  The first version decided on a stale status after a long pause, or after the tally's clock had been corrected. The minute now starts again after a pause, and the tally announces a step.
+  The first version decided on a stale status after a long pause, or after the tally's clock had been corrected. Restarting the minute after each pause left it unbounded. It now counts only time in which the relay runs, and the tally announces a step.
 
 ## What cannot be closed
 
@@ -45,14 +45,51 @@ has to be included. A rule must then lose those events, exclude the sound relay,
 | A run with an empty disk cannot enroll, and a checkpoint is restored over it | A clean stop across the round's start | No acknowledgments from a new relay while the collectors are down |
 | One of two copies stops or is cut off before it sees the other | A crash in the enroll window, and a restart | The first option above |
 | A copy of relay and source resumes a periodic checkpoint and reports first | A crash and a resume | A request to the keepers per acknowledgment |
-| A disk is lost while the tally's clock is wrong | A restart before the round's start | The first option above |
+| A disk is lost while most collectors' clocks are wrong | A restart before the round's start | The first option above |
 
-One more case is open although it is not impossible: an epoch taken from a clock that was ahead can lie outside a restored checkpoint's claim. Taking epochs from the
-tally's clock alone would only move the dependence to that clock.
+## One wrong clock
+
+Three cases needed only a restored disk and one wrong clock.
+
+| Case | Fix |
+|---|---|
+| An epoch was the later of the relay's and the tally's time. One from a clock that was ahead lay outside a restored checkpoint's claim. | Epochs ignore the relay's clock. A checkpoint from before the first status then has an epoch near zero, and a claim from there would contradict every earlier run. Its claims are withdrawn, which is safe because the next run must have begun before the start. |
+| A source that a checkpoint lists as connected was taken to disconnect at the resume, by the relay's clock. If that was before the start, the relay did not wait for it. | The tally's clock dates the resume too. Nobody had thought of this case: the new simulated faults found it in 5 of their first 1,000 schedules. |
+| The tally's clock was wrong. If it was over a minute behind, it also cost every round. | The time in a status follows the median of the collectors' clocks. No message changes, so released relays gain too. |
+
+| Option for the time in a status | Outcome, by reasoning |
+|---|---|
+| The tally's wall clock plus the median of the ledger's offsets | Wrong from a step until the next poll, up to a minute. |
+| The exact median at each moment | A step of any clock moves it by the others' skew, also backward, and epochs need order. |
+| The monotonic clock, set to the median when over 0.5 s off (chosen) | A step of one clock changes nothing. |
+| The same, but kept while any keeper agrees | Survives more wrong clocks, but a time that was once wrong stays so while a single keeper is. |
+| Answer without a time until keepers have been heard | Released relays would read the zero as 1970, and take every run to have begun in time. The tally holds the request instead. |
+
+A forward step of the wall clock looks like a suspended machine, whose monotonic clock stopped, so the tally then reads the keepers' clocks again.
+The price: a tally that has just started or stepped gives no descriptor to a relay until a keeper answers, or two if the first disagrees.
+A source that died during its relay's downtime costs the rounds up to the first run that gets a status. Epochs no longer have the relay's clock as a second
+lower bound, which matters only with a tally of an earlier release whose clock is behind.
+
+| Seeds 9,160,000 to 9,160,999 with `-faults 'disk is'` | Schedules with a violation |
+|---|---|
+| Earlier relay, the tally's wall clock | 43 |
+| Earlier relay, the median | 5 |
+| New relay, the tally's wall clock | 39 |
+| New relay, the median | 0 |
+
+With rounds of 240 s and a tally 70 s behind, three schedules published 0 of 17 rounds before and 6 of 6 after.
+
+Still open:
+
+- Most collectors' clocks are wrong. Seed 9110651 of an earlier generator lost events with two of three behind, the relay's too, and an old disk; it was 1 of 7,000 schedules
+  with `-faults 'clock|disk|resumed'`. A majority that steps cannot be told from one that is being corrected. A schedule with the two new faults
+  therefore steps the clock of one collector only. Other schedules step any, and the check has no exemption for clocks.
+- An epoch that is ahead, from an earlier release or from a wrong majority, passes from checkpoint to checkpoint until that time has come. Lowering it would put the run inside its own claims.
+- A hypervisor that stops both of the tally's clocks leaves the time behind until the next poll. Only a poll of the keepers for each status would show that.
 
 ## A crash soon after a descriptor
 
-In seed 2003304 a pause delayed the periodic checkpoint, so a crash lost a round whose descriptor was 10 s old. The relay now checkpoints each new descriptor at once.
+In seed 2003304 a pause delayed the periodic checkpoint, so a crash lost a round whose descriptor was 10 s old. The relay now checkpoints a status's new descriptors at once.
 The liveness check used to excuse a crash within one interval and a second of a descriptor, and now excuses only one in that write.
 
 ## Simulation
