@@ -16,6 +16,7 @@ umask: 0o022
 scripts:
   postinstall: packaging/debian/postinstall.sh
   preremove: packaging/debian/preremove.sh
+  postremove: packaging/debian/postremove.sh
 contents:
   - {src: "${OUTPUT}/kalcount-linux-${GOARCH}", dst: /usr/bin/kalcount, expand: true}
   - {src: packaging/systemd, dst: /lib/systemd/system, type: tree}
