@@ -248,3 +248,36 @@ Another model that wrote none of the product repeated the check. Each run was ma
 | 89 scripted scenarios and variants, with both open file limits | 235 | 223 | 668 | 0 | 0 |
 
 The model-labelled verdict is a pass. The workloads and the fault plan on separate machines were not repeated.
+
+## Copied successors, relays' statements and reasons
+
+Another model that wrote none of the product added the checks `statement` and `keeper-blamed`, 18 scenarios behind `-extended`, and 13 cases in `tests/paths` that copy a
+successor over a described round. As a control, the first six of those cases ran at 221e38c, and all failed. Each run was made once, on loopback, on a shared machine.
+
+| Commit | Run | Rounds | Published | Faults | Wrong totals | Failed scenarios |
+|---|---|---|---|---|---|---|
+| 221e38c | 16 scripted scenarios | 28 | 18 | 64 | 0 | **7, findings 1 and 2** |
+| 986be66 | Seeds 12100 to 12117 and their variants, and one script | 218 | 201 | 2,014 | 0 | **8, findings 1, 3 and 4** |
+| 2f59e61 | The same seeds, and scripts for those findings | 241 | 214 | 2,054 | 0 | 0 |
+| 651f942 | 111 scenarios and variants; the older binary is 221e38c | 271 | 247 | 832 | 0 | **1, finding 5**; 6 through an error of the check |
+| 9f73430 | The same | 271 | 247 | 832 | 0 | 0 |
+| 61205da | Seeds 12200 to 12215 and their variants; the older binary is 17c7b31 | 320 | 265 | 2,986 | 0 | 0 |
+| 221e38c, 61205da | 8 new workloads of 40 to 300 relays, not kept; each commit | 46 | 43 | 113 | 0 | 0 |
+
+1. **A round without a proposal named every keeper**, although too few relays had reported or the tally was down. Fixed by 7d1b6b8.
+2. **One partitioned or paused keeper made the reason name every keeper**, because its own abort vote names all others. Fixed by 7d1b6b8.
+3. **A relay logged its exclusion from a round that includes it** when a wiped tally refused its repeated report. Fixed by 147a924.
+4. **So did a relay that resumed an old checkpoint** after its report. Fixed by dea1071.
+5. **Two partitioned keepers of three made the reason name the third too.** Fixed by 9f73430.
+6. **`network endorse` signs a successor that its running node refuses**, if the file was first copied over the installed one. At 61205da all three collectors endorse
+   a successor whose first round they have published in the old generation. The test for this fails and is not among the 13 cases.
+
+The 13 cases pass at 9f73430 and 61205da. A collector that holds a result of a moved round does not start with the copied file, as the manual says; the case copies the previous file back.
+
+### Changes of the checks
+
+- The test network allowed the wait for sources after a source's pause too. It now requires that relay if the source is back a second before the deadline. Two of the workloads pause sources until 2 s before it.
+- `suspended` assumed that no older release can suspend a connection, which is wrong for 221e38c. It now requires suspension of such a release's relays.
+- Two cases first waited for the joining keeper after the change had been given up. That keeper cannot catch up and rightly answers 503, so they now stop it.
+- The checker's test "wrong keeper named" now gives the named keeper a fault, and "round lost to a keeper back in time" has no reason, so that each still breaks one promise only.
+- No check requires an excluded relay to log its exclusion, or bounds how often a relay says that only the result can tell.
