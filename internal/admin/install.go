@@ -43,7 +43,11 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if index < 0 {
 		return fmt.Errorf("this %s is not in generation %d and has nothing to endorse: run kalcount network install", cfg.Role, previousCount)
 	}
-	if err := checkReplacement(ctx, cfg, key.Public(), installed, chain, now); err != nil {
+	err := checkReplacement(ctx, cfg, key.Public(), installed, chain, now)
+	if isInstalled := config.CountCommonGenerations(installed, chain) == len(chain); err == nil && isInstalled {
+		err = checkNodeAccepts(ctx, cfg, successor, now)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	successor.Endorsements[index] = successor.Endorse(key)
@@ -112,26 +116,42 @@ func checkReplacement(ctx context.Context, cfg *config.Config, key identity.Publ
 	return checkNoRoundDescribed(ctx, cfg, chain[commonCount], now)
 }
 
-// checkNoRoundDescribed checks that the collector has no round from the start of successor on. Close to that
-// start, only the running node can tell.
-func checkNoRoundDescribed(ctx context.Context, cfg *config.Config, successor *network.Generation, now time.Time) error {
+// fetchStatusIfClose returns the running node's status, or nil if successor starts so late that no round can conflict.
+func fetchStatusIfClose(ctx context.Context, cfg *config.Config, successor *network.Generation, now time.Time) (*status.Report, error) {
 	settings, err := cfg.LoadSettings()
-	if err != nil {
-		return err
-	}
-	if now.Add(safeRoundsAhead*findLongestRound(settings)).Unix() <= successor.Start {
-		return nil
+	if err != nil || now.Add(safeRoundsAhead*findLongestRound(settings)).Unix() <= successor.Start {
+		return nil, err
 	}
 	report, err := status.Fetch(ctx, cfg)
-	if err != nil {
-		return err
-	}
-	if report.History == nil {
-		return fmt.Errorf("the successor's start, %s, is less than %d rounds ahead: start this %s and let it catch up, or propose the change again",
+	if err == nil && report.History == nil {
+		err = fmt.Errorf("the successor's start, %s, is less than %d rounds ahead: start this %s and let it catch up, or propose the change again",
 			config.FormatStart(successor), safeRoundsAhead, cfg.Role)
+	}
+	return report, err
+}
+
+// checkNoRoundDescribed checks that the collector has no round from the start of successor on.
+func checkNoRoundDescribed(ctx context.Context, cfg *config.Config, successor *network.Generation, now time.Time) error {
+	report, err := fetchStatusIfClose(ctx, cfg, successor, now)
+	if err != nil || report == nil {
+		return err
 	}
 	if latest, err := protocol.ParseRoundID(report.History.LatestID); err == nil && int64(latest) >= successor.Start {
 		return fmt.Errorf("the successor starts at %s, but round %s already belongs to its predecessor: propose the change again", config.FormatStart(successor), latest)
+	}
+	return nil
+}
+
+// checkNodeAccepts checks an installed successor, which may have been copied there without a command's checks.
+func checkNodeAccepts(ctx context.Context, cfg *config.Config, successor *network.Generation, now time.Time) error {
+	report, err := fetchStatusIfClose(ctx, cfg, successor, now)
+	if err != nil || report == nil {
+		return err
+	}
+	for _, problem := range report.Problems {
+		if problem.Kind == node.SettingsInvalid {
+			return fmt.Errorf("%s: %s", problem.Description, problem.Action)
+		}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -84,13 +85,22 @@ func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 	configtest.Check(t, err)
 	defer listener.Close()
 	go func() {
-		for _, id := range []string{"20270110T000000Z", "20270109T000000Z"} {
+		refusal := node.Health{Problems: []node.Problem{{Kind: node.SettingsInvalid, Description: "the node keeps its previous collectors"}}}
+		for _, report := range []*status.Report{
+			{History: &status.History{LatestID: "20270110T000000Z"}},
+			{History: &status.History{LatestID: "20270109T000000Z"}},
+			{History: &status.History{LatestID: "20270110T000000Z"}, Health: refusal},
+			{History: &status.History{LatestID: "20270110T000000Z"}},
+		} {
 			if connection, err := listener.Accept(); err == nil {
-				status.Send(connection, &status.Report{History: &status.History{LatestID: id}})
+				status.Send(connection, report)
 			}
 		}
 	}()
 	assert.ExpectError(t, endorse(), "round 20270110T000000Z already belongs to its predecessor")
+	configtest.Check(t, endorse())
+	// The successor is now installed, so its own rounds are no conflict, but the node's refusal is.
+	assert.ExpectError(t, endorse(), "keeps its previous collectors")
 	configtest.Check(t, endorse())
 }
 

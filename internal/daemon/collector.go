@@ -41,6 +41,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		machine = keeper.New(d.environment, keys)
 	}
 	d.addCloser(d.runtime.tasks.stop)
+	d.settings.getChain = machine.Ledger().GetChain
 
 	peerListener, peerErr := d.listenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
 	httpListener, httpErr := d.listenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
@@ -23,6 +24,8 @@ type settingsWatcher struct {
 	config *config.Config
 	key    identity.PublicKey
 	logger *slog.Logger
+	// getChain returns the chain in force. A collector's ledger can refuse that of current.
+	getChain func() network.Chain
 
 	current atomic.Pointer[node.Settings]
 	problem atomic.Pointer[node.Problem]
@@ -37,6 +40,7 @@ type settingsWatcher struct {
 func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger, preloaded *node.Settings) (_ *settingsWatcher, err error) {
 	fingerprint := cfg.FingerprintSettings()
 	w := &settingsWatcher{config: cfg, key: key, logger: logger, polledFingerprint: fingerprint, loadedFingerprint: fingerprint}
+	w.getChain = func() network.Chain { return w.current.Load().Chain }
 	settings := preloaded
 	if settings == nil {
 		settings, err = cfg.LoadSettings()
@@ -102,7 +106,7 @@ func (w *settingsWatcher) loadChecked(now time.Time) (*node.Settings, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := config.CheckHistory(w.current.Load().Chain, settings.Chain, now); err != nil {
+	if err := config.CheckHistory(w.getChain(), settings.Chain, now); err != nil {
 		return nil, fmt.Errorf("%s: %w", w.config.Network, err)
 	}
 	return settings, w.config.CheckMembership(settings.Chain, w.key)

@@ -147,6 +147,6 @@ func (l *Ledger) listChainProblems() []node.Problem {
 	return []node.Problem{{
 		Kind:        node.SettingsInvalid,
 		Description: "the node keeps its previous collectors: " + refusal.Error(),
-		Action:      "restore the previous network file and restart the node, which does not start with this one",
+		Action:      "copy the previous network file back before the next restart; the node reloads it by itself",
 	}}
 }
