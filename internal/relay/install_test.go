@@ -29,3 +29,16 @@ func TestRelayAdoptsRefusedDescriptorOnceItsNetworkIsInstalled(t *testing.T) {
 		t.Errorf("the relay holds %v, expected round %s", rounds, roundID+60)
 	}
 }
+
+func TestRelayFollowsSuccessorWhoseDescriptorHasTheSameBody(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
+	moved := f.SignRound(t, f.rounds[1].Descriptor)
+	f.sendStatus(&protocol.Status{Successors: f.Chain[1:], Descriptors: []protocol.SignedDescriptor{moved.Signed}})
+	if moved.Digest != f.rounds[1].Digest {
+		t.Fatal("the descriptors have different bodies")
+	}
+	f.rounds[1] = moved
+	f.connectSource(prologue + formatTicks(0, 59, 2) + formatTicks(60, 60, 1) + goodbye)
+	f.requireCounts([2]int64{2, 1})
+}

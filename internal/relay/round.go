@@ -85,7 +85,9 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 		// Before the start the relay follows its tally. Later, another descriptor costs the round, so it must be
 		// one that every collector will prefer.
 		hasStarted := r.consumedThrough >= int64(round.ID)
-		isKept := round.Digest == described.Digest || round.report != nil || (hasStarted && !described.Supersedes(round.Round))
+		// A successor's descriptor can have the same body as its predecessor's.
+		isSame := round.Digest == described.Digest && round.BelongsTo(r.chain)
+		isKept := isSame || round.report != nil || (hasStarted && !described.Supersedes(round.Round))
 		if round.Times.Overlaps(described.Times) || (round.ID == described.ID && isKept) {
 			return false
 		}

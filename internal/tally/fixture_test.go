@@ -25,6 +25,7 @@ type fixture struct {
 	t        testing.TB
 	settings *node.Settings
 	store    *nodetest.Store
+	env      *node.Environment
 	runtime  *nodetest.Runtime
 	tally    *tally.Tally
 	// clockStep is the sum of the steps of the tally's wall clock in this run.
@@ -60,10 +61,9 @@ func newEnrolledFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) startTally(now time.Time) {
-	var env *node.Environment
 	f.clockStep = 0
-	env, f.runtime = nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, now)
-	f.tally = tally.NewWithUptime(env, func() time.Duration { return f.runtime.Now().Sub(now) - f.clockStep })
+	f.env, f.runtime = nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, now)
+	f.tally = tally.NewWithUptime(f.env, func() time.Duration { return f.runtime.Now().Sub(now) - f.clockStep })
 }
 
 func (f *fixture) restartTally() {
