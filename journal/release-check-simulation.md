@@ -174,10 +174,11 @@ The race detector finds nothing in the tests of the ledger and the keeper, but n
 **Limits that remain.**
 
 - An aborted round that a file moves can get a result in the new generation. Refusing the file would keep that collector out of the successor for ever. The protocol now says so.
-- After a refusal, `kalcount network install` and a running node both reject the previous file, because the successor has started. Copying it and restarting works, and the manual now says so.
-  Until the restart, the node's problem wrongly says that it reloads the file by itself.
-- By reading: without a distinct count, a successor that replaces only the tally repeats the moved descriptor's bytes, and a relay that holds the first ignores the second and loses that round.
-  300 late schedules without a distinct count did not show it.
+- After a refusal, `kalcount network install` rejects the previous file, because the successor has started. Copying it back works.
+
+**After the review.** The author removed both exemptions: a late installation now excuses only the description of the successor's rounds, and only at the previous tally and
+the successor's collectors. A running node accepts the previous file again. The review had also read that a successor which replaces only the tally can repeat a descriptor's bytes, so that a relay
+keeps the first and loses the round; a unit test confirmed it, and it is fixed. The tally's handling of a moved round has a test too.
 
 ## Fault workloads
 

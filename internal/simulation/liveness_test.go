@@ -72,7 +72,7 @@ func (r *observedRound) getTimes() (start, end, expiry time.Duration) {
 // hasRecovered reports whether a round that started after the last fault is published and every earlier one has had
 // its time. It checks the second half of invariant 9: a lost round does not block the next.
 func (w *world) hasRecovered() bool {
-	recoveredAt, collectorsRecoveredAt := time.Duration(0), time.Duration(0)
+	recoveredAt, collectorsRecoveredAt := w.successorInstalledAt, w.successorInstalledAt
 	for _, d := range w.disturbances {
 		if d.effect != eventsLost || d.from < w.faultHorizon {
 			recoveredAt = max(recoveredAt, d.to)
@@ -142,9 +142,11 @@ func (w *world) checkLiveness() {
 	}
 }
 
-// isEnrollWindowFaultFree reports whether the collectors were healthy during the enroll window before start.
+// isEnrollWindowFaultFree reports whether the collectors were healthy, and had the round's network file, during the
+// enroll window before start.
 func (w *world) isEnrollWindowFaultFree(start time.Duration) bool {
-	return !w.isDisturbed(nil, anyEffect, start-w.schedule.EnrollWindow, start+maxClockSkew)
+	lacksFile := len(w.chain) > 1 && start >= convertTick(w.chain[1].Start) && w.successorInstalledAt > start-w.schedule.EnrollWindow
+	return !lacksFile && !w.isDisturbed(nil, anyEffect, start-w.schedule.EnrollWindow, start+maxClockSkew)
 }
 
 // isRecoverable reports whether every collector was back with what it needs one grace period before expiry.

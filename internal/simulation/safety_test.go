@@ -106,6 +106,7 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 	if entry.Round == nil {
 		return
 	}
+	p.checkApprovals(round, entry)
 	switch isCurrent, wasCurrent := entry.BelongsTo(p.world.chain), round.BelongsTo(p.world.chain); {
 	case wasCurrent && !isCurrent:
 		return
@@ -119,6 +120,9 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 	if entry.Roster != nil && entry.Round.Digest == round.Digest {
 		round.roster = entry.Roster
 	}
+}
+
+func (p *process) checkApprovals(round *observedRound, entry *ledger.Entry) {
 	for _, h := range p.world.keepers {
 		isApproved := node.FindApproved(h.settings.Measurements, entry.Round.MeasurementDigest) != nil && node.FindApproved(h.settings.Rosters, entry.Round.Roster) != nil
 		if !isApproved && entry.Network.HasCollector(h.key.Public()) {

@@ -184,9 +184,8 @@ func (w *world) planSuccessor(previous *network.Generation, settings *node.Setti
 		successor.Endorsements = append(successor.Endorsements, successor.Endorse(h.key))
 		installedAt := w.drawDuration(w.now, latestInstallation)
 		w.runAt(installedAt, func() { h.install(func(s *node.Settings) { s.Chain = chain }) })
-		// Until then the collector takes no part in the successor's rounds.
-		if from := convertTick(successor.Start) - w.schedule.EnrollWindow; installedAt > from {
-			w.addDisturbance(h, unavailable, from, installedAt)
+		if h.role == tallyRole || successor.HasCollector(h.key.Public()) {
+			w.successorInstalledAt = max(w.successorInstalledAt, installedAt)
 		}
 	}
 	w.writeLog("world", "successor at %s: %v", convertTick(successor.Start), successor.ListCollectors())

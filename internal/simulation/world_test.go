@@ -62,9 +62,10 @@ type world struct {
 	queue               taskQueue
 	sequence            uint64
 
-	// chain includes the successor that the collectors install sooner or later.
-	chain       network.Chain
-	measurement *measurement.Measurement
+	// chain includes the successor, which its collectors and the previous tally have installed by successorInstalledAt.
+	successorInstalledAt time.Duration
+	chain                network.Chain
+	measurement          *measurement.Measurement
 	// schedule is that of the first measurement. Later ones differ from it in round duration only.
 	schedule                  measurement.Schedule
 	hosts, collectors, relays []*host
