@@ -14,8 +14,7 @@ import (
 func TestTallyDropsItsStateOfReassignedRound(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.AddGeneration(f.Chain[0].Name, roundID, 4)
-	settings := f.BuildSettings()
-	f.env.GetSettings = func() *node.Settings { return settings }
+	f.settings = f.BuildSettings()
 	f.tally.Ledger().Step(node.NewAlarm(f.runtime.Now(), time.Minute))
 	assert.RequireNoError(t, f.tally.Ledger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.BuildRound(t, roundID).Signed}))
 	f.runtime.RunUntilIdle(f.tally, func(network.Collector, protocol.Message) protocol.Message { return nil })

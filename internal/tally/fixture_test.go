@@ -63,6 +63,7 @@ func newEnrolledFixture(t testing.TB) *fixture {
 func (f *fixture) startTally(now time.Time) {
 	f.clockStep = 0
 	f.env, f.runtime = nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, now)
+	f.env.GetSettings = func() *node.Settings { return f.settings }
 	f.tally = tally.NewWithUptime(f.env, func() time.Duration { return f.runtime.Now().Sub(now) - f.clockStep })
 }
 
