@@ -165,6 +165,11 @@ func (r *Relay) resumeVector(round *roundState, saved checkpointRound) {
 		return
 	}
 	r.startedRound = max(r.startedRound, round.ID)
+	// Two copies of this vector would have equal start claims and withdrawn downtimes, so neither would contradict the other.
+	if saved.IsStartUnverified {
+		r.exclude(round, "the previous run counted in the round without the tally's clock having confirmed that it began before the start")
+		return
+	}
 	base, err := vector.FromBytes(round.Shape, saved.Vector)
 	if err == nil {
 		round.masked, round.enrollment, err = r.addLayer(round, base, saved.Enrollment)

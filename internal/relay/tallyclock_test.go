@@ -287,3 +287,42 @@ func TestSourceOfRestoredCheckpointIsAwaitedWithClockBehind(t *testing.T) {
 		})
 	}
 }
+
+// Both copies have the checkpoint's first layer, so their start claims are equal, and its downtime is withdrawn.
+func TestCopiesOfUnverifiedVectorDoNotBothAcknowledge(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.isUnreachable = true
+	f.restartRelay()
+	f.stepClock(1)
+	f.connectSource(prologue + formatTicks(0, 0, 0) + goodbye)
+	assert.RequireNoError(t, f.relay.Shutdown())
+	f.isUnreachable = false
+	f.stepClock(-9)
+	backup, copiedAt, countingCopyCount := f.store.Clone(), f.runtime.Now(), 0
+	for index, name := range []string{"b", "c"} {
+		f.store = backup.Clone()
+		f.startRelay(copiedAt.Add(time.Duration(index) * time.Second))
+		f.advanceTo(5)
+		session := f.connectSource(formatNewSource(name, 4) + formatTicks(4, 4, 1) + goodbye)
+		f.advanceTo(7)
+		if strings.Contains(readOutput(session), formatLine(tick.Ack{Tick: startTick + 4, Counted: true})) {
+			countingCopyCount++
+		}
+	}
+	if countingCopyCount > 1 {
+		t.Errorf("%d copies have acknowledged a tick as counted and no enrollment was refused, expected at most 1", countingCopyCount)
+	}
+}
+
+func TestCheckpointWithoutVectorKeepsStartUnverified(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	backup := f.store.Clone()
+	f.advanceTo(20)
+	f.stepClock(-3)
+	f.isUnreachable, f.enrollments = true, nil
+	f.restoreDisk(backup)
+	f.restartCleanly()
+	f.isUnreachable = false
+	f.connectSource(formatNewSource("b", -3) + formatTicks(-3, 0, 0) + goodbye)
+	f.requireCounts([2]int64{noReport, 0})
+}
