@@ -24,7 +24,7 @@ var faults = []fault{
 	{"collector crash at a write", func(w *world) { drawElement(w, w.collectors).disk.crashCountdown = 1 + w.random.IntN(8) }},
 	{"collector storage error", func(w *world) { drawElement(w, w.collectors).disk.errorCountdown = 1 + w.random.IntN(3) }},
 	{"collector pause", func(w *world) { drawElement(w, w.collectors).pause() }},
-	{"collector clock step", func(w *world) { w.drawClockFaultCollector().stepClock() }},
+	{"collector clock step", func(w *world) { drawElement(w, w.collectors).stepClock() }},
 	{"partition", (*world).partitionHosts},
 	{"degraded network", (*world).degradeNetwork},
 	{"tally disk loss", func(w *world) { w.collectors[0].damageDisk() }},
@@ -39,8 +39,8 @@ var faults = []fault{
 	{"relay clock step", func(w *world) { w.drawRelay().stepClock() }},
 	{"relay disk loss", func(w *world) { w.drawRelay().damageDisk() }},
 	{"relay resumed twice", (*world).resumeRelayTwice},
-	{restoreFaultPrefix + "restored with a wrong clock", (*world).restoreSkippedCheckpoint},
-	{restoreFaultPrefix + "replaced with a clock behind", (*world).replaceRelayAcrossStart},
+	{"relay disk is restored with a wrong clock", (*world).restoreSkippedCheckpoint},
+	{"relay disk is replaced with a clock behind", (*world).replaceRelayAcrossStart},
 	{"second relay", (*world).startSecondRelay},
 	{"source kill", func(w *world) { w.restartSource((*source).kill) }},
 	{"source clean restart", func(w *world) { w.restartSource((*source).sayGoodbye) }},
@@ -58,9 +58,6 @@ func (w *world) planFaults() {
 	kinds := make([]fault, 1+w.random.IntN(6))
 	for index := range kinds {
 		kinds[index] = drawElement(w, selected)
-	}
-	if slices.ContainsFunc(kinds, func(kind fault) bool { return strings.HasPrefix(kind.name, restoreFaultPrefix) }) {
-		w.clockFaultCollector = drawElement(w, []*host{w.collectors[0], w.collectors[0], drawElement(w, w.keepers)})
 	}
 	for range w.random.IntN(12) {
 		kind := drawElement(w, kinds)

@@ -158,6 +158,9 @@ func (c *call) serve(target *host, encoded []byte) {
 		isAnswered = true
 		server.served = slices.DeleteFunc(server.served, func(other *call) bool { return other == c })
 		server.observeAnswer(response)
+		if status, isStatus := response.(*protocol.Status); isStatus {
+			server.world.observeStatusTime(c.caller.host, status)
+		}
 		encodedResponse := protocol.EncodeMessage(response)
 		c.transmit(target, c.caller.host, func() { c.complete(0, encodedResponse, nil) })
 	}

@@ -55,6 +55,9 @@ type host struct {
 	isCopy bool
 	// hasOldDisk is set once the disk has been rolled back, wiped or corrupted.
 	hasOldDisk bool
+	// hasHadWrongClock is set by the first clock step. observeStatusTime appends to wrongStatusTimes.
+	hasHadWrongClock bool
+	wrongStatusTimes []time.Duration
 	// hasRestoredKeys is set once erased round keys have come back from a backup.
 	hasRestoredKeys bool
 	// wipedAt is when the keeper last lost all of its round keys.

@@ -2,18 +2,37 @@ package simulation
 
 import (
 	"maps"
+	"slices"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// restoreFaultPrefix begins the names of the faults in this file. They lose events if most collectors' clocks are wrong
-// (see docs/threat-model.md), so their schedules set clockFaultCollector.
-const restoreFaultPrefix = "relay disk is "
+// maxStatusTimeError bounds the error that one wrong clock can cause in Status.Time, apart from a round trip: the
+// tally's tolerance plus the skew of the other clocks.
+const maxStatusTimeError = 500*time.Millisecond + maxClockSkew
 
+// drawClockFaultCollector prefers the tally.
 func (w *world) drawClockFaultCollector() *host {
-	if w.clockFaultCollector != nil {
-		return w.clockFaultCollector
+	return drawElement(w, []*host{w.collectors[0], w.collectors[0], drawElement(w, w.keepers)})
+}
+
+// observeStatusTime records a status that the tally sends to relay with a wrong time, provided that the clocks of two
+// collectors are wrong or have been. That is the least number which can be half of those that the tally has heard.
+func (w *world) observeStatusTime(relay *host, status *protocol.Status) {
+	if time.UnixMilli(status.Time).Sub(firstStart.Add(w.now)).Abs() <= maxStatusTimeError {
+		return
 	}
-	return drawElement(w, w.collectors)
+	if len(slices.DeleteFunc(slices.Clone(w.collectors), func(h *host) bool { return !h.hasHadWrongClock })) >= 2 {
+		relay.wrongStatusTimes = append(relay.wrongStatusTimes, w.now)
+	}
+}
+
+// isLossExplainedByWrongMedian reports whether h meets the threat model's condition for lost events: its disk was lost or
+// restored, and before the round's end it was sent a status whose time followed several wrong clocks.
+func (h *host) isLossExplainedByWrongMedian(round *observedRound) bool {
+	_, end, _ := round.getTimes()
+	return h.hasOldDisk && slices.ContainsFunc(h.wrongStatusTimes, func(sentAt time.Duration) bool { return sentAt < end })
 }
 
 // setClockWrong adds step to the host's clock for the given duration.
@@ -21,6 +40,7 @@ func (h *host) setClockWrong(step, duration time.Duration) {
 	w := h.world
 	w.writeLog(h.name, "clock steps by %s", step)
 	h.clockOffset += step
+	h.hasHadWrongClock = true
 	w.runAfter(duration, func() { h.clockOffset -= step })
 	reach := max(step.Abs(), h.clockOffset.Abs())
 	w.addDisturbance(h, clockWrong, w.now-reach, w.now+duration+reach)
@@ -48,7 +68,7 @@ func (w *world) restoreSkippedCheckpoint() {
 	h := w.relays[0]
 	start := (w.now + 4*time.Second + w.schedule.RoundDuration).Truncate(w.schedule.RoundDuration)
 	runStarts := []time.Duration{start - 4*time.Second, start - 2*time.Second, start + w.drawDuration(time.Second, w.schedule.RoundDuration)}
-	wrongHost, wrongFrom := drawElement(w, []*host{h, w.clockFaultCollector}), drawElement(w, runStarts)
+	wrongHost, wrongFrom := drawElement(w, []*host{h, w.drawClockFaultCollector()}), drawElement(w, runStarts)
 	w.lastDelayedRestartAt = max(w.lastDelayedRestartAt, runStarts[2])
 	var backup diskImage
 	w.runAt(runStarts[0], func() { h.restartWithDisk(h.disk.image, "itself") })
@@ -64,7 +84,7 @@ func (w *world) restoreSkippedCheckpoint() {
 }
 
 // replaceRelayAcrossStart restarts a relay after a round's start, with an old disk and a clock from before the start.
-// In half of the cases a collector's clock is as far behind.
+// The clocks of up to two collectors are as far behind.
 func (w *world) replaceRelayAcrossStart() {
 	h := w.relays[0]
 	start := (w.now + w.schedule.RoundDuration).Truncate(w.schedule.RoundDuration)
@@ -76,8 +96,8 @@ func (w *world) replaceRelayAcrossStart() {
 		h.restartWithDisk(backup, "that from before the start")
 		step := -elapsed - 2*time.Second
 		h.setClockWrong(step, time.Second)
-		if w.drawChance(0.5) {
-			w.clockFaultCollector.setClockWrong(step, 3*time.Second)
+		for _, index := range w.random.Perm(len(w.collectors))[:drawElement(w, []int{0, 0, 1, 1, 1, 2})] {
+			w.collectors[index].setClockWrong(step, 3*time.Second)
 		}
 	})
 }

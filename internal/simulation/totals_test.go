@@ -62,7 +62,7 @@ func (w *world) checkTotals(round *observedRound) {
 // The total must have all of a source's events. The exception is a source of which the included relay knows nothing
 // in the round, because it never connected then or the relay's disk is old: the total may lack its later ticks,
 // but none that was acknowledged as counted. That also holds for the source of a copy that is not included, unless
-// the two copies are undetectable.
+// the two copies are undetectable. See isLossExplainedByWrongMedian for the only other exemption.
 func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, reports []includedReport) []*recordedTick {
 	isInRound := func(tick int64) bool { return int64(round.ID) <= tick && tick < round.Times.End }
 	ticks := slices.DeleteFunc(slices.Clone(s.ticks), func(recorded *recordedTick) bool { return !isInRound(recorded.first) })
@@ -75,17 +75,22 @@ func (w *world) checkSourceTotal(round *observedRound, s *source, actual int64, 
 	isReporter := report.reporter == s.host
 	isExemptCopy := len(ticks) > 0 && !isReporter && report.creator == report.reporter && w.areCopiesUndetectable(round, report.reporter, s.host)
 	isKnown := isReporter && !s.host.hasOldDisk && slices.ContainsFunc(s.heardTicks, isInRound)
+	isExemptClock, usesClockExemption := isReporter && s.host.isLossExplainedByWrongMedian(round), false
 	var expected int64
 	for _, recorded := range ticks {
 		expected += recorded.byteCount
 	}
 	for length, sum := len(ticks), expected; sum != actual; length-- {
-		if length == 0 || isKnown || !isExemptCopy && ticks[length-1].isCounted {
+		if length == 0 || isKnown || !isExemptCopy && !isExemptClock && ticks[length-1].isCounted {
 			w.statistics["wrong totals"]++
 			w.reportViolation("exact", "%s has %d bytes of source %d of %s, expected %d", round, actual, s.index, s.host.name, expected)
 			break
 		}
+		usesClockExemption = usesClockExemption || !isExemptCopy && ticks[length-1].isCounted
 		sum -= ticks[length-1].byteCount
+	}
+	if usesClockExemption {
+		w.statistics["sources lost to an old disk and a wrong median"]++
 	}
 	if actual != expected && isReporter {
 		w.statistics["sources unknown to an included relay"]++

@@ -70,18 +70,16 @@ type world struct {
 	schedule                  measurement.Schedule
 	hosts, collectors, relays []*host
 	keepers, diskLossKeepers  []*host
-	// clockFaultCollector, if set, is the only collector whose clock is ever wrong.
-	clockFaultCollector    *host
-	sources                []*source
-	conditions             networkConditions
-	disturbances           []disturbance
-	faultHorizon           time.Duration
-	lastDelayedRestartAt   time.Duration
-	hasRoundDurationChange bool
-	observations           observations
-	trace                  []string
-	violation              string
-	statistics             statistics
+	sources                   []*source
+	conditions                networkConditions
+	disturbances              []disturbance
+	faultHorizon              time.Duration
+	lastDelayedRestartAt      time.Duration
+	hasRoundDurationChange    bool
+	observations              observations
+	trace                     []string
+	violation                 string
+	statistics                statistics
 }
 
 // statistics counts what schedules have exercised, by name.

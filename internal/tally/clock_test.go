@@ -1,6 +1,7 @@
 package tally_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -122,5 +123,37 @@ func TestTallyAnnouncesChangeOfStatusTime(t *testing.T) {
 		f.setKeeperClocks([...]time.Duration{offset, offset, offset})
 		f.advanceTo(f.runtime.Now().Add(time.Second))
 		f.requireStatusOffset(*response, offset)
+	}
+}
+
+// The keepers' clocks are level with the tally's after the step, as after a suspension of its machine.
+func TestTallyAnnouncesForwardStepThatKeepersConfirm(t *testing.T) {
+	f := newEnrolledFixture(t)
+	response := f.pollStatus(f.requireStatusOffset(*f.pollStatus(0), 0))
+	f.advanceTo(f.runtime.Now().Add(time.Second))
+	f.requireNoResponse(*response)
+	f.stepClock(2 * time.Second)
+	f.runUntilIdle()
+	f.requireStatusOffset(*response, 0)
+}
+
+func TestExtremeTimesOfOneKeeperChangeNoStatus(t *testing.T) {
+	f := newEnrolledFixture(t)
+	response := f.pollStatus(f.requireStatusOffset(*f.pollStatus(0), 0))
+	for _, keeperTime := range []int64{math.MaxInt64, math.MinInt64, 0, math.MaxInt64 / int64(time.Millisecond)} {
+		syncCount := 0
+		f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+			if sync, isSync := answer.(*protocol.SyncResponse); isSync && keeperIndex == 0 {
+				sync.Time = keeperTime
+				syncCount++
+			}
+			return answer
+		}
+		f.advanceTo(f.runtime.Now().Add(f.tally.Ledger().GetTiming().SyncInterval))
+		if syncCount == 0 {
+			t.Fatalf("the tally has not read the keeper's time %d", keeperTime)
+		}
+		f.requireNoResponse(*response)
+		f.requireStatusOffset(*f.pollStatus(0), 0)
 	}
 }
