@@ -53,7 +53,7 @@ Three cases needed only a restored disk and one wrong clock.
 
 | Case | Fix |
 |---|---|
-| An epoch was the later of the relay's and the tally's time. One from a clock that was ahead lay outside a restored checkpoint's claim. | Epochs ignore the relay's clock. A checkpoint from before the first status then has an epoch near zero, and a claim from there would contradict every earlier run. Its claims are withdrawn, which is safe because the next run must have begun before the start. |
+| An epoch was the later of the relay's and the tally's time. One from a clock that was ahead lay outside a restored checkpoint's claim. | Epochs ignore the relay's clock. A checkpoint from before the first status then has an epoch near zero, and a claim from there would contradict every earlier run. Its claims are withdrawn, which is safe because the next run must have begun before the start. A review found the exception: two copies of such a checkpoint that has a vector share its start claim, and both acknowledged. That vector is now given up. |
 | A source that a checkpoint lists as connected was taken to disconnect at the resume, by the relay's clock. If that was before the start, the relay did not wait for it. | The tally's clock dates the resume too. Nobody had thought of this case: the new simulated faults found it in 5 of their first 1,000 schedules. |
 | The tally's clock was wrong. If it was over a minute behind, it also cost every round. | The time in a status follows the median of the collectors' clocks. No message changes, so released relays gain too. |
 
@@ -82,8 +82,9 @@ With rounds of 240 s and a tally 70 s behind, three schedules published 0 of 17 
 Still open:
 
 - Most collectors' clocks are wrong. Seed 9110651 of an earlier generator lost events with two of three behind, the relay's too, and an old disk; it was 1 of 7,000 schedules
-  with `-faults 'clock|disk|resumed'`. A majority that steps cannot be told from one that is being corrected. A schedule with the two new faults
-  therefore steps the clock of one collector only. Other schedules step any, and the check has no exemption for clocks.
+  with `-faults 'clock|disk|resumed'`. A majority that steps cannot be told from one that is being corrected. The simulation
+  [counts this case](release-check-simulation.md#review-of-a6221b4-and-of-the-changed-checks) as an exemption.
+- The median also makes two keepers with wrong clocks outvote a tally with a right one, which their clocks could not do before.
 - An epoch that is ahead, from an earlier release or from a wrong majority, passes from checkpoint to checkpoint until that time has come. Lowering it would put the run inside its own claims.
 - A hypervisor that stops both of the tally's clocks leaves the time behind until the next poll. Only a poll of the keepers for each status would show that.
 

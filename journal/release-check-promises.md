@@ -281,3 +281,16 @@ The 13 cases pass at 9f73430 and 61205da. A collector that holds a result of a m
 - Two cases first waited for the joining keeper after the change had been given up. That keeper cannot catch up and rightly answers 503, so they now stop it.
 - The checker's test "wrong keeper named" now gives the named keeper a fault, and "round lost to a keeper back in time" has no reason, so that each still breaks one promise only.
 - No check requires an excluded relay to log its exclusion, or bounds how often a relay says that only the result can tell.
+
+### Second reading of those changes
+
+Another model that wrote none of them read every changed or removed line of a test since 221e38c. The verdicts are model-labelled.
+
+- **`suspended`: the old check was wrong, and the new one is stricter.** It still compares for equality, and 221e38c's relays must now resume. Searching the binary for the key's
+  name is crude, but a wrong answer fails the check in either direction.
+- **The joining keeper: right.** It is stopped only in cases that return to the previous file, so it is no collector of the network. Every remaining collector is still checked. Four
+  cases do so by now. Nothing checks what that keeper serves meanwhile.
+- **The two fixtures: as strict.** Each still expects its own violation. The added kill is no wipe or rollback, so it does not make keeper-0 a suspect for `keeper-named`, and two new fixtures cover `keeper-blamed`.
+- **The test network's wait after a source's pause** is stricter. The tests that left `internal/transport` all exist under the same names in its subpackages.
+
+With that review's fix, the five rolling upgrades passed once from each of 221e38c and 17c7b31. No downgrade was run.

@@ -180,6 +180,46 @@ The race detector finds nothing in the tests of the ledger and the keeper, but n
 the successor's collectors. A running node accepts the previous file again. The review had also read that a successor which replaces only the tally can repeat a descriptor's bytes, so that a relay
 keeps the first and loses the round; a unit test confirmed it, and it is fixed. The tally's handling of a moved round has a test too.
 
+## Review of a6221b4 and of the changed checks
+
+Another model that wrote none of the product read 42ec30c, a6221b4 and d8a7c12. The verdicts are model-labelled.
+
+**One regression, fixed.** A run whose clock is ahead counts a tick of a round and stops before its first status. Two copies resume that checkpoint before the true start. They have equal start claims
+and withdrawn downtimes, so both acknowledged; 221e38c refuses the second. The relay now gives up such a vector, which costs a single relay in that position the round.
+
+**What the median costs**, against 221e38c:
+
+- Two keepers with wrong clocks can outvote a right tally; see the table.
+- A restarted tally gives no status while it has heard no keeper, or only one that is over 0.5 s off. A relay that lacks the descriptor until the start then loses the round.
+- By reading, a forward step of over 0.5 s holds statuses until the next poll of the keepers, up to a minute. And where honest clocks differ by over 0.5 s, a dishonest keeper can
+  move the time between them, which sends every relay one status per poll.
+
+One keeper's extreme times change nothing, which has a test now. Reading found no busy loop, no inversion of locks, and no other fault with an epoch of zero or a successor.
+
+**Restricting the generator was wrong**, because it hid a failure by changing the workload. Any collector's clock can step in any schedule again, and one fault now sets two behind. The check
+exempts a relay's acknowledged events only if its disk is old, it was sent a status over 0.7 s off before the round's end, and two collectors' clocks had been wrong by then.
+
+| Seeds | Faults | Schedules | Exempt sources | Violations |
+|---|---|---|---|---|
+| From 9,401,000 | `clock\|disk\|resumed` | 600 | 0 | 0 |
+| From 9,402,000 | `disk is` | 700 | 2 | 0 |
+| From 9,403,000 | `disk is\|collector clock` | 1,400 | 10 | 0 |
+| From 9,405,000 | all | 1,800 | 3 | 0 |
+
+The two deliberate bugs that ignore a clock are still caught, the relay's by 8 of 2,000 seeds and the tally's by only 1.
+
+221e38c loses events in such schedules too, and more often. A fault that was not kept restored a relay's disk with its clock and two collectors' behind, in seeds 9,400,000 to 9,400,199, without the exemption:
+
+| Clocks behind | Schedules with a violation at 221e38c | At 02bc40c |
+|---|---|---|
+| The tally's and a keeper's | 55 | 15 |
+| Two keepers' | 4, which their clocks cannot have caused | 1 |
+
+- **`TestTallyAnnouncesForwardClockStep` had to go**, since a step of the tally's clock alone no longer moves the time. Its replacement is stricter about the time and covers backward changes, but did not
+  hold a request across a step of the tally's own clock. `TestTallyAnnouncesForwardStepThatKeepersConfirm` does.
+- **The "second key" check may be off under `skipsErasure`.** Only the simulation's test of itself sets that defect, and it still requires a violation of "erasure". Every other schedule has the check.
+- **d8a7c12 is stricter than its parent.** It excuses only successor's rounds whose enroll window began before the last installation that they need, waits for a round after that, and checks every descriptor's approval.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
