@@ -129,9 +129,15 @@ start_relay_daemon() {
 	systemctl enable --now kalvane
 }
 
+# check_status DIRECTORY. A relay reports the problem no_source unless a source has connected recently.
+check_status() {
+	[[ ! -S $1/events.sock ]] || kalcount send --socket "$1/events.sock" /dev/null || return
+	kalcount status --config "$1/config.toml"
+}
+
 wait_until_healthy() {
-	local path
-	for path in /var/lib/kalcount-*/*/config.toml; do wait_until kalcount status --config "$path"; done
+	local directory
+	for directory in /var/lib/kalcount-*/*; do wait_until check_status "$directory"; done
 }
 
 send_event() { sudo -u kalvane kalcount send --socket "/var/lib/kalcount-relay/$1/events.sock" <<<"$event"; }
