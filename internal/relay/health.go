@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -108,7 +109,7 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 	case round.report != nil:
 		progress.Detail = "reporting"
 	case progress.State == "closing":
-		progress.Detail = "not sealed: " + r.explainWait(round)
+		progress.Detail = "not sealed: " + cmp.Or(r.explainWait(round), "waiting for late sources, the tally's time or the sealing time")
 	default:
 		progress.Detail = "enrolled"
 	}
