@@ -37,7 +37,7 @@ func (k *Keeper) abortIfDue(id protocol.RoundID, isExpired bool) {
 	if cause, isDue := k.findAbortCause(entry, isExpired); isDue {
 		k.abort(entry, cause)
 	} else if _, isRecorded := k.unreachableAtExpiry[id]; isExpired && !isRecorded {
-		k.unreachableAtExpiry[id] = k.ledger.ListUnreachable(entry.Network)
+		k.unreachableAtExpiry[id] = k.ledger.ListAbsent(entry)
 	}
 }
 
@@ -49,7 +49,7 @@ func (k *Keeper) abort(entry *ledger.Entry, cause protocol.AbortCause) {
 	own.Cause, own.Unreachable = cause, k.unreachableAtExpiry[entry.ID]
 	delete(k.unreachableAtExpiry, entry.ID)
 	if cause == protocol.AbortExpired {
-		own.Unreachable = k.ledger.ListUnreachable(entry.Network)
+		own.Unreachable = k.ledger.ListAbsent(entry)
 	}
 	entry.SignAbort(k.env.Key, own)
 	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {

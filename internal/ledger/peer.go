@@ -177,21 +177,6 @@ func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	return caughtUpCount > otherCount/2
 }
 
-// ListUnreachable returns the other keepers of generation that do not answer. If no collector answers, this keeper is
-// probably the one that is cut off, and the set includes it.
-func (l *Ledger) ListUnreachable(generation *network.Generation) protocol.KeeperSet {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	unreachable := l.listUnreachable(generation)
-	isReachable := func(collector network.Collector) bool {
-		return l.getPeerStatus(l.findPeer(collector.PublicKey)).IsReachable
-	}
-	if index := generation.FindKeeper(l.env.Key.Public()); index >= 0 && !slices.ContainsFunc(generation.ListCollectors(), isReachable) {
-		unreachable.Add(index)
-	}
-	return unreachable
-}
-
 func (l *Ledger) listUnreachable(generation *network.Generation) (unreachable protocol.KeeperSet) {
 	for index, keeper := range generation.Keepers {
 		if keeper.PublicKey != l.env.Key.Public() && !l.getPeerStatus(l.findPeer(keeper.PublicKey)).IsReachable {

@@ -3,8 +3,10 @@ package ledger
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"strings"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -16,6 +18,31 @@ func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
 		}
 	}
 	return strings.Join(names, ", ")
+}
+
+// ListAbsent returns the keepers that this keeper's abort vote names for an expired round: those that do not answer,
+// and those that have not answered throughout its last report_grace while another collector has. If no collector
+// answers, this keeper is probably the one that is cut off, and the set includes it.
+func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	lastGraceStart := entry.Times.ExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace)
+	isReachable := func(collector network.Collector) bool {
+		return l.getPeerStatus(l.findPeer(collector.PublicKey)).IsReachable
+	}
+	wasReachable := func(collector network.Collector) bool {
+		return isReachable(collector) && !l.findPeer(collector.PublicKey).ReachableSince.After(lastGraceStart)
+	}
+	collectors := entry.Network.ListCollectors()
+	isIsolated, wasConnected := !slices.ContainsFunc(collectors, isReachable), slices.ContainsFunc(collectors, wasReachable)
+	var absent protocol.KeeperSet
+	for index, keeper := range entry.Network.Keepers {
+		isOther := keeper.PublicKey != l.env.Key.Public()
+		if isIsolated || isOther && (!isReachable(keeper) || wasConnected && !wasReachable(keeper)) {
+			absent.Add(index)
+		}
+	}
+	return absent
 }
 
 func selectAborts(entry *Entry, isSelected func(signerIndex int, abort protocol.Abort) bool) (keepers protocol.KeeperSet) {

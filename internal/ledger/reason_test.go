@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -44,6 +45,35 @@ func TestReasonNamesOnlyTheAbsentKeeper(t *testing.T) {
 		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed, Aborts: test.aborts[:]}))
 		if reason := c.DescribeEntry(c.Get(roundID)).Reason; reason != test.expected {
 			t.Errorf("%s: reason is %q, expected %q", name, reason, test.expected)
+		}
+	}
+}
+
+func TestKeeperThatReturnsInTheLastGracePeriodIsAbsent(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, roundID)
+	all, expiry, grace := []string{"keeper-0", "keeper-1", "keeper-2"}, round.Times.ExpiryTime(), round.Measurement.Schedule.ReportGrace
+	for name, test := range map[string]struct {
+		// reachable lists the keepers that answer before returnLead before the expiry. Afterwards all do.
+		reachable  []string
+		returnLead time.Duration
+		expected   protocol.KeeperSet
+	}{
+		"in time":                   {all[1:], 2 * grace, 0},
+		"late":                      {all[1:], grace / 2, 0b001},
+		"this collector is cut off": {nil, grace / 2, 0},
+	} {
+		c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
+		c.runtime.SetTime(expiry.Add(-3 * grace))
+		for c.runtime.Now().Before(expiry.Add(-test.returnLead)) {
+			c.pullFrom(t, source, test.reachable...)
+		}
+		for c.runtime.Now().Before(expiry) {
+			c.pullFrom(t, source, all...)
+		}
+		if absent := c.ListAbsent(c.Get(roundID)); absent != test.expected {
+			t.Errorf("%s: absent keepers are %#b, expected %#b", name, absent, test.expected)
 		}
 	}
 }
