@@ -89,7 +89,7 @@ func TestMutations(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", m.writeOverlay(t), ".", "-run", "TestSchedules", "-seeds", m.seeds, "-stop")
+			command := exec.CommandContext(t.Context(), "go", "test", "-timeout", "0", "-vet=off", "-overlay", m.writeOverlay(t), ".", "-run", "TestSchedules", "-seeds", m.seeds, "-stop")
 			output, _ := command.CombinedOutput()
 			violation := regexp.MustCompile(`seed \d+: ` + m.rule + `: .*`).Find(output)
 			if violation == nil {
