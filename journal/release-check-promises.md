@@ -294,3 +294,32 @@ Another model that wrote none of them read every changed or removed line of a te
 - **The test network's wait after a source's pause** is stricter. The tests that left `internal/transport` all exist under the same names in its subpackages.
 
 With that review's fix, the five rolling upgrades passed once from each of 221e38c and 17c7b31. No downgrade was run.
+
+## The repetition at fd3e8c2: no violation
+
+Another model that wrote none of the product repeated the check. Each run was made once, on loopback, on a shared machine. The verdict, a pass, is model-labelled.
+
+| Run | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|
+| 111 scenarios and variants; the older binary is 221e38c | 271 | 247 | 832 | 0 | 0 |
+| Seeds 12400 to 12415 and their variants; 17c7b31 | 512 | 466 | 3,236 | 0 | 0 |
+| Seeds 12500 to 12515 and their variants, at fault rate 1.5; 221e38c | 320 | 268 | 2,878 | 0 | 0 |
+| 7 workloads, 5 of them kept, each held and suspended | 68 | 62 | 222 | 0 | 0 |
+| The 8 workloads of the previous section | 46 | 43 | 113 | 0 | 0 |
+| 20 new scenarios, not kept | 60 | 58 | 153 | 0 | 0; one wrong expectation |
+| 5 new workloads with the tally's clock 70 s behind, not kept | 14 | 13 | 19 | 0 | 0; one wrong expectation |
+| Control: two of those workloads at 221e38c | 5 | 3 | 4 | 0 | each loses a round |
+
+The 21 tests of `tests/paths` pass with `-extended`. All 17 deliberate bugs and 64 reverted fixes are caught.
+
+The new scenarios move relays between 221e38c and this commit, in both directions, within a round. They do the same with all collectors at once: after a result, at the vote
+and after an abort. Others restart the tally with one or all keepers down, and relays twice before they have heard the tally. With one keeper down, a restarted relay acknowledged within 0.3 s.
+
+Both wrong expectations were errors of the new checks, which were not run again:
+
+- One required a relay in the round in which it was killed.
+- One required a round to which only 16 of 20 relays could report. Three lost their disks in it, and a fourth 20 s after its end, when the tally still refused reports as too early.
+  So a tally whose clock is behind widens the time in which a lost relay disk also costs the previous round.
+
+Two deliberate bugs are first caught at seeds 1314 and 1144, after 355 s and 305 s. `TestMutations` gives each the default timeout of 10 minutes, which a slower machine could exceed.
+The fault plan on separate machines was not repeated.
