@@ -154,3 +154,65 @@ With one tick deleted from a copy of the record, the checker reported `exact`. O
   and are exact. Each followed "report confirmed". When a restarted or replaced tally does not list the report, `forgetIfLost` in
   `internal/relay/submission.go` discards the confirmation and the relay submits again. The tally rejects that because the round is closed or its included set is fixed,
   and `requestConfirmation` treats every rejection as an exclusion. The logs of 4d5e467 hold 126 such warnings. This run changed nothing in the product.
+
+## A new plan at fd3e8c2
+
+A model that wrote none of the product ran commit fd3e8c2 once, for 18 minutes, with the machine sizes, networks, round trips, loss and disk limits of 4d5e467.
+The scripted faults had new targets, times and orders, and 8 power losses were drawn with the new seed 61627. The checker now also compares the relays' logs and the
+reasons of rounds with the outcomes. It was not told of clock steps or successors. The causes given below are model-labelled.
+
+| Injected | Count |
+|---|---|
+| Power loss of the tally, once inside a partition of 25 s and once with its clock 12 s ahead | 12 |
+| Power loss of one keeper, once with the loss of its disk; of two keepers for 15 s; of all keepers | 9; 1; 3 |
+| Power loss of a machine with 5 relays, twice while the tally's clock was 12 s ahead or behind | 10 |
+| Pause of the tally, a keeper and a relay machine, for 7 to 9 s | 3 |
+| Partition of the tally (also in each direction alone), a site, a relay machine (once for 77 s), and a keeper past the expiry | 7 |
+| Full disk on the tally and on a keeper | 2 |
+| Tally destroyed, and replaced 36 s later with an empty disk and the same key | 1 |
+| Clock step of the tally (-12, +12 and -70 s), two keepers (+12 and -12 s) and a relay machine (+3 s), each undone later | 6 |
+| Keeper replaced by a successor: installed 6 rounds ahead in one network, copied over described rounds in another | 2 |
+
+| Rounds | Published | Required to be published | Of these, published | Wrong totals | Flagged by the checker |
+|---|---|---|---|---|---|
+| 248 | 180 | 122 | 113 | 0 | 21 |
+
+With one tick deleted from a copy of the record, the checker reported `exact`. No relay's log contradicted a result, in 3,621 statements. Only the collectors with a full disk
+exited by themselves. Of the 68 rounds without a result, 14 name the keeper that lost its disk, 6 the keeper that was partitioned, and 5 too few reports. Another 34 had no
+descriptor, because a collector was away. The other 9 are in the table below. The successor that was installed ahead cost no round.
+
+| Flagged | Count | Cause |
+|---|---|---|
+| `bounded-wait` | 9 | The tally's clock was behind, and results came 16 to 24 s after the scheduled deadline. |
+| `included` | 1 | The tally's clock was 12 s ahead. It proposed 2.9 s after the round's end, and rejected a healthy relay's report 0.5 s later. |
+| `erasure` | 1 | A keeper's clock was 12 s behind, and it erased an unused round key 12 s after the expiry. |
+| `published`, `keeper-blamed` | 9, 1 | An error of the test's script, in the network with the copied successor. |
+
+The first three follow from "its deadlines move" in `docs/failures.md`. The first two were expected before the run, and the third was not. The verdict on this record remains a failure.
+
+**The script's error.** Each machine derived the successor from the current round. The tally's replacement delayed that step to a round boundary, so one keeper got a file with a
+later start than all others. The collectors then refused each other's evidence and described no further round, and all earlier results stayed exact. Because the intended fault had not
+been injected, a second run of 4 minutes had only the two successors and the power losses of all keepers and of the tally that follow them, with 1 core per relay machine. The file
+was copied 10 to 15 s before its start, and the tally described that round again. All 43 rounds were published with 20 relays and exact, and the checker flagged nothing.
+
+Not covered: `kalcount status`, mixed releases, torn blocks, a relay's full disk, and wrong clocks at a majority of collectors.
+
+`examples/workloads/wide-area.toml` ran at the same time with the seed 61627, sized as above. All 3 rounds were published and exact, and excluded only the killed relays.
+
+| Round | Included | Enrollment p50 | p99 | Maximum | Report p50 | p99 | Maximum | Finalize |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 970 | 2.04 | 2.30 | 2.65 | 1.27 | 2.06 | 2.70 | 1.89 |
+| 2 | 940 | 1.34 | 1.53 | 2.02 | 1.14 | 1.59 | 3.29 | 3.57 |
+| 3 | 910 | 3.36 | 4.57 | 5.01 | 1.01 | 1.47 | 2.74 | 2.89 |
+
+Peak memory was 95 MiB for the tally, 43 MiB for a keeper and 16 MiB for a relay.
+
+**Finalization waits for TCP's pacing.** The tally's sockets were sampled with `ss` every 0.2 s. It sends each keeper about 115 KB for the vote, and 497 KB after the releases.
+On the slow connections, BBR's bandwidth estimate was 0.4 to 0.7 Mbit/s at the deadline. On two of them it had fallen from 55 and 29 Mbit/s during the forecast, which lost one segment.
+
+| Round | To the last vote | Until the releases are back | To a majority of receipts | Slow step before the last vote |
+|---|---|---|---|---|
+| 2 | 1.8 | 0.6 | 1.2 | The request to keeper 0, for which all others wait, took 1.2 s without a retransmission. |
+| 3 | 1.6 | 0.4 | 0.9 | The requests to two keepers took 1.2 and 1.4 s without a retransmission. |
+
+That would also explain the longer times of earlier runs, which have no samples. Another congestion control was not measured.
