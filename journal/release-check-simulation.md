@@ -220,6 +220,25 @@ The two deliberate bugs that ignore a clock are still caught, the relay's by 8 o
 - **The "second key" check may be off under `skipsErasure`.** Only the simulation's test of itself sets that defect, and it still requires a violation of "erasure". Every other schedule has the check.
 - **d8a7c12 is stricter than its parent.** It excuses only successor's rounds whose enroll window began before the last installation that they need, waits for a round after that, and checks every descriptor's approval.
 
+## The runs after the median clock
+
+The author ran these, once each. The generator has the late successors and the two faults with a restored disk and wrong clocks.
+
+| Figure | Seeds from 9,500,000, at fd3e8c2 | Seeds from 9,700,000, at 31a0f03 |
+|---|---|---|
+| schedules; faults | 40,000; 220,119 | 60,000; 329,822 |
+| rounds run; published; aborted; unconfirmed | 121,421; 114,100; 7,252; 69 | 182,068; 171,189; 10,775; 104 |
+| rounds that had to publish; relays that had to be included | 72,854; 455,227 | 109,542; 685,697 |
+| rounds that a successor took over | 70 | 101 |
+| wrong totals | 0 | 0 |
+| violations | 1 | 0 |
+| sources with events missing under an exemption: relay copies | 2,042 | 3,134 |
+| the same: an old disk and two collectors' wrong clocks | 13 | 70 |
+| the same: unacknowledged events of a source that the relay did not know | 35 | 100 |
+
+The violation was seed 9504524, whose [reason named no keeper](reasons-of-lost-rounds.md). It is a regression seed now. The exemptions are rows of the threat model, and those totals are low.
+A second reader compared the exemption for wrong clocks with its row: it needs a status that really was wrong, and is wider only in counting two wrong clocks among any number of collectors.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13
