@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -21,7 +22,7 @@ func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
 }
 
 // ListAbsent returns the keepers that this keeper's abort vote names for an expired round: those that do not answer,
-// and those that have not answered throughout its last report_grace while another collector has. If no collector
+// and those that returned in its last report_grace while another collector answered throughout. If no collector
 // answers, this keeper is probably the one that is cut off, and the set includes it.
 func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 	l.mutex.Lock()
@@ -30,15 +31,19 @@ func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 	isReachable := func(collector network.Collector) bool {
 		return l.getPeerStatus(l.findPeer(collector.PublicKey)).IsReachable
 	}
-	wasReachable := func(collector network.Collector) bool {
-		return isReachable(collector) && !l.findPeer(collector.PublicKey).ReachableSince.After(lastGraceStart)
+	isReachableSince := func(collector network.Collector, instant time.Time) bool {
+		return isReachable(collector) && !l.findPeer(collector.PublicKey).ReachableSince.After(instant)
 	}
+	wasReachable := func(collector network.Collector) bool { return isReachableSince(collector, lastGraceStart) }
+	// After either side's return, contact can take a request's timeout and the delay before the next request.
+	timing := l.computeTiming()
+	latestContact := lastGraceStart.Add(timing.SyncTimeout + timing.SyncInterval)
 	collectors := entry.Network.ListCollectors()
 	isIsolated, wasConnected := !slices.ContainsFunc(collectors, isReachable), slices.ContainsFunc(collectors, wasReachable)
 	var absent protocol.KeeperSet
 	for index, keeper := range entry.Network.Keepers {
 		isOther := keeper.PublicKey != l.env.Key.Public()
-		if isIsolated || isOther && (!isReachable(keeper) || wasConnected && !wasReachable(keeper)) {
+		if isIsolated || isOther && (!isReachable(keeper) || wasConnected && !isReachableSince(keeper, latestContact)) {
 			absent.Add(index)
 		}
 	}

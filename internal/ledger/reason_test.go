@@ -53,15 +53,17 @@ func TestKeeperThatReturnsInTheLastGracePeriodIsAbsent(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	round := peers.BuildRound(t, roundID)
 	all, expiry, grace := []string{"keeper-0", "keeper-1", "keeper-2"}, round.Times.ExpiryTime(), round.Measurement.Schedule.ReportGrace
+	timing := openCollector(peers, nodetest.NewStore()).GetTiming()
 	for name, test := range map[string]struct {
 		// reachable lists the keepers that answer before returnLead before the expiry. Afterwards all do.
 		reachable  []string
 		returnLead time.Duration
 		expected   protocol.KeeperSet
 	}{
-		"in time":                   {all[1:], 2 * grace, 0},
-		"late":                      {all[1:], grace / 2, 0b001},
-		"this collector is cut off": {nil, grace / 2, 0},
+		"in time":                              {all[1:], 2 * grace, 0},
+		"in time, and contact takes a timeout": {all[1:], grace - timing.SyncTimeout/2, 0},
+		"late":                                 {all[1:], grace / 4, 0b001},
+		"this collector is cut off":            {nil, grace / 4, 0},
 	} {
 		c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
 		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
