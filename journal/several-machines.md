@@ -216,3 +216,23 @@ On the slow connections, BBR's bandwidth estimate was 0.4 to 0.7 Mbit/s at the d
 | 3 | 1.6 | 0.4 | 0.9 | The requests to two keepers took 1.2 and 1.4 s without a retransmission. |
 
 That would also explain the longer times of earlier runs, which have no samples. Another congestion control was not measured.
+
+## The same plan at e8a8c12
+
+A model that wrote none of the product ran commit e8a8c12 once, for 17 minutes, with the plan and seed of fd3e8c2, the corrected successor script, and no wide-area workload.
+The table of injected faults above applies. One slow power loss delayed the later faults of the first part by about 6 s more than at fd3e8c2. The causes below are model-labelled.
+
+Before the run, the script that attributes flags to clock steps was narrowed to the three effects in `docs/failures.md`, each bounded by the step. On the record of fd3e8c2 it
+explains exactly the 11 flags of the clock steps. It was not changed afterwards.
+
+| Rounds | Published | Required to be published | Of these, published | Wrong totals | Violations | Documented effects of clock steps |
+|---|---|---|---|---|---|---|
+| 224 | 155 | 95 | 95 | 0 | 18 | 8 |
+
+All 8 documented flags are `bounded-wait`: the tally's clock was behind, and results came 15 to 17 s after the scheduled deadline. Neither successor caused a flag.
+Only the collectors with a full disk exited by themselves. **The verdict on this record is a failure**, and the run was not repeated.
+
+| Violation | Count | Cause |
+|---|---|---|
+| `keeper-blamed` | 17 | One round in each of four networks, at every collector. Its reason names a keeper that lost power just before the expiry, and also one whose partition of 128 s ended 0.4 s before the last grace period. Another keeper reconnected to it 0.1 to 1.8 s into that period. Since e73cc21, `ListAbsent` counts from the reconnection, while the checker counts from the end of the fault. |
+| `bounded-wait` | 1 | A result came 21.3 s after the replaced tally's start, and the checker allows 20 s. The tally was still storing earlier outcomes, on a disk of 100 operations per second that five tallies shared. |
