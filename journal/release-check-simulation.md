@@ -236,6 +236,8 @@ The author ran these, once each. The generator has the late successors and the t
 | the same: an old disk and two collectors' wrong clocks | 13 | 70 |
 | the same: unacknowledged events of a source that the relay did not know | 35 | 100 |
 
+At f0b8431, 30,000 schedules from seed 9,800,000 had 165,750 faults and 91,289 rounds, of which 85,901 were published, with no violation. The three exemptions covered 1,613, 30 and 41 sources.
+
 The violation was seed 9504524, whose [reason named no keeper](reasons-of-lost-rounds.md). It is a regression seed now. The exemptions are rows of the threat model, and those totals are low.
 A second reader compared the exemption for wrong clocks with its row: it needs a status that really was wrong, and is wider only in counting two wrong clocks among any number of collectors.
 

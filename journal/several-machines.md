@@ -236,3 +236,7 @@ Only the collectors with a full disk exited by themselves. **The verdict on this
 |---|---|---|
 | `keeper-blamed` | 17 | One round in each of four networks, at every collector. Its reason names a keeper that lost power just before the expiry, and also one whose partition of 128 s ended 0.4 s before the last grace period. Another keeper reconnected to it 0.1 to 1.8 s into that period. Since e73cc21, `ListAbsent` counts from the reconnection, while the checker counts from the end of the fault. |
 | `bounded-wait` | 1 | A result came 21.3 s after the replaced tally's start, and the checker allows 20 s. The tally was still storing earlier outcomes, on a disk of 100 operations per second that five tallies shared. |
+
+**Afterwards.** f0b8431 allows for the reconnection [before it names a keeper](reasons-of-lost-rounds.md); it has not run on separate machines. The late result is not fixed.
+The tally's log shows 21 earlier outcomes stored between 3 and 16 s after its start, while the open round's writes waited for the same disk. By reading, the ledger also holds its one mutex while it writes the record
+or roster of a round without a result, so each aborted round that it fetches blocks the others. The next step is to release that mutex, and to fetch closed rounds one at a time while a round is past its end.
