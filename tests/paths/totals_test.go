@@ -89,7 +89,10 @@ func (d *deployment) waitForFirstRound() time.Time {
 	earliest := time.Now().Add(enrollWindow / 2)
 	round, err := d.tally.WaitForRound(waitTimeout, "a future round", func(round api.Round) bool { return round.Start.After(earliest) })
 	requireNoError(d.t, err)
-	return round.Start
+	firstStart := round.Start
+	// Only the first round is described earlier than findFirstUndescribedRound assumes.
+	time.Sleep(time.Until(firstStart.Add(-roundDuration - enrollWindow/2)))
+	return firstStart
 }
 
 // waitForOutcome returns the round that starts at start once collector lists it as closed.
