@@ -13,3 +13,6 @@ The promise check compared reasons with the injected faults, and found that they
 
 The last grace period is the one for which the protocol needs every collector. A keeper that was itself away then sees all others return, so it names late keepers only if it
 had contact with some collector throughout. The sets keep their format, and earlier releases show their union.
+
+**Open.** At f0b8431 one scenario of 58 named nobody: of three keepers, keeper 1 returned 5 s before the expiry and keeper 2 seven seconds after it. It passed once at e8a8c12. By reading, the two returning keepers
+can form the majority of abort votes before keeper 0, the only witness, adds its own. That is not confirmed.

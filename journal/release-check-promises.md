@@ -323,3 +323,13 @@ Both wrong expectations were errors of the new checks, which were not run again:
 
 Two deliberate bugs are first caught at seeds 1314 and 1144, after 355 s and 305 s. `TestMutations` gives each the default timeout of 10 minutes, which a slower machine could exceed.
 The fault plan on separate machines was not repeated.
+
+## The repetitions at e8a8c12 and f0b8431
+
+At e8a8c12, a model that wrote none of the product ran the scenarios, 32 new seeds with their variants and the eight new workloads: 1,149 rounds, 1,058 published, 6,937 faults and no violation.
+Its further scenarios found [wrongly named keepers](reasons-of-lost-rounds.md).
+
+At f0b8431 the author ran them. The first attempt started everything at once and exhausted the machine's process IDs, so it shows nothing. Run again with less load, the kept scenarios
+had 271 rounds, 247 published, 832 faults and no violation. Of 58 further scenarios one failed, as that entry describes. The new seeds and the workloads were not repeated.
+
+One test of `tests/paths` failed because it took a network's first round, described 19 s ahead, for one that was not described yet. The tests now wait until that round is within the usual lead.
