@@ -34,8 +34,8 @@ type RoundReport struct {
 	RequiredRelays []string
 	// Totals is nil if no collector served a result.
 	Totals *api.Totals
-	// Reason is the tally's explanation of a round without a result.
-	Reason string
+	// Reasons holds each collector's final state and reason of a round without a result.
+	Reasons []string
 	// Noise describes (value - truth) / sigma over the counters of Totals.
 	Noise NoiseSummary
 }
@@ -119,7 +119,7 @@ func (r Report) String() string {
 		if round.Totals != nil {
 			text += fmt.Sprintf(" included=%d excluded=%v noise: %s", len(round.Totals.Included), round.Totals.Excluded, round.Noise)
 		} else {
-			text += fmt.Sprintf(" no result: %q", round.Reason)
+			text += fmt.Sprintf(" no result: %q", round.Reasons)
 		}
 		text += "\n"
 	}

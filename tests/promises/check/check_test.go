@@ -133,6 +133,10 @@ var editedRecords = []struct {
 		r.Faults = append(r.Faults, newFault("keeper-0", record.Kill, 75, 76))
 		abortAfterFault("keeper-0 lost its key", newFault("keeper-1", record.Wipe, 35, 36))(r)
 	}},
+	{"one of two absent keepers named", "each-keeper-named", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("keeper-0", record.Kill, 30, 85))
+		abortAfterFault("no answer from keeper-1", newFault("keeper-1", record.Kill, 30, 85))(r)
+	}},
 	{"fault-free keeper named too", "keeper-blamed", abortAfterFault("no answer from keeper-0, keeper-1", newFault("keeper-1", record.Partition, 30, 85))},
 	{"keeper named for the tally's outage", "keeper-blamed", abortAfterFault("no vote of keeper-0", newFault("tally", record.Kill, 39, 85))},
 	{"result without a keeper", "unconfirmed-set", func(r *record.Record) { r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36)) }},

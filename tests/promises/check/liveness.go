@@ -40,9 +40,7 @@ func (c *checker) checkRound(r round) RoundReport {
 			c.addViolation("published", "round %s has no result, although every collector was back with its disk in time", r.id)
 		}
 		c.checkRoundWithoutResult(r, lostKeepers)
-		listing, _ := c.findFinalListing("tally")
-		listed, _ := findRound(listing.Rounds, r.id)
-		report.Reason = listed.Reason
+		report.Reasons = c.listFinalReasons(r)
 		return report
 	}
 	if report.Obligation == MustNotPublish {
@@ -133,6 +131,8 @@ func (c *checker) checkRoundWithoutResult(r round, lostKeepers []string) {
 			c.addViolation("bounded-wait", "%s lists round %s as %s in the final read, %s after its expiry", collector, r.id, listed.State, listing.Time.Sub(r.expiry))
 		} else if len(lostKeepers) > 0 && !slices.ContainsFunc(suspectKeepers, func(keeper string) bool { return strings.Contains(listed.Reason, keeper) }) {
 			c.addViolation("keeper-named", "%s lists round %s as %s with reason %q, which names none of %q", collector, r.id, listed.State, listed.Reason, lostKeepers)
+		} else {
+			c.checkEachKeeperNamed(collector, listed, r, lostKeepers)
 		}
 	}
 }

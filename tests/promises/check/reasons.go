@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -29,6 +30,30 @@ func (c *checker) checkReasons() {
 			}
 		}
 	}
+}
+
+// checkEachKeeperNamed checks that the reason names all of lostKeepers, unless a keeper lost its disk,
+// which can end r before its expiry.
+func (c *checker) checkEachKeeperNamed(collector string, listed api.Round, r round, lostKeepers []string) {
+	if c.hasKeeperDiskFault(r.start.Add(-c.roundDuration), r.expiry) {
+		return
+	}
+	for _, keeper := range lostKeepers {
+		if !slices.Contains(keeperName.FindAllString(listed.Reason, -1), keeper) {
+			c.addViolation("each-keeper-named", "%s lists round %s as %s with reason %q, which omits %s", collector, r.id, listed.State, listed.Reason, keeper)
+		}
+	}
+}
+
+// listFinalReasons returns the state and reason of r at each collector that lists it in the final read.
+func (c *checker) listFinalReasons(r round) (reasons []string) {
+	for _, collector := range c.Setup.ListCollectors() {
+		listing, _ := c.findFinalListing(collector)
+		if listed, isListed := findRound(listing.Rounds, r.id); isListed {
+			reasons = append(reasons, collector+": "+listed.State+": "+listed.Reason)
+		}
+	}
+	return reasons
 }
 
 // isReasonSettled reports whether listing is final, or its collector was connected and kept the reason
