@@ -10,8 +10,11 @@ import (
 
 // Offsets in seconds around the only round of an outage scenario.
 const (
-	// beforeEndOffset precedes the round's end, so a keeper that fails then has not voted.
+	// beforeEndOffset precedes the round's end. A keeper that fails then blocks checkpointRelay's report,
+	// so the tally proposes only after its return, or half a grace period before the expiry.
 	beforeEndOffset = 17
+	// beforeVoteOffset follows every report, so a keeper that fails then does not delay the proposal.
+	beforeVoteOffset = 28.5
 	// afterVoteOffset follows the votes of the keepers that ran at the report deadline.
 	afterVoteOffset = 35
 	expiryOffset    = roundSeconds + graceSeconds + timeoutSeconds
@@ -44,7 +47,7 @@ func newOutageScenario(group string, faults ...fault) scenario {
 	for _, planned := range faults {
 		returnOffset := planned.offset + planned.duration
 		nameParts = append(nameParts, fmt.Sprintf("%s_%s_%.3g-%.3g", planned.node, planned.action, planned.offset, returnOffset))
-		if planned.offset < roundSeconds && returnOffset > expiryOffset {
+		if planned.offset <= beforeVoteOffset && returnOffset > expiryOffset {
 			expected = noResult
 		} else if returnOffset > lastGraceOffset && expected.outcome == published.outcome {
 			expected = either
@@ -112,7 +115,7 @@ func listVoterOutages() (scenarios []scenario) {
 			for offsetIndex, returnOffsets := range []struct{ absent, voter float64 }{{45, 67}, {67, 49.4}, {67, 55}, {63, 67}, {67, 63}} {
 				action := selectOutageAction(absentIndex + distance + offsetIndex)
 				s := newOutageScenario("voter",
-					newOutage(formatKeeperName(absentIndex), action, beforeEndOffset, returnOffsets.absent),
+					newOutage(formatKeeperName(absentIndex), action, beforeVoteOffset, returnOffsets.absent),
 					newOutage(formatKeeperName(absentIndex+distance), action, afterVoteOffset, returnOffsets.voter),
 				)
 				if returnOffsets.absent < lastGraceOffset {

@@ -89,14 +89,13 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 }
 
 // listLostKeepers returns the keepers that cannot have voted on r: those wiped while it counted,
-// and those that were down from before its end until after its expiry.
+// and those that were down from before its report deadline until after its expiry.
 func (c *checker) listLostKeepers(r round) []string {
 	var keepers []string
 	for _, fault := range c.Faults {
-		if !strings.HasPrefix(fault.Node, "keeper-") || !fault.Begin.Add(time.Second).Before(r.end) {
-			continue
-		}
-		if (fault.Action == record.Wipe && fault.Begin.After(r.start)) || getFaultEnd(fault).After(r.expiry) {
+		isWiped := fault.Action == record.Wipe && fault.Begin.After(r.start) && fault.Begin.Add(time.Second).Before(r.end)
+		isAbsent := fault.Begin.Add(time.Second).Before(r.deadline) && getFaultEnd(fault).After(r.expiry)
+		if strings.HasPrefix(fault.Node, "keeper-") && (isWiped || isAbsent) {
 			keepers = append(keepers, fault.Node)
 		}
 	}
