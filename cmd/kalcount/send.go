@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"net"
 	"os"
 	"os/signal"
 	"slices"
@@ -19,10 +21,20 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
-// sendShutdownTimeout bounds the wait for the relay's bye after a signal or a failed start.
-const sendShutdownTimeout = 5 * time.Second
+const (
+	// sendShutdownTimeout bounds the wait for the relay's bye after a signal or a failed start.
+	sendShutdownTimeout = 5 * time.Second
+	// maxDeniedDialCount is the number of consecutive permission errors, 250 ms apart, that fail the start. One is
+	// not enough: a relay that is starting denies access until it has set its socket's group and mode.
+	maxDeniedDialCount = 5
+)
+
+var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
+
+type dialFunc = func(ctx context.Context, socketPath string) (net.Conn, error)
 
 func newSendCommand() *cobra.Command {
 	var socketPath string
@@ -44,7 +56,7 @@ A relay reports no round until a source has connected. To have it report zeros, 
 			if timeout <= 0 {
 				return fmt.Errorf("--timeout is %v, expected a positive duration", timeout)
 			}
-			s := &eventSender{inputName: "stdin", stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), timeout: timeout}
+			s := &eventSender{inputName: "stdin", stdin: command.InOrStdin(), stderr: command.ErrOrStderr(), timeout: timeout, dial: unixsocket.Dial}
 			if len(arguments) == 1 && arguments[0] != "-" {
 				s.inputName, s.stdin = arguments[0], nil
 				// Stat, because opening a FIFO blocks until it has a writer.
@@ -72,6 +84,7 @@ type eventSender struct {
 	stdin     io.Reader // nil if inputName is a path
 	stderr    io.Writer
 	timeout   time.Duration
+	dial      dialFunc
 	source    *client.Client
 	lines     lineNumberIndex
 	// isRegularFile allows event counts in the output. Those of a pipe can be a relay's live counts, which no log may hold.
@@ -79,17 +92,21 @@ type eventSender struct {
 }
 
 func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
+	// Only the start is aborted. After it, buffered events are worth retrying for the whole timeout.
+	startContext, abortStart := context.WithCancelCause(ctx)
+	defer abortStart(nil)
 	s.source, err = client.Open(socketPath, client.Options{
 		BlockTimeout:   s.timeout,
 		ConnectTimeout: min(s.timeout, client.DefaultConnectTimeout),
 		Retention:      max(s.timeout, client.DefaultRetention),
 		OnRejected:     s.printRejection,
 		OnWarning:      s.printWarning,
+		Dial:           detectDeniedAccess(s.dial, abortStart),
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.waitUntilCounting(ctx); err != nil {
+	if err := s.waitUntilCounting(startContext); err != nil {
 		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
 		return fmt.Errorf("no event was sent: %w", err)
 	}
@@ -116,6 +133,23 @@ func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 	}
 	return errors.Join(err, fmt.Errorf("%s: events sent: %d, rejected: %d, possibly in no round: %d, not acknowledged: %d",
 		s.inputName, status.SentCount, status.RejectedCount, status.UncountedCount, status.DiscardedCount))
+}
+
+// detectDeniedAccess wraps dial, and calls abort after maxDeniedDialCount consecutive permission errors.
+// The client dials from one goroutine.
+func detectDeniedAccess(dial dialFunc, abort context.CancelCauseFunc) dialFunc {
+	deniedCount := 0
+	return func(ctx context.Context, socketPath string) (net.Conn, error) {
+		connection, err := dial(ctx, socketPath)
+		deniedCount++
+		if !errors.Is(err, fs.ErrPermission) {
+			deniedCount = 0
+		}
+		if deniedCount == maxDeniedDialCount {
+			abort(errSocketAccess)
+		}
+		return connection, err
+	}
 }
 
 func (s *eventSender) waitUntilCounting(ctx context.Context) error {

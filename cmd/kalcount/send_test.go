@@ -2,15 +2,20 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 // runSendCommand returns the command's standard error and its error.
@@ -105,6 +110,40 @@ func TestSendFailsUnlessEventsAreCounted(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error is %v, expected %q", err, test.expected)
 		}
+	}
+}
+
+// The errors are injected, because file modes do not restrict root.
+func TestSendFailsEarlyOnlyIfAccessStaysDeniedAtTheStart(t *testing.T) {
+	t.Parallel()
+	transientErrors := slices.Repeat([]error{syscall.EACCES}, maxDeniedDialCount-1)
+	for name, test := range map[string]struct {
+		dialErrors  []error
+		expectedErr error
+	}{
+		"persistent":      {slices.Repeat([]error{syscall.EACCES}, 100), errSocketAccess},
+		"transient":       {transientErrors, nil},
+		"not consecutive": {slices.Concat(transientErrors, []error{syscall.ENOENT}, transientErrors), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay, dialCount := ticktest.StartRelay(t, ticktest.Behavior{}), 0
+			sender := &eventSender{stdin: strings.NewReader("{}"), stderr: io.Discard, timeout: time.Minute}
+			sender.dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
+				dialCount++
+				if dialCount <= len(test.dialErrors) {
+					return nil, os.NewSyscallError("connect", test.dialErrors[dialCount-1])
+				}
+				return unixsocket.Dial(ctx, socketPath)
+			}
+			err := sender.run(t.Context(), relay.SocketPath)
+			if !errors.Is(err, test.expectedErr) || (err != nil && !strings.Contains(err.Error(), "permission denied")) {
+				t.Errorf("error is %v, expected %v", err, test.expectedErr)
+			}
+			if events := relay.GetRecord().Events; (len(events) == 1) != (test.expectedErr == nil) {
+				t.Errorf("events are %q after error %v", events, err)
+			}
+		})
 	}
 }
 
