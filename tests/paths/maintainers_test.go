@@ -19,6 +19,7 @@ values = [80, 443]
 `
 
 // findFirstUndescribedRound returns the start of the first round that is certain to use the files approved so far.
+// No described round may start more than roundDuration + enrollWindow/2 from now, so call waitForFirstRound first.
 func findFirstUndescribedRound() time.Time {
 	const reloadTimeout = 3 * time.Second
 	return findNextStart(time.Now().Add(reloadTimeout + roundDuration + enrollWindow/2))

@@ -83,14 +83,15 @@ func findNextStart(instant time.Time) time.Time {
 }
 
 // waitForFirstRound returns the start of the first round that the tally lists and that starts at least half an
-// enroll window from now. Every node that is already running takes part in it.
+// enroll window from now. Every node that is already running takes part in it. It first sleeps until that start is at
+// most roundDuration + enrollWindow/2 away, which findFirstUndescribedRound requires.
 func (d *deployment) waitForFirstRound() time.Time {
 	d.t.Helper()
 	earliest := time.Now().Add(enrollWindow / 2)
 	round, err := d.tally.WaitForRound(waitTimeout, "a future round", func(round api.Round) bool { return round.Start.After(earliest) })
 	requireNoError(d.t, err)
 	firstStart := round.Start
-	// Only the first round is described earlier than findFirstUndescribedRound assumes.
+	// A tally that has no future round, as at its first start or after an outage, describes one up to three rounds ahead.
 	time.Sleep(time.Until(firstStart.Add(-roundDuration - enrollWindow/2)))
 	return firstStart
 }
