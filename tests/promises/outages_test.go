@@ -119,8 +119,12 @@ func listVoterOutages() (scenarios []scenario) {
 					newOutage(formatKeeperName(absentIndex+distance), action, afterVoteOffset, returnOffsets.voter),
 				)
 				if returnOffsets.absent < lastGraceOffset {
-					// Every keeper has voted before the expiry, so the voter's return publishes the unconfirmed round.
+					// The absent keeper votes before the expiry, so the voter's return publishes the unconfirmed
+					// round. After a restart it signs nothing until it has reached both other keepers.
 					s.expected = []expectation{published}
+					if action == record.Kill {
+						s.expected = []expectation{noResult}
+					}
 				}
 				scenarios = append(scenarios, s)
 			}
