@@ -1,57 +1,109 @@
 package keeper
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// mayAbort reports whether this keeper may sign an abort vote for entry. With a certificate it may have
-// released, and before it has caught up it may have forgotten a certificate.
-func (k *Keeper) mayAbort(entry *ledger.Entry) bool {
+// isUndecided reports whether this keeper has signed no abort vote for entry, and knows of no certificate. With a
+// certificate it may have released.
+func (k *Keeper) isUndecided(entry *ledger.Entry) bool {
 	keeperIndex := entry.Network.FindKeeper(k.env.Key.Public())
-	if keeperIndex < 0 || entry.Outline.Aborts.Has(keeperIndex) {
-		return false
-	}
-	return entry.NeedsMasks() && !entry.IsCertified() && k.ledger.IsCaughtUp(entry.ID)
+	return keeperIndex >= 0 && !entry.Outline.Aborts.Has(keeperIndex) && !entry.Outline.HasResult() && !entry.IsCertified()
 }
 
 // findAbortCause applies the abort rule. A keeper that has voted aborts only after another keeper has: its vote may
-// be part of a certificate that it has not seen.
-func (k *Keeper) findAbortCause(entry *ledger.Entry, isExpired bool) (protocol.AbortCause, bool) {
-	switch {
-	case !k.mayAbort(entry):
-		return "", false
-	case isExpired && k.findBallot(entry.ID) == nil:
-		return protocol.AbortExpired, true
+// be part of a certificate that it has not seen. Before it has caught up, it may have forgotten a certificate.
+func (k *Keeper) findAbortCause(entry *ledger.Entry, isExpired bool) (_ protocol.AbortCause, isDue bool) {
+	isCaughtUp := k.ledger.IsCaughtUp(entry.ID)
+	if isExpired && k.findBallot(entry.ID) == nil {
+		return protocol.AbortExpired, isCaughtUp
 	}
-	return protocol.AbortFollowed, entry.Outline.Aborts != 0
+	return protocol.AbortFollowed, isCaughtUp && entry.Outline.Aborts != 0
+}
+
+func (k *Keeper) abortDueRounds(alarm *node.Alarm) {
+	watchedIDs := k.listWatchedRounds()
+	for _, entry := range k.ledger.ListOpen() {
+		isExpired := alarm.IsDue(entry.Times.ExpiryTime())
+		if (isExpired || entry.Outline.Aborts != 0 || !slices.Contains(watchedIDs, entry.ID)) && k.isUndecided(entry) {
+			k.abortIfDue(entry.ID, isExpired)
+		}
+	}
+	for _, id := range watchedIDs {
+		if entry := k.ledger.Get(id); entry == nil || entry.IsClosed() {
+			k.closeWatchedRound(id)
+		}
+	}
+}
+
+func (k *Keeper) listWatchedRounds() []protocol.RoundID {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.Sorted(maps.Keys(k.abortDrafts))
 }
 
 func (k *Keeper) abortIfDue(id protocol.RoundID, isExpired bool) {
 	k.decisionMutex.Lock()
 	defer k.decisionMutex.Unlock()
-	entry := k.ledger.Get(id)
-	if entry == nil {
-		return
-	}
-	if cause, isDue := k.findAbortCause(entry, isExpired); isDue {
-		k.abort(entry, cause)
-	} else if _, isRecorded := k.unreachableAtExpiry[id]; isExpired && !isRecorded {
-		k.unreachableAtExpiry[id] = k.ledger.ListAbsent(entry)
+	if entry := k.ledger.Get(id); entry != nil && entry.NeedsMasks() {
+		k.applyAbortRule(entry, isExpired)
 	}
 }
 
-// abort erases the round key before it signs, so that no abort vote exists beside the key.
-func (k *Keeper) abort(entry *ledger.Entry, cause protocol.AbortCause) {
-	k.eraseRoundKeys(entry.ID)
-	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
-	own := &aborts[entry.Network.FindKeeper(k.env.Key.Public())]
-	own.Cause, own.Unreachable = cause, k.unreachableAtExpiry[entry.ID]
-	delete(k.unreachableAtExpiry, entry.ID)
-	if cause == protocol.AbortExpired {
-		own.Unreachable = k.ledger.ListAbsent(entry)
+// applyAbortRule reports whether it has aborted. The caller holds decisionMutex.
+func (k *Keeper) applyAbortRule(entry *ledger.Entry, isExpired bool) bool {
+	if !k.isUndecided(entry) {
+		return false
 	}
-	entry.SignAbort(k.env.Key, own)
+	cause, isDue := k.findAbortCause(entry, isExpired)
+	draft := k.abortDrafts[entry.ID]
+	if draft == nil && (isExpired || isDue) {
+		draft = &protocol.Abort{Cause: cause, Unreachable: k.ledger.ListAbsent(entry)}
+	}
+	k.mutex.Lock()
+	k.abortDrafts[entry.ID] = draft
+	k.mutex.Unlock()
+	if isDue {
+		k.abort(entry, protocol.Abort{Cause: cause, Unreachable: draft.Unreachable})
+	}
+	return isDue
+}
+
+// closeWatchedRound votes in a round that the others have aborted without this keeper. They may be the absent keepers,
+// and the round's reason then depends on this vote.
+func (k *Keeper) closeWatchedRound(id protocol.RoundID) {
+	k.decisionMutex.Lock()
+	defer k.decisionMutex.Unlock()
+	draft, isWatched := k.abortDrafts[id]
+	if entry := k.ledger.Get(id); isWatched && entry != nil && entry.IsAborted() && k.isUndecided(entry) {
+		if !k.ledger.IsCaughtUp(id) {
+			return
+		}
+		if draft == nil {
+			draft = &protocol.Abort{Cause: protocol.AbortFollowed, Unreachable: k.ledger.ListAbsent(entry)}
+		}
+		k.abort(entry, *draft)
+	}
+	k.unwatchRound(id)
+}
+
+func (k *Keeper) unwatchRound(id protocol.RoundID) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	delete(k.abortDrafts, id)
+}
+
+// abort erases the round key before it signs, so that no abort vote exists beside the key.
+func (k *Keeper) abort(entry *ledger.Entry, vote protocol.Abort) {
+	k.eraseRoundKeys(entry.ID)
+	entry.SignAbort(k.env.Key, &vote)
+	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
+	aborts[entry.Network.FindKeeper(k.env.Key.Public())] = vote
 	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {
 		// The network file may have moved the round since entry was read.
 		if !entry.BelongsTo(k.ledger.GetChain()) {
@@ -59,5 +111,5 @@ func (k *Keeper) abort(entry *ledger.Entry, cause protocol.AbortCause) {
 		}
 		k.env.Fail(err)
 	}
-	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", cause)
+	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", vote.Cause)
 }

@@ -64,8 +64,7 @@ func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, respo
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
 	now := k.env.Now()
-	if cause, isDue := k.findAbortCause(entry, !now.Before(entry.Times.ExpiryTime())); isDue {
-		k.abort(entry, cause)
+	if k.applyAbortRule(entry, !now.Before(entry.Times.ExpiryTime())) {
 		return nil
 	}
 	if k.findBallot(id) == nil {
@@ -73,7 +72,7 @@ func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, respo
 			// Before the start a revision can still replace the key, and so can a descriptor that the tally has
 			// and this keeper has not adopted.
 			if !now.Before(id.Time()) && entry.Outline.Descriptor == request.Outline.Descriptor {
-				k.abort(entry, protocol.AbortKeyLost)
+				k.abort(entry, protocol.Abort{Cause: protocol.AbortKeyLost})
 			}
 			return nil
 		}
@@ -86,6 +85,7 @@ func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, respo
 	}
 	// The ledger has saved the certificate, so this keeper will not abort after a restart either.
 	if b := k.findBallot(id); b != nil && entry != nil && entry.IsCertified() && entry.Outline.Proposal == b.Proposal {
+		k.unwatchRound(id)
 		response.Release = entry.SignRelease(k.env.Key, b.Proposal, b.MaskSum)
 		response.AcceptsReleases = entry.IsAssemblable()
 	}

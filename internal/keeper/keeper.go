@@ -21,9 +21,10 @@ type Keeper struct {
 
 	// decisionMutex serializes the creation of keys, votes, releases and aborts. It is taken before mutex.
 	decisionMutex sync.Mutex
-	// unreachableAtExpiry is guarded by decisionMutex. A keeper that has voted aborts only once the missing keeper
-	// is back, and then names those that were missing at expiry.
-	unreachableAtExpiry map[protocol.RoundID]protocol.KeeperSet
+	// abortDrafts has a key for each watched round: one that this keeper has seen undecided, and has not released.
+	// From the expiry on, the value is its unsigned abort vote as of that time, because a keeper that has voted or is
+	// catching up may sign only once the missing keepers are back. A change needs both mutexes.
+	abortDrafts map[protocol.RoundID]*protocol.Abort
 
 	mutex    sync.Mutex
 	keyInfos []node.RoundKeyInfo
@@ -33,7 +34,7 @@ type Keeper struct {
 
 // New restores a keeper from its store. It erases every round key that has expired or been used.
 func New(env *node.Environment, keys node.RoundKeys) *Keeper {
-	k := &Keeper{env: env, keys: keys, unreachableAtExpiry: map[protocol.RoundID]protocol.KeeperSet{}}
+	k := &Keeper{env: env, keys: keys, abortDrafts: map[protocol.RoundID]*protocol.Abort{}}
 	var err error
 	k.keyInfos, err = keys.List()
 	env.Check(err)
@@ -54,12 +55,7 @@ func (k *Keeper) Step() time.Time {
 	alarm := node.NewAlarm(k.env.Now(), time.Minute)
 	k.eraseKeys(func(times protocol.Times) bool { return alarm.IsDue(times.ExpiryTime()) || k.isKeyUsed(times) })
 	k.ledger.Step(alarm)
-	for _, entry := range k.ledger.ListOpen() {
-		isExpired := alarm.IsDue(entry.Times.ExpiryTime())
-		if (isExpired || entry.Outline.Aborts != 0) && k.mayAbort(entry) {
-			k.abortIfDue(entry.ID, isExpired)
-		}
-	}
+	k.abortDueRounds(alarm)
 	k.closeUnusedPartLogs()
 	k.deleteUnusedBallots()
 	return alarm.Next

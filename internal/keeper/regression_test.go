@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -12,31 +11,6 @@ import (
 )
 
 // Each test here scripts a fixed bug. TestRevertedFixes in internal/simulation shows that it fails without the fix.
-
-func TestKeeperThatHasVotedNamesKeeperMissingAtExpiry(t *testing.T) {
-	const missingIndex = 2
-	f := newEnrolledFixture(t, 0)
-	f.sendProposal(f.buildProposal(), 0)
-	if !f.hasVoted() {
-		t.Fatal("the keeper has not voted")
-	}
-	expiry := f.round.Times.ExpiryTime()
-	for _, now := range []time.Time{expiry.Add(-time.Second), expiry} {
-		f.runtime.SetTime(now)
-		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
-			if f.Chain[0].FindKeeper(peer.PublicKey) == missingIndex {
-				return nil
-			}
-			return new(protocol.SyncResponse)
-		})
-	}
-	f.runtime.SetTime(expiry.Add(time.Second))
-	f.synchronize()
-	f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, 1<<missingIndex)})
-	if abort := f.keeper.Ledger().Get(roundID).Aborts[f.index]; abort.Cause != protocol.AbortFollowed || abort.Unreachable != 1<<missingIndex {
-		t.Errorf("abort vote has cause %q and unreachable set %#b, expected %q and %#b", abort.Cause, abort.Unreachable, protocol.AbortFollowed, 1<<missingIndex)
-	}
-}
 
 // No relay could create a layer for such a descriptor.
 func TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper(t *testing.T) {

@@ -87,7 +87,7 @@ func (l *Ledger) findStoredRoster(digest codec.Digest) *node.Roster {
 	if l.rosterInUse.Content != nil && l.rosterInUse.Digest == digest {
 		return l.rosterInUse.Content
 	}
-	for _, entry := range l.open {
+	for _, entry := range slices.Concat(l.open, l.saving) {
 		if entry.Roster != nil && entry.Round.Roster == digest {
 			return entry.Roster
 		}
@@ -103,7 +103,7 @@ func (l *Ledger) saveRoster(entry *Entry) {
 	}
 	needed := []string{entry.Round.Roster.String(), l.rosterInUse.Digest.String()}
 	l.env.Save(rosterDirectory+"/"+needed[0], entry.Roster.Roster)
-	for _, other := range l.open {
+	for _, other := range slices.Concat(l.open, l.saving) {
 		if other.Round != nil {
 			needed = append(needed, other.Round.Roster.String())
 		}

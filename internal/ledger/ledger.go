@@ -38,7 +38,7 @@ type Ledger struct {
 	// The generations in chainState change only while mutex and all roundMutexes are held.
 	chainState atomic.Pointer[chainState]
 
-	// roundMutexes serializes the changes of a round, so that its result can be written without mutex. It is indexed
+	// roundMutexes serializes the changes of a round, so that its files can be written without mutex. It is indexed
 	// by round start modulo a prime, and taken before mutex.
 	roundMutexes [61]sync.Mutex
 
@@ -46,11 +46,16 @@ type Ledger struct {
 	incarnation uint64
 	// entries is ordered by round. open holds those that are not closed, in the same order.
 	entries, open []*Entry
-	sequence      uint64
+	// saving holds the entries whose record is being written. They are not visible yet, but need their stored roster.
+	saving   []*Entry
+	sequence uint64
 	// The content of a file in use is nil until a descriptor has used one.
-	measurementInUse node.Approved[*measurement.Measurement]
-	rosterInUse      node.Approved[*node.Roster]
-	peers            []*peer
+	measurementInUse  node.Approved[*measurement.Measurement]
+	rosterInUse       node.Approved[*node.Roster]
+	peers             []*peer
+	historyFetchCount int
+	// runningSince is the time of the first Step after this process's start or its latest pause.
+	runningSince, lastStep time.Time
 }
 
 // Open loads the ledger from the store of env.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
@@ -83,9 +84,12 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 	l.saveRoster(entry)
 	l.retireOlderFiles(entry)
 	if l.needsSave(current, entry) {
-		l.saveRecord(entry)
+		l.saveRecordUnlocked(entry)
 	}
 	l.putEntry(entry)
+	if entry.Round != nil && entry.Round != current.Round {
+		entry.DescribedSequence = entry.sequence
+	}
 	if entry.IsClosed() && !current.IsClosed() {
 		info := l.describeEntry(entry, l.env.Now())
 		l.env.Logger.Info("round closed", "round", id, "state", info.State, "reason", info.Reason)
@@ -94,14 +98,19 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 	return err
 }
 
-// saveRecord releases mutex while it writes a record with a result, so that catch-up writes many at once. Any other
-// record may refer to a stored roster, which saveRoster keeps only for installed entries.
 func (l *Ledger) saveRecord(entry *Entry) {
-	if entry.Outline.HasResult() {
-		l.mutex.Unlock()
-		defer l.mutex.Lock()
-	}
 	l.env.Save(formatName(recordDirectory, entry.ID), entry.record)
+}
+
+// saveRecordUnlocked releases mutex during the write, so that one round's write delays no other round and no request.
+func (l *Ledger) saveRecordUnlocked(entry *Entry) {
+	l.saving = append(l.saving, entry)
+	l.mutex.Unlock()
+	defer func() {
+		l.mutex.Lock()
+		l.saving = slices.DeleteFunc(l.saving, func(other *Entry) bool { return other == entry })
+	}()
+	l.saveRecord(entry)
 }
 
 // needsSave reports whether a change must be durable. Single votes and receipts need not be, because their signers
@@ -118,7 +127,7 @@ func (l *Ledger) needsSave(current, entry *Entry) bool {
 }
 
 func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
-	entry.Times, entry.Descriptor, entry.DescribedSequence = round.Times, &round.Signed, l.sequence+1
+	entry.Times, entry.Descriptor = round.Times, &round.Signed
 	entry.Round, entry.Roster = round, l.findRoster(round.Roster)
 }
 

@@ -44,8 +44,9 @@ const maxFetchesPerPeer = 3
 // fetch is a slot for one FetchRequest at a time.
 type fetch struct {
 	node.Retry
-	// round is valid while the request is running.
-	round protocol.RoundID
+	// round and isHistory are valid while the request is running.
+	round     protocol.RoundID
+	isHistory bool
 }
 
 func (p *peer) isFetching(id protocol.RoundID) bool {

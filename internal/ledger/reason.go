@@ -21,29 +21,48 @@ func formatKeeperNames(entry *Entry, keepers protocol.KeeperSet) string {
 	return strings.Join(names, ", ")
 }
 
-// ListAbsent returns the keepers that this keeper's abort vote names for an expired round: those that do not answer,
-// and those that returned in its last report_grace while another collector answered throughout. If no collector
-// answers, this keeper is probably the one that is cut off, and the set includes it.
+// updateRunningSince notices that this process has started or was paused: a running one takes a Step for each poll.
+func (l *Ledger) updateRunningSince(now time.Time, timing Timing) {
+	if now.Sub(l.lastStep) > timing.getContactDelay() {
+		l.runningSince = now
+	}
+	l.lastStep = now
+}
+
+// ListAbsent returns the keepers that this keeper's abort vote names for a round that has just expired:
+//   - If this keeper was not running in the last report_grace: itself, and those whose latest poll has failed.
+//   - If it reaches no collector, or has only just reached one: all, since it cannot tell which side is cut off.
+//   - Otherwise those that do not answer and, if a collector answered throughout the last report_grace, those that
+//     returned in it.
 func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	now, timing := l.env.Now(), l.computeTiming()
+	l.updateRunningSince(now, timing)
 	lastGraceStart := entry.Times.ExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace)
-	isReachable := func(collector network.Collector) bool {
-		return l.getPeerStatus(l.findPeer(collector.PublicKey)).IsReachable
-	}
+	latestContact := lastGraceStart.Add(timing.getContactDelay())
 	isReachableSince := func(collector network.Collector, instant time.Time) bool {
-		return isReachable(collector) && !l.findPeer(collector.PublicKey).ReachableSince.After(instant)
+		status := l.getPeerStatus(l.findPeer(collector.PublicKey))
+		return status.IsReachable && !status.ReachableSince.After(instant)
 	}
-	wasReachable := func(collector network.Collector) bool { return isReachableSince(collector, lastGraceStart) }
-	// After either side's return, contact can take a request's timeout and the delay before the next request.
-	timing := l.computeTiming()
-	latestContact := lastGraceStart.Add(timing.SyncTimeout + timing.SyncInterval)
-	collectors := entry.Network.ListCollectors()
-	isIsolated, wasConnected := !slices.ContainsFunc(collectors, isReachable), slices.ContainsFunc(collectors, wasReachable)
+	isConnectedSince := func(instant time.Time) bool {
+		return slices.ContainsFunc(entry.Network.ListCollectors(), func(collector network.Collector) bool { return isReachableSince(collector, instant) })
+	}
+	isAbsent := func(keeper network.Collector) bool {
+		isSelf := keeper.PublicKey == l.env.Key.Public()
+		switch {
+		case l.runningSince.After(latestContact):
+			return isSelf || l.getPeerStatus(l.findPeer(keeper.PublicKey)).LastError != nil
+		case !isConnectedSince(now.Add(-2 * timing.SyncInterval)):
+			return true
+		case isConnectedSince(lastGraceStart):
+			return !isSelf && !isReachableSince(keeper, latestContact)
+		}
+		return !isSelf && !isReachableSince(keeper, now)
+	}
 	var absent protocol.KeeperSet
 	for index, keeper := range entry.Network.Keepers {
-		isOther := keeper.PublicKey != l.env.Key.Public()
-		if isIsolated || isOther && (!isReachable(keeper) || wasConnected && !isReachableSince(keeper, latestContact)) {
+		if isAbsent(keeper) {
 			absent.Add(index)
 		}
 	}
@@ -63,26 +82,41 @@ func selectAbortsByCause(entry *Entry, cause protocol.AbortCause) protocol.Keepe
 	return selectAborts(entry, func(_ int, abort protocol.Abort) bool { return abort.Cause == cause })
 }
 
-// findAbsentKeepers returns the keepers that most of the other connected keepers name as unreachable in their abort
-// votes. One that has followed another's abort had voted in time. If that leaves none, it returns all that are named.
-func findAbsentKeepers(entry *Entry) protocol.KeeperSet {
-	var named, absent protocol.KeeperSet
-	followers := selectAbortsByCause(entry, protocol.AbortFollowed)
-	connected := selectAborts(entry, func(signerIndex int, abort protocol.Abort) bool { return !abort.Unreachable.Has(signerIndex) })
-	for index := range entry.Network.Keepers {
-		witnesses := selectAborts(entry, func(signerIndex int, abort protocol.Abort) bool {
-			return signerIndex != index && abort.Unreachable.Has(index)
-		})
-		others := connected
-		others.Remove(index)
-		if witnesses != 0 {
-			named.Add(index)
-		}
-		if 2*bits.OnesCount32(uint32(witnesses&others)) > bits.OnesCount32(uint32(others)) && !followers.Has(index) {
-			absent.Add(index)
+// listNamedKeepers returns the union of the sets in the abort votes of signers.
+func listNamedKeepers(entry *Entry, signers protocol.KeeperSet) (named protocol.KeeperSet) {
+	for index, abort := range entry.Aborts {
+		if signers.Has(index) {
+			named |= abort.Unreachable
 		}
 	}
-	return cmp.Or(absent, named)
+	return named
+}
+
+// findAbsentKeepers returns the keepers that the most reliable abort votes name. A signer that does not name itself was
+// connected. One that names all was isolated, and one that names itself but not all was not running. A keeper that has
+// followed another's abort had voted in time, so it is named only if no other is.
+func findAbsentKeepers(entry *Entry) protocol.KeeperSet {
+	followers := selectAbortsByCause(entry, protocol.AbortFollowed)
+	connected := selectAborts(entry, func(signerIndex int, abort protocol.Abort) bool { return !abort.Unreachable.Has(signerIndex) })
+	isolated := selectAborts(entry, func(_ int, abort protocol.Abort) bool { return abort.Unreachable == entry.AllKeepers() })
+	if connected == 0 {
+		namedByStopped := listNamedKeepers(entry, entry.Outline.Aborts&^isolated)
+		named := listNamedKeepers(entry, entry.Outline.Aborts)
+		return cmp.Or(namedByStopped&^followers, named&^followers, named)
+	}
+	var namedByMajority protocol.KeeperSet
+	for index := range entry.Network.Keepers {
+		others := connected
+		others.Remove(index)
+		witnesses := others & selectAborts(entry, func(_ int, abort protocol.Abort) bool { return abort.Unreachable.Has(index) })
+		if 2*bits.OnesCount32(uint32(witnesses)) > bits.OnesCount32(uint32(others)) {
+			namedByMajority.Add(index)
+		}
+	}
+	named := listNamedKeepers(entry, connected)
+	// A keeper of an earlier release that returns after the expiry names nobody, and so seems connected.
+	namedByIsolated := listNamedKeepers(entry, isolated) &^ isolated
+	return cmp.Or(namedByMajority&^followers, listNamedKeepers(entry, connected&^named), named, namedByIsolated)
 }
 
 func explainAborts(entry *Entry) string {
@@ -100,12 +134,9 @@ func (l *Ledger) explainUnconfirmed(entry *Entry) string {
 	if entry.Outline.HasResult() {
 		missing = entry.AllKeepers() &^ entry.Outline.Receipts
 	}
-	// Keepers wait for keeper 0 to vote, so an unreachable keeper is the likelier cause.
-	if unreachable := l.listUnreachable(entry.Network); missing&unreachable != 0 {
-		missing &= unreachable
-	} else if missing == 0 {
-		missing = unreachable
-	}
+	// Keepers wait for keeper 0 to vote, and after a restart for each other, so an unreachable keeper is the likelier cause.
+	unreachable := l.listUnreachable(entry.Network)
+	missing = cmp.Or(missing&unreachable, unreachable, missing)
 	switch {
 	case selectAbortsByCause(entry, protocol.AbortKeyLost) != 0:
 		return explainAborts(entry)

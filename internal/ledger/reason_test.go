@@ -31,6 +31,18 @@ func TestReasonNamesOnlyTheAbsentKeeper(t *testing.T) {
 		"all collectors but keeper 0 are down": {[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
 		"keepers 1 and 2 are down":             {[3]protocol.Abort{{Cause: expired, Unreachable: 0b110}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
 		"keeper 1 has lost its key":            {[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {Cause: protocol.AbortKeyLost}}, "round key lost by keeper-1"},
+		"keepers 1 and 2 were not running, and all other collectors were down": {
+			[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired, Unreachable: 0b010}, {Cause: expired, Unreachable: 0b100}}, noAnswer + "keeper-1, keeper-2",
+		},
+		"the witnesses have restarted after their votes": {
+			[3]protocol.Abort{{Cause: followed, Unreachable: 0b001}, {Cause: followed, Unreachable: 0b010}, {Cause: expired, Unreachable: 0b111}}, noAnswer + "keeper-2",
+		},
+		"keeper 2 has voted, and is cut off": {
+			[3]protocol.Abort{{Cause: expired, Unreachable: 0b100}, {}, {Cause: followed, Unreachable: 0b111}}, noAnswer + "keeper-2",
+		},
+		"keeper 2 is cut off so briefly that only some polls fail": {
+			[3]protocol.Abort{{Cause: expired}, {Cause: expired, Unreachable: 0b100}, {Cause: expired, Unreachable: 0b001}}, noAnswer + "keeper-2",
+		},
 		"no proposal": {
 			[3]protocol.Abort{{Cause: expired}, {Cause: expired}},
 			"expired while the keepers could reach each other: too few relays reported, or a collector was down for too long",
@@ -62,8 +74,9 @@ func TestKeeperThatReturnsInTheLastGracePeriodIsAbsent(t *testing.T) {
 	}{
 		"in time":                              {all[1:], 2 * grace, 0},
 		"in time, and contact takes a timeout": {all[1:], grace - timing.SyncTimeout/2, 0},
-		"late":                                 {all[1:], grace / 4, 0b001},
-		"this collector is cut off":            {nil, grace / 4, 0},
+		"late":                                 {all[1:], grace / 2, 0b001},
+		"this collector is cut off until the expiry": {nil, timing.SyncInterval, 0b111},
+		"this collector is cut off":                  {nil, grace / 2, 0},
 	} {
 		c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
 		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
@@ -77,5 +90,17 @@ func TestKeeperThatReturnsInTheLastGracePeriodIsAbsent(t *testing.T) {
 		if absent := c.ListAbsent(c.Get(roundID)); absent != test.expected {
 			t.Errorf("%s: absent keepers are %#b, expected %#b", name, absent, test.expected)
 		}
+	}
+}
+
+func TestUnconfirmedRoundNamesTheUnreachableKeeper(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+	assert.RequireNoError(t, c.mergeAll(buildEvidence(t, peers), "first by 0"))
+	c.runtime.SetTime(c.Get(roundID).Times.ExpiryTime())
+	// Keepers 1 and 2 lack only their votes, as after a restart, when they cannot catch up without keeper 0.
+	c.pullFrom(t, source, "keeper-1", "keeper-2")
+	if reason, expected := c.DescribeEntry(c.Get(roundID)).Reason, "expired with no answer from keeper-0"; reason != expected {
+		t.Errorf("reason is %q, expected %q", reason, expected)
 	}
 }

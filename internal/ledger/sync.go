@@ -18,6 +18,7 @@ func (l *Ledger) Step(alarm *node.Alarm) {
 	defer l.mutex.Unlock()
 	l.updatePeers(alarm.Now)
 	timing := l.computeTiming()
+	l.updateRunningSince(alarm.Now, timing)
 	for _, p := range l.peers {
 		if p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) {
 			p.nextSync = alarm.Now
@@ -25,20 +26,11 @@ func (l *Ledger) Step(alarm *node.Alarm) {
 		if alarm.IsDue(p.nextSync) && p.sync.Begin(alarm) {
 			l.requestOutlines(p, timing)
 		}
-		l.startFetches(p, alarm, timing)
 	}
-}
-
-// startFetches uses only the first slot of a peer that fails to answer.
-func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
-	for index := range p.fetches {
-		id, found := l.choosePending(p)
-		if !found || index > 0 && !p.isResponsive() {
-			return
-		}
-		if slot := &p.fetches[index]; slot.Begin(alarm) {
-			l.requestEvidence(p, slot, id, timing)
-		}
+	// The peers take turns to be first, so that none can keep the only history fetch to itself.
+	first := l.historyFetchCount
+	for index := range l.peers {
+		l.startFetches(l.peers[(first+index)%len(l.peers)], alarm, timing)
 	}
 }
 
@@ -98,47 +90,6 @@ func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
 	})
 }
 
-func (l *Ledger) lacksEvidence(remote protocol.Outline) bool {
-	if entry := l.findEntry(remote.Times.ID); entry != nil {
-		return entry.Outline.Lacks(remote, entry.Scope)
-	}
-	return remote.HasDescriptor() || remote.HasResult()
-}
-
-// choosePending returns the latest round to fetch from p that is not being fetched from any peer.
-func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
-	for index := len(p.pending) - 1; index >= 0; index-- {
-		id := p.pending[index]
-		// A peer that has stopped answering must not delay a round that others can supply.
-		isFetching := func(other *peer) bool { return other.isFetching(id) && (other == p || other.isResponsive()) }
-		if !l.lacksEvidence(p.outlines[id]) {
-			p.removePending(id)
-		} else if !slices.ContainsFunc(l.peers, isFetching) {
-			return id, true
-		}
-	}
-	return 0, false
-}
-
-func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timing Timing) {
-	local, remote := l.getOutline(id), p.outlines[id]
-	slot.round = id
-	node.Request(l.env, p.Collector, &protocol.FetchRequest{Outline: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
-		if err == nil {
-			if mergeErr := l.Merge(evidence); mergeErr != nil {
-				l.env.Logger.Warn("collector sent invalid evidence", "collector", p.Name, "round", id, "error", mergeErr)
-			}
-		}
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		slot.End(l.env, err, timing.SyncInterval)
-		// An answer that changes nothing will not improve until the peer's outline does.
-		if err == nil && l.getOutline(id) == local && p.outlines[id] == remote {
-			p.removePending(id)
-		}
-	})
-}
-
 // HandleSync answers a SyncRequest. The caller adds its keeper status, if it has one.
 func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
 	l.mutex.Lock()
@@ -156,10 +107,4 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		}
 	}
 	return response
-}
-
-// HandleFetch answers a FetchRequest.
-func (l *Ledger) HandleFetch(request *protocol.FetchRequest) *protocol.Evidence {
-	_, evidence := l.Answer(request.Outline)
-	return &evidence
 }

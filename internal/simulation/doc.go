@@ -6,6 +6,7 @@
 //	go test ./internal/simulation -v -run TestSchedules -seeds 5000:6000   # a range; the end is exclusive
 //	go test ./internal/simulation -v -run TestSchedules -seeds 42:43 -log  # one seed, with every node's log
 //	go test ./internal/simulation -v -run TestSchedules -faults 'relay'    # only the faults with a matching name
+//	go test ./internal/simulation -v -run TestReasons -seeds 0:1000        # outages around an expiry, and who is named
 //	go test ./internal/simulation -v -run TestMutations -mutations         # deliberate bugs, against the schedules
 //	go test ./internal/simulation -v -run TestRevertedFixes -mutations     # fixed bugs, against their unit tests
 //

@@ -107,10 +107,10 @@ func (w *world) buildNetwork() {
 			h.startSource(false)
 		}
 	}
-	if w.drawChance(0.12) {
+	if w.drawChance(0.12) && !w.hasOutagesOnly {
 		w.planSuccessor(generation, settings)
 	}
-	if w.drawChance(0.2) {
+	if w.drawChance(0.2) && !w.hasOutagesOnly {
 		w.planApprovals(relayCount)
 	}
 	for _, h := range w.hosts {

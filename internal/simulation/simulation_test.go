@@ -11,8 +11,10 @@ import (
 // tracedSeedInterval is the distance between seeds that run twice, to check invariant 7.
 const tracedSeedInterval = 16
 
+const defaultSeedRange = "0:48"
+
 var (
-	seedRange  = flag.String("seeds", "0:48", "`first:end` range of seeds that TestSchedules runs, end exclusive")
+	seedRange  = flag.String("seeds", defaultSeedRange, "`first:end` range of seeds that TestSchedules and TestReasons run, end exclusive")
 	stopsEarly = flag.Bool("stop", false, "end TestSchedules at the first violation")
 	faultNames = flag.String("faults", "", "`regexp` that limits the kinds of fault, by name; it changes each seed's schedule")
 	isLogged   = flag.Bool("log", false, "print the faults, calls and node logs of each schedule")
@@ -40,16 +42,24 @@ func TestSchedules(t *testing.T) {
 	first, end := parseSeedRange(t, *seedRange)
 	total := statistics{"wrong totals": 0, "violations": 0}
 	for seed := first; seed < end && (!*stopsEarly || !t.Failed()); seed++ {
-		w := checkSeed(t, seed, fakeDefects{})
-		if w.violation != "" {
-			total["violations"]++
-			t.Errorf("seed %d: %s", seed, w.violation)
-		}
-		for name, count := range w.statistics {
-			total[name] += count
-		}
+		total.addSchedule(t, checkSeed(t, seed, fakeDefects{}))
 	}
-	for _, name := range slices.Sorted(maps.Keys(total)) {
-		t.Logf("%s = %d", name, total[name])
+	total.writeLog(t)
+}
+
+// addSchedule adds the statistics of w, and fails t if w has a violation.
+func (s statistics) addSchedule(t *testing.T, w *world) {
+	if w.violation != "" {
+		s["violations"]++
+		t.Errorf("seed %d: %s", w.seed, w.violation)
+	}
+	for name, count := range w.statistics {
+		s[name] += count
+	}
+}
+
+func (s statistics) writeLog(t *testing.T) {
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		t.Logf("%s = %d", name, s[name])
 	}
 }

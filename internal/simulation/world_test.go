@@ -23,7 +23,9 @@ type runOptions struct {
 	// isTraced records everything that relays store, log, show and send.
 	isTraced bool
 	isLogged bool
-	defects  fakeDefects
+	// hasOutagesOnly selects planOutages instead of planFaults, and plans no successor or approval.
+	hasOutagesOnly bool
+	defects        fakeDefects
 }
 
 // fakeDefects makes the fakes break their contracts, to show that the checks notice.
@@ -93,7 +95,11 @@ func runSchedule(t *testing.T, options runOptions) *world {
 		random: rand.New(rand.NewPCG(options.seed, 1)), eventRandom: rand.New(rand.NewPCG(options.seed, 2+options.eventSeed)),
 	}
 	w.buildNetwork()
-	w.planFaults()
+	if w.hasOutagesOnly {
+		w.planOutages()
+	} else {
+		w.planFaults()
+	}
 	for nextCheck := w.faultHorizon; w.violation == ""; {
 		next := heap.Pop(&w.queue).(*task)
 		w.now = next.dueAt
