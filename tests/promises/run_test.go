@@ -178,7 +178,7 @@ func (r *run) waitForOutcomes() {
 }
 
 // recordNodeFailures records each node that exited by itself, and each file, snapshot or log that
-// holds the client address.
+// holds the client address or unmasked counters.
 func (r *run) recordNodeFailures() {
 	for _, node := range r.network.ListNodes() {
 		for _, status := range node.ListUnexpectedExits() {
@@ -193,6 +193,11 @@ func (r *run) recordNodeFailures() {
 		content, err := os.ReadFile(path)
 		if bytes.Contains(content, []byte(record.ClientAddress)) {
 			r.writer.AppendFailure("no-raw-events", "%s holds the client address", path)
+		}
+		// A collector's results and summaries hold the published totals.
+		holdsTotals := slices.Contains([]string{"results", "summaries"}, filepath.Base(filepath.Dir(path)))
+		if !holdsTotals && probe.ContainsUnmaskedCounters(content) {
+			r.writer.AppendFailure("no-unmasked-counters", "%s holds counters without a mask", path)
 		}
 		return err
 	}))

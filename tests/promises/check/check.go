@@ -65,6 +65,7 @@ func VerifyRecord(input *record.Record) Report {
 	}
 	c.checkOneResult()
 	c.checkListings()
+	c.checkDescribedRounds()
 	c.checkCatchUp()
 	c.checkCommands()
 	c.checkStatuses()

@@ -144,6 +144,14 @@ var editedRecords = []struct {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36))
 		withdrawSecondRound(r, "closing", "")
 	}},
+	{"round unconfirmed after the keeper's return", "aborted", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("keeper-1", record.Kill, 30, 85))
+		withdrawSecondRound(r, "unconfirmed", "no answer from keeper-1")
+	}},
+	{"round described without a keeper", "described", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("keeper-1", record.Pause, 55, 110))
+		r.Listings[0].Rounds = append(r.Listings[0].Rounds, api.Round{ID: getRoundID(5), Start: getTime(100), State: "counting"})
+	}},
 	{"late result", "bounded-wait", func(r *record.Record) { r.Results[0].Time = getTime(55) }},
 
 	{"different result bytes", "one-result", func(r *record.Record) { r.Results[5].Digest = "other" }},

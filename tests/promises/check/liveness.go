@@ -126,6 +126,9 @@ func (c *checker) checkRoundWithoutResult(r round, lostKeepers []string) {
 		if !isListed {
 			continue
 		}
+		if listed.State == "unconfirmed" && len(lostKeepers) > 0 && c.areFaultFree(c.Setup.ListCollectors(), listing.Time.Add(-c.settle), listing.Time) {
+			c.addViolation("aborted", "%s lists round %s as unconfirmed, although every collector runs and %q cannot have voted", collector, r.id, lostKeepers)
+		}
 		if !listed.IsClosed() {
 			c.addViolation("bounded-wait", "%s lists round %s as %s in the final read, %s after its expiry", collector, r.id, listed.State, listing.Time.Sub(r.expiry))
 		} else if len(lostKeepers) > 0 && !slices.ContainsFunc(suspectKeepers, func(keeper string) bool { return strings.Contains(listed.Reason, keeper) }) {

@@ -97,6 +97,23 @@ func (c *checker) checkListings() {
 	}
 }
 
+// checkDescribedRounds checks that no round is listed that a collector cannot have signed. Only a
+// network's first round is described more than two rounds ahead.
+func (c *checker) checkDescribedRounds() {
+	for _, fault := range c.Faults {
+		if fault.Action == record.Duplicate || !slices.Contains(c.Setup.ListCollectors(), fault.Node) {
+			continue
+		}
+		for _, listing := range c.Listings {
+			for _, listed := range listing.Rounds {
+				if fault.Begin.Before(listed.Start.Add(-2*c.roundDuration)) && getFaultEnd(fault).After(listed.Start.Add(c.settle)) {
+					c.addViolation("described", "%s lists round %s, although %s was down for two rounds before its start", listing.Collector, listed.ID, fault.Node)
+				}
+			}
+		}
+	}
+}
+
 // checkCatchUp checks that a restarted collector answers 503 rather than deny a published result.
 func (c *checker) checkCatchUp() {
 	for _, miss := range c.Misses {
