@@ -60,6 +60,23 @@ func (f *fixture) describeShape(t *testing.T, r *relay) (lines []string) {
 	return append(lines, slices.DeleteFunc(slices.Compact(messages), func(line string) bool { return line == "*protocol.Refusal" })...)
 }
 
+// describeDifference returns, on one line, the lines that each of two unequal shapes has more often than the other.
+func describeDifference(busyShape, idleShape []string) string {
+	var onlyBusy []string
+	onlyIdle := slices.Clone(idleShape)
+	for _, line := range busyShape {
+		if index := slices.Index(onlyIdle, line); index >= 0 {
+			onlyIdle = slices.Delete(onlyIdle, index, index+1)
+		} else {
+			onlyBusy = append(onlyBusy, line)
+		}
+	}
+	if len(onlyBusy)+len(onlyIdle) == 0 {
+		return "the lines differ only in their order"
+	}
+	return fmt.Sprintf("only the busy relay has %q, only the idle relay has %q", onlyBusy, onlyIdle)
+}
+
 // compareWithIdleRelay gives idle as many empty ticks as busy had full ones. Invariant 7 makes them look alike.
 func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
 	if slices.Equal(f.describeShape(t, busy), f.describeShape(t, idle)) {
@@ -80,11 +97,23 @@ func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
 		return slices.Equal(busyShape, idleShape)
 	})
 	if err != nil {
-		t.Errorf("%v\nbusy relay:\n%s\nidle relay:\n%s", err, strings.Join(busyShape, "\n"), strings.Join(idleShape, "\n"))
+		t.Errorf("%v: %s\nbusy relay:\n%s\nidle relay:\n%s", err, describeDifference(busyShape, idleShape), strings.Join(busyShape, "\n"), strings.Join(idleShape, "\n"))
 	}
 	// A relay writes its report once the round is overdue.
 	report := []secret{newRandomSecret("the report", f.waitForReport(t, busy).Vector)}
 	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "positive control: the report is found in the files", func() bool {
 		return len(captureDisk(t, busy.Node).findSecrets(report)) > 0
 	}))
+}
+
+func TestDescribeDifference(t *testing.T) {
+	for _, testCase := range []struct{ busy, idle, expected string }{
+		{"a b c", "a d c", `only the busy relay has ["b"], only the idle relay has ["d"]`},
+		{"a", "a a", `only the busy relay has [], only the idle relay has ["a"]`},
+		{"a b", "b a", "the lines differ only in their order"},
+	} {
+		if actual := describeDifference(strings.Fields(testCase.busy), strings.Fields(testCase.idle)); actual != testCase.expected {
+			t.Errorf("the difference of %q and %q is %q, expected %q", testCase.busy, testCase.idle, actual, testCase.expected)
+		}
+	}
 }
