@@ -79,13 +79,64 @@ and none was in the next capture. A periodic checkpoint can overlap a capture in
 Memory is now searched for the secrets of every checkpoint that the test had seen before the capture. A checkpoint that appears meanwhile gets a second
 capture, and the first is still searched for everything else. Without the second, that checkpoint's layer would not be searched for at all.
 
+## A busy and an idle relay on a slow machine
+
+In one [emulated run](systemd-and-arm64.md#arm64), `TestRelay` found that a busy and an idle relay differ, and the differing line was lost. The test compares
+the log, metrics and status, the sizes of the state files, the set of message types, and the sizes of enrollments and reports. It omits lines
+about other rounds, and fails only if no sample in 20 s is equal. By reading, these can differ:
+
+| Output | Cause | Persists | Depends on events |
+|---|---|---|---|
+| Size of `schedule-log` or `schedule` | A record holds the descriptors of the rounds that have not ended when the relay handles a status. One status can also bring two descriptors. | Until the log is replaced | Only through latency |
+| Size of `checkpoint`; a report file; a round's state; a problem; a status timeout | One relay has sealed, saved, dropped or received a round, or answered, and the other has not yet | No | The same |
+| "the tally is unreachable" | A poll timed out, or its connection broke | Yes | The same |
+| An exclusion | The first status or a descriptor came late, or the tally rejected a late report | Yes | The same |
+| An exclusion, "a source has lost its ticks" | The client's buffer overflowed. The test's source has no buffer, so it cannot cause this. | Yes | **Yes** |
+
+No log statement or metric is reached from an event line; rejections and warnings go to the source alone. At the expiry both relays drop the round by the clock.
+
+The test then ran at 723b663 on amd64, on one core with `GODEBUG=cpu.all=off`. The control is a network in which no relay gets an event. It compares three
+pairs of relays in the same way, from 45 s after the round's start, which is later than `TestRelay` does.
+
+| Slowdown | `TestRelay`: runs with a difference | Control: pairs that differ |
+|---|---|---|
+| Competing processes, or SIGSTOP of all processes at once for up to 2 s | 0 of 5, two of them at 221e38c; 3 ran into the expiry | 0 of 9 |
+| SIGSTOP of each node by itself, for up to 1 s, with up to 0.5 s in between | 5 of 10 | 15 of 30 |
+
+Each of the 20 differences was the size of `schedule-log`. The busy relay's was larger twice, and smaller three times. In one the checkpoints also
+differed, by one unsealed round. A descriptor is signed `enroll_window / 2` before a round ends: 1.5 s in the test, and 30 minutes with rounds of a day.
+A relay that handles it after that end writes two descriptors, not three, of 3,407 bytes each. Decoding the control's logs showed exactly that.
+
+Uniform slowness was the wrong guess: it delays all relays alike. Independent delays fit the guest, whose four virtual CPUs shared a loaded host, and
+whose run on one core showed no difference. That the lost line was this one is likely, and cannot be proved.
+
+The product and the comparison are unchanged. The failure message now starts with the differing lines.
+
+### What does depend on events
+
+**Overflow.** Two relays were stopped cleanly for 5 s, with `BufferBytes` of 2 MiB. The one with 15,000 events per second excluded itself, and the idle one reported.
+The published exclusion thus shows that the volume exceeded the buffer. Reporting instead would make the total wrong.
+
+**Latency.** Counting shares the relay's one thread with its other work. Six relays on four shared cores were scraped at random intervals for 60 s, twice:
+
+| Events per second | `/metrics`, median | 90th percentile | From a descriptor to the next poll, maximum of 20 |
+|---|---|---|---|
+| 0, two relays | 0.45 to 0.48 ms | 0.82 to 0.87 ms | 11 ms |
+| 1,000 and 10,000 | 0.46 to 0.48 ms | 0.83 to 0.87 ms | 9 ms |
+| 100,000 | 0.46 to 0.48 ms | 0.86 to 0.90 ms | 8 ms |
+| As many as the relay reads | 8.3 to 8.7 ms | 17 ms | 21 ms |
+
+All six had schedule logs of one size. With `GOMAXPROCS` 4, the saturated relay's 90th percentile was still 11 ms. A quieter machine or more samples
+may resolve lower rates.
+
 ## Limits
 
 - The tally's running sum over the first report equals that report, until the second arrives; the test uses this as its control.
   Two versions of the sum also differ by the reports in between. Either is still masked by every keeper.
 - `confine.Run` erases 20 KiB of stack. A measurement with more than 255 fields, or a line nested about 80 levels deep, uses more.
-- Signals are blocked only on Linux, and registers zeroed only on amd64 and arm64. The arm64 code has not been run.
+- Signals are blocked only on Linux, and registers zeroed only on amd64 and arm64. The arm64 code has run only in emulation.
 - A checkpoint reads the live vector outside `confine.Run`, so a signal could save one masked word. That was never observed.
 - The `client` package erases its buffers but not its caller's registers and stacks: 2 of 10,000 addresses remained in the source.
 - A bare 4-byte IPv4 address matches memory by chance, so the search uses the text and the IPv4-mapped form, which the relay hashes.
+- The JSON status is one line, which normally names another round first, so the comparison with an idle relay omits it. The text status has the same fields.
 - Kernel memory, such as socket buffers and the freed pages of ended workers, is not searched.

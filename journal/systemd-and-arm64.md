@@ -61,7 +61,7 @@ No product code changed. The guest had no Go toolchain, so a stand-in for `go bu
 
 | guest | duration | result |
 |---|---|---|
-| 4 cores, loaded host | 262 s | The last case ran into the expiry. The first case also failed, because the busy and the idle relay's outputs differed. The differing line was cut from the log, so **its cause is unknown**. |
+| 4 cores, loaded host | 262 s | The last case ran into the expiry. The first case also failed, because the busy and the idle relay's outputs differed. The differing line was cut from the log. The likely cause is [timing that two idle relays show too](erasure.md#a-busy-and-an-idle-relay-on-a-slow-machine). |
 | 4 cores | 53 s | passed |
 | 1 core, to reproduce the first | 299 s | The last case ran into the expiry. The outputs did not differ. |
 
