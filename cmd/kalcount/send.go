@@ -47,6 +47,7 @@ func newSendCommand() *cobra.Command {
 The command first waits until the relay is counting. It exits 0 only once the relay has counted
 every event in a round. A rejected line is reported on standard error and affects no other line.
 A missing field that a statistic reads, or a type that looks misspelled, gets one warning and is no failure.
+Line numbers would put a relay's live counts in a log, so those of a pipe are shown only on a terminal.
 
 A relay reports no round until a source has connected. To have it report zeros, send /dev/null.`,
 		Example: `  kalcount send --socket myrelay/events.sock events.jsonl
@@ -65,6 +66,8 @@ A relay reports no round until a source has connected. To have it report zeros, 
 					return err
 				}
 				s.isRegularFile = info.Mode().IsRegular()
+			} else {
+				s.isRegularFile = hasFileType(s.stdin, 0)
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
@@ -76,6 +79,16 @@ A relay reports no round until a source has connected. To have it report zeros, 
 		"longest wait for the relay: to start counting, to free buffer space, and to acknowledge the last event")
 	cobra.CheckErr(command.MarkFlagRequired("socket"))
 	return command
+}
+
+// hasFileType reports whether stream is an open file with the given fs.ModeType bits.
+func hasFileType(stream any, fileType fs.FileMode) bool {
+	file, isFile := stream.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().Type() == fileType
 }
 
 // eventSender is one run of the send command.
@@ -91,18 +104,26 @@ type eventSender struct {
 	isRegularFile bool
 }
 
+// showsLineNumbers reports whether line numbers, which count events too, are those of a file or go to a terminal.
+func (s *eventSender) showsLineNumbers() bool {
+	return s.isRegularFile || hasFileType(s.stderr, fs.ModeDevice|fs.ModeCharDevice)
+}
+
 func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 	// Only the start is aborted. After it, buffered events are worth retrying for the whole timeout.
 	startContext, abortStart := context.WithCancelCause(ctx)
 	defer abortStart(nil)
-	s.source, err = client.Open(socketPath, client.Options{
+	options := client.Options{
 		BlockTimeout:   s.timeout,
 		ConnectTimeout: min(s.timeout, client.DefaultConnectTimeout),
 		Retention:      max(s.timeout, client.DefaultRetention),
-		OnRejected:     s.printRejection,
-		OnWarning:      s.printWarning,
 		Dial:           detectDeniedAccess(s.dial, abortStart),
-	})
+	}
+	// Otherwise the client logs each cause once, without a line number.
+	if s.showsLineNumbers() {
+		options.OnRejected, options.OnWarning = s.printRejection, s.printWarning
+	}
+	s.source, err = client.Open(socketPath, options)
 	if err != nil {
 		return err
 	}
@@ -189,7 +210,7 @@ func (s *eventSender) sendLines(input io.Reader) error {
 		line, readErr := reader.ReadSlice('\n')
 		isTruncated := errors.Is(readErr, bufio.ErrBufferFull)
 		if readErr != nil && !isTruncated && !errors.Is(readErr, io.EOF) {
-			return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, readErr)
+			return s.formatLineError(lineNumber, readErr)
 		}
 		if !isTruncated {
 			line = bytes.TrimRight(bytes.TrimPrefix(line, []byte("\ufeff")), " \t\r\n")
@@ -200,7 +221,7 @@ func (s *eventSender) sendLines(input io.Reader) error {
 				s.lines.addRun(lineRun{eventIndex, lineNumber}, status.SentCount-status.PendingCount)
 			}
 			if _, err := s.source.Send(line); err != nil {
-				return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, err)
+				return s.formatLineError(lineNumber, err)
 			}
 			eventIndex, previousLineNumber = eventIndex+1, lineNumber
 		}
@@ -211,9 +232,16 @@ func (s *eventSender) sendLines(input io.Reader) error {
 			return nil
 		}
 		if readErr != nil {
-			return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, readErr)
+			return s.formatLineError(lineNumber, readErr)
 		}
 	}
+}
+
+func (s *eventSender) formatLineError(lineNumber int64, err error) error {
+	if !s.showsLineNumbers() {
+		return fmt.Errorf("%s: %w", s.inputName, err)
+	}
+	return fmt.Errorf("%s:%d: %w", s.inputName, lineNumber, err)
 }
 
 // erasingReader clears its target before it waits for input. A bufio.Reader passes all of its buffer except the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,8 +12,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 	"github.com/kalvane/kalcount/internal/unixsocket"
@@ -68,9 +71,23 @@ func TestSendNamesRejectedLines(t *testing.T) {
 }
 
 func TestSendPrintsNoEventCountOfPipe(t *testing.T) {
-	t.Parallel()
-	_, err := runSendCommand(t.Context(), ticktest.StartRelay(t, ticktest.Behavior{}), strings.NewReader("{}\n{\n{}\n"))
+	// The default logger is global, so this test is not parallel.
+	var logged strings.Builder
+	defer log.SetOutput(log.Writer())
+	defer log.SetFlags(log.Flags())
+	log.SetOutput(&logged)
+	log.SetFlags(0)
+	relay := ticktest.StartRelay(t, ticktest.Behavior{WarningCauses: map[string]string{"{}": "a field is missing"}})
+	stderr, err := runSendCommand(t.Context(), relay, strings.NewReader("{}\n{\n{}\n{\n"))
 	if expected := "stdin: the relay rejected at least one line"; err == nil || err.Error() != expected {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+	output := stderr + logged.String()
+	if strings.Count(output, "not a JSON object") != 1 || strings.Count(output, "a field is missing") != 1 || strings.ContainsAny(output, "0123456789") {
+		t.Errorf("output is %q, expected each cause once and no number", output)
+	}
+	_, err = runSendCommand(t.Context(), relay, io.MultiReader(strings.NewReader("{}\n"), iotest.ErrReader(syscall.EIO)))
+	if expected := "stdin: " + syscall.EIO.Error(); err == nil || err.Error() != expected {
 		t.Errorf("error is %v, expected %q", err, expected)
 	}
 }
@@ -82,7 +99,12 @@ func TestSendWarnsOncePerMissingFieldAndSucceeds(t *testing.T) {
 		`{"b":2}`: `field "a" is missing`,
 	}})
 	events := []string{`{"a":1,"b":2}`, `{"a":1}`, `{"a":1}`, `{"b":2}`}
-	stderr, err := runSendCommand(t.Context(), relay, strings.NewReader(strings.Join(events, "\n\n")))
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	assert.RequireNoError(t, os.WriteFile(path, []byte(strings.Join(events, "\n\n")), 0o600))
+	stdin, err := os.Open(path)
+	assert.RequireNoError(t, err)
+	defer stdin.Close()
+	stderr, err := runSendCommand(t.Context(), relay, stdin)
 	if actual := relay.GetRecord().Events; err != nil || !slices.Equal(actual, events) {
 		t.Errorf("events are %q with error %v, expected %q", actual, err, events)
 	}

@@ -165,9 +165,7 @@ async def send_standard_input(socket_path: str) -> bool:
     """Send every line of standard input, and return whether all were counted."""
     source = Source(socket_path)
     all_valid = True
-    line_number = 0
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
-        line_number += 1
         try:
             if text := line.decode("utf-8-sig").strip():
                 event = json.loads(text)
@@ -175,8 +173,10 @@ async def send_standard_input(socket_path: str) -> bool:
                     raise TypeError("not a JSON object")
                 source.send_event(event)
         except (TypeError, ValueError) as error:
+            # A line number, or an entry for each invalid line, would put a live event count in the log.
+            if all_valid:
+                logger.error("stdin: first invalid line: %s", error)
             all_valid = False
-            logger.error("stdin:%d: %s", line_number, error)
     return await source.close() and all_valid
 
 

@@ -52,7 +52,7 @@ func TestSourceReportsInvalidAndUncountedEvents(t *testing.T) {
 	command, stderr := newSourceCommand(t, ticktest.StartRelay(t, ticktest.Behavior{UncountedReason: "no round"}))
 	command.Stdin = strings.NewReader("{}\n\n[\"goodbye\"]\n")
 	err := command.Run()
-	if output := stderr.String(); err == nil || !strings.Contains(output, "stdin:3: not a JSON object") || !strings.Contains(output, "not counted: no round") {
+	if output := stderr.String(); err == nil || !strings.Contains(output, "stdin: first invalid line: not a JSON object") || !strings.Contains(output, "not counted: no round") {
 		t.Errorf("error is %v, stderr is %q", err, output)
 	}
 }
