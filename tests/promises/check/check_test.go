@@ -35,6 +35,17 @@ func excludeAfterLog(isCounted bool, faults ...record.Fault) func(*record.Record
 	}
 }
 
+// excludeAfterKeeperOutage excludes relay-7, which has no fault, from round 0 and serves that result after the outage.
+func excludeAfterKeeperOutage(hasCheckpoints bool, beginSeconds, endSeconds int) func(*record.Record) {
+	return func(r *record.Record) {
+		if hasCheckpoints {
+			r.Setup.CheckpointRelays = []string{"relay-7"}
+		}
+		r.Results[0].Time, r.Results[1].Time = getTime(endSeconds+1), getTime(endSeconds+1)
+		excludeAfterFault(newFault("keeper-1", record.Kill, beginSeconds, endSeconds))(r)
+	}
+}
+
 func abortAfterFault(reason string, fault record.Fault) func(*record.Record) {
 	return func(r *record.Record) {
 		r.Faults = append(r.Faults, fault)
@@ -121,6 +132,10 @@ var editedRecords = []struct {
 		r.Setup.CheckpointRelays = []string{"relay-7"}
 		excludeAfterFault(newFault("relay-7", record.Kill, 8, 9))(r)
 	}},
+	{"checkpointed relay excluded after a late keeper", "", excludeAfterKeeperOutage(true, 17, 55)},
+	{"checkpointed relay excluded after a keeper in time", "included", excludeAfterKeeperOutage(true, 17, 50)},
+	{"checkpointed relay excluded although it could report", "included", excludeAfterKeeperOutage(true, 26, 55)},
+	{"other relay excluded after a late keeper", "included", excludeAfterKeeperOutage(false, 17, 55)},
 	{"counted event refused", "acknowledged", func(r *record.Record) {
 		r.Refusals = []record.Refusal{{Relay: "relay-1", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
 	}},
@@ -172,6 +187,10 @@ var editedRecords = []struct {
 		r.Listings = append(r.Listings, record.Listing{Collector: "tally", Time: getTime(92)})
 	}},
 	{"status predicts inclusion after a crash", "status", excludeAfterStatus(newStatus("relay-7", 10, "will count."))},
+	{"status predicts inclusion before a late keeper", "", func(r *record.Record) {
+		r.Statuses = append(r.Statuses, newStatus("relay-7", 10, "will count."))
+		excludeAfterKeeperOutage(true, 17, 55)(r)
+	}},
 	{"status predicts inclusion before a crash", "", excludeAfterStatus(newStatus("relay-7", 2, "will count."))},
 	{"status predicts exclusion after a crash", "", excludeAfterStatus(newStatus("relay-7", 10, "will not count, because the relay started late."))},
 	{"status predicts exclusion of an included relay", "status", func(r *record.Record) {

@@ -73,6 +73,9 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.hasFault(relay, preparedTime, r.start.Add(time.Second), record.Stop) {
 		return false
 	}
+	if c.isReportBlockedByLateKeeper(relay, r) {
+		return false
+	}
 	// If no collector failed, the deadline was not extended and later faults are irrelevant.
 	if c.areFaultFree(c.Setup.ListCollectors(), r.end, closingTime) {
 		closingTime = r.deadline
@@ -86,6 +89,14 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		// Either of two tallies can close the round with the reports that it received.
 		!c.hasFault("tally", r.end, closingTime, record.Duplicate) &&
 		c.isFaultFree(relay, r.deadline.Add(-c.settle), closingTime)
+}
+
+// isReportBlockedByLateKeeper reports whether relay enrolls again to report r, which needs every keeper, and one
+// keeper's outage lasted from the time of that report into the last grace period.
+func (c *checker) isReportBlockedByLateKeeper(relay string, r round) bool {
+	return slices.Contains(c.Setup.CheckpointRelays, relay) && slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+		return strings.HasPrefix(fault.Node, "keeper-") && fault.Begin.Before(r.end.Add(c.settle)) && getFaultEnd(fault).After(r.expiry.Add(-c.grace))
+	})
 }
 
 // listLostKeepers returns the keepers that cannot have voted on r: those wiped while it counted,

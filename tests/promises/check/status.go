@@ -8,6 +8,8 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
+const roundIDLayout = "20060102T150405Z"
+
 // statusPrediction matches a first line of `kalcount status` that states no condition, unlike "will not
 // count while no source is connected".
 var statusPrediction = regexp.MustCompile(`^Round (\w+) will (count\.$|not count, because )`)
@@ -20,7 +22,9 @@ func (c *checker) checkStatuses() {
 			continue
 		}
 		willCount := match[2] == "count."
-		if !c.isPredictionBinding(status, willCount, c.firstResults[match[1]].Time) {
+		start, err := time.Parse(roundIDLayout, match[1])
+		isBlocked := err == nil && willCount && c.isReportBlockedByLateKeeper(status.Relay, c.newRound(start))
+		if isBlocked || !c.isPredictionBinding(status, willCount, c.firstResults[match[1]].Time) {
 			continue
 		}
 		c.report.StatusCounts[willCount]++

@@ -30,7 +30,7 @@ func (c *checker) checkTotals() map[string]NoiseSummary {
 	var previousNoise []float64
 	for _, roundID := range slices.Sorted(maps.Keys(c.totals)) {
 		totals := c.totals[roundID]
-		start, err := time.Parse("20060102T150405Z", roundID)
+		start, err := time.Parse(roundIDLayout, roundID)
 		if err != nil || totals.Round != roundID {
 			c.addViolation("exact", "the totals of round %s name round %s", roundID, totals.Round)
 			continue
