@@ -101,9 +101,14 @@ func (k *Keeper) unwatchRound(id protocol.RoundID) {
 // abort erases the round key before it signs, so that no abort vote exists beside the key.
 func (k *Keeper) abort(entry *ledger.Entry, vote protocol.Abort) {
 	k.eraseRoundKeys(entry.ID)
+	keeperIndex := entry.Network.FindKeeper(k.env.Key.Public())
+	// A keeper that was not running at the expiry drafts its vote before any poll has ended.
+	if vote.Unreachable.Has(keeperIndex) {
+		vote.Unreachable |= k.ledger.ListAbsent(entry)
+	}
 	entry.SignAbort(k.env.Key, &vote)
 	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
-	aborts[entry.Network.FindKeeper(k.env.Key.Public())] = vote
+	aborts[keeperIndex] = vote
 	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {
 		// The network file may have moved the round since entry was read.
 		if !entry.BelongsTo(k.ledger.GetChain()) {

@@ -84,3 +84,22 @@ func TestKeeperThatStartsAfterTheExpiryNamesItself(t *testing.T) {
 	f.restartKeeper()
 	f.requireAbortVote(protocol.AbortExpired, 1<<f.index)
 }
+
+func TestKeeperThatStartsAfterTheExpiryAlsoNamesMissingKeeper(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	f.startKeeper(f.round.Times.ExpiryTime().Add(time.Minute))
+	f.runWithoutKeeper(f.runtime.Now())
+	f.requireAbortVote(protocol.AbortExpired, 1<<f.index|1<<missingIndex)
+}
+
+func TestKeeperWhoseClockWasAheadDoesNotNameItself(t *testing.T) {
+	f := newFixture(t, 0)
+	now := f.runtime.Now()
+	f.startKeeper(now.Add(24 * time.Hour))
+	f.synchronize()
+	f.runtime.SetTime(now)
+	f.synchronize()
+	f.enrollRelays(f.describeRound(roundID))
+	f.runWithoutKeeper(f.round.Times.ExpiryTime())
+	f.requireAbortVote(protocol.AbortExpired, 1<<missingIndex)
+}

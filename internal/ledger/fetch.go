@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -15,41 +14,30 @@ func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
 		if !found || index > 0 && !p.isResponsive() {
 			return
 		}
-		isHistory := l.isHistory(p, id)
-		if isHistory && l.mustDeferHistory(alarm.Now) {
-			return
-		}
 		if slot := &p.fetches[index]; slot.Begin(alarm) {
-			slot.round, slot.isHistory = id, isHistory
-			if isHistory {
-				l.historyFetchCount++
-			}
-			l.requestEvidence(p, slot, timing)
+			l.requestEvidence(p, slot, id, timing)
 		}
 	}
 }
 
-// isHistory reports whether p shows a result or an abort vote for a round that the ledger does not know.
-func (l *Ledger) isHistory(p *peer, id protocol.RoundID) bool {
-	outline := p.outlines[id]
-	return (outline.HasResult() || outline.Aborts != 0) && l.findEntry(id) == nil
-}
-
-// mustDeferHistory limits history to one fetch at a time while a round is closing, or an open one is being fetched.
-// Their writes would otherwise queue behind those of the history. See journal/catch-up-priority.md.
-func (l *Ledger) mustDeferHistory(now time.Time) bool {
-	isFetchingHistory, isFetchingOpen := false, false
-	for _, p := range l.peers {
-		for _, slot := range p.fetches {
-			if slot.IsRunning() && p.isResponsive() {
-				isFetchingHistory, isFetchingOpen = isFetchingHistory || slot.isHistory, isFetchingOpen || !slot.isHistory
-			}
-		}
+// yieldsToClosingRound reports whether round id is new to the ledger and decided at p, while a later round is closing.
+// Such rounds are stored one at a time, because the closing round's writes would queue behind theirs.
+// See journal/catch-up-priority.md.
+func (l *Ledger) yieldsToClosingRound(p *peer, id protocol.RoundID) bool {
+	isDecided := func(outline protocol.Outline) bool { return outline.HasResult() || outline.Aborts != 0 }
+	if !isDecided(p.outlines[id]) || l.findEntry(id) != nil {
+		return false
 	}
-	isClosing := func(entry *Entry) bool {
-		return !now.Before(entry.Times.EndTime()) && now.Before(entry.Times.ExpiryTime())
+	now := l.env.Now()
+	isClosing := func(times protocol.Times) bool {
+		return times.ID > id && !now.Before(times.EndTime()) && now.Before(times.ExpiryTime())
 	}
-	return isFetchingHistory && (isFetchingOpen || slices.ContainsFunc(l.open, isClosing))
+	// The closing round may still be on its way.
+	index, _ := slices.BinarySearch(p.pending, id)
+	return slices.ContainsFunc(l.open, func(entry *Entry) bool { return isClosing(entry.Times) }) ||
+		slices.ContainsFunc(p.pending[index:], func(later protocol.RoundID) bool {
+			return !isDecided(p.outlines[later]) && isClosing(p.outlines[later].Times)
+		})
 }
 
 func (l *Ledger) lacksEvidence(remote protocol.Outline) bool {
@@ -74,11 +62,15 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 	return 0, false
 }
 
-func (l *Ledger) requestEvidence(p *peer, slot *fetch, timing Timing) {
-	id := slot.round
-	local, remote := l.getOutline(id), p.outlines[id]
+func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timing Timing) {
+	local, remote, yields := l.getOutline(id), p.outlines[id], l.yieldsToClosingRound(p, id)
+	slot.round = id
 	node.Request(l.env, p.Collector, &protocol.FetchRequest{Outline: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
+			if yields {
+				l.historyMutex.Lock()
+				defer l.historyMutex.Unlock()
+			}
 			if mergeErr := l.Merge(evidence); mergeErr != nil {
 				l.env.Logger.Warn("collector sent invalid evidence", "collector", p.Name, "round", id, "error", mergeErr)
 			}

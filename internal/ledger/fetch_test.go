@@ -1,6 +1,9 @@
 package ledger_test
 
 import (
+	"context"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,8 +16,67 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
-func TestHistoryIsFetchedOneAtATimeWhileARoundCloses(t *testing.T) {
-	const historyCount = 20
+// concurrentRuntime answers each call from source, on a goroutine of its own.
+type concurrentRuntime struct {
+	*nodetest.Runtime
+	source *collector
+	calls  sync.WaitGroup
+}
+
+func (r *concurrentRuntime) Call(_ network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
+	r.calls.Go(func() {
+		if fetch, isFetch := request.(*protocol.FetchRequest); isFetch {
+			done(nodetest.CopyMessage(r.source.HandleFetch(fetch)), nil)
+		} else {
+			done(r.source.HandleSync(request.(*protocol.SyncRequest)), nil)
+		}
+	})
+}
+
+// countConcurrentResultWrites returns the most results that an empty ledger writes at once as it catches up at now.
+// Each write waits up to maxWait for a second one to begin.
+func countConcurrentResultWrites(t *testing.T, peers *nodetest.Peers, source *collector, now time.Time, maxWait time.Duration) int {
+	var mutex sync.Mutex
+	runningCount, maxRunningCount := 0, 0
+	overlap, reportOverlap := context.WithCancel(t.Context())
+	defer reportOverlap()
+	store := &hookedStore{Store: nodetest.NewStore(), beforeWrite: func(name string) {
+		if !strings.HasPrefix(name, "results/") {
+			return
+		}
+		mutex.Lock()
+		runningCount++
+		if maxRunningCount = max(maxRunningCount, runningCount); runningCount > 1 {
+			reportOverlap()
+		}
+		mutex.Unlock()
+		select {
+		case <-overlap.Done():
+		case <-time.After(maxWait):
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		runningCount--
+	}}
+	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), store, peers.BuildSettings(), now)
+	concurrent := &concurrentRuntime{Runtime: runtime, source: source}
+	env.Runtime = concurrent
+	empty := &collector{ledger.Open(env), runtime}
+	for range 10 {
+		empty.Step()
+		concurrent.calls.Wait()
+	}
+	actual, err := empty.ListRounds()
+	if err != nil || len(actual) != historyCount+1 {
+		t.Errorf("the ledger lists %d rounds with error %v, expected %d", len(actual), err, historyCount+1)
+	}
+	return maxRunningCount
+}
+
+// historyCount exceeds the number of concurrent fetches, so some begin before the closing round is stored and some after.
+const historyCount = 14
+
+func TestHistoryIsStoredOneAtATimeWhileARoundCloses(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	source, round := openCollector(peers, nodetest.NewStore()), peers.BuildRound(t, roundID)
 	assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
@@ -22,38 +84,12 @@ func TestHistoryIsFetchedOneAtATimeWhileARoundCloses(t *testing.T) {
 		published := peers.BuildPublication(t, roundID-60*(index+1), protocoltest.Outcome{})
 		assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 	}
-	for name, test := range map[string]struct {
-		now           time.Time
-		expectedCount int
-	}{
-		"counting": {roundID.Time(), 9},
-		"closing":  {round.Times.EndTime(), 1},
-		"expired":  {round.Times.ExpiryTime(), 9},
-	} {
-		empty := openCollector(peers, nodetest.NewStore())
-		empty.runtime.SetTime(test.now)
-		runningCount, maxRunningCount, countByPeer := 0, 0, map[string]int{}
-		empty.runtime.OnCall = func(request protocol.Message, _ time.Duration) {
-			if fetch, isFetch := request.(*protocol.FetchRequest); isFetch && fetch.Outline.Times.ID != roundID {
-				runningCount++
-				maxRunningCount = max(maxRunningCount, runningCount)
-			}
-		}
-		empty.runtime.RunUntilIdle(empty, func(peer network.Collector, request protocol.Message) protocol.Message {
-			fetch, isFetch := request.(*protocol.FetchRequest)
-			if !isFetch {
-				return source.HandleSync(request.(*protocol.SyncRequest))
-			} else if fetch.Outline.Times.ID != roundID {
-				runningCount--
-				countByPeer[peer.Name]++
-			}
-			return source.HandleFetch(fetch)
-		})
-		if rounds, err := empty.ListRounds(); err != nil || len(rounds) != historyCount+1 {
-			t.Errorf("%s: the ledger lists %d rounds with error %v, expected %d", name, len(rounds), err, historyCount+1)
-		}
-		if maxRunningCount != test.expectedCount || len(countByPeer) != nodetest.KeeperCount {
-			t.Errorf("%s: up to %d concurrent fetches from %v, expected %d, from every keeper", name, maxRunningCount, countByPeer, test.expectedCount)
+	if count := countConcurrentResultWrites(t, peers, source, round.Times.EndTime(), 20*time.Millisecond); count != 1 {
+		t.Errorf("%d concurrent writes while the round is closing, expected 1", count)
+	}
+	for _, now := range []time.Time{roundID.Time(), round.Times.ExpiryTime()} {
+		if count := countConcurrentResultWrites(t, peers, source, now, 5*time.Second); count < 2 {
+			t.Errorf("%d concurrent writes at %s, expected several", count, now)
 		}
 	}
 }

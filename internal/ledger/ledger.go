@@ -41,6 +41,8 @@ type Ledger struct {
 	// roundMutexes serializes the changes of a round, so that its files can be written without mutex. It is indexed
 	// by round start modulo a prime, and taken before mutex.
 	roundMutexes [61]sync.Mutex
+	// historyMutex serializes the merges for which yieldsToClosingRound holds. It is taken before roundMutexes.
+	historyMutex sync.Mutex
 
 	mutex       sync.Mutex
 	incarnation uint64
@@ -50,10 +52,9 @@ type Ledger struct {
 	saving   []*Entry
 	sequence uint64
 	// The content of a file in use is nil until a descriptor has used one.
-	measurementInUse  node.Approved[*measurement.Measurement]
-	rosterInUse       node.Approved[*node.Roster]
-	peers             []*peer
-	historyFetchCount int
+	measurementInUse node.Approved[*measurement.Measurement]
+	rosterInUse      node.Approved[*node.Roster]
+	peers            []*peer
 	// runningSince is the time of the first Step after this process's start or its latest pause.
 	runningSince, lastStep time.Time
 }

@@ -44,9 +44,8 @@ const maxFetchesPerPeer = 3
 // fetch is a slot for one FetchRequest at a time.
 type fetch struct {
 	node.Retry
-	// round and isHistory are valid while the request is running.
-	round     protocol.RoundID
-	isHistory bool
+	// round is valid while the request is running.
+	round protocol.RoundID
 }
 
 func (p *peer) isFetching(id protocol.RoundID) bool {

@@ -26,7 +26,8 @@ func (l *Ledger) updateRunningSince(now time.Time, timing Timing) {
 	if now.Sub(l.lastStep) > timing.getContactDelay() {
 		l.runningSince = now
 	}
-	l.lastStep = now
+	// A clock that was ahead may have set runningSince.
+	l.runningSince, l.lastStep = slices.MinFunc([]time.Time{l.runningSince, now}, time.Time.Compare), now
 }
 
 // ListAbsent returns the keepers that this keeper's abort vote names for a round that has just expired:
@@ -98,8 +99,8 @@ func listNamedKeepers(entry *Entry, signers protocol.KeeperSet) (named protocol.
 func findAbsentKeepers(entry *Entry) protocol.KeeperSet {
 	followers := selectAbortsByCause(entry, protocol.AbortFollowed)
 	connected := selectAborts(entry, func(signerIndex int, abort protocol.Abort) bool { return !abort.Unreachable.Has(signerIndex) })
-	isolated := selectAborts(entry, func(_ int, abort protocol.Abort) bool { return abort.Unreachable == entry.AllKeepers() })
 	if connected == 0 {
+		isolated := selectAborts(entry, func(_ int, abort protocol.Abort) bool { return abort.Unreachable == entry.AllKeepers() })
 		namedByStopped := listNamedKeepers(entry, entry.Outline.Aborts&^isolated)
 		named := listNamedKeepers(entry, entry.Outline.Aborts)
 		return cmp.Or(namedByStopped&^followers, named&^followers, named)
@@ -114,9 +115,7 @@ func findAbsentKeepers(entry *Entry) protocol.KeeperSet {
 		}
 	}
 	named := listNamedKeepers(entry, connected)
-	// A keeper of an earlier release that returns after the expiry names nobody, and so seems connected.
-	namedByIsolated := listNamedKeepers(entry, isolated) &^ isolated
-	return cmp.Or(namedByMajority&^followers, listNamedKeepers(entry, connected&^named), named, namedByIsolated)
+	return cmp.Or(namedByMajority&^followers, listNamedKeepers(entry, connected&^named), named)
 }
 
 func explainAborts(entry *Entry) string {

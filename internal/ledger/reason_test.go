@@ -14,6 +14,7 @@ func TestReasonNamesOnlyTheAbsentKeeper(t *testing.T) {
 	round := peers.BuildRound(t, roundID)
 	const expired, followed = protocol.AbortExpired, protocol.AbortFollowed
 	const noAnswer = "expired with no answer from "
+	const noKeeper = "expired while the keepers could reach each other: too few relays reported, or a collector was down for too long"
 	for name, test := range map[string]struct {
 		aborts   [3]protocol.Abort
 		expected string
@@ -28,10 +29,10 @@ func TestReasonNamesOnlyTheAbsentKeeper(t *testing.T) {
 		"keepers 0 and 2 reach no collector": {
 			[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired, Unreachable: 0b101}, {Cause: expired, Unreachable: 0b111}}, noAnswer + "keeper-0, keeper-2",
 		},
-		"all collectors but keeper 0 are down": {[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
-		"keepers 1 and 2 are down":             {[3]protocol.Abort{{Cause: expired, Unreachable: 0b110}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
-		"keeper 1 has lost its key":            {[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {Cause: protocol.AbortKeyLost}}, "round key lost by keeper-1"},
-		"keepers 1 and 2 were not running, and all other collectors were down": {
+		"only the polls of keeper 0 fail": {[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired}, {Cause: expired}}, noKeeper},
+		"keepers 1 and 2 are down":        {[3]protocol.Abort{{Cause: expired, Unreachable: 0b110}, {Cause: expired}, {Cause: expired}}, noAnswer + "keeper-1, keeper-2"},
+		"keeper 1 has lost its key":       {[3]protocol.Abort{{Cause: followed, Unreachable: 0b100}, {Cause: protocol.AbortKeyLost}}, "round key lost by keeper-1"},
+		"all collectors but keeper 0 are down": {
 			[3]protocol.Abort{{Cause: expired, Unreachable: 0b111}, {Cause: expired, Unreachable: 0b010}, {Cause: expired, Unreachable: 0b100}}, noAnswer + "keeper-1, keeper-2",
 		},
 		"the witnesses have restarted after their votes": {
@@ -45,7 +46,7 @@ func TestReasonNamesOnlyTheAbsentKeeper(t *testing.T) {
 		},
 		"no proposal": {
 			[3]protocol.Abort{{Cause: expired}, {Cause: expired}},
-			"expired while the keepers could reach each other: too few relays reported, or a collector was down for too long",
+			noKeeper,
 		},
 	} {
 		for index, keeper := range round.Network.Keepers {

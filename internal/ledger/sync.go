@@ -26,11 +26,7 @@ func (l *Ledger) Step(alarm *node.Alarm) {
 		if alarm.IsDue(p.nextSync) && p.sync.Begin(alarm) {
 			l.requestOutlines(p, timing)
 		}
-	}
-	// The peers take turns to be first, so that none can keep the only history fetch to itself.
-	first := l.historyFetchCount
-	for index := range l.peers {
-		l.startFetches(l.peers[(first+index)%len(l.peers)], alarm, timing)
+		l.startFetches(p, alarm, timing)
 	}
 }
 
