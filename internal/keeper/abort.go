@@ -62,14 +62,14 @@ func (k *Keeper) applyAbortRule(entry *ledger.Entry, isExpired bool) bool {
 	}
 	cause, isDue := k.findAbortCause(entry, isExpired)
 	draft := k.abortDrafts[entry.ID]
-	if draft == nil && (isExpired || isDue) {
+	if draft == nil && (isExpired || isDue || entry.IsAborted()) {
 		draft = &protocol.Abort{Cause: cause, Unreachable: k.ledger.ListAbsent(entry)}
 	}
 	k.mutex.Lock()
 	k.abortDrafts[entry.ID] = draft
 	k.mutex.Unlock()
 	if isDue {
-		k.abort(entry, protocol.Abort{Cause: cause, Unreachable: draft.Unreachable})
+		k.abort(entry, *draft)
 	}
 	return isDue
 }
@@ -79,17 +79,12 @@ func (k *Keeper) applyAbortRule(entry *ledger.Entry, isExpired bool) bool {
 func (k *Keeper) closeWatchedRound(id protocol.RoundID) {
 	k.decisionMutex.Lock()
 	defer k.decisionMutex.Unlock()
-	draft, isWatched := k.abortDrafts[id]
-	if entry := k.ledger.Get(id); isWatched && entry != nil && entry.IsAborted() && k.isUndecided(entry) {
-		if !k.ledger.IsCaughtUp(id) {
-			return
-		}
-		if draft == nil {
-			draft = &protocol.Abort{Cause: protocol.AbortFollowed, Unreachable: k.ledger.ListAbsent(entry)}
-		}
-		k.abort(entry, *draft)
+	_, isWatched := k.abortDrafts[id]
+	entry := k.ledger.Get(id)
+	owesVote := isWatched && entry != nil && entry.IsAborted() && k.isUndecided(entry)
+	if !owesVote || k.applyAbortRule(entry, !k.env.Now().Before(entry.Times.ExpiryTime())) {
+		k.unwatchRound(id)
 	}
-	k.unwatchRound(id)
 }
 
 func (k *Keeper) unwatchRound(id protocol.RoundID) {

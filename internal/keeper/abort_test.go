@@ -85,6 +85,25 @@ func TestKeeperThatStartsAfterTheExpiryNamesItself(t *testing.T) {
 	f.requireAbortVote(protocol.AbortExpired, 1<<f.index)
 }
 
+func TestKeeperThatResumesAfterTheAbortNamesItself(t *testing.T) {
+	f := newEnrolledFixture(t, 0)
+	f.synchronize()
+	f.runtime.SetTime(f.round.Times.ExpiryTime().Add(time.Minute))
+	f.sendAborts(allKeepers &^ 1)
+	f.requireAbortVote(protocol.AbortExpired, 1<<f.index)
+}
+
+func TestKeeperCastsLateAbortVoteOnlyOnceCaughtUp(t *testing.T) {
+	f := newVotedFixture(t)
+	f.startKeeper(f.runtime.Now())
+	f.keeper.Step()
+	f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, allKeepers&^1)})
+	f.keeper.Step()
+	f.requireAbortVote("", 0)
+	f.synchronize()
+	f.requireAbortVote(protocol.AbortFollowed, 1<<f.index)
+}
+
 func TestKeeperThatStartsAfterTheExpiryAlsoNamesMissingKeeper(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
 	f.startKeeper(f.round.Times.ExpiryTime().Add(time.Minute))
