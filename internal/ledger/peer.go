@@ -177,11 +177,16 @@ func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	return caughtUpCount > otherCount/2
 }
 
-func (l *Ledger) listUnreachable(generation *network.Generation) (unreachable protocol.KeeperSet) {
+// listUnreachable returns the other keepers of generation that do not answer, and those that are no longer polled.
+func (l *Ledger) listUnreachable(generation *network.Generation) (unreachable, retired protocol.KeeperSet) {
 	for index, keeper := range generation.Keepers {
-		if keeper.PublicKey != l.env.Key.Public() && !l.getPeerStatus(l.findPeer(keeper.PublicKey)).IsReachable {
+		switch p := l.findPeer(keeper.PublicKey); {
+		case keeper.PublicKey == l.env.Key.Public():
+		case p == nil:
+			retired.Add(index)
+		case !l.getPeerStatus(p).IsReachable:
 			unreachable.Add(index)
 		}
 	}
-	return unreachable
+	return unreachable, retired
 }

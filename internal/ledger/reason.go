@@ -134,8 +134,8 @@ func (l *Ledger) explainUnconfirmed(entry *Entry) string {
 		missing = entry.AllKeepers() &^ entry.Outline.Receipts
 	}
 	// Keepers wait for keeper 0 to vote, and after a restart for each other, so an unreachable keeper is the likelier cause.
-	unreachable := l.listUnreachable(entry.Network)
-	missing = cmp.Or(missing&unreachable, unreachable, missing)
+	unreachable, retired := l.listUnreachable(entry.Network)
+	missing = cmp.Or(missing&(unreachable|retired), unreachable, missing, retired)
 	switch {
 	case selectAbortsByCause(entry, protocol.AbortKeyLost) != 0:
 		return explainAborts(entry)

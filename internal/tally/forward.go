@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ const (
 type partQueue struct {
 	waiting []*enrollment
 	slots   [batchesInFlight]node.Retry
+	// failedSlot is that of the latest request if it failed. No other slot is used then, so that its retry delay holds.
+	failedSlot *node.Retry
 }
 
 func (q *partQueue) isBusy() bool {
@@ -65,7 +68,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		}
 		for index := range queue.slots {
 			slot := &queue.slots[index]
-			if len(queue.waiting) > 0 && slot.Begin(alarm) {
+			if len(queue.waiting) > 0 && cmp.Or(queue.failedSlot, slot) == slot && slot.Begin(alarm) {
 				length := 0
 				for layerCount := 0; length < len(queue.waiting) && layerCount < maxBatchLayerCount; length++ {
 					layerCount += 1 + 2*len(queue.waiting[length].lineage.Downtimes)
@@ -133,8 +136,10 @@ func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.
 			err = fmt.Errorf("keeper answered %d parts with %d tags", len(batch), len(response.Tags))
 		}
 		slot.End(c.env, err, timing.SyncInterval)
+		queue := &c.queues[keeperIndex]
+		queue.failedSlot = nil
 		if err != nil {
-			c.queues[keeperIndex].waiting = append(c.queues[keeperIndex].waiting, batch...)
+			queue.waiting, queue.failedSlot = append(queue.waiting, batch...), slot
 			c.lastKeeperOutage = c.env.Now()
 			return
 		}

@@ -65,3 +65,21 @@ func TestTallyReadsLogOnlyToRepeatParts(t *testing.T) {
 		t.Errorf("the repeated requests took %d log reads, expected at least %d", store.readCount, nodetest.KeeperCount)
 	}
 }
+
+func TestTallyDelaysTheRetryOfRefusedParts(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilIdle()
+	f.round = f.tally.Ledger().Get(roundID).Round
+	requestCount := 0
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if _, isParts := answer.(*protocol.PartsResponse); isParts {
+			requestCount++
+			return protocol.Refuse(protocol.Unavailable, "the keeper is starting")
+		}
+		return answer
+	}
+	f.sendEnrollment(0, nodetest.BuildContribution(t, f.round, 0, 1).Enrollment)
+	if requestCount != nodetest.KeeperCount {
+		t.Errorf("the tally sent %d requests at one instant, expected one to each of %d keepers", requestCount, nodetest.KeeperCount)
+	}
+}
