@@ -66,7 +66,10 @@ func (n *Network) insertProxies(t testing.TB) error {
 				}
 				t.Cleanup(func() { _ = listener.Close() })
 				entry := entries[index].(map[string]any)
-				server.listenAddress = entry["address"].(string)
+				// The server's earlier proxies already read the address.
+				if server.listenAddress == "" {
+					server.listenAddress = entry["address"].(string)
+				}
 				link := &proxy{client: client, server: server}
 				link.destination.Store(server)
 				entry["address"] = listener.Addr().String()

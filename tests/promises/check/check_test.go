@@ -135,6 +135,18 @@ var editedRecords = []struct {
 	{"checkpointed relay excluded after a late keeper", "", excludeAfterKeeperOutage(true, 17, 55)},
 	{"checkpointed relay excluded after a keeper in time", "included", excludeAfterKeeperOutage(true, 17, 50)},
 	{"checkpointed relay excluded although it could report", "included", excludeAfterKeeperOutage(true, 26, 55)},
+	{"checkpointed relay's report invalid after a late keeper", "included", func(r *record.Record) {
+		excludeAfterKeeperOutage(true, 17, 55)(r)
+		r.Results[0].Totals.Excluded[0].Reason = "invalid_report"
+	}},
+	{"checkpointed relay refuses an event before a late keeper", "acknowledged", func(r *record.Record) {
+		excludeAfterKeeperOutage(true, 17, 55)(r)
+		r.Refusals = []record.Refusal{{Relay: "relay-7", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
+	}},
+	{"checkpointed relay excluded before a keeper fails after the deadline", "included", func(r *record.Record) {
+		r.Setup.SettleSeconds = 12
+		excludeAfterKeeperOutage(true, 31, 55)(r)
+	}},
 	{"other relay excluded after a late keeper", "included", excludeAfterKeeperOutage(false, 17, 55)},
 	{"counted event refused", "acknowledged", func(r *record.Record) {
 		r.Refusals = []record.Refusal{{Relay: "relay-1", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -47,7 +48,7 @@ func (c *checker) checkRound(r round) RoundReport {
 		c.addViolation("unconfirmed-set", "round %s has a result, although keepers %q were lost or too few relays ran", r.id, lostKeepers)
 	}
 	for _, relay := range report.RequiredRelays {
-		if !slices.Contains(report.Totals.Included, relay) {
+		if !slices.Contains(report.Totals.Included, relay) && !c.isExcludedByLateKeeper(relay, r) {
 			c.addViolation("included", "round %s excludes %s, which had no fault that permits it", r.id, relay)
 		}
 		c.checkRefusals(relay, r)
@@ -73,9 +74,6 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.hasFault(relay, preparedTime, r.start.Add(time.Second), record.Stop) {
 		return false
 	}
-	if c.isReportBlockedByLateKeeper(relay, r) {
-		return false
-	}
 	// If no collector failed, the deadline was not extended and later faults are irrelevant.
 	if c.areFaultFree(c.Setup.ListCollectors(), r.end, closingTime) {
 		closingTime = r.deadline
@@ -91,12 +89,15 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		c.isFaultFree(relay, r.deadline.Add(-c.settle), closingTime)
 }
 
-// isReportBlockedByLateKeeper reports whether relay enrolls again to report r, which needs every keeper, and one
-// keeper's outage lasted from the time of that report into the last grace period.
-func (c *checker) isReportBlockedByLateKeeper(relay string, r round) bool {
-	return slices.Contains(c.Setup.CheckpointRelays, relay) && slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
-		return strings.HasPrefix(fault.Node, "keeper-") && fault.Begin.Before(r.end.Add(c.settle)) && getFaultEnd(fault).After(r.expiry.Add(-c.grace))
-	})
+// isExcludedByLateKeeper reports whether the result of r lacks the report of a relay that enrolls again to report,
+// which needs every keeper, and one keeper's outage lasted from the time of that report into the last grace period.
+func (c *checker) isExcludedByLateKeeper(relay string, r round) bool {
+	reportTime := getEarlier(r.end.Add(c.settle), r.deadline)
+	return slices.Contains(c.Setup.CheckpointRelays, relay) &&
+		slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: "no_report"}) &&
+		slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+			return strings.HasPrefix(fault.Node, "keeper-") && fault.Begin.Before(reportTime) && getFaultEnd(fault).After(r.expiry.Add(-c.grace))
+		})
 }
 
 // listLostKeepers returns the keepers that cannot have voted on r: those wiped while it counted,
