@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/tick"
@@ -67,7 +68,7 @@ A relay reports no round until a source has connected. To have it report zeros, 
 				}
 				s.isRegularFile = info.Mode().IsRegular()
 			} else {
-				s.isRegularFile = hasFileType(s.stdin, 0)
+				s.isRegularFile = isRegularFile(s.stdin)
 			}
 			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
@@ -81,14 +82,22 @@ A relay reports no round until a source has connected. To have it report zeros, 
 	return command
 }
 
-// hasFileType reports whether stream is an open file with the given fs.ModeType bits.
-func hasFileType(stream any, fileType fs.FileMode) bool {
-	file, isFile := stream.(*os.File)
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
 	if !isFile {
 		return false
 	}
 	info, err := file.Stat()
-	return err == nil && info.Mode().Type() == fileType
+	return err == nil && info.Mode().IsRegular()
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	_, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
+	return err == nil
 }
 
 // eventSender is one run of the send command.
@@ -106,7 +115,7 @@ type eventSender struct {
 
 // showsLineNumbers reports whether line numbers, which count events too, are those of a file or go to a terminal.
 func (s *eventSender) showsLineNumbers() bool {
-	return s.isRegularFile || hasFileType(s.stderr, fs.ModeDevice|fs.ModeCharDevice)
+	return s.isRegularFile || isTerminal(s.stderr)
 }
 
 func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {

@@ -50,9 +50,9 @@ func TestSourceResendsAfterRelayRestart(t *testing.T) {
 func TestSourceReportsInvalidAndUncountedEvents(t *testing.T) {
 	t.Parallel()
 	command, stderr := newSourceCommand(t, ticktest.StartRelay(t, ticktest.Behavior{UncountedReason: "no round"}))
-	command.Stdin = strings.NewReader("{}\n\n[\"goodbye\"]\n")
+	command.Stdin = strings.NewReader("{}\n\n[\"goodbye\"]\n[]\n")
 	err := command.Run()
-	if output := stderr.String(); err == nil || !strings.Contains(output, "stdin: first invalid line: not a JSON object") || !strings.Contains(output, "not counted: no round") {
+	if output := stderr.String(); err == nil || strings.Count(output, "stdin: first invalid line: not a JSON object") != 1 || !strings.Contains(output, "not counted: no round") {
 		t.Errorf("error is %v, stderr is %q", err, output)
 	}
 }

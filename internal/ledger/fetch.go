@@ -7,11 +7,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// startFetches uses only the first slot of a peer that fails to answer.
+// startFetches uses only the first slot of a peer that fails to answer. A fetch that yields keeps its slot while it
+// waits, so it never takes the last one.
 func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
 	for index := range p.fetches {
 		id, found := l.choosePending(p)
-		if !found || index > 0 && !p.isResponsive() {
+		if !found || index > 0 && !p.isResponsive() || index == len(p.fetches)-1 && l.yieldsToClosingRound(p, id) {
 			return
 		}
 		if slot := &p.fetches[index]; slot.Begin(alarm) {

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -90,6 +91,48 @@ func TestHistoryIsStoredOneAtATimeWhileARoundCloses(t *testing.T) {
 	for _, now := range []time.Time{roundID.Time(), round.Times.ExpiryTime()} {
 		if count := countConcurrentResultWrites(t, peers, source, now, 5*time.Second); count < 2 {
 			t.Errorf("%d concurrent writes at %s, expected several", count, now)
+		}
+	}
+}
+
+func TestHistoryLeavesOneFetchSlotPerPeerWhileALaterRoundCloses(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, roundID)
+	for name, test := range map[string]struct {
+		step          protocol.RoundID
+		hasResult     bool
+		expectedCount int
+	}{
+		"earlier results":     {-60, true, 2 * nodetest.KeeperCount},
+		"later results":       {60, true, 3 * nodetest.KeeperCount},
+		"earlier open rounds": {-60, false, 3 * nodetest.KeeperCount},
+	} {
+		source, c := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+		for index := range protocol.RoundID(historyCount) {
+			published := peers.BuildPublication(t, roundID+test.step*(index+1), protocoltest.Outcome{})
+			evidence := &protocol.Evidence{Round: published.Round.ID, Descriptor: &published.Round.Signed}
+			if test.hasResult {
+				evidence.Result = published.Encoded
+			}
+			assert.RequireNoError(t, source.Merge(evidence))
+		}
+		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
+		c.runtime.SetTime(round.Times.EndTime())
+		callCount, firstBatchCount := 0, 0
+		c.runtime.OnCall = func(request protocol.Message, _ time.Duration) {
+			if _, isFetch := request.(*protocol.FetchRequest); isFetch {
+				callCount++
+			}
+		}
+		c.runtime.RunUntilIdle(c, func(_ network.Collector, request protocol.Message) protocol.Message {
+			if fetch, isFetch := request.(*protocol.FetchRequest); isFetch {
+				firstBatchCount = cmp.Or(firstBatchCount, callCount)
+				return source.HandleFetch(fetch)
+			}
+			return source.HandleSync(request.(*protocol.SyncRequest))
+		})
+		if firstBatchCount != test.expectedCount {
+			t.Errorf("%s: %d concurrent fetches, expected %d", name, firstBatchCount, test.expectedCount)
 		}
 	}
 }
