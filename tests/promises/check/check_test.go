@@ -35,14 +35,14 @@ func excludeAfterLog(isCounted bool, faults ...record.Fault) func(*record.Record
 	}
 }
 
-// excludeAfterKeeperOutage excludes relay-7, which has no fault, from round 0 and serves that result after the outage.
-func excludeAfterKeeperOutage(hasCheckpoints bool, beginSeconds, endSeconds int) func(*record.Record) {
+// excludeAfterOutage excludes relay-7, which has no fault, from round 0 and serves that result after the outage.
+func excludeAfterOutage(collector string, hasCheckpoints bool, beginSeconds, endSeconds int) func(*record.Record) {
 	return func(r *record.Record) {
 		if hasCheckpoints {
 			r.Setup.CheckpointRelays = []string{"relay-7"}
 		}
 		r.Results[0].Time, r.Results[1].Time = getTime(endSeconds+1), getTime(endSeconds+1)
-		excludeAfterFault(newFault("keeper-1", record.Kill, beginSeconds, endSeconds))(r)
+		excludeAfterFault(newFault(collector, record.Kill, beginSeconds, endSeconds))(r)
 	}
 }
 
@@ -132,22 +132,25 @@ var editedRecords = []struct {
 		r.Setup.CheckpointRelays = []string{"relay-7"}
 		excludeAfterFault(newFault("relay-7", record.Kill, 8, 9))(r)
 	}},
-	{"checkpointed relay excluded after a late keeper", "", excludeAfterKeeperOutage(true, 17, 55)},
-	{"checkpointed relay excluded after a keeper in time", "included", excludeAfterKeeperOutage(true, 17, 50)},
-	{"checkpointed relay excluded although it could report", "included", excludeAfterKeeperOutage(true, 26, 55)},
+	{"checkpointed relay excluded after a late keeper", "", excludeAfterOutage("keeper-1", true, 17, 55)},
+	{"checkpointed relay excluded after a keeper in time", "included", excludeAfterOutage("keeper-1", true, 17, 50)},
+	{"checkpointed relay excluded although it could report", "included", excludeAfterOutage("keeper-1", true, 26, 55)},
 	{"checkpointed relay's report invalid after a late keeper", "included", func(r *record.Record) {
-		excludeAfterKeeperOutage(true, 17, 55)(r)
+		excludeAfterOutage("keeper-1", true, 17, 55)(r)
 		r.Results[0].Totals.Excluded[0].Reason = "invalid_report"
 	}},
 	{"checkpointed relay refuses an event before a late keeper", "acknowledged", func(r *record.Record) {
-		excludeAfterKeeperOutage(true, 17, 55)(r)
+		excludeAfterOutage("keeper-1", true, 17, 55)(r)
 		r.Refusals = []record.Refusal{{Relay: "relay-7", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
 	}},
 	{"checkpointed relay excluded before a keeper fails after the deadline", "included", func(r *record.Record) {
 		r.Setup.SettleSeconds = 12
-		excludeAfterKeeperOutage(true, 31, 55)(r)
+		excludeAfterOutage("keeper-1", true, 31, 55)(r)
 	}},
-	{"other relay excluded after a late keeper", "included", excludeAfterKeeperOutage(false, 17, 55)},
+	{"relay excluded after a late tally", "", excludeAfterOutage("tally", false, 17, 55)},
+	{"relay excluded after a tally in time", "included", excludeAfterOutage("tally", false, 17, 50)},
+	{"relay excluded although it could report to the tally", "included", excludeAfterOutage("tally", false, 26, 55)},
+	{"other relay excluded after a late keeper", "included", excludeAfterOutage("keeper-1", false, 17, 55)},
 	{"counted event refused", "acknowledged", func(r *record.Record) {
 		r.Refusals = []record.Refusal{{Relay: "relay-1", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
 	}},
@@ -201,7 +204,7 @@ var editedRecords = []struct {
 	{"status predicts inclusion after a crash", "status", excludeAfterStatus(newStatus("relay-7", 10, "will count."))},
 	{"status predicts inclusion before a late keeper", "", func(r *record.Record) {
 		r.Statuses = append(r.Statuses, newStatus("relay-7", 10, "will count."))
-		excludeAfterKeeperOutage(true, 17, 55)(r)
+		excludeAfterOutage("keeper-1", true, 17, 55)(r)
 	}},
 	{"status predicts inclusion before a crash", "", excludeAfterStatus(newStatus("relay-7", 2, "will count."))},
 	{"status predicts exclusion after a crash", "", excludeAfterStatus(newStatus("relay-7", 10, "will not count, because the relay started late."))},

@@ -48,7 +48,7 @@ func (c *checker) checkRound(r round) RoundReport {
 		c.addViolation("unconfirmed-set", "round %s has a result, although keepers %q were lost or too few relays ran", r.id, lostKeepers)
 	}
 	for _, relay := range report.RequiredRelays {
-		if !slices.Contains(report.Totals.Included, relay) && !c.isExcludedByLateKeeper(relay, r) {
+		if !slices.Contains(report.Totals.Included, relay) && !c.isExcludedByLateCollector(relay, r) {
 			c.addViolation("included", "round %s excludes %s, which had no fault that permits it", r.id, relay)
 		}
 		c.checkRefusals(relay, r)
@@ -89,14 +89,17 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		c.isFaultFree(relay, r.deadline.Add(-c.settle), closingTime)
 }
 
-// isExcludedByLateKeeper reports whether the result of r lacks the report of a relay that enrolls again to report,
-// which needs every keeper, and one keeper's outage lasted from the time of that report into the last grace period.
-func (c *checker) isExcludedByLateKeeper(relay string, r round) bool {
+// isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector
+// that the report needs lasted from its time into the last grace period. A relay that enrolls again to report needs the keepers.
+func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
+	neededCollectors := []string{"tally"}
+	if slices.Contains(c.Setup.CheckpointRelays, relay) {
+		neededCollectors = c.Setup.ListCollectors()
+	}
 	reportTime := getEarlier(r.end.Add(c.settle), r.deadline)
-	return slices.Contains(c.Setup.CheckpointRelays, relay) &&
-		slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: "no_report"}) &&
+	return slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: "no_report"}) &&
 		slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
-			return strings.HasPrefix(fault.Node, "keeper-") && fault.Begin.Before(reportTime) && getFaultEnd(fault).After(r.expiry.Add(-c.grace))
+			return slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) && getFaultEnd(fault).After(r.expiry.Add(-c.grace))
 		})
 }
 

@@ -23,7 +23,7 @@ func (c *checker) checkStatuses() {
 		}
 		willCount := match[2] == "count."
 		start, err := time.Parse(roundIDLayout, match[1])
-		isBlocked := err == nil && willCount && c.isExcludedByLateKeeper(status.Relay, c.newRound(start))
+		isBlocked := err == nil && willCount && c.isExcludedByLateCollector(status.Relay, c.newRound(start))
 		if isBlocked || !c.isPredictionBinding(status, willCount, c.firstResults[match[1]].Time) {
 			continue
 		}
