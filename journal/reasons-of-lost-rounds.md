@@ -9,10 +9,44 @@ The promise check compared reasons with the injected faults, and found that they
 | Keepers that most other votes name | With two of three keepers cut off the votes are symmetric, and the healthy one was named too. |
 | The same, and a keeper that reaches no collector names itself, which discounts its vote | Seed 9504524: a wiped keeper returned 0.7 s before the expiry, too late to say that it had lost its key, and nobody was named. The first rule named the two healthy keepers there. |
 | The same, and a vote also names keepers that returned in the last grace period | A keeper that returned 0.4 s before that period was noticed after it, and named. At 0.6 s its own first contacts straddled the period's start, and it named two healthy keepers. |
-| The same, with an allowance of one poll's timeout and interval for noticing a return (chosen) | A keeper that was away briefly near the expiry is named even if the round failed for another cause. |
+| The same, with an allowance of one poll's timeout and interval for noticing a return (f0b8431) | A keeper that was away briefly near the expiry is named even if the round failed for another cause. |
 
 The last grace period is the one for which the protocol needs every collector. A keeper that was itself away then sees all others return, so it names late keepers only if it
 had contact with some collector throughout. The sets keep their format, and earlier releases show their union.
 
-**Open.** At f0b8431 one scenario of 58 named nobody: of three keepers, keeper 1 returned 5 s before the expiry and keeper 2 seven seconds after it. It passed once at e8a8c12. By reading, the two returning keepers
-can form the majority of abort votes before keeper 0, the only witness, adds its own. That is not confirmed.
+## Every keeper's view at the expiry
+
+At f0b8431 one scenario of 58 named nobody: of three keepers, keeper 1 returned 5 s before the expiry and keeper 2 seven seconds after it. It failed in 1 of 21 further runs, whose logs confirmed the guess.
+Keeper 0 had voted, so it could only follow, and the two returning keepers made the majority without it.
+
+Four rules in a row had each been fixed by one example, so this time the test came first. `TestReasons` in the simulation kills, pauses and partitions collectors around the last grace period and the expiry.
+The old code gave a wrong name or omitted one in 100 of 1,600 schedules. An independent grid of 118 scenarios with real processes had 17 such failures.
+
+| Change | Defect that it removes |
+|---|---|
+| A keeper drafts its vote at the expiry, also while it is catching up | It voted after the missing keeper's return, and saw nobody missing. |
+| It signs even if the round is already aborted | The reason depended on who made the majority. |
+| A keeper that was not running lists itself | A restarted keeper counted as a witness that all were present. |
+| A keeper whose contact is younger than two polls lists all | It had reached one collector again, and named the others. |
+| With these four: 52 of 1,600 | |
+| A keeper that follows before its own expiry lists the absent too | A clock 50 ms behind gave an empty list. Only the simulation found this. |
+| The reason prefers connected signers, then those that nobody names | An isolated signer's list named the healthy keepers. |
+| An unconfirmed round prefers any unreachable keeper | It named a keeper that was only waiting to catch up. |
+
+The changes were not measured one by one. `TestRevertedFixes` shows a failing unit test without most of them.
+
+**What cannot be fixed.** Nearly all of the remaining failures had fewer than two collectors available. A keeper that reaches nobody cannot tell whether it is cut off or all others are, and the tally signs no vote.
+The test therefore demands exact names only with a witness, which 82% of its aborted rounds have, and otherwise some name. Counted without that allowance, 75 of 4,000 schedules had a wrong or missing name at one of the last steps.
+
+**Mistakes on the way.** A review found three regressions in the first version: a clock that had been ahead made a keeper list itself for as long, a fallback for the votes of earlier releases blamed all others for one keeper's failed poll,
+and keepers that started after the expiry drafted before any poll had ended. The fallback is gone, so the stored votes {all, none, none} of 723b663 now name nobody. New seeds then found a resumed keeper that claimed to have followed
+(11488), and a retired keeper that was named because it is no longer polled (10107853).
+
+**Rejected.** The intersection of all lists is simpler, and independent of who makes the majority, but the empty list of an earlier release would erase every name. A separate signed field would not verify at earlier releases.
+Storing the draft would need a new file, and a restarted witness is covered by the absent keeper's own vote.
+
+## A collector that is back too late
+
+The grid also had rounds that were published after a keeper or the tally returned 0.7 s before the expiry, without relays that had no fault. The totals were exact, and the relays named as excluded.
+The protocol proposes as soon as the set is large enough in the last half grace period, and the checker demanded more. Waiting for every relay would lose those rounds. Waiting for half of the remaining time would help a
+collector that returns earlier, but cannot promise inclusion either, and was not built. `docs/failures.md` now states the case, and the checker exempts it.
