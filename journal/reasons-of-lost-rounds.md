@@ -22,18 +22,17 @@ Keeper 0 had voted, so it could only follow, and the two returning keepers made 
 Four rules in a row had each been fixed by one example, so this time the test came first. `TestReasons` in the simulation kills, pauses and partitions collectors around the last grace period and the expiry.
 The old code gave a wrong name or omitted one in 100 of 1,600 schedules. An independent grid of 118 scenarios with real processes had 17 such failures.
 
-| Change | Defect that it removes |
-|---|---|
-| A keeper drafts its vote at the expiry, also while it is catching up | It voted after the missing keeper's return, and saw nobody missing. |
-| It signs even if the round is already aborted | The reason depended on who made the majority. |
-| A keeper that was not running lists itself | A restarted keeper counted as a witness that all were present. |
-| A keeper whose contact is younger than two polls lists all | It had reached one collector again, and named the others. |
-| With these four: 52 of 1,600 | |
-| A keeper that follows before its own expiry lists the absent too | A clock 50 ms behind gave an empty list. Only the simulation found this. |
-| The reason prefers connected signers, then those that nobody names | An isolated signer's list named the healthy keepers. |
-| An unconfirmed round prefers any unreachable keeper | It named a keeper that was only waiting to catch up. |
+| Change | Defect that it removes | Failures in 1,600 schedules without it alone |
+|---|---|---|
+| A keeper drafts its vote at the expiry, also while it is catching up | It voted after the missing keeper's return, and saw nobody missing. | 13 |
+| It signs even if the round is already aborted | The reason depended on who made the majority. | 1 |
+| A keeper that was not running lists itself | Without a witness, it could not be told from a healthy keeper whose peers were all down. | 0 |
+| A keeper whose contact is younger than two polls lists all | It had reached one collector again, and named the others. | 0 |
+| A keeper that follows before its own expiry lists the absent too | A clock 50 ms behind gave an empty list. Only the simulation found this. | 1 |
+| The reason prefers connected signers, then those that nobody names | An isolated signer's list named the healthy keepers. | 4 |
+| An unconfirmed round prefers any unreachable keeper | It named a keeper that was only waiting to catch up. | Not counted |
 
-The changes were not measured one by one. `TestRevertedFixes` shows a failing unit test without most of them.
+With all of them there is none. These counts use the final test, described below; the two zeros matter mainly without a witness, and have unit tests. The 100 above has no allowance, and the first four changes brought it to 52.
 
 **What cannot be fixed.** Nearly all of the remaining failures had fewer than two collectors available. A keeper that reaches nobody cannot tell whether it is cut off or all others are, and the tally signs no vote.
 The test therefore demands exact names only with a witness, which 82% of its aborted rounds have, and otherwise some name. Counted without that allowance, 75 of 4,000 schedules had a wrong or missing name at one of the last steps.
