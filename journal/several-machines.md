@@ -240,3 +240,65 @@ Only the collectors with a full disk exited by themselves. **The verdict on this
 **Afterwards.** f0b8431 allows for the reconnection [before it names a keeper](reasons-of-lost-rounds.md); it has not run on separate machines. The late result is not fixed.
 The tally's log shows 21 earlier outcomes stored between 3 and 16 s after its start, while the open round's writes waited for the same disk. By reading, the ledger also holds its one mutex while it writes the record
 or roster of a round without a result, so each aborted round that it fetches blocks the others. The next step is to release that mutex, and to fetch closed rounds one at a time while a round is past its end.
+
+## A rewritten plan at cf41adc
+
+A model that wrote none of the product ran commit cf41adc once, for 20 minutes. The earlier scripts were lost, so it wrote them afresh from this page, and a second model compared plan and judgment with
+this page before the run. In a rehearsal on one machine, the plan gave `keeper-blamed` and `keeper-named` at e8a8c12. The rehearsal had no disk limit, and could not reproduce the late result. The causes below are model-labelled.
+
+| Item | Setting |
+|---|---|
+| Machines | The tally and each of keepers 0 to 2 had 2 cores and 100 disk operations per second. Relay machine M, from 0 to 3, had 1 core and relays 5M to 5M+4 with their sources. |
+| Sites | The tally alone; A with keeper 0 and relay machines 0 and 3; B with keeper 1 and machine 1; C with keeper 2 and machine 2. |
+| Round trips | From the tally to A, B and C 100, 150 and 200 ms; A to B 120, A to C 180, B to C 140 ms. 1% loss each way, MTU 1,500, TCP BBR. |
+| Networks | Rounds of 20 s with grace periods of 5, 6, 7 and 8 s, and of 23 s with 5 s. The second and the last had `max_held_connections = 1`. `publish_timeout` 90 s, settle time 8 s. |
+| Sources | A tick source per relay. Relays 4, 9 and 14 had a `checkpoint_interval` of 2 s, and the others also the loop of `kalcount send`. |
+
+Times are seconds from a multiple of 20 s, 10 s after the nodes' start. A pair is a fault's begin and the command that ended it. The power losses from 144.5 to 224 were drawn with the seed 61627,
+by another generator than before, and those at 404.5, 418.8, 434.3 and 447.2 with the new seed 70107.
+
+| Fault | Target and times |
+|---|---|
+| Power loss of the tally | 52-55, 144.5-147.1, 175.9-178.3, 200.2-202.7, 310-313, 404.5-407.2, 418.8-422.7, 1066.2-1069.2 |
+| Power loss of a keeper | Keeper 0: 30-33. Keeper 1: 156.3-159.1, 187.3-190.2, 224-227.9, 434.3-436.3. Keeper 2: 252-255 with the loss of its disk, 447.2-450. |
+| Power loss of all keepers | 71-74, 412-415 |
+| Power loss of a relay machine | Machine 0: 42-45, 214.5-217.2, 1078.2-1081.2. Machine 1: 168.1-170.7, 1118.2-1121.2. |
+| Pause | Relay machine 1: 81-89. Tally: 103-110. Keeper 1: 267-276. |
+| Partition | Keeper 1: 1.2-4.2, 8.7-9.9, 14.4-15.5. Tally: 116-122 outbound, 282-288 inbound, 305-330. Relay machine 2: 127-204. Site B: 369-377. |
+| Full disk | Keeper 0: 348-361. Tally: 380-390. Each restarted 2 s later. |
+| Partition that ends 0.2 s before a last grace period | Keeper 1: 481.5-609.8, and a power loss of keeper 0 at 613.2-616.5. Keeper 2: 641.5-769.8, and a power loss of keeper 0 at 769.8-779. |
+| Two keepers back on either side of an expiry | Power loss of keeper 1 at 816.5-912.5, and of keeper 2 at 816-923. |
+| Tally destroyed, and replaced with an empty disk | 969.2-1006.1 |
+| Clock step | Tally: -12 s at 1076-1099, +12 s at 1116-1131. Keeper 1: +12 s at 1102-1114. Keeper 0: -12 s at 1134-1153. Relay machine 2: +3 s at 1073-1113. |
+
+The final read was at 1175. These rules were fixed before the run:
+
+- A power loss ends when the node's process is spawned. The checkers of 723b663 and cf41adc both judge the record, and are not told of clock steps.
+- Every flag is a violation, except the three effects of a collector's clock in `docs/failures.md`, each bounded by the step. None excuses a round that started before the replaced tally.
+
+| Rounds | Published | Required to be published | Of these, published | Wrong totals | Violations | Documented effects of clock steps |
+|---|---|---|---|---|---|---|
+| 268 | 148 | 95 | 95 | 0 | 4 | 7 |
+
+**The verdict on this record is a failure**, and the run was not repeated. Both checkers gave the same flags, and with one tick deleted the earlier one reported `exact` in each network. Of the 120 rounds without a result,
+78 had no descriptor and 42 name keepers. Only collectors with a full disk exited by themselves. The documented flags are 5 late results while the tally's clock was behind, and 2 excluded relays while it was ahead.
+
+**The 4 violations are `keeper-blamed`, for one round of the 23 s network at every collector.** Its reason names keeper 2, which returned after the expiry, and also keeper 1, whose process was spawned 2.1 s before the
+last grace period. That process took 4.7 s to start, and keeper 0 reached it 3.6 s into the period, where `ListAbsent` allows 3 s. The reason thus agrees with what the collectors could observe. If the fault is taken to end at the
+keeper's log line `started`, both checkers drop the 4 flags, but that rule was chosen after the run.
+
+A start took 0.5 to 1.0 s with an empty disk, 3.3 to 6.8 s after these two outages with 25 to 28 closed rounds, and at most 3.5 s otherwise. By reading, a collector loads each round's record before it listens,
+as at 723b663. Reads from a cold cache on the shared disk would explain the times, but were not traced.
+
+**Neither violation of e8a8c12 recurred.** Of the 8 rounds whose last grace period followed a partition's end, 7 were aborted and name only keeper 0, and 1 was published. The replaced tally had more history than
+at e8a8c12, and published the rounds that had ended while it was away before it had stored that history. Times are seconds from its spawning.
+
+| Round and grace period | Closed rounds to fetch | Of these, aborted | First result served | Last of those rounds served | The checker's limit | Last earlier outcome stored |
+|---|---|---|---|---|---|---|
+| 20 s, 5 s | 32 | 8 | 12.0 | 13.2 | 18 | 21.5 |
+| 20 s, 6 s | 32 | 9 | 11.4 | 12.5 | 20 | 21.4 |
+| 20 s, 7 s | 32 | 9 | 13.9 | 14.1 | 22 | 22.0 |
+| 20 s, 8 s | 31 | 9 | 9.9 | 14.1 | 24 | 21.8 |
+| 23 s, 5 s | 27 | 7 | 8.1 | 13.5 | 18 | 22.4 |
+
+Not covered: successors, a clock step of 70 s, a collector's power loss with a wrong clock, a relay that resumes a checkpoint while its source survives, a relay's full disk, `kalcount status`, mixed releases, torn blocks, and the wide-area workload.
