@@ -33,8 +33,8 @@ func (l *Ledger) updateRunningSince(now time.Time, timing Timing) {
 // ListAbsent returns the keepers that this keeper's abort vote names for a round that has just expired:
 //   - If this keeper was not running in the last report_grace: itself, and those whose latest poll has failed.
 //   - If it reaches no collector, or has only just reached one: all, since it cannot tell which side is cut off.
-//   - Otherwise those that do not answer and, if a collector answered throughout the last report_grace, those that
-//     returned in it.
+//   - Otherwise those that do not answer. If all do, and a collector answered throughout the last report_grace, those
+//     that returned in it. A return in time can look late after a slow start, so it explains a round only in that case.
 func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -49,6 +49,7 @@ func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 	isConnectedSince := func(instant time.Time) bool {
 		return slices.ContainsFunc(entry.Network.ListCollectors(), func(collector network.Collector) bool { return isReachableSince(collector, instant) })
 	}
+	unreachable, _ := l.listUnreachable(entry.Network)
 	isAbsent := func(keeper network.Collector) bool {
 		isSelf := keeper.PublicKey == l.env.Key.Public()
 		switch {
@@ -56,7 +57,7 @@ func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 			return isSelf || l.getPeerStatus(l.findPeer(keeper.PublicKey)).LastError != nil
 		case !isConnectedSince(now.Add(-2 * timing.SyncInterval)):
 			return true
-		case isConnectedSince(lastGraceStart):
+		case unreachable == 0 && isConnectedSince(lastGraceStart):
 			return !isSelf && !isReachableSince(keeper, latestContact)
 		}
 		return !isSelf && !isReachableSince(keeper, now)

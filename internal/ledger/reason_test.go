@@ -94,6 +94,24 @@ func TestKeeperThatReturnsInTheLastGracePeriodIsAbsent(t *testing.T) {
 	}
 }
 
+func TestLateKeeperIsNotAbsentIfAnotherDoesNotAnswer(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, roundID)
+	expiry, grace := round.Times.ExpiryTime(), round.Measurement.Schedule.ReportGrace
+	c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+	assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
+	c.runtime.SetTime(expiry.Add(-3 * grace))
+	for c.runtime.Now().Before(expiry.Add(-grace / 2)) {
+		c.pullFrom(t, source, "keeper-0")
+	}
+	for c.runtime.Now().Before(expiry) {
+		c.pullFrom(t, source, "keeper-0", "keeper-1")
+	}
+	if absent := c.ListAbsent(c.Get(roundID)); absent != 0b100 {
+		t.Errorf("absent keepers are %#b, expected 0b100", absent)
+	}
+}
+
 func TestUnconfirmedRoundNamesTheUnreachableKeeper(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())

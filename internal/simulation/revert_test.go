@@ -67,6 +67,7 @@ var revertedFixes = []struct {
 	{"keeper.TestKeeperThatHasReleasedCastsNoLateAbortVote", edit{"keeper/decide.go", "k.unwatchRound(id)", ""}},
 	{"keeper.TestKeeperThatStartsAfterTheExpiryNamesItself", edit{"ledger/reason.go", "l.runningSince.After(latestContact)", "false"}},
 	{"keeper.TestKeeperThatFollowsBeforeItsExpiryNamesMissingKeeper", edit{"keeper/abort.go", "draft = &protocol.Abort{Cause: cause, Unreachable: k.ledger.ListAbsent(entry)}", "draft = &protocol.Abort{Cause: cause}"}},
+	{"ledger.TestLateKeeperIsNotAbsentIfAnotherDoesNotAnswer", edit{"ledger/reason.go", "unreachable == 0 &&", "unreachable|1 != 0 &&"}},
 	{"ledger.TestUnconfirmedRoundNamesTheUnreachableKeeper", edit{"ledger/reason.go", "unreachable, missing, retired)", "missing, unreachable, retired)"}},
 	{"ledger.TestHistoryIsStoredOneAtATimeWhileARoundCloses", edit{"ledger/fetch.go", "return isClosing(entry.Times)", "return false"}},
 	{"ledger.TestHistoryIsStoredOneAtATimeWhileARoundCloses", edit{"ledger/fetch.go", "!isDecided(p.outlines[later]) &&", "false &&"}},

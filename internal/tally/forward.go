@@ -34,6 +34,16 @@ func (q *partQueue) isBusy() bool {
 	return len(q.waiting) > 0 || slices.ContainsFunc(q.slots[:], func(slot node.Retry) bool { return slot.IsRunning() })
 }
 
+// clearFailures keeps an earlier failure of an idle slot from lengthening the retry delay after its next one.
+func (q *partQueue) clearFailures() {
+	q.failedSlot = nil
+	for index := range q.slots {
+		if !q.slots[index].IsRunning() {
+			q.slots[index] = node.Retry{}
+		}
+	}
+}
+
 func (c *collection) enqueue(e *enrollment) {
 	for index := range c.queues {
 		c.queues[index].waiting = append(c.queues[index].waiting, e)
@@ -137,12 +147,12 @@ func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.
 		}
 		slot.End(c.env, err, timing.SyncInterval)
 		queue := &c.queues[keeperIndex]
-		queue.failedSlot = nil
 		if err != nil {
 			queue.waiting, queue.failedSlot = append(queue.waiting, batch...), slot
 			c.lastKeeperOutage = c.env.Now()
 			return
 		}
+		queue.clearFailures()
 		for index, e := range batch {
 			c.addTag(e, keeperIndex, response.Tags[index])
 		}
