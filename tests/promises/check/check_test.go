@@ -150,6 +150,11 @@ var editedRecords = []struct {
 	{"relay excluded after a late tally", "", excludeAfterOutage("tally", false, 17, 55)},
 	{"relay excluded after a tally in time", "included", excludeAfterOutage("tally", false, 17, 50)},
 	{"relay excluded although it could report to the tally", "included", excludeAfterOutage("tally", false, 26, 55)},
+	{"relay excluded after a tally that returns after the expiry", "included", excludeAfterOutage("tally", false, 17, 61)},
+	{"relay excluded before a late tally returns", "included", func(r *record.Record) {
+		excludeAfterOutage("tally", false, 17, 55)(r)
+		r.Results[0].Time = getTime(31)
+	}},
 	{"other relay excluded after a late keeper", "included", excludeAfterOutage("keeper-1", false, 17, 55)},
 	{"counted event refused", "acknowledged", func(r *record.Record) {
 		r.Refusals = []record.Refusal{{Relay: "relay-1", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}

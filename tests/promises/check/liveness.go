@@ -90,7 +90,8 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 }
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector
-// that the report needs lasted from its time into the last grace period. A relay that enrolls again to report needs the keepers.
+// that the report needs lasted from its time, and ended in the last grace period and before the result was served.
+// A relay that enrolls again to report needs the keepers.
 func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 	neededCollectors := []string{"tally"}
 	if slices.Contains(c.Setup.CheckpointRelays, relay) {
@@ -99,7 +100,9 @@ func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 	reportTime := getEarlier(r.end.Add(c.settle), r.deadline)
 	return slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: "no_report"}) &&
 		slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
-			return slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) && getFaultEnd(fault).After(r.expiry.Add(-c.grace))
+			end := getFaultEnd(fault)
+			return slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) &&
+				end.After(r.expiry.Add(-c.grace)) && end.Before(r.expiry) && !end.After(c.firstResults[r.id].Time)
 		})
 }
 
