@@ -32,4 +32,4 @@ A first series is void: with direct I/O to the throttled device, ext4 reported c
 ## Retries of refused parts
 
 Simulation seed 10110357, which also fails at 723b663, exceeded the limit of 300 calls per second. The tally has eight request slots per keeper, each with its own retry delay, and a refused batch moved to the next idle one.
-After a failure it now uses only the slot that failed.
+After a failure it now uses only the slot that failed. A review found that an idle slot then kept its old failure, which made a later retry take 580 to 890 ms instead of 50, so a success clears them all.

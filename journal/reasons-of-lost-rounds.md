@@ -41,6 +41,10 @@ The test therefore demands exact names only with a witness, which 82% of its abo
 and keepers that started after the expiry drafted before any poll had ended. The fallback is gone, so the stored votes {all, none, none} of 723b663 now name nobody. New seeds then found a resumed keeper that claimed to have followed
 (11488), and a retired keeper that was named because it is no longer polled (10107853).
 
+**A slow start.** On [separate machines](several-machines.md#a-rewritten-plan-at-cf41adc), a keeper that was restarted in time took 4.7 s to start, and was named beside the one that returned after the expiry. No allowance covers every start.
+In both failed runs on those machines another keeper had cost the round, so a vote now names late keepers only if every keeper answers at the expiry. A slow start can still get a keeper named in a round that has too few relays.
+The start itself is unchanged: it reads every round's record, which an index would avoid at the price of a new stored file.
+
 **Rejected.** The intersection of all lists is simpler, and independent of who makes the majority, but the empty list of an earlier release would erase every name. A separate signed field would not verify at earlier releases.
 Storing the draft would need a new file, and a restarted witness is covered by the absent keeper's own vote.
 

@@ -59,6 +59,7 @@ var revertedFixes = []struct {
 	{"tally.TestTallyDescribesRoundThatLaterDescriptorSkipped", edit{"tally/schedule.go", "described[0].EndTime()", "described[len(described)-1].EndTime()"}},
 	{"tally.TestSuccessorTallyDescribesItsFirstRoundWithTheUsualLead", edit{"tally/schedule.go", " && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix())", ""}},
 	{"tally.TestTallyDelaysTheRetryOfRefusedParts", edit{"tally/forward.go", "cmp.Or(queue.failedSlot, slot)", "cmp.Or(slot)"}},
+	{"tally.TestTallyForgetsEarlierFailuresOfParts", edit{"tally/forward.go", "q.slots[index] = node.Retry{}", ""}},
 	{"tally.TestTallyLimitsRoundsInStatusRequest", edit{"tally/status.go", "index < len(request.Rounds);", "false;"}},
 	{"keeper.TestKeeperThatHasVotedNamesKeeperMissingAtExpiry", edit{"keeper/abort.go", "draft := k.abortDrafts[entry.ID]", "var draft *protocol.Abort"}},
 	{"keeper.TestKeeperVotesInRoundThatOthersHaveAborted", edit{"keeper/abort.go", "!owesVote ||", "true || owesVote ||"}},

@@ -83,3 +83,36 @@ func TestTallyDelaysTheRetryOfRefusedParts(t *testing.T) {
 		t.Errorf("the tally sent %d requests at one instant, expected one to each of %d keepers", requestCount, nodetest.KeeperCount)
 	}
 }
+
+func TestTallyForgetsEarlierFailuresOfParts(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilIdle()
+	f.round = f.tally.Ledger().Get(roundID).Round
+	failureCount, confirmedCount := 0, 0
+	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+		if _, isParts := answer.(*protocol.PartsResponse); isParts && keeperIndex == 0 && failureCount > 0 {
+			failureCount--
+			return nil
+		}
+		return answer
+	}
+	startEnrollment := func(relayIndex int) {
+		request := &protocol.EnrollRequest{Round: roundID, Enrollment: nodetest.BuildContribution(t, f.round, relayIndex, 1).Enrollment}
+		f.tally.Handle(nodetest.GetRelayKey(relayIndex).Public(), request, func(protocol.Message) { confirmedCount++ })
+	}
+	// The enrollments are one Step apart, so two slots fail, and only one of them repeats both.
+	failureCount = 2
+	startEnrollment(0)
+	f.runtime.Go(func() { startEnrollment(1) })
+	f.runUntilIdle()
+	f.advanceTo(f.runtime.Now().Add(40 * time.Second))
+
+	failureCount = 1
+	startEnrollment(2)
+	f.runUntilIdle()
+	f.runtime.SetTime(f.runtime.Now().Add(100 * time.Millisecond))
+	f.runUntilIdle()
+	if confirmedCount != 3 {
+		t.Errorf("%d enrollments are confirmed 100 ms after a single failure, expected 3", confirmedCount)
+	}
+}
