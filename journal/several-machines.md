@@ -302,3 +302,27 @@ at e8a8c12, and published the rounds that had ended while it was away before it 
 | 23 s, 5 s | 27 | 7 | 8.1 | 13.5 | 18 | 22.4 |
 
 Not covered: successors, a clock step of 70 s, a collector's power loss with a wrong clock, a relay that resumes a checkpoint while its source survives, a relay's full disk, `kalcount status`, mixed releases, torn blocks, and the wide-area workload.
+
+## The same plan at 590eef3
+
+Commit 590eef3 names a late keeper only if no keeper is absent at the expiry. Another model that wrote none of the product ran it once, with the same scripts, seeds, conditions and rules. To fit the budget, each collector's machine had
+1 core instead of 2. Both round durations had the same phase as before, and each step began from 0.3 s earlier to 1.8 s later. The causes below are model-labelled.
+
+| Rounds | Published | Required to be published | Of these, published | Wrong totals | Violations | Documented effects of clock steps |
+|---|---|---|---|---|---|---|
+| 272 | 151 | 91 | 91 | 0 | 0 | 6 |
+
+**The verdict is a pass.** The checkers of 723b663 and 590eef3 gave the same flags: 5 late results while the tally's clock was behind, and 1 excluded relay while it was ahead. With one tick deleted, the earlier checker reported `exact` in each network.
+Of the 121 rounds without a result, 78 had no descriptor and 43 name keepers. The tally's disk filled 0.2 s earlier, just before a round's end, so 4 rounds that were required at cf41adc were optional. They were published.
+
+**The run repeats the schedule of the failure, but does not test the fix.** The round of the 23 s network names only keeper 2. Keeper 1 started faster, though, and keeper 0 reached it within the 3 s that `ListAbsent` allows,
+so by reading cf41adc would have given the same reason. In the 20 s networks, keeper 0 reached it only after the expiry. The evidence for the fix is `TestLateKeeperIsNotAbsentIfAnotherDoesNotAnswer`.
+
+| Keeper 1 in the 23 s network, in seconds | cf41adc | 590eef3 |
+|---|---|---|
+| Spawned, before the last grace period | 2.1 | 2.2 |
+| Duration of its start | 4.7 | 3.8 |
+| Reached by keeper 0, into the last grace period | 3.6 | 2.7 |
+
+Both long partitions ended 0.3 s before a last grace period. Of those 8 rounds, 7 were aborted and name only keeper 0, and 1 was published. The replaced tally had 27 to 32 closed rounds to fetch. It served the rounds that had ended
+while it was away 8.9 to 14.9 s after its spawning, against limits of 18 to 24 s, and had stored the history after 18.4 to 23.7 s. What the previous run did not cover, this one does not either.
