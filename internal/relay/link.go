@@ -88,6 +88,10 @@ func (r *Relay) findLink(generation *network.Generation) *link {
 	return nil
 }
 
+func (round *roundState) computeReportTimeout() time.Duration {
+	return max(round.Measurement.Schedule.ReportGrace, minReportTimeout)
+}
+
 // computeHoldTimeout bounds a request that the tally holds. Its status changes at least once per round.
 func (round *roundState) computeHoldTimeout() time.Duration {
 	return max(2*round.Measurement.Schedule.RoundDuration, minReportTimeout)
@@ -103,6 +107,10 @@ func (r *Relay) pollStatus(l *link, alarm *node.Alarm) {
 		if round.Network.Tally.PublicKey == l.PublicKey {
 			request.Rounds = append(request.Rounds, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest})
 			timeout, retryLimit = round.computeHoldTimeout(), min(retryLimit, round.computeRetryLimit())
+			// After a failure the tally does not hold the poll, and every enrollment and report waits for its answer.
+			if l.retry.LastError != nil {
+				timeout = round.computeReportTimeout()
+			}
 		}
 	}
 	l.lastPoll, l.pollDelay = alarm.Now, 0

@@ -215,3 +215,19 @@ func TestEnrollmentOfSealedRoundHasTimeoutOfReport(t *testing.T) {
 		t.Errorf("the timeouts of the enrollment and the report are %v, expected two equal ones", timeouts)
 	}
 }
+
+// With the timeout of a held poll, one stalled answer after a failure kept the relay from reporting for two rounds.
+func TestPollAfterFailureHasTimeoutOfReport(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	var timeouts []time.Duration
+	f.runtime.OnCall = func(request protocol.Message, timeout time.Duration) {
+		if _, isPoll := request.(*protocol.StatusRequest); isPoll {
+			timeouts = append(timeouts, timeout)
+			f.isUnreachable = len(timeouts) == 1
+		}
+	}
+	f.advanceTo(5)
+	if expected := []time.Duration{2 * time.Minute, 30 * time.Second, 2 * time.Minute}; len(timeouts) < 3 || !slices.Equal(timeouts[:3], expected) {
+		t.Errorf("the timeouts of the polls are %v, expected them to begin with %v", timeouts, expected)
+	}
+}

@@ -52,7 +52,7 @@ func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
 	// inside the grace period.
 	timeout := round.computeHoldTimeout()
 	if round.report != nil {
-		timeout = max(round.Measurement.Schedule.ReportGrace, minReportTimeout)
+		timeout = round.computeReportTimeout()
 	}
 	if s.enrolledAt == 0 {
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: round.enrollment, StoreOnly: round.needsStoredEnrollment}

@@ -92,6 +92,7 @@ var revertedFixes = []struct {
 	{"keeper.TestKeeperDeletesBallotOfReassignedRound", edit{"keeper/ballot.go", "entry != nil && !entry.IsClosed()", "entry == nil || !entry.IsClosed()"}},
 	{"ledger.TestReasonNamesOnlyTheAbsentKeeper", edit{"ledger/reason.go", "cmp.Or(namedByMajority&^followers,", "cmp.Or(named, namedByMajority&^followers,"}},
 	{"relay.TestRelayReportsExclusionOnlyIfTheTallyCannotHaveItsReport", edit{"relay/submission.go", "round.mayBeIncluded = wasPossiblyIncluded\n", "round.mayBeIncluded = false\n"}},
+	{"relay.TestPollAfterFailureHasTimeoutOfReport", edit{"relay/link.go", "timeout = round.computeReportTimeout()", ""}},
 	{"relay.TestRelayResumedAfterTheEndDoesNotReportExclusion", edit{"relay/checkpoint.go", "round.mayBeIncluded = !r.env.Now().Before(round.Times.EndTime())", ""}},
 }
 
