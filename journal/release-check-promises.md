@@ -333,3 +333,51 @@ At f0b8431 the author ran them. The first attempt started everything at once and
 had 271 rounds, 247 published, 832 faults and no violation. Of 58 further scenarios one failed, as that entry describes. The new seeds and the workloads were not repeated.
 
 One test of `tests/paths` failed because it took a network's first round, described 19 s ahead, for one that was not described yet. The tests now wait until that round is within the usual lead.
+
+## Outages and histories, from 723b663 to 590eef3: one violation at the last
+
+Another model that wrote none of the product added the families `outage_*` and `history_*`, and the checks `each-keeper-named`, `aborted`, `described` and `no-unmasked-counters`.
+As a control, a build with masks of zero fails the last in `relay_crashes`, and no other check there. Each run was made once, on loopback, on a shared machine. No run had a wrong total. The verdicts are model-labelled.
+
+The 12 new workloads were not kept. They are six, each held and suspended: two histories of over 40 rounds with wiped collectors, 800 relays with 6 keepers and 2,000 counters,
+checkpoints during keepers' outages, and two random mixes.
+
+| Product code | Run | Rounds | Published | Faults | Failed scenarios or workloads |
+|---|---|---|---|---|---|
+| 723b663 | `outage_*` | 118 | 10 | 243 | **17, finding 1; 2, finding 2**; 4 wrong expectations |
+| 723b663 | The corrected `outage_voter_*`, and `outage_one_late_one_past_expiry` 20 times | 40 | 2 | 80 | **3, finding 1**; 2 of them also a wrong expectation |
+| 723b663 | `history_*` | 180 | 116 | 162 | 0 |
+| 7e66d2e | The default set | 88 | 82 | 296 | 0 |
+| 7e66d2e | New workloads | 232 | 192 | 318 | 2 void: a resubmission waited for a killed relay |
+| 93c140d | `outage_*`, `history_*`, and 120 random outages that were not kept | 418 | 128 | 755 | **2, finding 2** |
+| abd739c | Scripted scenarios without mixed releases; seeds 13020 to 13035 at fault rate 2 | 867 | 609 | 5,056 | 0 |
+| abd739c | New workloads | 232 | 192 | 318 | 0 |
+| 30c63fb | 5 scenarios, with the race detector in the harness | 7 | 6 | 5 | **1, finding 2** |
+| cf41adc | Scripted scenarios; the older binary is 723b663 | 566 | 374 | 1,208 | 0 |
+| cf41adc | Seeds 13000 to 13015; 13140 to 13155 with corrupt files | 896 | 816 | 5,598 | 0 |
+| cf41adc | New workloads | 232 | 192 | 318 | 0 |
+| 590eef3 | Scripted scenarios; the older binary is 723b663 | 566 | 374 | 1,208 | 0 |
+| 590eef3 | Seeds 13200 to 13215; 13220 to 13235 at fault rate 2 | 896 | 772 | 7,264 | 0 |
+| 590eef3 | Seeds 13240 to 13255 with corrupt files | 384 | 346 | 2,372 | 0 |
+| 590eef3 | Mixed releases and rolling upgrades from 221e38c and 17c7b31 | 166 | 166 | 584 | 0 |
+| 590eef3 | 5 kept workloads, each held and suspended | 52 | 46 | 168 | 0 |
+| 590eef3 | New workloads | 232 | 192 | 318 | **1, finding 3** |
+
+The 21 tests of `tests/paths` pass with `-extended` at cf41adc and 590eef3. A run at fault rate 2 at cf41adc was ended at its start, when the product changed.
+
+1. **A lost round's reason omitted a keeper, or named another.** [Fixed](reasons-of-lost-rounds.md#every-keepers-view-at-the-expiry).
+2. **A collector that returned 0.7 s before the expiry cost relays without a fault their round.** The product is unchanged: the manual
+   [now states that loss](reasons-of-lost-rounds.md#a-collector-that-is-back-too-late), and the checker exempts it. A second reader narrowed the exemption twice.
+3. **After 2.2 s of corrupt messages, one relay of 120 was silent for 50 s.** It lost two reports, and a third round's descriptor came too late. The workload passed at the three earlier commits.
+   The relay's and the transport's code are those of 723b663. By reading, a flipped bit in a TLS record's length stalls the response while TCP stays alive. After a failed poll the relay submits nothing
+   until a status arrives, and that poll has the timeout of a held request, two rounds. No experiment confirmed this, and no run of this section has 255ffb5, which shortens that timeout.
+
+The wrong expectations assumed votes that the protocol does not allow. The tally delays its proposal while a keeper's outage blocks a report, and of three keepers a restarted one votes only after it has reached both others.
+
+### Review of two test changes
+
+- **`TestKeeperThatReturnsInTheLastGracePeriodIsAbsent` at f0b8431 was looser than before, without need.** It moved the late return from half to a quarter of the grace period before the expiry. The old values pass with
+  that commit's code. An allowance of 9 s of the 10 s passes with the new values, and fails with the old. Commit 93c140d restores them.
+- **`TestKeeperThatHasVotedNamesKeeperMissingAtExpiry` at 93c140d is as strict.** Its assertion is unchanged, and it fails if the keeper drops or refreshes its draft after the expiry.
+
+The scenarios have three keepers, so only the simulation covers the reasons with another number.
