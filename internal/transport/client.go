@@ -26,6 +26,8 @@ const (
 
 	minKeepalivePeriod = time.Second
 	maxKeepalivePeriod = time.Minute
+	// The stall timeout is stallPeriodCount keepalive periods.
+	stallPeriodCount = 2
 )
 
 // Client calls collectors, over one connection per collector. It is safe for concurrent use.
@@ -146,6 +148,7 @@ func (c *clientConnection) connect(dialTimeout time.Duration) {
 	}
 	c.attachSocket(socket)
 	stream := &c.stream
+	stream.Records.GetStallTimeout = c.getStallTimeout
 	stream.TLS = tls.Client(&stream.Records, wire.NewTLSConfig(c.client.certificate, c.checkPeer))
 	if err := stream.Handshake(clientHandshakeTimeout); err != nil {
 		c.fail(err)
@@ -221,6 +224,12 @@ func (c *clientConnection) updateKeepalive() {
 		c.keepalivePeriod = period
 		wire.SetKeepalive(c.socket, period)
 	}
+}
+
+func (c *clientConnection) getStallTimeout() time.Duration {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	return stallPeriodCount * c.keepalivePeriod
 }
 
 func (c *clientConnection) fail(cause error) {

@@ -44,7 +44,7 @@ func (s *Server) acquireHandshakeSlot() {
 // identifyPeer holds a handshake slot while it finds out whether the socket resumes a connection or begins one.
 func (c *serverConnection) identifyPeer() {
 	defer func() { <-c.server.handshakeSlots }()
-	resumed, err := wire.ReadPreface(&c.stream.Records, handshakeTimeout)
+	resumed, err := wire.ReadPreface(&c.stream.Records, c.server.limits.handshakeTimeout)
 	if err == nil && resumed == nil {
 		err = c.runHandshake()
 	}
@@ -69,8 +69,9 @@ func (c *serverConnection) identifyPeer() {
 func (c *serverConnection) runHandshake() (err error) {
 	server := c.server
 	wire.SetKeepalive(c.stream.Records.Conn, keepalivePeriod)
+	c.stream.Records.GetStallTimeout = server.getStallTimeout
 	c.stream.TLS = tls.Server(&c.stream.Records, server.tlsConfig)
-	if err := c.stream.Handshake(handshakeTimeout); err != nil {
+	if err := c.stream.Handshake(server.limits.handshakeTimeout); err != nil {
 		return err
 	}
 	state := c.stream.TLS.ConnectionState()

@@ -22,7 +22,6 @@ const (
 	relayRequestInterval = 5 * time.Millisecond
 	relayRequestBurst    = 200
 
-	handshakeTimeout = 10 * time.Second
 	// keepalivePeriod only has to release the connections of unreachable peers: clients probe for themselves.
 	keepalivePeriod = 2 * time.Minute
 	// A frame may take baseStallCount stall intervals to arrive, and one more for each bytesPerStallInterval.
@@ -47,6 +46,8 @@ type limits struct {
 	// a handshake ends. If none ends for handshakeStallTime, those that have run for twice as long are closed.
 	maxHandshakes      int
 	handshakeStallTime time.Duration
+	// handshakeTimeout bounds the wait for the first bytes of a connection, and then the handshake.
+	handshakeTimeout time.Duration
 	// maxRelayConnections bounds the sockets of authenticated relays. At the limit, a new
 	// connection replaces the oldest if that has lasted minRelayConnectionTime, so that relays take turns.
 	maxRelayConnections    int
@@ -66,6 +67,7 @@ func computeLimits(options Options) limits {
 	return limits{
 		maxHandshakes:          options.MaxHandshakes,
 		handshakeStallTime:     time.Second,
+		handshakeTimeout:       10 * time.Second,
 		maxRelayConnections:    options.MaxRelaySockets,
 		maxHeldConnections:     min(options.MaxHeldConnections, options.MaxRelaySockets*2/3),
 		maxQueuedConnections:   options.MaxRelaySockets * 3 / 4,

@@ -16,6 +16,9 @@ func (c *serverConnection) limitRequestRate() {
 	time.Sleep(c.nextRequestTime.Sub(now))
 }
 
+// getStallTimeout returns half a poll interval, which is at most a quarter of the grace period.
+func (s *Server) getStallTimeout() time.Duration { return s.getPollSchedule().Interval / 2 }
+
 // limitReadTime bounds the time to read payloadSize bytes. It counts intervals instead of setting one deadline,
 // so that a pause of this process does not count against the peer.
 func (c *serverConnection) limitReadTime(payloadSize int64, holdsSharedBudget bool) {

@@ -29,7 +29,7 @@ type Options struct {
 	// MaxHeldConnections is the number of relays above which their connections are suspended. It is at most two thirds
 	// of MaxRelaySockets in effect.
 	MaxHeldConnections int
-	// GetPollSchedule is called during handshakes and resumptions.
+	// GetPollSchedule is called during handshakes, resumptions and stalled reads.
 	GetPollSchedule func() node.PollSchedule
 }
 

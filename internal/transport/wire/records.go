@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,6 +42,10 @@ type RecordConn struct {
 	OnTimeout func(hasProgressed bool) error
 	// hasProgressed is set if a byte has arrived since the last timeout.
 	hasProgressed bool
+	// GetStallTimeout, if set, returns how long no byte may arrive inside a record. It is called
+	// on another goroutine, and only after minStallTimeout.
+	GetStallTimeout func() time.Duration
+	hasWritten      atomic.Bool
 
 	// writeMutex is needed because crypto/tls also writes alerts from the goroutine that reads.
 	writeMutex sync.Mutex
@@ -145,7 +150,7 @@ func (c *RecordConn) readBuffered(target []byte) (count int, err error) {
 
 func (c *RecordConn) readSocket(target []byte) (int, error) {
 	for {
-		count, err := c.Conn.Read(target)
+		count, err := c.readWithStallTimeout(target)
 		if count > 0 {
 			c.readAhead, c.hasProgressed = max(c.readAhead-count, 0), true
 			return count, nil // The next read repeats any error.
@@ -183,6 +188,7 @@ func (c *RecordConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.output == nil {
+		c.hasWritten.Store(true)
 		return c.Conn.Write(data)
 	}
 	if len(*c.output)+len(data) > SocketBufferSize {

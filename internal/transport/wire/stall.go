@@ -1,0 +1,60 @@
+package wire
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// TLS authenticates a record's length only with its last byte. After a corrupted length the reader would wait for bytes
+// that nobody sends, while keepalive probes succeed. See journal/stalled-connections.md.
+
+const (
+	// minStallTimeout outlasts three retransmissions on a path with a short round trip.
+	minStallTimeout    = 2 * time.Second
+	stallCheckInterval = minStallTimeout / 4
+)
+
+var errStalledRecord = errors.New("the rest of a TLS record does not arrive")
+
+// awaitsUnverifiedLength reports whether a corrupted length could be the reason for the next read. A server writes nothing
+// until it has the whole ClientHello, which has a length of its own.
+func (c *RecordConn) awaitsUnverifiedLength() bool {
+	isInsideClientHello := c.header[0] != 0 && !c.hasWritten.Load()
+	return isInsideClientHello || c.headerCount == recordHeaderSize
+}
+
+// readWithStallTimeout reads the socket once. It closes the socket if the stall timeout applies and passes.
+func (c *RecordConn) readWithStallTimeout(target []byte) (int, error) {
+	if c.GetStallTimeout == nil || !c.awaitsUnverifiedLength() {
+		return c.Conn.Read(target)
+	}
+	read := &pendingRead{socket: c.Conn, getTimeout: c.GetStallTimeout}
+	timer := read.scheduleCheck(stallCheckInterval)
+	count, err := c.Conn.Read(target)
+	timer.Stop()
+	if read.hasEnded.Swap(true) {
+		return 0, errStalledRecord
+	}
+	return count, err
+}
+
+type pendingRead struct {
+	socket     net.Conn
+	getTimeout func() time.Duration
+	hasEnded   atomic.Bool
+}
+
+// scheduleCheck adds up intervals instead of reading the clock, so that a pause of this process does not count against the peer.
+func (r *pendingRead) scheduleCheck(elapsed time.Duration) *time.Timer {
+	return time.AfterFunc(stallCheckInterval, func() {
+		switch {
+		case r.hasEnded.Load():
+		case elapsed < minStallTimeout || elapsed < r.getTimeout():
+			r.scheduleCheck(elapsed + stallCheckInterval)
+		case !r.hasEnded.Swap(true):
+			r.socket.Close()
+		}
+	})
+}
