@@ -50,7 +50,7 @@ func (s *Stream) ReadPayload(header FrameHeader, decode func(payload []byte) err
 	defer ReleaseBuffer(buffer)
 	// Ciphertext is longer than plaintext, so this many bytes of the same frame are still to come.
 	s.Records.readAhead = len(*buffer) - RecordPayloadSize
-	_, err := io.ReadFull(s.TLS, *buffer)
+	_, err := io.ReadFull(payloadReader{s}, *buffer)
 	s.Records.readAhead = 0
 	if err != nil {
 		return err

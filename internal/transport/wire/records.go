@@ -42,7 +42,9 @@ type RecordConn struct {
 	OnTimeout func(hasProgressed bool) error
 	// hasProgressed is set if a byte has arrived since the last timeout.
 	hasProgressed bool
-	// GetStallTimeout, if set, returns how long no byte may arrive inside a record. It is called
+	// maxBodySize, unless 0, bounds the length in a record's header.
+	maxBodySize int
+	// GetStallTimeout, if set, returns how long no byte may arrive inside a record that has no such bound. It is called
 	// on another goroutine, and only after minStallTimeout.
 	GetStallTimeout func() time.Duration
 	hasWritten      atomic.Bool
@@ -113,6 +115,9 @@ func (c *RecordConn) Read(target []byte) (count int, err error) {
 		return 0, err
 	}
 	recordSize := recordHeaderSize + int(binary.BigEndian.Uint16(c.header[3:]))
+	if c.maxBodySize > 0 && recordSize > recordHeaderSize+c.maxBodySize {
+		return 0, errLongRecord
+	}
 	if c.offset < recordHeaderSize {
 		count = copy(target, c.header[c.offset:])
 		// Each call costs crypto/tls an allocation, so a buffered body is returned with its header.
