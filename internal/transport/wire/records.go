@@ -47,6 +47,7 @@ type RecordConn struct {
 	// GetStallTimeout, if set, returns how long no byte may arrive inside a record that has no such bound. It is called
 	// on another goroutine, and only after minStallTimeout.
 	GetStallTimeout func() time.Duration
+	hasRead         bool
 	hasWritten      atomic.Bool
 
 	// writeMutex is needed because crypto/tls also writes alerts from the goroutine that reads.
@@ -157,7 +158,7 @@ func (c *RecordConn) readSocket(target []byte) (int, error) {
 	for {
 		count, err := c.readWithStallTimeout(target)
 		if count > 0 {
-			c.readAhead, c.hasProgressed = max(c.readAhead-count, 0), true
+			c.readAhead, c.hasProgressed, c.hasRead = max(c.readAhead-count, 0), true, true
 			return count, nil // The next read repeats any error.
 		}
 		if c.OnTimeout == nil || !errors.Is(err, os.ErrDeadlineExceeded) {

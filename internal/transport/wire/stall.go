@@ -37,7 +37,7 @@ func (r payloadReader) Read(target []byte) (int, error) {
 // awaitsUnverifiedLength reports whether a corrupted length could be the reason for the next read. A server writes nothing
 // until it has the whole ClientHello, which has a length of its own.
 func (c *RecordConn) awaitsUnverifiedLength() bool {
-	isInsideClientHello := c.header[0] != 0 && !c.hasWritten.Load()
+	isInsideClientHello := c.hasRead && !c.hasWritten.Load()
 	return isInsideClientHello || c.headerCount == recordHeaderSize && c.maxBodySize == 0
 }
 

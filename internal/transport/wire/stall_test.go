@@ -73,3 +73,16 @@ func TestStallTimeoutAppliesOnlyInsideFirstRecordOfFrame(t *testing.T) {
 		})
 	}
 }
+
+// A shortened record leaves the last bytes of the ClientHello, here zeros, as an incomplete header.
+func TestStallTimeoutAppliesBetweenRecordsOfClientHello(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serverSocket, clientSocket := net.Pipe()
+		go func() { _, _ = clientSocket.Write([]byte("\x16\x03\x01\x00\x04\x01\x00\x00\x02\x00\x00")) }()
+		server := &Stream{Records: RecordConn{Conn: serverSocket, GetStallTimeout: func() time.Duration { return 0 }}}
+		server.TLS = tls.Server(&server.Records, &tls.Config{})
+		if err := server.Handshake(time.Minute); !errors.Is(err, errStalledRecord) {
+			t.Errorf("the handshake returned %v, expected %v", err, errStalledRecord)
+		}
+	})
+}
