@@ -14,7 +14,7 @@ import (
 // The descriptors beyond these two limits are reserved for storage, whose failure ends the process.
 func TestResumptionsStayWithinTheSocketLimits(t *testing.T) {
 	const relayCount, maxRelayCount, maxHandshakeCount = 12, 3, 2
-	_, peer, listener := startTrackedServer(t, transporttest.EchoUnlessStatus, func(l *limits) {
+	server, peer, listener := startTrackedServer(t, transporttest.EchoUnlessStatus, func(l *limits) {
 		l.maxRelayConnections, l.maxHandshakes, l.stallInterval = maxRelayCount, maxHandshakeCount, transporttest.Timeout
 	})
 	tokens := make([]wire.ResumptionToken, relayCount)
@@ -24,7 +24,7 @@ func TestResumptionsStayWithinTheSocketLimits(t *testing.T) {
 	}
 	// Each relay receives its next offer, and closes its socket only after mayClose.
 	mayClose, errs := make(chan struct{}), make(chan error, relayCount)
-	for _, token := range tokens {
+	for index, token := range tokens {
 		socket := resumeSocket(t, peer, token, false)
 		go func() {
 			_, err := socket.Read(make([]byte, 1))
@@ -32,6 +32,11 @@ func TestResumptionsStayWithinTheSocketLimits(t *testing.T) {
 			socket.Close()
 			errs <- err
 		}()
+		// A resumption within the limit that overlaps the next one would wait too, and leave the server below its maximum.
+		waitUntil(t, "the resumption has released its handshake slot", func() bool {
+			_, resumedCount := countConnections(server)
+			return index >= maxRelayCount || resumedCount == index+1 && len(server.handshakeSlots) == 0
+		})
 	}
 	// Serve holds one accepted socket while it waits for a handshake slot.
 	const maxSocketCount = maxRelayCount + maxHandshakeCount + 1
