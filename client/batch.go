@@ -17,7 +17,7 @@ type chunk [chunkBytes]byte
 // event in freed memory.
 var chunkPool = sync.Pool{New: func() any { return new(chunk) }}
 
-// batch holds the event lines of one tick that is not empty.
+// batch holds the event lines of one tick.
 type batch struct {
 	tick            int64
 	created         time.Time

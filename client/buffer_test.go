@@ -34,13 +34,32 @@ func TestRetentionDiscardsAndZeroesTheOldestTick(t *testing.T) {
 	})
 }
 
-func TestEmptyTicksOutlastRetention(t *testing.T) {
+func TestGapAfterOutageDoesNotDependOnEvents(t *testing.T) {
+	for outage, expectedAcknowledged := range map[time.Duration]int64{9 * time.Second: 99, 10 * time.Second: 100, time.Minute: 150} {
+		for _, eventCount := range []int{0, 1, 1000} {
+			runScript(t, Options{Retention: 10 * time.Second}, func(s *script) {
+				s.stopRelay()
+				time.Sleep(time.Second / 2)
+				for range eventCount {
+					s.sendEvent("a", 100)
+				}
+				time.Sleep(outage - time.Second/2)
+				s.startRelay()
+				s.expectHello(100, expectedAcknowledged)
+			})
+		}
+	}
+}
+
+func TestExpiredEmptyTicksKeepConnectionAndEarlierAcknowledgment(t *testing.T) {
 	runScript(t, Options{Retention: 2 * time.Second}, func(s *script) {
-		s.stopRelay()
+		s.sendEvent("a", 100)
 		time.Sleep(time.Minute)
-		s.startRelay()
-		s.acceptHello(100, 99)
-		s.expectLines(`["tick",100]`, `["end",159]`)
+		s.writeReply(tick.Ack{Tick: 100, Counted: true})
+		s.expectCounts(0, 1, 0, 0)
+		if dialCount := s.dialCount.Load(); dialCount != 1 {
+			s.Errorf("dialCount is %d, expected 1", dialCount)
+		}
 	})
 }
 

@@ -21,7 +21,7 @@ const (
 
 // Options configures a Client. The zero value suits a daemon.
 type Options struct {
-	// Retention is the longest time that an unacknowledged event stays in memory. It must exceed
+	// Retention is the longest time that an unacknowledged tick, empty or not, is kept. It must exceed
 	// the relay's downtime during a restart plus its checkpoint_interval. Default: DefaultRetention.
 	Retention time.Duration
 	// BufferBytes bounds the memory for unacknowledged events, which is allocated on demand. It

@@ -25,7 +25,7 @@ type stream struct {
 	start    int64
 	released int64    // last tick that was acknowledged or discarded
 	open     int64    // tick of new events; every earlier tick is closed
-	batches  []*batch // ticks after released that have events, ascending; the others are empty
+	batches  []*batch // ticks after released, ascending; a tick without a batch is empty
 	// latestClock is the largest clock reading. It is less than open after a Welcome.Next that is
 	// ahead of the clock, which a new source ID would only receive again.
 	latestClock  int64
@@ -45,18 +45,22 @@ func toTick(now time.Time) int64 {
 
 func (s *stream) getOpenBatch(now time.Time, eventIndex int64) *batch {
 	if len(s.batches) == 0 || s.batches[len(s.batches)-1].tick != s.open {
-		s.batches = append(s.batches, &batch{tick: s.open, created: now, firstEventIndex: eventIndex})
+		// The time of the first event must not affect the expiry. Truncate would drop the monotonic reading.
+		created := now.Add(-time.Duration(now.Nanosecond()))
+		s.batches = append(s.batches, &batch{tick: s.open, created: created, firstEventIndex: eventIndex})
 	}
 	return s.batches[len(s.batches)-1]
 }
 
-// findBatch returns the first batch whose tick is at least first, or nil.
+// findBatch returns the first batch with events whose tick is at least first, or nil.
 func (s *stream) findBatch(first int64) *batch {
 	index, _ := slices.BinarySearchFunc(s.batches, first, func(b *batch, t int64) int { return cmp.Compare(b.tick, t) })
-	if index == len(s.batches) {
-		return nil
+	for _, b := range s.batches[index:] {
+		if b.eventCount > 0 {
+			return b
+		}
 	}
-	return s.batches[index]
+	return nil
 }
 
 // runClock closes each tick at its second boundary and enforces Options.Retention.
@@ -73,6 +77,10 @@ func (c *Client) runClock(ctx context.Context) {
 		now := c.options.Now()
 		if c.stopCause == nil {
 			c.advanceClock(now)
+			// An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
+			if s := c.getRecordingStream(); s.open > s.released {
+				s.getOpenBatch(now, c.status.SentCount)
+			}
 		}
 		for s := c.findOldestBuffered(); s != nil && now.Sub(s.batches[0].created) >= c.options.Retention; s = c.findOldestBuffered() {
 			c.discardOldestBatch()
@@ -138,8 +146,10 @@ func (c *Client) discardOldestBatch() {
 	if current := c.session; current != nil && current.stream == s {
 		if current.hasSent(s.released) {
 			// The tick is lost only if this connection ends before its acknowledgment.
-			current.unbufferedCount += eventCount
-			current.unbufferedTick = s.released
+			if eventCount > 0 {
+				current.unbufferedCount += eventCount
+				current.unbufferedTick = s.released
+			}
 			return
 		}
 		// The next hello declares the gap, and the relay drops the part that it has staged.

@@ -80,12 +80,14 @@ class Source:
     def _advance_clock(self) -> None:
         if not self._closing.is_set():
             self._open = max(self._open, int(time.time()))
-        while self._ticks:
-            oldest = next(iter(self._ticks))
-            is_expired = oldest <= time.time() - RETENTION_SECONDS
-            if not is_expired and self._buffered_bytes <= BUFFER_BYTES:
-                break
-            self._release_ticks(oldest)
+        # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
+        self._discard_ticks(min(int(time.time()) - RETENTION_SECONDS, self._open))
+        while self._buffered_bytes > BUFFER_BYTES:
+            self._discard_ticks(next(iter(self._ticks)))
+
+    def _discard_ticks(self, last: int) -> None:
+        if last > self._released:
+            self._release_ticks(last)
             self._report_loss("a tick was discarded from the buffer")
 
     def _release_ticks(self, last: int) -> None:

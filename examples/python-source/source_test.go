@@ -65,3 +65,23 @@ func TestSourceLogsEachWarningOnceAndSucceeds(t *testing.T) {
 		t.Errorf("error is %v, stderr is %q, expected one warning", err, stderr)
 	}
 }
+
+// The clock advances past RETENTION_SECONDS before the first connection.
+const expiredSourceScript = `import asyncio, sys, time
+from kalcount_source import RETENTION_SECONDS, Source
+async def run_source() -> None:
+    source = Source(sys.argv[1])
+    expiry = time.time() + RETENTION_SECONDS
+    time.time = lambda: expiry
+    await source.close()
+asyncio.run(run_source())`
+
+func TestEmptyTicksExpire(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	command, stderr := newSourceCommand(t, relay)
+	command.Args = []string{"python3", "-B", "-c", expiredSourceScript, relay.SocketPath}
+	if err := command.Run(); err != nil || relay.GetRecord().GapCount != 1 {
+		t.Errorf("error is %v, stderr is %q and record is %+v, expected one gap", err, stderr, relay.GetRecord())
+	}
+}
