@@ -63,6 +63,9 @@ type Client struct {
 	writable   chan struct{} // wakes the connection's writer
 	flushTimer *time.Timer   // signals writable
 
+	outageMutex sync.Mutex // orders the calls of Options.OnOutage; locked before mutex
+	isInOutage  bool
+
 	mutex sync.Mutex
 	// streams holds the sources that have not received a bye, oldest first. Only streams[0] is
 	// connected, and only the last records events. There are several only after a clock step.
@@ -80,7 +83,8 @@ type Client struct {
 
 // Open starts a source for the relay that listens on socketPath. It waits for the outcome of one
 // connection attempt, at most options.ConnectTimeout, so that a running relay knows the source
-// before its first event. An absent relay is not an error: the client buffers and reconnects.
+// before its first event. An absent relay is not an error: the client logs it, buffers and
+// reconnects.
 func Open(socketPath string, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
@@ -102,8 +106,9 @@ func Open(socketPath string, options Options) (*Client, error) {
 	connectContext, cancel := context.WithTimeout(ctx, options.ConnectTimeout)
 	defer cancel()
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.waitUntil(connectContext, func() bool { return c.attemptCount > 0 })
+	c.mutex.Unlock()
+	c.reportOutage()
 	return c, nil
 }
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// maxLoggedCauseCount bounds the log entries of one Client.
+// maxLoggedCauseCount bounds one Client's log entries for rejections and warnings.
 const maxLoggedCauseCount = 32
 
 // causeLog provides the defaults of Options.OnRejected and Options.OnWarning, which are called from one goroutine.
@@ -26,5 +26,14 @@ func (l causeLog) logOnce(message, cause string) {
 	if !l[cause] && len(l) < maxLoggedCauseCount {
 		l[cause] = true
 		slog.Warn(message, "cause", cause)
+	}
+}
+
+// logOutage is the default of Options.OnOutage.
+func logOutage(reason string) {
+	if reason == "" {
+		slog.Info("kalcount: connected to the relay")
+	} else {
+		slog.Warn("kalcount: cannot connect to the relay", "cause", reason)
 	}
 }

@@ -42,6 +42,10 @@ type Options struct {
 	// measurement reads, or whose type is nearly one that it uses. Either can be a misspelling that
 	// lowers a total. A field that is null gets no warning. Default: as for OnRejected.
 	OnWarning func(Warning)
+	// OnOutage is called with the reason when the client cannot connect to the relay, once per outage,
+	// and with "" when it has connected again. Calls do not overlap, and must not call Close or block.
+	// Default: log with slog.Warn and slog.Info.
+	OnOutage func(reason string)
 
 	// Now reads the clock, which must advance at the rate of real time between steps. It must not
 	// call the Client. Default: time.Now.
@@ -74,6 +78,9 @@ func (o *Options) applyDefaults() error {
 	}
 	if o.OnWarning == nil {
 		o.OnWarning = loggedCauses.logWarning
+	}
+	if o.OnOutage == nil {
+		o.OnOutage = logOutage
 	}
 	if o.Now == nil {
 		o.Now = time.Now

@@ -26,6 +26,9 @@ func (c *Client) readReplies(connection io.Reader, current *session) error {
 			if err := c.handleReply(current, m); err != nil {
 				return err
 			}
+			if _, isWelcome := m.(tick.Welcome); isWelcome {
+				c.reportOutage()
+			}
 		}
 	}
 	return fmt.Errorf("the connection to the relay ended: %w", cmp.Or(scanner.Err(), io.EOF))

@@ -49,7 +49,11 @@ func (s *session) hasSent(t int64) bool {
 func (c *Client) runSessions(ctx context.Context) {
 	for {
 		nextAttempt := time.After(reconnectInterval)
-		if !c.finishSession(c.runSession(ctx)) {
+		hasFailedToConnect, isRetryDue := c.finishSession(c.runSession(ctx))
+		if hasFailedToConnect && ctx.Err() == nil {
+			c.reportOutage()
+		}
+		if !isRetryDue {
 			return
 		}
 		select {
@@ -58,6 +62,20 @@ func (c *Client) runSessions(ctx context.Context) {
 		case <-nextAttempt:
 		}
 	}
+}
+
+// reportOutage calls Options.OnOutage if an outage has begun or ended. The caller does not hold c.mutex.
+func (c *Client) reportOutage() {
+	c.outageMutex.Lock()
+	defer c.outageMutex.Unlock()
+	status := c.GetStatus()
+	switch {
+	case !status.Connected && !c.isInOutage:
+		c.options.OnOutage(status.Reason)
+	case status.Connected && c.isInOutage:
+		c.options.OnOutage("")
+	}
+	c.isInOutage = !status.Connected
 }
 
 // runSession makes one connection and returns the cause of its end.
@@ -104,11 +122,13 @@ func (c *Client) runSession(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// finishSession records the cause of a session's end and reports whether to connect again.
-func (c *Client) finishSession(cause error) bool {
+// finishSession records the cause of a session's end.
+func (c *Client) finishSession(cause error) (hasFailedToConnect, isRetryDue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.notifyWaiters()
+	// The time of errResynchronizing depends on the volume of events, so it must not reach a log.
+	hasFailedToConnect = (c.session == nil || !c.session.welcomed) && !errors.Is(cause, errResynchronizing)
 	if c.session != nil {
 		c.status.DiscardedCount += c.session.unbufferedCount
 		c.session = nil
@@ -125,7 +145,7 @@ func (c *Client) finishSession(cause error) bool {
 		c.stopCause = cause
 		c.abandonStreams()
 	}
-	return len(c.streams) > 0
+	return hasFailedToConnect, len(c.streams) > 0
 }
 
 // writeTicks writes hello and then the stream's ticks as they become available.

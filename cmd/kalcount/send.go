@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -111,6 +112,8 @@ type eventSender struct {
 	lines     lineNumberIndex
 	// isRegularFile allows event counts in the output. Those of a pipe can be a relay's live counts, which no log may hold.
 	isRegularFile bool
+	// hasStarted is set after waitUntilCounting, which prints an outage at the start itself.
+	hasStarted atomic.Bool
 }
 
 // showsLineNumbers reports whether line numbers, which count events too, are those of a file or go to a terminal.
@@ -127,6 +130,7 @@ func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 		ConnectTimeout: min(s.timeout, client.DefaultConnectTimeout),
 		Retention:      max(s.timeout, client.DefaultRetention),
 		Dial:           detectDeniedAccess(s.dial, abortStart),
+		OnOutage:       s.printOutage,
 	}
 	// Otherwise the client logs each cause once, without a line number.
 	if s.showsLineNumbers() {
@@ -140,6 +144,7 @@ func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
 		return fmt.Errorf("no event was sent: %w", err)
 	}
+	s.hasStarted.Store(true)
 
 	// A read from a pipe cannot be interrupted, so a signal abandons this goroutine.
 	inputDone := make(chan error, 1)
@@ -260,6 +265,12 @@ type erasingReader struct{ io.Reader }
 func (r erasingReader) Read(target []byte) (int, error) {
 	clear(target)
 	return r.Reader.Read(target)
+}
+
+func (s *eventSender) printOutage(reason string) {
+	if reason != "" && s.hasStarted.Load() {
+		fmt.Fprintf(s.stderr, "reconnecting: %s\n", reason)
+	}
 }
 
 func (s *eventSender) printRejection(rejection client.Rejection) {

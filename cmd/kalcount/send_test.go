@@ -205,3 +205,27 @@ func BenchmarkSendCommand(b *testing.B) {
 		b.Fatal(err)
 	}
 }
+
+func TestSendPrintsEachOutageOnce(t *testing.T) {
+	t.Parallel()
+	relay, dialCount := ticktest.StartRelay(t, ticktest.Behavior{OmitAcks: true}), 0
+	var stderr strings.Builder
+	sender := &eventSender{stdin: strings.NewReader("{}"), stderr: &stderr, timeout: time.Minute}
+	sender.dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
+		if dialCount++; dialCount%3 != 0 {
+			return nil, errors.New("no socket")
+		}
+		return unixsocket.Dial(ctx, socketPath)
+	}
+	result := make(chan error)
+	go func() { result <- sender.run(t.Context(), relay.SocketPath) }()
+	relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) == 1 })
+	relay.Stop()
+	relay.SetBehavior(ticktest.Behavior{})
+	relay.Start()
+	assert.RequireNoError(t, <-result)
+	expected := "waiting up to 1m0s: the relay is unreachable: no socket\nreconnecting: the relay is unreachable: no socket\n"
+	if stderr.String() != expected {
+		t.Errorf("stderr is %q, expected %q", &stderr, expected)
+	}
+}

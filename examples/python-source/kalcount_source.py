@@ -43,6 +43,7 @@ class Source:
         self._ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
         self._buffered_bytes = 0
         self._all_counted = True
+        self._is_in_outage = False
         self._logged: set[str] = set()
         self._closing = asyncio.Event()
         self._task = asyncio.create_task(self._run_connections())
@@ -71,6 +72,11 @@ class Source:
         self._all_counted = False
         self._log_once(logging.ERROR, f"events were not counted: {cause}")
 
+    def _report_outage(self, cause: str) -> None:
+        if not self._is_in_outage:
+            logger.warning("cannot connect to the relay: %s", cause)
+        self._is_in_outage = True
+
     def _log_once(self, level: int, message: str) -> None:
         """Log each message once: an entry per event would be an unmasked count."""
         if message not in self._logged and len(self._logged) < MAX_LOGGED_COUNT:
@@ -98,9 +104,11 @@ class Source:
     async def _run_connections(self) -> None:
         while True:
             self._advance_clock()
-            with contextlib.suppress(OSError):
+            try:
                 if await self._run_connection():
                     return
+            except OSError as error:
+                self._report_outage(str(error))
             await asyncio.sleep(RECONNECT_SECONDS)
 
     async def _run_connection(self) -> bool:
@@ -119,6 +127,7 @@ class Source:
             while (line := await reader.readline()).endswith(b"\n"):
                 name, body = json.loads(line)
                 if name == "welcome":
+                    self._is_in_outage = False
                     if not self._closing.is_set():
                         self._open = max(self._open, body["next"])
                     writing = asyncio.create_task(self._write_ticks(writer))
@@ -133,7 +142,9 @@ class Source:
                     self._release_ticks(body.get("tick", self._open))
                     if name == "bye":
                         return True
-                elif name == "refused" and not body["retry"]:
+                elif name == "refused" and body["retry"]:
+                    self._report_outage(body["cause"])
+                elif name == "refused":
                     self._report_loss(f"source refused: {body['cause']}")
                     return True
             return False

@@ -1,12 +1,16 @@
 package pythonsource_test
 
 import (
+	"bufio"
 	"io"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 )
 
@@ -84,4 +88,28 @@ func TestEmptyTicksExpire(t *testing.T) {
 	if err := command.Run(); err != nil || relay.GetRecord().GapCount != 1 {
 		t.Errorf("error is %v, stderr is %q and record is %+v, expected one gap", err, stderr, relay.GetRecord())
 	}
+}
+
+func TestSourceLogsOutageOnce(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay.Stop()
+	command, _ := newSourceCommand(t, relay)
+	reader, writer, err := os.Pipe()
+	assert.RequireNoError(t, err)
+	defer reader.Close()
+	command.Stderr = writer
+	assert.RequireNoError(t, command.Start())
+	writer.Close()
+	assert.RequireNoError(t, reader.SetReadDeadline(time.Now().Add(30*time.Second)))
+	stderr := bufio.NewScanner(reader)
+	if !stderr.Scan() || !strings.HasPrefix(stderr.Text(), "cannot connect to the relay: ") {
+		t.Errorf("first entry is %q, expected the outage", stderr.Text())
+	}
+	time.Sleep(time.Second) // Further attempts fail.
+	relay.Start()
+	if stderr.Scan() {
+		t.Errorf("second entry is %q, expected none", stderr.Text())
+	}
+	assert.RequireNoError(t, command.Wait())
 }
