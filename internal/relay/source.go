@@ -13,6 +13,11 @@ import (
 // maxSourceCount limits the sources that the relay remembers, each until its rounds are closed.
 const maxSourceCount = 16384
 
+// minDaemonTickCount is the length of a run from which a source is taken for a daemon, which can run again without
+// reaching the relay. A shorter source may start only when it has events, so its absence must not show in a result.
+// See journal/absent-daemons.md.
+const minDaemonTickCount = 600
+
 // sourceState is one run of a program that sends events. Every field is a time or a connection state.
 type sourceState struct {
 	ID    string `cbor:"id"`
@@ -40,6 +45,16 @@ type sourceState struct {
 func (s *sourceState) wasRunningAt(boundary int64) bool {
 	isAtBoundary := s.Cursor == boundary-1 && !s.HasSaidGoodbye
 	return s.Start < boundary && (s.Cursor >= boundary || isAtBoundary)
+}
+
+func (s *sourceState) isDaemon() bool { return s.Cursor-s.Start >= minDaemonTickCount }
+
+// hasSource reports whether a source has run during the round, or is connected and has started before its end.
+func (r *Relay) hasSource(round *roundState) bool {
+	return slices.ContainsFunc(r.sources, func(source *sourceState) bool {
+		isRunning := source.session != nil && !source.HasSaidGoodbye
+		return source.Start < round.Times.End && (isRunning || max(source.Start, source.Cursor) >= int64(round.ID))
+	})
 }
 
 func formatTick(tick int64) string { return time.Unix(tick, 0).UTC().Format(time.RFC3339) }
@@ -71,19 +86,24 @@ func (r *Relay) admitSource(hello tick.Hello) (*sourceState, error) {
 		admitted.CoveredFrom = min(r.coveredFrom, hello.Start)
 	}
 	r.sources = append(r.sources, admitted)
+	r.forgetSources() // admitted may succeed a daemon.
 	if r.options.CheckpointInterval > 0 {
 		r.beginEpoch()
 	}
 	return admitted, nil
 }
 
-// forgetSources drops the sources that are not connected and have no tick in a round that the relay holds.
+// forgetSources drops the sources that are not connected and have no tick in a round that the relay holds. It keeps
+// a daemon for explainWait until the oldest round has a source.
 func (r *Relay) forgetSources() {
-	oldest := r.env.Now().Unix()
+	oldest, keepsDaemons := r.env.Now().Unix(), true
 	if len(r.rounds) > 0 {
-		oldest = min(oldest, int64(r.rounds[0].ID))
+		oldest, keepsDaemons = min(oldest, int64(r.rounds[0].ID)), !r.hasSource(r.rounds[0])
 	}
 	r.sources = slices.DeleteFunc(r.sources, func(known *sourceState) bool {
+		if keepsDaemons && known.isDaemon() {
+			return false
+		}
 		return known.session == nil && known.DisconnectedAt != 0 && max(known.Cursor+1, known.DisconnectedAt) < oldest
 	})
 }
@@ -161,6 +181,10 @@ func (r *Relay) explainWait(round *roundState) string {
 		return source.CoveredFrom < round.Times.End && source.Cursor >= round.Times.End-1
 	}
 	if !isCovered && !slices.ContainsFunc(r.sources, coversLastTick) {
+		return noSourceReason
+	}
+	// A daemon's goodbye covers only the rest of its round.
+	if slices.ContainsFunc(r.sources, (*sourceState).isDaemon) && !r.hasSource(round) {
 		return noSourceReason
 	}
 	return ""
