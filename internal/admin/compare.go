@@ -97,8 +97,16 @@ func summarizeRoster(r *roster.Roster) string {
 			exitCount++
 		}
 	}
-	return fmt.Sprintf("%d relays, %d guards, %d exits, %d operators, of which the largest runs %d; digest %.12s",
-		len(r.Relays), guardCount, exitCount, len(operatorCounts), largestCount, r.Digest())
+	return fmt.Sprintf("%s, %s, %s, %s, of which the largest runs %d; digest %.12s", formatCount(len(r.Relays), "relay"),
+		formatCount(guardCount, "guard"), formatCount(exitCount, "exit"), formatCount(len(operatorCounts), "operator"), largestCount, r.Digest())
+}
+
+// formatCount returns count and noun, which gets a plural s unless count is 1.
+func formatCount(count int, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(count, " ", noun)
 }
 
 // compareMeasurements writes the differences between two measurements. before is nil at the first approval.
@@ -181,8 +189,8 @@ func listMeasurementProperties(m *measurement.Measurement) (properties, error) {
 }
 
 func summarizeMeasurement(m *measurement.Measurement) string {
-	return fmt.Sprintf("%d counters, %d distinct counts, epsilon %.6g per round in total; digest %.12s",
-		m.CounterCount(), len(m.Distincts), privacy.TotalEpsilon(m), m.Digest())
+	return fmt.Sprintf("%s, %s, epsilon %.6g per round in total; digest %.12s",
+		formatCount(m.CounterCount(), "counter"), formatCount(len(m.Distincts), "distinct count"), privacy.TotalEpsilon(m), m.Digest())
 }
 
 // compareGenerations writes the differences between the collectors of two generations.

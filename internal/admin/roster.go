@@ -119,7 +119,8 @@ func PruneRoster(ctx context.Context, r *roster.Roster, source ResultSource, rou
 	}
 	rounds = slices.DeleteFunc(rounds, func(round results.RoundEntry) bool { return round.State != results.StatePublished })
 	if len(rounds) < roundCount {
-		return nil, fmt.Errorf("the collector lists %d published rounds, fewer than the %d for which a relay must be absent", len(rounds), roundCount)
+		return nil, fmt.Errorf("the collector lists %s, fewer than the %d for which a relay must be absent",
+			formatCount(len(rounds), "published round"), roundCount)
 	}
 	absenceCounts := map[identity.PublicKey]int{}
 	for _, round := range rounds[len(rounds)-roundCount:] {
@@ -150,7 +151,7 @@ func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster,
 	if absence == nil {
 		return nil, fmt.Errorf("the tally is collecting for no round that has started. Its status is: %s", report.Headline)
 	}
-	fmt.Fprintf(output, "In round %s, the tally has no %s from %d relays.\n", absence.Round, absence.Message, len(absence.Relays))
+	fmt.Fprintf(output, "In round %s, the tally has no %s from %s.\n", absence.Round, absence.Message, formatCount(len(absence.Relays), "relay"))
 	isAbsent := map[identity.PublicKey]bool{}
 	for _, key := range absence.Relays {
 		isAbsent[key] = true

@@ -96,3 +96,8 @@ func TestPruneRemovesOnlyRelaysAbsentFromEveryLatestResult(t *testing.T) {
 		assert.ExpectError(t, err, expected)
 	}
 }
+
+func TestRosterSummaryUsesSingularForOne(t *testing.T) {
+	assert.ExpectText(t, summarizeRoster(parseTestRoster(t, 1)), "1 relay, 1 guard, 1 exit, 1 operator,")
+	assert.ExpectText(t, summarizeRoster(parseTestRoster(t, 2)), "2 relays, 2 guards, 2 exits, 2 operators,")
+}
