@@ -51,6 +51,17 @@ func TestGapAfterOutageDoesNotDependOnEvents(t *testing.T) {
 	}
 }
 
+func TestRetentionCountsFromStartOfTick(t *testing.T) {
+	runScript(t, Options{Retention: 10 * time.Second}, func(s *script) {
+		s.stopRelay()
+		s.clockOffset.Add(int64(1500 * time.Millisecond))
+		s.sendEvent("a", 101)
+		time.Sleep(9500 * time.Millisecond)
+		s.startRelay()
+		s.expectHello(100, 101)
+	})
+}
+
 func TestExpiredEmptyTicksKeepConnectionAndEarlierAcknowledgment(t *testing.T) {
 	runScript(t, Options{Retention: 2 * time.Second}, func(s *script) {
 		s.sendEvent("a", 100)

@@ -78,3 +78,24 @@ func TestShortSourceInRoundAfterDaemonCoversLaterRounds(t *testing.T) {
 	f.closeRound(0)
 	f.requireCounts([2]int64{1, 0})
 }
+
+func TestDaemonIsRememberedWhileRelayHoldsNoRound(t *testing.T) {
+	f := newFixture(t)
+	f.offerDescriptor(f.rounds[0].Signed)
+	f.advanceTo(10)
+	f.connectSource(formatRun("a", -590, 10, 1)).Close()
+	f.advanceTo(70)
+	f.closeRound(0)
+	f.rounds[1] = f.SignRound(t, f.DraftDescriptor(t, roundID+120))
+	if !f.offerDescriptor(f.rounds[1].Signed) {
+		t.Fatal("the relay has not adopted the descriptor")
+	}
+	f.advanceTo(185)
+	f.requireCounts([2]int64{1, noReport})
+}
+
+func TestConnectedDaemonCoversRoundBeforeItsFirstTick(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.connectSource(formatNewSource("a", -700) + formatTicks(-700, -11, 0))
+	assert.ExpectText(t, f.relay.GetHealth().Headline, "this relay will count in round")
+}
