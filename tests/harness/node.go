@@ -30,6 +30,7 @@ type Node struct {
 	linkMode        atomic.Int32
 	proxies         []*proxy
 	resumptionCount atomic.Int64
+	flippedBitCount atomic.Int64
 
 	mutex           sync.Mutex
 	binary          string

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // LinkMode is the condition of all connections between one node and the others.
@@ -20,6 +21,18 @@ const (
 	// LinkOutboundOnly delivers what the node sends and discards what is sent to it, so that the
 	// node repeats requests that its peer has already applied.
 	LinkOutboundOnly
+	// LinkCorruptLengths adds 8 KiB to the length of each shorter record that the node sends, so that
+	// its peer waits for bytes that do not follow. Such a connection stays open after the mode has ended.
+	LinkCorruptLengths
+	// LinkCorruptPayloads flips one bit in the payload of each record that the node sends.
+	LinkCorruptPayloads
+	// LinkSlow forwards slowSegmentSize bytes per slowSegmentInterval, in each direction of each connection.
+	LinkSlow
+)
+
+const (
+	slowSegmentSize     = 512
+	slowSegmentInterval = 300 * time.Millisecond
 )
 
 // SetLinkMode changes the node's links in a network with Options.Proxied. The public HTTP API is not
@@ -31,6 +44,8 @@ func (n *Node) SetLinkMode(mode LinkMode) {
 	}
 }
 
+func (n *Node) getLinkMode() LinkMode { return LinkMode(n.linkMode.Load()) }
+
 // resumptionMarker is the first byte of a socket that continues a suspended connection. That of a TLS
 // handshake is 0x16.
 const resumptionMarker = 0x80
@@ -38,6 +53,9 @@ const resumptionMarker = 0x80
 // GetResumptionCount returns the number of sockets on which a relay has resumed a suspended
 // connection, in a network with Options.Proxied.
 func (n *Node) GetResumptionCount() int64 { return n.resumptionCount.Load() }
+
+// GetFlippedBitCount returns the number of bits that the corrupting link modes have flipped in what the node sent.
+func (n *Node) GetFlippedBitCount() int64 { return n.flippedBitCount.Load() }
 
 // proxy carries the connections that one node opens to one collector.
 type proxy struct {
@@ -111,6 +129,7 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 	defer output.Close()
 	buffer := make([]byte, 16<<10)
 	isDamaged := false
+	var corrupter recordCorrupter
 	for isFirstRead := true; ; isFirstRead = false {
 		byteCount, err := input.Read(buffer)
 		if err != nil {
@@ -123,10 +142,27 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 		if isDamaged {
 			continue
 		}
-		if _, err := output.Write(buffer[:byteCount]); err != nil {
+		sender.flippedBitCount.Add(corrupter.corruptBytes(buffer[:byteCount], sender.getLinkMode()))
+		if err := p.writeBytes(output, buffer[:byteCount]); err != nil {
 			return
 		}
 	}
+}
+
+// writeBytes writes data at the rate of LinkSlow while either node has that mode.
+func (p *proxy) writeBytes(output net.Conn, data []byte) error {
+	for len(data) > 0 {
+		segmentSize := len(data)
+		if p.client.getLinkMode() == LinkSlow || p.server.getLinkMode() == LinkSlow {
+			segmentSize = min(segmentSize, slowSegmentSize)
+			time.Sleep(slowSegmentInterval * time.Duration(segmentSize) / slowSegmentSize)
+		}
+		if _, err := output.Write(data[:segmentSize]); err != nil {
+			return err
+		}
+		data = data[segmentSize:]
+	}
+	return nil
 }
 
 func (p *proxy) markIfBlocked(connection net.Conn, sender, receiver *Node) bool {
@@ -152,5 +188,5 @@ func (p *proxy) closeDamagedConnections() {
 }
 
 func isForwarding(sender, receiver *Node) bool {
-	return LinkMode(sender.linkMode.Load()) != LinkDown && LinkMode(receiver.linkMode.Load()) == LinkUp
+	return sender.getLinkMode() != LinkDown && receiver.getLinkMode() != LinkDown && receiver.getLinkMode() != LinkOutboundOnly
 }

@@ -34,6 +34,11 @@ const duplicateWithSource record.Action = "duplicate_with_source"
 // upgrade is a record.Stop after which the node runs the binary under test.
 const upgrade record.Action = "upgrade"
 
+var linkModes = map[record.Action]harness.LinkMode{
+	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.SlowLink: harness.LinkSlow,
+	record.CorruptLengths: harness.LinkCorruptLengths, record.CorruptPayloads: harness.LinkCorruptPayloads,
+}
+
 // goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
 const goodbyeTimeout = time.Minute
 
@@ -51,7 +56,8 @@ func (f fault) getTarget() string {
 	switch f.action {
 	case record.SourceStop, record.SourceCrash, record.Replay:
 		return f.node + " source"
-	case record.Partition, record.DropInbound:
+	}
+	if _, isLinkFault := linkModes[f.action]; isLinkFault {
 		return f.node + " link"
 	}
 	return f.node
@@ -100,10 +106,13 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		}
 		return node.WaitUntilListening(startupTimeout)
 	}
-	restoreLink := func() error { node.SetLinkMode(harness.LinkUp); return nil }
 	relayIndex := slices.Index(r.network.Relays, node)
 	restartSource := func() error { r.startSource(relayIndex); return nil }
 
+	if mode, isLinkFault := linkModes[entry.Action]; isLinkFault {
+		node.SetLinkMode(mode)
+		return func() error { node.SetLinkMode(harness.LinkUp); return nil }, nil
+	}
 	switch entry.Action {
 	case record.Kill:
 		node.Kill()
@@ -136,12 +145,6 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	case saveSnapshot:
 		entry.Action = record.Pause
 		return node.Resume, errors.Join(node.Pause(), node.SaveSnapshot())
-	case record.Partition:
-		node.SetLinkMode(harness.LinkDown)
-		return restoreLink, nil
-	case record.DropInbound:
-		node.SetLinkMode(harness.LinkOutboundOnly)
-		return restoreLink, nil
 	case record.SourceStop:
 		if !r.sources[relayIndex].Stop(goodbyeTimeout) {
 			entry.Action = record.SourceCrash

@@ -102,6 +102,11 @@ const (
 	Replay      Action = "replay"
 	// Duplicate runs a second copy of a relay or of the tally, from the same disk.
 	Duplicate Action = "duplicate"
+	// CorruptLengths and CorruptPayloads flip a bit in that part of the TLS records that the node sends.
+	CorruptLengths  Action = "corrupt_lengths"
+	CorruptPayloads Action = "corrupt_payloads"
+	// SlowLink delivers every byte, at a rate at which a report takes seconds.
+	SlowLink Action = "slow_link"
 )
 
 // Fault lasts from before the action until the node is started or reconnected. A zero End means never.
