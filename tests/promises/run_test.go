@@ -35,6 +35,7 @@ const (
 	checkpointRelay = 6
 
 	startupTimeout = 2 * time.Minute
+	recordFileName = "record.jsonl"
 )
 
 func convertSeconds(count float64) time.Duration { return time.Duration(count * float64(time.Second)) }
@@ -58,7 +59,7 @@ func runScenario(t *testing.T, s scenario) check.Report {
 		RoundDuration: convertSeconds(roundSeconds), ReportGrace: convertSeconds(graceSeconds), PublishTimeout: convertSeconds(timeoutSeconds),
 		Measurement: record.FormatMeasurement(relayCount, s.getTickBinsPerRelay()),
 	})
-	recordFile := filepath.Join(r.network.Directory, "record.jsonl")
+	recordFile := filepath.Join(r.network.Directory, recordFileName)
 	var err error
 	r.writer, err = record.OpenWriter(recordFile)
 	requireNoError(t, err)
@@ -195,9 +196,9 @@ func (r *run) recordNodeFailures() {
 		if bytes.Contains(content, []byte(record.ClientAddress)) {
 			r.writer.AppendFailure("no-raw-events", "%s holds the client address", path)
 		}
-		// A collector's results and summaries hold the published totals.
+		// A collector's results and summaries hold the published totals, and the record holds the sources' counts.
 		holdsTotals := slices.Contains([]string{"results", "summaries"}, filepath.Base(filepath.Dir(path)))
-		if !holdsTotals && probe.ContainsUnmaskedCounters(content) {
+		if !holdsTotals && entry.Name() != recordFileName && probe.ContainsUnmaskedCounters(content) {
 			r.writer.AppendFailure("no-unmasked-counters", "%s holds counters without a mask", path)
 		}
 		return err

@@ -2,6 +2,8 @@ package probe
 
 import (
 	"encoding/binary"
+	"regexp"
+	"strconv"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -14,14 +16,35 @@ const (
 	minWordCount, minNonzeroCount = 64, 8
 )
 
-// ContainsUnmaskedCounters reports whether content has, at any alignment, a run of little-endian words
-// that are counts of the record's measurement, with or without noise.
+// decimalNumber matches numbers from record.Unit on.
+var decimalNumber = regexp.MustCompile(`\b\d{7,19}\b`)
+
+// ContainsUnmaskedCounters reports whether content has counts of the record's measurement, with or
+// without noise, as a vector or as decimal numbers.
 func ContainsUnmaskedCounters(content []byte) bool {
+	return containsCounterWords(content) || containsDecimalCounters(content)
+}
+
+func isNearUnitMultiple(value uint64) bool { return (value+maxNoise)%record.Unit <= 2*maxNoise }
+
+// containsDecimalCounters counts distinct multiples of record.Unit, because successive timestamps can all be near one.
+func containsDecimalCounters(content []byte) bool {
+	multiples := map[uint64]bool{}
+	for _, digits := range decimalNumber.FindAll(content, -1) {
+		if value, err := strconv.ParseUint(string(digits), 10, 64); err == nil && isNearUnitMultiple(value) {
+			multiples[(value+maxNoise)/record.Unit] = true
+		}
+	}
+	return len(multiples) >= minNonzeroCount
+}
+
+// containsCounterWords searches for a run of little-endian words at any alignment.
+func containsCounterWords(content []byte) bool {
 	for alignment := range wordSize {
 		wordCount, nonzeroCount := 0, 0
 		for offset := alignment; offset+wordSize <= len(content); offset += wordSize {
 			word := binary.LittleEndian.Uint64(content[offset:])
-			if (word+maxNoise)%record.Unit > 2*maxNoise {
+			if !isNearUnitMultiple(word) {
 				wordCount, nonzeroCount = 0, 0
 				continue
 			}

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -25,6 +26,27 @@ func TestContainsUnmaskedCounters(t *testing.T) {
 		content := []byte("header:")
 		for index := range 128 {
 			content = binary.LittleEndian.AppendUint64(content, uint64(test.computeWord(index)))
+		}
+		if actual := ContainsUnmaskedCounters(content); actual != test.expected {
+			t.Errorf("%s: ContainsUnmaskedCounters returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestContainsUnmaskedCountersInLog(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, test := range map[string]struct {
+		computeValue func(index int64) int64
+		expected     bool
+	}{
+		"counts":           {func(index int64) int64 { return index * record.Unit }, true},
+		"counts and noise": {func(index int64) int64 { return index*record.Unit + int64(50*random.NormFloat64()) }, true},
+		"masked counts":    {func(int64) int64 { return random.Int64() }, false},
+		"timestamps":       {func(index int64) int64 { return 1716*record.Unit + index }, false},
+	} {
+		var content []byte
+		for index := range int64(16) {
+			content = fmt.Appendf(content, "level=INFO value=%d\n", test.computeValue(index))
 		}
 		if actual := ContainsUnmaskedCounters(content); actual != test.expected {
 			t.Errorf("%s: ContainsUnmaskedCounters returned %t, expected %t", name, actual, test.expected)
