@@ -24,6 +24,10 @@ const (
 	// LinkCorruptLengths adds 8 KiB to the length of each shorter record that the node sends, so that
 	// its peer waits for bytes that do not follow. Such a connection stays open after the mode has ended.
 	LinkCorruptLengths
+	// LinkCorruptInboundLengths does so to the records that the node receives.
+	LinkCorruptInboundLengths
+	// LinkCorruptResponseLengths does so to those that follow a server's handshake on the same socket.
+	LinkCorruptResponseLengths
 	// LinkCorruptPayloads flips one bit in the payload of each record that the node sends.
 	LinkCorruptPayloads
 	// LinkSlow forwards slowSegmentSize bytes per slowSegmentInterval, in each direction of each connection.
@@ -54,7 +58,7 @@ const resumptionMarker = 0x80
 // connection, in a network with Options.Proxied.
 func (n *Node) GetResumptionCount() int64 { return n.resumptionCount.Load() }
 
-// GetFlippedBitCount returns the number of bits that the corrupting link modes have flipped in what the node sent.
+// GetFlippedBitCount returns the number of bits that the corrupting link modes have flipped on the node's connections.
 func (n *Node) GetFlippedBitCount() int64 { return n.flippedBitCount.Load() }
 
 // proxy carries the connections that one node opens to one collector.
@@ -142,7 +146,9 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 		if isDamaged {
 			continue
 		}
-		sender.flippedBitCount.Add(corrupter.corruptBytes(buffer[:byteCount], sender.getLinkMode()))
+		flipCount := corrupter.corruptBytes(buffer[:byteCount], sender.getLinkMode(), receiver.getLinkMode())
+		sender.flippedBitCount.Add(flipCount)
+		receiver.flippedBitCount.Add(flipCount)
 		if err := p.writeBytes(output, buffer[:byteCount]); err != nil {
 			return
 		}

@@ -37,6 +37,7 @@ const upgrade record.Action = "upgrade"
 var linkModes = map[record.Action]harness.LinkMode{
 	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.SlowLink: harness.LinkSlow,
 	record.CorruptLengths: harness.LinkCorruptLengths, record.CorruptPayloads: harness.LinkCorruptPayloads,
+	record.CorruptInboundLengths: harness.LinkCorruptInboundLengths, record.CorruptResponseLengths: harness.LinkCorruptResponseLengths,
 }
 
 // goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.

@@ -1,11 +1,27 @@
 package promises
 
-import "github.com/kalvane/kalcount/tests/promises/record"
+import (
+	"slices"
+	"strings"
+
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// stalledConnectionScenario leaves half of the relays without a fault in each round, so that the tally does not extend the deadline.
+var stalledConnectionScenario = newScenario("link_stalled_connections", []expectation{published, published, published},
+	// Corrupt payloads close each connection. The next stalls in the first response, or in the tally's or the relay's handshake.
+	fault{9, "relay-1", record.CorruptPayloads, 3}, fault{12, "relay-1", record.CorruptResponseLengths, 2},
+	fault{19, "relay-2", record.CorruptPayloads, 2}, fault{21, "relay-2", record.CorruptResponseLengths, 2},
+	fault{19, "relay-3", record.CorruptPayloads, 2}, fault{21, "relay-3", record.CorruptInboundLengths, 2},
+	fault{39, "relay-4", record.CorruptPayloads, 2}, fault{41, "relay-4", record.CorruptLengths, 2},
+	// An established connection stalls in a descriptor, in an enrollment's confirmation, and in a report.
+	fault{14, "relay-0", record.CorruptInboundLengths, 7}, fault{59, "relay-6", record.CorruptInboundLengths, 4}, fault{59, "relay-5", record.CorruptLengths, 2.2},
+)
 
 // listLinkScenarios returns scenarios with corrupt or slow links, each with held and with suspended
 // connections: the first, or if isComplete is set, all. No fault in them may cost a relay a round.
 func listLinkScenarios(isComplete bool) (scenarios []scenario) {
-	held := append(listCorruptionScenarios(record.CorruptLengths), listCorruptionScenarios(record.CorruptPayloads)...)
+	held := slices.Concat([]scenario{stalledConnectionScenario}, listCorruptionScenarios(record.CorruptLengths), listCorruptionScenarios(record.CorruptPayloads))
 	held = append(held, newScenario("link_slow", []expectation{published, published, published},
 		// A report takes over 3 s in one record, so a limit on stalled records must measure progress.
 		fault{2, "relay-1", record.SlowLink, 70}, fault{2, "relay-7", record.SlowLink, 70}, fault{19, "relay-2", record.SlowLink, 12},
@@ -44,11 +60,11 @@ func listCorruptionScenarios(action record.Action) []scenario {
 	}
 }
 
-// checkFlippedBits checks that each node with a corrupt link has sent a corrupt record, so that a scenario cannot pass without one.
+// checkFlippedBits checks that each node with a corrupt link has sent or received a corrupt record, so that a scenario cannot pass without one.
 func (r *run) checkFlippedBits() {
 	for _, planned := range r.scenario.faults {
-		isCorruption := planned.action == record.CorruptLengths || planned.action == record.CorruptPayloads
-		if isCorruption && r.network.FindNode(planned.node).GetFlippedBitCount() == 0 {
+		_, isLinkFault := linkModes[planned.action]
+		if isLinkFault && strings.HasPrefix(string(planned.action), "corrupt_") && r.network.FindNode(planned.node).GetFlippedBitCount() == 0 {
 			r.t.Errorf("%s of %s at %v s flipped no bit", planned.action, planned.node, planned.offset)
 		}
 	}

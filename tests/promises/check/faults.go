@@ -35,7 +35,8 @@ func (c *checker) hasFault(node string, from, to time.Time, actions ...record.Ac
 // or restarts cleanly does not affect that.
 func (c *checker) isFaultFree(node string, from, to time.Time) bool {
 	return !c.hasFault(node, from, to, record.Kill, record.Stop, record.Pause, record.Partition, record.DropInbound,
-		record.Wipe, record.Rollback, record.SourceCrash, record.Duplicate, record.CorruptLengths, record.CorruptPayloads, record.SlowLink)
+		record.Wipe, record.Rollback, record.SourceCrash, record.Duplicate,
+		record.CorruptLengths, record.CorruptInboundLengths, record.CorruptResponseLengths, record.CorruptPayloads, record.SlowLink)
 }
 
 func (c *checker) areFaultFree(nodes []string, from, to time.Time) bool {

@@ -105,6 +105,9 @@ const (
 	// CorruptLengths and CorruptPayloads flip a bit in that part of the TLS records that the node sends.
 	CorruptLengths  Action = "corrupt_lengths"
 	CorruptPayloads Action = "corrupt_payloads"
+	// CorruptInboundLengths applies to the records that the node receives, and CorruptResponseLengths to those after a handshake.
+	CorruptInboundLengths  Action = "corrupt_inbound_lengths"
+	CorruptResponseLengths Action = "corrupt_response_lengths"
 	// SlowLink delivers every byte, at a rate at which a report takes seconds.
 	SlowLink Action = "slow_link"
 )
