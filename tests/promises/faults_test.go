@@ -83,12 +83,12 @@ func (r *run) injectFaults() {
 
 func (r *run) injectFault(planned fault) {
 	node := r.network.FindNode(planned.node)
-	begin := r.setup.FirstRound.Add(convertSeconds(planned.offset))
+	begin := r.setup.FirstRound.Add(r.scenario.scaleSeconds(planned.offset))
 	time.Sleep(time.Until(begin))
 	entry := record.Fault{Node: planned.node, Action: planned.action, Begin: time.Now()}
 	undo, err := r.applyAction(node, &entry)
 	if planned.duration != permanent {
-		time.Sleep(time.Until(begin.Add(convertSeconds(planned.duration))))
+		time.Sleep(time.Until(begin.Add(r.scenario.scaleSeconds(planned.duration))))
 		err = errors.Join(err, undo())
 		entry.End = time.Now()
 	}

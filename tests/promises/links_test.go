@@ -26,6 +26,8 @@ func listLinkScenarios(isComplete bool) (scenarios []scenario) {
 		// A report takes over 3 s in one record, so a limit on stalled records must measure progress.
 		fault{2, "relay-1", record.SlowLink, 70}, fault{2, "relay-7", record.SlowLink, 70}, fault{19, "relay-2", record.SlowLink, 12},
 	))
+	// The timeouts follow the schedule.
+	held = append(held, stalledConnectionScenario.doubleTimes())
 	if !isComplete {
 		held = held[:1]
 	}

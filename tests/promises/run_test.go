@@ -56,7 +56,7 @@ func runScenario(t *testing.T, s scenario) check.Report {
 	r := &run{t: t, scenario: s, sources: make([]*probe.Source, relayCount)}
 	r.network = harness.NewNetwork(t, harness.Options{
 		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: true,
-		RoundDuration: convertSeconds(roundSeconds), ReportGrace: convertSeconds(graceSeconds), PublishTimeout: convertSeconds(timeoutSeconds),
+		RoundDuration: s.scaleSeconds(roundSeconds), ReportGrace: s.scaleSeconds(graceSeconds), PublishTimeout: s.scaleSeconds(timeoutSeconds),
 		Measurement: record.FormatMeasurement(relayCount, s.getTickBinsPerRelay()),
 	})
 	recordFile := filepath.Join(r.network.Directory, recordFileName)
@@ -93,16 +93,19 @@ func (r *run) recordRun() {
 	stopProbes := r.startProbes()
 	defer stopProbes()
 
-	earliestStart := time.Now().Add(convertSeconds(settleSeconds))
+	earliestStart := time.Now().Add(r.scenario.scaleSeconds(settleSeconds))
 	first, err := r.network.Tally.WaitForRound(startupTimeout, "a future round", func(round api.Round) bool {
 		return round.Start.After(earliestStart)
 	})
 	requireNoError(r.t, err)
+	timeScale := r.scenario.getTimeScale()
 	r.setup = record.Setup{
 		RelayCount: len(r.sources), KeeperCount: keeperCount, MinIncludedCount: len(r.sources) / 2,
 		HasOlderNodes:    r.scenario.olderNodes != nil,
+		DaemonRelays:     r.scenario.daemonRelays,
 		CheckpointRelays: []string{record.FormatRelayName(checkpointRelay)},
-		RoundSeconds:     roundSeconds, GraceSeconds: graceSeconds, PublishTimeoutSeconds: timeoutSeconds, SettleSeconds: settleSeconds,
+		RoundSeconds:     timeScale * roundSeconds, GraceSeconds: timeScale * graceSeconds,
+		PublishTimeoutSeconds: timeScale * timeoutSeconds, SettleSeconds: timeScale * settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
 	for _, relay := range r.network.Relays {
@@ -158,15 +161,19 @@ func (r *run) describeRelay(index int) probe.Relay {
 }
 
 func (r *run) startSource(index int) {
-	r.sources[index] = probe.StartSource(r.describeRelay(index), r.scenario.getTickBinsPerRelay(), r.writer)
+	relay := r.describeRelay(index)
+	if r.sources[index] == nil && slices.Contains(r.scenario.daemonRelays, record.FormatRelayName(index)) {
+		relay.EmptyTickCount = daemonSeconds
+	}
+	r.sources[index] = probe.StartSource(relay, r.scenario.getTickBinsPerRelay(), r.writer)
 }
 
 // waitForOutcomes returns once every running collector has closed the scenario's rounds, or a grace
 // period after the last expiry. The checker reports a round that is still open.
 func (r *run) waitForOutcomes() {
-	lastEnd := r.setup.FirstRound.Add(convertSeconds(float64(r.setup.RoundCount * roundSeconds)))
+	lastEnd := r.setup.FirstRound.Add(r.scenario.scaleSeconds(float64(r.setup.RoundCount * roundSeconds)))
 	time.Sleep(time.Until(lastEnd))
-	limit := lastEnd.Add(convertSeconds(graceSeconds + timeoutSeconds + graceSeconds))
+	limit := lastEnd.Add(r.scenario.scaleSeconds(graceSeconds + timeoutSeconds + graceSeconds))
 	_ = harness.WaitUntil(max(time.Until(limit), convertSeconds(graceSeconds)), "all rounds are closed", func() bool {
 		return !slices.ContainsFunc(r.network.ListCollectors(), func(collector *harness.Node) bool {
 			rounds, err := api.FetchRounds(collector.URL)
@@ -176,7 +183,7 @@ func (r *run) waitForOutcomes() {
 		})
 	})
 	// Results spread to every collector, and keys are erased, within the settle time.
-	time.Sleep(convertSeconds(settleSeconds + 2))
+	time.Sleep(r.scenario.scaleSeconds(settleSeconds + 2))
 }
 
 // recordNodeFailures records each node that exited by itself, and each file, snapshot or log that

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/check"
 	"github.com/kalvane/kalcount/tests/promises/record"
@@ -29,6 +30,10 @@ type scenario struct {
 	statusSeconds float64
 	// relayCount is defaultRelayCount if zero.
 	relayCount int
+	// timeScale multiplies the schedule, the settle time and the faults' times. It is 1 if zero.
+	timeScale int
+	// daemonRelays names the relays whose first source has run for daemonSeconds when the scenario starts.
+	daemonRelays []string
 	// isSuspended sets max_held_connections = 1, unless the tally runs an older binary without that key.
 	isSuspended bool
 	// tallyOpenFileLimit is the tally's RLIMIT_NOFILE, unless it is zero.
@@ -56,6 +61,12 @@ func expectExcluded(relays ...int) expectation {
 func (s scenario) getTickBinsPerRelay() int { return max(s.tickBinsPerRelay, 16) }
 
 func (s scenario) getRelayCount() int { return max(s.relayCount, defaultRelayCount) }
+
+func (s scenario) getTimeScale() int { return max(s.timeScale, 1) }
+
+func (s scenario) scaleSeconds(count float64) time.Duration {
+	return convertSeconds(count * float64(s.getTimeScale()))
+}
 
 func newScenario(name string, expected []expectation, faults ...fault) scenario {
 	return scenario{name: name, roundCount: len(expected), faults: faults, expected: expected}

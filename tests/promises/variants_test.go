@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// A variant keeps the faults and expectations of its scenario, and changes only the tally's limits or
+// A variant keeps the faults and expectations of its scenario, and changes only the tally's limits, the time scale or
 // the nodes' binaries.
 
 const heldConnectionsKey = "max_held_connections"
@@ -22,6 +22,11 @@ func findScenario(name string) scenario {
 
 func (s scenario) suspendConnections() scenario {
 	s.name, s.isSuspended = s.name+"_suspended", true
+	return s
+}
+
+func (s scenario) doubleTimes() scenario {
+	s.name, s.timeScale = s.name+"_doubled", 2
 	return s
 }
 

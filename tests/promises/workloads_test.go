@@ -13,9 +13,12 @@ import (
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
+// largeWorkload can take over 8,000 threads, so it runs alone.
+const largeWorkload = "corrupt-messages"
+
 // faultWorkloads are files of examples/workloads.
 var faultWorkloads = []string{
-	"checkpoint-faults", "collector-faults", "corrupt-messages", "faults-tour", "intake-faults", "restarts-with-history", "suspended-faults",
+	"checkpoint-faults", "collector-faults", largeWorkload, "faults-tour", "intake-faults", "restarts-with-history", "suspended-faults",
 }
 
 // TestWorkloads runs faultWorkloads and one random workload per seed with `kalcount-testnet run`, whose oracle
@@ -37,14 +40,19 @@ func TestWorkloads(t *testing.T) {
 	for name, text := range workloads {
 		held := strings.Replace(text, suspension, "", 1)
 		suspended := strings.Replace(held, "[network]\n", "[network]\n"+suspension, 1)
-		t.Run(name, func(t *testing.T) { runWorkload(t, held) })
-		t.Run(name+"_suspended", func(t *testing.T) { runWorkload(t, suspended) })
+		for suffix, variant := range map[string]string{"": held, "_suspended": suspended} {
+			t.Run(name+suffix, func(t *testing.T) {
+				if name != largeWorkload {
+					t.Parallel()
+				}
+				runWorkload(t, variant)
+			})
+		}
 	}
 }
 
 // runWorkload keeps the workload file and the nodes' logs if the run fails.
 func runWorkload(t *testing.T, text string) {
-	t.Parallel()
 	directory, err := os.MkdirTemp("", "kalcount-workload-")
 	requireNoError(t, err)
 	workloadFile := filepath.Join(directory, "workload.toml")

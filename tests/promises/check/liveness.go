@@ -74,6 +74,9 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.hasFault(relay, preparedTime, r.start.Add(time.Second), record.Stop) {
 		return false
 	}
+	if slices.Contains(c.Setup.DaemonRelays, relay) && c.isSourceAbsent(relay, r) {
+		return false
+	}
 	// If no collector failed, the deadline was not extended and later faults are irrelevant.
 	if c.areFaultFree(c.Setup.ListCollectors(), r.end, closingTime) {
 		closingTime = r.deadline
@@ -87,6 +90,13 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		// Either of two tallies can close the round with the reports that it received.
 		!c.hasFault("tally", r.end, closingTime, record.Duplicate) &&
 		c.isFaultFree(relay, r.deadline.Add(-c.settle), closingTime)
+}
+
+// isSourceAbsent reports whether one clean stop of the source of relay spans r.
+func (c *checker) isSourceAbsent(relay string, r round) bool {
+	return slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+		return fault.Node == relay && fault.Action == record.SourceStop && fault.Begin.Before(r.start) && getFaultEnd(fault).After(r.end)
+	})
 }
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector

@@ -27,6 +27,8 @@ type Relay struct {
 	Index      int
 	RelayCount int
 	Socket     string
+	// EmptyTickCount is the number of seconds for which the source has run, without events, before it first connects.
+	EmptyTickCount int
 }
 
 // Source is one run of a source, written from docs/event-protocol.md. It sends a tick's events when
@@ -73,10 +75,11 @@ type reply struct {
 // StartSource starts a source that spreads its events over binsPerRelay bins.
 func StartSource(relay Relay, binsPerRelay int, writer *record.Writer) *Source {
 	ctx, cancel := context.WithCancel(context.Background())
-	start := time.Now().Unix()
+	start := time.Now().Unix() - int64(relay.EmptyTickCount)
 	source := &Source{
 		relay: relay, binsPerRelay: binsPerRelay, writer: writer, id: rand.Text(),
 		cancel: cancel, finished: make(chan struct{}), start: start, acknowledged: start - 1,
+		ticks: make([][]byte, relay.EmptyTickCount),
 	}
 	go source.runLoop(ctx)
 	return source
