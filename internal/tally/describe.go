@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -16,9 +17,34 @@ import (
 	"github.com/kalvane/kalcount/internal/sketch"
 )
 
+// maxLoggedCauseCount bounds the memory for a keeper whose refusals all differ.
+const maxLoggedCauseCount = 16
+
+// localPortPattern matches the ephemeral port in the text of a net.OpError, which differs between connections.
+var localPortPattern = regexp.MustCompile(`:\d+->`)
+
 // describer holds the state of the one descriptor that is being drafted.
 type describer struct {
 	retry node.Retry
+	// loggedCauses holds the error texts since the latest success, without local ports.
+	loggedCauses []string
+}
+
+// recordCause reports whether err has a cause that has not been logged since the latest success.
+func (d *describer) recordCause(err error) (isNew bool) {
+	if err == nil {
+		d.loggedCauses = nil
+		return false
+	}
+	cause := localPortPattern.ReplaceAllString(err.Error(), "->")
+	if slices.Contains(d.loggedCauses, cause) {
+		return false
+	}
+	d.loggedCauses = append(d.loggedCauses, cause)
+	if len(d.loggedCauses) > maxLoggedCauseCount {
+		d.loggedCauses = d.loggedCauses[1:]
+	}
+	return true
 }
 
 func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
@@ -37,7 +63,7 @@ func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
 		t.describeRound(approvals, candidates, timing, func(err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			if previous := t.describer.retry.LastError; err != nil && (previous == nil || previous.Error() != err.Error()) {
+			if t.describer.recordCause(err) {
 				t.env.Logger.Warn("cannot describe the next round yet", "error", err)
 			}
 			t.describer.retry.End(t.env, err, timing.SyncInterval)
