@@ -11,11 +11,13 @@ import (
 const missingIndex = 2
 
 // runWithoutKeeper steps the keeper once a second, while every collector answers but the keeper with missingIndex.
-func (f *fixture) runWithoutKeeper(until time.Time) {
+func (f *fixture) runWithoutKeeper(until time.Time) { f.runWithoutKeepers(1<<missingIndex, until) }
+
+func (f *fixture) runWithoutKeepers(missing protocol.KeeperSet, until time.Time) {
 	for now := f.runtime.Now(); !now.After(until); now = now.Add(time.Second) {
 		f.runtime.SetTime(now)
 		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
-			if f.Chain[0].FindKeeper(peer.PublicKey) == missingIndex {
+			if index := f.Chain[0].FindKeeper(peer.PublicKey); index >= 0 && missing.Has(index) {
 				return nil
 			}
 			return new(protocol.SyncResponse)
@@ -76,6 +78,19 @@ func TestKeeperThatFollowsBeforeItsExpiryNamesMissingKeeper(t *testing.T) {
 		f.sendAborts(signers)
 		f.requireAbortVote(protocol.AbortFollowed, 1<<missingIndex)
 	}
+}
+
+// The keeper learns of the abort before its own expiry, and cannot catch up or sign until keeper 1 is back.
+func TestKeeperThatIsCatchingUpNamesKeepersMissingAtTheAbort(t *testing.T) {
+	const missing protocol.KeeperSet = 0b0110
+	f := newEnrolledFixture(t, 0)
+	f.startKeeper(f.runtime.Now())
+	f.runWithoutKeepers(missing, f.round.Times.ExpiryTime().Add(-3*time.Second))
+	f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, allKeepers&^1)})
+	f.runWithoutKeepers(missing, f.runtime.Now())
+	f.requireAbortVote("", 0)
+	f.runWithoutKeeper(f.round.Times.ExpiryTime().Add(-time.Second))
+	f.requireAbortVote(protocol.AbortFollowed, missing)
 }
 
 func TestKeeperThatStartsAfterTheExpiryNamesItself(t *testing.T) {
