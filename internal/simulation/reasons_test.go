@@ -29,7 +29,7 @@ func (w *world) planOutages() {
 		slices.Sort(times)
 		for outage := range slices.Chunk(times, 2) {
 			w.faultHorizon = max(w.faultHorizon, outage[1])
-			w.runAt(outage[0], func() { h.startOutage(outage[1]) })
+			w.runAt(outage[0], func() { h.startOutage(drawElement(w, outageKinds), outage[1]) })
 		}
 	}
 	w.faultHorizon = max(w.faultHorizon, expiry) + propagationDelay
@@ -40,15 +40,17 @@ func (w *world) planOutages() {
 	}
 }
 
+var outageKinds = []string{"kill", "pause", "partition"}
+
 // startOutage kills, pauses or partitions the host until the given time.
-func (h *host) startOutage(until time.Duration) {
+func (h *host) startOutage(kind string, until time.Duration) {
 	w := h.world
 	w.statistics["faults"]++
-	switch w.random.IntN(3) {
-	case 0:
+	switch kind {
+	case "kill":
 		h.stop(until-w.now, false)
 		return
-	case 1:
+	case "pause":
 		w.writeLog(h.name, "is paused")
 		h.pausedUntil = until
 	default:

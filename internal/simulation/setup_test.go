@@ -81,9 +81,13 @@ func (w *world) buildNetwork() {
 	drawSeconds := func(choices ...time.Duration) time.Duration { return drawElement(w, choices) * time.Second }
 	w.schedule = measurement.Schedule{RoundDuration: drawSeconds(8, 10, 12, 16, 20), EnrollWindow: drawSeconds(6, 8), ReportGrace: drawSeconds(6, 8, 10)}
 	w.schedule.PublishTimeout = w.schedule.ReportGrace * time.Duration(2+w.random.IntN(2))
-	w.measurement = w.buildMeasurement(w.schedule, 1)
 	w.now = -w.schedule.EnrollWindow - 3*time.Second
 	keeperCount, relayCount := drawElement(w, []int{2, 2, 3, 3, 3, 4}), drawElement(w, []int{6, 6, 7, 8, 10})
+	if w.lateReturn != nil {
+		w.schedule, relayCount = lateReturnSchedule, lateReturnRelayCount
+		w.now = -w.schedule.EnrollWindow - 5*time.Minute
+	}
+	w.measurement = w.buildMeasurement(w.schedule, 1)
 	w.writeLog("world", "%d keepers, %d relays, %+v", keeperCount, relayCount, w.schedule)
 
 	generation := &network.Generation{Name: "simulation"}

@@ -25,7 +25,9 @@ type runOptions struct {
 	isLogged bool
 	// hasOutagesOnly selects planOutages instead of planFaults, and plans no successor or approval.
 	hasOutagesOnly bool
-	defects        fakeDefects
+	// lateReturn, with hasOutagesOnly, selects planLateReturn and its network instead.
+	lateReturn *lateReturn
+	defects    fakeDefects
 }
 
 // fakeDefects makes the fakes break their contracts, to show that the checks notice.
@@ -95,9 +97,12 @@ func runSchedule(t *testing.T, options runOptions) *world {
 		random: rand.New(rand.NewPCG(options.seed, 1)), eventRandom: rand.New(rand.NewPCG(options.seed, 2+options.eventSeed)),
 	}
 	w.buildNetwork()
-	if w.hasOutagesOnly {
+	switch {
+	case w.lateReturn != nil:
+		w.planLateReturn()
+	case w.hasOutagesOnly:
 		w.planOutages()
-	} else {
+	default:
 		w.planFaults()
 	}
 	for nextCheck := w.faultHorizon; w.violation == ""; {

@@ -12,6 +12,9 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// minVotingTime allows for round trips, fsyncs and clock skew, which do not shrink with a short report_grace.
+const minVotingTime = time.Second
+
 // findConnectedSince returns the time since which a majority of the keepers have answered without a break.
 // It is the tally's evidence that it has been running and connected itself.
 func (t *Tally) findConnectedSince(generation *network.Generation) (since time.Time, isConnected bool) {
@@ -28,10 +31,14 @@ func (t *Tally) findConnectedSince(generation *network.Generation) (since time.T
 	return times[generation.Majority()-1], true
 }
 
-// computeLatestDeadline leaves half a grace period to vote, release and publish before the round expires.
-func (c *collection) computeLatestDeadline() time.Time {
-	latest := c.round.Times.ExpiryTime().Add(-c.round.Measurement.Schedule.ReportGrace / 2)
-	return slices.MaxFunc([]time.Time{latest, c.round.ReportDeadline()}, time.Time.Compare)
+// computeLatestDeadline leaves half a grace period to vote, release and publish before the round expires. After a late
+// outage it leaves as little as a twentieth, so that relays get a quarter, which bounds their delay before a retry.
+// See journal/reasons-of-lost-rounds.md.
+func (c *collection) computeLatestDeadline(connectedSince time.Time) time.Time {
+	expiry, grace := c.round.Times.ExpiryTime(), c.round.Measurement.Schedule.ReportGrace
+	timeAfterOutage := min(expiry.Sub(connectedSince), expiry.Sub(c.lastKeeperOutage))
+	votingTime := min(max(timeAfterOutage-grace/4, grace/20, minVotingTime), grace/2)
+	return slices.MaxFunc([]time.Time{expiry.Add(-votingTime), c.round.ReportDeadline()}, time.Time.Compare)
 }
 
 // computeDeadline gives relays a whole grace period after the last outage of a collector that could have kept
@@ -42,7 +49,7 @@ func (c *collection) computeDeadline(connectedSince time.Time) time.Time {
 	}
 	grace := c.round.Measurement.Schedule.ReportGrace
 	candidates := []time.Time{c.round.ReportDeadline(), connectedSince.Add(grace), c.lastKeeperOutage.Add(grace), c.extendedDeadline}
-	return slices.MinFunc([]time.Time{slices.MaxFunc(candidates, time.Time.Compare), c.computeLatestDeadline()}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{slices.MaxFunc(candidates, time.Time.Compare), c.computeLatestDeadline(connectedSince)}, time.Time.Compare)
 }
 
 // proposeIfDue fixes the included set once the deadline has passed, and reports whether it did.
