@@ -35,7 +35,7 @@ func decodeRelayResponse(payload []byte) (protocol.Message, error) {
 func (c *clientConnection) readResponses(stream *wire.Stream) error {
 	for {
 		header, err := stream.ReadHeader()
-		if alert, isNetError := errors.AsType[*net.OpError](err); isNetError && alert.Op == "remote error" {
+		if alert, isNetError := errors.AsType[*net.OpError](err); isNetError && alert.Error() == "remote error: tls: bad certificate" {
 			// In TLS 1.3 the client finishes its handshake before the server has checked its certificate.
 			return fmt.Errorf("peer refused this node's key, which its roster or network file may not list: %w", err)
 		} else if err != nil {

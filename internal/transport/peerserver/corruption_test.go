@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -21,7 +22,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/transporttest"
 )
 
-var flipsAllBits = flag.Bool("all-bits", false, "flip every bit of the records in TestFlippedBitStallsNoConnection, which takes minutes")
+var flipsAllBits = flag.Bool("all-bits", false, "flip every bit of the records in TestFlippedBitStallsNoConnection, which takes a minute")
 
 // bitFlipper flips one bit of the TLS records that are written through it.
 type bitFlipper struct {
@@ -123,11 +124,13 @@ func TestFlippedBitStallsNoConnection(t *testing.T) {
 	if candidateCount < 1000 {
 		t.Fatalf("the exchange has %d candidate bits, expected at least 1000", candidateCount)
 	}
+	t.Logf("flipping %d bits", candidateCount)
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for bitIndex := range candidateCount {
 		group.Go(func() error {
-			if err := listener.exchangeMessages(t, &bitFlipper{bitIndex: bitIndex}); errors.Is(err, os.ErrDeadlineExceeded) {
+			err := listener.exchangeMessages(t, &bitFlipper{bitIndex: bitIndex})
+			if errors.Is(err, os.ErrDeadlineExceeded) || err != nil && strings.Contains(err.Error(), "refused this node's key") {
 				t.Errorf("bit %d of %d: %v", bitIndex, candidateCount, err)
 			}
 			return nil

@@ -16,8 +16,12 @@ func (c *serverConnection) beginRequest() {
 	}
 	c.limitReadTime(0, false)
 	header, err := c.stream.ReadHeader()
+	if err != nil {
+		c.endRequest(err)
+		return
+	}
 	requestLimit := c.server.handler.GetRequestLimit(c.peer)
-	if err != nil || requestLimit == 0 {
+	if requestLimit == 0 {
 		c.close()
 		return
 	}
@@ -108,6 +112,8 @@ func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
 func (c *serverConnection) endRequest(err error) {
 	if errors.Is(err, errSlowSender) {
 		c.server.logWarning("closed the connection of a slow peer", "peer", c.peer)
+	} else if wire.SuggestsCorruption(err) {
+		c.server.logWarning("closed a connection with a corrupted or stalled request", "peer", c.peer, "error", err)
 	}
 	c.stream.Records.OnTimeout = nil
 	if err != nil {

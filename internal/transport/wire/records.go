@@ -44,9 +44,11 @@ type RecordConn struct {
 	hasProgressed bool
 	// maxBodySize, unless 0, bounds the length in a record's header.
 	maxBodySize int
-	// GetStallTimeout, if set, returns how long no byte may arrive inside a record that has no such bound. It is called
-	// on another goroutine, and only after minStallTimeout.
+	// GetStallTimeout, if set, bounds stallTime, the wait for the rest of a record that has no maxBodySize. It is called
+	// only after minStallTimeout.
 	GetStallTimeout func() time.Duration
+	stallTime       time.Duration
+	readDeadline    time.Time
 	hasRead         bool
 	hasWritten      atomic.Bool
 
@@ -131,7 +133,7 @@ func (c *RecordConn) Read(target []byte) (count int, err error) {
 	}
 	c.offset += count
 	if c.offset == recordSize {
-		c.headerCount, c.offset = 0, 0
+		c.headerCount, c.offset, c.stallTime = 0, 0, 0
 	}
 	return count, err
 }

@@ -1,9 +1,10 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"net"
-	"sync/atomic"
+	"os"
 	"time"
 )
 
@@ -24,6 +25,12 @@ var (
 	errLongRecord    = errors.New("a TLS record is longer than the rest of its frame")
 )
 
+// SuggestsCorruption reports whether err is one with which a read ends after corrupted bytes.
+func SuggestsCorruption(err error) bool {
+	alert, isNetError := errors.AsType[*net.OpError](err)
+	return isNetError && alert.Op == "local error" || errors.Is(err, errStalledRecord) || errors.Is(err, errLongRecord)
+}
+
 // payloadReader reads the payload of a frame. Each target must have the size of the rest of the payload.
 type payloadReader struct{ stream *Stream }
 
@@ -41,36 +48,35 @@ func (c *RecordConn) awaitsUnverifiedLength() bool {
 	return isInsideClientHello || c.headerCount == recordHeaderSize && c.maxBodySize == 0
 }
 
-// readWithStallTimeout reads the socket once. It closes the socket if the stall timeout applies and passes.
+// SetReadDeadline remembers deadline, which readWithStallTimeout replaces for a while. Only the reader calls it.
+func (c *RecordConn) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline = deadline
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+// SetDeadline sets the read deadline and the write deadline.
+func (c *RecordConn) SetDeadline(deadline time.Time) error {
+	return cmp.Or(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+// readWithStallTimeout reads the socket. It adds up intervals, so that a pause of this process does not count against the peer.
 func (c *RecordConn) readWithStallTimeout(target []byte) (int, error) {
 	if c.GetStallTimeout == nil || !c.awaitsUnverifiedLength() {
 		return c.Conn.Read(target)
 	}
-	read := &pendingRead{socket: c.Conn, getTimeout: c.GetStallTimeout}
-	timer := read.scheduleCheck(stallCheckInterval)
-	count, err := c.Conn.Read(target)
-	timer.Stop()
-	if read.hasEnded.Swap(true) {
-		return 0, errStalledRecord
-	}
-	return count, err
-}
-
-type pendingRead struct {
-	socket     net.Conn
-	getTimeout func() time.Duration
-	hasEnded   atomic.Bool
-}
-
-// scheduleCheck adds up intervals instead of reading the clock, so that a pause of this process does not count against the peer.
-func (r *pendingRead) scheduleCheck(elapsed time.Duration) *time.Timer {
-	return time.AfterFunc(stallCheckInterval, func() {
-		switch {
-		case r.hasEnded.Load():
-		case elapsed < minStallTimeout || elapsed < r.getTimeout():
-			r.scheduleCheck(elapsed + stallCheckInterval)
-		case !r.hasEnded.Swap(true):
-			r.socket.Close()
+	for c.stallTime < minStallTimeout || c.stallTime < c.GetStallTimeout() {
+		startTime := time.Now()
+		if !c.readDeadline.IsZero() && !startTime.Before(c.readDeadline) {
+			return 0, os.ErrDeadlineExceeded
 		}
-	})
+		// Setting a deadline fails only on a closed socket, which the read reports.
+		_ = c.Conn.SetReadDeadline(startTime.Add(stallCheckInterval - c.stallTime%stallCheckInterval))
+		count, err := c.Conn.Read(target)
+		_ = c.Conn.SetReadDeadline(c.readDeadline)
+		c.stallTime += min(time.Since(startTime), stallCheckInterval)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+	}
+	return 0, errStalledRecord
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/transporttest"
 )
 
-// pausingConn writes the record with index pausedIndex in three parts, each after its header and a pause apart.
+// pausingConn writes the record with index pausedIndex in eleven parts over the duration pause. The first has the header.
 type pausingConn struct {
 	net.Conn
 	pausedIndex int
@@ -24,11 +25,11 @@ func (c *pausingConn) Write(data []byte) (int, error) {
 	if c.pausedIndex != -1 || c.pause == 0 {
 		return c.Conn.Write(data)
 	}
-	for _, part := range [][]byte{data[:10], data[10:20]} {
+	for part := range slices.Chunk(data[:100], 10) {
 		_, _ = c.Conn.Write(part)
-		time.Sleep(c.pause)
+		time.Sleep(c.pause / 10)
 	}
-	_, err := c.Conn.Write(data[20:])
+	_, err := c.Conn.Write(data[100:])
 	return len(data), err
 }
 
