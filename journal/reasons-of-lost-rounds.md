@@ -50,6 +50,31 @@ Storing the draft would need a new file, and a restarted witness is covered by t
 
 ## A collector that is back too late
 
-The grid also had rounds that were published after a keeper or the tally returned 0.7 s before the expiry, without relays that had no fault. The totals were exact, and the relays named as excluded.
-The protocol proposes as soon as the set is large enough in the last half grace period, and the checker demanded more. Waiting for every relay would lose those rounds. Waiting for half of the remaining time would help a
-collector that returns earlier, but cannot promise inclusion either, and was not built. `docs/failures.md` now states the case, and the checker exempts it.
+**Problem.** The grid also had rounds that were published after a keeper or the tally returned 0.7 s before the expiry, without relays that had no fault. The first response was to exempt the case in the checker,
+on the guess that only the last seconds were affected. That was wrong. From half a grace period before the expiry, by default 5 minutes, the tally proposed the first set that was large enough, and a relay retries within 60 s.
+
+**Method.** `go test ./internal/simulation -v -run TestLateReturnsAreMeasured -late-returns -seeds 0:3` uses the default `report_grace` of 10 minutes, and 20 relays. One has crashed, about a quarter have checkpoints, and 12 are needed.
+One collector is killed, paused or partitioned from the round's end. A cell sums the healthy relays that 9 such rounds exclude, at most 63, for an outage of the tally / of a keeper. The *reserve* is the time before the expiry in which the tally no longer waits.
+
+| Wait after the outage | Reserve | Back 330 s before the expiry | 240 s | 150 s | 90 s | 45 s | 15 s | Published, of 126 |
+|---|---|---|---|---|---|---|---|---|
+| None (6ae4b6f) | 300 s | 32 / 11 | 51 / 27 | 49 / 28 | 56 / 37 | 49 / 29 | 15 / 18 | 113 |
+| Half of the remaining time | None | 0 / 0 | 0 / 0 | 4 / 0 | 21 / 5 | 29 / 7 | 0 / 9 | 115 |
+| Half of the remaining time | 60 s | 0 / 0 | 0 / 0 | 4 / 0 | 35 / 5 | 49 / 29 | 15 / 26 | 115 |
+| Until the reserve | 60 s | 0 / 0 | 0 / 0 | 3 / 0 | 35 / 5 | 49 / 29 | 15 / 26 | 115 |
+| A quarter of the grace period | 60 s | 0 / 0 | 0 / 0 | 3 / 0 | 35 / 5 | 49 / 29 | 15 / 26 | 115 |
+| **A quarter of the grace period** | **30 s** | 0 / 0 | 0 / 0 | 0 / 0 | 12 / 5 | 35 / 10 | 15 / 18 | 113 |
+
+At 450 s no rule excludes a relay. Every lost round has a return at 45 s or 15 s, within one retry delay of the expiry. With 100 seeds of a killed keeper at those two times, the old rule published 79 and 38 rounds, and the chosen one 84 and 34.
+
+**Choice.** A quarter of the grace period bounds a relay's retry delay, also with the random delay of a large network, so a longer wait mainly adds risk. Halving without a reserve includes more relays in the last minute, but the simulation has no transfer time and only 0.2 s of clock skew.
+A reserve of a twentieth, and at least 1 s, is by default the clock difference at which a collector's health check warns.
+
+| Other check | Before | After |
+|---|---|---|
+| Real processes, grace period 10 s: relays excluded in 27 `outage_single_*` rounds, with added returns from 6 s to 0.7 s before the expiry. All were published. | 34 | 4, after returns in the last 1.5 s |
+| Several outages: first rounds published in the 750 `TestReasons` schedules with enough relays, of seeds 70000 to 70999 | 389 | The same and 2 more |
+| Relays that those rounds exclude | 42 | 13 |
+
+**Cost.** No wait is free. A second collector that fails during it and stays away, or a keeper's clock that is ahead by more than the reserve, now costs a round that the earlier proposal would have saved.
+None of the 750 schedules had that loss. A return in the last minutes still promises neither a result nor every relay.
