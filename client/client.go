@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 )
 
 var (
@@ -61,7 +60,6 @@ type Client struct {
 	stop       context.CancelFunc // ends the background goroutines
 	goroutines sync.WaitGroup
 	writable   chan struct{} // wakes the connection's writer
-	flushTimer *time.Timer   // signals writable
 
 	outageMutex sync.Mutex // orders the calls of Options.OnOutage; locked before mutex
 	isInOutage  bool
@@ -99,7 +97,6 @@ func Open(socketPath string, options Options) (*Client, error) {
 		streams:      []*stream{newStream(toTick(options.Now()))},
 		status:       Status{Reason: "the relay has not answered"},
 	}
-	c.flushTimer = time.AfterFunc(flushDelay, c.wakeWriter)
 	c.goroutines.Go(func() { c.runClock(ctx) })
 	c.goroutines.Go(func() { c.runSessions(ctx) })
 
@@ -169,7 +166,6 @@ func (c *Client) Close(ctx context.Context) error {
 	c.mutex.Unlock()
 
 	c.goroutines.Wait()
-	c.flushTimer.Stop()
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

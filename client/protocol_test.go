@@ -11,15 +11,13 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-func TestEventsStreamAndTicksCloseAtTheBoundary(t *testing.T) {
+func TestTicksCloseAtTheBoundary(t *testing.T) {
 	runScript(t, Options{}, func(s *script) {
 		s.sendEvent("a", 100)
-		time.Sleep(flushDelay)
-		s.expectLines(`["tick",100]`, "a")
-		time.Sleep(time.Second - flushDelay - time.Nanosecond)
+		time.Sleep(time.Second - time.Nanosecond)
 		s.sendEvent("b", 100)
 		time.Sleep(time.Nanosecond)
-		s.expectLines("b", `["end",100]`)
+		s.expectLines(`["tick",100]`, "a", "b", `["end",100]`)
 		s.sendEvent("c", 101)
 		s.writeReply(tick.Ack{Tick: 100, Counted: true})
 		s.expectCounts(1, 2, 0, 0)
@@ -45,13 +43,25 @@ func TestIdleSourceWritesOnceASecond(t *testing.T) {
 	})
 }
 
+func TestWritesBelowFlushBytesDoNotDependOnEvents(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		s.writeCount.Store(0)
+		for index := range int64(2000) {
+			s.sendEvent("a", 100+index/1000)
+			time.Sleep(time.Millisecond)
+		}
+		if lineCount, writeCount := len(s.takeLines()), s.writeCount.Load(); lineCount != 2004 || writeCount != 2 {
+			s.Errorf("lineCount is %d and writeCount is %d, expected 2004 and 2", lineCount, writeCount)
+		}
+	})
+}
+
 func TestEveryLineIsOneEventLine(t *testing.T) {
 	runScript(t, Options{}, func(s *script) {
 		long := strings.Repeat("x", 3*tick.MaxLineBytes)
 		for _, line := range []string{`["goodbye"]`, "{\n[\"end\",200]\n", "", long} {
 			s.sendEvent(line, 100)
 		}
-		time.Sleep(flushDelay)
 		s.expectLines(`["tick",100]`, ` ["goodbye"]`, "{\t[\"end\",200]", " ", long[:tick.MaxLineBytes+2])
 	})
 }
@@ -65,9 +75,9 @@ func TestTypedEvents(t *testing.T) {
 		if _, err := s.client.SendGuardConnection(netip.Addr{}); err == nil {
 			s.Error("the zero address was accepted")
 		}
-		time.Sleep(flushDelay)
+		time.Sleep(time.Second)
 		s.expectLines(`["tick",100]`, `{"type":"exit_stream","port":443,"bytes_read":1234,"bytes_written":567}`,
-			`{"type":"exit_circuit"}`, `{"type":"guard_circuit"}`, `{"type":"guard_connection","client":"fe80::1"}`)
+			`{"type":"exit_circuit"}`, `{"type":"guard_circuit"}`, `{"type":"guard_connection","client":"fe80::1"}`, `["end",100]`)
 	})
 }
 
@@ -90,7 +100,9 @@ func TestReconnectResendsUnacknowledgedTicks(t *testing.T) {
 		if count := s.dialCount.Load(); count != 41 {
 			s.Errorf("dial count is %d in 10.25 s, expected 41", count)
 		}
-		s.expectLines(`["tick",101]`, "b", "c", `["end",111]`, `["tick",112]`, "d")
+		s.expectLines(`["tick",101]`, "b", "c", `["end",111]`)
+		time.Sleep(time.Second)
+		s.expectLines(`["tick",112]`, "d", `["end",112]`)
 		s.writeReply(tick.EventError{Tick: 101, Line: 1, Cause: "first"})
 		s.writeReply(tick.EventError{Tick: 112, Line: 0, Cause: "second"})
 		if expected := []Rejection{{101, 2, "first"}, {112, 3, "second"}}; !slices.Equal(rejections, expected) {
@@ -108,7 +120,9 @@ func TestWelcomeMovesOnlyLaterEvents(t *testing.T) {
 		s.writeReply(tick.Welcome{Next: 500, Counting: true})
 		s.sendEvent("b", 500)
 		time.Sleep(5 * time.Second)
-		s.expectLines(`["tick",100]`, "a", `["end",499]`, `["tick",500]`, "b")
+		s.expectLines(`["tick",100]`, "a", `["end",499]`)
+		time.Sleep(396 * time.Second)
+		s.expectLines(`["tick",500]`, "b", `["end",500]`)
 	})
 }
 
@@ -119,19 +133,19 @@ func TestClockSteps(t *testing.T) {
 		firstSource := s.acceptHello(100, 99)
 		s.clockOffset.Add(int64(1000 * time.Second))
 		s.sendEvent("a", 1100)
-		time.Sleep(flushDelay)
-		s.expectLines(`["tick",100]`, `["end",1099]`, `["tick",1100]`, "a")
+		s.expectLines(`["tick",100]`, `["end",1099]`)
 		s.clockOffset.Add(int64(-60 * time.Second))
 		s.sendEvent("b", 1100)
 		s.clockOffset.Add(int64(-time.Second))
 		s.sendEvent("c", 1039)
-		s.expectLines("b", `["goodbye"]`)
+		s.expectLines(`["tick",1100]`, "a", "b", `["goodbye"]`)
 		s.writeReply(tick.Bye{Counted: true})
 		time.Sleep(reconnectInterval)
 		if s.acceptHello(1039, 1038) == firstSource {
 			s.Error("the source ID did not change")
 		}
-		s.expectLines(`["tick",1039]`, "c")
+		time.Sleep(time.Second)
+		s.expectLines(`["tick",1039]`, "c", `["end",1039]`)
 		s.expectCounts(1, 2, 0, 0)
 	})
 }

@@ -6,15 +6,13 @@ import (
 	"errors"
 	"net/netip"
 	"strconv"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
 const (
-	// flushDelay is the longest time that an event waits for others to share its write.
-	flushDelay = 50 * time.Millisecond
-	// flushBytes is the amount of event data that is written without waiting for flushDelay.
+	// flushBytes is the amount of event data that is written before its tick is closed. Below it the client writes once
+	// a second, like an idle one, because each write affects the relay's timing. See journal/load-side-channels.md.
 	flushBytes = 64 << 10
 	// truncatedLineBytes is over the relay's limit even if its last byte is a carriage return.
 	truncatedLineBytes = tick.MaxLineBytes + 2
@@ -56,9 +54,6 @@ func (c *Client) Send(line []byte) (int64, error) {
 	}
 	c.bufferedBytes += s.getOpenBatch(now, eventIndex).appendEvent(line)
 
-	if c.unflushedBytes == 0 {
-		c.flushTimer.Reset(flushDelay)
-	}
 	if c.unflushedBytes < flushBytes {
 		c.unflushedBytes += len(line) + 1
 		if c.unflushedBytes >= flushBytes {

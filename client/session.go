@@ -186,9 +186,9 @@ func (s *session) appendOutput(output []byte) []byte {
 	}
 	for len(output) < flushBytes {
 		b := s.stream.findBatch(s.next)
-		hasEvents := b != nil && b.tick == s.next
 		isClosed := s.next < s.stream.open
-		// An empty open tick is not begun, so an idle source writes once a second. A goodbye
+		hasEvents := b != nil && b.tick == s.next && (isClosed || s.stream.finished || b.length >= flushBytes)
+		// An open tick below flushBytes is not begun, so the source writes once a second. A goodbye
 		// always follows a Begin line, or it would declare discarded ticks empty.
 		if !s.begun && (hasEvents || isClosed || s.stream.finished) {
 			output = appendControl(output, tick.Begin(s.next))
