@@ -94,6 +94,14 @@ var revertedFixes = []struct {
 	{"relay.TestRelayReportsExclusionOnlyIfTheTallyCannotHaveItsReport", edit{"relay/submission.go", "round.mayBeIncluded = wasPossiblyIncluded\n", "round.mayBeIncluded = false\n"}},
 	{"relay.TestPollAfterFailureHasTimeoutOfReport", edit{"relay/link.go", "timeout = round.computeReportTimeout()", ""}},
 	{"relay.TestRelayResumedAfterTheEndDoesNotReportExclusion", edit{"relay/checkpoint.go", "round.mayBeIncluded = !r.env.Now().Before(round.Times.EndTime())", ""}},
+	{"relay.TestRoundAfterDaemonNeedsSource", edit{"relay/source.go", "isDaemon) && !r.hasSource(round)", "isDaemon) && false"}},
+	{"relay.TestRoundAfterDaemonNeedsSource", edit{"relay/source.go", "keepsDaemons && known.isDaemon()", "keepsDaemons && false"}},
+	{"tally.TestTallyWaitsForRelaysAfterItsLateReturn", edit{"tally/propose.go", "grace/20, minVotingTime", "grace/2, minVotingTime"}},
+	{"tally.TestTallyLogsEachCauseOfMissingDescriptorOnce", edit{"tally/describe.go", `localPortPattern.ReplaceAllString(err.Error(), "->")`, "err.Error()"}},
+	{"keeper.TestKeeperThatIsCatchingUpNamesKeepersMissingAtTheAbort", edit{"keeper/abort.go", "isDue || entry.IsAborted()", "isDue"}},
+	{"transport/peerserver.TestFlippedBitStallsNoConnection", edit{"transport/wire/records.go", "c.maxBodySize > 0 &&", "false &&"}},
+	{"transport/peerserver.TestStallTimeoutsScaleWithTheSchedule", edit{"transport/client.go", "stream.Records.GetStallTimeout = c.getStallTimeout", ""}},
+	{"transport/wire.TestStallTimeoutAppliesBetweenRecordsOfClientHello", edit{"transport/wire/stall.go", "c.hasRead &&", "c.header[0] != 0 &&"}},
 }
 
 func TestRevertedFixes(t *testing.T) {
