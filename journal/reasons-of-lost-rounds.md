@@ -68,13 +68,25 @@ One collector is killed, paused or partitioned from the round's end. A cell sums
 At 450 s no rule excludes a relay. Every lost round has a return at 45 s or 15 s, within one retry delay of the expiry. With 100 seeds of a killed keeper at those two times, the old rule published 79 and 38 rounds, and the chosen one 84 and 34.
 
 **Choice.** A quarter of the grace period bounds a relay's retry delay, also with the random delay of a large network, so a longer wait mainly adds risk. Halving without a reserve includes more relays in the last minute, but the simulation has no transfer time and only 0.2 s of clock skew.
-A reserve of a twentieth, and at least 1 s, is by default the clock difference at which a collector's health check warns.
+A reserve of a twentieth is by default the clock difference at which a collector's health check warns.
 
-| Other check | Before | After |
+| Other check, with a least reserve of 1 s | Before | After |
 |---|---|---|
 | Real processes, grace period 10 s: relays excluded in 27 `outage_single_*` rounds, with added returns from 6 s to 0.7 s before the expiry. All were published. | 34 | 4, after returns in the last 1.5 s |
 | Several outages: first rounds published in the 750 `TestReasons` schedules with enough relays, of seeds 70000 to 70999 | 389 | The same and 2 more |
 | Relays that those rounds exclude | 42 | 13 |
 
 **Cost.** No wait is free. A second collector that fails during it and stays away, or a keeper's clock that is ahead by more than the reserve, now costs a round that the earlier proposal would have saved.
-None of the 750 schedules had that loss. A return in the last minutes still promises neither a result nor every relay.
+None of the 750 schedules had that loss, but a second reader constructed it. Rounds published, of 20 simulated:
+
+| Grace period | Scenario, in times before the expiry | 6ae4b6f | Least reserve 1 s (2b32ecd) | **10 s** |
+|---|---|---|---|---|
+| 30 s | Tally back at 8 s, with round trips of 1.2 s or a keeper 2 s ahead | 20 | 0 | 20 |
+| 60 s | Back at 17 s, a keeper 4 s ahead | 20 | 0 | 20 |
+| 600 s | The tally is up for 100 s and down for 60 s in turn, and each restart renews the wait | 20 | 15 | 15 |
+| 600 s | Back at 170 s, a keeper down from 32 s to 10 s | 20 | 4 | 4 |
+| 600 s | Back at 170 s, a keeper 35 s ahead or gone at 60 s | 20 | 0 | 0 |
+
+The first row needs no second fault, and wide-area rounds have taken 10 s to finalize, so that is the least reserve. It gives up the gains of the table above for grace periods up to 20 s.
+The last three rows remain the price of including every relay after a single outage; in the last two the old rule excluded 7 of 19 healthy relays.
+A return in the last minutes still promises neither a result nor every relay.

@@ -50,6 +50,12 @@ func newFixture(t testing.TB) *fixture {
 // newEnrolledFixture returns a tally that has confirmed the enrollment of every relay, at the end of the round.
 func newEnrolledFixture(t testing.TB) *fixture {
 	f := newFixture(t)
+	f.enrollAllRelays()
+	return f
+}
+
+func (f *fixture) enrollAllRelays() {
+	t := f.t
 	f.runUntilIdle()
 	f.round = f.tally.Ledger().Get(roundID).Round
 	f.contributions = nodetest.BuildContributions(t, f.round)
@@ -57,7 +63,6 @@ func newEnrolledFixture(t testing.TB) *fixture {
 		nodetest.RequireAnswer[protocol.Confirmation](t, f.sendEnrollment(index, contribution.Enrollment))
 	}
 	f.advanceTo(f.round.Times.EndTime())
-	return f
 }
 
 func (f *fixture) startTally(now time.Time) {

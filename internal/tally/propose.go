@@ -13,7 +13,7 @@ import (
 )
 
 // minVotingTime allows for round trips, fsyncs and clock skew, which do not shrink with a short report_grace.
-const minVotingTime = time.Second
+const minVotingTime = 10 * time.Second
 
 // findConnectedSince returns the time since which a majority of the keepers have answered without a break.
 // It is the tally's evidence that it has been running and connected itself.

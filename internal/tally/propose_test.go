@@ -22,17 +22,26 @@ func (f *fixture) requireProposalAt(timeToExpiry time.Duration) {
 	}
 }
 
-// The durations are times to the expiry, and report_grace is 10 s.
+func newFixtureWithGrace(t *testing.T, grace time.Duration) *fixture {
+	f := newFixture(t)
+	f.Measurement.Schedule.ReportGrace, f.Measurement.Schedule.PublishTimeout = grace, 2*grace
+	f.settings = f.BuildSettings()
+	return f
+}
+
+// restart and proposal are times to the expiry.
 func TestTallyWaitsForRelaysAfterItsLateReturn(t *testing.T) {
-	for _, test := range []struct{ restart, proposal time.Duration }{
-		{10 * time.Second, 5 * time.Second},
-		{6 * time.Second, 3500 * time.Millisecond},
-		{4 * time.Second, 1500 * time.Millisecond},
-		{2 * time.Second, time.Second},
-		{time.Second / 2, time.Second / 2},
+	for _, test := range []struct{ grace, restart, proposal time.Duration }{
+		{4 * time.Minute, 4 * time.Minute, 2 * time.Minute},
+		{4 * time.Minute, 150 * time.Second, 90 * time.Second},
+		{4 * time.Minute, 90 * time.Second, 30 * time.Second},
+		{4 * time.Minute, 30 * time.Second, 12 * time.Second},
+		{time.Minute, 15 * time.Second, 10 * time.Second},
+		{time.Minute, 5 * time.Second, 5 * time.Second},
 	} {
 		t.Run(test.restart.String(), func(t *testing.T) {
-			f := newEnrolledFixture(t)
+			f := newFixtureWithGrace(t, test.grace)
+			f.enrollAllRelays()
 			f.runtime.SetTime(f.round.Times.ExpiryTime().Add(-test.restart))
 			f.restartTally()
 			f.sendReports(0x7f)
@@ -43,7 +52,7 @@ func TestTallyWaitsForRelaysAfterItsLateReturn(t *testing.T) {
 }
 
 func TestTallyProposesBeforeExpiryWhileEnrollmentWaitsForKeeper(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureWithGrace(t, time.Minute)
 	f.runUntilIdle()
 	f.round = f.tally.Ledger().Get(roundID).Round
 	f.contributions = nodetest.BuildContributions(t, f.round)
@@ -59,9 +68,9 @@ func TestTallyProposesBeforeExpiryWhileEnrollmentWaitsForKeeper(t *testing.T) {
 	f.sendEnrollment(7, f.contributions[7].Enrollment)
 	f.advanceTo(f.round.Times.EndTime())
 	f.sendReports(0x7f)
-	for f.runtime.Now().Before(f.round.Times.ExpiryTime().Add(-2 * time.Second)) {
+	for f.runtime.Now().Before(f.round.Times.ExpiryTime().Add(-11 * time.Second)) {
 		f.advanceTo(f.runtime.Now().Add(time.Second))
 	}
-	f.requireProposalAt(time.Second)
+	f.requireProposalAt(10 * time.Second)
 	f.requireTotal(0x7f)
 }
