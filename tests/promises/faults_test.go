@@ -91,6 +91,10 @@ func (r *run) injectFault(planned fault) {
 		time.Sleep(time.Until(begin.Add(r.scenario.scaleSeconds(planned.duration))))
 		err = errors.Join(err, undo())
 		entry.End = time.Now()
+		// A scripted fault ends early enough for the stall that follows a corrupt length.
+		if r.scenario.isRandom() && slices.Contains(linkCorruptions, planned.action) && planned.action != record.CorruptPayloads {
+			entry.End = entry.End.Add(convertSeconds(stallSeconds))
+		}
 	}
 	r.writer.Append(record.Record{Faults: []record.Fault{entry}})
 	if err != nil {

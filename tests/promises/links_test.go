@@ -2,10 +2,14 @@ package promises
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
+
+// stallSeconds bounds the wait for the rest of a record with the scenarios' schedule.
+const stallSeconds = 5
+
+var linkCorruptions = []record.Action{record.CorruptLengths, record.CorruptInboundLengths, record.CorruptResponseLengths, record.CorruptPayloads}
 
 // stalledConnectionScenario leaves half of the relays without a fault in each round, so that the tally does not extend the deadline.
 var stalledConnectionScenario = newScenario("link_stalled_connections", []expectation{published, published, published},
@@ -62,11 +66,10 @@ func listCorruptionScenarios(action record.Action) []scenario {
 	}
 }
 
-// checkFlippedBits checks that each node with a corrupt link has sent or received a corrupt record, so that a scenario cannot pass without one.
+// checkFlippedBits checks that each node with a corrupt link has sent or received a corrupt record, so that a scripted scenario cannot pass without one.
 func (r *run) checkFlippedBits() {
 	for _, planned := range r.scenario.faults {
-		_, isLinkFault := linkModes[planned.action]
-		if isLinkFault && strings.HasPrefix(string(planned.action), "corrupt_") && r.network.FindNode(planned.node).GetFlippedBitCount() == 0 {
+		if !r.scenario.isRandom() && slices.Contains(linkCorruptions, planned.action) && r.network.FindNode(planned.node).GetFlippedBitCount() == 0 {
 			r.t.Errorf("%s of %s at %v s flipped no bit", planned.action, planned.node, planned.offset)
 		}
 	}

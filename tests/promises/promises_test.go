@@ -20,6 +20,7 @@ var (
 	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
+	corruptsLinks    = flag.Bool("corrupt-links", false, "add corrupt TLS records to the random faults; off for the same reason as -corrupt-files")
 	isExtended       = flag.Bool("extended", false, "add the open file limit, daemon, diagnostic, link, outage and history scenarios, and more with suspended connections; off because they take minutes on 2 cores")
 	olderBinary      = flag.String("older-binary", "", "absolute path of an earlier release's kalcount; adds the scenarios that mix releases")
 	concurrency      = flag.Int("concurrency", min(35, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
@@ -80,7 +81,7 @@ func listScenarios() []scenario {
 		scenarios = append(scenarios, listMixedScenarios()...)
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		s := generateScenario(seed, *randomRoundCount, *faultRate, *corruptsFiles)
+		s := generateScenario(seed, *randomRoundCount, *faultRate, *corruptsFiles, *corruptsLinks)
 		scenarios = append(scenarios, s)
 		if seed%2 == 0 {
 			scenarios = append(scenarios, s.suspendConnections())

@@ -62,6 +62,8 @@ func (s scenario) getTickBinsPerRelay() int { return max(s.tickBinsPerRelay, 16)
 
 func (s scenario) getRelayCount() int { return max(s.relayCount, defaultRelayCount) }
 
+func (s scenario) isRandom() bool { return len(s.expected) == 0 }
+
 func (s scenario) getTimeScale() int { return max(s.timeScale, 1) }
 
 func (s scenario) scaleSeconds(count float64) time.Duration {
@@ -249,11 +251,14 @@ var scriptedScenarios = []scenario{
 // generateScenario draws faults for every node. Their times are uniform, or just after a round
 // boundary or report deadline. One node's faults never overlap, because the events of a source that
 // starts and dies while its relay is down are outside the threat model.
-func generateScenario(seed uint64, roundCount int, faultRate float64, corruptsFiles bool) scenario {
+func generateScenario(seed uint64, roundCount int, faultRate float64, corruptsFiles, corruptsLinks bool) scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount}
 	recoverable := []record.Action{record.Kill, record.Stop, record.Pause, record.Partition, record.DropInbound}
 	diskLoss := []record.Action{record.Wipe, record.Rollback}
+	if corruptsLinks {
+		recoverable = append(recoverable, linkCorruptions...)
+	}
 	if corruptsFiles {
 		diskLoss = append(diskLoss, corruptSome, corruptSome)
 	}
