@@ -32,12 +32,15 @@ func newReassignmentError(id protocol.RoundID) error {
 
 // restoreEntries adds the stored records that have no entry and verify with the chain.
 func (l *Ledger) restoreEntries() (err error) {
+	cache := l.loadRecordCache()
 	for _, name := range l.env.ListFiles(recordDirectory) {
-		var stored record
-		if id, _ := protocol.ParseRoundID(name); l.findEntry(id) != nil || !l.env.Load(recordDirectory+"/"+name, &stored) {
+		id, _ := protocol.ParseRoundID(name)
+		stored, isCached := cache[id]
+		if l.findEntry(id) != nil || !isCached && !l.env.Load(recordDirectory+"/"+name, &stored) {
 			continue
 		}
 		if entry, isValid := l.restoreEntry(stored); isValid {
+			entry.isFromCache = isCached
 			l.putEntry(entry)
 		} else if stored.hasCertificate() {
 			err = newReassignmentError(stored.Times.ID)

@@ -43,6 +43,8 @@ type Entry struct {
 	// sequence orders the changes of one run of the collector. DescribedSequence is that of the change that set Round.
 	sequence          uint64
 	DescribedSequence uint64
+	// isFromCache is set if record was read from the record cache instead of the round's file.
+	isFromCache bool
 }
 
 // IsCertified reports whether every keeper has voted for the entry's proposal.

@@ -51,6 +51,8 @@ type Ledger struct {
 	// saving holds the entries whose record is being written. They are not visible yet, but need their stored roster.
 	saving   []*Entry
 	sequence uint64
+	// uncachedCount is the number of published entries that the record cache lacks.
+	uncachedCount int
 	// The content of a file in use is nil until a descriptor has used one.
 	measurementInUse node.Approved[*measurement.Measurement]
 	rosterInUse      node.Approved[*node.Roster]
@@ -104,6 +106,9 @@ func (l *Ledger) putEntry(entry *Entry) {
 	l.sequence++
 	entry.sequence = l.sequence
 	index, found := searchEntries(l.entries, entry.ID)
+	if wasPublished := found && l.entries[index].IsPublished(); entry.IsPublished() && !wasPublished && !entry.isFromCache {
+		l.uncachedCount++
+	}
 	if found {
 		l.entries[index] = entry
 	} else {

@@ -27,7 +27,7 @@ type collector struct {
 	runtime *nodetest.Runtime
 }
 
-func openCollector(peers *nodetest.Peers, store *nodetest.Store) *collector {
+func openCollector(peers *nodetest.Peers, store node.Store) *collector {
 	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), store, peers.BuildSettings(), roundID.Time())
 	return &collector{ledger.Open(env), runtime}
 }

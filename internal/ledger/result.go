@@ -87,10 +87,10 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 }
 
 // loadOutcomeFile reads the result or summary of a round whose entry has a result. If the file is corrupt or
-// missing, it drops the entry, which the next Step fetches again from the other collectors.
+// missing, or hasCacheMismatch holds, it drops the entry, which the next Step fetches again from the other collectors.
 func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
 	data, found := l.env.LoadBytes(formatName(directory, id))
-	if found {
+	if found && !l.hasCacheMismatch(id) {
 		return data, true
 	}
 	l.mutex.Lock()

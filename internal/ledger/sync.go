@@ -14,6 +14,7 @@ const maxOutlineCount = 1 << 18
 // Step checks a newly installed network file, polls each other collector for its outlines, and fetches the evidence that they show to be missing.
 func (l *Ledger) Step(alarm *node.Alarm) {
 	l.updateChain()
+	l.saveRecordCacheIfDue()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(alarm.Now)
