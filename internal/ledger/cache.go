@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -29,10 +30,14 @@ func (l *Ledger) loadRecordCache() map[protocol.RoundID]record {
 	return cache
 }
 
-// saveRecordCacheIfDue writes without mutex, so that it delays no request.
+// saveRecordCacheIfDue writes without mutex, so that it delays no request. A failed write leaves a valid cache or none.
 func (l *Ledger) saveRecordCacheIfDue() {
-	if records := l.takeRecordsToCache(); len(records) > 0 {
-		l.env.Save(recordCacheName, records)
+	records := l.takeRecordsToCache()
+	if len(records) == 0 {
+		return
+	}
+	if err := l.env.Store.Write(recordCacheName, codec.Encode(records)); err != nil {
+		l.env.Logger.Warn("cannot write the record cache", "file", recordCacheName, "error", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -24,6 +25,8 @@ type countingStore struct {
 	readCount, cacheWriteCount int
 	// corruptName reads as corrupt until it is written.
 	corruptName string
+	// cacheWriteError, if set, is returned by each write of the record cache.
+	cacheWriteError error
 }
 
 func (s *countingStore) Read(name string) ([]byte, error) {
@@ -40,6 +43,9 @@ func (s *countingStore) Read(name string) ([]byte, error) {
 func (s *countingStore) Write(name string, data []byte) error {
 	if name == recordCacheName {
 		s.cacheWriteCount++
+		if s.cacheWriteError != nil {
+			return s.cacheWriteError
+		}
 	}
 	if name == s.corruptName {
 		s.corruptName = ""
@@ -153,6 +159,17 @@ func TestCorruptRecordCacheIsRebuilt(t *testing.T) {
 	f.requireReadCountAtOpen(cacheBatchSize)
 	f.catchUp(f.reopenLedger())
 	f.requireReadCountAtOpen(1)
+}
+
+func TestFailedCacheWriteStopsNoCollector(t *testing.T) {
+	f := newCacheFixture(t, 0)
+	f.store.cacheWriteError = syscall.ENOSPC
+	f.publishRounds(cacheBatchSize)
+	f.catchUp(f.reopenLedger())
+	if f.store.cacheWriteCount != 1 {
+		t.Errorf("the ledger attempted %d cache writes, expected 1", f.store.cacheWriteCount)
+	}
+	f.requireReadCountAtOpen(cacheBatchSize)
 }
 
 func TestStaleRecordCacheHidesNoChange(t *testing.T) {
