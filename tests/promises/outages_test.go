@@ -65,6 +65,19 @@ func listSingleOutages() (scenarios []scenario) {
 	return scenarios
 }
 
+// listLateReturnScenarios returns outages that end 20.4 s before the expiry. With a grace period of 40 s the tally
+// then waits a full 10 s for the relays, so none may be excluded.
+func listLateReturnScenarios() (scenarios []scenario) {
+	for _, node := range []string{"tally", "keeper-1"} {
+		for _, action := range outageActions {
+			s := newScenario(fmt.Sprintf("late_return_%s_%s", node, action), []expectation{published}, newOutage(node, action, beforeEndOffset, 54.9))
+			s.timeScale = 4
+			scenarios = append(scenarios, s)
+		}
+	}
+	return scenarios
+}
+
 // listTwoKeeperOutages returns each ordered pair of keepers, of which the second returns after the expiry.
 func listTwoKeeperOutages() (scenarios []scenario) {
 	for firstIndex := range keeperCount {

@@ -21,7 +21,7 @@ var (
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
 	corruptsLinks    = flag.Bool("corrupt-links", false, "add corrupt TLS records to the random faults; off for the same reason as -corrupt-files")
-	isExtended       = flag.Bool("extended", false, "add the open file limit, daemon, diagnostic, link, outage and history scenarios, and more with suspended connections; off because they take minutes on 2 cores")
+	isExtended       = flag.Bool("extended", false, "add the open file limit, daemon, diagnostic, link, late return, outage and history scenarios, and more with suspended connections; off because they take minutes on 2 cores")
 	olderBinary      = flag.String("older-binary", "", "absolute path of an earlier release's kalcount; adds the scenarios that mix releases")
 	concurrency      = flag.Int("concurrency", min(35, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
 )
@@ -75,7 +75,7 @@ func listScenarios() []scenario {
 	scenarios := slices.Concat(scriptedScenarios, listSuspendedScenarios(*isExtended), listLinkScenarios(*isExtended))
 	if *isExtended {
 		scenarios = append(scenarios, newOpenFileLimitScenario(64), newOpenFileLimitScenario(160), daemonScenario)
-		scenarios = slices.Concat(scenarios, listDiagnosticScenarios(), listOutageScenarios(), listHistoryScenarios())
+		scenarios = slices.Concat(scenarios, listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(), listHistoryScenarios())
 	}
 	if *olderBinary != "" {
 		scenarios = append(scenarios, listMixedScenarios()...)

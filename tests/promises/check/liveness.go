@@ -100,8 +100,8 @@ func (c *checker) isSourceAbsent(relay string, r round) bool {
 }
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector
-// that the report needs lasted from its time, and ended in the last grace period and before the result was served.
-// A relay that enrolls again to report needs the keepers.
+// that the report needs lasted from its time, and ended in the last grace period, before the result was served,
+// and less than the settle time before the tally stops waiting. A relay that enrolls again to report needs the keepers.
 func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 	neededCollectors := []string{"tally"}
 	if slices.Contains(c.Setup.CheckpointRelays, relay) {
@@ -112,8 +112,20 @@ func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 		slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
 			end := getFaultEnd(fault)
 			return slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) &&
-				end.After(r.expiry.Add(-c.grace)) && end.Before(r.expiry) && !end.After(c.firstResults[r.id].Time)
+				end.After(r.expiry.Add(-c.grace)) && end.Before(r.expiry) && !end.After(c.firstResults[r.id].Time) &&
+				end.Add(c.settle).After(c.computeReportLimit(r, end))
 		})
+}
+
+// computeReportLimit returns the time until which the tally waits for reports after an outage that ends at
+// returnTime, in the last grace period of r. An earlier release never waits into the last half.
+func (c *checker) computeReportLimit(r round, returnTime time.Time) time.Time {
+	const minVotingTime = 10 * time.Second
+	limit := r.expiry.Add(-c.grace / 2)
+	if c.Setup.HasOlderNodes {
+		return limit
+	}
+	return getLater(limit, getEarlier(returnTime.Add(c.grace/4), r.expiry.Add(-max(c.grace/20, minVotingTime))))
 }
 
 // listLostKeepers returns the keepers that cannot have voted on r: those wiped while it counted,

@@ -1,0 +1,36 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+func TestLateCollectorExemptsRelayOnlyIfTallyWaitsLessThanSettleTime(t *testing.T) {
+	const expirySeconds = 2000
+	for _, test := range []struct {
+		graceSeconds, secondsBeforeExpiry int
+		hasOlderNodes, expected           bool
+	}{
+		{10, 10, false, false}, {10, 9, false, true},
+		{40, 20, false, false}, {40, 15, false, false}, {40, 14, false, true},
+		{40, 25, true, false}, {40, 24, true, true},
+		{600, 35, false, false}, {600, 34, false, true},
+	} {
+		r := round{id: getRoundID(0), end: getTime(20), deadline: getTime(20 + test.graceSeconds), expiry: getTime(expirySeconds)}
+		c := &checker{
+			Record: &record.Record{
+				Setup:  &record.Setup{HasOlderNodes: test.hasOlderNodes},
+				Faults: []record.Fault{newFault("tally", record.Kill, 17, expirySeconds-test.secondsBeforeExpiry)},
+			},
+			grace: time.Duration(test.graceSeconds) * time.Second, settle: 5 * time.Second,
+			totals:       map[string]*api.Totals{r.id: {Excluded: []api.Exclusion{{Relay: "relay-7", Reason: "no_report"}}}},
+			firstResults: map[string]record.Result{r.id: {Time: r.expiry}},
+		}
+		if actual := c.isExcludedByLateCollector("relay-7", r); actual != test.expected {
+			t.Errorf("%+v: isExcludedByLateCollector returned %t", test, actual)
+		}
+	}
+}
