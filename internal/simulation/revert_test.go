@@ -102,6 +102,8 @@ var revertedFixes = []struct {
 	{"transport/peerserver.TestFlippedBitStallsNoConnection", edit{"transport/wire/records.go", "c.maxBodySize > 0 &&", "false &&"}},
 	{"transport/peerserver.TestStallTimeoutsScaleWithTheSchedule", edit{"transport/client.go", "stream.Records.GetStallTimeout = c.getStallTimeout", ""}},
 	{"transport/wire.TestStallTimeoutAppliesBetweenRecordsOfClientHello", edit{"transport/wire/stall.go", "c.hasRead &&", "c.header[0] != 0 &&"}},
+	{"ledger.TestOpenReadsOneFileForCachedRounds", edit{"ledger/sync.go", "l.saveRecordCacheIfDue()", ""}},
+	{"ledger.TestCachedRoundIsFetchedAgainIfItsRecordDiffers", edit{"ledger/result.go", " && !l.hasCacheMismatch(id)", ""}},
 }
 
 func TestRevertedFixes(t *testing.T) {
