@@ -32,9 +32,13 @@ const (
 	// maxDeniedDialCount is the number of consecutive permission errors, 250 ms apart, that fail the start. One is
 	// not enough: a relay that is starting denies access until it has set its socket's group and mode.
 	maxDeniedDialCount = 5
+	// sourceRenewalInterval bounds the initial wait under one source ID. The relay takes a long run for a daemon.
+	sourceRenewalInterval = time.Minute
 )
 
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
+
+var errRenewalDue = errors.New("the source has waited for renewalInterval")
 
 type dialFunc = func(ctx context.Context, socketPath string) (net.Conn, error)
 
@@ -51,7 +55,8 @@ every event in a round. A rejected line is reported on standard error and affect
 A missing field that a statistic reads, or a type that looks misspelled, gets one warning and is no failure.
 Line numbers would put a relay's live counts in a log, so those of a pipe are shown only on a terminal.
 
-A relay reports no round until a source has connected. To have it report zeros, send /dev/null.`,
+A relay reports no round until a source has connected. To have it report zeros, send /dev/null.
+After a run of 10 minutes or more it waits for a source again. At most a minute of the initial wait counts.`,
 		Example: `  kalcount send --socket myrelay/events.sock events.jsonl
   echo '{"type":"exit_circuit"}' | kalcount send --socket myrelay/events.sock`,
 		Args: cobra.MaximumNArgs(1),
@@ -114,6 +119,8 @@ type eventSender struct {
 	isRegularFile bool
 	// hasStarted is set after waitUntilCounting, which prints an outage at the start itself.
 	hasStarted atomic.Bool
+	// renewalInterval replaces sourceRenewalInterval if it is not zero.
+	renewalInterval time.Duration
 }
 
 // showsLineNumbers reports whether line numbers, which count events too, are those of a file or go to a terminal.
@@ -140,7 +147,7 @@ func (s *eventSender) run(ctx context.Context, socketPath string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.waitUntilCounting(startContext); err != nil {
+	if err := s.waitUntilCounting(startContext, socketPath, options); err != nil {
 		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
 		return fmt.Errorf("no event was sent: %w", err)
 	}
@@ -187,13 +194,28 @@ func detectDeniedAccess(dial dialFunc, abort context.CancelCauseFunc) dialFunc {
 	}
 }
 
-func (s *eventSender) waitUntilCounting(ctx context.Context) error {
+func (s *eventSender) waitUntilCounting(ctx context.Context, socketPath string, options client.Options) error {
 	if status := s.source.GetStatus(); !status.Counting {
 		fmt.Fprintf(s.stderr, "waiting up to %v: %s\n", s.timeout, status.Reason)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("--timeout %v expired", s.timeout))
 	defer cancel()
-	return s.source.WaitUntilCounting(ctx)
+	for {
+		sourceContext, cancelSource := context.WithTimeoutCause(ctx, cmp.Or(s.renewalInterval, sourceRenewalInterval), errRenewalDue)
+		err := s.source.WaitUntilCounting(sourceContext)
+		cancelSource()
+		if !errors.Is(err, errRenewalDue) {
+			return err
+		}
+		if err := s.source.Close(ctx); err != nil {
+			return err
+		}
+		renewed, err := client.Open(socketPath, options)
+		if err != nil {
+			return err
+		}
+		s.source = renewed
+	}
 }
 
 // closeSource says goodbye and waits for timeout, or for sendShutdownTimeout once ctx has ended.

@@ -229,3 +229,17 @@ func TestSendPrintsEachOutageOnce(t *testing.T) {
 		t.Errorf("stderr is %q, expected %q", &stderr, expected)
 	}
 }
+
+func TestSendRenewsItsSourceDuringLongWait(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{NotCountingReason: "no round"})
+	sender := &eventSender{stdin: strings.NewReader("{}"), stderr: io.Discard, timeout: time.Minute, dial: unixsocket.Dial, renewalInterval: 100 * time.Millisecond}
+	result := make(chan error)
+	go func() { result <- sender.run(t.Context(), relay.SocketPath) }()
+	relay.WaitUntil(func(r ticktest.Record) bool { return r.GoodbyeCount >= 2 })
+	relay.SetBehavior(ticktest.Behavior{})
+	assert.RequireNoError(t, <-result)
+	if r := relay.GetRecord(); len(r.Events) != 1 || r.GapCount != 0 {
+		t.Errorf("record is %+v, expected one event and no gap", r)
+	}
+}

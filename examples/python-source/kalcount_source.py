@@ -4,7 +4,7 @@ As a program, it sends the JSON objects on standard input, one a line:
 
     python3 kalcount_source.py relay-0/events.sock < events.jsonl
 
-Unlike the Go client, it sends a tick only once the tick is closed, waits out a
+Unlike the Go client, it sends even a large tick only once it is closed, waits out a
 backward clock step of any size, and cannot zero the events that it releases.
 """
 
@@ -41,6 +41,7 @@ class Source:
         self._open = self._start  # The tick of new events; earlier ticks are closed.
         self._released = self._start - 1  # The last acknowledged or discarded tick.
         self._ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
+        self._acknowledged_at = time.monotonic()  # Keeps a forward clock step from expiring ticks.
         self._buffered_bytes = 0
         self._all_counted = True
         self._is_in_outage = False
@@ -87,7 +88,8 @@ class Source:
         if not self._closing.is_set():
             self._open = max(self._open, int(time.time()))
         # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
-        self._discard_ticks(min(int(time.time()) - RETENTION_SECONDS, self._open))
+        if time.monotonic() - self._acknowledged_at >= RETENTION_SECONDS:
+            self._discard_ticks(min(int(time.time()) - RETENTION_SECONDS, self._open))
         while self._buffered_bytes > BUFFER_BYTES:
             self._discard_ticks(next(iter(self._ticks)))
 
@@ -139,6 +141,7 @@ class Source:
                 elif name in ("ack", "bye"):
                     if not body["counted"]:
                         self._report_loss(body["reason"])
+                    self._acknowledged_at = time.monotonic()
                     self._release_ticks(body.get("tick", self._open))
                     if name == "bye":
                         return True
@@ -148,6 +151,10 @@ class Source:
                     self._report_loss(f"source refused: {body['cause']}")
                     return True
             return False
+        except OSError:
+            if not writing:
+                raise
+            return False  # The next connection attempt has the cause of an outage, if there is one.
         finally:
             if writing:
                 writing.cancel()

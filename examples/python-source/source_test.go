@@ -70,23 +70,26 @@ func TestSourceLogsEachWarningOnceAndSucceeds(t *testing.T) {
 	}
 }
 
-// The clock advances past RETENTION_SECONDS before the first connection.
-const expiredSourceScript = `import asyncio, sys, time
+// The clocks that the arguments name advance by RETENTION_SECONDS before the first connection.
+const advancedClockScript = `import asyncio, sys, time
 from kalcount_source import RETENTION_SECONDS, Source
 async def run_source() -> None:
     source = Source(sys.argv[1])
-    expiry = time.time() + RETENTION_SECONDS
-    time.time = lambda: expiry
+    for name in sys.argv[2].split():
+        setattr(time, name, lambda read_clock=getattr(time, name): read_clock() + RETENTION_SECONDS)
+    await asyncio.sleep(0)
     await source.close()
 asyncio.run(run_source())`
 
-func TestEmptyTicksExpire(t *testing.T) {
+func TestEmptyTicksExpireButNotByClockStep(t *testing.T) {
 	t.Parallel()
-	relay := ticktest.StartRelay(t, ticktest.Behavior{})
-	command, stderr := newSourceCommand(t, relay)
-	command.Args = []string{"python3", "-B", "-c", expiredSourceScript, relay.SocketPath}
-	if err := command.Run(); err != nil || relay.GetRecord().GapCount != 1 {
-		t.Errorf("error is %v, stderr is %q and record is %+v, expected one gap", err, stderr, relay.GetRecord())
+	for clockNames, expectedGapCount := range map[string]int{"time monotonic": 1, "time": 0} {
+		relay := ticktest.StartRelay(t, ticktest.Behavior{})
+		command, stderr := newSourceCommand(t, relay)
+		command.Args = []string{"python3", "-B", "-c", advancedClockScript, relay.SocketPath, clockNames}
+		if err := command.Run(); err != nil || relay.GetRecord().GapCount != expectedGapCount {
+			t.Errorf("%s: error is %v, stderr is %q and record is %+v, expected GapCount %d", clockNames, err, stderr, relay.GetRecord(), expectedGapCount)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +40,8 @@ type sourceState struct {
 	// isSavedAsDisconnected is set once a checkpoint of this epoch lists the source as disconnected. A relay restored from
 	// that checkpoint would not wait for the source, so its return begins an epoch.
 	isSavedAsDisconnected bool
+	// successorRound is the start of the first round after Cursor in which a new source has begun, or zero.
+	successorRound int64
 }
 
 // wasRunningAt reports whether the source has delivered the tick before boundary and had not ended by then.
@@ -70,7 +73,7 @@ func (r *Relay) admitSource(hello tick.Hello) (*sourceState, error) {
 	}
 	if index >= 0 {
 		known := r.sources[index]
-		known.DisconnectedAt = 0
+		known.DisconnectedAt, known.successorRound = 0, 0
 		if known.isSavedAsDisconnected && r.options.CheckpointInterval > 0 {
 			known.isSavedAsDisconnected = false
 			r.beginEpoch()
@@ -85,6 +88,13 @@ func (r *Relay) admitSource(hello tick.Hello) (*sourceState, error) {
 	if r.coveredFrom != 0 {
 		admitted.CoveredFrom = min(r.coveredFrom, hello.Start)
 	}
+	if round := r.findRound(hello.Start); round != nil {
+		for _, known := range r.sources {
+			if known.session == nil && known.Cursor < int64(round.ID) {
+				known.successorRound = cmp.Or(known.successorRound, int64(round.ID))
+			}
+		}
+	}
 	r.sources = append(r.sources, admitted)
 	r.forgetSources() // admitted may succeed a daemon.
 	if r.options.CheckpointInterval > 0 {
@@ -94,14 +104,15 @@ func (r *Relay) admitSource(hello tick.Hello) (*sourceState, error) {
 }
 
 // forgetSources drops the sources that are not connected and have no tick in a round that the relay holds. It keeps
-// a daemon for explainWait until the oldest round has a source.
+// one daemon for explainWait until the oldest round, or a closed one after the daemon's last, has a source.
 func (r *Relay) forgetSources() {
 	oldest, keepsDaemons := r.env.Now().Unix(), true
 	if len(r.rounds) > 0 {
 		oldest, keepsDaemons = min(oldest, int64(r.rounds[0].ID)), !r.hasSource(r.rounds[0])
 	}
 	r.sources = slices.DeleteFunc(r.sources, func(known *sourceState) bool {
-		if keepsDaemons && known.isDaemon() {
+		if keepsDaemons && known.isDaemon() && (known.successorRound == 0 || known.successorRound > oldest) {
+			keepsDaemons = false // More could fill maxSourceCount, and then no source could succeed them.
 			return false
 		}
 		return known.session == nil && known.DisconnectedAt != 0 && max(known.Cursor+1, known.DisconnectedAt) < oldest

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -74,6 +75,8 @@ func TestShortSourceInRoundAfterDaemonCoversLaterRounds(t *testing.T) {
 	f.connectSource(formatRun("a", -610, -10, 0)).Close()
 	f.advanceTo(10)
 	f.connectSource(formatRun("b", 9, 10, 1)).Close()
+	assert.RequireNoError(t, f.relay.Shutdown())
+	f.restartRelay()
 	f.advanceTo(70)
 	f.closeRound(0)
 	f.requireCounts([2]int64{1, 0})
@@ -98,4 +101,29 @@ func TestConnectedDaemonCoversRoundBeforeItsFirstTick(t *testing.T) {
 	f := newDescribedFixture(t, 0)
 	f.connectSource(formatNewSource("a", -700) + formatTicks(-700, -11, 0))
 	assert.ExpectText(t, f.relay.GetHealth().Headline, "this relay will count in round")
+}
+
+func TestEndedDaemonsDoNotFillSourceLimit(t *testing.T) {
+	f := newFixture(t)
+	for index := range 16384 {
+		f.connectSource(formatRun(strconv.Itoa(index), -700, -20, 0)).Close()
+	}
+	f.advanceTo(-5)
+	requireOutput(t, f.connectSource(formatNewSource("a", -5)), "welcome", false)
+}
+
+func TestDaemonIsForgottenIfSuccessorsRoundClosesFirst(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.advanceTo(10)
+	f.connectSource(formatRun("a", -590, 10, 1)).Close()
+	f.advanceTo(70)
+	f.connectSource(formatRun("b", 69, 70, 2)).Close()
+	thirdRound := f.SignRound(t, f.DraftDescriptor(t, roundID+120))
+	f.offerDescriptor(thirdRound.Signed)
+	f.requireCounts([2]int64{1, 2})
+	f.closeRound(1)
+	f.closeRound(0)
+	f.advanceTo(185)
+	f.rounds[1] = thirdRound
+	f.requireCounts([2]int64{1, 0})
 }

@@ -54,7 +54,7 @@ type Begin int64
 // End closes the open tick and declares the later ticks up to its own value empty.
 type End int64
 
-// Goodbye closes the open tick, if any, and declares all later time empty.
+// Goodbye closes the open tick, if any, and declares later time empty: after a daemon's run, only the rest of the round.
 type Goodbye struct{}
 
 // Ack acknowledges every tick up to and including Tick.
