@@ -126,8 +126,8 @@ The published exclusion thus shows that the volume exceeded the buffer. Reportin
 | 100,000 | 0.46 to 0.48 ms | 0.86 to 0.90 ms | 8 ms |
 | As many as the relay reads | 8.3 to 8.7 ms | 17 ms | 21 ms |
 
-All six had schedule logs of one size. With `GOMAXPROCS` 4, the saturated relay's 90th percentile was still 11 ms. A quieter machine or more samples
-may resolve lower rates.
+All six had schedule logs of one size. With `GOMAXPROCS` 4, the saturated relay's 90th percentile was still 11 ms. More samples
+[resolve lower rates](load-side-channels.md).
 
 ## Limits
 

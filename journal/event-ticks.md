@@ -37,8 +37,7 @@ under a later round.
 
 - **Blocking is off by default.** It lets `kalcount send` deliver any file without loss, but in a daemon it would let measurement stall traffic.
   A daemon discards instead, and the gap excludes the relay.
-- **Empty ticks are not stored.** They are derived from the distance between ticks with events, so they never expire: an idle source causes no gap
-  however long the relay is down.
+- **Empty ticks take no buffer space, but expire like the others.** Otherwise [inclusion shows whether there was an event](load-side-channels.md).
 - **The buffer is made of pooled 4 KiB chunks.** A growing slice leaves copies of client addresses in freed memory, where they cannot be zeroed.
 - **A backward clock step is measured from the largest clock reading,** not from the open tick. A `welcome` can put the open tick far ahead of the
   clock, and a new source ID would get the same `welcome` again, four times a second.
