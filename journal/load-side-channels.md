@@ -67,4 +67,5 @@ write woke the relay, which then ran a timer that its [slack of 4 ms](relay-cpu.
 - Counting still takes time, now at the start of each second. In a third run the mock answered only then, 585 times per relay. The mean response was 2.03 to 2.09 ms at
   six idle relays, and 2.15 to 2.33 ms at twelve with 7 to 10,000 events per second, alike with both clients. The groups do not overlap, so a dishonest tally
   with an idle reference on equal hardware can tell idle from busy. The rates hardly differed from each other. The cause of the step at 7 events was not traced.
+- Holding all traffic to the tally at the start of each second would hide that sample. It was not built: the tally could instead send a large response whose decoding spans the pause.
 - The load average was 20 to 250 in run 1, and about 30 at the end of the others. A quiet machine or a whole day of samples resolves more; a wide-area path, less.
