@@ -120,6 +120,7 @@ func (r *Relay) dropRounds(isSelected func(*roundState) bool) {
 		if round.report != nil {
 			r.recordStorageOutcome(r.env.Store.Remove(formatReportName(round.ID)))
 		}
+		r.recordSuccessorRound(round)
 		round.exclusion = "the round is closed"
 		return true
 	})

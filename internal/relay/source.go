@@ -40,7 +40,7 @@ type sourceState struct {
 	// isSavedAsDisconnected is set once a checkpoint of this epoch lists the source as disconnected. A relay restored from
 	// that checkpoint would not wait for the source, so its return begins an epoch.
 	isSavedAsDisconnected bool
-	// successorRound is the start of the first round after Cursor in which a new source has begun, or zero.
+	// successorRound is the start of a closed round after Cursor that had a source, or zero.
 	successorRound int64
 }
 
@@ -88,19 +88,24 @@ func (r *Relay) admitSource(hello tick.Hello) (*sourceState, error) {
 	if r.coveredFrom != 0 {
 		admitted.CoveredFrom = min(r.coveredFrom, hello.Start)
 	}
-	if round := r.findRound(hello.Start); round != nil {
-		for _, known := range r.sources {
-			if known.session == nil && known.Cursor < int64(round.ID) {
-				known.successorRound = cmp.Or(known.successorRound, int64(round.ID))
-			}
-		}
-	}
 	r.sources = append(r.sources, admitted)
 	r.forgetSources() // admitted may succeed a daemon.
 	if r.options.CheckpointInterval > 0 {
 		r.beginEpoch()
 	}
 	return admitted, nil
+}
+
+// recordSuccessorRound sets successorRound of the sources that ended before round, if it has started and has a source.
+func (r *Relay) recordSuccessorRound(round *roundState) {
+	if r.env.Now().Before(round.ID.Time()) || !r.hasSource(round) {
+		return
+	}
+	for _, known := range r.sources {
+		if known.session == nil && known.Cursor < int64(round.ID) {
+			known.successorRound = cmp.Or(known.successorRound, int64(round.ID))
+		}
+	}
 }
 
 // forgetSources drops the sources that are not connected and have no tick in a round that the relay holds. It keeps

@@ -127,3 +127,21 @@ func TestDaemonIsForgottenIfSuccessorsRoundClosesFirst(t *testing.T) {
 	f.rounds[1] = thirdRound
 	f.requireCounts([2]int64{1, 0})
 }
+
+func TestDaemonIsForgottenIfSuccessorSpansRoundStartAndRelayRestarts(t *testing.T) {
+	f := newDescribedFixture(t, 0)
+	f.advanceTo(10)
+	f.connectSource(formatRun("a", -590, 10, 1)).Close()
+	f.advanceTo(59)
+	f.connectSource(formatRun("b", 58, 60, 2)).Close()
+	assert.RequireNoError(t, f.relay.Shutdown())
+	f.restartRelay()
+	thirdRound := f.SignRound(t, f.DraftDescriptor(t, roundID+120))
+	f.offerDescriptor(thirdRound.Signed)
+	f.requireCounts([2]int64{1, 2})
+	f.closeRound(1)
+	f.closeRound(0)
+	f.advanceTo(185)
+	f.rounds[1] = thirdRound
+	f.requireCounts([2]int64{1, 0})
+}
