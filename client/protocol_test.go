@@ -56,6 +56,20 @@ func TestWritesBelowFlushBytesDoNotDependOnEvents(t *testing.T) {
 	})
 }
 
+func TestOpenTickIsWrittenAfterEachFlushBytes(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		line := strings.Repeat("x", flushBytes-1)
+		s.sendEvent(line, 100)
+		s.expectLines(`["tick",100]`, line)
+		s.sendEvent("a", 100)
+		s.expectLines()
+		s.sendEvent(line, 100)
+		s.expectLines("a", line)
+		time.Sleep(time.Second)
+		s.expectLines(`["end",100]`)
+	})
+}
+
 func TestEveryLineIsOneEventLine(t *testing.T) {
 	runScript(t, Options{}, func(s *script) {
 		long := strings.Repeat("x", 3*tick.MaxLineBytes)

@@ -27,7 +27,7 @@ and language. A file takes `kalcount send` 600 s only with about 1.7 billion eve
 
 The relay remembers an ended daemon until a later round has a source. A short run in the daemon's last round, such as a failed restart, does not lift the rule.
 One in a later round does, as on a new relay: otherwise a relay that moved to occasional sources would leak in every round, instead of once.
-`kalcount send` takes a new source ID every minute while it waits for its relay to count, which can take a day.
+`kalcount send` takes a new source ID every 5 minutes while it waits for its relay to count, which can take a day. Every minute was too often: with `checkpoint_interval`, 30 renewals in an enroll window used up the next round's epochs, and a clean restart then lost it.
 
 ## Checks
 

@@ -33,7 +33,8 @@ const (
 	// not enough: a relay that is starting denies access until it has set its socket's group and mode.
 	maxDeniedDialCount = 5
 	// sourceRenewalInterval bounds the initial wait under one source ID. The relay takes a long run for a daemon.
-	sourceRenewalInterval = time.Minute
+	// With checkpoint_interval, each renewal in the enroll window uses one of the next round's 32 epochs.
+	sourceRenewalInterval = 5 * time.Minute
 )
 
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
@@ -56,7 +57,7 @@ A missing field that a statistic reads, or a type that looks misspelled, gets on
 Line numbers would put a relay's live counts in a log, so those of a pipe are shown only on a terminal.
 
 A relay reports no round until a source has connected. To have it report zeros, send /dev/null.
-After a run of 10 minutes or more it waits for a source again. At most a minute of the initial wait counts.`,
+After a run of 10 minutes or more it waits for a source again. At most 5 minutes of the initial wait count.`,
 		Example: `  kalcount send --socket myrelay/events.sock events.jsonl
   echo '{"type":"exit_circuit"}' | kalcount send --socket myrelay/events.sock`,
 		Args: cobra.MaximumNArgs(1),
