@@ -93,6 +93,18 @@ Still open:
 In seed 2003304 a pause delayed the periodic checkpoint, so a crash lost a round whose descriptor was 10 s old. The relay now checkpoints a status's new descriptors at once.
 The liveness check used to excuse a crash within one interval and a second of a descriptor, and now excuses only one in that write.
 
+## Ticks before their descriptor
+
+Seed 12009058 gave a total that lacked two ticks, at c36c439 and also at 6ae4b6f. A relay's clock was 30 s ahead, so its source filed them under a round that was not described yet, and then ended without an acknowledgment.
+The clock stepped back and the relay crashed. Its next run began before that round by every clock, and reported it. Without the crash the relay excludes itself, but the start log covered only described rounds.
+
+| Option | Outcome |
+|---|---|
+| Exempt the case: the ticks were never acknowledged, and really occurred in another round | Rejected. The manual promises that they count by the relay's clock, or that it is excluded. |
+| Append the round to the start log | Rejected. One tick with a clock in a later year would cost every round until then. |
+| Save the latest tick while there is no descriptor | Rejected. That is a write per second for as long as a network has no rounds. |
+| **Save the predicted start of that round in a file of its own, if it is ahead by the tally's clock** | At most one write per round, and none with a right clock and a reachable tally. It misses a relay that knows no descriptor at all, and a change of `round_duration` in between. |
+
 ## Simulation
 
 The check used to exempt any two copies that ran from before the start. It now does so only if one had no undisturbed chance to answer a status that showed the other.

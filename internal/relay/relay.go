@@ -71,6 +71,9 @@ type Relay struct {
 	// counted from its beginning any more. startedRound is the durable, coarser form of the same fact.
 	consumedThrough int64
 	startedRound    protocol.RoundID
+	// latestTimes are those of the latest round, also once it has ended. undescribedRound is the content of undescribedRoundName.
+	latestTimes      protocol.Times
+	undescribedRound int64
 	// startLog is nil after an error.
 	startLog node.Log
 	// interruptedAt is the end of the relay's latest downtime or pause.

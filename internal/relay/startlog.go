@@ -9,6 +9,10 @@ import (
 // that the size of neither shows when a round's first tick arrived. It grows by about 20 bytes per round.
 const startLogName = "started-rounds"
 
+// undescribedRoundName is the file with the start of the latest round whose ticks came before its descriptor and, by the
+// tally's clock, before that start. It is apart from the start log, in which a clock that is far ahead would cost all later rounds.
+const undescribedRoundName = "undescribed-round"
+
 func (r *Relay) openStartLog() error {
 	log, err := r.env.Store.OpenLog(startLogName, func(_ int64, data []byte) {
 		var id protocol.RoundID
@@ -28,5 +32,26 @@ func (r *Relay) saveStartedRound(id protocol.RoundID) {
 	}
 	if _, err := r.startLog.Append([][]byte{codec.Encode(id)}); !r.recordStorageOutcome(err) {
 		_ = closeLog(&r.startLog) // A log stays failed, so the next round opens it again.
+	}
+}
+
+// saveUndescribedRound assumes that rounds continue with the latest duration, so that it writes at most once per round.
+// See journal/lost-acknowledgments.md.
+func (r *Relay) saveUndescribedRound() {
+	latest := r.latestTimes
+	if latest.End == 0 || r.consumedThrough < latest.End {
+		return
+	}
+	start := r.consumedThrough - (r.consumedThrough-latest.End)%(latest.End-int64(latest.ID))
+	if start != r.undescribedRound && r.getEarliestTallyTime().Unix() < start {
+		r.undescribedRound = start
+		r.recordStorageOutcome(r.env.Store.Write(undescribedRoundName, codec.Encode(start)))
+	}
+}
+
+// loadUndescribedRound ignores a start that is too far ahead for Step to keep it in consumedThrough.
+func (r *Relay) loadUndescribedRound() {
+	if r.env.Load(undescribedRoundName, &r.undescribedRound) && r.undescribedRound <= r.env.Now().Unix()+maxWaitedStep+clockTolerance {
+		r.consumedThrough = max(r.consumedThrough, r.undescribedRound)
 	}
 }

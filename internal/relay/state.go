@@ -52,6 +52,7 @@ func (r *Relay) restore() {
 		}
 	}
 	r.resume()
+	r.loadUndescribedRound()
 	for _, signed := range schedule.Descriptors {
 		if described := r.verifyStoredDescriptor(signed); described != nil {
 			r.adoptDescriptor(described)

@@ -115,12 +115,17 @@ func (r *Relay) awaitStart(round *roundState, alarm *node.Alarm) {
 	alarm.IsDue(alarm.Now.Add(min(delay, stepInterval)))
 }
 
+// getEarliestTallyTime returns a lower bound of the tally's current time.
+func (r *Relay) getEarliestTallyTime() time.Time {
+	return r.tallyClock.earliestStart.Add(r.options.GetUptime())
+}
+
 // computeStartDelay returns the longest time until the round starts by the tally's clock, or zero once it has.
 func (r *Relay) computeStartDelay(round *roundState) time.Duration {
 	if round.hasStartedAtTally {
 		return 0
 	}
-	delay := max(round.ID.Time().Sub(r.tallyClock.earliestStart.Add(r.options.GetUptime())), 0)
+	delay := max(round.ID.Time().Sub(r.getEarliestTallyTime()), 0)
 	round.hasStartedAtTally = delay == 0
 	return delay
 }

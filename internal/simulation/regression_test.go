@@ -8,7 +8,7 @@ import (
 
 // regressionSeeds have found bugs. One more random draw in a role changes the rest of a schedule, so a seed need not
 // reach its bug any more. The unit tests in revertedFixes do.
-var regressionSeeds = []uint64{232, 258, 660, 1796, 3684, 6888, 8109, 100782, 103580, 200210, 1109185, 2000292, 2003304, 4014133, 4018127, 5054446, 5057355, 7006298, 7008072, 9504524, 10107853, 10110357}
+var regressionSeeds = []uint64{232, 258, 660, 1796, 3684, 6888, 8109, 100782, 103580, 200210, 1109185, 2000292, 2003304, 4014133, 4018127, 5054446, 5057355, 7006298, 7008072, 9504524, 10107853, 10110357, 12009058}
 
 func TestRegressionSeeds(t *testing.T) {
 	for _, seed := range regressionSeeds {

@@ -104,6 +104,7 @@ var revertedFixes = []struct {
 	{"transport/wire.TestStallTimeoutAppliesBetweenRecordsOfClientHello", edit{"transport/wire/stall.go", "c.hasRead &&", "c.header[0] != 0 &&"}},
 	{"ledger.TestOpenReadsOneFileForCachedRounds", edit{"ledger/sync.go", "l.saveRecordCacheIfDue()", ""}},
 	{"ledger.TestCachedRoundIsFetchedAgainIfItsRecordDiffers", edit{"ledger/result.go", " && !l.hasCacheMismatch(id)", ""}},
+	{"relay.TestTicksBeforeDescriptorCostTheirRoundAfterClockStepAndCrash", edit{"relay/state.go", "r.loadUndescribedRound()", ""}},
 }
 
 func TestRevertedFixes(t *testing.T) {

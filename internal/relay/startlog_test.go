@@ -1,0 +1,46 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Seed 12009058 of the simulation: the crash erased the only trace of the ticks, and the round was reported without them.
+func TestTicksBeforeDescriptorCostTheirRoundAfterClockStepAndCrash(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastTick, expected     int64
+		isDescribedBeforeCrash bool
+		isRestartedWhileAhead  bool
+	}{
+		"last tick before the round":    {lastTick: 59, expected: 4},
+		"descriptor after the crash":    {lastTick: 60, expected: noReport},
+		"descriptor before the crash":   {lastTick: 61, expected: noReport, isDescribedBeforeCrash: true},
+		"stored descriptors have ended": {lastTick: 61, expected: noReport, isRestartedWhileAhead: true},
+		"last tick in a distant round":  {lastTick: 200, expected: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.sendStatus(&protocol.Status{Descriptors: []protocol.SignedDescriptor{f.rounds[0].Signed}})
+			f.advanceTo(40)
+			step := time.Duration(test.lastTick-40) * time.Second
+			f.clockOffset = step
+			f.advanceBy(step)
+			if test.isRestartedWhileAhead {
+				f.restartRelay()
+			}
+			f.connectSource(formatRun("a", test.lastTick-1, test.lastTick, 1)).Close()
+			f.clockOffset = 0
+			f.advanceBy(-step)
+			if test.isDescribedBeforeCrash {
+				f.offerDescriptor(f.rounds[1].Signed)
+			}
+			f.restartRelay()
+			f.offerDescriptor(f.rounds[1].Signed)
+			f.advanceTo(70)
+			f.connectSource(formatRun("b", 69, 70, 4)).Close()
+			f.requireCounts([2]int64{noReport, test.expected})
+		})
+	}
+}
