@@ -105,6 +105,9 @@ The clock stepped back and the relay crashed. Its next run began before that rou
 | Save the latest tick while there is no descriptor | Rejected. That is a write per second for as long as a network has no rounds. |
 | **Save the predicted start of that round in a file of its own, if it is ahead by the tally's clock** | At most one write per round, and none with a right clock and a reachable tally. It misses a relay that knows no descriptor at all, and a change of `round_duration` in between. |
 
+A second reader found three faults in the first version, 6280522: it skipped a gap between two described rounds, it followed open ticks, whose timing depends on events, and two sources an hour apart made it write twice a second.
+A crash in the last 65 s before the saved start costs that round, even if the clock was corrected long before.
+
 ## Simulation
 
 The check used to exempt any two copies that ran from before the start. It now does so only if one had no undisturbed chance to answer a status that showed the other.

@@ -161,7 +161,7 @@ func (r *Relay) advanceCursor(source *sourceState, last int64) {
 	if startedRound > r.startedRound {
 		r.saveStartedRound(startedRound)
 	}
-	r.saveUndescribedRound()
+	r.saveUndescribedRound(last)
 }
 
 // checkSourceClocks excludes a round that a source has passed ahead of the relay's clock: the source files the

@@ -35,15 +35,16 @@ func (r *Relay) saveStartedRound(id protocol.RoundID) {
 	}
 }
 
-// saveUndescribedRound assumes that rounds continue with the latest duration, so that it writes at most once per round.
-// See journal/lost-acknowledgments.md.
-func (r *Relay) saveUndescribedRound() {
-	latest := r.latestTimes
-	if latest.End == 0 || r.consumedThrough < latest.End {
+// saveUndescribedRound assumes that rounds have the latest duration, so that it writes at most once per round. last is a
+// completed tick: consumedThrough includes open ticks, whose arrival depends on events. See journal/lost-acknowledgments.md.
+func (r *Relay) saveUndescribedRound(last int64) {
+	if r.latestTimes.End == 0 || r.findRound(last) != nil {
 		return
 	}
-	start := r.consumedThrough - (r.consumedThrough-latest.End)%(latest.End-int64(latest.ID))
-	if start != r.undescribedRound && r.getEarliestTallyTime().Unix() < start {
+	start := last - last%(r.latestTimes.End-int64(r.latestTimes.ID))
+	limit := r.env.Now().Unix() + maxWaitedStep + clockTolerance
+	isNew := start > r.undescribedRound || r.undescribedRound > limit
+	if isNew && start <= limit && r.getEarliestTallyTime().Unix() < start {
 		r.undescribedRound = start
 		r.recordStorageOutcome(r.env.Store.Write(undescribedRoundName, codec.Encode(start)))
 	}
