@@ -43,7 +43,11 @@ and keepers that started after the expiry drafted before any poll had ended. The
 
 **A slow start.** On [separate machines](several-machines.md#a-rewritten-plan-at-cf41adc), a keeper that was restarted in time took 4.7 s to start, and was named beside the one that returned after the expiry. No allowance covers every start.
 In both failed runs on those machines another keeper had cost the round, so a vote now names late keepers only if every keeper answers at the expiry. A slow start can still get a keeper named in a round that has too few relays.
-The start itself is unchanged: it reads every round's record, which an index would avoid at the price of a new stored file.
+The start itself was [shortened later](start-up-reads.md).
+
+**A short partition.** Three of 4,000 new schedules named a healthy keeper: 80512, 81360 and 81448. In each, the signer had been cut off for about a poll's timeout, so one peer was past that limit and another just within it.
+The signer took the second as proof that it was connected. That proof now needs answers at most half a timeout apart, for at least one interval. Applying the stricter limit only to late returns left 81448.
+The price is that a keeper whose answers are all slow at the expiry lists every keeper, and its vote then counts least.
 
 **Rejected.** The intersection of all lists is simpler, and independent of who makes the majority, but the empty list of an earlier release would erase every name. A separate signed field would not verify at earlier releases.
 Storing the draft would need a new file, and a restarted witness is covered by the absent keeper's own vote.

@@ -18,6 +18,8 @@ type PeerStatus struct {
 	RequestSequence uint64
 	// LastContact is when the latest answer arrived, and ReachableSince when the current run of answers began.
 	LastContact, ReachableSince time.Time
+	// promptSince is ReachableSince, or the end of a later gap between two answers that exceeded half of Timing.SyncTimeout.
+	promptSince time.Time
 	// ClockOffset is a lower bound of how far the peer's clock is ahead, or if negative behind.
 	ClockOffset time.Duration
 	IsReachable bool

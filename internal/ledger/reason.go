@@ -33,7 +33,7 @@ func (l *Ledger) updateRunningSince(now time.Time, timing Timing) {
 // ListAbsent returns the keepers that this keeper's abort vote names for a round that has just expired:
 //   - If this keeper was not running in the last report_grace: itself, and those whose latest poll has failed.
 //   - If it reaches no collector, or has only just reached one: all, since it cannot tell which side is cut off.
-//   - Otherwise those that do not answer. If all do, and a collector answered throughout the last report_grace, those
+//   - Otherwise those that do not answer. If all do, and a collector answered promptly throughout the last report_grace, those
 //     that returned in it. A return in time can look late after a slow start, so it explains a round only in that case.
 func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 	l.mutex.Lock()
@@ -46,8 +46,14 @@ func (l *Ledger) ListAbsent(entry *Entry) protocol.KeeperSet {
 		status := l.getPeerStatus(l.findPeer(collector.PublicKey))
 		return status.IsReachable && !status.ReachableSince.After(instant)
 	}
+	// This keeper's own short outage can make one peer unreachable and only delay the answers of another. The evidence
+	// that it is connected therefore has stricter limits than reachability.
 	isConnectedSince := func(instant time.Time) bool {
-		return slices.ContainsFunc(entry.Network.ListCollectors(), func(collector network.Collector) bool { return isReachableSince(collector, instant) })
+		return slices.ContainsFunc(entry.Network.ListCollectors(), func(collector network.Collector) bool {
+			status := l.getPeerStatus(l.findPeer(collector.PublicKey))
+			isAnswering := status.IsReachable && now.Sub(status.LastContact) <= timing.SyncTimeout-timing.SyncInterval
+			return isAnswering && !status.promptSince.After(instant) && status.LastContact.Sub(status.promptSince) >= timing.SyncInterval
+		})
 	}
 	unreachable, _ := l.listUnreachable(entry.Network)
 	isAbsent := func(keeper network.Collector) bool {

@@ -50,6 +50,9 @@ func (l *Ledger) requestOutlines(p *peer, timing Timing) {
 		if !wasReachable {
 			p.ReachableSince = now
 		}
+		if !wasReachable || now.Sub(p.LastContact).Abs() > timing.SyncTimeout/2 {
+			p.promptSince = now
+		}
 		peerTime := time.UnixMilli(response.Time)
 		p.ClockOffset = max(peerTime.Sub(now), 0) + min(peerTime.Sub(sent), 0)
 		p.Keeper, p.RequestSequence = response.Keeper, sequence

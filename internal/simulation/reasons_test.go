@@ -88,7 +88,7 @@ func (w *world) checkReasons(round *observedRound) {
 }
 
 // reasonSeeds have given a wrong reason.
-var reasonSeeds = []uint64{123, 135, 1850, 2128, 2459, 11488, 11619}
+var reasonSeeds = []uint64{123, 135, 1850, 2128, 2459, 11488, 11619, 80512, 81360, 81448}
 
 func TestReasons(t *testing.T) {
 	var seeds []uint64
