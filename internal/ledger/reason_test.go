@@ -112,6 +112,41 @@ func TestLateKeeperIsNotAbsentIfAnotherDoesNotAnswer(t *testing.T) {
 	}
 }
 
+func TestSignerWithoutPromptAnswersListsAllKeepers(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, roundID)
+	expiry := round.Times.ExpiryTime()
+	for name, test := range map[string]struct {
+		// answerAges holds the times of the last answers, in milliseconds before the expiry. SyncInterval is 1 s and
+		// SyncTimeout 5 s, so keepers 1 and 2 stay reachable in every case. Keeper 0 last answers 8 s before the expiry.
+		answerAges []time.Duration
+		expected   protocol.KeeperSet
+	}{
+		"last answer is 4 s old":               {[]time.Duration{6000, 4000}, 0b001},
+		"last answer is 4.1 s old":             {[]time.Duration{6000, 4100}, 0b111},
+		"last gap is 2.5 s":                    {[]time.Duration{6000, 4000, 1500}, 0b001},
+		"last gap is 2.6 s":                    {[]time.Duration{6000, 4000, 1400}, 0b111},
+		"answers span 1 s after a gap of 3 s":  {[]time.Duration{5000, 4000}, 0b001},
+		"only one answer follows a gap of 4 s": {[]time.Duration{4000}, 0b111},
+	} {
+		c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
+		c.runtime.SetTime(expiry.Add(-14 * time.Second))
+		for range 3 {
+			c.pullFrom(t, source, "keeper-0", "keeper-1", "keeper-2")
+		}
+		for _, age := range test.answerAges {
+			// pullFrom advances the clock by 2 s before it polls.
+			c.runtime.SetTime(expiry.Add(-age*time.Millisecond - 2*time.Second))
+			c.pullFrom(t, source, "keeper-1", "keeper-2")
+		}
+		c.runtime.SetTime(expiry)
+		if absent := c.ListAbsent(c.Get(roundID)); absent != test.expected {
+			t.Errorf("%s: absent keepers are %#b, expected %#b", name, absent, test.expected)
+		}
+	}
+}
+
 func TestUnconfirmedRoundNamesTheUnreachableKeeper(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	c, source := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
