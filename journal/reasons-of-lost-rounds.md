@@ -47,7 +47,19 @@ The start itself was [shortened later](start-up-reads.md).
 
 **A short partition.** Three of 4,000 new schedules named a healthy keeper: 80512, 81360 and 81448. In each, the signer had been cut off for about a poll's timeout, so one peer was past that limit and another just within it.
 The signer took the second as proof that it was connected. That proof now needs answers at most half a timeout apart, for at least one interval. Applying the stricter limit only to late returns left 81448.
-The price is that a keeper whose answers are all slow at the expiry lists every keeper, and its vote then counts least.
+
+The price is that one slow answer from each collector makes a keeper list all keepers if it comes at the expiry, and overlook a late return if it comes in the last grace period. A second reader counted wrong reasons in the simulation,
+with two keepers and a grace period of 2 s, where an answer is slow after 500 ms:
+
+| Condition | Before | After |
+|---|---|---|
+| Round trips of 100 to 200 ms and 1% loss, of 200 | 0 | 2 |
+| The same with a late return, of 26 | 0 | 3 |
+| 450 ms per write, of 90 | 6 | 11 |
+| The healthy keeper's clock steps by 0.5 s, of 60 | 0 | 6 |
+| The same with a late return and too few relays, of 60 | 0 | 28 |
+
+It found no difference with three keepers, or with a grace period of 4 s or more. By default an answer is slow after 150 s, while the fixed fault exists at any schedule, so the change stays.
 
 **Rejected.** The intersection of all lists is simpler, and independent of who makes the majority, but the empty list of an earlier release would erase every name. A separate signed field would not verify at earlier releases.
 Storing the draft would need a new file, and a restarted witness is covered by the absent keeper's own vote.
