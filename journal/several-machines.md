@@ -326,3 +326,66 @@ so by reading cf41adc would have given the same reason. In the 20 s networks, ke
 
 Both long partitions ended 0.3 s before a last grace period. Of those 8 rounds, 7 were aborted and name only keeper 0, and 1 was published. The replaced tally had 27 to 32 closed rounds to fetch. It served the rounds that had ended
 while it was away 8.9 to 14.9 s after its spawning, against limits of 18 to 24 s, and had stored the history after 18.4 to 23.7 s. What the previous run did not cover, this one does not either.
+
+## Network namespaces on one machine
+
+No separate machines were available after 590eef3. **Everything below ran on one machine**, on 8 of its 32 cores, while other tests used it too. A model that wrote none of the product put each host in a network namespace.
+The kernel has no netem, so a program forwarded the packets between TUN devices, with the sites, round trips and MTU of cf41adc and random loss. TCP was the kernel's, and all state was on tmpfs. The scripts are not in the repository.
+
+### Does the stall timeout exclude healthy relays?
+
+The [timeout for a stalled record](stalled-connections.md) could close connections that are only slow. `kalcount-testnet host` and `check` compared 6ae4b6f, which lacks it, with 7b31fc6, whose transport is that of 49fa4aa.
+
+| Item | Setting |
+|---|---|
+| Network | 90 relays on 3 hosts, one of them with CUBIC instead of BBR; 3 keepers; 2,000 counters; 5 rounds of 20 s; a grace period of 10 s; 1% loss each way |
+| Runs | Seeds 1 to 3, each with held and with suspended connections. Seeds do not fix which packets are lost. |
+| Outage, pause | Total loss or SIGSTOP for 2, 3, 4, 5 and 6 s in rounds 1 to 5, inside each burst of enrollments and of reports |
+| Restart | The tally is killed for 2 s after half of each round's reports; 4 rounds. These conditions were added after reading the change, and the others before. |
+| Bottleneck | 1,000 relays, 6 keepers, 2 rounds of 40 s and a grace period of 20 s. The tally receives 60 and sends 20 Mbit/s, through queues of 96 KB. The reports need about 11 s of that link. |
+
+Each pair is 6ae4b6f / 7b31fc6. Exclusions are summed over all rounds; times and handshakes are those of the worst run. The last column is one later run with seed 1.
+
+| Condition | Healthy relays excluded | Enrollment p99, s | Report p99, s | Handshakes per relay | Excluded at 49fa4aa |
+|---|---|---|---|---|---|
+| 1% loss | 0 / 0 of 2,700 | 4.8 / 3.8 | 2.2 / 2.3 | 0 / 0 | 0 of 900 |
+| 5% loss | 0 / 0 of 2,700 | 5.2 / 9.1 | 4.4 / 4.0 | 0 / 0 | 0 of 900 |
+| 5% loss, grace period of 5 s | 7 / 2 of 2,700 | 5.6 / 5.1 | 4.1 / 4.6 | 0 / 0 | 1 of 900 |
+| 10% loss | 2 / 3 of 2,700 | 11.3 / 10.9 | 8.7 / 7.0 | 0.02 / 0.02 | 0 of 900 |
+| Outages | 3 / 0 of 2,700 | 17.5 / 10.6 | 13.6 / 11.7 | 0.43 / 1.36 | 0 of 900 |
+| Pauses of the tally | 0 / 0 of 2,700 | 9.8 / 8.6 | 6.7 / 7.1 | 0 / 0 | 0 of 900 |
+| Pauses of all relays | 2 / 0 of 2,700 | 8.6 / 8.5 | 9.8 / 8.8 | 0.18 / 0.74 | 0 of 900 |
+| Restarts, 10% loss | 6 / 5 of 2,160 | 9.0 / 9.4 | 12.7 / 13.0 | 4.01 / 4.04 | 1 of 720 |
+| Bottleneck, held, seeds 4 and 5 | 13 / 9 of 4,000 | 10.3 / 12.9 | 38.4 / 28.7 | 0.72 / 0.95 | 6 of 2,000 |
+| Bottleneck, suspended, seeds 1 to 5 | 20 / 20 of 10,000 | 19.7 / 28.3 | 30.5 / 27.4 | 0.88 / 0.75 | 1 of 2,000 |
+| Bottleneck and restarts, held | 0 / 0 of 6,000 | 8.4 / 11.6 | 25.6 / 25.9 | 2.77 / 3.13 | 0 of 2,000 |
+| Bottleneck and restarts, suspended | not run | | | | 0 of 2,000 |
+
+Every round in the table was published and exact. **The timeout does close healthy connections, but these runs show no more exclusions:** 53 without it and 39 with it. Behind the bottleneck, a run's logs held from 2 to 485 lines
+about a stalled record. The counts are too small to rule out a small effect. Both commits ran at the same time, except in the rows from "Outages" to "Restarts, 10% loss", whose times also differ by the machine's load.
+
+- **The suspended bottleneck was at first worse in every run:** seeds 1 to 3 excluded 2, 2 and 1 relays without the timeout, and 3, 4 and 4 with it. None of those 11 logged a stall. Seeds 4 to 6 were then added. With 4,000 relays at once, they were short of CPU.
+- **Seed 6 is not in the table.** At a load average of 370 the median report took 30 s with either commit. 6ae4b6f published 0 of 4 rounds, and 7b31fc6 published 1, which was exact.
+- The bottleneck first had 20 Mbit/s both ways, too little for the reports, and 6ae4b6f published nothing. The rate was raised before any run of the change. One batch of earlier commits was discarded because the machine ran out of process IDs.
+
+### The fault plan at 49fa4aa
+
+The plan of cf41adc ran with the `kalcount` binary and `promise-probe`, and with these differences:
+
+- A power loss was SIGKILL while the host's packets were dropped, after which its sockets were destroyed. Peers saw no close, but no write was lost.
+- Clocks did not step, disks had no rate limit, and the rounds of 23 s had another phase in each run.
+- Two sets of the five networks ran at once, for 555 s. One had the faults up to 450 s, and the tally's replacement 500 s early. The other had those from 481.5 to 923 s, 480 s early, and the last three power losses, 600 s early.
+
+By the rule fixed beforehand, every flag of the checker of 6ae4b6f or of the current one is a violation, and so is any exit of a node without a full disk. Each commit ran once.
+
+| Commit | Rounds | Published | Required to be published | Of these, published | Wrong totals | Violations |
+|---|---|---|---|---|---|---|
+| 7b31fc6, the rehearsal | 252 | 145 | 84 | 84 | 0 | 0 |
+| 6280522 | 252 | 150 | 83 | 83 | 0 | 0 |
+| 49fa4aa | 254 | 153 | 84 | 84 | 0 | 0 |
+
+**The verdict is a pass.** With one relay's every hundredth tick deleted, the checker reported `exact` in each network. Of the 101 rounds without a result at 49fa4aa, 76 were listed by no collector and 25 name a keeper.
+Only collectors with a full disk exited by themselves, with status 1 and the cause in their logs.
+
+One machine does not cover the loss of unsynced writes, and so says nothing about the fsyncs. Nor does it cover slow disks, cold caches or separate clocks. The late result of e8a8c12 and the slow start of cf41adc could therefore
+not have recurred here. What the run at cf41adc did not cover, this one does not either.
