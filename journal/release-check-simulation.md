@@ -241,6 +241,18 @@ At f0b8431, 30,000 schedules from seed 9,800,000 had 165,750 faults and 91,289 r
 The violation was seed 9504524, whose [reason named no keeper](reasons-of-lost-rounds.md). It is a regression seed now. The exemptions are rows of the threat model, and those totals are low.
 A second reader compared the exemption for wrong clocks with its row: it needs a status that really was wrong, and is wider only in counting two wrong clocks among any number of collectors.
 
+## The runs after the stall timeout
+
+The author ran these, once each.
+
+| Test | Commit | First seed | Schedules | Faults | Rounds | Published | Wrong totals | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `TestSchedules` | c36c439 | 12,000,000 | 30,000 | 164,948 | 91,073 | 85,817 | 1 | 1, [fixed](lost-acknowledgments.md#ticks-before-their-descriptor) |
+| `TestSchedules` | 49fa4aa | 12,100,000 | 30,000 | 165,689 | 91,303 | 85,848 | 0 | 0 |
+| `TestReasons` | 49fa4aa | 80,000 | 12,000 | 38,031 | 49,547 | 35,239 | 0 | 0 |
+
+At c36c439, the first 4,000 seeds of the last row had [three wrong reasons](reasons-of-lost-rounds.md). At 49fa4aa the three exemptions covered 1,483, 21 and 38 sources.
+
 ## Fault workloads
 
 34 runs of 30 workloads with 30 to 100 relays fired 795 faults, with every action, phase and target. Six runs preceded the fixes, 15 had the first and 13

@@ -42,3 +42,14 @@ a relay's whole round, a large network cannot afford two more per relay in a bur
 
 The reader now adds up its own waits with read deadlines, which has none of these faults. With `-all-bits`, none of the exchange's 80,608 bits stalls it, and 6,000 random corruptions of 1 to 4 header bits on suspending connections
 stalled for at most 2.1 s, with a timeout of 2 s.
+
+## Cost
+
+`full-size.toml` ran three times in turn at each commit, on a host whose load varied. The later commit has the other changes of its release too. Every total was exact.
+
+| | 6ae4b6f | c36c439 |
+|---|---|---|
+| Turnaround of both rounds, s | 1.83 to 2.97 | 1.77 to 2.00 |
+| The same in an earlier series, of which only the first rounds were read | 1.90 to 2.51 | 1.73 to 2.63 |
+| Tally CPU per relay, ms | 0.95 to 1.14 | 0.95 to 1.04 |
+| Keeper CPU per relay, ms | 0.40 to 0.49 | 0.40 to 0.41 |
