@@ -108,6 +108,17 @@ The clock stepped back and the relay crashed. Its next run began before that rou
 A second reader found three faults in the first version, 6280522: it skipped a gap between two described rounds, it followed open ticks, whose timing depends on events, and two sources an hour apart made it write twice a second.
 A crash in the last 65 s before the saved start costs that round, even if the clock was corrected long before.
 
+## Open: a timely vector that looks late
+
+Seed 15155 of the promise check lost one relay a round, with an exact total. It had crashed and enrolled a new vector before the start. The tally's disk then went back to a state between the two enrollments, just after the start,
+and `isLateRestart` refused the second. A scripted reduction fails 3 of 3 at both 6ae4b6f and 49fa4aa. The checker is unchanged, and no option is built yet.
+
+| Option | Objection |
+|---|---|
+| Accept a vector whose epoch precedes the start | A relay of the first release takes its epoch from its own clock, which is wrong in just the case that the rule is for. |
+| A relay that has verified its start says so, with a withdrawn downtime | It works with every tally, but removes a second guard against wrong totals. It needs the simulation's counts for wrong clocks and copies first. |
+| Ask the keepers when they first held the enrollment | It keeps the guard, but needs a new field and a stored time. |
+
 ## Simulation
 
 The check used to exempt any two copies that ran from before the start. It now does so only if one had no undisturbed chance to answer a status that showed the other.
