@@ -381,3 +381,54 @@ The wrong expectations assumed votes that the protocol does not allow. The tally
 - **`TestKeeperThatHasVotedNamesKeeperMissingAtExpiry` at 93c140d is as strict.** Its assertion is unchanged, and it fails if the keeper drops or refreshes its draft after the expiry.
 
 The scenarios have three keepers, so only the simulation covers the reasons with another number.
+
+## Corrupt links and late collectors, from 6ae4b6f to 49fa4aa: one violation at the last
+
+Another model that wrote none of the product added `link_*`, `late_return_*`, `daemon_ends`, `-corrupt-links`, a search of logs for decimal counters, and `TestWorkloads`.
+All runs were on loopback, on a shared machine. None had a wrong total. The verdicts are model-labelled.
+
+### Sensitivity
+
+| Test | Failed runs at 6ae4b6f | Note |
+|---|---|---|
+| `corrupt-messages.toml` with 1,000 relays | 3 of 4 | 0 of 2 with partitions at the same times |
+| The same with 4,000 relays, as kept | 3 of 3 | only in the round in which the relays corrupt |
+| `link_corrupt_lengths_relays` | 8 of 8 | |
+| `link_stalled_connections` | 4 of 4 | written after the fix was described, with the same expectation: no relay is excluded |
+| The 16 other `link_*`, apart from `*_doubled` | 0 | one likely cause: the tally extends the deadline if all relays stall |
+| `late_return_*` | 4 of 6 | the two pauses pass |
+
+`link_stalled_connections_doubled` was added after a review found that the first fix had no effect at the tally with a grace period over 10 s. It fails 2 of 2 at d3d9291.
+
+### Runs
+
+At c36c439 and 49fa4aa the nodes' directories were on tmpfs, except in the mixed releases and `tests/paths`. The older binary is 6ae4b6f unless a row names others.
+
+| Product code | Run | Rounds | Published | Faults | Failed scenarios or workloads |
+|---|---|---|---|---|---|
+| d3d9291 | The default set | 94 | 88 | 318 | 0 |
+| 7b31fc6 | `link_*`; seeds 15020 to 15033 with corrupt links | 360 | 348 | 1,979 | 0 |
+| 9e5d675 | 16 workloads | 180 | 170 | 488 | 0 |
+| c36c439 | Scripted scenarios without `history_*`, `late_return_*` and `*_doubled` | 452 | 321 | 1,205 | **3, finding 2** |
+| c36c439 | Seeds 15100 to 15115; 15120 to 15135 at fault rate 2 | 1,024 | 899 | 8,712 | 0 |
+| 49fa4aa | All scripted scenarios | 644 | 449 | 1,395 | 0 |
+| 49fa4aa | Mixed releases and rolling upgrades from 723b663, 221e38c and 17c7b31 | 258 | 258 | 963 | 0 |
+| 49fa4aa | Seeds 15100 to 15115; 15120 to 15135 at fault rate 2 | 1,024 | 901 | 8,712 | 0 |
+| 49fa4aa | Seeds 15140 to 15155 with corrupt files | 512 | 456 | 3,226 | **1, finding 1** |
+| 49fa4aa | Seeds 15160 to 15167 with corrupt links | 168 | 166 | 1,107 | 0 |
+| 49fa4aa | `TestWorkloads`, with seeds 15180 and 15181 | 190 | 180 | 514 | 0 |
+
+The 21 tests of `tests/paths` pass with `-extended` at 49fa4aa.
+
+1. **An old disk at the tally cost a healthy relay a round** (seed 15155, `-rounds 16 -corrupt-files`). The relay had lost its checkpoint in the enroll window and enrolled a new vector 8 s before the start.
+   The tally's files were corrupted just after the start, and it then refused that vector as a late replacement. A reduction fails 3 of 3 at both 6ae4b6f and 49fa4aa: a snapshot of the tally at 11.5 s,
+   a kill of the relay at 13 s, and the tally's rollback at 20.02 s. It passes if the snapshot holds neither or both enrollments, or with the rollback at 22 s. The product and the checker are unchanged, so that seed can still fail.
+2. **With 72 networks at once, the CPU was saturated and three scenarios excluded healthy relays.** In `relay_old_disks_after_goodbye` a restart took 1 s too long, and came within the 5 s in which a relay withdraws no claim.
+   `tally_open_file_limit_*` lost up to 90 of 200 relays after a restart of the tally. Side by side, 6ae4b6f and c36c439 both pass all three with idle CPU, and both fail the last two on 2 and on 3 shared cores.
+   On 3 cores they excluded 23 and 36 of 278 relays; one run cannot show whether that difference is real.
+
+### Overloaded attempts
+
+- At d3d9291, two workloads of 4,000 relays took two threads per relay and, with other load, exhausted the process IDs. Both failed, as did one `link_*` scenario. Run again with less load, all three passed.
+- The first attempt at c36c439 ran 104 networks on one disk and saturated it, at a load average of 1,400. It was ended after 150 scenarios, of which 107 had failed: mostly lost rounds, wrongly named keepers,
+  keys erased late and nodes that did not stop in time. None had a wrong total.
