@@ -71,8 +71,8 @@ type Relay struct {
 	// counted from its beginning any more. startedRound is the durable, coarser form of the same fact.
 	consumedThrough int64
 	startedRound    protocol.RoundID
-	// latestTimes are those of the latest round, also once it has ended. undescribedRound is the content of undescribedRoundName.
-	latestTimes      protocol.Times
+	// latestDuration is that of the latest round, also once it has ended. undescribedRound is the content of undescribedRoundName.
+	latestDuration   time.Duration
 	undescribedRound int64
 	// startLog is nil after an error.
 	startLog node.Log
@@ -98,6 +98,9 @@ func New(env *node.Environment, options Options) *Relay {
 	return r
 }
 
+// computeTickLimit returns the latest tick in which a source can have stayed after a backward clock step to now.
+func computeTickLimit(now time.Time) int64 { return now.Unix() + maxWaitedStep + clockTolerance }
+
 // Step implements node.Machine.
 func (r *Relay) Step() time.Time {
 	r.mutex.Lock()
@@ -114,7 +117,7 @@ func (r *Relay) Step() time.Time {
 	// These bounds matter only after the clock has stepped back.
 	r.interruptedAt = slices.MinFunc([]time.Time{r.interruptedAt, alarm.Now}, time.Time.Compare)
 	r.startedAt = slices.MinFunc([]time.Time{r.startedAt, alarm.Now}, time.Time.Compare)
-	if r.consumedThrough > alarm.Now.Unix()+maxWaitedStep+clockTolerance {
+	if r.consumedThrough > computeTickLimit(alarm.Now) {
 		r.consumedThrough = alarm.Now.Unix() + clockTolerance
 	}
 

@@ -74,13 +74,13 @@ func (r *Relay) findRound(tick int64) *roundState {
 func (r *Relay) insertRound(round *roundState) {
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)
-	r.latestTimes = r.rounds[len(r.rounds)-1].Times
+	r.latestDuration = r.rounds[len(r.rounds)-1].Measurement.Schedule.RoundDuration
 }
 
 // adoptDescriptor adds a round, or replaces its descriptor. It reports whether anything changed.
 func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 	if !r.env.Now().Before(described.Times.EndTime()) {
-		r.latestTimes = cmp.Or(r.latestTimes, described.Times)
+		r.latestDuration = cmp.Or(r.latestDuration, described.Measurement.Schedule.RoundDuration)
 		return false
 	}
 	for _, round := range r.rounds {

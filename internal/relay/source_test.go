@@ -113,35 +113,31 @@ func TestEndedDaemonsDoNotFillSourceLimit(t *testing.T) {
 }
 
 func TestDaemonIsForgottenIfSuccessorsRoundClosesFirst(t *testing.T) {
-	f := newDescribedFixture(t, 0)
-	f.advanceTo(10)
-	f.connectSource(formatRun("a", -590, 10, 1)).Close()
-	f.advanceTo(70)
-	f.connectSource(formatRun("b", 69, 70, 2)).Close()
-	thirdRound := f.SignRound(t, f.DraftDescriptor(t, roundID+120))
-	f.offerDescriptor(thirdRound.Signed)
-	f.requireCounts([2]int64{1, 2})
-	f.closeRound(1)
-	f.closeRound(0)
-	f.advanceTo(185)
-	f.rounds[1] = thirdRound
-	f.requireCounts([2]int64{1, 0})
-}
-
-func TestDaemonIsForgottenIfSuccessorSpansRoundStartAndRelayRestarts(t *testing.T) {
-	f := newDescribedFixture(t, 0)
-	f.advanceTo(10)
-	f.connectSource(formatRun("a", -590, 10, 1)).Close()
-	f.advanceTo(59)
-	f.connectSource(formatRun("b", 58, 60, 2)).Close()
-	assert.RequireNoError(t, f.relay.Shutdown())
-	f.restartRelay()
-	thirdRound := f.SignRound(t, f.DraftDescriptor(t, roundID+120))
-	f.offerDescriptor(thirdRound.Signed)
-	f.requireCounts([2]int64{1, 2})
-	f.closeRound(1)
-	f.closeRound(0)
-	f.advanceTo(185)
-	f.rounds[1] = thirdRound
-	f.requireCounts([2]int64{1, 0})
+	for name, test := range map[string]struct {
+		connectionTick, firstTick, lastTick int64
+		isRestarted                         bool
+	}{
+		"successor inside the round":                                {70, 69, 70, false},
+		"successor spans the round's start, and the relay restarts": {59, 58, 60, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, 0)
+			f.advanceTo(10)
+			f.connectSource(formatRun("a", -590, 10, 1)).Close()
+			f.advanceTo(test.connectionTick)
+			f.connectSource(formatRun("b", test.firstTick, test.lastTick, 2)).Close()
+			if test.isRestarted {
+				assert.RequireNoError(t, f.relay.Shutdown())
+				f.restartRelay()
+			}
+			thirdRound := f.SignRound(t, f.DraftDescriptor(t, roundID+120))
+			f.offerDescriptor(thirdRound.Signed)
+			f.requireCounts([2]int64{1, 2})
+			f.closeRound(1)
+			f.closeRound(0)
+			f.advanceTo(185)
+			f.rounds[1] = thirdRound
+			f.requireCounts([2]int64{1, 0})
+		})
+	}
 }

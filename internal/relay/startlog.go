@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -38,11 +40,11 @@ func (r *Relay) saveStartedRound(id protocol.RoundID) {
 // saveUndescribedRound assumes that rounds have the latest duration, so that it writes at most once per round. last is a
 // completed tick: consumedThrough includes open ticks, whose arrival depends on events. See journal/lost-acknowledgments.md.
 func (r *Relay) saveUndescribedRound(last int64) {
-	if r.latestTimes.End == 0 || r.findRound(last) != nil {
+	if r.latestDuration == 0 || r.findRound(last) != nil {
 		return
 	}
-	start := last - last%(r.latestTimes.End-int64(r.latestTimes.ID))
-	limit := r.env.Now().Unix() + maxWaitedStep + clockTolerance
+	start := last - last%int64(r.latestDuration/time.Second)
+	limit := computeTickLimit(r.env.Now())
 	isNew := start > r.undescribedRound || r.undescribedRound > limit
 	if isNew && start <= limit && r.getEarliestTallyTime().Unix() < start {
 		r.undescribedRound = start
@@ -52,7 +54,7 @@ func (r *Relay) saveUndescribedRound(last int64) {
 
 // loadUndescribedRound ignores a start that is too far ahead for Step to keep it in consumedThrough.
 func (r *Relay) loadUndescribedRound() {
-	if r.env.Load(undescribedRoundName, &r.undescribedRound) && r.undescribedRound <= r.env.Now().Unix()+maxWaitedStep+clockTolerance {
+	if r.env.Load(undescribedRoundName, &r.undescribedRound) && r.undescribedRound <= computeTickLimit(r.env.Now()) {
 		r.consumedThrough = max(r.consumedThrough, r.undescribedRound)
 	}
 }

@@ -2,9 +2,7 @@ package relay_test
 
 import (
 	"testing"
-	"time"
 
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
@@ -25,20 +23,19 @@ func TestTicksBeforeDescriptorCostTheirRoundAfterClockStepAndCrash(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.sendStatus(&protocol.Status{Descriptors: []protocol.SignedDescriptor{f.rounds[0].Signed}})
+			f.offerDescriptor(f.rounds[0].Signed)
 			if test.holdsLaterRound {
 				f.offerDescriptor(f.SignRound(t, f.DraftDescriptor(t, roundID+120)).Signed)
 			}
 			f.advanceTo(40)
-			step := time.Duration(test.lastTick-40) * time.Second
-			f.clockOffset = step
-			f.advanceBy(step)
+			f.stepClock(test.lastTick)
+			f.advanceBy(0)
 			if test.isRestartedWhileAhead {
 				f.restartRelay()
 			}
 			f.connectSource(formatRun("a", test.lastTick-1, test.lastTick, 1)).Close()
-			f.clockOffset = 0
-			f.advanceBy(-step)
+			f.stepClock(40)
+			f.advanceBy(0)
 			if test.isDescribedBeforeCrash {
 				f.offerDescriptor(f.rounds[1].Signed)
 			}

@@ -55,12 +55,11 @@ func newEnrolledFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) enrollAllRelays() {
-	t := f.t
 	f.runUntilIdle()
 	f.round = f.tally.Ledger().Get(roundID).Round
-	f.contributions = nodetest.BuildContributions(t, f.round)
+	f.contributions = nodetest.BuildContributions(f.t, f.round)
 	for index, contribution := range f.contributions {
-		nodetest.RequireAnswer[protocol.Confirmation](t, f.sendEnrollment(index, contribution.Enrollment))
+		nodetest.RequireAnswer[protocol.Confirmation](f.t, f.sendEnrollment(index, contribution.Enrollment))
 	}
 	f.advanceTo(f.round.Times.EndTime())
 }

@@ -27,7 +27,7 @@ var stalledConnectionScenario = newScenario("link_stalled_connections", []expect
 func listLinkScenarios(isComplete bool) (scenarios []scenario) {
 	held := slices.Concat([]scenario{stalledConnectionScenario}, listCorruptionScenarios(record.CorruptLengths), listCorruptionScenarios(record.CorruptPayloads))
 	held = append(held, newScenario("link_slow", []expectation{published, published, published},
-		// A report takes over 3 s in one record, so a limit on stalled records must measure progress.
+		// A report takes longer than the stall timeout, which must not cut it off.
 		fault{2, "relay-1", record.SlowLink, 70}, fault{2, "relay-7", record.SlowLink, 70}, fault{19, "relay-2", record.SlowLink, 12},
 	))
 	// The timeouts follow the schedule.
