@@ -97,7 +97,7 @@ func ProposeSuccessor(output io.Writer, cfg *config.Config, path string, proposa
 	if err := addEntries(successor, proposal.Entries); err != nil {
 		return err
 	}
-	if slices.Equal(successor.ListCollectors(), previous.ListCollectors()) {
+	if slices.EqualFunc(successor.ListCollectors(), previous.ListCollectors(), network.Collector.Equal) {
 		return errors.New("successor has the same collectors as the latest generation")
 	}
 	chain, err := settings.Chain.Append(successor)

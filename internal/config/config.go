@@ -15,6 +15,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -30,6 +31,15 @@ const (
 	Keeper Role = "keeper"
 	Tally  Role = "tally"
 )
+
+// The values of Config.SourceMode.
+const (
+	ContinuousSourceMode = "continuous"
+	BatchSourceMode      = "batch"
+)
+
+// maxSourceCount is the number of connections that the event socket takes.
+const maxSourceCount = 64
 
 // Sets of roles.
 var (
@@ -58,12 +68,17 @@ type Config struct {
 	Roster            string `toml:"roster,omitempty"`
 	ApprovedDirectory string `toml:"approved_directory,omitempty"`
 	RoundKeyDirectory string `toml:"round_key_directory,omitempty"`
+	// NodeIndex is the slot of this node among those of its collector.
+	NodeIndex int `toml:"node_index,omitempty"`
 	// MaxHeldConnections is peerserver.Options.MaxHeldConnections, or 0 for the default.
 	MaxHeldConnections int `toml:"max_held_connections,omitempty"`
 
 	EventSocket string `toml:"event_socket,omitempty"`
 	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
 	EventSocketGroup string `toml:"event_socket_group,omitempty"`
+	// SourceMode is ContinuousSourceMode or BatchSourceMode, and SourceCount is relay.Options.SourceCount.
+	SourceMode  string `toml:"source_mode,omitempty"`
+	SourceCount int    `toml:"source_count,omitempty"`
 	// CheckpointInterval is relay.Options.CheckpointInterval.
 	CheckpointInterval textfile.Duration `toml:"checkpoint_interval,omitempty"`
 }
@@ -92,6 +107,7 @@ func (c *Config) listStringKeys() []stringKey {
 		{"approved_directory", &c.ApprovedDirectory, collectors, "approved", false, c.resolvePath},
 		{"round_key_directory", &c.RoundKeyDirectory, []Role{Keeper}, "round-keys", false, c.resolvePath},
 		{"event_socket", &c.EventSocket, []Role{Relay}, "events.sock", false, c.resolvePath},
+		{"source_mode", &c.SourceMode, []Role{Relay}, ContinuousSourceMode, false, parseSourceMode},
 		{"event_socket_group", &c.EventSocketGroup, []Role{Relay}, "", true, nil},
 	}
 }
@@ -137,6 +153,18 @@ func (c *Config) resolve() (key string, err error) {
 	if c.Role != Tally && c.MaxHeldConnections != 0 {
 		return "max_held_connections", fmt.Errorf("does not apply to a %s", c.Role)
 	}
+	if c.Role == Relay && c.NodeIndex != 0 {
+		return "node_index", fmt.Errorf("does not apply to a %s", c.Role)
+	}
+	if c.NodeIndex < 0 || c.NodeIndex >= network.MaxTallyNodeCount {
+		return "node_index", fmt.Errorf("is %d, expected 0 to %d", c.NodeIndex, network.MaxTallyNodeCount-1)
+	}
+	if c.Role != Relay && c.SourceCount != 0 {
+		return "source_count", fmt.Errorf("does not apply to a %s", c.Role)
+	}
+	if c.SourceCount < 0 || c.SourceCount > maxSourceCount {
+		return "source_count", fmt.Errorf("is %d, expected 1 to %d", c.SourceCount, maxSourceCount)
+	}
 	if c.MaxHeldConnections < 0 {
 		return "max_held_connections", fmt.Errorf("is %d, expected a positive number", c.MaxHeldConnections)
 	}
@@ -162,6 +190,13 @@ func (c *Config) resolvePath(path string) (string, error) {
 		return filepath.Clean(path), nil
 	}
 	return filepath.Join(filepath.Dir(c.Path), path), nil
+}
+
+func parseSourceMode(text string) (string, error) {
+	if mode := strings.ToLower(text); mode == ContinuousSourceMode || mode == BatchSourceMode {
+		return mode, nil
+	}
+	return "", fmt.Errorf("is %.40q, expected %s or %s", text, ContinuousSourceMode, BatchSourceMode)
 }
 
 func parseAddress(address string) (string, error) {

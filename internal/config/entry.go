@@ -22,7 +22,7 @@ type entryFile struct {
 
 // Encode returns the entry as it appears in a network file.
 func (e Entry) Encode() ([]byte, error) {
-	table := collectorTable(e.Collector)
+	table := newCollectorTable(e.Collector)
 	if e.Role == Tally {
 		return toml.Marshal(entryFile{Tally: &table})
 	}
@@ -37,12 +37,12 @@ func LoadEntries(paths []string) (entries []Entry, err error) {
 			return nil, err
 		}
 		if file.Tally != nil {
-			entries = append(entries, Entry{Tally, network.Collector(*file.Tally)})
+			entries = append(entries, Entry{Tally, file.Tally.buildCollector()})
 		} else if len(file.Keepers) == 0 {
 			return nil, fmt.Errorf("%s: file has no [tally] or [[keeper]] table", path)
 		}
 		for _, keeper := range file.Keepers {
-			entries = append(entries, Entry{Keeper, network.Collector(keeper)})
+			entries = append(entries, Entry{Keeper, keeper.buildCollector()})
 		}
 	}
 	return entries, nil

@@ -36,8 +36,29 @@ type generationTable struct {
 
 type collectorTable struct {
 	Name      string             `toml:"name"`
-	Address   string             `toml:"address"`
+	Address   string             `toml:"address,omitempty"`
+	Addresses []string           `toml:"addresses,omitempty"`
 	PublicKey identity.PublicKey `toml:"public_key"`
+}
+
+func newCollectorTable(collector network.Collector) collectorTable {
+	if len(collector.OtherAddresses) > 0 {
+		return collectorTable{Name: collector.Name, Addresses: collector.ListAddresses(), PublicKey: collector.PublicKey}
+	}
+	return collectorTable{Name: collector.Name, Address: collector.Address, PublicKey: collector.PublicKey}
+}
+
+// buildCollector reads address and addresses as one list, in that order.
+func (t collectorTable) buildCollector() network.Collector {
+	collector := network.Collector{Name: t.Name, Address: t.Address, PublicKey: t.PublicKey}
+	for _, address := range t.Addresses {
+		if collector.Address == "" {
+			collector.Address = address
+		} else {
+			collector.OtherAddresses = append(collector.OtherAddresses, address)
+		}
+	}
+	return collector
 }
 
 // LoadNetwork reads a network file. It does not verify endorsements: the operator who installs a file trusts it.
@@ -64,9 +85,9 @@ func LoadNetwork(path string) (network.Chain, error) {
 }
 
 func (t *generationTable) buildGeneration(previous *network.Generation) (*network.Generation, error) {
-	generation := &network.Generation{Name: t.Name, Tally: network.Collector(t.Tally)}
+	generation := &network.Generation{Name: t.Name, Tally: t.Tally.buildCollector()}
 	for _, keeper := range t.Keepers {
-		generation.Keepers = append(generation.Keepers, network.Collector(keeper))
+		generation.Keepers = append(generation.Keepers, keeper.buildCollector())
 	}
 	if t.Start != nil || previous != nil {
 		start, err := parseStart(t.Start)
@@ -114,7 +135,7 @@ func ValidateGeneration(generation *network.Generation) error {
 	if err := textfile.ValidateName(generation.Name, maxNameBytes); err != nil {
 		return fmt.Errorf("name %w", err)
 	}
-	if generation.Tally == (network.Collector{}) {
+	if generation.Tally.Name == "" && generation.Tally.PublicKey == (identity.PublicKey{}) {
 		return errors.New("tally is missing")
 	}
 	if err := generation.Validate(); err != nil {
@@ -133,8 +154,13 @@ func ValidateCollector(collector network.Collector) error {
 	if err := textfile.ValidateName(collector.Name, maxNameBytes); err != nil {
 		return fmt.Errorf("collector name %w", err)
 	}
-	if _, err := parseAddress(collector.Address); err != nil {
-		return fmt.Errorf("address of %q %w", collector.Name, err)
+	for _, address := range collector.ListAddresses() {
+		if _, err := parseAddress(address); err != nil {
+			return fmt.Errorf("address of %q %w", collector.Name, err)
+		}
+	}
+	if err := network.ValidateAddresses(collector.ListAddresses()); err != nil {
+		return fmt.Errorf("addresses of %q: %w", collector.Name, err)
 	}
 	return nil
 }
@@ -155,12 +181,12 @@ func EncodeNetwork(chain network.Chain) ([]byte, error) {
 		if err := ValidateGeneration(generation); err != nil {
 			return nil, err
 		}
-		table := generationTable{Name: generation.Name, Tally: collectorTable(generation.Tally), Endorsements: map[string]string{}}
+		table := generationTable{Name: generation.Name, Tally: newCollectorTable(generation.Tally), Endorsements: map[string]string{}}
 		if generation.Start != 0 {
 			table.Start = FormatStart(generation)
 		}
 		for _, keeper := range generation.Keepers {
-			table.Keepers = append(table.Keepers, collectorTable(keeper))
+			table.Keepers = append(table.Keepers, newCollectorTable(keeper))
 		}
 		for endorserIndex, signature := range generation.Endorsements {
 			if index > 0 && len(signature) > 0 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	WrapServer  func(node.Server) node.Server
 	// Masker replaces the one that draws noise from the operating system's generator.
 	Masker node.Masker
+	// DrawNoiseSeed replaces the tally's, which reads that generator too.
+	DrawNoiseSeed func(protocol.RoundID) [32]byte
 	// Settings is the result of Config.LoadSettings, for nodes that share their files. Later changes are reloaded.
 	Settings *node.Settings
 }

@@ -6,6 +6,7 @@ import (
 	"os/user"
 	"strconv"
 
+	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/status"
@@ -32,7 +33,11 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if masker == nil {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
-	machine := relay.New(d.environment, relay.Options{Masker: masker, CheckpointInterval: d.config.CheckpointInterval.Duration})
+	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, CheckpointInterval: d.config.CheckpointInterval.Duration}
+	if d.config.SourceMode == config.BatchSourceMode {
+		options.SourceMode = relay.BatchMode
+	}
+	machine := relay.New(d.environment, options)
 	// Closers run in reverse order: the listeners close, the relay writes its checkpoint, and then its tasks end.
 	d.addCloser(d.runtime.tasks.stop)
 	d.addCloser(machine.Shutdown)

@@ -24,19 +24,22 @@ type caller interface {
 
 // systemRuntime is the node.Runtime of a real process.
 type systemRuntime struct {
-	client caller
-	logger *slog.Logger
+	client    caller
+	logger    *slog.Logger
+	startedAt time.Time
 	// wakeups has capacity 1, so that any number of Wake calls during a Step cause one more Step.
 	wakeups chan struct{}
 	tasks   taskGroup
 }
 
 func newRuntime(client caller, logger *slog.Logger) *systemRuntime {
-	return &systemRuntime{client: client, logger: logger, wakeups: make(chan struct{}, 1)}
+	return &systemRuntime{client: client, logger: logger, startedAt: time.Now(), wakeups: make(chan struct{}, 1)}
 }
 
 // Now strips the monotonic reading, with which comparisons would ignore steps of the wall clock.
 func (r *systemRuntime) Now() time.Time { return time.Now().Round(0) }
+
+func (r *systemRuntime) GetUptime() time.Duration { return time.Since(r.startedAt) }
 
 func (r *systemRuntime) Random() uint64 {
 	var data [8]byte

@@ -125,7 +125,7 @@ func (k *Keeper) vote(entry *ledger.Entry, keeperIndex int, offered *protocol.Pr
 	if len(missing) > 0 {
 		return missing, nil
 	}
-	maskSum, err := k.sumMasks(log, keeperIndex, proposal.ListEnrollments())
+	maskSum, err := k.sumMasks(log, keeperIndex, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
 	if err != nil {
 		return nil, k.refuseAfterKeyError(round.Times, err)
 	}

@@ -121,7 +121,7 @@ func (k *Keeper) findOwnEntry(id protocol.RoundID, keeperIndex int) *ledger.Entr
 
 func (k *Keeper) getStatus() protocol.KeeperStatus {
 	approvals := k.ledger.GetApprovals()
-	status := protocol.KeeperStatus{Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
+	status := protocol.KeeperStatus{IsSettled: true, Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
 	for _, info := range k.listKeys() {
 		status.RoundKeys = append(status.RoundKeys, codec.HashBytes(info.PublicKey))
 	}

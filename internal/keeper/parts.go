@@ -96,9 +96,9 @@ func (k *Keeper) computeTags(round *protocol.Round, keeperIndex int, parts []che
 
 // sumMasks returns the sum of this keeper's masks over enrollments, all of which are in log. After a restart the
 // accumulator is empty, and the parts are added again first.
-func (k *Keeper) sumMasks(log *partLog, keeperIndex int, enrollments []codec.Digest) ([]byte, error) {
+func (k *Keeper) sumMasks(log *partLog, keeperIndex int, enrollments []codec.Digest, topUp *mask.TopUp) ([]byte, error) {
 	round := log.round
-	sum, err := k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments)
+	sum, err := k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments, topUp)
 	if err != nil || len(sum.Missing) == 0 {
 		return sum.Vector, err
 	}
@@ -107,7 +107,7 @@ func (k *Keeper) sumMasks(log *partLog, keeperIndex int, enrollments []codec.Dig
 			return nil, err
 		}
 	}
-	sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments)
+	sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments, topUp)
 	if err == nil && len(sum.Missing) > 0 {
 		err = fmt.Errorf("the masks of enrollment %s cannot be recovered", sum.Missing[0])
 	}

@@ -30,6 +30,8 @@ type Tag struct {
 	_       struct{} `cbor:",toarray"`
 	Residue vector.Residue
 	Refusal string
+	// IsConflict is set with Refusal if the keeper holds another chain of the relay.
+	IsConflict bool
 }
 
 // Sum is the sum of a keeper's masks over a set of enrollments.

@@ -96,7 +96,7 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 	malformed := []mask.Part{{Enrollment: codec.Digest{100}}, {Enrollment: codec.Digest{101}, Contexts: make([]mask.Context, 2), Encapsulations: slices.Repeat(parts[0].Encapsulations, 3)},
 		{Enrollment: codec.Digest{102}, Contexts: parts[1].Contexts, Encapsulations: slices.Repeat(parts[0].Encapsulations, 2)}}
 	for index, tag := range accumulator.Add(scope, malformed) {
-		if sum := accumulator.Sum(scope, []codec.Digest{{}, malformed[index].Enrollment}); tag.Refusal == "" || len(sum.Missing) != 1 || sum.Vector != nil {
+		if sum := accumulator.Sum(scope, []codec.Digest{{}, malformed[index].Enrollment}, nil); tag.Refusal == "" || len(sum.Missing) != 1 || sum.Vector != nil {
 			t.Errorf("malformed part %d has tag %+v and sum %+v", index, tag, sum)
 		}
 	}
@@ -110,18 +110,18 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 			expected.Add(masks[index])
 			enrollments = append(enrollments, parts[index].Enrollment, parts[index].Enrollment)
 		}
-		if sum := accumulator.Sum(scope, enrollments); !bytes.Equal(sum.Vector, expected.Bytes()) {
+		if sum := accumulator.Sum(scope, enrollments, nil); !bytes.Equal(sum.Vector, expected.Bytes()) {
 			t.Errorf("the sum over %d parts is wrong", includedCount)
 		}
 	}
 	scope.Descriptor[0]++
-	if len(accumulator.Sum(scope, []codec.Digest{{}, {}, {1}, {1}}).Missing) != 4 {
+	if len(accumulator.Sum(scope, []codec.Digest{{}, {}, {1}, {1}}, nil).Missing) != 4 {
 		t.Error("a part counts in the scope of another descriptor")
 	}
 	accumulator.Add(scope, parts[:1])
 	accumulator.PrepareSum(scope, []codec.Digest{{}})
 	accumulator.Add(scope, parts[1:2])
-	if !bytes.Equal(accumulator.Sum(scope, []codec.Digest{{}}).Vector, masks[0].Bytes()) {
+	if !bytes.Equal(accumulator.Sum(scope, []codec.Digest{{}}, nil).Vector, masks[0].Bytes()) {
 		t.Error("a part that was added after PrepareSum counts in the sum over the prepared set")
 	}
 }

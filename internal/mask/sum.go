@@ -7,8 +7,13 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 )
 
+// TopUp describes the noise that a keeper adds to its sum. It crosses the pipe to a worker.
+type TopUp struct {
+	Proposal codec.Digest
+}
+
 // Sum returns the sum of the masks of the given enrollments. An enrollment that is listed twice counts once.
-func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest) Sum {
+func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest, _ *TopUp) Sum {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if missing := a.selectEntries(scope, enrollments); len(missing) > 0 {

@@ -45,7 +45,7 @@ func TestSumCoversItsSetUnderConcurrentCalls(t *testing.T) {
 		case 1:
 			accumulator.PrepareSum(scope, enrollments)
 		default:
-			if sum := accumulator.Sum(scope, enrollments); len(sum.Missing) == 0 && !bytes.Equal(sum.Vector, expected.Bytes()) {
+			if sum := accumulator.Sum(scope, enrollments, nil); len(sum.Missing) == 0 && !bytes.Equal(sum.Vector, expected.Bytes()) {
 				t.Errorf("the sum over %v differs from the sum of their masks", enrollments)
 			}
 		}

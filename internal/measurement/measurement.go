@@ -3,6 +3,7 @@
 package measurement
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -33,11 +34,18 @@ type Schedule struct {
 	ReportGrace time.Duration `cbor:"report_grace"`
 	// PublishTimeout runs from the report deadline to expiry.
 	PublishTimeout time.Duration `cbor:"publish_timeout"`
+	// MaxSourceGap is zero for the default. Read it through GetMaxSourceGap.
+	MaxSourceGap time.Duration `cbor:"max_source_gap,omitempty"`
+}
+
+// GetMaxSourceGap returns the time of a round that a relay's sources may leave uncovered.
+func (s Schedule) GetMaxSourceGap() time.Duration {
+	return cmp.Or(s.MaxSourceGap, max(s.RoundDuration/100, 2*time.Second))
 }
 
 // NewSchedule returns a schedule with the default enroll window: the lesser of 1h and half a round.
 func NewSchedule(roundDuration, reportGrace, publishTimeout time.Duration) Schedule {
-	return Schedule{roundDuration, min(time.Hour, roundDuration/2), reportGrace, publishTimeout}
+	return Schedule{RoundDuration: roundDuration, EnrollWindow: min(time.Hour, roundDuration/2), ReportGrace: reportGrace, PublishTimeout: publishTimeout}
 }
 
 // Privacy holds the counters' budget for one round and the thresholds for the included set.

@@ -32,6 +32,7 @@ type (
 		EnrollWindow   *textfile.Duration `toml:"enroll_window,omitempty"`
 		ReportGrace    textfile.Duration  `toml:"report_grace"`
 		PublishTimeout textfile.Duration  `toml:"publish_timeout"`
+		MaxSourceGap   *textfile.Duration `toml:"max_source_gap,omitempty"`
 	}
 	privacyTable struct {
 		Epsilon              *float64 `toml:"epsilon"`
@@ -125,6 +126,10 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 			MinRoleFraction:      cmp.Or(toDecimal(privacy.MinRoleFraction), "0.6"),
 			MaxColludingFraction: cmp.Or(toDecimal(privacy.MaxColludingFraction), "0.25"),
 		},
+	}
+	// A file that states the default has the digest of one that omits it. A stated zero stays invalid.
+	if gap := schedule.MaxSourceGap; gap != nil && gap.Duration != measurement.Schedule.GetMaxSourceGap() {
+		measurement.Schedule.MaxSourceGap = cmp.Or(gap.Duration, time.Nanosecond)
 	}
 	if schedule.EnrollWindow != nil {
 		measurement.Schedule.EnrollWindow = schedule.EnrollWindow.Duration

@@ -154,6 +154,7 @@ func (s Schedule) Validate() error {
 		checkDuration("round_duration", s.RoundDuration, 2*time.Second, maxDuration),
 		checkDuration("enroll_window", s.EnrollWindow, time.Millisecond, s.RoundDuration),
 		checkDuration("report_grace", s.ReportGrace, time.Millisecond, maxDuration),
+		checkDuration("max_source_gap", s.GetMaxSourceGap(), time.Millisecond, max(s.RoundDuration, 2*time.Second)),
 		checkDuration("publish_timeout", s.PublishTimeout, time.Millisecond, maxDuration),
 	)
 	if err == nil && s.RoundDuration%time.Second != 0 {

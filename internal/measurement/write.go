@@ -18,6 +18,7 @@ func (m *Measurement) WriteTOML(output io.Writer) error {
 			RoundDuration:  textfile.Duration{Duration: m.Schedule.RoundDuration},
 			EnrollWindow:   &textfile.Duration{Duration: m.Schedule.EnrollWindow},
 			ReportGrace:    textfile.Duration{Duration: m.Schedule.ReportGrace},
+			MaxSourceGap:   &textfile.Duration{Duration: m.Schedule.GetMaxSourceGap()},
 			PublishTimeout: textfile.Duration{Duration: m.Schedule.PublishTimeout},
 		},
 		Privacy: privacyTable{

@@ -23,6 +23,17 @@ type Collector struct {
 	// Address is the host and port of the collector's TLS listener.
 	Address   string             `cbor:"address"`
 	PublicKey identity.PublicKey `cbor:"public_key"`
+	// OtherAddresses holds those of the nodes from slot 1 on. Address is that of slot 0.
+	OtherAddresses []string `cbor:"other_addresses,omitempty"`
+}
+
+// ListAddresses returns the address of each of the collector's nodes, by slot.
+func (c Collector) ListAddresses() []string { return append([]string{c.Address}, c.OtherAddresses...) }
+
+// At returns the collector with address as its only one, which names one node in a call.
+func (c Collector) At(address string) Collector {
+	c.Address, c.OtherAddresses = address, nil
+	return c
 }
 
 // Generation is one set of collectors. It is immutable once it is part of a chain.
@@ -136,4 +147,9 @@ func (c Chain) Append(successor *Generation) (Chain, error) {
 		return nil, fmt.Errorf("successor starts at %d, not after its predecessor at %d", successor.Start, c.Latest().Start)
 	}
 	return append(slices.Clone(c), successor), nil
+}
+
+// Equal reports whether both have the same name, key and addresses.
+func (c Collector) Equal(other Collector) bool {
+	return c.Name == other.Name && c.PublicKey == other.PublicKey && slices.Equal(c.ListAddresses(), other.ListAddresses())
 }

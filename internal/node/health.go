@@ -17,6 +17,7 @@ type ProblemKind string
 // The values of ProblemKind.
 const (
 	CollectorUnreachable ProblemKind = "collector_unreachable"
+	RedundancyLost       ProblemKind = "redundancy_lost"
 	CatchingUp           ProblemKind = "catching_up"
 	ClockSkew            ProblemKind = "clock_skew"
 	NoDescriptor         ProblemKind = "no_descriptor"
@@ -31,7 +32,7 @@ const (
 
 // ProblemKinds lists every kind, so that metrics can report zero for those that are absent.
 var ProblemKinds = []ProblemKind{
-	CollectorUnreachable, CatchingUp, ClockSkew, NoDescriptor, RoundKeyLost,
+	CollectorUnreachable, RedundancyLost, CatchingUp, ClockSkew, NoDescriptor, RoundKeyLost,
 	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing, SettingsInvalid,
 }
 
@@ -41,6 +42,17 @@ type Health struct {
 	Headline string          `json:"headline"`
 	Problems []Problem       `json:"problems"`
 	Rounds   []RoundProgress `json:"rounds"`
+	// Nodes has one element per collector, as this collector's node sees it. A relay has none.
+	Nodes []CollectorNodes `json:"collectors,omitempty"`
+}
+
+// CollectorNodes says how many of a collector's nodes answer.
+type CollectorNodes struct {
+	Name  string `json:"name"`
+	IsOwn bool   `json:"own"`
+	// Addresses is by slot, and Unreachable is the part of it that does not answer.
+	Addresses   []string `json:"addresses"`
+	Unreachable []string `json:"unreachable"`
 }
 
 // RoundProgress describes a round that has no outcome yet.

@@ -19,6 +19,8 @@ import (
 type Runtime interface {
 	// Now returns the wall clock, which may step in either direction.
 	Now() time.Time
+	// GetUptime returns the time since the node's start by a clock that never steps.
+	GetUptime() time.Duration
 	// Random returns a uniformly random value.
 	Random() uint64
 	// Call sends request to peer and later calls done exactly once, with the answer or with an error. After an
@@ -53,9 +55,13 @@ type Server interface {
 // Environment is the set of dependencies that every role has.
 type Environment struct {
 	Runtime
-	Key    identity.PrivateKey
-	Store  Store
-	Logger *slog.Logger
+	Key identity.PrivateKey
+	// NodeIndex is the slot of this node among those of its collector, which all have Key.
+	NodeIndex int
+	// DrawNoiseSeed returns a fresh secret seed for the tally's top-up noise in the round with the given start.
+	DrawNoiseSeed func(round protocol.RoundID) [32]byte
+	Store         Store
+	Logger        *slog.Logger
 	// GetSettings returns the files that the operator has installed. Their contents are immutable.
 	GetSettings func() *Settings
 }

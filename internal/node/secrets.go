@@ -36,7 +36,7 @@ type RoundKeys interface {
 	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
 	Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
 	// Sum is mask.Accumulator.Sum.
-	Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) (mask.Sum, error)
+	Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
 	// PrepareSum is mask.Accumulator.PrepareSum.
 	PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error
 }

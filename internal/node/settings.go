@@ -13,6 +13,8 @@ import (
 // Settings holds the parsed files that an operator has installed.
 type Settings struct {
 	Chain network.Chain
+	// Membership is the installed record of this collector's nodes, or nil. The ledger may know a later one.
+	Membership *network.Membership
 	// Measurements and Rosters are the files that a collector approves, oldest approval first.
 	Measurements []Approved[*measurement.Measurement]
 	Rosters      []Approved[*Roster]

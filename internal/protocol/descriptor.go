@@ -20,9 +20,14 @@ import (
 // maxRoundID is a time in the year 3000. It keeps arithmetic on times from overflowing.
 const maxRoundID = 1 << 35
 
+// ProtocolVersion is the version of the protocol between nodes.
+const ProtocolVersion = 2
+
 // Descriptor fixes everything about a round before it starts.
 type Descriptor struct {
-	Round RoundID `cbor:"round"`
+	// Version is ProtocolVersion. It is absent in a descriptor of protocol 1.
+	Version int     `cbor:"version,omitempty"`
+	Round   RoundID `cbor:"round"`
 	// Revision starts at 1. A higher revision replaces a lower one until the round has a proposal.
 	Revision    int                     `cbor:"revision"`
 	Measurement measurement.Measurement `cbor:"measurement"`
@@ -32,6 +37,9 @@ type Descriptor struct {
 	Sketches []sketch.Parameters `cbor:"sketches"`
 	// RoundKeys holds each keeper's public round key.
 	RoundKeys [][]byte `cbor:"round_keys"`
+	// The round runs on the tally's first TallyNodeCount slots. ShardCount is a multiple of it. Protocol 1 has neither.
+	TallyNodeCount int `cbor:"tally_node_count,omitempty"`
+	ShardCount     int `cbor:"shard_count,omitempty"`
 }
 
 // SignedDescriptor is a descriptor with the signatures of the tally and then of each keeper.
@@ -85,6 +93,12 @@ func (r *Round) validate() error {
 	}
 	if duration := r.Measurement.Schedule.RoundDuration; r.ID <= 0 || r.ID > maxRoundID || int64(r.ID)%int64(duration/time.Second) != 0 {
 		return fmt.Errorf("start is not a multiple of round_duration %s", duration)
+	}
+	if r.Version != 0 && r.Version != ProtocolVersion {
+		return fmt.Errorf("protocol version is %d, expected %d: upgrade kalcount", r.Version, ProtocolVersion)
+	}
+	if err := r.validateShards(); err != nil {
+		return err
 	}
 	if r.Revision < 1 {
 		return fmt.Errorf("revision is %d, expected at least 1", r.Revision)
@@ -141,6 +155,9 @@ func (r *Round) SignDescriptor(key identity.PrivateKey) Signature {
 func (r *Round) VerifyDescriptorSignature(collector network.Collector, signature Signature) error {
 	return r.verify(collector.Name, collector.PublicKey, purposeDescriptor, r.Digest, signature)
 }
+
+// IsCurrentVersion reports whether the round belongs to this protocol. Any other can be verified, but not run.
+func (d *Descriptor) IsCurrentVersion() bool { return d.Version == ProtocolVersion }
 
 // EnrollTime returns the instant at which the enroll window opens.
 func (r *Round) EnrollTime() time.Time {

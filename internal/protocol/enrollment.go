@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const (
@@ -86,6 +87,10 @@ type EnrollmentHeader struct {
 	Relay      identity.PublicKey `cbor:"relay"`
 	Layers     []Layer            `cbor:"layers"`
 	Lineage    Lineage            `cbor:"lineage"`
+	// Roles are the relay's in the roster. They select the segments of its vector.
+	Roles roster.Role `cbor:"roles,omitempty"`
+	// Ancestors holds the digests of the relay's earlier enrollments in the chain of this round, oldest first.
+	Ancestors []codec.Digest `cbor:"ancestors,omitempty"`
 }
 
 // Digest returns the identifier of the enrollment.
@@ -135,6 +140,8 @@ func (r *Round) checkEncapsulations(enrollment *Enrollment, firstKeeper, keeperC
 		return fmt.Errorf("enrollment is for descriptor %s, expected %s", header.Descriptor, r.Digest)
 	case layerCount < 1 || layerCount > MaxLayerCount || len(header.Lineage.Downtimes) > MaxLayerCount:
 		return fmt.Errorf("enrollment has %d layers and %d downtimes, limit %d", layerCount, len(header.Lineage.Downtimes), MaxLayerCount)
+	case len(header.Ancestors) >= MaxEnrollmentCount:
+		return fmt.Errorf("enrollment has %d ancestors, limit %d", len(header.Ancestors), MaxEnrollmentCount-1)
 	case len(enrollment.Encapsulations) != layerCount*keeperCount*mask.EncapsulationSize:
 		return fmt.Errorf("enrollment has %d bytes of encapsulations for %d layers", len(enrollment.Encapsulations), layerCount)
 	}

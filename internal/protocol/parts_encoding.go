@@ -18,8 +18,11 @@ func (r *PartsRequest) appendTo(data []byte) []byte {
 }
 
 func (h *EnrollmentHeader) appendTo(data []byte) []byte {
-	data = codec.AppendMapHead(data, 4)
+	data = codec.AppendMapHead(data, 4+min(int(h.Roles), 1)+min(len(h.Ancestors), 1))
 	data = codec.AppendBytes(codec.AppendText(data, "relay"), h.Relay[:])
+	if h.Roles != 0 {
+		data = codec.AppendUint(codec.AppendText(data, "roles"), uint64(h.Roles))
+	}
 	data = codec.AppendArrayHead(codec.AppendText(data, "layers"), len(h.Layers))
 	for _, layer := range h.Layers {
 		data = codec.AppendArrayHead(data, len(layer))
@@ -28,5 +31,8 @@ func (h *EnrollmentHeader) appendTo(data []byte) []byte {
 		}
 	}
 	data = append(codec.AppendText(data, "lineage"), codec.Encode(&h.Lineage)...)
+	if len(h.Ancestors) > 0 {
+		data = append(codec.AppendText(data, "ancestors"), codec.Encode(h.Ancestors)...)
+	}
 	return codec.AppendBytes(codec.AppendText(data, "descriptor"), h.Descriptor[:])
 }

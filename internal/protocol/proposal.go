@@ -21,14 +21,15 @@ const (
 	NoReport
 	InvalidReport
 	Included
+	Conflicted
 )
 
 // String returns the name that results use.
 func (i Inclusion) String() string {
-	if i > Included {
+	if i > Conflicted {
 		return fmt.Sprintf("inclusion(%d)", uint8(i))
 	}
-	return [...]string{"not_enrolled", "no_report", "invalid_report", "included"}[i]
+	return [...]string{"not_enrolled", "no_report", "invalid_report", "included", "conflict"}[i]
 }
 
 // Proposal is the tally's statement of a round's included set. Its layout cannot list a relay twice.
@@ -67,7 +68,7 @@ func (r *Round) SignProposal(key identity.PrivateKey, proposal *Proposal) {
 func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 	includedCount := 0
 	for index, inclusion := range proposal.Inclusions {
-		if inclusion > Included {
+		if inclusion > Conflicted {
 			return codec.Digest{}, fmt.Errorf("proposal has the unknown %s for relay %d", inclusion, index)
 		} else if inclusion == Included {
 			includedCount++
@@ -158,6 +159,7 @@ const (
 	AbortExpired  AbortCause = "expired"
 	AbortKeyLost  AbortCause = "key_lost"
 	AbortFollowed AbortCause = "followed"
+	AbortUpgraded AbortCause = "upgraded"
 )
 
 // Abort is a keeper's promise never to release a sum for a round. An absent abort has an empty signature.
@@ -178,7 +180,7 @@ func (s Scope) SignAbort(key identity.PrivateKey, abort *Abort) {
 
 // VerifyAbort checks one keeper's abort vote.
 func (s Scope) VerifyAbort(keeperIndex int, abort *Abort) error {
-	if !slices.Contains([]AbortCause{AbortExpired, AbortKeyLost, AbortFollowed}, abort.Cause) {
+	if !slices.Contains([]AbortCause{AbortExpired, AbortKeyLost, AbortFollowed, AbortUpgraded}, abort.Cause) {
 		return fmt.Errorf("round %s: abort vote has the unknown cause %.40q", s.ID, abort.Cause)
 	}
 	return s.verifyKeeper(keeperIndex, purposeAbort, abort.computeDigest(), abort.Signature)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 )
@@ -13,27 +14,8 @@ import (
 // Message is a pointer to one of the types in messageTypes.
 type Message any
 
-// messageTypes assigns each message its kind byte, the index. New types go at the end.
-var messageTypes = []reflect.Type{
-	reflect.TypeFor[*Refusal](),
-	reflect.TypeFor[*StatusRequest](),
-	reflect.TypeFor[*Status](),
-	reflect.TypeFor[*EnrollRequest](),
-	reflect.TypeFor[*Report](),
-	reflect.TypeFor[*Confirmation](),
-	reflect.TypeFor[*SyncRequest](),
-	reflect.TypeFor[*SyncResponse](),
-	reflect.TypeFor[*FetchRequest](),
-	reflect.TypeFor[*Evidence](),
-	reflect.TypeFor[*RoundKeyRequest](),
-	reflect.TypeFor[*RoundKeyResponse](),
-	reflect.TypeFor[*DescribeRequest](),
-	reflect.TypeFor[*DescribeResponse](),
-	reflect.TypeFor[*PartsRequest](),
-	reflect.TypeFor[*PartsResponse](),
-	reflect.TypeFor[*AdvanceRequest](),
-	reflect.TypeFor[*AdvanceResponse](),
-}
+// messageTypes assigns each message its kind byte, the index.
+var messageTypes = slices.Concat([]reflect.Type{reflect.TypeFor[*Refusal]()}, relayMessageTypes, ledgerMessageTypes, keeperMessageTypes, tallyMessageTypes)
 
 // MaxCollectorMessageSize bounds a message between collectors. The largest carries a result.
 const MaxCollectorMessageSize = MaxResultSize + 1<<20
@@ -104,12 +86,16 @@ const (
 	Rejected RefusalCode = "rejected"
 	// EnrollFirst means that the tally holds no confirmed enrollment for the report.
 	EnrollFirst RefusalCode = "enroll_first"
+	// Conflict means that another run of the relay has counted in the round.
+	Conflict RefusalCode = "conflict"
 )
 
 // Refusal is the negative answer to any request.
 type Refusal struct {
 	Code   RefusalCode `cbor:"code"`
 	Reason string      `cbor:"reason"`
+	// RetryAfter, if positive, is the least delay before the request is repeated at this node.
+	RetryAfter time.Duration `cbor:"retry_after,omitempty"`
 }
 
 // Refuse returns a refusal with a formatted reason.

@@ -28,9 +28,23 @@ const (
 	maxWaitedStep = 60
 )
 
+// SourceMode says what time without a source means.
+type SourceMode uint8
+
+// The values of SourceMode.
+const (
+	// ContinuousMode takes time without a source for a gap.
+	ContinuousMode SourceMode = iota
+	// BatchMode takes it for time without events.
+	BatchMode
+)
+
 // Options configures a relay.
 type Options struct {
-	Masker node.Masker
+	Masker     node.Masker
+	SourceMode SourceMode
+	// SourceCount is the number of daemons that feed the relay at once. Zero means 1.
+	SourceCount int
 	// CheckpointInterval, if positive, makes the relay survive a crash without losing the round. It is off by
 	// default because the source then holds raw events for this long, and only one source can be connected.
 	// Turn it on where the relay process is killed more often than the relay daemon. See journal/relay-restarts.md.

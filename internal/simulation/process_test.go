@@ -220,6 +220,8 @@ func (p *process) drawTaskDelay() time.Duration {
 
 func (p *process) Now() time.Time { return p.readClock() }
 
+func (p *process) GetUptime() time.Duration { return p.world.now - p.startedAt }
+
 func (p *process) Random() uint64 { return p.world.random.Uint64() }
 
 func (p *process) Go(work func()) { p.runAfter(p.drawTaskDelay(), work) }

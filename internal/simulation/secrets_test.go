@@ -126,12 +126,12 @@ func (k *roundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 	return accumulator.Add(scope, parts), nil
 }
 
-func (k *roundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) (mask.Sum, error) {
+func (k *roundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
 	accumulator, err := k.getAccumulator(times)
 	if err != nil {
 		return mask.Sum{}, err
 	}
-	return accumulator.Sum(scope, enrollments), nil
+	return accumulator.Sum(scope, enrollments, topUp), nil
 }
 
 func (k *roundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {

@@ -127,6 +127,7 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 			noise, err = privacy.Calibrate(chosen.measurement.Content, relays.Content.Roster)
 			if err == nil {
 				return &protocol.Descriptor{
+					Version: protocol.ProtocolVersion, TallyNodeCount: 1, ShardCount: 1,
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
 				}, chosen, nil
 			}

@@ -118,6 +118,7 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 		if c != nil && c.roster.HasRelay(peer) && now.Before(c.round.Times.EndTime()) &&
 			!slices.Contains(request.Rounds, protocol.HeldRound{Round: r.id, Descriptor: c.round.Digest}) {
 			status.Descriptors = append(status.Descriptors, c.round.Signed)
+			status.Roles = append(status.Roles, c.roster.Relays[c.roster.Indexes[peer]].Roles)
 		}
 	}
 	// Only the tally's own rounds have a long answer, and each gets it once, however often the request repeats it.

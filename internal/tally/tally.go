@@ -189,6 +189,13 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 	case *protocol.Report:
 		t.handleReport(peer, request, respond)
 		return
+	case *protocol.TimeRequest:
+		if now, _, isConfirmed := t.clock.readTime(); isConfirmed {
+			respond(&protocol.TimeResponse{Time: now.UnixMilli()})
+		} else {
+			respond(protocol.Refuse(protocol.Unavailable, "no other collector has confirmed the tally's time"))
+		}
+		return
 	case *protocol.StatusRequest:
 		if t.GetRequestLimit(peer) > 0 {
 			t.handleStatus(peer, request, respond)

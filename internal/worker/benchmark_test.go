@@ -79,7 +79,7 @@ func measureKeeperRound(b *testing.B, isPrepared bool) {
 			assert.RequireNoError(b, keys.PrepareSum(testTimes, scope, included))
 		}
 		start := time.Now()
-		_, err = keys.Sum(testTimes, scope, included)
+		_, err = keys.Sum(testTimes, scope, included, nil)
 		assert.RequireNoError(b, err)
 		sumTime += time.Since(start)
 		start = time.Now()

@@ -49,6 +49,7 @@ type keyRequest struct {
 	IsPrepareSum bool
 	Scope        mask.Scope
 	Parts        []mask.Part
+	TopUp        *mask.TopUp
 	// enrollments crosses the pipe as JoinedEnrollments, unless it equals that of the previous Sum or PrepareSum.
 	enrollments        []codec.Digest
 	JoinedEnrollments  []byte
@@ -195,7 +196,7 @@ func serveRoundKey() error {
 			response := keyResponse{ID: request.ID}
 			switch {
 			case request.IsSum:
-				response.Sum = accumulator.Sum(request.Scope, request.enrollments)
+				response.Sum = accumulator.Sum(request.Scope, request.enrollments, request.TopUp)
 			case request.IsPrepareSum:
 				accumulator.PrepareSum(request.Scope, request.enrollments)
 				// The vote waits until the kernel has freed every page of this process.

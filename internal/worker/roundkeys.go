@@ -230,8 +230,8 @@ func (k *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 }
 
 // Sum implements node.RoundKeys.
-func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) (mask.Sum, error) {
-	response, err := k.callWorker(times, keyRequest{IsSum: true, Scope: scope, enrollments: enrollments})
+func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
+	response, err := k.callWorker(times, keyRequest{IsSum: true, Scope: scope, TopUp: topUp, enrollments: enrollments})
 	if err != nil {
 		return mask.Sum{}, err
 	}

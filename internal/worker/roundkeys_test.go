@@ -63,7 +63,7 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 		})
 	}
 	group.Wait()
-	sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[1:]))
+	sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[1:]), nil)
 	assert.RequireNoError(t, err)
 	if !bytes.Equal(sum.Vector, expectedSum.Bytes()) {
 		t.Error("the sum differs from the sum of the masks")
@@ -82,12 +82,12 @@ func TestSumsAfterPrepareSumCoverTheirOwnSets(t *testing.T) {
 			seed.Expand(masks)
 			expected.Add(masks)
 		}
-		if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:count])); err != nil || !bytes.Equal(sum.Vector, expected.Bytes()) {
+		if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:count]), nil); err != nil || !bytes.Equal(sum.Vector, expected.Bytes()) {
 			t.Errorf("the sum over %d parts differs from the sum of their masks; error %v", count, err)
 		}
 	}
 	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
-	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:1])); err != nil || len(sum.Missing) != 1 {
+	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:1]), nil); err != nil || len(sum.Missing) != 1 {
 		t.Errorf("a new worker lacks %d parts of the repeated set, expected 1; error %v", len(sum.Missing), err)
 	}
 }
@@ -119,7 +119,7 @@ func TestKilledWorkerIsReplaced(t *testing.T) {
 	expectedTags, err := keys.Add(testTimes, smallScope, parts)
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
-	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts)); err != nil || len(sum.Missing) != 2 {
+	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts), nil); err != nil || len(sum.Missing) != 2 {
 		t.Errorf("%d parts are missing, expected 2; error %v", len(sum.Missing), err)
 	}
 	if tags, err := keys.Add(testTimes, smallScope, parts); err != nil || !slices.Equal(tags, expectedTags) {

@@ -54,11 +54,12 @@ type queueRuntime struct {
 	key     identity.PublicKey
 }
 
-func (r queueRuntime) Now() time.Time { return r.network.now }
-func (r queueRuntime) Random() uint64 { return rand.Uint64() }
-func (r queueRuntime) Go(task func()) { r.network.tasks = append(r.network.tasks, task) }
-func (r queueRuntime) Wake()          { r.Go(func() {}) }
-func (r queueRuntime) Fail(err error) { r.network.t.Fatal(err) }
+func (r queueRuntime) Now() time.Time           { return r.network.now }
+func (r queueRuntime) GetUptime() time.Duration { return time.Duration(r.network.now.UnixNano()) }
+func (r queueRuntime) Random() uint64           { return rand.Uint64() }
+func (r queueRuntime) Go(task func())           { r.network.tasks = append(r.network.tasks, task) }
+func (r queueRuntime) Wake()                    { r.Go(func() {}) }
+func (r queueRuntime) Fail(err error)           { r.network.t.Fatal(err) }
 
 func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
 	r.Go(func() {

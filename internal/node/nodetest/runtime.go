@@ -26,6 +26,7 @@ type Runtime struct {
 
 	mutex   sync.Mutex
 	now     time.Time
+	uptime  time.Duration
 	tasks   []func(Responder)
 	isAwake bool
 }
@@ -35,7 +36,8 @@ func NewEnvironment(key identity.PrivateKey, store node.Store, settings *node.Se
 	runtime := &Runtime{now: now}
 	return &node.Environment{
 		Runtime: runtime, Key: key, Store: store, Logger: slog.New(slog.DiscardHandler),
-		GetSettings: func() *node.Settings { return settings },
+		DrawNoiseSeed: func(protocol.RoundID) [32]byte { return [32]byte{} },
+		GetSettings:   func() *node.Settings { return settings },
 	}, runtime
 }
 
@@ -46,11 +48,25 @@ func (r *Runtime) Now() time.Time {
 	return r.now
 }
 
-// SetTime sets the clock.
+// GetUptime implements node.Runtime.
+func (r *Runtime) GetUptime() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.uptime
+}
+
+// SetTime advances both clocks until the wall clock shows now. An earlier time is a step of the wall clock.
 func (r *Runtime) SetTime(now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.now = now
+	r.now, r.uptime = now, r.uptime+max(now.Sub(r.now), 0)
+}
+
+// StepWallClock moves the wall clock by offset, and leaves the uptime.
+func (r *Runtime) StepWallClock(offset time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.now = r.now.Add(offset)
 }
 
 // Random implements node.Runtime.

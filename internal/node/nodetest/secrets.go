@@ -107,12 +107,12 @@ func (r *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 }
 
 // Sum implements node.RoundKeys.
-func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) (mask.Sum, error) {
+func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
 	accumulator, err := r.findAccumulator(times)
 	if err != nil {
 		return mask.Sum{}, err
 	}
-	return accumulator.Sum(scope, enrollments), nil
+	return accumulator.Sum(scope, enrollments, topUp), nil
 }
 
 // PrepareSum implements node.RoundKeys.

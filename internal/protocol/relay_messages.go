@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"reflect"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+var relayMessageTypes = []reflect.Type{
+	reflect.TypeFor[*StatusRequest](),
+	reflect.TypeFor[*Status](),
+	reflect.TypeFor[*EnrollRequest](),
+	reflect.TypeFor[*Report](),
+	reflect.TypeFor[*Confirmation](),
+	reflect.TypeFor[*ConflictNotice](),
+	reflect.TypeFor[*TimeRequest](),
+	reflect.TypeFor[*TimeResponse](),
+}
+
+// StatusRequest asks the tally for the open rounds. The tally answers once its status differs from Token's.
+type StatusRequest struct {
+	Token uint64 `cbor:"token"`
+	// Rounds lists the rounds that the relay holds, and Network is the digest of its latest generation.
+	Rounds  []HeldRound  `cbor:"rounds"`
+	Network codec.Digest `cbor:"network"`
+}
+
+// MaxHeldRoundCount limits the rounds that a relay holds, which are those that have neither closed nor expired.
+const MaxHeldRoundCount = 256
+
+// HeldRound names a round and the descriptor that a relay holds for it.
+type HeldRound struct {
+	Round      RoundID      `cbor:"round"`
+	Descriptor codec.Digest `cbor:"descriptor"`
+}
+
+// Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round that it holds.
+type Status struct {
+	Token uint64 `cbor:"token"`
+	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.
+	Incarnation uint64 `cbor:"incarnation"`
+	// Time is in Unix milliseconds. It follows the median of the collectors' clocks.
+	Time        int64                 `cbor:"time"`
+	Successors  []*network.Generation `cbor:"successors,omitempty"`
+	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
+	// Roles has the relay's roles in the roster of each of Descriptors.
+	Roles []roster.Role `cbor:"roles,omitempty"`
+	// Membership is the tally's, unless it has never had more than the one address in its network file.
+	Membership *network.Membership `cbor:"membership,omitempty"`
+	Rounds     []RoundStatus       `cbor:"rounds"`
+}
+
+// RoundStatus is what the tally knows of one relay in one round.
+type RoundStatus struct {
+	Round RoundID `cbor:"round"`
+	// Closed is set once the round has a result or is aborted.
+	Closed bool `cbor:"closed,omitempty"`
+	// Enrollments lists the relay's enrollments that the tally has stored.
+	Enrollments []codec.Digest `cbor:"enrollments,omitempty"`
+	Reported    bool           `cbor:"reported,omitempty"`
+	// Conflicted is set once the relay's conflict is durable, and NeedsEnrollment while a keeper lacks its part.
+	Conflicted      bool `cbor:"conflicted,omitempty"`
+	NeedsEnrollment bool `cbor:"needs_enrollment,omitempty"`
+}
+
+// EnrollRequest carries a relay's enrollment to the tally. The answer is a Confirmation.
+type EnrollRequest struct {
+	Round      RoundID    `cbor:"round"`
+	Enrollment Enrollment `cbor:"enrollment"`
+	// StoreOnly asks for the answer once a majority of the keepers have stored the enrollment, without waiting for the others.
+	StoreOnly bool `cbor:"store_only,omitempty"`
+	// WaitsForAll delays the answer until every keeper holds the enrollment. Otherwise a majority suffices.
+	WaitsForAll bool `cbor:"waits_for_all,omitempty"`
+}
+
+// Confirmation tells a relay that its enrollment or Report is durable.
+type Confirmation struct {
+	Incarnation uint64 `cbor:"incarnation"`
+	// IsHeldByAll is set for an enrollment whose report this node of the tally can accept.
+	IsHeldByAll bool `cbor:"held_by_all,omitempty"`
+}
+
+// ConflictNotice says that this run of the relay has had a source in a round in which its enrollment was refused.
+// The answer is a Confirmation.
+type ConflictNotice struct {
+	Round RoundID `cbor:"round"`
+}
+
+// TimeRequest asks for the collectors' time.
+type TimeRequest struct{}
+
+// TimeResponse answers TimeRequest.
+type TimeResponse struct {
+	// Time is in Unix milliseconds.
+	Time int64 `cbor:"time"`
+}

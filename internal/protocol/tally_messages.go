@@ -1,0 +1,7 @@
+package protocol
+
+import (
+	"reflect"
+)
+
+var tallyMessageTypes = []reflect.Type{}
