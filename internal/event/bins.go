@@ -76,8 +76,9 @@ func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
 }
 
 func (t *binTable) addString(text string, counter int) {
-	t.strings.addName(text)
-	t.stringCounters = append(t.stringCounters, counter)
+	if t.strings.addName(text) == len(t.stringCounters) {
+		t.stringCounters = append(t.stringCounters, counter)
+	}
 }
 
 // findCounter returns the counter for a value that has passed the checks of its field, or noCounter.

@@ -38,6 +38,8 @@ type typePlan struct {
 	rules      []fieldRule
 	statistics []statisticCounter
 	distincts  []distinctCounter
+	// quotedIntegers is empty unless a statistic lists strings that look like integers.
+	quotedIntegers []quotedIntegers
 	// similarTypeWarning is the warning for an unused type that resembles this one.
 	similarTypeWarning string
 }
@@ -91,6 +93,7 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters) *Cl
 				use |= useGroupByString
 			}
 			counter.groupField = addUse(planIndex, statistic.GroupBy, use)
+			c.plans[planIndex].addQuotedIntegers(statistic, counter)
 		}
 		c.plans[planIndex].statistics = append(c.plans[planIndex].statistics, counter)
 		firstCounter += statistic.BinCount()
@@ -123,13 +126,13 @@ func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCount
 // CountEvent adds the event in line to counters, and sets the bit of each sampled identifier in touched.
 // Their lengths are the measurement's CounterCount and SketchWordCount. line may end in CR, LF or both.
 //
-// A blank line and an event of an unused type change nothing. An absent or null field, except "type", is no
-// error and adds nothing to the statistics that need it. A bad line changes only rejected_events,
-// and gets an error that names the cause and quotes nothing from line. A line is also bad if it would take
-// one of counters to 2^63.
+// A blank line and an event of an unused type change nothing. A null field, except "type", adds nothing to the
+// statistics that need it. A bad line changes only rejected_events, and gets an error that names the cause and quotes
+// nothing from line. A line is also bad if it would take one of counters to 2^63.
 //
-// For a line that is not bad it calls warn, unless that is nil, with a cause for each absent field that a statistic reads,
-// and for an unused type that resembles a used one. A null field gets no warning, because its name is spelled right.
+// An event that does not match the measurement is no error. It counts in every statistic that can read it, and adds 1 to
+// rejected_events, so that the result shows the mismatch. warn, unless it is nil, gets each cause: an absent field that
+// a statistic reads, an unused type that resembles a used one, or an integer that the measurement lists as a string.
 func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn func(cause string)) (err error) {
 	if len(line) > MaxLineBytes {
 		line = trimSuffix(trimSuffix(line, '\n'), '\r')
@@ -195,15 +198,22 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 	}
 	planIndex := c.types.findText(line[eventType.start:eventType.end], eventType.kind)
 	if planIndex < 0 {
-		if warn != nil {
-			c.warnOfSimilarType(line[eventType.start:eventType.end], warn)
+		if index := c.findSimilarType(line[eventType.start:eventType.end]); index >= 0 {
+			c.CountRejected(counters)
+			if warn != nil {
+				warn(c.plans[index].similarTypeWarning)
+			}
 		}
 		return nil
 	}
 	plan := &c.plans[planIndex]
+	mayMismatch := len(plan.quotedIntegers) > 0
 	for index := range plan.rules {
 		rule := &plan.rules[index]
-		if err := rule.checkValue(line, &values[rule.field]); err != nil {
+		value := &values[rule.field]
+		if value.kind == kindAbsent {
+			mayMismatch = true
+		} else if err := rule.checkValue(line, value); err != nil {
 			return fmt.Errorf("%s event: field %q %w", c.types.names[planIndex], c.fields.names[rule.field], err)
 		}
 	}
@@ -212,12 +222,8 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 		return fmt.Errorf("%s event: it %w", c.types.names[planIndex], errCounterOverflow)
 	}
 	plan.markIdentifiers(line, values, touched)
-	if warn != nil {
-		for index := range plan.rules {
-			if rule := &plan.rules[index]; values[rule.field].kind == kindAbsent {
-				warn(rule.warning)
-			}
-		}
+	if mayMismatch && plan.reportMismatches(values, warn) {
+		c.CountRejected(counters)
 	}
 	return nil
 }

@@ -87,14 +87,14 @@ var validLines = map[string]totals{
 	" {\t\"w\" : 4 , \"p\":\"443\",\"r\":3,\"type\":\"s\" } \r\n":        {"n": 1, "bytes/web": 7},
 	`{"type":"s","p":4.43E+2,"r":1e3,"w":2500e-2}`:                       {"n": 1, "bytes/web": 1025},
 	`{"\u0074ype":"\u0073","p":"8\u0031","r":-0,"w":1.0}`:                {"n": 1, "bytes/x": 1},
-	`{"type":"s","x":{"r":[1,{"w":"}"}],"y":{}},"x":[],"r":1,"w":2}`:     {"n": 1, "bytes/other": 3},
+	`{"type":"s","x":{"r":[1,{"w":"}"}],"y":{}},"x":[],"r":1,"w":2}`:     {"n": 1, "bytes/other": 3, "rejected_events": 1},
 	`{"type":"s","p":18446744073709551696,"r":281474976710656,"w":0e99}`: {"n": 1, "bytes/other": 1 << 48},
-	`{"type":"s"}`:                                       {"n": 1},
-	`{"type":"s","p":80,"r":1}`:                          {"n": 1, "bytes/web": 1},
-	`{"type":"s","x":5,"r":null,"w":2}`:                  {"n": 1, "bytes/other": 2},
-	`{"type":"h"}`:                                       {},
+	`{"type":"s"}`:                                       {"n": 1, "rejected_events": 1},
+	`{"type":"s","p":80,"r":1}`:                          {"n": 1, "bytes/web": 1, "rejected_events": 1},
+	`{"type":"s","x":5,"r":null,"w":2}`:                  {"n": 1, "bytes/other": 2, "rejected_events": 1},
+	`{"type":"h"}`:                                       {"rejected_events": 1},
 	`{"type":"h","r":null}`:                              {},
-	`{"type":"c"}`:                                       {},
+	`{"type":"c"}`:                                       {"rejected_events": 1},
 	`{"type":"g","c":null}`:                              {"label/other": 1},
 	`{"type":"v","p":7}`:                                 {"value/7": 1},
 	`{"type":"v","p":-1}`:                                {"value/-1": 1},
@@ -103,6 +103,8 @@ var validLines = map[string]totals{
 	`{"type":"v","p":"07"}`:                              {"value/other": 1},
 	`{"type":"v","p":null}`:                              {"value/other": 1},
 	`{"type":"v","p":"d\u00E9"}`:                         {"value/dé": 1},
+	`{"type":"v","p":"de\u0301"}`:                        {"value/dé": 1},
+	"{\"type\":\"v\",\"p\":\"de\u0301\"}":                {"value/dé": 1},
 	`{"type":"v","p":true}`:                              {"value/true": 1},
 	`{"type":"h","r":-1e400}`:                            {"size/(-inf, -1)": 1},
 	`{"type":"h","r":-0.5}`:                              {"size/[-1, 0)": 1},
@@ -127,16 +129,18 @@ var badLines = map[string]string{
 	`{"type":1}`:                                  `"type" is not a string`,
 	`{"type":"s","type":"s","r":1,"w":1}`:         `"type" occurs more than once`,
 	`{"type":null}`:                               `"type" is missing or null`,
-	`{"type":"s","w":"1"}`:                        "0 to 2^48",
+	`{"type":"s","w":"1"}`:                        "write it without quotes",
 	`{"type":"s","w":1,"w":null}`:                 `"w" occurs more than once`,
 	`{"type":"s","r":1,"w":01}`:                   "invalid JSON",
 	`{"type":"s","r":1,"w":-1}`:                   "0 to 2^48",
 	`{"type":"s","r":1,"w":0.5}`:                  "0 to 2^48",
-	`{"type":"s","r":1,"w":"1"}`:                  "0 to 2^48",
+	`{"type":"s","r":1,"w":"1"}`:                  "write it without quotes",
 	`{"type":"s","r":1,"w":281474976710657}`:      "0 to 2^48",
 	`{"type":"s","r":1,"w":1,"p":"secret"}`:       `"p" is not an integer`,
+	`{"type":"h","r":true}`:                       `"r" is not a number`,
+	`{"type":"s","r":1,"w":1,"p":"443.0"}`:        "only plain digits may be in quotes",
 	`{"type":"v","p":1.5}`:                        `"p" is not a string, an integer or a boolean`,
-	`{"type":"h","r":"1"}`:                        `"r" is not a number`,
+	`{"type":"h","r":"1"}`:                        "write it without quotes",
 	`{"x":` + strings.Repeat("[", 60_000):         "nesting",
 	padLine(`{"type":"v"}`, MaxLineBytes+1):       "64 KiB",
 	`{"type":"s","r":18446744073709551617,"w":1}`: "0 to 2^48",
@@ -196,8 +200,10 @@ expected_total = 10
 			t.Errorf("%s: %v", line, err)
 		}
 	}
-	if actual := after.getTotals(); !maps.Equal(actual, before.getTotals()) || actual["exit_bytes"] != 1804 || actual["guard_connections"] != 2 {
-		t.Errorf("totals %v; expected %v with exit_bytes 1804 and guard_connections 2", actual, before.getTotals())
+	expected := before.getTotals()
+	expected["rejected_events"] = 2 // The other two events have null in the new fields.
+	if actual := after.getTotals(); !maps.Equal(actual, expected) || actual["exit_bytes"] != 1804 || actual["guard_connections"] != 2 {
+		t.Errorf("totals %v; expected %v with exit_bytes 1804 and guard_connections 2", actual, expected)
 	}
 	if after.countTouchedBits() != 2 || !slices.Equal(after.touched[:len(before.touched)], before.touched) {
 		t.Errorf("%d touched bits; expected only the 2 of guard_clients", after.countTouchedBits())
@@ -208,7 +214,17 @@ func TestSpellingsOfOneClientTouchOneBit(t *testing.T) {
 	state := newTestState(measurement.Default())
 	for index, spellings := range [][]string{
 		{"192.0.2.7", "::ffff:192.0.2.7", "::FFFF:C000:207", "0:0:0:0:0:ffff:c000:0207", `\u003192.0.2.7`},
-		{"2001:db8::1", "2001:DB8:0:0:0:0:0:1", "2001:0db8:0::0001"},
+		{"192.0.2.8", "192.0.2.8:443", "192.0.2.8:51234", "[192.0.2.8]", "[::ffff:192.0.2.8]:80", "::ffff:192.0.2.8:51234",
+			" 192.0.2.8 ", `192.0.2.8\r\n`, "192.0.2.8/32", "/192.0.2.8:51234", "192.000.002.008"},
+		{"2001:db8::1", "2001:DB8:0:0:0:0:0:1", "2001:0db8:0::0001", "[2001:db8::1]", "[2001:DB8::1]:443", "2001:db8::1:51234",
+			"2001:db8:0:0:0:0:0:1:443", "2001:db8::1%eth0", "[2001:db8::1%25eth0]:443", "2001:db8::1%2:443", "2001:db8::1/128"},
+		{"2001:db8::1:443"},
+		{"192.0.2.8/24"},
+		{"192.0.2.8:"},
+		{"192.0.2.8:alice"},
+		{"[192.0.2.8"},
+		{"alice:1"},
+		{"alice:2"},
 		{"::192.0.2.7"},
 		{"a/😀", `a\/\ud83d\ude00`},
 		{"A/😀"},
@@ -236,7 +252,7 @@ func TestUnsampledClientTouchesNoBit(t *testing.T) {
 func TestValidLinesDoNotAllocate(t *testing.T) {
 	state := newTestState(parseMeasurement(t, testTOML))
 	lines := slices.Collect(maps.Keys(validLines))
-	for _, client := range []string{"192.0.2.7", "2001:db8::1", "opaque", `\u00e9` + strings.Repeat("x", 1000)} {
+	for _, client := range []string{"192.0.2.7", "[2001:db8::1%eth0]:443", "192.0.2.7/32", "opaque", `\u00e9` + strings.Repeat("x", 1000)} {
 		lines = append(lines, `{"type":"c","c":"`+client+`"}`, `{"type":"g","c":"`+client+`"}`)
 	}
 	for _, line := range lines {

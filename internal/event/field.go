@@ -35,9 +35,11 @@ var (
 	errMissing       = errors.New("is missing or null")
 	errDuplicate     = errors.New("occurs more than once")
 	errNotSummable   = errors.New("is not an integer from 0 to 2^48")
+	errQuotedNumber  = errors.New("is a string, expected a number: write it without quotes")
 	errNotNumber     = errors.New("is not a number")
 	errNotString     = errors.New("is not a string")
 	errNotInteger    = errors.New("is not an integer")
+	errStringValue   = errors.New("is not an integer: it is a string, and only plain digits may be in quotes")
 	errNotGroupValue = errors.New("is not a string, an integer or a boolean")
 )
 
@@ -50,6 +52,8 @@ func (r *fieldRule) checkValue(line []byte, value *fieldValue) error {
 		return errDuplicate
 	case value.isAbsent():
 		return nil
+	case value.isString() && r.uses&(useSum|useEdges) != 0:
+		return errQuotedNumber
 	case r.uses&useSum != 0 && (kind != kindInteger || uint64(value.integer) > maxSummedValue):
 		return errNotSummable
 	case r.uses&useEdges != 0 && kind != kindInteger && kind != kindFraction:
@@ -58,6 +62,8 @@ func (r *fieldRule) checkValue(line []byte, value *fieldValue) error {
 		return errNotString
 	case r.uses&useGroup == 0 || kind == kindInteger || (value.isString() && value.convertToInteger(line)):
 		return nil
+	case r.uses&useGroupByString == 0 && value.isString():
+		return errStringValue
 	case r.uses&useGroupByString == 0:
 		return errNotInteger
 	case kind == kindFraction || kind == kindComposite:

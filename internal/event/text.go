@@ -6,6 +6,8 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
@@ -15,7 +17,8 @@ const maxLinearSearchCount = 8
 
 // nameIndex numbers a set of strings from 0. Looking one up does not allocate.
 type nameIndex struct {
-	names   []string
+	names []string
+	// indexes also holds each name's decomposed form (NFD), because a measurement has composed accents and an event may not.
 	indexes map[string]int
 	// keyPatterns holds the pattern of each of the first maxLinearSearchCount names.
 	keyPatterns []keyPattern
@@ -67,6 +70,9 @@ func (n *nameIndex) addName(name string) int {
 		}
 		index = len(n.names)
 		n.names, n.indexes[name] = append(n.names, name), index
+		if decomposed := norm.NFD.String(name); len(decomposed) <= measurement.MaxNameBytes {
+			n.indexes[decomposed] = index
+		}
 		if index < maxLinearSearchCount {
 			n.keyPatterns = append(n.keyPatterns, newKeyPattern(name))
 		}
@@ -79,7 +85,7 @@ func (n *nameIndex) findText(text []byte, kind valueKind) int {
 	if kind == kindEscapedString {
 		return n.findEscapedText(text)
 	}
-	if len(n.names) <= maxLinearSearchCount {
+	if len(n.names) <= maxLinearSearchCount && len(n.indexes) == len(n.names) {
 		for index, name := range n.names {
 			if name == string(text) {
 				return index

@@ -89,7 +89,7 @@ func Load(path string) (*Measurement, error) {
 
 // Parse parses and validates the contents of a measurement file. Errors cite name, the line and the key.
 func Parse(name string, data []byte) (*Measurement, error) {
-	text, err := textfile.DecodeText(name, data)
+	text, err := textfile.DecodeCanonicalText(name, data)
 	if err != nil {
 		return nil, err
 	}

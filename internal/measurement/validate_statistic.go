@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 )
 
 func (s *Statistic) validate() *keyError {
@@ -110,12 +109,6 @@ func validateClasses(classes []Class) error {
 func (c *Class) validate() error {
 	if c.Name == OtherBinName {
 		return errOtherBin
-	}
-	for _, text := range c.Members.Strings {
-		// As a string, a mistyped list or range such as "80,443" would match no event.
-		if strings.Trim(text, "0123456789 ,;-–—") == "" && strings.ContainsAny(text, " ,;-–—") {
-			return fmt.Errorf(`write each integer or range as its own item, such as ["80", "6881-6999"], not %.40q`, text)
-		}
 	}
 	return c.Members.validate()
 }

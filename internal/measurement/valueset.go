@@ -80,6 +80,8 @@ func (v *ValueSet) addItems(items []any, hasRanges bool) error {
 			_, isInteger := ParseInteger(item)
 			if integers, isRange := parseRange(item); isInteger || (isRange && hasRanges) {
 				v.Ranges = append(v.Ranges, integers)
+			} else if err := checkStringItem(item, hasRanges); err != nil {
+				return err
 			} else {
 				v.Strings = append(v.Strings, item)
 			}

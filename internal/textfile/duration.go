@@ -1,7 +1,9 @@
 package textfile
 
 import (
+	"bytes"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -15,11 +17,17 @@ type Duration struct {
 	time.Duration
 }
 
+// durationPattern requires a unit after each decimal number, so that "1 30m" is not read as 130 minutes.
+var durationPattern = regexp.MustCompile(`^ *(0 *|([0-9.]+ *(?i:[dhm]|[mnuµ]?s) *)+)$`)
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
 	duration, ok := parseDuration(strings.ToLower(strings.ReplaceAll(string(text), " ", "")))
-	if !ok {
-		// This error type makes the TOML decoder report the line of an unquoted value too.
+	// This error type makes the TOML decoder report the line of an unquoted value too.
+	switch {
+	case ok && bytes.ContainsRune(text, 'M'):
+		return unstable.NewParserError(text, `%.40q is ambiguous, because "M" can mean months: write "m" for minutes or "d" for days`, text)
+	case !ok || !durationPattern.Match(text):
 		return unstable.NewParserError(text, `%.40q is not a duration such as "90s", "10m", "24h" or "1d"`, text)
 	}
 	d.Duration = duration

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 // Read returns the text of the file at path, as DecodeText does. It refuses more than maxBytes bytes.
@@ -34,4 +35,11 @@ func DecodeText(name string, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return text, nil
+}
+
+// DecodeCanonicalText is DecodeText for a file that has a digest. It also composes accents (NFC), which editors store in
+// either form. It does not suit a file with paths, whose bytes must stay as they are.
+func DecodeCanonicalText(name string, data []byte) ([]byte, error) {
+	text, err := DecodeText(name, data)
+	return norm.NFC.Bytes(text), err
 }

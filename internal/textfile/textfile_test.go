@@ -1,6 +1,7 @@
 package textfile
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,12 +26,22 @@ func TestReadDecodesByteOrderMarksAndRefusesLargeFiles(t *testing.T) {
 
 func TestParseTOMLNamesFileLineAndKey(t *testing.T) {
 	for text, expected := range map[string]string{
-		"[node]\r\n\r\ntimout = '1s'":  `a.toml:3: unknown key "node.timout"`,
-		"\n[nod]\ntimeout = '1s'":      `a.toml:2: unknown key "nod"`,
-		"[node]\ntimeout = 24":         `a.toml:2: node.timeout: "24" is not a duration`,
-		"[node]\ntimeout = 'soon'":     `a.toml:2: node.timeout: "soon" is not a duration`,
-		"\ufeff[node]\ntimeout = [1]":  `a.toml:2: node.timeout: cannot decode TOML array as textfile.Duration`,
-		"[node]\n\ntimeout = 'no end ": `a.toml:3: `,
+		"[node]\r\n\r\ntimout = '1s'":    `a.toml:3: unknown key "node.timout"`,
+		"\n[nod]\ntimeout = '1s'":        `a.toml:2: unknown key "nod"`,
+		"[node]\ntimeout = 24":           `a.toml:2: node.timeout: "24" is not a duration`,
+		"[node]\ntimeout = 'soon'":       `a.toml:2: node.timeout: "soon" is not a duration`,
+		"\ufeff[node]\ntimeout = [1]":    `a.toml:2: node.timeout: cannot decode TOML array as textfile.Duration`,
+		"[node]\ntimeout = '1M'":         `a.toml:2: node.timeout: "1M" is ambiguous`,
+		"[node]\ntimeout\u00a0= '1s'":    `a.toml:2: the line has a non-breaking or other special space (U+00A0)`,
+		"[node]\ntimeout =\u00a0'1s'":    `a.toml:2: the line has a non-breaking`,
+		"[node]\n\u202f\ntimeout = '1s'": `a.toml:2: the line has a non-breaking`,
+		"[node]\ntimeout = '1s'\u00a0":   `a.toml:2: the line has a non-breaking`,
+		"[node]\ntimeout = '1\u00a0s'":   `a.toml:2: node.timeout: the line has a non-breaking`,
+		"[node]\ntime\u200bout = '1s'":   `a.toml:2: the line has an invisible character (U+200B)`,
+		"[node]\ntimeout = “1s”":         `a.toml:2: the line has a typographic quote`,
+		"[node]\ntimeout = 1e−9":         `a.toml:2: the line has a typographic dash`,
+		"[node]\ntimeout = 'soon' # “a”": `a.toml:2: node.timeout: "soon" is not a duration`,
+		"[node]\n\ntimeout = 'no end ":   `a.toml:3: `,
 	} {
 		var target struct{ Node struct{ Timeout Duration } }
 		if err := ParseTOML("a.toml", []byte(text), &target); err == nil || !strings.HasPrefix(err.Error(), expected) {
@@ -65,6 +76,7 @@ func TestDurationRoundTrips(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"24h": 24 * time.Hour, "1d": 24 * time.Hour, "1D 12h": 36 * time.Hour, "0.5d": 12 * time.Hour,
 		"10m": 10 * time.Minute, "1h0m5s": time.Hour + 5*time.Second, "250ms": 250 * time.Millisecond, "0s": 0,
+		"24 H": 24 * time.Hour, "0": 0, "5us": 5 * time.Microsecond,
 	} {
 		var parsed, reparsed Duration
 		err := parsed.UnmarshalText([]byte(text))
@@ -73,7 +85,8 @@ func TestDurationRoundTrips(t *testing.T) {
 			t.Errorf("%q: parsed %v, written %q, error %v", text, parsed, written, err)
 		}
 	}
-	for _, text := range []string{"", "24", "-1s", "-1d", "1d-1h", "nand", "1e9d", "100000d2000000h", "1day"} {
+	for _, text := range []string{"", "24", "-1s", "-1d", "1d-1h", "nand", "1e9d", "100000d2000000h", "1day",
+		"1M", "10 M", "1d 1M", "1mo", "1y", "1 30m", "1h30", "1,5h", "1_0d", "0x1p4d", "1e1d"} {
 		if err := new(Duration).UnmarshalText([]byte(text)); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
@@ -86,6 +99,35 @@ func TestEscapeCSVCellIsReversible(t *testing.T) {
 	} {
 		if cell := EscapeCSVCell(text); cell != expected || UnescapeCSVCell(cell) != text {
 			t.Errorf("%q: cell %q, unescaped %q; expected %q", text, cell, UnescapeCSVCell(cell), expected)
+		}
+	}
+}
+
+func TestParseTOMLLimitsKeyCounts(t *testing.T) {
+	repeatKeys := func(format string, count int) (text string) {
+		var builder strings.Builder
+		for index := range count {
+			fmt.Fprintf(&builder, format, index)
+		}
+		return builder.String()
+	}
+	for name, format := range map[string][3]string{
+		"section":      {"[a]\n", "k%d = 1\n", ""},
+		"dotted keys":  {"", "a.k%d = 1\n", ""},
+		"inline table": {"a = [{", "k%d = 1,", "}]"},
+		"headers":      {"", "[t%d]\n", ""},
+		"arrays":       {"", "[[t%d]]\n", ""},
+	} {
+		for _, count := range []int{MaxTableKeyCount, MaxTableKeyCount + 1} {
+			err := ParseTOML("a.toml", []byte(format[0]+repeatKeys(format[1], count)+format[2]), new(map[string]any))
+			if (err != nil) != (count > MaxTableKeyCount) || (err != nil && !strings.Contains(err.Error(), "limit of 8192")) {
+				t.Errorf("%s with %d keys: error %v", name, count, err)
+			}
+		}
+	}
+	for _, count := range []int{MaxFileKeyCount, MaxFileKeyCount + 1} {
+		if err := ParseTOML("a.toml", []byte(repeatKeys("[[t]]\nk = %d\n", count-1)), new(map[string]any)); (err != nil) != (count > MaxFileKeyCount) {
+			t.Errorf("file with %d keys: error %v", count, err)
 		}
 	}
 }

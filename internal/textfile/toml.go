@@ -2,10 +2,11 @@ package textfile
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -29,6 +30,9 @@ func ParseTOML(name string, data []byte, target any) error {
 	if err != nil {
 		return err
 	}
+	if err := checkKeyCounts(name, text); err != nil {
+		return err
+	}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if err == nil {
 		return checkKeyCase(name, text)
@@ -37,7 +41,7 @@ func ParseTOML(name string, data []byte, target any) error {
 	if !ok {
 		return fmt.Errorf("%s: %w", name, err)
 	}
-	line, _ := decodeErr.Position()
+	line, column := decodeErr.Position()
 	key := strings.Join(decodeErr.Key(), ".")
 	if _, isUnknownKey := errors.AsType[*toml.StrictMissingError](err); isUnknownKey {
 		return fmt.Errorf("%s:%d: unknown key %.80q", name, line, key)
@@ -48,43 +52,36 @@ func ParseTOML(name string, data []byte, target any) error {
 		_, expectedType, _ := strings.Cut(field, " of type ")
 		cause = found + " as " + expectedType
 	}
+	// The position can be that of a character's second byte.
+	if lines := bytes.SplitN(text, []byte("\n"), line+1); line <= len(lines) {
+		rest := lines[line-1][min(max(column-utf8.UTFMax, 0), len(lines[line-1])):]
+		code, _, _ := bytes.Cut(rest, []byte("#"))
+		if hint := describeLookalike(code); hint != "" {
+			cause = hint + " (" + cause + ")"
+		}
+	}
 	if key != "" {
 		cause = fmt.Sprintf("%.80s: %s", key, cause)
 	}
 	return fmt.Errorf("%s:%d: %s", name, line, cause)
 }
 
-// checkKeyCase refuses two spellings of one key or table that differ only by letter case. The decoder maps both to
-// one field and keeps the last, so [[Keeper]] would discard every [[keeper]] before it. The keys of a nested table
-// are exempt, because they can be names that the user chose.
-func checkKeyCase(name string, text []byte) error {
-	var parser unstable.Parser
-	parser.Reset(text)
-	topLevel := map[string]string{}
-	section := topLevel
-	for parser.NextExpression() {
-		expression := parser.Expression()
-		var parts []string
-		var first *unstable.Node
-		for keys := expression.Key(); keys.Next(); {
-			parts, first = append(parts, string(keys.Node().Data)), cmp.Or(first, keys.Node())
+// describeLookalike names the first character in line that looks like a space, a quote or a hyphen but is not one in TOML.
+func describeLookalike(line []byte) string {
+	for _, character := range string(line) {
+		switch {
+		case character <= unicode.MaxASCII:
+		case unicode.Is(unicode.Zs, character):
+			return fmt.Sprintf("the line has a non-breaking or other special space (%U): type an ordinary space", character)
+		case unicode.In(character, unicode.Cf, unicode.Zl, unicode.Zp):
+			return fmt.Sprintf("the line has an invisible character (%U): delete it", character)
+		case unicode.Is(unicode.Quotation_Mark, character):
+			return fmt.Sprintf(`the line has a typographic quote (%#U): type a straight one (")`, character)
+		case unicode.Is(unicode.Dash, character):
+			return fmt.Sprintf("the line has a typographic dash (%#U): type a hyphen (-)", character)
 		}
-		spellings, key := section, parts[0]
-		if expression.Kind != unstable.KeyValue {
-			spellings, key, section = topLevel, strings.Join(parts, "."), nil
-			if len(parts) == 1 {
-				section = map[string]string{}
-			}
-		}
-		if spellings == nil {
-			continue
-		}
-		if earlier, isKnown := spellings[strings.ToLower(key)]; isKnown && earlier != key {
-			return fmt.Errorf("%s:%d: %.80q differs from %.80q only by letter case: use one spelling", name, parser.Shape(first.Raw).Start.Line, key, earlier)
-		}
-		spellings[strings.ToLower(key)] = key
 	}
-	return nil
+	return ""
 }
 
 // FindTOMLLine returns the line of key in the index-th table named table, the line of that table's
