@@ -136,3 +136,29 @@ func TestAppendLargerThanOneWriteIsReplayedWhole(t *testing.T) {
 		t.Errorf("the %d replayed records differ from the %d appended ones", len(actual), len(expected))
 	}
 }
+
+func TestEveryFlippedBitIsReportedAndNoTornTailIs(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	var reports []error
+	store.OnDamage = func(err error) { reports = append(reports, err) }
+	countReports := func(content []byte) int {
+		reports = nil
+		assert.RequireNoError(t, os.WriteFile(filepath.Join(store.path, logName), content, 0o600))
+		log, _ := openLog(t, store)
+		assert.RequireNoError(t, log.Close())
+		return len(reports)
+	}
+	content := AppendRecord(AppendRecord(AppendRecord(nil, []byte("first\x00")), []byte("second")), []byte("last"))
+	for bitIndex := range 8 * len(content) {
+		flipped := slices.Clone(content)
+		flipped[bitIndex/8] ^= 1 << (bitIndex % 8)
+		if count := countReports(flipped); count != 1 || !errors.Is(reports[0], node.ErrCorrupt) {
+			t.Errorf("bit %d: the reports are %v, expected one of corruption", bitIndex, reports)
+		}
+	}
+	for size := range len(content) + 1 {
+		if count := countReports(content[:size]) + countReports(append(content[:size:size], make([]byte, 512)...)); count != 0 {
+			t.Errorf("a log that is torn after %d bytes is reported as damaged", size)
+		}
+	}
+}

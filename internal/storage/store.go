@@ -18,6 +18,9 @@ const temporaryPrefix = ".tmp-"
 
 // Store is a locked state directory. It implements node.Store.
 type Store struct {
+	// OnDamage, if set before the first use, is called when OpenLog removes more than an interrupted append.
+	OnDamage func(error)
+
 	path string
 
 	// mutex is held for reading by every operation, so that none is in progress once Close returns.

@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// maxTornTailSize bounds the bytes that are searched for an intact record. A longer rest of a log counts as damage.
+const maxTornTailSize = 16 << 20
+
+// removeInvalidTail truncates the log at its first invalid record, whose error is cause. Intact records after that one
+// go too: a prefix is a state that the log once had, which every role tolerates as an old disk, and a log with a hole is not.
+func (l *appendLog) removeInvalidTail(fileSize int64, cause error) error {
+	tailSize := fileSize - l.size.Load()
+	tail := make([]byte, min(tailSize, maxTornTailSize))
+	if _, err := l.file.ReadAt(tail, l.size.Load()); err != nil {
+		return err
+	}
+	if tailSize > maxTornTailSize || !isTornTail(tail) {
+		l.store.reportDamage(fmt.Errorf("%w; removed the %d bytes from there on, which held acknowledged records unless power was lost during their write", cause, tailSize))
+	}
+	return l.truncate()
+}
+
+// isTornTail reports whether tail, which begins with an invalid record, is what an interrupted append leaves: the
+// start of one record, possibly followed by zeros in blocks that were allocated and not written.
+func isTornTail(tail []byte) bool {
+	if len(tail) < RecordHeaderSize {
+		return true
+	}
+	isComplete := getRecordSize(tail) <= int64(len(tail)) && !bytes.HasSuffix(tail, make([]byte, RecordHeaderSize))
+	return !isComplete && !containsRecord(tail[1:]) && !hasWrongLength(tail)
+}
+
+func containsRecord(data []byte) bool {
+	for ; len(data) >= RecordHeaderSize; data = data[1:] {
+		if size := getRecordSize(data); data[versionOffset] == formatVersion && size <= int64(len(data)) {
+			if _, err := ParseRecord(data[:size]); !errors.Is(err, node.ErrCorrupt) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasWrongLength reports whether record is intact apart from the length in its header.
+func hasWrongLength(record []byte) bool {
+	header := appendRecordHeader(nil, record[RecordHeaderSize:])
+	return bytes.Equal(header[:lengthOffset], record[:lengthOffset])
+}
+
+func (s *Store) reportDamage(err error) {
+	if s.OnDamage != nil {
+		s.OnDamage(err)
+	}
+}
