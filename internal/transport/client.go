@@ -6,8 +6,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
@@ -60,10 +60,13 @@ type clientConnection struct {
 	requestWithheld chan struct{}
 
 	// socket is nil until a dial has succeeded, and calls is nil once the connection has failed.
-	socket          net.Conn
-	calls           map[uint64]*call
-	lastRequestID   uint64
-	keepalivePeriod time.Duration
+	socket net.Conn
+	calls  map[uint64]*call
+	// isDialing is set until the first dial has succeeded.
+	isDialing bool
+	// requestCount omits the requests that expired before they were written.
+	lastRequestID, lastAnsweredID, requestCount uint64
+	keepalivePeriod                             time.Duration
 	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in withheld.
 	isSuspended bool
 	withheld    []wire.OutgoingFrame
@@ -73,6 +76,10 @@ type call struct {
 	done    func(protocol.Message, error)
 	timeout time.Duration
 	timer   *time.Timer
+	// progressCount is that of the connection when the call began.
+	progressCount uint64
+	// requestSize is 0 until the sender has encoded the request.
+	requestSize atomic.Int64
 }
 
 // NewClient returns a client that authenticates with key. If dial is nil, it uses Dial.
@@ -96,8 +103,7 @@ func NewRelayClient(key identity.PrivateKey, dial DialFunc) *Client {
 
 // Call is node.Runtime.Call. It never blocks, and calls done exactly once, on another goroutine.
 //
-// A timeout, whose error wraps os.ErrDeadlineExceeded, closes the connection and fails its other calls: some
-// wait for hours, and would otherwise stay on a path that no longer works.
+// The error of a timeout wraps os.ErrDeadlineExceeded. Other calls fail with it only if the connection makes no progress.
 func (c *Client) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -108,16 +114,18 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 	connection := c.connections[endpoint{peer.PublicKey, peer.Address}]
 	if connection == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		connection = &clientConnection{client: c, peer: peer, ctx: ctx, cancel: cancel, requestWithheld: make(chan struct{}, 1), calls: map[uint64]*call{}}
+		connection = &clientConnection{client: c, peer: peer, ctx: ctx, cancel: cancel, requestWithheld: make(chan struct{}, 1), calls: map[uint64]*call{}, isDialing: true}
 		c.connections[endpoint{peer.PublicKey, peer.Address}] = connection
 		go connection.connect(min(dialPeriodCount*computeKeepalivePeriod(timeout), maxDialTimeout))
 	}
 	connection.lastRequestID++
+	connection.requestCount++
 	requestID := connection.lastRequestID
 	timer := time.AfterFunc(timeout, func() { connection.expireCall(requestID) })
-	connection.calls[requestID] = &call{done, timeout, timer}
+	pending := &call{done: done, timeout: timeout, timer: timer, progressCount: connection.stream.Records.GetProgressCount()}
+	connection.calls[requestID] = pending
 	connection.updateKeepalive()
-	frame := wire.OutgoingFrame{RequestID: requestID, Message: request}
+	frame := wire.OutgoingFrame{RequestID: requestID, Message: request, EncodedSize: &pending.requestSize}
 	if !connection.isSuspended {
 		connection.sender.Send(frame)
 		return
@@ -149,9 +157,9 @@ func (c *clientConnection) connect(dialTimeout time.Duration) {
 	c.attachSocket(socket)
 	stream := &c.stream
 	stream.Records.GetStallTimeout = c.getStallTimeout
-	stream.TLS = tls.Client(&stream.Records, wire.NewTLSConfig(c.client.certificate, c.checkPeer))
+	stream.TLS = tls.Client(&stream.Records, wire.NewClientConfig(c.client.certificate, c.checkPeer))
 	if err := stream.Handshake(clientHandshakeTimeout); err != nil {
-		c.fail(err)
+		c.fail(explainTLSError(err))
 		return
 	}
 	c.sender.Start(stream, wire.StartTask)
@@ -159,18 +167,12 @@ func (c *clientConnection) connect(dialTimeout time.Duration) {
 	go func() { c.fail(c.readResponses(stream)) }()
 }
 
-func (c *clientConnection) dial(ctx context.Context, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return c.client.dial(ctx, "tcp", c.peer.Address)
-}
-
 // attachSocket makes socket that of the connection. If the connection has failed, it closes socket.
 func (c *clientConnection) attachSocket(socket net.Conn) {
 	c.stream.Records.ReplaceSocket(socket)
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.socket = socket
+	c.socket, c.isDialing = socket, false
 	c.updateKeepalive()
 	if c.calls == nil {
 		socket.Close()
@@ -184,25 +186,27 @@ func (c *clientConnection) checkPeer(key identity.PublicKey) error {
 	return nil
 }
 
-func (c *clientConnection) completeCall(requestID uint64, response protocol.Message) (isPending bool) {
+// completeCall ignores the response to a call that has expired.
+func (c *clientConnection) completeCall(requestID uint64, response protocol.Message) (wasRequested bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	call, isPending := c.calls[requestID]
-	if isPending {
+	c.lastAnsweredID = max(c.lastAnsweredID, requestID)
+	c.endCall(requestID, response, nil)
+	return requestID <= c.lastRequestID
+}
+
+// endCall does nothing unless the call is pending. The caller holds the mutex.
+func (c *clientConnection) endCall(requestID uint64, response protocol.Message, err error) {
+	if call, isPending := c.calls[requestID]; isPending {
 		delete(c.calls, requestID)
 		call.timer.Stop()
 		c.updateKeepalive()
-		go call.done(response, nil)
+		go call.done(response, err)
 	}
-	return isPending
 }
 
-func (c *clientConnection) expireCall(requestID uint64) {
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	if call := c.calls[requestID]; call != nil {
-		c.failLocked(fmt.Errorf("no response within %s: %w", call.timeout, os.ErrDeadlineExceeded))
-	}
+func (c *clientConnection) describeError(cause error) error {
+	return fmt.Errorf("call %s at %s: %w", c.peer.Name, c.peer.Address, cause)
 }
 
 // computeKeepalivePeriod returns the probe period that suits a call with the given timeout. A peer that was
@@ -249,7 +253,7 @@ func (c *clientConnection) failLocked(cause error) {
 	if c.socket != nil {
 		go c.socket.Close()
 	}
-	err := fmt.Errorf("call %s at %s: %w", c.peer.Name, c.peer.Address, cause)
+	err := c.describeError(cause)
 	for _, call := range c.calls {
 		call.timer.Stop()
 		go call.done(nil, err)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -86,7 +87,7 @@ func TestCollectorSendsMessageLargerThanPooledBuffers(t *testing.T) {
 	}
 }
 
-func TestTimeoutFailsOtherCallsAndNextCallRedials(t *testing.T) {
+func TestTimeoutOnSilentConnectionFailsOtherCallsAndNextCallRedials(t *testing.T) {
 	_, peer := startServer(t)
 	var dialCount atomic.Int32
 	client := startClient(t, transporttest.FirstRelayIndex, countDials(&dialCount))
@@ -104,23 +105,23 @@ func TestTimeoutFailsOtherCallsAndNextCallRedials(t *testing.T) {
 }
 
 func TestHangingDialIsBoundedAndCanceled(t *testing.T) {
-	_, peer := startServer(t)
-	dials := make(chan context.Context, 1)
-	client := startClient(t, transporttest.FirstRelayIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {
-		dials <- ctx
-		<-ctx.Done()
-		return nil, ctx.Err()
+	synctest.Test(t, func(t *testing.T) {
+		client := startClient(t, transporttest.FirstRelayIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		startTime := time.Now()
+		err := (<-transporttest.BeginCall(client, network.Collector{}, transporttest.CreateReport(1), 48*time.Hour)).Err
+		if elapsed := time.Since(startTime); !errors.Is(err, os.ErrDeadlineExceeded) || elapsed != maxDialTimeout {
+			t.Errorf("the call returned %v after %s, expected a timeout after %s", err, elapsed, maxDialTimeout)
+		}
+		call := transporttest.BeginCall(client, network.Collector{}, transporttest.CreateReport(1), 48*time.Hour)
+		synctest.Wait()
+		assert.RequireNoError(t, client.Close())
+		if err := (<-call).Err; !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the call of a closed client returned %v", err)
+		}
 	})
-	call := transporttest.BeginCall(client, peer, transporttest.CreateReport(1), 48*time.Hour)
-	ctx := <-dials
-	if deadline, found := ctx.Deadline(); !found || time.Until(deadline) > maxDialTimeout {
-		t.Errorf("the dial's deadline is %v", deadline)
-	}
-	assert.RequireNoError(t, client.Close())
-	<-ctx.Done()
-	if (<-call).Err == nil {
-		t.Error("the call succeeded without a connection")
-	}
 }
 
 func TestClientRecoversAfterServerRestart(t *testing.T) {

@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -36,11 +35,9 @@ func decodeRelayResponse(payload []byte) (protocol.Message, error) {
 func (c *clientConnection) readResponses(stream *wire.Stream) error {
 	for {
 		header, err := stream.ReadHeader()
-		if alert, isNetError := errors.AsType[*net.OpError](err); isNetError && alert.Error() == "remote error: tls: bad certificate" {
+		if err != nil {
 			// In TLS 1.3 the client finishes its handshake before the server has checked its certificate.
-			return fmt.Errorf("peer refused this node's key, which its roster or network file may not list: %w", err)
-		} else if err != nil {
-			return fmt.Errorf("connection lost: %w", err)
+			return fmt.Errorf("connection lost: %w", explainTLSError(err))
 		}
 		if header.PayloadSize > c.client.maxResponseSize {
 			return fmt.Errorf("response of %d bytes exceeds the limit of %d", header.PayloadSize, c.client.maxResponseSize)
@@ -56,7 +53,7 @@ func (c *clientConnection) readResponses(stream *wire.Stream) error {
 			return fmt.Errorf("read response: %w", err)
 		}
 		if !c.completeCall(header.RequestID, response) {
-			return fmt.Errorf("response to request %d, which is not pending", header.RequestID)
+			return fmt.Errorf("response to request %d, which was not sent", header.RequestID)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func encodeFrame(requestID uint64, message protocol.Message) []byte {
 // answerCall returns the outcome of a call that a mock server answers with frame.
 func answerCall(t *testing.T, client *Client, frame []byte) transporttest.Outcome {
 	certificate := wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex))
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", wire.NewTLSConfig(certificate, transporttest.AcceptAnyPeer))
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", wire.NewServerConfig(certificate, transporttest.AcceptAnyPeer))
 	assert.RequireNoError(t, err)
 	defer listener.Close()
 	defer client.Close()
@@ -36,7 +36,7 @@ func TestClientRejectsInvalidResponses(t *testing.T) {
 	for expectedError, frame := range map[string][]byte{
 		"exceeds the limit": transporttest.EncodeHeader(protocol.MaxCollectorMessageSize+1, 1),
 		"no valid message":  append(transporttest.EncodeHeader(1, 1), 0xff),
-		"not pending":       encodeFrame(2, &protocol.Confirmation{}),
+		"was not sent":      encodeFrame(2, &protocol.Confirmation{}),
 	} {
 		client := NewClient(transporttest.CreateKey(transporttest.CollectorIndex), nil)
 		assert.ExpectError(t, answerCall(t, client, frame).Err, expectedError)

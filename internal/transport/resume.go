@@ -24,7 +24,7 @@ func (c *clientConnection) handleControl(header wire.FrameHeader) error {
 		c.sender.Send(c.withheld...)
 		c.withheld, c.isSuspended = nil, false
 	}
-	isAccepted := message.Offer != nil && message.Offer.RequestCount == c.lastRequestID-uint64(len(c.withheld))
+	isAccepted := message.Offer != nil && message.Offer.RequestCount == c.requestCount-uint64(len(c.withheld))
 	if isAccepted {
 		c.isSuspended, c.keepalivePeriod = true, 0
 		wire.CloseWithReset(c.socket)

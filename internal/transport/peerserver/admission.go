@@ -11,7 +11,7 @@ func (s *Server) admitConnection(connection *serverConnection) (isAdmitted bool)
 	var isFull bool
 	defer func() {
 		if isFull {
-			s.logWarning("relays must take turns to connect: upgrade them, or raise the limit on open files (LimitNOFILE)", "connection_limit", s.limits.maxRelayConnections)
+			s.logWarning("relays must take turns to connect: raise the limit on open files (LimitNOFILE)", "connection_limit", s.limits.maxRelayConnections)
 		}
 	}()
 	s.updatePollSchedule()
@@ -20,7 +20,11 @@ func (s *Server) admitConnection(connection *serverConnection) (isAdmitted bool)
 	if connection.group == nil {
 		return false
 	}
-	if others := s.connectionsByKey[connection.peer]; len(others) >= maxConnectionsPerKey {
+	maxCount := maxConnectionsPerKey
+	if !connection.isRelay {
+		maxCount = maxConnectionsPerCollector
+	}
+	if others := s.connectionsByKey[connection.peer]; len(others) >= maxCount {
 		s.evictConnection(others[0])
 	}
 	group := &s.collectors

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/transport/transporttest"
 	"github.com/kalvane/kalcount/internal/transport/wire"
@@ -29,7 +30,7 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 
 	unlisted := startClient(t, transporttest.UnlistedIndex, nil)
 	for range 5 {
-		if err := (<-transporttest.BeginCall(unlisted, peer, &protocol.StatusRequest{}, transporttest.Timeout)).Err; err == nil || !strings.Contains(err.Error(), "refused this node's key") {
+		if err := (<-transporttest.BeginCall(unlisted, peer, &protocol.StatusRequest{}, transporttest.Timeout)).Err; !errors.Is(err, node.ErrKeyNotListed) {
 			t.Errorf("unlisted key: %v", err)
 		}
 	}
@@ -44,10 +45,10 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 		},
 		"no certificate": func(config *tls.Config) { config.Certificates = nil },
 		"no ALPN":        func(config *tls.Config) { config.NextProtos = nil },
-		"other version":  func(config *tls.Config) { config.NextProtos = []string{"kalcount/2"} },
+		"other version":  func(config *tls.Config) { config.NextProtos = []string{"kalcount/3"} },
 		"TLS 1.2":        func(config *tls.Config) { config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
 	} {
-		config := wire.NewTLSConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), nil)
+		config := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), nil)
 		config.VerifyConnection = nil
 		change(config)
 		connection, err := tls.Dial("tcp", peer.Address, config)
@@ -64,4 +65,22 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 	if count := strings.Count(log.String(), "refused a connection"); count < 1 || count > 5 || !strings.Contains(log.String(), transporttest.UnlistedKey.String()) {
 		t.Errorf("11 refusals should give few entries, the first with the key:\n%s", &log)
 	}
+}
+
+func TestClientOfProtocol1IsToldToUpgrade(t *testing.T) {
+	_, peer := startServer(t, func(identity.PublicKey, protocol.Message, func(protocol.Message)) { t.Error("the handler ran") })
+	stream := dialStream(t, transporttest.FirstRelayIndex, peer, func(config *tls.Config) { config.NextProtos = []string{"kalcount/1+suspend", "kalcount/1"} })
+	assert.RequireNoError(t, stream.WriteFrame(1, protocol.EncodeMessage(&protocol.StatusRequest{})))
+	assert.ExpectError(t, readResponse(t, stream).(*protocol.Refusal), "upgrade kalcount on this node")
+	checkClosed(t, stream.TLS)
+}
+
+func TestEveryNodeOfACollectorKeepsItsConnection(t *testing.T) {
+	_, peer := startServer(t, transporttest.EchoUnlessStatus)
+	var streams []*wire.Stream
+	for range 16 {
+		streams = append(streams, dialStream(t, transporttest.CollectorIndex, peer))
+		checkEcho(t, streams[len(streams)-1])
+	}
+	checkEcho(t, streams[0])
 }

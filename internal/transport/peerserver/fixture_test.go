@@ -43,7 +43,7 @@ func dialStream(t testing.TB, keyIndex int, peer network.Collector, changeConfig
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	stream := &wire.Stream{Records: wire.RecordConn{Conn: socket}}
-	config := wire.NewTLSConfig(wire.CreateCertificate(transporttest.CreateKey(keyIndex)), transporttest.AcceptAnyPeer)
+	config := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(keyIndex)), transporttest.AcceptAnyPeer)
 	for _, change := range changeConfig {
 		change(config)
 	}

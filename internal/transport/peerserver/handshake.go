@@ -50,7 +50,9 @@ func (c *serverConnection) identifyPeer() {
 	}
 	switch {
 	case err != nil:
-		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, errOutdatedPeer) {
+			c.server.logWarning(err.Error(), "address", c.stream.Records.RemoteAddr(), "peer", c.peer)
+		} else if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 			c.server.logWarning("refused a connection", "address", c.stream.Records.RemoteAddr(), "error", err)
 		}
 		c.close()
@@ -78,7 +80,10 @@ func (c *serverConnection) runHandshake() (err error) {
 	if c.peer, err = wire.GetPeerKey(state); err != nil {
 		return err
 	}
-	c.suspension.isSupported = state.NegotiatedProtocol == wire.SuspendableProtocolName
+	if state.NegotiatedProtocol != wire.ProtocolName {
+		c.refuseOutdatedPeer()
+		return errOutdatedPeer
+	}
 	c.isRelay = !server.handler.IsCollector(c.peer)
 	if c.isRelay {
 		c.budget, c.startTask = server.relayBudget, server.relayWorkers.run

@@ -21,8 +21,8 @@ func BenchmarkReconnection(b *testing.B) {
 			listener, err := Listen(b.Context(), "tcp", "127.0.0.1:0")
 			assert.RequireNoError(b, err)
 			defer listener.Close()
-			serverConfig := wire.NewTLSConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer)
-			clientConfig := wire.NewTLSConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), transporttest.AcceptAnyPeer)
+			serverConfig := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer)
+			clientConfig := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), transporttest.AcceptAnyPeer)
 			serverConfig.SessionTicketsDisabled, clientConfig.SessionTicketsDisabled = method != "ticket", method != "ticket"
 			clientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 			var client, server *wire.Stream

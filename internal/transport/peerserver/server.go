@@ -87,7 +87,7 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		warnings:         map[string]warningState{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.tlsConfig = wire.NewTLSConfig(wire.CreateCertificate(key), func(peer identity.PublicKey) error {
+	server.tlsConfig = wire.NewServerConfig(wire.CreateCertificate(key), func(peer identity.PublicKey) error {
 		if handler.GetRequestLimit(peer) == 0 {
 			return fmt.Errorf("public key %s is not listed", peer)
 		}

@@ -11,7 +11,6 @@ import (
 
 // suspension is the server's state for suspending one connection. The server's mutex guards it.
 type suspension struct {
-	isSupported  bool
 	requestCount uint64
 	// heldCount is the number of unanswered status requests, which wait for hours. promptCount is that of the other
 	// unanswered requests, and has been positive since promptSince.
@@ -34,7 +33,7 @@ func (s *Server) exceedsHeldLimit() bool {
 }
 
 func (c *serverConnection) canOffer() bool {
-	return c.suspension.isSupported && c.suspension.offeredAt.IsZero() && c.group == &c.server.relays && c.server.exceedsHeldLimit()
+	return c.suspension.offeredAt.IsZero() && c.group == &c.server.relays && c.server.exceedsHeldLimit()
 }
 
 func (state *suspension) countUnanswered(isHeld bool, change int) {

@@ -3,7 +3,6 @@ package peerserver
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -205,12 +204,4 @@ func TestForgottenSuspensionFailsItsCalls(t *testing.T) {
 		t.Errorf("the status request was answered with %v", result.Response)
 	}
 	checkReportEcho(t, client, server.peer, 10)
-}
-
-func TestClientWithoutSuspensionGetsNoControlFrame(t *testing.T) {
-	server := startHoldingServer(t)
-	stream := dialStream(t, transporttest.FirstRelayIndex, server.peer, func(config *tls.Config) { config.NextProtos = []string{wire.ProtocolName} })
-	assert.RequireNoError(t, stream.WriteFrame(2, protocol.EncodeMessage(&protocol.StatusRequest{})))
-	checkEcho(t, stream)
-	checkEcho(t, stream)
 }

@@ -129,7 +129,7 @@ func CreateReport(vectorSize int) *protocol.Report {
 	return report
 }
 
-// AcceptAnyPeer is a checkPeer argument of wire.NewTLSConfig.
+// AcceptAnyPeer is a checkPeer argument of wire.NewClientConfig.
 func AcceptAnyPeer(identity.PublicKey) error { return nil }
 
 // EncodeHeader returns the header of a frame.

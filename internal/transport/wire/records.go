@@ -42,6 +42,7 @@ type RecordConn struct {
 	OnTimeout func(hasProgressed bool) error
 	// hasProgressed is set if a byte has arrived since the last timeout.
 	hasProgressed bool
+	progressCount atomic.Uint64
 	// maxBodySize, unless 0, bounds the length in a record's header.
 	maxBodySize int
 	// GetStallTimeout, if set, bounds stallTime, the wait for the rest of a record that has no maxBodySize. It is called
@@ -65,7 +66,11 @@ func (c *RecordConn) ReplaceSocket(socket net.Conn) {
 	c.socketMutex.Lock()
 	defer c.socketMutex.Unlock()
 	c.Conn = socket
+	c.progressCount.Add(1)
 }
+
+// GetProgressCount returns a number that grows with each new socket and whenever bytes arrive. Any goroutine may call it.
+func (c *RecordConn) GetProgressCount() uint64 { return c.progressCount.Load() }
 
 // BeginWait lets the reader wait without a goroutine. Unless register returns nil, the next NotifyReader or Close calls
 // its result. Neither can run between the start of register and that assignment.
@@ -161,6 +166,7 @@ func (c *RecordConn) readSocket(target []byte) (int, error) {
 		count, err := c.readWithStallTimeout(target)
 		if count > 0 {
 			c.readAhead, c.hasProgressed, c.hasRead = max(c.readAhead-count, 0), true, true
+			c.progressCount.Add(1)
 			return count, nil // The next read repeats any error.
 		}
 		if c.OnTimeout == nil || !errors.Is(err, os.ErrDeadlineExceeded) {

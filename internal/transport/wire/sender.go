@@ -3,7 +3,9 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -17,6 +19,8 @@ type OutgoingFrame struct {
 	RequestID uint64
 	Message   protocol.Message
 	Payload   []byte
+	// EncodedSize, if set, receives the size of the encoding of Message before it is written.
+	EncodedSize *atomic.Int64
 }
 
 // writeTo encodes the message of f, unless f has a payload, and writes the frame.
@@ -28,6 +32,9 @@ func (f OutgoingFrame) writeTo(stream *Stream) error {
 	defer ReleaseBuffer(pooled)
 	buffer := bytes.NewBuffer((*pooled)[:0])
 	protocol.EncodeMessageTo(buffer, f.Message)
+	if f.EncodedSize != nil {
+		f.EncodedSize.Store(int64(buffer.Len()))
+	}
 	return stream.WriteFrame(f.RequestID, buffer.Bytes())
 }
 
@@ -72,6 +79,18 @@ func (s *Sender) Send(frames ...OutgoingFrame) (queuedCount, queuedSize int) {
 		s.wakeWriter()
 	}
 	return len(s.queue), s.queuedSize
+}
+
+// Cancel removes the frame with the given ID, and reports whether it was still queued.
+func (s *Sender) Cancel(requestID uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.queue, func(frame OutgoingFrame) bool { return frame.RequestID == requestID })
+	if index >= 0 {
+		s.queuedSize -= len(s.queue[index].Payload)
+		s.queue = slices.Delete(s.queue, index, index+1)
+	}
+	return index >= 0
 }
 
 // HasUnwrittenFrames reports whether a frame is queued or being written.

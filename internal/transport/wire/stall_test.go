@@ -50,7 +50,7 @@ func TestStallTimeoutAppliesOnlyInsideFirstRecordOfFrame(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				readerSocket, writerSocket := net.Pipe()
 				pausing := &pausingConn{Conn: writerSocket}
-				config := NewTLSConfig(CreateCertificate(transporttest.CreateKey(0)), transporttest.AcceptAnyPeer)
+				config := NewClientConfig(CreateCertificate(transporttest.CreateKey(0)), transporttest.AcceptAnyPeer)
 				reader := &Stream{Records: RecordConn{Conn: readerSocket, GetStallTimeout: func() time.Duration { return test.stallTimeout }}}
 				writer := &Stream{Records: RecordConn{Conn: pausing}}
 				reader.TLS, writer.TLS = tls.Server(&reader.Records, config), tls.Client(&writer.Records, config)

@@ -15,11 +15,14 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// The ALPN identifiers. Their number changes with any incompatible change of frames or messages.
+// The ALPN identifiers.
 const (
-	ProtocolName = "kalcount/1"
-	// SuspendableProtocolName adds control frames.
-	SuspendableProtocolName = "kalcount/1+suspend"
+	// ProtocolName changes with any incompatible change of frames or messages.
+	ProtocolName = "kalcount/2"
+	// A server negotiates OutdatedProtocolName only to tell the client to upgrade.
+	OutdatedProtocolName = "kalcount/1"
+	// No server negotiates upgradeNotice. One of protocol 1 logs the identifiers of a client that it refuses.
+	upgradeNotice = "upgrade kalcount on this node: the peer speaks protocol 2"
 )
 
 // CreateCertificate wraps key in a self-signed certificate. Peers use nothing from it but the public key.
@@ -36,13 +39,22 @@ func CreateCertificate(key identity.PrivateKey) tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key.Ed25519()}
 }
 
-// NewTLSConfig returns the configuration of either side. The handshake succeeds only if checkPeer accepts the
+// NewClientConfig returns the configuration of a client. The handshake succeeds only if checkPeer accepts the
 // peer's key and the peer proves that it holds the private half.
-func NewTLSConfig(certificate tls.Certificate, checkPeer func(identity.PublicKey) error) *tls.Config {
+func NewClientConfig(certificate tls.Certificate, checkPeer func(identity.PublicKey) error) *tls.Config {
+	return newConfig(certificate, checkPeer, ProtocolName, upgradeNotice)
+}
+
+// NewServerConfig is NewClientConfig for a server, which must check the negotiated protocol.
+func NewServerConfig(certificate tls.Certificate, checkPeer func(identity.PublicKey) error) *tls.Config {
+	return newConfig(certificate, checkPeer, ProtocolName, OutdatedProtocolName)
+}
+
+func newConfig(certificate tls.Certificate, checkPeer func(identity.PublicKey) error, protocolNames ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
-		NextProtos:                  []string{SuspendableProtocolName, ProtocolName},
+		NextProtos:                  protocolNames,
 		Certificates:                []tls.Certificate{certificate},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,

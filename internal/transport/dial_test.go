@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/transporttest"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+func TestDialTimeoutExcludesTheLookupOfPackageNet(t *testing.T) {
+	const dialTimeout = 50 * time.Millisecond
+	dialer := net.Dialer{Resolver: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		time.Sleep(2 * dialTimeout)
+		return nil, errors.New("mock name server is down")
+	}}}
+	connection := clientConnection{client: &Client{dial: dialer.DialContext}, peer: network.Collector{Address: "tally.invalid.:7300"}}
+	_, err := connection.dial(t.Context(), dialTimeout)
+	assert.ExpectError(t, err, "mock name server is down")
+}
+
+func TestServerOfProtocol1AndItsClientAreToldToUpgrade(t *testing.T) {
+	config := wire.NewServerConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer)
+	config.NextProtos = []string{"kalcount/1+suspend", "kalcount/1"}
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", config)
+	assert.RequireNoError(t, err)
+	defer listener.Close()
+	call := transporttest.BeginCall(startClient(t, transporttest.FirstRelayIndex, nil), transporttest.CreatePeer(listener), &protocol.StatusRequest{}, transporttest.Timeout)
+	connection, err := listener.Accept()
+	assert.RequireNoError(t, err)
+	defer connection.Close()
+	assert.ExpectError(t, connection.(*tls.Conn).Handshake(), "upgrade kalcount on this node")
+	if err := (<-call).Err; !errors.Is(err, node.ErrOtherProtocol) {
+		t.Errorf("the call returned %v, expected %v", err, node.ErrOtherProtocol)
+	}
+}
+
+func TestDisabledKeyExchangeIsNamed(t *testing.T) {
+	_, peer := startServer(t)
+	t.Setenv("GODEBUG", "tlsmlkem=0")
+	err := (<-transporttest.BeginCall(startClient(t, transporttest.FirstRelayIndex, nil), peer, &protocol.StatusRequest{}, transporttest.Timeout)).Err
+	assert.ExpectText(t, node.SuggestAction(err, ""), "Remove tlsmlkem=0")
+}

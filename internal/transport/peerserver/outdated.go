@@ -1,0 +1,26 @@
+package peerserver
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+var errOutdatedPeer = errors.New("peer runs kalcount v0.1.0 (protocol 1), and its operator must upgrade it")
+
+// refuseOutdatedPeer answers the first request of a peer of protocol 1 with a refusal in that protocol's encoding,
+// whose reason the peer shows to its operator. Errors are ignored: the caller closes the connection in any case.
+func (c *serverConnection) refuseOutdatedPeer() {
+	const refusalKind = 0
+	_ = c.stream.Records.SetDeadline(time.Now().Add(discardTimeout))
+	header, err := c.stream.ReadHeader()
+	if err != nil {
+		return
+	}
+	_, _ = io.CopyN(io.Discard, c.stream.TLS, header.PayloadSize)
+	refusal := map[string]string{"code": "unavailable", "reason": "this collector speaks " + wire.ProtocolName + ": upgrade kalcount on this node, which runs v0.1.0"}
+	_ = c.stream.WriteFrame(header.RequestID, append([]byte{refusalKind}, codec.Encode(refusal)...))
+}

@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http/httptrace"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/transporttest"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+const pollTimeout = time.Second
+
+// slowConn transfers 400 KB/s in each direction, and nothing once isDead is set.
+type slowConn struct {
+	net.Conn
+	isDead *atomic.Bool
+}
+
+func (c slowConn) Read(data []byte) (int, error) {
+	for {
+		count, err := c.Conn.Read(data)
+		time.Sleep(time.Duration(count) * time.Second / 400_000)
+		if err != nil || !c.isDead.Load() {
+			return count, err
+		}
+	}
+}
+
+// serveEchoes answers each report with one of responseSize bytes, and no other request.
+func serveEchoes(socket net.Conn, responseSize int) {
+	stream := &wire.Stream{Records: wire.RecordConn{Conn: socket}}
+	stream.TLS = tls.Server(&stream.Records, wire.NewServerConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer))
+	var sender wire.Sender
+	sender.Start(stream, wire.StartTask)
+	for {
+		header, err := stream.ReadHeader()
+		if err != nil {
+			return
+		}
+		switch request, _ := stream.ReadResponse(header, protocol.DecodeMessage); request.(type) {
+		case *protocol.Report:
+			sender.Send(wire.OutgoingFrame{RequestID: header.RequestID, Message: transporttest.CreateReport(responseSize)})
+		case *protocol.Confirmation:
+			sender.Send(wire.OutgoingFrame{RequestID: header.RequestID, Message: request})
+		}
+	}
+}
+
+// slowPath is a client whose dials take lookupTime and lead to serveEchoes.
+type slowPath struct {
+	client    *Client
+	dialCount atomic.Int32
+	isDead    atomic.Bool
+}
+
+func startSlowPath(t *testing.T, lookupTime time.Duration, responseSize int) *slowPath {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // The goroutines of closed connections end meanwhile.
+	path := &slowPath{}
+	path.client = startClient(t, transporttest.CollectorIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {
+		path.dialCount.Add(1)
+		httptrace.ContextClientTrace(ctx).DNSStart(httptrace.DNSStartInfo{})
+		time.Sleep(lookupTime)
+		httptrace.ContextClientTrace(ctx).DNSDone(httptrace.DNSDoneInfo{})
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		clientSocket, serverSocket := net.Pipe()
+		go serveEchoes(slowConn{serverSocket, &path.isDead}, responseSize)
+		return slowConn{clientSocket, &path.isDead}, nil
+	})
+	return path
+}
+
+func (p *slowPath) beginCall(request protocol.Message, timeout time.Duration) <-chan transporttest.Outcome {
+	return transporttest.BeginCall(p.client, network.Collector{PublicKey: transporttest.CreateKey(transporttest.ServerIndex).Public()}, request, timeout)
+}
+
+// countFailedPolls polls until a poll succeeds or maxCount have failed.
+func (p *slowPath) countFailedPolls(maxCount int) (count int) {
+	for count < maxCount && (<-p.beginCall(&protocol.Confirmation{}, pollTimeout)).Err != nil {
+		count++
+	}
+	return count
+}
+
+func TestPollTimeoutsSpareASlowTransfer(t *testing.T) {
+	for name, test := range map[string]struct{ requestSize, responseSize int }{"download": {1, 1 << 20}, "upload": {1 << 20, 1}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				path := startSlowPath(t, 0, test.responseSize)
+				path.countFailedPolls(1)
+				transfer := path.beginCall(transporttest.CreateReport(test.requestSize), 10*pollTimeout)
+				if count := path.countFailedPolls(10); count != 2 {
+					t.Errorf("%d polls failed, expected the 2 that the transfer delays", count)
+				}
+				assert.RequireNoError(t, (<-transfer).Err)
+				if count := path.dialCount.Load(); count != 1 {
+					t.Errorf("%d dials, expected 1", count)
+				}
+			})
+		})
+	}
+}
+
+func TestDeadPathFailsAHeldCall(t *testing.T) {
+	for uploadSize, expected := range map[int]time.Duration{1: pollTimeout, 1 << 20: 10 * pollTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			path := startSlowPath(t, 0, 1)
+			held := path.beginCall(&protocol.StatusRequest{}, time.Hour)
+			path.countFailedPolls(1)
+			path.isDead.Store(true)
+			startTime := time.Now()
+			path.beginCall(transporttest.CreateReport(uploadSize), 10*pollTimeout)
+			path.beginCall(&protocol.Confirmation{}, pollTimeout)
+			if err := (<-held).Err; !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(startTime) != expected {
+				t.Errorf("upload of %d bytes: the held call returned %v after %s, expected a timeout after %s", uploadSize, err, time.Since(startTime), expected)
+			}
+		})
+	}
+}
+
+func TestSlowNameLookupOutlastsDialAndCallTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := startSlowPath(t, 15500*time.Millisecond, 1)
+		if count := path.countFailedPolls(100); count != 15 || path.dialCount.Load() != 1 {
+			t.Errorf("%d polls failed and %d dials began, expected 15 and 1", count, path.dialCount.Load())
+		}
+	})
+}
