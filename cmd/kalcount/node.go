@@ -39,6 +39,8 @@ func newNodeCommand(role config.Role) *cobra.Command {
 		if err := worker.ForbidCoreDumps(); err != nil {
 			return err
 		}
+		// The reader of standard error may go away, as when journald restarts.
+		signal.Ignore(syscall.SIGPIPE)
 		signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 		// A closed terminal must not cost a relay its round, and nohup must keep its effect.
 		if !signal.Ignored(syscall.SIGHUP) {

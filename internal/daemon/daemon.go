@@ -64,7 +64,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	d := &daemon{config: cfg, options: options, logger: options.Logger}
 	d.descriptors = computeDescriptorBudget(getOpenFileLimit(), cfg.MetricsListen != "")
 	if d.logger == nil {
-		d.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.LogLevel}))
+		d.logger = slog.New(slog.NewTextHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: cfg.LogLevel}))
 	}
 	// Start-up is not interrupted: a relay that has consumed its checkpoint must get to write the next one.
 	nodeContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))

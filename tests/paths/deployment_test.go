@@ -216,17 +216,22 @@ func (d *deployment) startNodes(nodes ...*node) {
 		n.process = d.startProcess(n.Name, d.getCommandLine(n)...)
 	}
 	for _, n := range nodes {
-		// The status socket is the last that a node opens.
-		d.waitUntil(n.Name+" has a status socket", func() bool {
-			select {
-			case <-n.process.exited:
-				d.t.Fatalf("%s has exited (%v):\n%s", n.Name, n.process.err, d.readFile(n.Name+".log"))
-			default:
-			}
-			connection, err := net.Dial("unix", filepath.Join(n.Directory, "state", "status.sock"))
-			return err == nil && connection.Close() == nil
-		})
+		d.waitForStart(n)
 	}
+}
+
+// waitForStart waits for the status socket, which is the last that a node opens.
+func (d *deployment) waitForStart(n *node) {
+	d.t.Helper()
+	d.waitUntil(n.Name+" has a status socket", func() bool {
+		select {
+		case <-n.process.exited:
+			d.t.Fatalf("%s has exited (%v):\n%s", n.Name, n.process.err, d.readFile(n.Name+".log"))
+		default:
+		}
+		connection, err := net.Dial("unix", filepath.Join(n.Directory, "state", "status.sock"))
+		return err == nil && connection.Close() == nil
+	})
 }
 
 func (d *deployment) stopNodes(nodes ...*node) {

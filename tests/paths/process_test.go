@@ -28,7 +28,10 @@ func (d *deployment) startCommand(logName string, command *exec.Cmd) *process {
 	requireNoError(d.t, err)
 	defer logFile.Close()
 	p := &process{command: command, exited: make(chan struct{})}
-	p.command.Dir, p.command.Stdout, p.command.Stderr = d.directory, logFile, logFile
+	p.command.Dir, p.command.Stdout = d.directory, logFile
+	if p.command.Stderr == nil {
+		p.command.Stderr = logFile
+	}
 	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireNoError(d.t, p.command.Start())
 	go func() {
@@ -45,8 +48,10 @@ func (p *process) kill() {
 }
 
 // stop sends SIGTERM, and returns an error unless the process then exits with status 0.
-func (p *process) stop() error {
-	err := p.command.Process.Signal(syscall.SIGTERM)
+func (p *process) stop() error { return p.stopWith(syscall.SIGTERM) }
+
+func (p *process) stopWith(signal os.Signal) error {
+	err := p.command.Process.Signal(signal)
 	if err == nil {
 		select {
 		case <-p.exited:

@@ -1,0 +1,30 @@
+package paths_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
+
+func TestNodesOutliveTheReaderOfTheirLog(t *testing.T) {
+	d := newDeployment(t)
+	d.createSmallNetwork()
+	d.installFiles("network.toml", d.listCollectors()...)
+	for _, n := range []*node{d.tally, d.keepers[0], d.relays[0]} {
+		logReader, logWriter, err := os.Pipe()
+		requireNoError(t, err)
+		requireNoError(t, logReader.Close())
+		command := exec.Command(d.binary, n.Role, "--config", n.GetConfigFile())
+		command.Stderr = logWriter
+		n.process = d.startCommand(n.Name, command)
+		requireNoError(t, logWriter.Close())
+		d.waitForStart(n)
+		// The node logs at its start and at its stop. SIGHUP stops it cleanly, so its unit must restart it after status 0.
+		requireNoError(t, n.process.stopWith(syscall.SIGHUP))
+	}
+	unit, err := os.ReadFile(filepath.Join(getRepository(t), "packaging/systemd/kalcount-.service.d/common.conf"))
+	requireNoError(t, err)
+	expectText(t, string(unit), "\nRestart=always\n")
+}
