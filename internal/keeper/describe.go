@@ -59,7 +59,7 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 	if publicKey := findKey(k.listKeys(), times); publicKey != nil {
 		return &protocol.RoundKeyResponse{PublicKey: publicKey}
 	}
-	info, err := k.keys.Create(times)
+	info, err := k.keys.Create(times, nil)
 	if err != nil {
 		// The key may be on disk all the same, where nothing else would erase it.
 		k.env.Check(k.keys.Erase(times))

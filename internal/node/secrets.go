@@ -1,9 +1,8 @@
 package node
 
 import (
-	"errors"
-
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -15,24 +14,41 @@ type Masker interface {
 	CreateLayer(request *mask.LayerRequest, output vector.Vector) (encapsulations []byte, err error)
 }
 
-// ErrRoundKeyLost reports a round key that is missing, erased or corrupt.
-var ErrRoundKeyLost = errors.New("round key is lost")
+var (
+	// ErrRoundKeyLost reports a round key or share that is missing, erased or corrupt.
+	ErrRoundKeyLost = keyshare.ErrLost
+	// ErrRoundKeyIncomplete reports a share whose key is not whole until CombineShares has been called.
+	ErrRoundKeyIncomplete = keyshare.ErrIncomplete
+)
 
 // RoundKeyInfo is the public part of a round key.
 type RoundKeyInfo struct {
 	Times     protocol.Times
 	PublicKey []byte
+	// Placement is stored beside a share. It is nil for a key that is not split.
+	Placement *protocol.Placement
 }
 
-// RoundKeys holds a keeper's round keys without exposing them, or any seed, to the keeper's process.
-// It is safe for concurrent use. An error other than ErrRoundKeyLost is transient.
+// RoundKeys holds a node's round keys, or its shares of them, without exposing them or any seed to the keeper's
+// process. It is safe for concurrent use. An error other than ErrRoundKeyLost is transient. After an error from a
+// method that stores, the disk may hold the old key, the new one or neither.
 type RoundKeys interface {
 	// List returns the keys on disk, ordered by round. It erases those that are corrupt.
 	List() ([]RoundKeyInfo, error)
-	// Create durably stores a fresh key. No key with these times exists.
-	Create(times protocol.Times) (RoundKeyInfo, error)
+	// Create durably stores a fresh key, or with a placement its share of one. It replaces any with these times.
+	Create(times protocol.Times, placement *protocol.Placement) (RoundKeyInfo, error)
 	// Erase durably removes a key and everything derived from it, from disk and memory. A missing key is no error.
 	Erase(times protocol.Times) error
+
+	// GetRecipient is keyshare.Holder.GetRecipient. It stores nothing, but needs an Erase like a key.
+	GetRecipient(times protocol.Times) ([]byte, error)
+	// SealShare is keyshare.Holder.Seal.
+	SealShare(times protocol.Times, recipient []byte) ([]byte, error)
+	// CombineShares is keyshare.Holder.Combine. It durably stores a share that is new, with info.Placement.
+	CombineShares(info RoundKeyInfo, sealed [][]byte) error
+	// SavePlacement durably and atomically replaces the placement beside a share.
+	SavePlacement(times protocol.Times, placement protocol.Placement) error
+
 	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
 	Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
 	// Sum is mask.Accumulator.Sum.

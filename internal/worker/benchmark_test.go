@@ -64,7 +64,7 @@ func measureKeeperRound(b *testing.B, isPrepared bool) {
 	var cpu, faults float64
 	var sumTime, eraseTime time.Duration
 	for b.Loop() {
-		info, err := keys.Create(testTimes)
+		info, err := keys.Create(testTimes, nil)
 		assert.RequireNoError(b, err)
 		b.StopTimer()
 		parts, _ := createParts(b, info.PublicKey, relayCount)

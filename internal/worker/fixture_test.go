@@ -60,7 +60,7 @@ func runParent(directory string) {
 	if err != nil {
 		panic(err)
 	}
-	info, err := keys.Create(testTimes)
+	info, err := keys.Create(testTimes, nil)
 	if err != nil {
 		panic(err)
 	}

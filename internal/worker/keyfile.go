@@ -2,7 +2,6 @@ package worker
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,20 +9,23 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// A key file is two storage records: the times with the public key, and the secret. It is written in place under
-// its final name, so a crash leaves no temporary file, only a corrupt key that List erases.
+// A key file is a sequence of storage records: the times with the public key, and then either the secret, or a share
+// followed by placements, of which the last intact one counts. It is written in place under its final name, so a
+// crash leaves no temporary file, only a corrupt key that List erases.
 const (
-	keyFileNameFormat = "%d-%d-%d.key"
-	timesSize         = 3 * 8
-	secretSize        = 32
-	publicRecordSize  = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
-	secretRecordSize  = storage.RecordHeaderSize + secretSize
+	keyFileNameFormat   = "%d-%d-%d.key"
+	timesSize           = 3 * 8
+	publicRecordSize    = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
+	secretRecordSize    = storage.RecordHeaderSize + keyshare.SecretSize
+	shareRecordSize     = storage.RecordHeaderSize + keyshare.ShareSize
+	placementRecordSize = storage.RecordHeaderSize + 1 + 8*keyshare.NodeCount
 )
 
 func formatKeyFileName(times protocol.Times) string {
@@ -42,6 +44,14 @@ func encodeTimes(times protocol.Times) (data []byte) {
 	return data
 }
 
+func appendPlacementRecord(content []byte, placement protocol.Placement) []byte {
+	payload := []byte{byte(placement.Slot)}
+	for _, incarnation := range placement.Incarnations {
+		payload = binary.LittleEndian.AppendUint64(payload, incarnation)
+	}
+	return storage.AppendRecord(content, payload)
+}
+
 // readKeyRecord returns the payload of a record of a key file. Corruption wraps node.ErrRoundKeyLost.
 func readKeyRecord(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	record := make([]byte, size)
@@ -56,58 +66,105 @@ func readKeyRecord(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	return payload, err
 }
 
-// readPublicKey reads no byte of the secret.
-func readPublicKey(file io.ReaderAt, times protocol.Times) ([]byte, error) {
+// readPlacement returns the placement of a share, and the offset for the next one. Only the last record may be torn:
+// a share with an earlier placement would accept a node that it has promised to refuse.
+func readPlacement(file io.ReaderAt, size int64) (placement *protocol.Placement, end int64, err error) {
+	for end = publicRecordSize + shareRecordSize; placement == nil || end < size; end += placementRecordSize {
+		payload, err := readKeyRecord(file, end, placementRecordSize)
+		if errors.Is(err, node.ErrRoundKeyLost) && placement != nil && end+placementRecordSize >= size {
+			break
+		} else if err != nil {
+			return nil, 0, err
+		}
+		placement = &protocol.Placement{Slot: int(payload[0])}
+		for slot := range placement.Incarnations {
+			placement.Incarnations[slot] = binary.LittleEndian.Uint64(payload[1+8*slot:])
+		}
+	}
+	return placement, end, nil
+}
+
+// readKeyInfo reads no byte of the secret or share.
+func readKeyInfo(file io.ReaderAt, size int64, times protocol.Times) (info node.RoundKeyInfo, err error) {
 	payload, err := readKeyRecord(file, 0, publicRecordSize)
 	if err != nil {
-		return nil, err
+		return info, err
 	}
 	publicKey, hasTimes := bytes.CutPrefix(payload, encodeTimes(times))
 	if !hasTimes {
-		return nil, fmt.Errorf("%w: the times in its file differ from those in the file name", node.ErrRoundKeyLost)
+		return info, fmt.Errorf("%w: the times in its file differ from those in the file name", node.ErrRoundKeyLost)
 	}
-	return publicKey, nil
+	info = node.RoundKeyInfo{Times: times, PublicKey: publicKey}
+	if size > publicRecordSize+secretRecordSize {
+		info.Placement, _, err = readPlacement(file, size)
+	}
+	return info, err
 }
 
-// generateKey writes a fresh key to an empty file. Only a worker process calls it.
-func generateKey(file io.WriterAt, times protocol.Times) error {
-	var secret [secretSize]byte
-	rand.Read(secret[:])
-	key, err := mask.NewRoundKey(secret)
+// loadKey reads a key or share into holder. Only a worker process calls it.
+func loadKey(file io.ReaderAt, size int64, times protocol.Times, holder *keyshare.Holder) error {
+	info, err := readKeyInfo(file, size, times)
 	if err != nil {
 		return err
 	}
-	content := storage.AppendRecord(nil, append(encodeTimes(times), key.Public()...))
-	_, err = file.WriteAt(storage.AppendRecord(content, secret[:]), 0)
-	return err
+	recordSize := secretRecordSize
+	if info.Placement != nil {
+		recordSize = shareRecordSize
+	}
+	secret, err := readKeyRecord(file, publicRecordSize, recordSize)
+	if err != nil {
+		return err
+	}
+	return holder.Load(info.PublicKey, secret)
 }
 
-// loadKey reads and verifies a key. Only a worker process calls it.
-func loadKey(file io.ReaderAt, times protocol.Times) (mask.RoundKey, error) {
-	publicKey, publicErr := readPublicKey(file, times)
-	if publicErr != nil {
-		return mask.RoundKey{}, publicErr
+// useKeyFile opens a key file for use. A missing file wraps both node.ErrRoundKeyLost and fs.ErrNotExist.
+func useKeyFile(path string, flag int, use func(file *os.File, size int64) error) error {
+	file, err := os.OpenFile(path, flag, 0o600)
+	if errors.Is(err, fs.ErrNotExist) && flag&os.O_CREATE == 0 {
+		return fmt.Errorf("%w: %w", node.ErrRoundKeyLost, err)
+	} else if err != nil {
+		return err
 	}
-	secret, err := readKeyRecord(file, publicRecordSize, secretRecordSize)
-	if err != nil {
-		return mask.RoundKey{}, err
+	info, err := file.Stat()
+	if err == nil {
+		err = use(file, info.Size())
 	}
-	key, err := mask.NewRoundKey([secretSize]byte(secret))
-	if err != nil || !bytes.Equal(key.Public(), publicKey) {
-		return mask.RoundKey{}, fmt.Errorf("%w: its secret does not match its public key", node.ErrRoundKeyLost)
+	return errors.Join(err, file.Close())
+}
+
+// writeKeyFile overwrites or creates a key file. Only a worker process calls it, and its parent syncs the directory.
+func writeKeyFile(path string, info node.RoundKeyInfo, secret []byte) error {
+	content := storage.AppendRecord(storage.AppendRecord(nil, append(encodeTimes(info.Times), info.PublicKey...)), secret)
+	if info.Placement != nil {
+		content = appendPlacementRecord(content, *info.Placement)
 	}
-	return key, nil
+	return useKeyFile(path, os.O_WRONLY|os.O_CREATE, func(file *os.File, size int64) error {
+		// Zeros replace the rest of a longer file before it is cut off.
+		_, err := file.WriteAt(append(content, make([]byte, max(0, int(size)-len(content)))...), 0)
+		return errors.Join(err, file.Truncate(int64(len(content))), file.Sync())
+	})
+}
+
+func savePlacement(path string, placement protocol.Placement) error {
+	return useKeyFile(path, os.O_RDWR, func(file *os.File, size int64) error {
+		_, end, err := readPlacement(file, size)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(appendPlacementRecord(nil, placement), end)
+		return errors.Join(err, file.Sync())
+	})
 }
 
 // eraseKeyFile overwrites, syncs and unlinks a key file. The caller syncs the directory.
 func eraseKeyFile(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	err := useKeyFile(path, os.O_WRONLY, func(file *os.File, size int64) error {
+		_, err := file.WriteAt(make([]byte, size), 0)
+		return errors.Join(err, file.Sync())
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	}
-	if err == nil {
-		_, err = file.WriteAt(make([]byte, publicRecordSize+secretRecordSize), 0)
-		err = errors.Join(err, file.Sync(), file.Close())
 	}
 	// The file is unlinked even if it cannot be overwritten, as on a full copy-on-write file system.
 	return errors.Join(err, os.Remove(path))

@@ -3,15 +3,10 @@ package worker
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -23,44 +18,81 @@ import (
 const (
 	keyWorkerStartTimeout = 30 * time.Second
 	keyWorkerCallTimeout  = 2 * time.Minute
-	keyFileDescriptor     = 3
 )
 
 // keyWorkerEnvironment makes collections rarer: the live heap is small, and each decapsulation leaves garbage.
 // More threads than eight mostly wait for each other.
 var keyWorkerEnvironment = []string{"GOGC=400", "GOMAXPROCS=" + strconv.Itoa(min(runtime.NumCPU(), 8))}
 
-// startRequest is the first message to a key worker.
+// startRequest is the first message to a key worker. The answer is a keyResponse, sent once the key is durable.
 type startRequest struct {
-	Times    protocol.Times
-	Generate bool
+	Times protocol.Times
+	Path  string
+	// AllowsEmpty starts a worker without a key if the file does not exist.
+	AllowsEmpty bool
 }
 
-// startResponse is the answer to startRequest, sent once the key is durable.
-type startResponse struct {
-	Error  string
-	IsLost bool
-}
+// keyOperation names a method of node.RoundKeys.
+type keyOperation int
 
-// keyRequest is a call of mask.Accumulator.Sum or PrepareSum if its flag is set, and otherwise of Add.
+const (
+	operationAdd keyOperation = iota
+	operationSum
+	operationPrepareSum
+	operationCreate
+	operationGetRecipient
+	operationSeal
+	operationCombine
+)
+
+// keyRequest holds the arguments of a keyOperation.
 type keyRequest struct {
-	ID           uint64
-	IsSum        bool
-	IsPrepareSum bool
-	Scope        mask.Scope
-	Parts        []mask.Part
-	TopUp        *mask.TopUp
+	ID        uint64
+	Operation keyOperation
+	// PublicKey is the recipient of operationSeal, and the round key of operationCombine.
+	PublicKey []byte
+	Placement *protocol.Placement
+	Sealed    [][]byte
+	Scope     mask.Scope
+	Parts     []mask.Part
+	TopUp     *mask.TopUp
 	// enrollments crosses the pipe as JoinedEnrollments, unless it equals that of the previous Sum or PrepareSum.
 	enrollments        []codec.Digest
 	JoinedEnrollments  []byte
 	RepeatsEnrollments bool
 }
 
+func (r *keyRequest) hasEnrollments() bool {
+	return r.Operation == operationSum || r.Operation == operationPrepareSum
+}
+
 // keyResponse answers the keyRequest with the same ID. Responses may be out of order.
 type keyResponse struct {
-	ID   uint64
-	Tags []mask.Tag
-	Sum  mask.Sum
+	ID      uint64
+	Failure *failure
+	Bytes   []byte
+	Tags    []mask.Tag
+	Sum     mask.Sum
+}
+
+// failure is an error on the pipe.
+type failure struct {
+	Text                 string
+	IsLost, IsIncomplete bool
+}
+
+func newFailure(err error) *failure {
+	if err == nil {
+		return nil
+	}
+	return &failure{err.Error(), errors.Is(err, node.ErrRoundKeyLost), errors.Is(err, node.ErrRoundKeyIncomplete)}
+}
+
+func (f *failure) Error() string { return f.Text }
+
+// Is implements the interface of errors.Is.
+func (f *failure) Is(target error) bool {
+	return f.IsLost && target == node.ErrRoundKeyLost || f.IsIncomplete && target == node.ErrRoundKeyIncomplete
 }
 
 // keyWorker is the parent's handle of the process that holds one round key.
@@ -79,32 +111,28 @@ type keyWorker struct {
 	pending map[uint64]chan *keyResponse
 }
 
-// startKeyWorker returns once a new process has loaded the key in file, after generating it if requested.
-func startKeyWorker(file *os.File, request startRequest) (*keyWorker, error) {
-	child, err := startChild(roundKeyArgument, keyWorkerEnvironment, file)
+// startKeyWorker returns once a new process has loaded the key file.
+func startKeyWorker(request startRequest) (*keyWorker, error) {
+	child, err := startChild(roundKeyArgument, keyWorkerEnvironment)
 	if err != nil {
 		return nil, err
 	}
 	timer := time.AfterFunc(keyWorkerStartTimeout, child.kill)
 	defer timer.Stop()
-	var response startResponse
+	var response keyResponse
 	err = writeMessage(child.input, request)
 	if err == nil {
 		err = readMessage(child.output, &response)
 	}
-	if err == nil && response.Error == "" {
+	if err == nil && response.Failure == nil {
 		worker := &keyWorker{child: child, reaped: make(chan struct{}), pending: map[uint64]chan *keyResponse{}}
 		go worker.readResponses()
 		return worker, nil
 	}
-	switch state := child.reap(); {
-	case err != nil:
+	if state := child.reap(); err != nil {
 		return nil, fmt.Errorf("%w (%s): %w", errWorkerFailed, state, err)
-	case response.IsLost:
-		return nil, fmt.Errorf("%w: %s is corrupt", node.ErrRoundKeyLost, file.Name())
-	default:
-		return nil, fmt.Errorf("load %s: %s", file.Name(), response.Error)
 	}
+	return nil, fmt.Errorf("load %s: %w", request.Path, response.Failure)
 }
 
 func (w *keyWorker) readResponses() {
@@ -124,7 +152,7 @@ func (w *keyWorker) readResponses() {
 	}
 }
 
-// call sends request and waits for the response. After an error the process has been reaped.
+// call sends request and waits for the response. After errWorkerFailed the process has been reaped.
 func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
 	timer := time.AfterFunc(keyWorkerCallTimeout, w.child.kill)
 	defer timer.Stop()
@@ -136,7 +164,7 @@ func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
 	w.mutex.Unlock()
 
 	w.writeMutex.Lock()
-	if request.IsSum || request.IsPrepareSum {
+	if request.hasEnrollments() {
 		request.RepeatsEnrollments = slices.Equal(request.enrollments, w.lastEnrollments)
 		if !request.RepeatsEnrollments {
 			request.JoinedEnrollments, w.lastEnrollments = codec.JoinDigests(request.enrollments), slices.Clone(request.enrollments)
@@ -148,6 +176,9 @@ func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
 	w.writeMutex.Unlock()
 	select {
 	case response := <-receiver:
+		if response.Failure != nil {
+			return nil, response.Failure
+		}
 		return response, nil
 	case <-w.reaped:
 		return nil, fmt.Errorf("%w (%s)", errWorkerFailed, w.exitState)
@@ -161,66 +192,4 @@ func (w *keyWorker) isRunning() bool {
 	default:
 		return true
 	}
-}
-
-// serveRoundKey is the child's side of keyWorker. It returns when the parent's end of the pipe closes.
-func serveRoundKey() error {
-	// A terminal or service manager signals the whole process group. The parent decides when this process ends.
-	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
-	var start startRequest
-	if err := readMessage(os.Stdin, &start); err != nil {
-		return err
-	}
-	key, err := openKey(os.NewFile(keyFileDescriptor, "round key"), start)
-	if err != nil {
-		return writeMessage(os.Stdout, startResponse{Error: err.Error(), IsLost: errors.Is(err, node.ErrRoundKeyLost)})
-	}
-	if err := writeMessage(os.Stdout, startResponse{}); err != nil {
-		return err
-	}
-	accumulator := mask.NewAccumulator(key)
-	var writeMutex sync.Mutex
-	var lastEnrollments []codec.Digest
-	for {
-		var request keyRequest
-		if err := readMessage(os.Stdin, &request); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if (request.IsSum || request.IsPrepareSum) && !request.RepeatsEnrollments {
-			lastEnrollments = codec.SplitDigests(request.JoinedEnrollments)
-		}
-		request.enrollments, request.JoinedEnrollments = lastEnrollments, nil
-		go func() {
-			response := keyResponse{ID: request.ID}
-			switch {
-			case request.IsSum:
-				response.Sum = accumulator.Sum(request.Scope, request.enrollments, request.TopUp)
-			case request.IsPrepareSum:
-				accumulator.PrepareSum(request.Scope, request.enrollments)
-				// The vote waits until the kernel has freed every page of this process.
-				debug.FreeOSMemory()
-			default:
-				response.Tags = accumulator.Add(request.Scope, request.Parts)
-			}
-			writeMutex.Lock()
-			defer writeMutex.Unlock()
-			_ = writeMessage(os.Stdout, &response) // If the parent has exited, the read loop ends the process.
-		}()
-	}
-}
-
-// openKey also syncs a key that it did not generate, since its creator may have crashed before syncing.
-func openKey(file *os.File, start startRequest) (mask.RoundKey, error) {
-	defer file.Close()
-	if start.Generate {
-		if err := generateKey(file, start.Times); err != nil {
-			return mask.RoundKey{}, err
-		}
-	}
-	if err := file.Sync(); err != nil {
-		return mask.RoundKey{}, err
-	}
-	return loadKey(file, start.Times)
 }

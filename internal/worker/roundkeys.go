@@ -17,7 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// RoundKeys keeps each round key in one file and one worker process. It implements node.RoundKeys.
+// RoundKeys keeps each round key or share in one file and one worker process. It implements node.RoundKeys.
 type RoundKeys struct {
 	path string
 
@@ -111,49 +111,58 @@ func (k *RoundKeys) List() (keys []node.RoundKeyInfo, err error) {
 	return keys, nil
 }
 
-func (k *RoundKeys) verifyKey(times protocol.Times) (node.RoundKeyInfo, error) {
+func (k *RoundKeys) verifyKey(times protocol.Times) (info node.RoundKeyInfo, err error) {
 	// A key whose worker cannot start for a transient reason is still listed, so that it is erased at its expiry.
-	if _, err := k.ensureWorker(times); errors.Is(err, node.ErrRoundKeyLost) {
-		return node.RoundKeyInfo{}, err
+	if _, err := k.ensureWorker(times, false); errors.Is(err, node.ErrRoundKeyLost) {
+		return info, err
 	}
-	file, err := os.Open(k.getKeyPath(times))
-	if err != nil {
-		return node.RoundKeyInfo{}, err
-	}
-	defer file.Close()
-	publicKey, err := readPublicKey(file, times)
-	if err != nil {
-		return node.RoundKeyInfo{}, fmt.Errorf("read %s: %w", file.Name(), err)
-	}
-	return node.RoundKeyInfo{Times: times, PublicKey: publicKey}, nil
-}
-
-// Create implements node.RoundKeys.
-func (k *RoundKeys) Create(times protocol.Times) (info node.RoundKeyInfo, err error) {
-	err = k.withLock(func() error {
-		file, err := os.OpenFile(k.getKeyPath(times), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		k.stopWorker(times)
-		worker, err := startKeyWorker(file, startRequest{Times: times, Generate: true})
-		if err == nil {
-			k.workers[times] = worker
-			info, err = k.verifyKey(times)
-		}
-		if err == nil {
-			err = k.directory.Sync()
-		}
-		if err != nil {
-			return errors.Join(err, k.eraseKey(times))
+	err = useKeyFile(k.getKeyPath(times), os.O_RDONLY, func(file *os.File, size int64) (err error) {
+		if info, err = readKeyInfo(file, size, times); err != nil {
+			return fmt.Errorf("read %s: %w", file.Name(), err)
 		}
 		return nil
 	})
+	return info, err
+}
+
+// storeKey has the worker write the key file. It holds the mutex, so that no file appears after an erasure.
+func (k *RoundKeys) storeKey(times protocol.Times, request keyRequest) (response *keyResponse, err error) {
+	err = k.withLock(func() error {
+		worker, err := k.ensureWorker(times, request.Operation == operationCreate)
+		if err != nil {
+			return err
+		}
+		if response, err = worker.call(request); err != nil {
+			// The next worker loads what the file really holds.
+			k.stopWorker(times)
+			return err
+		}
+		return k.directory.Sync()
+	})
 	if err != nil {
-		return node.RoundKeyInfo{}, fmt.Errorf("create key of round %s: %w", times.ID, err)
+		return nil, fmt.Errorf("store key of round %s: %w", times.ID, err)
 	}
-	return info, nil
+	return response, nil
+}
+
+// Create implements node.RoundKeys.
+func (k *RoundKeys) Create(times protocol.Times, placement *protocol.Placement) (node.RoundKeyInfo, error) {
+	response, err := k.storeKey(times, keyRequest{Operation: operationCreate, Placement: placement})
+	if err != nil {
+		return node.RoundKeyInfo{}, err
+	}
+	return node.RoundKeyInfo{Times: times, PublicKey: response.Bytes, Placement: placement}, nil
+}
+
+// CombineShares implements node.RoundKeys.
+func (k *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error {
+	_, err := k.storeKey(info.Times, keyRequest{Operation: operationCombine, PublicKey: info.PublicKey, Placement: info.Placement, Sealed: sealed})
+	return err
+}
+
+// SavePlacement implements node.RoundKeys.
+func (k *RoundKeys) SavePlacement(times protocol.Times, placement protocol.Placement) error {
+	return k.withLock(func() error { return savePlacement(k.getKeyPath(times), placement) })
 }
 
 // Erase implements node.RoundKeys.
@@ -181,18 +190,11 @@ func (k *RoundKeys) stopWorker(times protocol.Times) {
 	}
 }
 
-func (k *RoundKeys) ensureWorker(times protocol.Times) (*keyWorker, error) {
+func (k *RoundKeys) ensureWorker(times protocol.Times, allowsEmpty bool) (*keyWorker, error) {
 	if worker := k.workers[times]; worker != nil && worker.isRunning() {
 		return worker, nil
 	}
-	file, err := os.Open(k.getKeyPath(times))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", node.ErrRoundKeyLost, err)
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	worker, err := startKeyWorker(file, startRequest{Times: times})
+	worker, err := startKeyWorker(startRequest{Times: times, Path: k.getKeyPath(times), AllowsEmpty: allowsEmpty})
 	if err == nil {
 		k.workers[times] = worker
 	}
@@ -204,7 +206,7 @@ func (k *RoundKeys) callWorker(times protocol.Times, request keyRequest) (respon
 	for range 2 {
 		var worker *keyWorker
 		err = k.withLock(func() (err error) {
-			worker, err = k.ensureWorker(times)
+			worker, err = k.ensureWorker(times, request.Operation == operationGetRecipient)
 			return err
 		})
 		if err == nil {
@@ -220,9 +222,26 @@ func (k *RoundKeys) callWorker(times protocol.Times, request keyRequest) (respon
 	return response, nil
 }
 
+// GetRecipient implements node.RoundKeys.
+func (k *RoundKeys) GetRecipient(times protocol.Times) ([]byte, error) {
+	return getBytes(k.callWorker(times, keyRequest{Operation: operationGetRecipient}))
+}
+
+// SealShare implements node.RoundKeys.
+func (k *RoundKeys) SealShare(times protocol.Times, recipient []byte) ([]byte, error) {
+	return getBytes(k.callWorker(times, keyRequest{Operation: operationSeal, PublicKey: recipient}))
+}
+
+func getBytes(response *keyResponse, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return response.Bytes, nil
+}
+
 // Add implements node.RoundKeys.
 func (k *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
-	response, err := k.callWorker(times, keyRequest{Scope: scope, Parts: parts})
+	response, err := k.callWorker(times, keyRequest{Operation: operationAdd, Scope: scope, Parts: parts})
 	if err != nil {
 		return nil, err
 	}
@@ -231,7 +250,7 @@ func (k *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 
 // Sum implements node.RoundKeys.
 func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
-	response, err := k.callWorker(times, keyRequest{IsSum: true, Scope: scope, TopUp: topUp, enrollments: enrollments})
+	response, err := k.callWorker(times, keyRequest{Operation: operationSum, Scope: scope, TopUp: topUp, enrollments: enrollments})
 	if err != nil {
 		return mask.Sum{}, err
 	}
@@ -240,6 +259,6 @@ func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []co
 
 // PrepareSum implements node.RoundKeys.
 func (k *RoundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {
-	_, err := k.callWorker(times, keyRequest{IsPrepareSum: true, Scope: scope, enrollments: enrollments})
+	_, err := k.callWorker(times, keyRequest{Operation: operationPrepareSum, Scope: scope, enrollments: enrollments})
 	return err
 }

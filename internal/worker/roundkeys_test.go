@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -30,7 +31,7 @@ func listEnrollments(parts []mask.Part) (digests []codec.Digest) {
 
 func createKey(t testing.TB) (*RoundKeys, node.RoundKeyInfo) {
 	keys := openKeys(t, filepath.Join(t.TempDir(), "round-keys"))
-	info, err := keys.Create(testTimes)
+	info, err := keys.Create(testTimes, nil)
 	assert.RequireNoError(t, err)
 	return keys, info
 }
@@ -94,11 +95,8 @@ func TestSumsAfterPrepareSumCoverTheirOwnSets(t *testing.T) {
 
 func TestKeysSurviveRestart(t *testing.T) {
 	keys, later := createKey(t)
-	earlier, err := keys.Create(protocol.Times{ID: 900, End: 1000, Expiry: 1100})
+	earlier, err := keys.Create(protocol.Times{ID: 900, End: 1000, Expiry: 1100}, nil)
 	assert.RequireNoError(t, err)
-	if _, err := keys.Create(testTimes); !errors.Is(err, fs.ErrExist) {
-		t.Errorf("second Create returned %v, expected fs.ErrExist", err)
-	}
 	if _, err := OpenRoundKeys(keys.path); !errors.Is(err, storage.ErrLocked) {
 		t.Errorf("second OpenRoundKeys returned %v, expected ErrLocked", err)
 	}
@@ -163,7 +161,7 @@ func TestListErasesCorruptKeys(t *testing.T) {
 		"public key": func(content []byte) []byte { content[100] ^= 1; return content },
 		"secret":     func(content []byte) []byte { content[len(content)-1] ^= 1; return content },
 		"other secret": func(content []byte) []byte {
-			return storage.AppendRecord(content[:publicRecordSize], make([]byte, secretSize))
+			return storage.AppendRecord(content[:publicRecordSize], make([]byte, keyshare.SecretSize))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -205,9 +203,10 @@ func FuzzLoadKey(f *testing.F) {
 	f.Add(content)
 	f.Add(storage.AppendRecord(nil, encodeTimes(testTimes)))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		key, err := loadKey(bytes.NewReader(content), testTimes)
-		if err == nil && !bytes.Contains(content, key.Public()) {
-			t.Error("the loaded key is not the file's")
+		var holder keyshare.Holder
+		err := loadKey(bytes.NewReader(content), int64(len(content)), testTimes, &holder)
+		if _, holderErr := holder.GetAccumulator(); (err == nil) == errors.Is(holderErr, node.ErrRoundKeyLost) {
+			t.Errorf("loadKey returned %v, but the holder has error %v", err, holderErr)
 		} else if err != nil && !errors.Is(err, node.ErrRoundKeyLost) && !errors.Is(err, storage.ErrUnknownVersion) {
 			t.Errorf("unexpected error %v", err)
 		}

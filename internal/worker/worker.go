@@ -24,7 +24,7 @@ import (
 const (
 	argumentPrefix   = "--kalcount-worker="
 	layerArgument    = argumentPrefix + "layer/1"
-	roundKeyArgument = argumentPrefix + "round-key/2"
+	roundKeyArgument = argumentPrefix + "round-key/3"
 )
 
 const maxMessageSize = 1 << 30
@@ -75,8 +75,8 @@ type child struct {
 	output  io.Reader
 }
 
-// startChild starts a worker. environment overrides inherited variables, and files become descriptors from 3 on.
-func startChild(argument string, environment []string, files ...*os.File) (*child, error) {
+// startChild starts a worker. environment overrides inherited variables.
+func startChild(argument string, environment []string) (*child, error) {
 	path, err := findExecutable()
 	if err != nil {
 		return nil, fmt.Errorf("start worker: %w", err)
@@ -87,7 +87,6 @@ func startChild(argument string, environment []string, files ...*os.File) (*chil
 		// A traceback prints registers and arguments, which may be secret.
 		Env:         append(append(os.Environ(), "GOTRACEBACK=none"), environment...),
 		Stderr:      os.Stderr,
-		ExtraFiles:  files,
 		SysProcAttr: newProcessAttributes(),
 	}
 	input, inputErr := command.StdinPipe()

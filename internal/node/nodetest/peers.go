@@ -91,7 +91,7 @@ func (p *Peers) GetRoundKey(t testing.TB, keeperIndex int, id protocol.RoundID) 
 			return info.PublicKey
 		}
 	}
-	info, err := p.RoundKeys[keeperIndex].Create(times)
+	info, err := p.RoundKeys[keeperIndex].Create(times, nil)
 	assert.RequireNoError(t, err)
 	return info.PublicKey
 }

@@ -1,0 +1,264 @@
+package nodetest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// KeyDirectory is the directory of a store in which RoundKeys has one file per key, named by keyNameFormat.
+const (
+	KeyDirectory  = "round-keys"
+	keyNameFormat = "%d-%d-%d"
+)
+
+// RoundKeys is a node.RoundKeys that runs in the calling process. The zero value has an empty store of its own.
+type RoundKeys struct {
+	mutex   sync.Mutex
+	store   node.Store
+	holders map[protocol.Times]*keyshare.Holder
+}
+
+type keyFile struct {
+	Info   node.RoundKeyInfo
+	Secret []byte
+}
+
+// NewRoundKeys returns the keys in store, as after a start.
+func NewRoundKeys(store node.Store) *RoundKeys { return &RoundKeys{store: store} }
+
+// lock returns the function that unlocks r.
+func (r *RoundKeys) lock() func() {
+	r.mutex.Lock()
+	if r.store == nil {
+		r.store = NewStore()
+	}
+	if r.holders == nil {
+		r.holders = map[protocol.Times]*keyshare.Holder{}
+	}
+	return r.mutex.Unlock
+}
+
+// Clone returns a copy of the files, as after a restart. The store must be a *Store.
+func (r *RoundKeys) Clone() *RoundKeys {
+	defer r.lock()()
+	return NewRoundKeys(r.store.(*Store).Clone())
+}
+
+// DropWorkers forgets everything that is not stored, as when the worker processes crash.
+func (r *RoundKeys) DropWorkers() {
+	defer r.lock()()
+	clear(r.holders)
+}
+
+// ListWholeKeys returns the times of the keys that are whole in memory, ordered by round.
+func (r *RoundKeys) ListWholeKeys() (whole []protocol.Times) {
+	defer r.lock()()
+	for times, holder := range r.holders {
+		if _, err := holder.GetAccumulator(); err == nil {
+			whole = append(whole, times)
+		}
+	}
+	slices.SortFunc(whole, compareTimes)
+	return whole
+}
+
+// CanRebuildKey reports whether the contents of key files, from any disks, give one of their round keys.
+func CanRebuildKey(contents ...[]byte) bool {
+	secrets := map[string][][]byte{}
+	for _, content := range contents {
+		var file keyFile
+		if codec.Decode(content, &file) != nil {
+			continue
+		}
+		publicKey := string(file.Info.PublicKey)
+		secrets[publicKey] = append(secrets[publicKey], file.Secret)
+		if _, err := keyshare.Rebuild(secrets[publicKey]...); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func compareTimes(a, b protocol.Times) int {
+	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.End, b.End), cmp.Compare(a.Expiry, b.Expiry))
+}
+
+func formatKeyName(times protocol.Times) string {
+	return KeyDirectory + "/" + fmt.Sprintf(keyNameFormat, int64(times.ID), times.End, times.Expiry)
+}
+
+func (r *RoundKeys) readFile(times protocol.Times) (file keyFile, err error) {
+	content, err := r.store.Read(formatKeyName(times))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
+		return file, fmt.Errorf("%w: %w", node.ErrRoundKeyLost, err)
+	} else if err != nil {
+		return file, err
+	}
+	return file, codec.Decode(content, &file)
+}
+
+// writeFile drops the holder after an error, so that the next one loads what the store holds.
+func (r *RoundKeys) writeFile(file keyFile) error {
+	err := r.store.Write(formatKeyName(file.Info.Times), codec.Encode(file))
+	if err != nil {
+		delete(r.holders, file.Info.Times)
+	}
+	return err
+}
+
+// ensureHolder returns an empty holder if there is no file, provided that allowsEmpty is set.
+func (r *RoundKeys) ensureHolder(times protocol.Times, allowsEmpty bool) (*keyshare.Holder, error) {
+	if holder := r.holders[times]; holder != nil {
+		return holder, nil
+	}
+	holder := new(keyshare.Holder)
+	file, err := r.readFile(times)
+	if err == nil {
+		err = holder.Load(file.Info.PublicKey, file.Secret)
+	}
+	if err != nil && (!allowsEmpty || !errors.Is(err, fs.ErrNotExist)) {
+		return nil, err
+	}
+	r.holders[times] = holder
+	return holder, nil
+}
+
+// List implements node.RoundKeys.
+func (r *RoundKeys) List() (infos []node.RoundKeyInfo, err error) {
+	defer r.lock()()
+	names, err := r.store.List(KeyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var times protocol.Times
+		if _, err := fmt.Sscanf(name, keyNameFormat, (*int64)(&times.ID), &times.End, &times.Expiry); err != nil {
+			return nil, err
+		}
+		file, err := r.readFile(times)
+		if errors.Is(err, node.ErrRoundKeyLost) {
+			err = r.store.Remove(formatKeyName(times))
+		} else {
+			infos = append(infos, file.Info)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(infos, func(a, b node.RoundKeyInfo) int { return compareTimes(a.Times, b.Times) })
+	return infos, nil
+}
+
+// Create implements node.RoundKeys.
+func (r *RoundKeys) Create(times protocol.Times, placement *protocol.Placement) (_ node.RoundKeyInfo, err error) {
+	defer r.lock()()
+	holder, file := new(keyshare.Holder), keyFile{Info: node.RoundKeyInfo{Times: times, Placement: placement}}
+	if placement == nil {
+		file.Info.PublicKey, file.Secret, err = holder.Generate()
+	} else {
+		file.Info.PublicKey, file.Secret, err = holder.GenerateSplit(placement.Slot)
+	}
+	if err != nil {
+		return node.RoundKeyInfo{}, err
+	}
+	r.holders[times] = holder
+	return file.Info, r.writeFile(file)
+}
+
+// Erase implements node.RoundKeys.
+func (r *RoundKeys) Erase(times protocol.Times) error {
+	defer r.lock()()
+	delete(r.holders, times)
+	return r.store.Remove(formatKeyName(times))
+}
+
+// GetRecipient implements node.RoundKeys.
+func (r *RoundKeys) GetRecipient(times protocol.Times) ([]byte, error) {
+	defer r.lock()()
+	holder, err := r.ensureHolder(times, true)
+	if err != nil {
+		return nil, err
+	}
+	return holder.GetRecipient()
+}
+
+// SealShare implements node.RoundKeys.
+func (r *RoundKeys) SealShare(times protocol.Times, recipient []byte) ([]byte, error) {
+	defer r.lock()()
+	holder, err := r.ensureHolder(times, false)
+	if err != nil {
+		return nil, err
+	}
+	return holder.Seal(recipient)
+}
+
+// CombineShares implements node.RoundKeys.
+func (r *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error {
+	defer r.lock()()
+	holder, err := r.ensureHolder(info.Times, false)
+	if err != nil {
+		return err
+	}
+	share, err := holder.Combine(info.PublicKey, info.Placement.Slot, sealed)
+	if share == nil {
+		return err
+	}
+	return r.writeFile(keyFile{info, share})
+}
+
+// SavePlacement implements node.RoundKeys.
+func (r *RoundKeys) SavePlacement(times protocol.Times, placement protocol.Placement) error {
+	defer r.lock()()
+	file, err := r.readFile(times)
+	if err != nil {
+		return err
+	}
+	file.Info.Placement = &placement
+	return r.writeFile(file)
+}
+
+func (r *RoundKeys) findAccumulator(times protocol.Times) (*mask.Accumulator, error) {
+	defer r.lock()()
+	holder, err := r.ensureHolder(times, false)
+	if err != nil {
+		return nil, err
+	}
+	return holder.GetAccumulator()
+}
+
+// Add implements node.RoundKeys.
+func (r *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
+	accumulator, err := r.findAccumulator(times)
+	if err != nil {
+		return nil, err
+	}
+	return accumulator.Add(scope, parts), nil
+}
+
+// Sum implements node.RoundKeys.
+func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
+	accumulator, err := r.findAccumulator(times)
+	if err != nil {
+		return mask.Sum{}, err
+	}
+	return accumulator.Sum(scope, enrollments, topUp), nil
+}
+
+// PrepareSum implements node.RoundKeys.
+func (r *RoundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {
+	accumulator, err := r.findAccumulator(times)
+	if err == nil {
+		accumulator.PrepareSum(scope, enrollments)
+	}
+	return err
+}

@@ -1,0 +1,109 @@
+package worker
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"sync"
+	"syscall"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// keyServer is the child's side of keyWorker.
+type keyServer struct {
+	startRequest
+	holder keyshare.Holder
+}
+
+// serveRoundKey returns when the parent's end of the pipe closes.
+func serveRoundKey() error {
+	// A terminal or service manager signals the whole process group. The parent decides when this process ends.
+	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	var server keyServer
+	if err := readMessage(os.Stdin, &server.startRequest); err != nil {
+		return err
+	}
+	if err := writeMessage(os.Stdout, keyResponse{Failure: newFailure(server.loadFile())}); err != nil {
+		return err
+	}
+	var writeMutex sync.Mutex
+	var lastEnrollments []codec.Digest
+	for {
+		var request keyRequest
+		if err := readMessage(os.Stdin, &request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if request.hasEnrollments() && !request.RepeatsEnrollments {
+			lastEnrollments = codec.SplitDigests(request.JoinedEnrollments)
+		}
+		request.enrollments, request.JoinedEnrollments = lastEnrollments, nil
+		go func() {
+			response := keyResponse{ID: request.ID}
+			response.Failure = newFailure(server.handle(&request, &response))
+			writeMutex.Lock()
+			defer writeMutex.Unlock()
+			_ = writeMessage(os.Stdout, &response) // If the parent has exited, the read loop ends the process.
+		}()
+	}
+}
+
+// loadFile also syncs the file, since its creator may have crashed before syncing.
+func (s *keyServer) loadFile() error {
+	err := useKeyFile(s.Path, os.O_RDONLY, func(file *os.File, size int64) error {
+		return errors.Join(file.Sync(), loadKey(file, size, s.Times, &s.holder))
+	})
+	if s.AllowsEmpty && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err error) {
+	info := node.RoundKeyInfo{Times: s.Times, PublicKey: request.PublicKey, Placement: request.Placement}
+	var secret []byte
+	switch request.Operation {
+	case operationCreate:
+		if info.Placement == nil {
+			info.PublicKey, secret, err = s.holder.Generate()
+		} else {
+			info.PublicKey, secret, err = s.holder.GenerateSplit(info.Placement.Slot)
+		}
+		response.Bytes = info.PublicKey
+	case operationCombine:
+		secret, err = s.holder.Combine(info.PublicKey, info.Placement.Slot, request.Sealed)
+	case operationGetRecipient:
+		response.Bytes, err = s.holder.GetRecipient()
+	case operationSeal:
+		response.Bytes, err = s.holder.Seal(request.PublicKey)
+	default:
+		err = s.handleMasks(request, response)
+	}
+	if err != nil || secret == nil {
+		return err
+	}
+	return writeKeyFile(s.Path, info, secret)
+}
+
+func (s *keyServer) handleMasks(request *keyRequest, response *keyResponse) error {
+	accumulator, err := s.holder.GetAccumulator()
+	switch {
+	case err != nil:
+	case request.Operation == operationSum:
+		response.Sum = accumulator.Sum(request.Scope, request.enrollments, request.TopUp)
+	case request.Operation == operationPrepareSum:
+		accumulator.PrepareSum(request.Scope, request.enrollments)
+		// The vote waits until the kernel has freed every page of this process.
+		debug.FreeOSMemory()
+	default:
+		response.Tags = accumulator.Add(request.Scope, request.Parts)
+	}
+	return err
+}
