@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -18,6 +19,8 @@ type record struct {
 	Aborts     []protocol.Abort           `cbor:"aborts,omitempty"`
 	Summary    codec.Digest               `cbor:"summary"`
 	Receipts   []protocol.Signature       `cbor:"receipts,omitempty"`
+	// Observations is empty, or has one element per collector. Clones share it.
+	Observations []protocol.Observation `cbor:"observations,omitempty"`
 }
 
 // hasCertificate is Entry.IsCertified for a record whose generation is unknown.
@@ -102,6 +105,10 @@ func (e *Entry) updateOutline() {
 	if e.Round != nil {
 		outline.Revision, outline.Descriptor = e.Round.Revision, e.Round.Digest
 	}
+	if len(e.Observations) > 0 {
+		digest := codec.HashValue(e.Observations)
+		outline.Observations = binary.LittleEndian.Uint64(digest[:])
+	}
 	if e.Proposal != nil {
 		outline.Proposal = e.Outline.Proposal
 	}
@@ -119,7 +126,7 @@ func (e *Entry) selectEvidence(remote protocol.Outline) protocol.Evidence {
 	if e.Outline.HasResult() || remote.HasResult() {
 		return evidence
 	}
-	evidence.Aborts = e.Aborts
+	evidence.Aborts, evidence.Observations = e.Aborts, e.Observations
 	if remote.Descriptor != e.Outline.Descriptor {
 		evidence.Descriptor = e.Descriptor
 	} else if !remote.HasRoster && e.Roster != nil {

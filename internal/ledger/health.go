@@ -8,14 +8,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// maxClockOffset is half of the offset at which relays give up a round.
-const maxClockOffset = 30 * time.Second
-
 // GetHealth returns the problems and the open rounds as every collector sees them. The role supplies each
 // round's counts and detail through describe, and adds its own problems.
 func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Health {
 	now := l.env.Now()
-	health := node.Health{Headline: "No round is counting.", Problems: append(l.listChainProblems(), l.listPeerProblems(now)...)}
+	health := node.Health{Headline: "No round is counting.", Problems: append(l.listChainProblems(), l.listOwnProblems(now)...)}
+	l.describeNodes(now, &health)
 	for _, entry := range l.ListOpen() {
 		info := l.DescribeEntry(entry)
 		progress := node.RoundProgress{ID: entry.ID.String(), State: string(info.State), Detail: info.Reason}
@@ -32,6 +30,13 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 				Kind:        node.RoundOverdue,
 				Description: fmt.Sprintf("Round %s has no result yet: %s.", entry.ID, progress.Detail),
 				Action:      fmt.Sprintf("Have every collector running with its disk before %s.", actionDeadline.Format(time.RFC3339)),
+			})
+		}
+		if info.State == Unconfirmed && entry.Network == l.GetChain().At(now.Unix()) {
+			health.Problems = append(health.Problems, node.Problem{
+				Kind:        node.RoundOverdue,
+				Description: fmt.Sprintf("Round %s is unconfirmed: %s.", entry.ID, info.Reason),
+				Action:      "Have every collector running. The round is then published if all keepers had voted, and otherwise aborted.",
 			})
 		}
 		health.Rounds = append(health.Rounds, progress)
@@ -53,7 +58,7 @@ func countRelays(entry *Entry, progress *node.RoundProgress) {
 	}
 }
 
-func (l *Ledger) listPeerProblems(now time.Time) (problems []node.Problem) {
+func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 	if !l.IsCaughtUp(protocol.RoundID(now.Unix())) {
 		problems = append(problems, node.Problem{
 			Kind:        node.CatchingUp,
@@ -61,23 +66,12 @@ func (l *Ledger) listPeerProblems(now time.Time) (problems []node.Problem) {
 			Action:      "Wait a moment; if this persists, restore the connections to the keepers.",
 		})
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	timing := l.computeTiming()
-	for _, p := range l.peers {
-		if status := l.getPeerStatus(p); status.LastError != nil {
-			problems = append(problems, node.Problem{
-				Kind:        node.CollectorUnreachable,
-				Description: fmt.Sprintf("%s at %s does not answer: %v.", p.Name, p.Address, status.LastError),
-				Action:      "Check the network path and tell its operator: no round is described or published without it.",
-			})
-		} else if status.ClockOffset.Abs() > min(timing.SyncTimeout, maxClockOffset) {
-			problems = append(problems, node.Problem{
-				Kind:        node.ClockSkew,
-				Description: fmt.Sprintf("The clock of %s differs from this one by %s.", p.Name, status.ClockOffset.Round(time.Second)),
-				Action:      "Check time synchronization on both machines.",
-			})
-		}
+	if l.IsReplaced() {
+		problems = append(problems, node.Problem{
+			Kind:        node.SettingsInvalid,
+			Description: fmt.Sprintf("Another node has replaced this one in slot %d.", l.env.NodeIndex),
+			Action:      "Stop this node and delete its directory, which holds the collector's identity key.",
+		})
 	}
 	return problems
 }

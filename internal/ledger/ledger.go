@@ -11,7 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -34,7 +36,9 @@ func ListDirectories() []string {
 
 // Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
 type Ledger struct {
-	env *node.Environment
+	// env has clock as its runtime.
+	env   *node.Environment
+	clock *agreedClock
 	// The generations in chainState change only while mutex and all roundMutexes are held.
 	chainState atomic.Pointer[chainState]
 
@@ -56,20 +60,34 @@ type Ledger struct {
 	// The content of a file in use is nil until a descriptor has used one.
 	measurementInUse node.Approved[*measurement.Measurement]
 	rosterInUse      node.Approved[*node.Roster]
-	peers            []*peer
-	// runningSince is the time of the first Step after this process's start or its latest pause.
-	runningSince, lastStep time.Time
+
+	// memberships holds the latest record of each collector that has one.
+	memberships []protocol.CollectorMembership
+	// peers is derived from peerSettings, peerGenerations and, if arePeersCurrent is set, memberships.
+	peers []*peer
+	// peerKeys lists the keys of the collectors in peers, after this collector's.
+	peerKeys          []identity.PublicKey
+	peersByCollector  map[identity.PublicKey][]*peer
+	peerSettings      *node.Settings
+	peerGenerations   network.Chain
+	arePeersCurrent   bool
+	hedgedCalls       []*hedgedCall
+	draftObservations map[protocol.RoundID]*protocol.Observation
 }
 
 // Open loads the ledger from the store of env.
 func Open(env *node.Environment) *Ledger {
-	l := &Ledger{env: env, incarnation: env.Random() | 1}
+	clock, agreedEnv := newAgreedClock(env.Runtime, env.Key.Public()), *env
+	agreedEnv.Runtime = clock
+	l := &Ledger{env: &agreedEnv, clock: clock, incarnation: env.Random() | 1, draftObservations: map[protocol.RoundID]*protocol.Observation{}}
 	settings := env.GetSettings()
 	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {
 		env.Fail(fmt.Errorf("%w: restore the previous file", err))
 	}
 	l.restoreFilesInUse()
+	env.Load(membershipsName, &l.memberships)
+	l.updatePeers(clock.Now())
 	return l
 }
 

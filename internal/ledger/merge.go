@@ -40,7 +40,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 			return mergeReceipts(entry, evidence)
 		}
 		return errors.Join(l.mergeProposal(entry, round, evidence), mergeVotes(entry, evidence),
-			mergeRoster(entry, evidence), mergeAborts(entry, evidence))
+			mergeRoster(entry, evidence), mergeAborts(entry, evidence), mergeObservations(entry, evidence))
 	})
 }
 
@@ -90,8 +90,11 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 	if entry.Round != nil && entry.Round != current.Round {
 		entry.DescribedSequence = entry.sequence
 	}
+	if entry.Round != current.Round && entry.Round != nil || entry.IsClosed() && !current.IsClosed() {
+		l.announceChange()
+	}
 	if entry.IsClosed() && !current.IsClosed() {
-		info := l.describeEntry(entry, l.env.Now())
+		info := describeEntry(entry, l.env.Now())
 		l.env.Logger.Info("round closed", "round", id, "state", info.State, "reason", info.Reason)
 	}
 	l.env.Wake()

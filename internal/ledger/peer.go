@@ -10,34 +10,28 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// PeerStatus is what a collector has last heard from another.
-type PeerStatus struct {
-	network.Collector
-	Keeper protocol.KeeperStatus
-	// RequestSequence is the ledger's latest change when it asked for Keeper.
-	RequestSequence uint64
-	// LastContact is when the latest answer arrived, and ReachableSince when the current run of answers began.
-	LastContact, ReachableSince time.Time
-	// promptSince is ReachableSince, or the end of a later gap between two answers that exceeded half of Timing.SyncTimeout.
-	promptSince time.Time
-	// ClockOffset is a lower bound of how far the peer's clock is ahead, or if negative behind.
-	ClockOffset time.Duration
-	IsReachable bool
-	LastError   error
-}
-
+// peer is the state of the exchange with one other node, which may be a sibling: a node of this collector.
 type peer struct {
 	PeerStatus
 	sync     node.Retry
 	nextSync time.Time
-	cursor   protocol.SyncCursor
-	outlines map[protocol.RoundID]protocol.Outline
+	// isSyncRequested makes the next poll follow the running one at once.
+	// lacksAnnouncement makes it ask the peer, a sibling, to poll in return.
+	isSyncRequested, lacksAnnouncement bool
+	cursor                             protocol.SyncCursor
+	outlines                           map[protocol.RoundID]protocol.Outline
 	// pending lists, in ascending order, the rounds for which the peer may hold evidence that the ledger lacks.
 	pending []protocol.RoundID
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
 	backlog  []protocol.RoundID
 	isSynced bool
 	fetches  [maxFetchesPerPeer]fetch
+
+	// clockSample is that of the latest answer, or nil. failedSample has only the localOrigin of the latest failed poll.
+	clockSample  *clockSample
+	failedSample clockSample
+	// avoidedUntil is the uptime until which Request prefers the collector's other nodes.
+	avoidedUntil time.Duration
 }
 
 // maxFetchesPerPeer lets the transfer of one result overlap with the verification and the writes of others.
@@ -59,7 +53,7 @@ func (p *peer) isResponsive() bool {
 }
 
 func (p *peer) restartSync() {
-	p.cursor, p.nextSync, p.isSynced = protocol.SyncCursor{}, time.Time{}, false
+	p.cursor, p.isSyncRequested, p.isSynced = protocol.SyncCursor{}, true, false
 }
 
 func (p *peer) removePending(id protocol.RoundID) {
@@ -80,42 +74,52 @@ func (p *peer) isReachable(now time.Time, timing Timing) bool {
 	return !p.LastContact.IsZero() && p.sync.LastError == nil && now.Sub(p.LastContact).Abs() <= timing.SyncTimeout
 }
 
-func (l *Ledger) findPeer(key identity.PublicKey) *peer {
-	if index := slices.IndexFunc(l.peers, func(p *peer) bool { return p.PublicKey == key }); index >= 0 {
-		return l.peers[index]
-	}
-	return nil
-}
-
-// listActiveCollectors returns the other collectors of the generations that have rounds to come or to close.
-func (l *Ledger) listActiveCollectors(now time.Time) (collectors []network.Collector) {
+// listActiveGenerations returns the generations that have rounds to come or to close.
+func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
 	chain := l.GetChain()
 	oldest := now.Unix()
 	if index := slices.IndexFunc(l.open, func(entry *Entry) bool { return entry.Times.Expiry >= oldest }); index >= 0 {
 		oldest = min(oldest, int64(l.open[index].ID))
 	}
-	for _, generation := range slices.Backward(chain[slices.Index(chain, chain.At(oldest)):]) {
+	return chain[slices.Index(chain, chain.At(oldest)):]
+}
+
+// updatePeers makes the peers every other node of the active generations' collectors, and of this one. A node at a new
+// address is a new peer.
+func (l *Ledger) updatePeers(now time.Time) {
+	generations := l.listActiveGenerations(now)
+	if settings := l.env.GetSettings(); settings != l.peerSettings {
+		l.peerSettings, l.arePeersCurrent = settings, false
+		l.adoptInstalledMembership()
+	}
+	if l.arePeersCurrent && slices.Equal(generations, l.peerGenerations) {
+		return
+	}
+	keys := []identity.PublicKey{l.env.Key.Public()}
+	for _, generation := range slices.Backward(generations) {
 		for _, collector := range generation.ListCollectors() {
-			hasKey := func(other network.Collector) bool { return other.PublicKey == collector.PublicKey }
-			if collector.PublicKey != l.env.Key.Public() && !slices.ContainsFunc(collectors, hasKey) {
-				collectors = append(collectors, collector)
+			if !slices.Contains(keys, collector.PublicKey) {
+				keys = append(keys, collector.PublicKey)
 			}
 		}
 	}
-	return collectors
-}
-
-func (l *Ledger) updatePeers(now time.Time) {
-	var peers []*peer
-	for _, collector := range l.listActiveCollectors(now) {
-		known := l.findPeer(collector.PublicKey)
-		if known == nil {
-			known = &peer{outlines: map[protocol.RoundID]protocol.Outline{}}
+	previous := l.peersByCollector
+	l.peerKeys = keys
+	l.peers, l.peersByCollector, l.peerGenerations, l.arePeersCurrent = nil, map[identity.PublicKey][]*peer{}, generations, true
+	for _, key := range keys {
+		for slot, endpoint := range l.listEndpoints(key) {
+			if key == keys[0] && slot == l.env.NodeIndex {
+				continue
+			}
+			p := &peer{outlines: map[protocol.RoundID]protocol.Outline{}}
+			if index := slices.IndexFunc(previous[key], func(known *peer) bool { return known.Slot == slot && known.Address == endpoint.Address }); index >= 0 {
+				p = previous[key][index]
+			}
+			p.Collector, p.Slot = endpoint, slot
+			l.peers, l.peersByCollector[key] = append(l.peers, p), append(l.peersByCollector[key], p)
 		}
-		known.Collector = collector
-		peers = append(peers, known)
 	}
-	l.peers = peers
+	l.updateClock()
 }
 
 // IsCollector reports whether key belongs to a collector of any generation. Evidence is public, so a former
@@ -124,41 +128,18 @@ func (l *Ledger) IsCollector(key identity.PublicKey) bool {
 	return slices.ContainsFunc(l.GetChain(), func(generation *network.Generation) bool { return generation.HasCollector(key) })
 }
 
-// GetPeerStatus returns what the ledger has last heard from the collector with the given key.
-func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.getPeerStatus(l.findPeer(key))
-}
-
-func (l *Ledger) getPeerStatus(p *peer) PeerStatus {
-	if p == nil {
-		return PeerStatus{}
+// hasCaughtUpWith reports whether the ledger has fetched from so many nodes of another collector that the loss of one
+// node's disk hides nothing.
+func (l *Ledger) hasCaughtUpWith(key identity.PublicKey, after protocol.RoundID) bool {
+	nodes := l.peersByCollector[key]
+	nodes = nodes[:min(len(nodes), network.CountUsableNodes(len(nodes)))]
+	caughtUpCount := 0
+	for _, p := range nodes {
+		if p.isCaughtUp(after) {
+			caughtUpCount++
+		}
 	}
-	status := p.PeerStatus
-	status.IsReachable, status.LastError = p.isReachable(l.env.Now(), l.computeTiming()), p.sync.LastError
-	return status
-}
-
-// GetPeerOutline returns the latest outline of a round that the collector with the given key has sent.
-func (l *Ledger) GetPeerOutline(key identity.PublicKey, id protocol.RoundID) protocol.Outline {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	var outline protocol.Outline
-	if p := l.findPeer(key); p != nil {
-		outline = p.outlines[id]
-	}
-	outline.Times.ID = id
-	return outline
-}
-
-// SetPeerOutline records an outline that the collector with the given key has sent outside a SyncResponse.
-func (l *Ledger) SetPeerOutline(key identity.PublicKey, outline protocol.Outline) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if p := l.findPeer(key); p != nil {
-		p.outlines[outline.Times.ID] = outline
-	}
+	return key != l.env.Key.Public() && caughtUpCount >= max(min(len(nodes), 2), 1)
 }
 
 // IsCaughtUp reports whether the ledger has fetched, since it was opened, what a majority of the other keepers
@@ -168,27 +149,12 @@ func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	defer l.mutex.Unlock()
 	otherCount, caughtUpCount := 0, 0
 	for _, keeper := range l.GetChain().At(int64(id)).Keepers {
-		if keeper.PublicKey == l.env.Key.Public() {
-			continue
+		if keeper.PublicKey != l.env.Key.Public() {
+			otherCount++
 		}
-		otherCount++
-		if p := l.findPeer(keeper.PublicKey); p != nil && p.isCaughtUp(id) {
+		if l.hasCaughtUpWith(keeper.PublicKey, id) {
 			caughtUpCount++
 		}
 	}
 	return caughtUpCount > otherCount/2
-}
-
-// listUnreachable returns the other keepers of generation that do not answer, and those that are no longer polled.
-func (l *Ledger) listUnreachable(generation *network.Generation) (unreachable, retired protocol.KeeperSet) {
-	for index, keeper := range generation.Keepers {
-		switch p := l.findPeer(keeper.PublicKey); {
-		case keeper.PublicKey == l.env.Key.Public():
-		case p == nil:
-			retired.Add(index)
-		case !l.getPeerStatus(p).IsReachable:
-			unreachable.Add(index)
-		}
-	}
-	return unreachable, retired
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -31,52 +33,55 @@ var (
 type RoundInfo struct {
 	Times protocol.Times
 	State State
-	// Reason says why a round is aborted or unconfirmed, and names the keepers concerned.
+	// Reason lists the signed facts about a round that is aborted or unconfirmed.
 	Reason string
 }
 
-// ListRounds returns every round that has a descriptor, oldest first.
+// ListRounds returns every round that has a descriptor, oldest first. With an error, which wraps ErrCatchingUp, it
+// returns the rounds that it knows: published and aborted ones are final, but later ones may be missing.
 func (l *Ledger) ListRounds() ([]RoundInfo, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.isReadable() {
-		return nil, ErrCatchingUp
-	}
 	now := l.env.Now()
 	rounds := make([]RoundInfo, len(l.entries))
 	for index, entry := range l.entries {
-		rounds[index] = l.describeEntry(entry, now)
+		rounds[index] = describeEntry(entry, now)
 	}
-	return rounds, nil
+	if l.isReadable() {
+		return rounds, nil
+	}
+	var names []string
+	for _, collector := range l.GetChain().At(now.Unix()).ListCollectors() {
+		if collector.PublicKey != l.env.Key.Public() && !l.hasCaughtUpWith(collector.PublicKey, 0) {
+			names = append(names, collector.Name)
+		}
+	}
+	return rounds, fmt.Errorf("%w, and is waiting for %s", ErrCatchingUp, strings.Join(names, ", "))
 }
 
 // DescribeEntry returns the public description of entry.
-func (l *Ledger) DescribeEntry(entry *Entry) RoundInfo {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.describeEntry(entry, l.env.Now())
-}
+func (l *Ledger) DescribeEntry(entry *Entry) RoundInfo { return describeEntry(entry, l.env.Now()) }
 
 // isReadable reports whether the ledger has fetched everything from so many collectors that one of them holds
 // each published result: the tally and a majority of keepers hold it, and this collector may have lost its copy.
 func (l *Ledger) isReadable() bool {
 	generation := l.GetChain().At(l.env.Now().Unix())
 	caughtUpCount := 0
-	for _, p := range l.peers {
-		if p.isCaughtUp(0) && generation.HasCollector(p.PublicKey) {
+	for _, collector := range generation.ListCollectors() {
+		if l.hasCaughtUpWith(collector.PublicKey, 0) {
 			caughtUpCount++
 		}
 	}
 	return caughtUpCount > len(generation.Keepers)-generation.Majority()
 }
 
-func (l *Ledger) describeEntry(entry *Entry, now time.Time) RoundInfo {
+func describeEntry(entry *Entry, now time.Time) RoundInfo {
 	info := RoundInfo{Times: entry.Times}
 	switch {
 	case entry.IsPublished():
 		info.State = Published
 	case entry.IsAborted():
-		info.State, info.Reason = Aborted, explainAborts(entry)
+		info.State, info.Reason = Aborted, formatReason(entry)
 	case now.Before(entry.ID.Time()):
 		info.State = Scheduled
 	case now.Before(entry.Times.EndTime()):
@@ -84,7 +89,7 @@ func (l *Ledger) describeEntry(entry *Entry, now time.Time) RoundInfo {
 	case now.Before(entry.Times.ExpiryTime()):
 		info.State = Closing
 	default:
-		info.State, info.Reason = Unconfirmed, l.explainUnconfirmed(entry)
+		info.State, info.Reason = Unconfirmed, formatReason(entry)
 	}
 	return info
 }

@@ -11,50 +11,80 @@ import (
 // maxOutlineCount bounds the memory for a peer that announces invented rounds. It is 700 years of daily rounds.
 const maxOutlineCount = 1 << 18
 
-// Step checks a newly installed network file, polls each other collector for its outlines, and fetches the evidence that they show to be missing.
+// Step checks a newly installed network file, polls each other node for its outlines, and fetches the evidence that
+// they show to be missing. alarm has the time of GetEnvironment.
 func (l *Ledger) Step(alarm *node.Alarm) {
 	l.updateChain()
 	l.saveRecordCacheIfDue()
+	for _, evidence := range l.stepPeers(alarm) {
+		_ = l.Merge(evidence) // It fails only if the network file has just moved the round.
+	}
+}
+
+// stepPeers returns this collector's new observations.
+func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(alarm.Now)
-	timing := l.computeTiming()
-	l.updateRunningSince(alarm.Now, timing)
+	timing, localOrigin := l.computeTiming(), l.clock.read().localOrigin
 	for _, p := range l.peers {
-		if p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) {
-			p.nextSync = alarm.Now
-		}
-		if alarm.IsDue(p.nextSync) && p.sync.Begin(alarm) {
+		needsClockSample := p.clockSample != nil && p.clockSample.isOutdated(localOrigin)
+		isDue := p.isSyncRequested || needsClockSample || p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) || alarm.IsDue(p.nextSync)
+		if isDue && p.sync.Begin(alarm) {
 			l.requestOutlines(p, timing)
 		}
 		l.startFetches(p, alarm, timing)
 	}
+	l.hedgeCalls(alarm)
+	return l.updateObservations(alarm)
+}
+
+// announceChange makes the siblings fetch at once, because any of them may get the next request about the change.
+func (l *Ledger) announceChange() {
+	for _, p := range l.peersByCollector[l.env.Key.Public()] {
+		p.isSyncRequested, p.lacksAnnouncement = true, true
+	}
 }
 
 func (l *Ledger) requestOutlines(p *peer, timing Timing) {
-	request, sent, sequence := &protocol.SyncRequest{Cursor: p.cursor}, l.env.Now(), l.sequence
+	request, sequence := &protocol.SyncRequest{Cursor: p.cursor}, l.sequence
+	if membership := l.findMembership(l.env.Key.Public()); membership != nil {
+		request.Membership = &protocol.CollectorMembership{Collector: l.env.Key.Public(), Membership: membership}
+	}
+	if p.lacksAnnouncement {
+		request.ChangedSlot = &l.env.NodeIndex
+	}
+	p.isSyncRequested, p.lacksAnnouncement = false, false
+	sample, sentAt := clockSample{collector: p.PublicKey, localOrigin: l.clock.readLocalOrigin()}, l.env.GetUptime()
 	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		now := l.env.Now()
-		wasReachable := p.isReachable(now, timing)
+		wasReachable := p.isReachable(l.env.Now(), timing)
 		if err != nil && p.sync.LastError == nil {
-			l.env.Logger.Warn("collector is unreachable", "collector", p.Name, "error", err)
+			l.env.Logger.Warn("collector is unreachable", "collector", p.Name, "address", p.Address, "error", err)
 		} else if err == nil && p.sync.LastError != nil {
-			l.env.Logger.Info("collector is reachable", "collector", p.Name)
+			l.env.Logger.Info("collector is reachable", "collector", p.Name, "address", p.Address)
 		}
 		p.sync.End(l.env, err, timing.SyncInterval)
-		if err != nil || request.Cursor != p.cursor {
+		if err != nil {
+			p.failedSample, p.nextSync = sample, time.Time{}
+			l.updateClock()
 			return
 		}
-		if !wasReachable {
+		// SyncResponse.Time is rounded down to a millisecond.
+		peerTime := time.UnixMilli(response.Time)
+		sample.earliest, sample.latest = peerTime.Add(-l.env.GetUptime()), peerTime.Add(time.Millisecond-sentAt)
+		sample.intersect(p.clockSample)
+		p.clockSample, p.ClockOffset = &sample, clampTime(sample.localOrigin, sample.earliest, sample.latest).Sub(sample.localOrigin)
+		l.updateClock()
+		l.adoptMemberships(response.Memberships...)
+		if request.Cursor != p.cursor {
+			return
+		}
+		now := l.env.Now()
+		if !wasReachable || p.ReachableSince.After(now) {
 			p.ReachableSince = now
 		}
-		if !wasReachable || now.Sub(p.LastContact).Abs() > timing.SyncTimeout/2 {
-			p.promptSince = now
-		}
-		peerTime := time.UnixMilli(response.Time)
-		p.ClockOffset = max(peerTime.Sub(now), 0) + min(peerTime.Sub(sent), 0)
 		p.Keeper, p.RequestSequence = response.Keeper, sequence
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
@@ -94,13 +124,23 @@ func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
 func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if request.Membership != nil {
+		l.adoptMemberships(*request.Membership)
+	}
+	for _, p := range l.peersByCollector[l.env.Key.Public()] {
+		if request.ChangedSlot != nil && p.Slot == *request.ChangedSlot {
+			p.isSyncRequested = true
+			l.env.Wake()
+		}
+	}
 	response := &protocol.SyncResponse{
 		Cursor: protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
-		Time:   l.env.Now().UnixMilli(),
+		Time:   l.clock.Runtime.Now().UnixMilli(),
 	}
 	if request.Cursor == response.Cursor {
 		return response
 	}
+	response.Memberships = l.memberships
 	for _, entry := range l.entries {
 		if request.Cursor.Incarnation != l.incarnation || entry.sequence > request.Cursor.Sequence {
 			response.Outlines = append(response.Outlines, entry.Outline)

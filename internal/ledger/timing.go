@@ -16,10 +16,6 @@ type Timing struct {
 	RequestTimeout time.Duration
 }
 
-// getContactDelay bounds the time from a collector's return to its first contact: a poll's timeout, and the delay
-// before the next.
-func (t Timing) getContactDelay() time.Duration { return t.SyncTimeout + t.SyncInterval }
-
 // GetTiming returns the intervals for the shortest schedule among the measurement in use and the newest approved one.
 func (l *Ledger) GetTiming() Timing {
 	l.mutex.Lock()

@@ -60,6 +60,11 @@ func (g *Generation) FindKeeper(key identity.PublicKey) int {
 	return slices.IndexFunc(g.Keepers, func(keeper Collector) bool { return keeper.PublicKey == key })
 }
 
+// FindCollector returns the index in ListCollectors of the collector with the given key, or -1.
+func (g *Generation) FindCollector(key identity.PublicKey) int {
+	return slices.IndexFunc(g.ListCollectors(), func(collector Collector) bool { return collector.PublicKey == key })
+}
+
 // HasCollector reports whether key belongs to the tally or to a keeper.
 func (g *Generation) HasCollector(key identity.PublicKey) bool {
 	return g.Tally.PublicKey == key || g.FindKeeper(key) >= 0

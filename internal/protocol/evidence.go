@@ -16,6 +16,8 @@ type Evidence struct {
 	Aborts   []Abort     `cbor:"aborts,omitempty"`
 	Result   []byte      `cbor:"result,omitempty"`
 	Receipts []Signature `cbor:"receipts,omitempty"`
+	// Observations is indexed by collector, the tally first.
+	Observations []Observation `cbor:"observations,omitempty"`
 }
 
 // Outline says which evidence a collector holds for one round. A digest is zero if its subject is absent.
@@ -30,6 +32,8 @@ type Outline struct {
 	Aborts     KeeperSet
 	Summary    codec.Digest
 	Receipts   KeeperSet
+	// Observations is a hash of the observations, or zero.
+	Observations uint64
 }
 
 // HasDescriptor reports whether the holder knows the round at all.
@@ -66,7 +70,7 @@ func (o Outline) Lacks(other Outline, scope Scope) bool {
 	switch {
 	case o.HasResult():
 		return other.Summary == o.Summary && other.Receipts&^o.Receipts != 0 && !scope.IsMajority(o.Receipts)
-	case other.HasResult() || other.Aborts&^o.Aborts != 0:
+	case other.HasResult() || other.Aborts&^o.Aborts != 0 || other.Observations != 0 && other.Observations != o.Observations:
 		return true
 	case scope.IsMajority(o.Aborts) || scope.IsMajority(other.Aborts):
 		return false

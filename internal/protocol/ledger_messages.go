@@ -4,6 +4,8 @@ import (
 	"reflect"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 )
 
 var ledgerMessageTypes = []reflect.Type{
@@ -16,6 +18,16 @@ var ledgerMessageTypes = []reflect.Type{
 // SyncRequest asks a collector for the outlines that changed after Cursor. The zero cursor asks for all.
 type SyncRequest struct {
 	Cursor SyncCursor `cbor:"cursor"`
+	// Membership is the sender's, so that a node at a new address makes itself known.
+	Membership *CollectorMembership `cbor:"membership,omitempty"`
+	// ChangedSlot, if set, is the slot of the sender, a sibling that has evidence which the receiver should fetch at once.
+	ChangedSlot *int `cbor:"changed_slot,omitempty"`
+}
+
+// CollectorMembership is the record of the collector with the given key.
+type CollectorMembership struct {
+	Collector  identity.PublicKey  `cbor:"collector"`
+	Membership *network.Membership `cbor:"membership"`
 }
 
 // SyncCursor is a position in the sequence of changes of one run of a collector.
@@ -29,7 +41,9 @@ type SyncResponse struct {
 	Cursor   SyncCursor   `cbor:"cursor"`
 	Outlines []Outline    `cbor:"outlines"`
 	Keeper   KeeperStatus `cbor:"keeper"`
-	// Time is the sender's clock in Unix milliseconds. The tally derives Status.Time from it.
+	// Memberships holds every record that the sender knows. It is omitted if nothing has changed since the cursor.
+	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
+	// Time is the sender's wall clock in Unix milliseconds. The collectors' agreed time derives from it.
 	Time int64 `cbor:"time"`
 }
 

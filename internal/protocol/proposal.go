@@ -165,8 +165,7 @@ const (
 // Abort is a keeper's promise never to release a sum for a round. An absent abort has an empty signature.
 type Abort struct {
 	Cause AbortCause `cbor:"cause"`
-	// Unreachable is the set of keepers that were away from the signer at the expiry or shortly before it. It includes a
-	// signer that was itself stopped or cut off. See ledger.ListAbsent.
+	// Unreachable is empty except in votes of protocol 1, which had no Observation.
 	Unreachable KeeperSet `cbor:"unreachable"`
 	Signature   Signature `cbor:"signature"`
 }

@@ -23,14 +23,15 @@ type Signature = []byte
 type purpose string
 
 const (
-	purposeDescriptor purpose = "descriptor"
-	purposeEnrollment purpose = "enrollment"
-	purposeReport     purpose = "report"
-	purposeProposal   purpose = "proposal"
-	purposeVote       purpose = "vote"
-	purposeRelease    purpose = "release"
-	purposeReceipt    purpose = "receipt"
-	purposeAbort      purpose = "abort"
+	purposeDescriptor  purpose = "descriptor"
+	purposeEnrollment  purpose = "enrollment"
+	purposeReport      purpose = "report"
+	purposeProposal    purpose = "proposal"
+	purposeVote        purpose = "vote"
+	purposeRelease     purpose = "release"
+	purposeReceipt     purpose = "receipt"
+	purposeAbort       purpose = "abort"
+	purposeObservation purpose = "observation"
 )
 
 // Scope binds signatures to one round of one generation of a network.

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// clockTolerance is the difference up to which two clocks agree.
+const clockTolerance = 500 * time.Millisecond
+
+// agreedClock is a node.Runtime whose Now is the collectors' agreed time. That time advances with the monotonic clock,
+// and is set to the median of the collectors' wall clocks when it differs from it by more than clockTolerance. So no
+// single collector's wall clock moves it, this node's included. See journal/agreed-clock.md.
+//
+// Below, the origin of a clock is its time minus this node's uptime.
+type agreedClock struct {
+	node.Runtime
+	ownKey  identity.PublicKey
+	reading atomic.Pointer[clockReading]
+
+	mutex   sync.Mutex
+	samples []clockSample
+	// isIsolated is set while no node of another collector answers. The local wall clock is then the only evidence.
+	isIsolated bool
+}
+
+// clockReading is the immutable outcome of one evaluation of the samples.
+type clockReading struct {
+	origin, localOrigin time.Time
+	// version changes when origin or isConfirmed does.
+	version     uint64
+	isConfirmed bool
+}
+
+// clockSample bounds the origin of another node's wall clock.
+type clockSample struct {
+	collector        identity.PublicKey
+	earliest, latest time.Time
+	// localOrigin is the origin of this node's wall clock when it sent the request.
+	localOrigin time.Time
+}
+
+func newAgreedClock(runtime node.Runtime, ownKey identity.PublicKey) *agreedClock {
+	c := &agreedClock{Runtime: runtime, ownKey: ownKey}
+	origin := c.readLocalOrigin()
+	c.reading.Store(&clockReading{origin: origin, localOrigin: origin})
+	return c
+}
+
+// Now implements node.Runtime.
+func (c *agreedClock) Now() time.Time { return c.reading.Load().origin.Add(c.GetUptime()) }
+
+func (c *agreedClock) readLocalOrigin() time.Time { return c.Runtime.Now().Add(-c.GetUptime()) }
+
+// isOutdated reports whether the wall clock has gained on the monotonic clock since the sample was taken. That is a
+// forward step, or a suspension of the machine during which the monotonic clock stopped.
+func (s *clockSample) isOutdated(localOrigin time.Time) bool {
+	return localOrigin.Sub(s.localOrigin) > clockTolerance
+}
+
+// intersect narrows the sample by the previous one if they overlap, so that a slow response loses no precision.
+func (s *clockSample) intersect(previous *clockSample) {
+	if previous != nil && previous.earliest.Before(s.latest) && s.earliest.Before(previous.latest) {
+		s.earliest, s.latest = clampTime(previous.earliest, s.earliest, s.latest), clampTime(previous.latest, s.earliest, s.latest)
+	}
+}
+
+func (c *agreedClock) setSamples(samples []clockSample, isIsolated bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.samples, c.isIsolated = samples, isIsolated
+	c.evaluateSamples()
+}
+
+// read evaluates the samples again if the wall clock has stepped since the latest evaluation.
+func (c *agreedClock) read() *clockReading {
+	if c.readLocalOrigin().Sub(c.reading.Load().localOrigin).Abs() > clockTolerance {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.evaluateSamples()
+	}
+	return c.reading.Load()
+}
+
+// evaluateSamples gives each collector one vote, the median of its nodes. The time is confirmed by the votes of three
+// collectors, or of two that agree.
+func (c *agreedClock) evaluateSamples() {
+	previous := c.reading.Load()
+	next := &clockReading{origin: previous.origin, localOrigin: c.readLocalOrigin(), version: previous.version}
+	originsByCollector := map[identity.PublicKey][]time.Time{c.ownKey: {next.localOrigin}}
+	for _, sample := range c.samples {
+		if !sample.isOutdated(next.localOrigin) {
+			originsByCollector[sample.collector] = append(originsByCollector[sample.collector], clampTime(next.origin, sample.earliest, sample.latest))
+		}
+	}
+	votes := make([]time.Time, 0, len(originsByCollector))
+	for _, origins := range originsByCollector {
+		votes = append(votes, computeMedian(origins, next.origin))
+	}
+	median := computeMedian(votes, next.origin)
+	next.isConfirmed = len(votes) > 2 || len(votes) == 2 && votes[1].Sub(votes[0]) <= clockTolerance
+	if (next.isConfirmed || c.isIsolated && len(votes) == 1) && median.Sub(next.origin).Abs() > clockTolerance {
+		next.origin = median
+	}
+	if !next.origin.Equal(previous.origin) || next.isConfirmed != previous.isConfirmed {
+		next.version++
+		c.Wake()
+	}
+	c.reading.Store(next)
+}
+
+// computeMedian sorts times. Between the middle two of an even number, it returns the time that is closest to preferred.
+func computeMedian(times []time.Time, preferred time.Time) time.Time {
+	slices.SortFunc(times, time.Time.Compare)
+	return clampTime(preferred, times[(len(times)-1)/2], times[len(times)/2])
+}
+
+func clampTime(value, earliest, latest time.Time) time.Time {
+	switch {
+	case value.Before(earliest):
+		return earliest
+	case value.After(latest):
+		return latest
+	}
+	return value
+}
+
+// updateClock gives the clock the peers' latest samples.
+func (l *Ledger) updateClock() {
+	samples, isIsolated := make([]clockSample, 0, len(l.peers)), true
+	for _, p := range l.peers {
+		if p.clockSample != nil {
+			samples = append(samples, *p.clockSample)
+		}
+		isIsolated = isIsolated && (p.PublicKey == l.clock.ownKey || p.sync.LastError != nil && !p.failedSample.isOutdated(l.clock.readLocalOrigin()))
+	}
+	l.clock.setSamples(samples, isIsolated)
+}
+
+// GetEnvironment returns the environment of Open with the collectors' agreed time as its clock. A role uses no other.
+func (l *Ledger) GetEnvironment() *node.Environment { return l.env }
+
+// ReadClock returns the agreed time, and a version that changes when it steps or its confirmation changes. Until the
+// first confirmation, and while no other collector answers after a forward step, the time is this node's own.
+func (l *Ledger) ReadClock() (now time.Time, version uint64, isConfirmed bool) {
+	reading := l.clock.read()
+	return reading.origin.Add(l.clock.GetUptime()), reading.version, reading.isConfirmed
+}
+
+// ConvertToWallClock returns what this node's wall clock shows at an agreed time. A role's Step returns such a time.
+func (l *Ledger) ConvertToWallClock(instant time.Time) time.Time {
+	return instant.Add(l.clock.readLocalOrigin().Sub(l.clock.reading.Load().origin))
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const membershipsName = "memberships"
+
+// findMembership returns the latest known record of the collector with the given key, or nil.
+func (l *Ledger) findMembership(key identity.PublicKey) *network.Membership {
+	if index := slices.IndexFunc(l.memberships, func(known protocol.CollectorMembership) bool { return known.Collector == key }); index >= 0 {
+		return l.memberships[index].Membership
+	}
+	return nil
+}
+
+// adoptMemberships durably adopts the valid records of collectors that supersede the known ones. A record of version 0
+// is kept in memory only, because its signer replaces it by editing a network file.
+func (l *Ledger) adoptMemberships(offered ...protocol.CollectorMembership) {
+	for _, record := range offered {
+		if !record.Membership.Supersedes(l.findMembership(record.Collector)) || !l.IsCollector(record.Collector) || record.Membership.Verify(record.Collector) != nil {
+			continue
+		}
+		l.putMembership(record)
+		if record.Membership.Version > 0 {
+			l.env.Save(membershipsName, slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool { return known.Membership.Version == 0 }))
+			l.env.Logger.Info("adopted a membership", "collector", record.Collector, "version", record.Membership.Version, "addresses", record.Membership.Addresses)
+		}
+	}
+}
+
+// putMembership replaces the slice, which responses share.
+func (l *Ledger) putMembership(record protocol.CollectorMembership) {
+	isReplaced := func(known protocol.CollectorMembership) bool { return known.Collector == record.Collector }
+	l.memberships = append(slices.DeleteFunc(slices.Clone(l.memberships), isReplaced), record)
+	l.sequence++
+	l.arePeersCurrent = false
+	l.env.Wake()
+}
+
+// findCollector returns the entry of the latest generation that lists key, with the addresses of the network file.
+func (l *Ledger) findCollector(key identity.PublicKey) (network.Collector, bool) {
+	for _, generation := range slices.Backward(l.GetChain()) {
+		if index := generation.FindCollector(key); index >= 0 {
+			return generation.ListCollectors()[index], true
+		}
+	}
+	return network.Collector{}, false
+}
+
+// adoptInstalledMembership adopts the installed record or, without any record, the addresses of the network file.
+func (l *Ledger) adoptInstalledMembership() {
+	key := l.env.Key.Public()
+	l.adoptMemberships(protocol.CollectorMembership{Collector: key, Membership: l.env.GetSettings().Membership})
+	own, _ := l.findCollector(key)
+	known := l.findMembership(key)
+	if addresses := own.ListAddresses(); len(addresses) > 1 && (known == nil || known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses)) {
+		l.putMembership(protocol.CollectorMembership{Collector: key, Membership: network.SignMembership(l.env.Key, 0, addresses)})
+	}
+}
+
+// GetMembership returns this collector's latest record, or nil if it has never had more than one address.
+func (l *Ledger) GetMembership() *network.Membership {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findMembership(l.env.Key.Public())
+}
+
+// ListOwnNodes returns this collector's nodes by slot, this one included, as the values for node.Runtime.Call.
+func (l *Ledger) ListOwnNodes() []network.Collector {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.listEndpoints(l.env.Key.Public())
+}
+
+func (l *Ledger) listEndpoints(key identity.PublicKey) (endpoints []network.Collector) {
+	collector, _ := l.findCollector(key)
+	for _, address := range collector.WithMembership(l.findMembership(key)).ListAddresses() {
+		endpoints = append(endpoints, collector.At(address))
+	}
+	return endpoints
+}
+
+// IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
+func (l *Ledger) IsReplaced() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	latest, slot := l.findMembership(l.env.Key.Public()), l.env.NodeIndex
+	if latest == nil || latest.Version == 0 {
+		return false
+	}
+	own, _ := l.findCollector(l.env.Key.Public())
+	installed := own.WithMembership(l.env.GetSettings().Membership).ListAddresses()
+	return slot >= len(latest.Addresses) || slot < len(installed) && installed[slot] != latest.Addresses[slot]
+}

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// maxClockOffset is the offset between two wall clocks that is a problem under any schedule.
+const maxClockOffset = 30 * time.Second
+
+// describeNodes adds the state of the active collectors' nodes to health. A collector's lost redundancy is a problem
+// for its own operator and for the tally's.
+func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updatePeers(now)
+	ownKey := l.env.Key.Public()
+	isTally := l.GetChain().At(now.Unix()).Tally.PublicKey == ownKey
+	for _, key := range l.peerKeys {
+		endpoints := l.listEndpoints(key)
+		failing, isDown := l.listFailingNodes(key)
+		nodes := node.CollectorNodes{Name: endpoints[0].Name, IsOwn: key == ownKey, Unreachable: []string{}}
+		for _, endpoint := range endpoints {
+			nodes.Addresses = append(nodes.Addresses, endpoint.Address)
+		}
+		var failures []string
+		for _, p := range failing {
+			nodes.Unreachable = append(nodes.Unreachable, p.Address)
+			failures = append(failures, fmt.Sprintf("%s does not answer: %v", p.describe(len(endpoints)), p.sync.LastError))
+		}
+		health.Nodes = append(health.Nodes, nodes)
+		description := strings.Join(failures, "; ") + "."
+		switch {
+		case isDown:
+			health.Problems = append(health.Problems, node.Problem{
+				Kind: node.CollectorUnreachable, Description: description,
+				Action: "Check the network path and tell its operator: no round is described or published without it.",
+			})
+		case len(failing) > 0 && len(endpoints) >= network.ReplicaCount && (nodes.IsOwn || isTally):
+			health.Problems = append(health.Problems, node.Problem{
+				Kind: node.RedundancyLost, Description: description,
+				Action: fmt.Sprintf("Rounds go on, but would not survive the loss of another node of %s. Its operator restarts this one, or runs kalcount node replace.", nodes.Name),
+			})
+		}
+		for _, p := range l.peersByCollector[key] {
+			if p.sync.LastError == nil && p.ClockOffset.Abs() > min(l.computeTiming().SyncTimeout, maxClockOffset) {
+				health.Problems = append(health.Problems, node.Problem{
+					Kind:        node.ClockSkew,
+					Description: fmt.Sprintf("The clock of %s differs from this one by %s.", p.describe(len(endpoints)), p.ClockOffset.Round(time.Second)),
+					Action:      "Check time synchronization on both machines.",
+				})
+			}
+		}
+	}
+}
+
+func (p *peer) describe(nodeCount int) string {
+	if nodeCount == 1 {
+		return fmt.Sprintf("%s at %s", p.Name, p.Address)
+	}
+	return fmt.Sprintf("%s node %d at %s", p.Name, p.Slot, p.Address)
+}

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// SetParticipation records how many relays have reported for a round, for the tally's observation if the round expires.
+func (l *Ledger) SetParticipation(id protocol.RoundID, participation protocol.Participation) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.getDraftObservation(id).Participation = participation
+}
+
+func (l *Ledger) getDraftObservation(id protocol.RoundID) *protocol.Observation {
+	if l.draftObservations[id] == nil {
+		l.draftObservations[id] = new(protocol.Observation)
+	}
+	return l.draftObservations[id]
+}
+
+// updateObservations records the collectors that fail their polls in the last report_grace before a round's expiry,
+// in which the round needs them all. It returns the evidence of the rounds that have since expired without a result.
+func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evidence) {
+	for _, entry := range l.open {
+		expiry := entry.Times.ExpiryTime()
+		if entry.Round == nil || alarm.IsDue(expiry) || !alarm.IsDue(expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)) {
+			continue
+		}
+		draft := l.getDraftObservation(entry.ID)
+		for index, collector := range entry.Network.ListCollectors() {
+			if _, isDown := l.listFailingNodes(collector.PublicKey); isDown && collector.PublicKey != l.env.Key.Public() {
+				draft.Unanswered.Add(index)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.draftObservations)) {
+		entry, draft := l.findEntry(id), l.draftObservations[id]
+		if entry != nil && !entry.Outline.HasResult() && !alarm.IsDue(entry.Times.ExpiryTime()) {
+			continue
+		}
+		delete(l.draftObservations, id)
+		if entry == nil || entry.Outline.HasResult() || entry.IsAborted() && selectAbortsByCause(entry, protocol.AbortExpired) == 0 {
+			continue
+		}
+		if index := entry.Network.FindCollector(l.env.Key.Public()); index >= 0 {
+			entry.SignObservation(l.env.Key, draft)
+			signed = append(signed, &protocol.Evidence{Round: id, Observations: append(make([]protocol.Observation, index), *draft)})
+		}
+	}
+	return signed
+}
+
+// mergeObservations keeps one observation per collector, the same at every node whatever the order of arrival.
+func mergeObservations(entry *Entry, evidence *protocol.Evidence) error {
+	for index, offered := range evidence.Observations {
+		if !isSigned(offered.Signature) || index < len(entry.Observations) && !offered.Supersedes(&entry.Observations[index]) {
+			continue
+		}
+		if err := entry.VerifyObservation(index, &offered); err != nil {
+			return err
+		}
+		entry.Observations = resize(entry.Observations, len(entry.Network.Keepers)+1)
+		entry.Observations[index] = offered
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// PeerStatus is what this node has last heard from another node, or from a collector as a whole.
+type PeerStatus struct {
+	// Collector has the node's address as its only one.
+	network.Collector
+	Slot   int
+	Keeper protocol.KeeperStatus
+	// RequestSequence is the ledger's latest change when it asked for Keeper.
+	RequestSequence uint64
+	// LastContact is when the latest answer arrived, and ReachableSince when the current run of answers began.
+	LastContact, ReachableSince time.Time
+	// ClockOffset is a lower bound of how far the peer's wall clock is ahead of this node's, or if negative behind.
+	ClockOffset time.Duration
+	IsReachable bool
+	LastError   error
+}
+
+func (p *peer) getStatus(now time.Time, timing Timing) PeerStatus {
+	status := p.PeerStatus
+	status.IsReachable, status.LastError = p.isReachable(now, timing), p.sync.LastError
+	return status
+}
+
+// ListNodes returns the status of each node of the collector with the given key in the order of slots, without this node.
+func (l *Ledger) ListNodes(key identity.PublicKey) (nodes []PeerStatus) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, timing := l.env.Now(), l.computeTiming()
+	for _, p := range l.peersByCollector[key] {
+		nodes = append(nodes, p.getStatus(now, timing))
+	}
+	return nodes
+}
+
+// GetPeerStatus returns the status of another collector, which is reachable if any of its nodes is. A keeper approves
+// what a majority of its nodes do, and holds the round keys that any reachable one lists. RequestSequence and
+// Keeper.IsSettled are those of the reachable node that was asked last among the settled ones.
+func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
+	nodes := l.ListNodes(key)
+	if len(nodes) == 0 {
+		return PeerStatus{}
+	} else if len(nodes) == 1 {
+		return nodes[0]
+	}
+	whole := PeerStatus{Collector: nodes[0].Collector, LastError: nodes[0].LastError}
+	for _, status := range nodes {
+		if status.LastContact.After(whole.LastContact) {
+			whole.LastContact = status.LastContact
+		}
+		if !status.IsReachable {
+			continue
+		}
+		if !whole.IsReachable || status.ReachableSince.Before(whole.ReachableSince) {
+			whole.IsReachable, whole.ReachableSince, whole.LastError = true, status.ReachableSince, nil
+		}
+		whole.Keeper.RoundKeys = append(whole.Keeper.RoundKeys, status.Keeper.RoundKeys...)
+		if status.Keeper.IsSettled {
+			whole.Keeper.IsSettled, whole.RequestSequence = true, max(whole.RequestSequence, status.RequestSequence)
+		}
+	}
+	nodes = nodes[:network.CountUsableNodes(len(nodes))]
+	whole.Keeper.Measurements = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Measurements })
+	whole.Keeper.Rosters = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Rosters })
+	return whole
+}
+
+func listApprovedByMajority(nodes []PeerStatus, listApproved func(protocol.KeeperStatus) []codec.Digest) (approved []codec.Digest) {
+	counts := map[codec.Digest]int{}
+	for _, status := range nodes {
+		digests := listApproved(status.Keeper)
+		for index, digest := range digests {
+			if slices.Index(digests, digest) != index {
+				continue
+			}
+			if counts[digest]++; counts[digest] == node.ComputeMajority(len(nodes)) {
+				approved = append(approved, digest)
+			}
+		}
+	}
+	return approved
+}
+
+// listFailingNodes returns the nodes of a collector whose latest poll has failed, and whether the collector cannot
+// work without them. One node of three or more may fail.
+func (l *Ledger) listFailingNodes(key identity.PublicKey) (failing []*peer, isDown bool) {
+	nodeCount := len(l.peersByCollector[key])
+	if key == l.env.Key.Public() {
+		nodeCount++
+	}
+	usableCount, failingUsableCount := network.CountUsableNodes(nodeCount), 0
+	for _, p := range l.peersByCollector[key] {
+		if p.sync.LastError != nil {
+			failing = append(failing, p)
+			if p.Slot < usableCount {
+				failingUsableCount++
+			}
+		}
+	}
+	return failing, failingUsableCount >= min(usableCount, 2)
+}
+
+// GetPeerOutline returns the latest outline of a round from the node of a collector that Request would ask first.
+func (l *Ledger) GetPeerOutline(key identity.PublicKey, id protocol.RoundID) protocol.Outline {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var outline protocol.Outline
+	if p := l.choosePeer(key, nil); p != nil {
+		outline = p.outlines[id]
+	}
+	outline.Times.ID = id
+	return outline
+}
+
+// SetPeerOutline records an outline that the collector with the given key has sent in the answer to a Request.
+func (l *Ledger) SetPeerOutline(key identity.PublicKey, outline protocol.Outline) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if p := l.choosePeer(key, nil); p != nil {
+		p.outlines[outline.Times.ID] = outline
+	}
+}

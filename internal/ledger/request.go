@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// hedgeDelay is how long a node may be silent before a request also goes to the collector's next node. It exceeds an
+// intercontinental round trip with a write at a majority, and is far below a poll's timeout.
+const hedgeDelay = 700 * time.Millisecond
+
+// hedgedCall is a request to a collector that has no outcome yet. The ledger's mutex guards it.
+type hedgedCall struct {
+	collector identity.PublicKey
+	send      func(*peer)
+	fail      func(error)
+	// asked holds the nodes that have been sent the request, the latest at the uptime askedAt.
+	asked   []*peer
+	askedAt time.Duration
+	errs    []error
+	isDone  bool
+}
+
+// choosePeer returns the best node of a collector that is not in asked, or nil. Nodes of this collector start at
+// different slots, which spreads their requests. A node that fails its polls is only ever a first choice.
+func (l *Ledger) choosePeer(key identity.PublicKey, asked []*peer) (best *peer) {
+	nodes, uptime := l.peersByCollector[key], l.env.GetUptime()
+	const failingRank = 4
+	bestRank := 2 * failingRank
+	if len(asked) > 0 {
+		bestRank = failingRank
+	}
+	for offset := range nodes {
+		p, rank := nodes[(l.env.NodeIndex+offset)%len(nodes)], 0
+		if p.sync.LastError != nil {
+			rank += failingRank
+		}
+		if p.LastContact.IsZero() {
+			rank += 2
+		}
+		if uptime < p.avoidedUntil {
+			rank++
+		}
+		if rank < bestRank && !slices.Contains(asked, p) {
+			best, bestRank = p, rank
+		}
+	}
+	return best
+}
+
+// Request is node.Request for the other collector with the given key. It asks one of its nodes, and also the next one
+// after an error, a refusal or hedgeDelay. The request must therefore be idempotent.
+func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.Message, timeout time.Duration, done func(*Response, error)) {
+	call := &hedgedCall{collector: key, fail: func(err error) { done(nil, err) }}
+	call.send = func(p *peer) {
+		node.Request(l.env, p.Collector, request, timeout, func(response *Response, err error) {
+			if isOutcome, err := l.recordAnswer(call, p, err); isOutcome {
+				done(response, err)
+			}
+		})
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updatePeers(l.env.Now())
+	if !l.askNextNode(call) {
+		// The collector belongs only to generations whose rounds have all expired.
+		call.send(&peer{PeerStatus: PeerStatus{Collector: l.listEndpoints(key)[0]}})
+	} else if len(l.peersByCollector[key]) > 1 {
+		l.hedgedCalls = append(l.hedgedCalls, call)
+		if len(l.hedgedCalls) == 1 {
+			l.env.Wake()
+		}
+	}
+}
+
+func (l *Ledger) askNextNode(call *hedgedCall) bool {
+	p := l.choosePeer(call.collector, call.asked)
+	if p == nil {
+		return false
+	}
+	call.asked, call.askedAt = append(call.asked, p), l.env.GetUptime()
+	call.send(p)
+	return true
+}
+
+// recordAnswer reports whether the answer of p, whose error is err, ends the call, and returns the call's error.
+func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome bool, _ error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if call.isDone {
+		return false, nil
+	}
+	if err == nil {
+		// The nodes that were asked earlier have failed or were slower.
+		for _, other := range call.asked[:max(slices.Index(call.asked, p), 0)] {
+			other.avoidedUntil = l.env.GetUptime() + l.computeTiming().SyncTimeout
+		}
+		call.isDone, p.avoidedUntil = true, 0
+		return true, nil
+	}
+	call.errs = append(call.errs, err)
+	call.isDone = !l.askNextNode(call) && len(call.errs) >= len(call.asked)
+	return call.isDone, call.selectError()
+}
+
+// selectError prefers a refusal, which says more than a lost connection, and among refusals one that may be retried.
+func (c *hedgedCall) selectError() error {
+	rank := func(err error) int {
+		if protocol.HasRefusalCode(err, protocol.Unavailable) {
+			return 2
+		} else if _, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+			return 1
+		}
+		return 0
+	}
+	return slices.MaxFunc(c.errs, func(a, b error) int { return rank(a) - rank(b) })
+}
+
+// hedgeCalls asks the next node for each call whose latest node is silent. A call that has no node left ends if one has
+// refused it, so that a silent node cannot keep the caller from asking the others again.
+func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
+	uptime := l.env.GetUptime()
+	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
+		if call.isDone || !alarm.IsDue(alarm.Now.Add(call.askedAt+hedgeDelay-uptime)) {
+			return call.isDone
+		}
+		if !l.askNextNode(call) {
+			call.askedAt = uptime
+			call.isDone = slices.ContainsFunc(call.errs, func(err error) bool { _, isRefusal := errors.AsType[*protocol.Refusal](err); return isRefusal })
+		}
+		if call.isDone {
+			err := fmt.Errorf("%w; %d other nodes are silent", call.selectError(), len(call.asked)-len(call.errs))
+			l.env.Go(func() {
+				call.fail(err)
+				l.env.Wake()
+			})
+		}
+		alarm.IsDue(alarm.Now.Add(hedgeDelay))
+		return call.isDone
+	})
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/bits"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// CollectorSet is a set of indexes into network.Generation.ListCollectors, one bit each.
+type CollectorSet uint64
+
+// Has reports whether collectorIndex is in the set.
+func (s CollectorSet) Has(collectorIndex int) bool { return s>>collectorIndex&1 != 0 }
+
+// Add puts collectorIndex in the set.
+func (s *CollectorSet) Add(collectorIndex int) { *s |= 1 << collectorIndex }
+
+// ToCollectors returns the same keepers as a set of collectors.
+func (s KeeperSet) ToCollectors() CollectorSet { return CollectorSet(s) << 1 }
+
+// Participation compares the relays of a role that have reported with the threshold for that role.
+type Participation struct {
+	// Role is 0 for all relays.
+	Role          roster.Role `cbor:"role"`
+	ReportedCount int         `cbor:"reported_count"`
+	RequiredCount int         `cbor:"required_count"`
+}
+
+// String returns the form "84 reported, 102 needed".
+func (p Participation) String() string {
+	subject := "relays"
+	if p.Role != 0 {
+		subject = p.Role.String() + " relays"
+	}
+	return fmt.Sprintf("%s: %d reported, %d needed", subject, p.ReportedCount, p.RequiredCount)
+}
+
+// Observation is what one collector saw of a round that expired without a result. It decides nothing.
+type Observation struct {
+	// Unanswered holds the collectors that failed a poll of the signer in the last report_grace before the expiry.
+	Unanswered CollectorSet `cbor:"unanswered"`
+	// Participation is zero unless the signer is the tally.
+	Participation Participation `cbor:"participation"`
+	Signature     Signature     `cbor:"signature"`
+}
+
+func (o *Observation) computeDigest() codec.Digest {
+	return codec.HashValue([]any{o.Unanswered, o.Participation})
+}
+
+// Supersedes orders the observations of one collector's nodes totally. It prefers the node that saw more, because a
+// node that is cut off says nothing about its collector. An unsigned observation precedes all others.
+func (o *Observation) Supersedes(other *Observation) bool {
+	return cmp.Or(
+		cmp.Compare(len(o.Signature), len(other.Signature)),
+		cmp.Compare(bits.OnesCount64(uint64(other.Unanswered)), bits.OnesCount64(uint64(o.Unanswered))),
+		cmp.Compare(o.Participation.ReportedCount, other.Participation.ReportedCount),
+		bytes.Compare(o.Signature, other.Signature),
+	) > 0
+}
+
+// SignObservation sets a collector's signature on observation.
+func (s Scope) SignObservation(key identity.PrivateKey, observation *Observation) {
+	observation.Signature = s.sign(key, purposeObservation, observation.computeDigest())
+}
+
+// VerifyObservation checks the observation of the collector with the given index.
+func (s Scope) VerifyObservation(collectorIndex int, observation *Observation) error {
+	if collectorIndex > 0 {
+		return s.verifyKeeper(collectorIndex-1, purposeObservation, observation.computeDigest(), observation.Signature)
+	}
+	return s.verify(s.Network.Tally.Name, s.Network.Tally.PublicKey, purposeObservation, observation.computeDigest(), observation.Signature)
+}
