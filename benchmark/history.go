@@ -24,6 +24,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -44,7 +45,7 @@ func (h *history) getRoundID(index int) protocol.RoundID {
 
 // writeRounds fills the state directory of keeper 0 through its ledger.
 func (h *history) writeRounds() error {
-	name := layout.FormatCollectorName(1)
+	name := workload.Node{Collector: 1}.GetName()
 	store, err := storage.Open(h.GetPath(name, layout.StateDirectory))
 	if err != nil {
 		return err
@@ -70,11 +71,11 @@ func (h *history) writeRounds() error {
 // linkRounds gives the other keepers hard links to the files of keeper 0. A store replaces files and never modifies them.
 func (h *history) linkRounds() (err error) {
 	getDirectory := func(collectorIndex int, name string) string {
-		return filepath.Join(h.GetPath(layout.FormatCollectorName(collectorIndex), layout.StateDirectory), name)
+		return filepath.Join(h.GetPath(workload.Node{Collector: collectorIndex}.GetName(), layout.StateDirectory), name)
 	}
 	for _, name := range ledger.ListDirectories() {
 		paths, _ := filepath.Glob(filepath.Join(getDirectory(1, name), "*"))
-		for index := 2; index < len(h.CollectorHosts) && err == nil; index++ {
+		for index := 2; index <= h.KeeperCount && err == nil; index++ {
 			err = os.MkdirAll(getDirectory(index, name), 0o700)
 			for _, path := range paths {
 				err = errors.Join(err, os.Link(path, filepath.Join(getDirectory(index, name), filepath.Base(path))))
@@ -122,12 +123,12 @@ func (b *benchmark) measureHistory(ctx context.Context, roundCount int) error {
 	if err := errors.Join(h.writeRounds(), h.linkRounds()); err != nil {
 		return err
 	}
-	for index := 2; index < len(h.CollectorHosts); index++ {
+	for index := 2; index <= h.KeeperCount; index++ {
 		if _, err := h.startCollector(index); err != nil {
 			return err
 		}
 	}
-	for index := 2; index < len(h.CollectorHosts); index++ {
+	for index := 2; index <= h.KeeperCount; index++ {
 		if err := waitUntil(h.ctx, func() error { _, err := api.FetchBytes(h.getURL(index) + "/metrics"); return err }); err != nil {
 			return err
 		}

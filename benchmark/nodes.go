@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -28,10 +28,10 @@ type localNetwork struct {
 	builder *protocoltest.Builder
 	binary  string
 	// ctx ends, with the cause, when a node exits by itself.
-	ctx         context.Context
-	cancel      context.CancelCauseFunc
-	reservation io.Closer
-	processes   sync.WaitGroup
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	releasePorts func()
+	processes    sync.WaitGroup
 }
 
 type nodeProcess struct {
@@ -40,33 +40,26 @@ type nodeProcess struct {
 	stop func()
 }
 
-func listIndexes(count int) (indexes []int) {
-	for index := range count {
-		indexes = append(indexes, index)
-	}
-	return indexes
-}
-
 func (b *benchmark) createNetwork(ctx context.Context, name string, m *measurement.Measurement) (*localNetwork, error) {
-	basePort, reservation, err := layout.ReservePorts()
+	topology := workload.Topology{KeeperCount: b.plan.Network.KeeperCount, TallyNodeCount: 1, KeeperNodeCount: 1}
+	basePort, releasePorts, err := layout.ReservePorts(topology)
 	if err != nil {
 		return nil, err
 	}
-	collectorCount := 1 + b.plan.Network.KeeperCount
 	builder := &protocoltest.Builder{Keys: map[identity.PublicKey]identity.PrivateKey{}, Measurement: m, Roster: protocoltest.NewRoster(localRelayCount)}
-	n := &localNetwork{builder: builder, binary: b.getPath("kalcount"), reservation: reservation, Layout: layout.Layout{
-		Directory: b.getPath(name), BasePort: basePort, CollectorHosts: slices.Repeat([]string{layout.Loopback}, collectorCount),
+	n := &localNetwork{builder: builder, binary: b.getPath("kalcount"), releasePorts: releasePorts, Layout: layout.Layout{
+		Directory: b.getPath(name), BasePort: basePort, Topology: topology, Hosts: []string{layout.Loopback}, IsFedByHand: true,
 		Measurement: m, Relays: builder.Roster.Relays,
 		// This gives the keys of protocoltest.NewKey.
 		DeriveKey: func(name string) [32]byte { return codec.HashBytes([]byte(name)) },
 	}}
-	for index := range collectorCount {
-		key := protocoltest.NewKey(layout.FormatCollectorName(index))
+	for _, node := range n.ListNodes() {
+		key := n.DeriveIdentity(node.GetName())
 		builder.Keys[key.Public()] = key
 	}
 	n.ctx, n.cancel = context.WithCancelCause(ctx)
-	builder.Chain, err = n.Write(listIndexes(collectorCount), listIndexes(localRelayCount))
-	if err != nil {
+	builder.Chain = n.BuildChain()
+	if err := n.Write(n.ListNodes(), workload.ListIndexes(localRelayCount)); err != nil {
 		n.stopNodes()
 		return nil, err
 	}
@@ -77,7 +70,7 @@ func (b *benchmark) createNetwork(ctx context.Context, name string, m *measureme
 func (n *localNetwork) stopNodes() {
 	n.cancel(nil)
 	n.processes.Wait()
-	_ = n.reservation.Close()
+	n.releasePorts()
 }
 
 func (n *localNetwork) startNode(role config.Role, name string) (*nodeProcess, error) {
@@ -104,15 +97,13 @@ func (n *localNetwork) startNode(role config.Role, name string) (*nodeProcess, e
 }
 
 func (n *localNetwork) startCollector(index int) (*nodeProcess, error) {
-	if index == 0 {
-		return n.startNode(config.Tally, layout.TallyName)
-	}
-	return n.startNode(config.Keeper, layout.FormatCollectorName(index))
+	node := workload.Node{Collector: index}
+	return n.startNode(config.Role(node.GetRole()), node.GetName())
 }
 
 // startNodes starts every collector, and every relay with a source that sends no events. It returns the relays.
 func (n *localNetwork) startNodes() (relays []*nodeProcess, err error) {
-	for index := range n.CollectorHosts {
+	for index := range 1 + n.KeeperCount {
 		if _, err := n.startCollector(index); err != nil {
 			return nil, err
 		}
@@ -133,7 +124,7 @@ func (n *localNetwork) startNodes() (relays []*nodeProcess, err error) {
 }
 
 func (n *localNetwork) getURL(collectorIndex int) string {
-	return "http://" + n.GetHTTPAddress(collectorIndex)
+	return "http://" + n.GetHTTPAddress(workload.Node{Collector: collectorIndex})
 }
 
 // waitForRound returns the oldest round that ends after instant, once the tally lists it in the given state.

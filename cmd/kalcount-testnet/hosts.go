@@ -10,8 +10,10 @@ import (
 
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet"
+	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/supervisor"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
 func newHostCommand() *cobra.Command {
@@ -23,24 +25,28 @@ func newHostCommand() *cobra.Command {
 		Short: "Run one machine's share of a workload, and write its record",
 		Long: "Run one machine's share of a workload, and write its record.\n\n" +
 			"Give every machine the same workload, --hosts, --start and --base-port. The keys of the nodes follow from\n" +
-			"the workload's seed and are not secret, so use a private network.",
+			"the workload's seed and are not secret, so use a private network.\n\n" +
+			"On a machine that has collector nodes and no relays, the same command restarts them during the run, with the\n" +
+			"state that --output-dir still holds.",
 		Example: "  kalcount-testnet host --workload w.toml --hosts a.example.org,b.example.org,c.example.org --index 1 --start 1800000000 --output-dir out",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := errors.Join(checkFlagRange("index", placement.HostIndex, 0, len(placement.Hosts)-1), checkBasePort(placement.BasePort)); err != nil {
-				return err
-			}
-			if startTime <= time.Now().Unix() {
-				return fmt.Errorf("--start is %d, expected a Unix time in the future", startTime)
-			}
 			plan, err := flags.prepare()
 			if err != nil {
+				return err
+			}
+			if err := errors.Join(checkFlagRange("index", placement.HostIndex, 0, len(placement.Hosts)-1),
+				checkBasePort(placement.BasePort, layout.CountPorts(plan.Network.Topology))); err != nil {
 				return err
 			}
 			schedule := plan.GetSchedule()
 			seconds := int64(schedule.RoundDuration / time.Second)
 			earliest := time.Unix(startTime, 0).Add(schedule.EnrollWindow + time.Second - 1).Unix()
 			placement.FirstRound = protocol.RoundID((earliest + seconds - 1) / seconds * seconds)
+			placement.IsLate = startTime <= time.Now().Unix()
+			if end := placement.FirstRound.Time().Add(plan.ComputePhaseOffset(plan.RoundCount, workload.Voting) + schedule.PublishTimeout); end.Before(time.Now()) {
+				return fmt.Errorf("--start is %d, so the last round expired at %s: expected a Unix time in the future", startTime, end.UTC().Format(time.RFC3339))
+			}
 			return supervisor.Run(command.Context(), plan, supervisor.Options{
 				OutputDirectory: flags.outputDirectory, Placement: placement, Progress: command.OutOrStdout(), WritesProfiles: flags.writesProfiles,
 				Finish: func(observed *record.Record, _ string) error {
@@ -52,9 +58,9 @@ func newHostCommand() *cobra.Command {
 		},
 	}
 	flags.register(command, true)
-	command.Flags().StringSliceVar(&placement.Hosts, "hosts", nil, "address of each machine; the first runs the tally")
+	command.Flags().StringSliceVar(&placement.Hosts, "hosts", nil, "address of each machine; the first ones run the tally's nodes, and the next ones the keepers'")
 	command.Flags().IntVar(&placement.HostIndex, "index", 0, "index of this machine in --hosts")
-	command.Flags().IntVar(&placement.BasePort, "base-port", defaultBasePort, "first of 100 ports")
+	command.Flags().IntVar(&placement.BasePort, "base-port", defaultBasePort, "first of the ports, 100 for each 49 collector nodes")
 	command.Flags().Int64Var(&startTime, "start", 0, "Unix time by which all machines are ready; round 1 is the first to enroll from then on")
 	requireFlags(command, "hosts", "index", "start")
 	return command
@@ -64,7 +70,8 @@ func newCheckCommand() *cobra.Command {
 	var flags commonFlags
 	command := &cobra.Command{
 		Use:     "check RECORD...",
-		Short:   "Check the records of all machines of a run, and write its summary",
+		Short:   "Check the records of the machines of a run, and write its summary",
+		Long:    "Check the records of the machines of a run, and write its summary.\n\nThe record of a machine without relays may be missing.",
 		Example: "  kalcount-testnet check --workload w.toml --output-dir out *.example.org/record.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
@@ -75,11 +82,11 @@ func newCheckCommand() *cobra.Command {
 					return err
 				}
 			}
-			merged, err := record.Merge(records)
+			plan, err := flags.prepare()
 			if err != nil {
 				return err
 			}
-			plan, err := flags.prepare()
+			merged, err := record.Merge(plan, records)
 			if err != nil {
 				return err
 			}

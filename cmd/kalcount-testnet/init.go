@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +20,8 @@ const defaultBasePort = 18000
 
 type initOptions struct {
 	directory, measurementPath                 string
-	relayCount, keeperCount, basePort          int
+	relayCount, basePort                       int
+	topology                                   workload.Topology
 	roundDuration, reportGrace, publishTimeout time.Duration
 }
 
@@ -37,16 +37,18 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote a tally, %d keepers and %d relays to %s. The tally will serve http://%s:%d\n",
-				options.keeperCount, options.relayCount, options.directory, layout.Loopback, options.basePort)
+				options.topology.KeeperCount, options.relayCount, options.directory, layout.Loopback, options.basePort)
 			fmt.Fprintln(command.OutOrStdout(), "A relay reports no round until a source, such as kalcount send, has connected to its events.sock.")
 			return nil
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.directory, "dir", "", "directory to write, which must not hold a network")
-	flags.StringVar(&options.measurementPath, "measurement", "", "measurement file, whose schedule the flags replace (default: the shipped one)")
+	flags.StringVar(&options.measurementPath, "measurement", "", "measurement file, whose schedule the flags replace, apart from max_source_gap (default: the shipped one)")
 	flags.IntVar(&options.relayCount, "relays", 10, "number of relays")
-	flags.IntVar(&options.keeperCount, "keepers", 3, "number of keepers")
+	flags.IntVar(&options.topology.KeeperCount, "keepers", 3, "number of keepers")
+	flags.IntVar(&options.topology.TallyNodeCount, "tally-nodes", 1, "number of nodes of the tally: 1, or 3 to 16")
+	flags.IntVar(&options.topology.KeeperNodeCount, "keeper-nodes", 1, "number of nodes of each keeper: 1 or 3")
 	flags.IntVar(&options.basePort, "base-port", defaultBasePort, "first of 100 ports; the tally serves HTTP on it, and keeper I on base-port+1+I")
 	flags.DurationVar(&options.roundDuration, "round-duration", 20*time.Second, "duration of a round, in whole seconds")
 	flags.DurationVar(&options.reportGrace, "report-grace", 5*time.Second, "time from the end of a round to the report deadline")
@@ -62,19 +64,32 @@ func checkFlagRange(name string, value, low, high int) error {
 	return nil
 }
 
-func checkBasePort(basePort int) error {
-	return checkFlagRange("base-port", basePort, 1, math.MaxUint16+1-layout.PortCount)
+func checkBasePort(basePort, portCount int) error {
+	return checkFlagRange("base-port", basePort, 1, math.MaxUint16+1-portCount)
+}
+
+func checkNodeFlag(role workload.Target, nodeCount int) error {
+	if err := workload.CheckNodeCount(role, nodeCount); err != nil {
+		return fmt.Errorf("--%s-nodes %w", role, err)
+	}
+	return nil
 }
 
 func writeNetwork(options initOptions) (err error) {
 	for _, err := range []error{
 		checkFlagRange("relays", options.relayCount, 1, roster.MaxRelayCount),
-		checkFlagRange("keepers", options.keeperCount, network.MinKeeperCount, network.MaxKeeperCount),
-		checkBasePort(options.basePort),
+		checkFlagRange("keepers", options.topology.KeeperCount, network.MinKeeperCount, network.MaxKeeperCount),
+		checkNodeFlag(workload.Tally, options.topology.TallyNodeCount),
+		checkNodeFlag(workload.Keeper, options.topology.KeeperNodeCount),
+		checkBasePort(options.basePort, layout.BlockSize),
 	} {
 		if err != nil {
 			return err
 		}
+	}
+	nodes := options.topology.ListNodes()
+	if len(nodes) > layout.NodesPerBlock {
+		return fmt.Errorf("the collectors have %d nodes, but %d ports fit at most %d: lower --keepers, --keeper-nodes or --tally-nodes", len(nodes), layout.BlockSize, layout.NodesPerBlock)
 	}
 	m := measurement.Default()
 	if options.measurementPath != "" {
@@ -83,18 +98,19 @@ func writeNetwork(options initOptions) (err error) {
 			return err
 		}
 	}
+	maxSourceGap := m.Schedule.MaxSourceGap
 	m.Schedule = measurement.NewSchedule(options.roundDuration, options.reportGrace, options.publishTimeout)
+	m.Schedule.MaxSourceGap = min(maxSourceGap, options.roundDuration)
 	secret := rand.Text()
 	files := layout.Layout{
 		Directory: options.directory, BasePort: options.basePort, Measurement: m,
-		CollectorHosts: slices.Repeat([]string{layout.Loopback}, 1+options.keeperCount),
-		DeriveKey:      func(name string) [32]byte { return codec.HashValue([]string{secret, name}) },
+		Topology: options.topology, Hosts: []string{layout.Loopback}, IsFedByHand: true,
+		DeriveKey: func(name string) [32]byte { return codec.HashValue([]string{secret, name}) },
 	}
 	for index := range options.relayCount {
 		files.Relays = append(files.Relays, roster.Relay{
 			Name: workload.FormatRelayName(index), Operator: workload.FormatOperatorName(index), Roles: roster.Guard | roster.Exit, Weight: 1,
 		})
 	}
-	_, err = files.Write(workload.ListIndexes(1+options.keeperCount), workload.ListIndexes(options.relayCount))
-	return err
+	return files.Write(nodes, workload.ListIndexes(options.relayCount))
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/oracle"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
 func TestMain(m *testing.M) {
@@ -114,11 +115,11 @@ func TestRunFailsIfAnExpectationDoesNotHold(t *testing.T) {
 
 func TestHostsRunWithoutAControlChannel(t *testing.T) {
 	t.Parallel()
-	basePort, reservation, err := layout.ReservePorts()
+	basePort, release, err := layout.ReservePorts(workload.Topology{KeeperCount: 3, TallyNodeCount: 1, KeeperNodeCount: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer reservation.Close()
+	defer release()
 	directory, start := t.TempDir(), strconv.FormatInt(time.Now().Unix()+10, 10)
 	checkArguments := []string{"check", "--workload", "testdata/small.toml", "--output-dir", directory}
 	var group sync.WaitGroup

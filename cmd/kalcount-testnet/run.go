@@ -55,7 +55,7 @@ func newRunCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return runWorkload(command, &flags, keepsRunning) },
 	}
 	flags.register(command, true)
-	command.Flags().BoolVar(&keepsRunning, "keep-running", false, "after the workload, keep the results site up until interrupted")
+	command.Flags().BoolVar(&keepsRunning, "keep-running", false, "after the workload, keep the network, its traffic and the results site running until interrupted")
 	return command
 }
 
@@ -66,13 +66,13 @@ func runWorkload(command *cobra.Command, flags *commonFlags, keepsRunning bool) 
 	}
 	ctx, output, isChecked := command.Context(), command.OutOrStdout(), false
 	err = supervisor.Run(ctx, plan, supervisor.Options{
-		OutputDirectory: flags.outputDirectory, Progress: output, WritesProfiles: flags.writesProfiles,
+		OutputDirectory: flags.outputDirectory, Progress: output, WritesProfiles: flags.writesProfiles, KeepsRunning: keepsRunning,
 		Placement: supervisor.Placement{Hosts: []string{layout.Loopback}},
 		Finish: func(observed *record.Record, tallyURL string) error {
 			isChecked = true
 			err := testnet.CheckRecord(plan, observed, flags.outputDirectory, output)
 			if keepsRunning {
-				fmt.Fprintf(output, "\nThe results site is at %s until you press Ctrl-C.\n", tallyURL)
+				fmt.Fprintf(output, "\nThe results site is at %s and gets a new round every %s until you press Ctrl-C.\n", tallyURL, plan.RoundDuration.Duration)
 				<-ctx.Done()
 			}
 			return err

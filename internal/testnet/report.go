@@ -41,11 +41,14 @@ func CheckRecord(plan *workload.Plan, observed *record.Record, outputDirectory s
 	printRounds(output, summary)
 	printResources(output, summary)
 	fmt.Fprintf(output, "\nSummary, results and logs are in %s\n", outputDirectory)
+	if len(summary.LostHosts) > 0 {
+		fmt.Fprintf(output, "The records of hosts %v are missing, so their nodes are not audited.\n", summary.LostHosts)
+	}
 	printAnswers(output, summary)
 	if len(summary.Violations) > 0 {
 		return fmt.Errorf("%w:\n  %s", ErrViolated, strings.Join(summary.Violations, "\n  "))
 	}
-	fmt.Fprintln(output, "\nNo promise was broken: every published counter equals its true count plus the included relays' noise.")
+	fmt.Fprintln(output, "\nNo promise was broken: every published counter equals its true count plus the declared noise.")
 	return nil
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
@@ -48,24 +49,21 @@ type collectors struct {
 }
 
 func startCollectors(b *testing.B, relayCount int) *collectors {
-	basePort, reservation, err := layout.ReservePorts()
+	topology := workload.Topology{KeeperCount: keeperCount, TallyNodeCount: 1, KeeperNodeCount: 1}
+	basePort, releasePorts, err := layout.ReservePorts(topology)
 	assert.RequireNoError(b, err)
-	b.Cleanup(func() { _ = reservation.Close() })
+	b.Cleanup(releasePorts)
 	m := nodetest.NewPeers(b).Measurement
 	m.Schedule.RoundDuration = time.Duration(max(relayCount/relaysPerSecond, 6)) * time.Second
 	m.Schedule.EnrollWindow, m.Schedule.ReportGrace = m.Schedule.RoundDuration/4, m.Schedule.RoundDuration/4
 	c := &collectors{Layout: layout.Layout{
-		Directory: b.TempDir(), BasePort: basePort, CollectorHosts: slices.Repeat([]string{layout.Loopback}, 1+keeperCount),
+		Directory: b.TempDir(), BasePort: basePort, Topology: topology, Hosts: []string{layout.Loopback},
 		Measurement: m, Relays: protocoltest.NewRoster(relayCount).Relays,
 		// This gives the keys of protocoltest.NewKey.
 		DeriveKey: func(name string) [32]byte { return codec.HashBytes([]byte(name)) },
 	}}
-	var collectorIndexes []int
-	for index := range c.CollectorHosts {
-		collectorIndexes = append(collectorIndexes, index)
-	}
-	c.chain, err = c.Write(collectorIndexes, nil)
-	assert.RequireNoError(b, err)
+	c.chain = c.BuildChain()
+	assert.RequireNoError(b, c.Write(c.ListNodes(), nil))
 
 	var running sync.WaitGroup
 	b.Cleanup(running.Wait)
@@ -74,7 +72,7 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 		assert.RequireNoError(b, command.Start())
 		running.Go(func() { _ = command.Wait() })
 	}
-	cfg, err := config.Load(c.GetPath(layout.TallyName, config.FileName))
+	cfg, err := config.Load(c.GetPath(workload.Node{}.GetName(), config.FileName))
 	assert.RequireNoError(b, err)
 	daemon.TuneProcess(config.Tally)
 	started, startErr := make(chan node.Server), make(chan error, 1)
@@ -133,13 +131,13 @@ func (c *collectors) runRound(b *testing.B) time.Duration {
 	c.sendRequests(b, len(reports), round.Times.EndTime(), func(index int) protocol.Message {
 		contribution := nodetest.BuildContribution(b, round, index, 1)
 		reports[index] = contribution.Report
-		return &protocol.EnrollRequest{Round: round.ID, Enrollment: contribution.Enrollment}
+		return &protocol.EnrollRequest{Round: round.ID, Enrollment: contribution.Enrollment, WaitsForAll: true}
 	})
 	time.Sleep(time.Until(round.Times.EndTime()))
 	reportCount := len(reports) * reportedPercent / 100
 	c.sendRequests(b, reportCount, round.ReportDeadline(), func(index int) protocol.Message { return reports[index] })
 
-	client, err := results.NewClient("http://"+c.GetHTTPAddress(0), c.chain)
+	client, err := results.NewClient("http://"+c.GetHTTPAddress(workload.Node{}), c.chain)
 	assert.RequireNoError(b, err)
 	defer client.Close()
 	ctx, cancel := context.WithDeadline(b.Context(), round.Times.ExpiryTime())

@@ -105,19 +105,23 @@ func (n *Node) SetConfigValue(key string, value any) error {
 	})
 }
 
-func rewriteTOML(source, destination string, edit func(map[string]any) error) error {
-	content, err := os.ReadFile(source)
-	if err != nil {
-		return err
+func readTOML(path string) (document map[string]any, err error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = toml.Unmarshal(content, &document)
 	}
-	var document map[string]any
-	if err := toml.Unmarshal(content, &document); err != nil {
+	return document, err
+}
+
+func rewriteTOML(source, destination string, edit func(map[string]any) error) error {
+	document, err := readTOML(source)
+	if err != nil {
 		return err
 	}
 	if err := edit(document); err != nil {
 		return err
 	}
-	content, err = toml.Marshal(document)
+	content, err := toml.Marshal(document)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,9 @@ import (
 
 // Options describes a network for NewNetwork.
 type Options struct {
-	RelayCount, KeeperCount                    int
+	RelayCount, KeeperCount int
+	// TallyNodeCount and KeeperNodeCount are 1 if they are 0.
+	TallyNodeCount, KeeperNodeCount            int
 	RoundDuration, ReportGrace, PublishTimeout time.Duration
 	// Measurement is the text of the measurement file; empty selects the default measurement.
 	Measurement string
@@ -28,9 +30,10 @@ type Options struct {
 type Network struct {
 	Binaries  Binaries
 	Directory string
-	Tally     *Node
-	Keepers   []*Node
-	Relays    []*Node
+	// Tally and Keepers hold node 0 of each collector. Node.Siblings leads to the others.
+	Tally   *Node
+	Keepers []*Node
+	Relays  []*Node
 
 	basePort int
 }
@@ -60,6 +63,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 		"--relays", strconv.Itoa(options.RelayCount), "--keepers", strconv.Itoa(options.KeeperCount),
 		"--round-duration", options.RoundDuration.String(), "--report-grace", options.ReportGrace.String(),
 		"--publish-timeout", options.PublishTimeout.String(),
+		"--tally-nodes", strconv.Itoa(max(options.TallyNodeCount, 1)), "--keeper-nodes", strconv.Itoa(max(options.KeeperNodeCount, 1)),
 	}
 	if options.Measurement != "" {
 		path := filepath.Join(directory, "measurement.toml")
@@ -72,12 +76,12 @@ func NewNetwork(t testing.TB, options Options) *Network {
 		t.Fatalf("kalcount-testnet init: %v\n%s", err, output)
 	}
 
-	network.Tally = network.newNode("tally", "tally", basePort)
+	network.Tally = network.loadCollector(t, "tally", "tally", options.TallyNodeCount)
 	for index := range options.KeeperCount {
-		network.Keepers = append(network.Keepers, network.newNode("keeper", fmt.Sprint("keeper-", index), basePort+1+index))
+		network.Keepers = append(network.Keepers, network.loadCollector(t, "keeper", fmt.Sprint("keeper-", index), options.KeeperNodeCount))
 	}
 	for index := range options.RelayCount {
-		network.Relays = append(network.Relays, network.newNode("relay", fmt.Sprint("relay-", index), 0))
+		network.Relays = append(network.Relays, network.newNode("relay", fmt.Sprint("relay-", index)))
 	}
 	t.Cleanup(network.KillAll)
 	if options.Proxied {
@@ -88,21 +92,41 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	return network
 }
 
-func (n *Network) newNode(role, name string, httpPort int) *Node {
-	node := &Node{Role: role, Name: name, Directory: filepath.Join(n.Directory, name), binary: n.Binaries.Kalcount}
-	if httpPort != 0 {
-		node.URL = fmt.Sprint("http://127.0.0.1:", httpPort)
+func (n *Network) newNode(role, name string) *Node {
+	return &Node{Role: role, Name: name, Directory: filepath.Join(n.Directory, name), binary: n.Binaries.Kalcount}
+}
+
+// loadCollector reads the addresses of a collector's nodes from their configurations, and returns node 0.
+func (n *Network) loadCollector(t testing.TB, role, name string, nodeCount int) *Node {
+	nodes := make([]*Node, max(nodeCount, 1))
+	for index := range nodes {
+		node := n.newNode(role, name)
+		if index > 0 {
+			node = n.newNode(role, fmt.Sprint(name, "-node-", index))
+		}
+		config, err := readTOML(node.GetConfigFile())
+		if err != nil {
+			t.Fatal(err)
+		}
+		node.URL, node.ListenAddress = fmt.Sprint("http://", config["http_listen"]), fmt.Sprint(config["listen"])
+		node.Siblings, nodes[index] = nodes, node
 	}
-	return node
+	return nodes[0]
 }
 
 // GetNetworkFile returns the path of the file that pins the collectors.
 func (n *Network) GetNetworkFile() string { return filepath.Join(n.Directory, "network.toml") }
 
-// ListCollectors returns the tally and then the keepers.
-func (n *Network) ListCollectors() []*Node { return append([]*Node{n.Tally}, n.Keepers...) }
+// ListCollectors returns every node of the tally, and then of each keeper.
+func (n *Network) ListCollectors() []*Node {
+	nodes := slices.Clone(n.Tally.Siblings)
+	for _, keeper := range n.Keepers {
+		nodes = append(nodes, keeper.Siblings...)
+	}
+	return nodes
+}
 
-// ListNodes returns the collectors and then the relays.
+// ListNodes returns the collectors' nodes and then the relays.
 func (n *Network) ListNodes() []*Node { return append(n.ListCollectors(), n.Relays...) }
 
 // FindNode returns the node with the given name, or nil.

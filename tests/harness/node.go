@@ -18,22 +18,26 @@ const stopTimeout = 30 * time.Second
 
 var stoppedState = regexp.MustCompile(`(?m)^State:\s+T`)
 
-// Node is one relay, keeper or tally. Its methods are safe for concurrent use.
+// Node is a relay, or one node of a keeper or of the tally. Its methods are safe for concurrent use.
 type Node struct {
 	Role      string
 	Name      string
 	Directory string
 	// URL is the public HTTP API of a collector, and empty for a relay.
 	URL string
+	// ListenAddress is that of the TLS listener of a collector's node.
+	ListenAddress string
+	// Siblings holds all nodes of this node's collector by index, itself included. It is nil for a relay.
+	Siblings []*Node
 
-	listenAddress   string // of a collector in a network with Options.Proxied
+	binary          string
+	original        *Node // of a cloned tally node
 	linkMode        atomic.Int32
 	proxies         []*proxy
 	resumptionCount atomic.Int64
 	flippedBitCount atomic.Int64
 
 	mutex           sync.Mutex
-	binary          string
 	openFileLimit   int // 0 keeps the limit of the test process
 	process         *process
 	unexpectedExits []string
@@ -54,13 +58,6 @@ func (n *Node) GetEventSocket() string { return filepath.Join(n.Directory, "even
 
 // GetLogFile returns the path of the file that holds the output of all the node's processes.
 func (n *Node) GetLogFile() string { return n.Directory + ".log" }
-
-// SetBinary selects the kalcount binary for the node's next start.
-func (n *Node) SetBinary(path string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.binary = path
-}
 
 // SetOpenFileLimit sets the soft and hard RLIMIT_NOFILE of the node's process, for its next start.
 func (n *Node) SetOpenFileLimit(fileCount int) {

@@ -61,7 +61,7 @@ func (n *Node) GetResumptionCount() int64 { return n.resumptionCount.Load() }
 // GetFlippedBitCount returns the number of bits that the corrupting link modes have flipped on the node's connections.
 func (n *Node) GetFlippedBitCount() int64 { return n.flippedBitCount.Load() }
 
-// proxy carries the connections that one node opens to one collector.
+// proxy carries the connections that one node opens to one node of a collector.
 type proxy struct {
 	client, server *Node
 	// destination is server, or a clone of it.
@@ -71,32 +71,21 @@ type proxy struct {
 	damaged []net.Conn
 }
 
-// insertProxies gives each node its own network file, in which the other collectors' addresses are
+// insertProxies gives each node its own network file, in which the addresses of the other nodes are
 // proxies. Addresses are outside the network's digest.
 func (n *Network) insertProxies(t testing.TB) error {
 	for _, client := range n.ListNodes() {
 		path := filepath.Join(client.Directory, "proxied-network.toml")
 		err := rewriteTOML(n.GetNetworkFile(), path, func(document map[string]any) error {
 			entries := append([]any{document["tally"]}, document["keeper"].([]any)...)
-			for index, server := range n.ListCollectors() {
-				if server == client || (client.Role == "relay" && server.Role == "keeper") {
-					continue
+			for index, collector := range append([]*Node{n.Tally}, n.Keepers...) {
+				var addresses []string
+				for _, server := range collector.Siblings {
+					addresses = append(addresses, startProxy(t, client, server))
 				}
-				listener, err := listenOnLoopback(0)
-				if err != nil {
-					return err
-				}
-				t.Cleanup(func() { _ = listener.Close() })
 				entry := entries[index].(map[string]any)
-				// The server's earlier proxies already read the address.
-				if server.listenAddress == "" {
-					server.listenAddress = entry["address"].(string)
-				}
-				link := &proxy{client: client, server: server}
-				link.destination.Store(server)
-				entry["address"] = listener.Addr().String()
-				client.proxies, server.proxies = append(client.proxies, link), append(server.proxies, link)
-				go link.acceptConnections(listener)
+				delete(entry, "address")
+				entry["addresses"] = addresses
 			}
 			return nil
 		})
@@ -110,6 +99,23 @@ func (n *Network) insertProxies(t testing.TB) error {
 	return nil
 }
 
+// startProxy returns the address at which client reaches server. That is the server's own if client never calls it.
+func startProxy(t testing.TB, client, server *Node) string {
+	if server == client || (client.Role == "relay" && server.Role == "keeper") {
+		return server.ListenAddress
+	}
+	listener, err := listenOnLoopback(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	link := &proxy{client: client, server: server}
+	link.destination.Store(server)
+	client.proxies, server.proxies = append(client.proxies, link), append(server.proxies, link)
+	go link.acceptConnections(listener)
+	return listener.Addr().String()
+}
+
 func (p *proxy) acceptConnections(listener net.Listener) {
 	for {
 		downstream, err := listener.Accept()
@@ -117,7 +123,7 @@ func (p *proxy) acceptConnections(listener net.Listener) {
 			return
 		}
 		go func() {
-			upstream, err := net.Dial("tcp", p.destination.Load().listenAddress)
+			upstream, err := net.Dial("tcp", p.destination.Load().ListenAddress)
 			if err != nil {
 				_ = downstream.Close()
 				return

@@ -31,9 +31,6 @@ const resubmissionCount = 50
 // the events of both, so a result that includes the relay is a wrong total.
 const duplicateWithSource record.Action = "duplicate_with_source"
 
-// upgrade is a record.Stop after which the node runs the binary under test.
-const upgrade record.Action = "upgrade"
-
 var linkModes = map[record.Action]harness.LinkMode{
 	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.SlowLink: harness.LinkSlow,
 	record.CorruptLengths: harness.LinkCorruptLengths, record.CorruptPayloads: harness.LinkCorruptPayloads,
@@ -135,9 +132,6 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	case duplicateWithSource:
 		entry.Action = record.Duplicate
 		return r.duplicateNode(node, 1, true)
-	case upgrade:
-		entry.Action = record.Stop
-		return restartNode, errors.Join(node.Stop(), r.installCurrentBinary(node))
 	case resubmit:
 		entry.Action = record.Duplicate
 		return r.duplicateNode(node, resubmissionCount-1, false)

@@ -22,7 +22,6 @@ var (
 	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
 	corruptsLinks    = flag.Bool("corrupt-links", false, "add corrupt TLS records to the random faults; off for the same reason as -corrupt-files")
 	isExtended       = flag.Bool("extended", false, "add the open file limit, daemon, diagnostic, link, late return, outage and history scenarios, and more with suspended connections; off because they take minutes on 2 cores")
-	olderBinary      = flag.String("older-binary", "", "absolute path of an earlier release's kalcount; adds the scenarios that mix releases")
 	concurrency      = flag.Int("concurrency", min(35, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
 )
 
@@ -70,25 +69,18 @@ func TestPromises(t *testing.T) {
 }
 
 // listScenarios returns the scenarios that the flags select. Each even seed runs a second time with
-// suspended connections, and with -older-binary each odd seed with mixed releases.
+// suspended connections.
 func listScenarios() []scenario {
 	scenarios := slices.Concat(scriptedScenarios, listSuspendedScenarios(*isExtended), listLinkScenarios(*isExtended))
 	if *isExtended {
 		scenarios = append(scenarios, newOpenFileLimitScenario(64), newOpenFileLimitScenario(160), daemonScenario)
 		scenarios = slices.Concat(scenarios, listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(), listHistoryScenarios())
 	}
-	if *olderBinary != "" {
-		scenarios = append(scenarios, listMixedScenarios()...)
-	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		s := generateScenario(seed, *randomRoundCount, *faultRate, *corruptsFiles, *corruptsLinks)
 		scenarios = append(scenarios, s)
 		if seed%2 == 0 {
 			scenarios = append(scenarios, s.suspendConnections())
-		} else if *olderBinary != "" && seed%4 == 1 {
-			scenarios = append(scenarios, s.mixReleases("older_relays", "relay"))
-		} else if *olderBinary != "" {
-			scenarios = append(scenarios, s.mixReleases("older_collectors", "tally|keeper"))
 		}
 	}
 	return scenarios

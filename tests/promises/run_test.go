@@ -101,17 +101,11 @@ func (r *run) recordRun() {
 	timeScale := r.scenario.getTimeScale()
 	r.setup = record.Setup{
 		RelayCount: len(r.sources), KeeperCount: keeperCount, MinIncludedCount: len(r.sources) / 2,
-		HasOlderNodes:    r.scenario.olderNodes != nil,
 		DaemonRelays:     r.scenario.daemonRelays,
 		CheckpointRelays: []string{record.FormatRelayName(checkpointRelay)},
 		RoundSeconds:     timeScale * roundSeconds, GraceSeconds: timeScale * graceSeconds,
 		PublishTimeoutSeconds: timeScale * timeoutSeconds, SettleSeconds: timeScale * settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
-	}
-	for _, relay := range r.network.Relays {
-		if r.scenario.startsWithOlderBinary(relay) {
-			r.setup.OlderRelays = append(r.setup.OlderRelays, relay.Name)
-		}
 	}
 	r.writer.Append(record.Record{Setup: &r.setup})
 	r.injectFaults()
@@ -126,7 +120,7 @@ func (r *run) startProbes() func() {
 	for _, collector := range r.network.ListCollectors() {
 		reader := &probe.Reader{
 			Collector: collector.Name, URL: collector.URL, KeyDirectory: collector.GetRoundKeyDirectory(),
-			Kalcount: r.selectClientBinary(collector), NetworkFile: r.network.GetNetworkFile(), Writer: r.writer,
+			Kalcount: r.network.Binaries.Kalcount, NetworkFile: r.network.GetNetworkFile(), Writer: r.writer,
 		}
 		readers.Go(func() { reader.Run(readerContext) })
 	}
@@ -136,7 +130,7 @@ func (r *run) startProbes() func() {
 		}
 		if index == mixedRelay || index == sendOnlyRelay {
 			senders.Go(func() {
-				probe.SendBatches(senderContext, r.selectClientBinary(relay), r.describeRelay(index), nil, r.writer)
+				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index), nil, r.writer)
 			})
 		}
 		readers.Go(func() {

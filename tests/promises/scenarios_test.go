@@ -3,7 +3,6 @@ package promises
 import (
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"time"
 
@@ -34,12 +33,10 @@ type scenario struct {
 	timeScale int
 	// daemonRelays names the relays whose first source has run for daemonSeconds when the scenario starts.
 	daemonRelays []string
-	// isSuspended sets max_held_connections = 1, unless the tally runs an older binary without that key.
+	// isSuspended sets max_held_connections = 1.
 	isSuspended bool
 	// tallyOpenFileLimit is the tally's RLIMIT_NOFILE, unless it is zero.
 	tallyOpenFileLimit int
-	// olderNodes matches the names of the nodes that start with the older binary. It is nil if none does.
-	olderNodes *regexp.Regexp
 }
 
 type expectation struct {

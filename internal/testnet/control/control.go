@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
@@ -31,16 +30,28 @@ type Command struct {
 	Sources *SourceSpec `json:",omitempty"`
 	// Conditions replaces the conditions of a node process.
 	Conditions *Conditions `json:",omitempty"`
-	// Repeat is Replay or Resubmit, and makes the nodes repeat their requests of Round.
-	Repeat workload.Action `json:",omitempty"`
-	// Round is also, for a source process, the first round of the workload.
+	// Repeat starts a replay or a resubmission.
+	Repeat *Repeat `json:",omitempty"`
+	// Round is, for a source process, the first round of the workload.
 	Round protocol.RoundID `json:",omitempty"`
 	// BeginFault and EndFault hold the index of a fault on sources.
 	BeginFault *int `json:",omitempty"`
 	EndFault   *int `json:",omitempty"`
-	// Sample asks for the usage, and Finish for the segments of a source process.
+	// Sample asks for the usage, and Finish for the traffic record of a source process.
 	Sample bool `json:",omitempty"`
 	Finish bool `json:",omitempty"`
+}
+
+// Repeat makes nodes repeat requests, or sources repeat ticks. Each that has done so sends Event.Repeated.
+type Repeat struct {
+	FaultIndex int
+	Action     workload.Action
+	Round      protocol.RoundID
+}
+
+// Repetition reports that one node or source has completed a Repeat. Relay is -1 for a collector's node.
+type Repetition struct {
+	FaultIndex, Relay int
 }
 
 // NodeSpec lists the nodes of a process.
@@ -63,16 +74,19 @@ type SourceSpec struct {
 	Workload     []byte
 	RelayIndexes []int
 	SocketPaths  []string
+	// IsEndless continues the traffic after the workload's last round.
+	IsEndless bool
 }
 
 // Conditions are the faults that a node process applies to itself.
 type Conditions struct {
-	Holds            []Hold
-	ClockOffset      time.Duration
-	IsPartitioned    bool
-	IsDiskFull       bool
-	IsFsyncFailing   bool
-	CorruptsMessages bool
+	Holds       []Hold
+	ClockOffset time.Duration
+	// BlocksInbound stalls the connections that the nodes accept, and BlocksOutbound those that they open.
+	BlocksInbound, BlocksOutbound bool
+	IsDiskFull                    bool
+	IsFsyncFailing                bool
+	CorruptsMessages              bool
 }
 
 // Step is a kind of request at which a process can be held.
@@ -97,16 +111,17 @@ type Hold struct {
 
 // Event is an answer to a command, or with ID 0 an observation.
 type Event struct {
-	ID       int              `json:",omitempty"`
-	Usage    *record.Usage    `json:",omitempty"`
-	Segments []record.Segment `json:",omitempty"`
+	ID            int                   `json:",omitempty"`
+	Usage         *record.Usage         `json:",omitempty"`
+	Segments      []record.Segment      `json:",omitempty"`
+	Displacements []record.Displacement `json:",omitempty"`
 	// IsConnected reports that every relay of the process has had an answer from the tally.
 	IsConnected bool `json:",omitempty"`
 	// Reached reports that every node of the process has a request in this hold.
-	Reached        *Hold                `json:",omitempty"`
-	Confirmation   *record.Confirmation `json:",omitempty"`
-	Dial           *record.Dial         `json:",omitempty"`
-	CopyEnrollment *codec.Digest        `json:",omitempty"`
+	Reached      *Hold                `json:",omitempty"`
+	Confirmation *record.Confirmation `json:",omitempty"`
+	Dial         *record.Dial         `json:",omitempty"`
+	Repeated     *Repetition          `json:",omitempty"`
 }
 
 // Writer writes messages. It is safe for concurrent use.

@@ -14,7 +14,8 @@ import (
 
 // Injector applies one set of conditions to all nodes of a process.
 type Injector struct {
-	Link Link
+	// Inbound carries the connections that the nodes accept, and Outbound those that they open.
+	Inbound, Outbound Link
 
 	spec        *control.NodeSpec
 	keeperCount int
@@ -48,8 +49,10 @@ func (i *Injector) SetConditions(conditions *control.Conditions) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	previous := i.conditions.Swap(conditions)
-	i.Link.SetPartitioned(conditions.IsPartitioned)
-	i.Link.IsCorrupting.Store(conditions.CorruptsMessages)
+	i.Inbound.SetPartitioned(conditions.BlocksInbound)
+	i.Outbound.SetPartitioned(conditions.BlocksOutbound)
+	i.Inbound.IsCorrupting.Store(conditions.CorruptsMessages)
+	i.Outbound.IsCorrupting.Store(conditions.CorruptsMessages)
 	maps.DeleteFunc(i.holds, func(hold control.Hold, state *holdState) bool {
 		if slices.Contains(conditions.Holds, hold) {
 			return false

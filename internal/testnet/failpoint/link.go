@@ -13,7 +13,7 @@ import (
 // corruptedWriteDivisor is the mean number of writes per corrupted write.
 const corruptedWriteDivisor = 4
 
-// Link stands for the network interface of a process. The zero value passes all traffic.
+// Link stands for the network path of a set of connections. The zero value passes all traffic.
 type Link struct {
 	// SentBytes counts the bytes written to all connections.
 	SentBytes atomic.Int64

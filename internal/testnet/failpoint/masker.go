@@ -4,7 +4,6 @@ import (
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -19,9 +18,6 @@ type masker struct {
 
 func (m *masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
 	injector := m.owner.injector
-	if injector.spec.IsCopy && request.Slice != nil {
-		m.owner.freshRounds.Store(protocol.RoundID(request.RoundStart), true)
-	}
 	if !confine.CanEraseHeap() {
 		injector.workerSlots <- struct{}{}
 		defer func() { <-injector.workerSlots }()

@@ -23,8 +23,6 @@ type Node struct {
 	relayIndex  int
 	connectOnce sync.Once
 	history     history
-	// freshRounds holds the IDs of the rounds for which a second copy of a relay has created its own vector.
-	freshRounds sync.Map
 	// reportAttemptCounts maps a round ID to an *atomic.Int64.
 	reportAttemptCounts sync.Map
 }
@@ -57,10 +55,6 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 	if isReport {
 		counter, _ := n.reportAttemptCounts.LoadOrStore(report.Round, new(atomic.Int64))
 		attemptCount = int(counter.(*atomic.Int64).Add(1))
-		// A copy may also send the original's saved report, which has the original's events.
-		if _, isFresh := n.freshRounds.Load(report.Round); isFresh {
-			n.injector.events.Send(control.Event{CopyEnrollment: &report.Enrollment})
-		}
 	}
 	if isReport && n.injector.conditions.Load().CorruptsMessages && rand.N(2) == 0 {
 		// TLS rejects the bits that Link flips. This one reaches the tally's own checks.
@@ -70,7 +64,7 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 	}
 	proceed := func() {
 		if n.injector.spec.KeepsRequests {
-			n.history.addSent(request, func(done func(protocol.Message, error)) { n.Runtime.Call(peer, request, timeout, done) })
+			n.history.addSent(request, func() { n.Runtime.Call(peer, request, timeout, func(protocol.Message, error) {}) })
 		}
 		n.Runtime.Call(peer, request, timeout, func(response protocol.Message, err error) {
 			n.observeResponse(request, response, attemptCount)
@@ -94,7 +88,7 @@ func (n *Node) ObserveDial() {
 
 func (n *Node) observeResponse(request, response protocol.Message, attemptCount int) {
 	i := n.injector
-	switch response.(type) {
+	switch response := response.(type) {
 	case *protocol.Status:
 		n.connectOnce.Do(func() {
 			if i.connectedCount.Add(1) == int64(len(i.spec.RelayIndexes)) {
@@ -102,12 +96,13 @@ func (n *Node) observeResponse(request, response protocol.Message, attemptCount 
 			}
 		})
 	case *protocol.Confirmation:
-		if enrollment, isEnrollment := request.(*protocol.EnrollRequest); n.relayIndex < 0 || i.spec.IsCopy || isEnrollment && enrollment.StoreOnly {
+		round, step := i.classifyRequest(request)
+		if n.relayIndex < 0 || i.spec.IsCopy || step == "" {
 			return
 		}
-		round, step := i.classifyRequest(request)
 		i.events.Send(control.Event{Confirmation: &record.Confirmation{
-			Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, Time: time.Now(), AttemptCount: attemptCount,
+			Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, IsPartial: step == control.StepEnroll && !response.IsHeldByAll,
+			Time: time.Now(), AttemptCount: attemptCount,
 		}})
 	}
 }
@@ -124,7 +119,8 @@ func (s *server) Handle(peer identity.PublicKey, request protocol.Message, respo
 	// A report that may be held or replayed outlives this call, and its vector does not.
 	injector := s.owner.injector
 	if report, isReport := request.(*protocol.Report); isReport && (injector.spec.KeepsRequests || len(injector.conditions.Load().Holds) > 0) {
-		request = &protocol.Report{Round: report.Round, Enrollment: report.Enrollment, Vector: bytes.Clone(report.Vector), Signature: report.Signature}
+		retained := *report
+		retained.Vector, request = bytes.Clone(report.Vector), &retained
 	}
 	s.owner.injector.passHolds(s.owner, request, func() {
 		if s.owner.injector.spec.KeepsRequests {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -17,27 +18,24 @@ const (
 	reportPollInterval = 10 * time.Millisecond
 )
 
-// sender sends a retained request again.
-type sender func(done func(protocol.Message, error))
-
-// history retains the latest requests of a node.
+// history retains the latest requests of a node, as functions that send or handle them again.
 type history struct {
 	mutex    sync.Mutex
-	sent     []sender
+	sent     []func()
 	received []func()
-	reports  map[protocol.RoundID]sender
+	reports  map[protocol.RoundID]func()
 }
 
 func appendBounded[Element any](elements []Element, element Element) []Element {
 	return append(elements[max(len(elements)-historyLength+1, 0):], element)
 }
 
-func (h *history) addSent(request protocol.Message, send sender) {
+func (h *history) addSent(request protocol.Message, send func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if report, isReport := request.(*protocol.Report); isReport {
 		if h.reports == nil {
-			h.reports = map[protocol.RoundID]sender{}
+			h.reports = map[protocol.RoundID]func(){}
 		}
 		h.reports[report.Round] = send
 	} else if _, isSync := request.(*protocol.SyncRequest); !isSync {
@@ -47,7 +45,7 @@ func (h *history) addSent(request protocol.Message, send sender) {
 
 func (h *history) addReceived(request protocol.Message, handle func()) {
 	switch request.(type) {
-	case *protocol.SyncRequest, *protocol.StatusRequest: // These frequent queries would displace all other requests.
+	case *protocol.SyncRequest, *protocol.StatusRequest, *protocol.TimeRequest: // These frequent queries would displace all other requests.
 	default:
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -55,7 +53,7 @@ func (h *history) addReceived(request protocol.Message, handle func()) {
 	}
 }
 
-func (h *history) waitForReport(round protocol.RoundID) sender {
+func (h *history) waitForReport(round protocol.RoundID) func() {
 	for {
 		h.mutex.Lock()
 		send := h.reports[round]
@@ -67,32 +65,33 @@ func (h *history) waitForReport(round protocol.RoundID) sender {
 	}
 }
 
-// Repeat makes each relay send its report of round again, as soon as it has one. It makes a collector handle its
-// latest requests again for Replay, and send its own again for Resubmit. It returns once all are answered.
-func (i *Injector) Repeat(action workload.Action, round protocol.RoundID) {
+// Repeat makes each relay send its report of a round again, as soon as it has one. It makes a collector's node handle
+// its latest requests again for Replay, and send its own again for Resubmit. It does not wait for them.
+func (i *Injector) Repeat(repeat *control.Repeat) {
 	i.mutex.Lock()
-	nodes := slices.Clone(i.nodes)
-	i.mutex.Unlock()
+	defer i.mutex.Unlock()
+	for _, n := range i.nodes {
+		go func() {
+			n.repeatRequests(repeat)
+			i.events.Send(control.Event{Repeated: &control.Repetition{FaultIndex: repeat.FaultIndex, Relay: n.relayIndex}})
+		}()
+	}
+}
+
+// repeatRequests returns once all requests are handled or sent.
+func (n *Node) repeatRequests(repeat *control.Repeat) {
+	n.history.mutex.Lock()
+	requests := slices.Clone(n.history.sent)
+	if repeat.Action == workload.Replay {
+		requests = slices.Clone(n.history.received)
+	}
+	n.history.mutex.Unlock()
+	if n.relayIndex >= 0 {
+		requests = slices.Repeat([]func(){n.history.waitForReport(repeat.Round)}, resubmissionCount)
+	}
 	var group sync.WaitGroup
-	for _, n := range nodes {
-		n.history.mutex.Lock()
-		senders, handlers := slices.Clone(n.history.sent), slices.Clone(n.history.received)
-		n.history.mutex.Unlock()
-		if action == workload.Replay {
-			for _, handle := range handlers {
-				group.Go(handle)
-			}
-			continue
-		}
-		group.Go(func() {
-			if n.relayIndex >= 0 {
-				senders = slices.Repeat([]sender{n.history.waitForReport(round)}, resubmissionCount)
-			}
-			group.Add(len(senders))
-			for _, send := range senders {
-				send(func(protocol.Message, error) { group.Done() })
-			}
-		})
+	for _, repeatRequest := range requests {
+		group.Go(repeatRequest)
 	}
 	group.Wait()
 }

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,15 +16,14 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/parallel"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
-	"github.com/kalvane/kalcount/internal/textfile"
 )
 
 // Names in a network directory. Each node has a directory with its name.
 const (
-	TallyName         = "tally"
 	NetworkFile       = "network.toml"
 	StateDirectory    = "state"
 	RoundKeyDirectory = "round-keys"
@@ -37,89 +34,75 @@ const (
 	keyFile         = "identity.key"
 )
 
-// A network uses PortCount ports from its base port. Collector 0 is the tally and collector 1+I is keeper I.
-const (
-	PortCount = 100
-	// CopyCollectorIndex selects the ports of a second tally.
-	CopyCollectorIndex = 1 + network.MaxKeeperCount
-	tlsPortOffset      = 50
-)
-
 // writerCount is the number of node directories written at once. Each waits for several fsyncs.
 const writerCount = 64
 
 // Layout describes a network.
 type Layout struct {
+	workload.Topology
 	Directory string
 	BasePort  int
-	// CollectorHosts holds the host of the tally, followed by that of each keeper.
-	CollectorHosts []string
-	Measurement    *measurement.Measurement
+	// Hosts holds the address of each machine.
+	Hosts       []string
+	Measurement *measurement.Measurement
 	// Relays holds the rows of the roster. Write derives their public keys.
-	Relays             []roster.Relay
-	CheckpointInterval textfile.Duration
+	Relays []roster.Relay
+	// IsFedByHand gives the relays the batch source mode.
+	IsFedByHand        bool
 	MaxHeldConnections int
-	// DeriveKey returns the seed of the identity key of a node. It returns the same seed for the same name.
+	// DeriveKey returns the seed of the identity key of a relay or collector. It returns the same seed for the same name.
 	DeriveKey func(name string) [32]byte
-}
-
-// FormatCollectorName returns the name of the tally for index 0, and of keeper I for index 1+I.
-func FormatCollectorName(index int) string {
-	if index == 0 {
-		return TallyName
-	}
-	return workload.FormatKeeperName(index - 1)
 }
 
 // GetPath returns the path of a file in the directory of the named node.
 func (l *Layout) GetPath(name, file string) string { return filepath.Join(l.Directory, name, file) }
 
-// GetHTTPAddress returns the address of a collector's public HTTP API.
-func (l *Layout) GetHTTPAddress(index int) string { return l.formatAddress(index, 0) }
-
-func (l *Layout) formatAddress(index, portOffset int) string {
-	return net.JoinHostPort(l.CollectorHosts[index%CopyCollectorIndex], strconv.Itoa(l.BasePort+portOffset+index))
-}
-
-// Write creates the shared files, and the directories of the given collectors and relays. It refuses to replace a
-// network, and a roster that could never publish.
-func (l *Layout) Write(collectorIndexes, relayIndexes []int) (network.Chain, error) {
-	generation := &network.Generation{Name: "testnet"}
-	for index := range l.CollectorHosts {
-		name := FormatCollectorName(index)
-		collector := network.Collector{Name: name, Address: l.formatAddress(index, tlsPortOffset), PublicKey: l.deriveKey(name).Public()}
-		if index == 0 {
-			generation.Tally = collector
+// BuildChain returns the content of the network file.
+func (l *Layout) BuildChain() network.Chain {
+	collectors := make([]network.Collector, 1+l.KeeperCount)
+	for _, node := range l.ListNodes() {
+		collector, address := &collectors[node.Collector], l.formatAddress(node, l.findPortIndex(node), tlsPortOffset)
+		if node.Index == 0 {
+			*collector = network.Collector{Name: node.GetName(), Address: address, PublicKey: l.DeriveIdentity(node.GetName()).Public()}
 		} else {
-			generation.Keepers = append(generation.Keepers, collector)
+			collector.OtherAddresses = append(collector.OtherAddresses, address)
 		}
 	}
+	return network.Chain{{Name: "testnet", Tally: collectors[0], Keepers: collectors[1:]}}
+}
+
+// Write creates the shared files, and the directories of the given collector nodes and relays. It refuses to replace
+// a network, and a roster that could never publish.
+func (l *Layout) Write(nodes []workload.Node, relayIndexes []int) error {
+	chain := l.BuildChain()
 	relays := &roster.Roster{Relays: slices.Clone(l.Relays)}
-	for index := range relays.Relays {
-		relays.Relays[index].PublicKey = l.deriveKey(relays.Relays[index].Name).Public()
-	}
-	if err := errors.Join(generation.Validate(), relays.Validate(), l.Measurement.Validate()); err != nil {
-		return nil, err
+	parallel.ForRanges(len(relays.Relays), func(start, end int) {
+		for index := start; index < end; index++ {
+			relays.Relays[index].PublicKey = l.DeriveIdentity(relays.Relays[index].Name).Public()
+		}
+	})
+	if err := errors.Join(chain.Latest().Validate(), relays.Validate(), l.Measurement.Validate()); err != nil {
+		return err
 	}
 	if _, err := privacy.Calibrate(l.Measurement, relays); err != nil {
-		return nil, err
+		return err
 	}
-	chain := network.Chain{generation}
 	if err := l.writeSharedFiles(chain, relays); err != nil {
-		return nil, err
+		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(writerCount)
-	for _, index := range collectorIndexes {
-		group.Go(func() error { return l.WriteCollector(FormatCollectorName(index), index) })
+	for _, node := range nodes {
+		group.Go(func() error { return l.writeCollector(node.GetName(), node, l.findPortIndex(node)) })
 	}
 	for _, index := range relayIndexes {
 		group.Go(func() error { return l.WriteRelay(l.Relays[index].Name, index) })
 	}
-	return chain, group.Wait()
+	return group.Wait()
 }
 
-func (l *Layout) deriveKey(name string) identity.PrivateKey {
+// DeriveIdentity returns the identity key of the named relay or collector.
+func (l *Layout) DeriveIdentity(name string) identity.PrivateKey {
 	return identity.NewPrivateKey(l.DeriveKey(name))
 }
 
@@ -143,30 +126,42 @@ func (l *Layout) writeSharedFiles(chain network.Chain, relays *roster.Roster) er
 	return config.WriteNetwork(networkPath, chain)
 }
 
-// WriteCollector creates the directory of a collector, or with CopyCollectorIndex of a second tally.
-func (l *Layout) WriteCollector(directoryName string, index int) error {
+// WriteTallyCopy creates the directory of a second copy of a tally node, with ports of its own.
+func (l *Layout) WriteTallyCopy(directoryName string, node workload.Node) error {
+	return l.writeCollector(directoryName, node, len(l.ListNodes())+node.Index)
+}
+
+func (l *Layout) writeCollector(directoryName string, node workload.Node, portIndex int) error {
 	cfg := config.Config{
-		Role: config.Keeper, Listen: l.formatAddress(index, tlsPortOffset), HTTPListen: l.GetHTTPAddress(index),
-		Measurement: "../" + measurementFile, Roster: "../" + rosterFile,
+		Role: config.Keeper, NodeIndex: node.Index, Measurement: "../" + measurementFile, Roster: "../" + rosterFile,
+		Listen: l.formatAddress(node, portIndex, tlsPortOffset), HTTPListen: l.formatAddress(node, portIndex, 0),
 	}
-	if index%CopyCollectorIndex == 0 {
+	if node.GetRole() == workload.Tally {
 		cfg.Role, cfg.MaxHeldConnections = config.Tally, l.MaxHeldConnections
 	}
-	return l.writeNode(directoryName, FormatCollectorName(index%CopyCollectorIndex), cfg)
+	return l.writeNode(directoryName, node.GetCollectorName(), cfg)
 }
 
 // WriteRelay creates a directory for the relay with the given index.
 func (l *Layout) WriteRelay(directoryName string, index int) error {
-	return l.writeNode(directoryName, l.Relays[index].Name, config.Config{Role: config.Relay, EventSocket: EventSocket, CheckpointInterval: l.CheckpointInterval})
+	return l.writeNode(directoryName, l.Relays[index].Name, config.Config{Role: config.Relay, EventSocket: EventSocket})
 }
 
-func (l *Layout) writeNode(directoryName, nodeName string, cfg config.Config) error {
+func (l *Layout) writeNode(directoryName, keyName string, cfg config.Config) error {
 	cfg.IdentityKey, cfg.Network = keyFile, "../"+NetworkFile
+	text, err := cfg.Encode()
+	if err != nil {
+		return err
+	}
+	if cfg.Role == config.Relay && l.IsFedByHand {
+		// The documented line has double quotes, and Encode writes single ones.
+		text = fmt.Appendf(text, "source_mode = %q\n", config.BatchSourceMode)
+	}
 	if err := os.Mkdir(l.GetPath(directoryName, ""), 0o755); err != nil {
 		return err
 	}
-	if err := config.WriteKey(l.GetPath(directoryName, keyFile), l.deriveKey(nodeName)); err != nil {
+	if err := config.WriteKey(l.GetPath(directoryName, keyFile), l.DeriveIdentity(keyName)); err != nil {
 		return err
 	}
-	return cfg.Write(l.GetPath(directoryName, config.FileName))
+	return config.ReplaceFile(l.GetPath(directoryName, config.FileName), text)
 }

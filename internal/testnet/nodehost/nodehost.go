@@ -127,9 +127,9 @@ func buildOptions(injector *failpoint.Injector, position int, cfg *config.Config
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.LogLevel})).With("node", filepath.Base(filepath.Dir(cfg.Path))),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			wrapper.ObserveDial()
-			return injector.Link.Dial(ctx, func() (net.Conn, error) { return transport.Dial(ctx, network, address) })
+			return injector.Outbound.Dial(ctx, func() (net.Conn, error) { return transport.Dial(ctx, network, address) })
 		},
-		WrapListener: injector.Link.WrapListener,
+		WrapListener: injector.Inbound.WrapListener,
 		WrapStore:    injector.WrapStore,
 		WrapServer:   wrapper.WrapServer,
 		WrapRuntime: func(inner node.Runtime) node.Runtime {
@@ -146,13 +146,9 @@ func handleCommand(command *control.Command, injector *failpoint.Injector, event
 		injector.SetConditions(command.Conditions)
 	case command.Sample:
 		answer.Usage = control.MeasureUsage()
-		answer.Usage.SentBytes = injector.Link.SentBytes.Load()
-	case command.Repeat != "":
-		go func() {
-			injector.Repeat(command.Repeat, command.Round)
-			events.Send(answer)
-		}()
-		return
+		answer.Usage.SentBytes = injector.Inbound.SentBytes.Load() + injector.Outbound.SentBytes.Load()
+	case command.Repeat != nil:
+		injector.Repeat(command.Repeat)
 	}
 	events.Send(answer)
 }

@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	// recoveryTime is the time that a relay gets after a fault to reconnect and create its masks.
-	recoveryTime = time.Second
 	// maxSourceWait is the relay's longest wait for sources, and uploadTime the time that it gets after that wait.
 	maxSourceWait = 5 * time.Second
 	uploadTime    = 250 * time.Millisecond
+	// signalTime bounds the time from the recorded beginning of a fault until its target has been killed.
+	signalTime = 500 * time.Millisecond
+	// maxListedCount is the number of relays that one violation names.
+	maxListedCount = 10
 )
 
 // verdict says whether a relay must be in a result. An included relay must be exact in any case.
@@ -25,95 +27,108 @@ const (
 	mustBeExcluded
 )
 
-// roundTimes holds the scheduled instants of a round, and the time at which it closed.
-type roundTimes struct {
-	enroll, start, end, deadline, closed time.Time
+// relayProgress holds the times of a relay's first confirmations in a round. They are zero if none was seen.
+type relayProgress struct {
+	enrolled, reported time.Time
 }
 
-// firedFault is a fault with the time during which it acted. ended is far in the future if it never ended.
-type firedFault struct {
-	*workload.Fault
-	began, ended time.Time
+func precedes(confirmed, instant time.Time) bool {
+	return !confirmed.IsZero() && confirmed.Before(instant)
 }
 
-// listOverlapping returns those of the given faults that acted between the enroll window and the close of a round.
-func (o *oracle) listOverlapping(faultIndexes []int, times roundTimes) (faults []firedFault) {
-	for _, index := range faultIndexes {
-		span := o.record.Faults[index]
-		fault := firedFault{&o.plan.Faults[index], span.Began, span.Ended}
-		if span.Ended.IsZero() {
-			fault.ended = times.closed.AddDate(1, 0, 0)
-		}
-		// A skewed clock reaches instants that much earlier or later.
-		margin := fault.Amount.Abs()
-		if !span.Began.IsZero() && fault.began.Before(times.closed.Add(margin)) && fault.ended.Add(margin+recoveryTime).After(times.enroll) {
-			faults = append(faults, fault)
-		}
-	}
-	return faults
-}
+func isCrash(action workload.Action) bool { return action == workload.Kill || action.LosesState() }
 
 // judgeFault returns what the promises imply for a relay that only the given fault selected.
-func (o *oracle) judgeFault(fault firedFault, times roundTimes) verdict {
-	isInRound := fault.began.Before(times.end) && fault.ended.After(times.start)
-	isCrash := fault.Action == workload.Kill || fault.Action == workload.Wipe
-	canResume := o.plan.Network.CheckpointInterval.Duration > 0 && fault.Action == workload.Kill && fault.Target != workload.Source
-	isUnreachable := fault.Action.EndsProcess() || fault.Action == workload.Pause || fault.Action == workload.Partition
+func (o *oracle) judgeFault(fault firedFault, times roundTimes, progress relayProgress) verdict {
+	isSource := fault.Target == workload.Source
+	isInterruption := fault.Action == workload.Stop || fault.Action == workload.Pause || fault.Action == workload.Partition
+	isEnrolled := precedes(progress.enrolled, fault.began)
+	isBackBeforeStart := fault.ended.Add(recoveryTime).Before(times.start)
+	// A fault at the enrolling failpoint lands before the enrollment leaves the relay.
+	isHeld := fault.Phase == workload.Enrolling && fault.Offset == nil && !fault.began.Before(times.enroll) && !isEnrolled
 	reportTime := recoveryTime
-	if fault.Action == workload.Stop || (fault.Action == workload.Pause && fault.Target != workload.Source) {
+	if fault.Action == workload.Stop || (fault.Action == workload.Pause && !isSource) {
 		// A relay waits for its sources before it seals after its own interruption, or if no source was running.
 		reportTime = max(recoveryTime, min(times.deadline.Sub(times.end)/4, maxSourceWait)+uploadTime)
 	}
 	switch {
-	case fault.Action.IsInstant(), fault.ended.Add(recoveryTime).Before(times.start) && isUnreachable:
+	case fault.Action.IsInstant():
 		return mustBeIncluded
-	case isInRound && isCrash && fault.began.After(times.start) && !canResume:
+	case isBackBeforeStart && (isInterruption || isCrash(fault.Action) && (isSource || isHeld || fault.began.Add(signalTime).Before(times.enroll))):
+		return mustBeIncluded
+	case isCrash(fault.Action) && fault.began.After(times.start) && fault.began.Add(signalTime).Before(times.end) && (isSource || isEnrolled):
 		return mustBeExcluded
-	case isInRound && isUnreachable && fault.Target != workload.Source && fault.ended.After(times.closed):
-		return mustBeExcluded
-	case fault.began.Before(times.start) || fault.ended.Add(reportTime).After(times.deadline):
+	case !isInterruption || fault.ended.Add(reportTime).After(times.deadline):
 		return mayBeIncluded
-	case fault.Action == workload.Stop || fault.Action == workload.Pause || fault.Action == workload.Partition:
-		return mustBeIncluded
+	case fault.began.Before(times.start) && !isEnrolled:
+		return mayBeIncluded
 	}
-	return mayBeIncluded
+	return mustBeIncluded
 }
 
-// judgeRelay returns the verdict for a relay. reportedAt is zero if no confirmation of its report was seen.
-func (o *oracle) judgeRelay(relayIndex int, times roundTimes, reportedAt time.Time, collectorFaults []firedFault) verdict {
-	result, isReportDurable := mustBeIncluded, !reportedAt.IsZero()
-	for _, fault := range collectorFaults {
-		// A tally with a fast clock ends the grace period early, and a second tally may win with a smaller set.
-		if fault.Target == workload.Tally && (fault.Action == workload.Skew || fault.Action == workload.Duplicate) {
-			result = mayBeIncluded
-		}
-		isReportDurable = isReportDurable && !fault.Action.LosesState()
-	}
-	faults := o.listOverlapping(o.plan.RelayFaults[relayIndex], times)
-	for index, fault := range faults {
-		if isReportDurable && fault.began.After(reportedAt) {
+// judgeRelay returns the verdict for a relay, given the faults that selected it or its source.
+func (o *oracle) judgeRelay(faults []firedFault, times roundTimes, progress relayProgress) (result verdict) {
+	var sourceGap time.Duration
+	for _, fault := range faults {
+		if precedes(progress.reported, fault.began) {
 			continue
 		}
-		result = max(result, o.judgeFault(fault, times))
-		isConcurrent := func(other firedFault) bool { return other.began.Before(fault.ended) && fault.began.Before(other.ended) }
-		if slices.ContainsFunc(faults[:index], isConcurrent) {
-			result = max(result, mayBeIncluded)
+		isUnreachable := fault.Action.EndsProcess() || fault.Action == workload.Pause || fault.Action == workload.Partition
+		if isUnreachable && fault.began.Add(signalTime).Before(times.end) && fault.ended.After(times.closed) && fault.Target != workload.Source {
+			return mustBeExcluded
 		}
+		if fault.Target == workload.Source && fault.Action.EndsProcess() {
+			sourceGap += max(min(fault.ended.Sub(times.start), times.end.Sub(times.start))-max(fault.began.Sub(times.start), 0), 0)
+		}
+		if slices.ContainsFunc(faults, func(other firedFault) bool { return other.Fault != fault.Fault && fault.overlaps(other, 0) }) {
+			result = max(result, mayBeIncluded)
+		} else {
+			result = max(result, o.judgeFault(fault, times, progress))
+		}
+	}
+	if sourceGap > o.plan.GetSchedule().GetMaxSourceGap() {
+		result = max(result, mayBeIncluded) // checkCoverage has the exact limit.
 	}
 	return result
 }
 
+// judgeRelays returns the verdict for each relay in a round.
+func (o *oracle) judgeRelays(times roundTimes, unmaskedFaults []firedFault) []verdict {
+	var least verdict
+	isConfirmationDurable := true
+	for _, fault := range unmaskedFaults {
+		// Several wrong clocks move the collectors' time, and a second tally may win with a smaller set.
+		if fault.Action == workload.Skew || fault.Action == workload.Duplicate {
+			least = mayBeIncluded
+		}
+		isConfirmationDurable = isConfirmationDurable && !fault.Action.LosesState()
+	}
+	progress := make([]relayProgress, len(o.plan.Relays))
+	if isConfirmationDurable {
+		for _, confirmation := range slices.Backward(o.confirmations[protocol.RoundID(times.start.Unix())]) {
+			if confirmation.IsReport {
+				progress[confirmation.Relay].reported = confirmation.Time
+			} else {
+				progress[confirmation.Relay].enrolled = confirmation.Time
+			}
+		}
+	}
+	verdicts := make([]verdict, len(progress))
+	for index := range verdicts {
+		verdicts[index] = max(least, o.judgeRelay(o.listOverlapping(o.plan.RelayFaults[index], times), times, progress[index]))
+	}
+	return verdicts
+}
+
 // checkInclusions compares the included set with the verdicts, and lists the excluded relays in summary.
-func (o *oracle) checkInclusions(summary *RoundSummary, times roundTimes, inclusions []protocol.Inclusion, reportTimes map[int]time.Time) {
-	const maxListedCount = 10
-	collectorFaults := o.listOverlapping(o.collectorFaults, times)
+func (o *oracle) checkInclusions(summary *RoundSummary, inclusions []protocol.Inclusion, verdicts []verdict) {
 	var missing, unexpected []string
 	for relayIndex, inclusion := range inclusions {
 		name := workload.FormatRelayName(relayIndex)
 		if inclusion != protocol.Included {
 			summary.Excluded = append(summary.Excluded, name)
 		}
-		switch expected := o.judgeRelay(relayIndex, times, reportTimes[relayIndex], collectorFaults); {
+		switch expected := verdicts[relayIndex]; {
 		case expected == mustBeIncluded && inclusion != protocol.Included:
 			missing = append(missing, name+": "+inclusion.String())
 		case expected == mustBeExcluded && inclusion == protocol.Included:
@@ -122,10 +137,12 @@ func (o *oracle) checkInclusions(summary *RoundSummary, times roundTimes, inclus
 	}
 	summary.ExcludedCount = len(summary.Excluded)
 	summary.IncludedCount = len(inclusions) - summary.ExcludedCount
-	if len(missing) > 0 {
-		o.addViolation(summary, "%d relays are excluded although no fault explains it: %q", len(missing), missing[:min(len(missing), maxListedCount)])
-	}
-	if len(unexpected) > 0 {
-		o.addViolation(summary, "%d relays are included although they cannot account for the round: %q", len(unexpected), unexpected[:min(len(unexpected), maxListedCount)])
+	o.addRelayViolation(summary, missing, "are excluded although no fault explains it")
+	o.addRelayViolation(summary, unexpected, "are included although they cannot account for the round")
+}
+
+func (o *oracle) addRelayViolation(summary *RoundSummary, relays []string, predicate string) {
+	if len(relays) > 0 {
+		o.addViolation(summary, "%d relays %s: %q", len(relays), predicate, relays[:min(len(relays), maxListedCount)])
 	}
 }

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/traffic"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
@@ -32,11 +34,18 @@ func Check(plan *workload.Plan, observed *record.Record) (*Summary, error) {
 		return nil, errors.New("the record is from a run of another workload")
 	}
 	o := newOracle(plan, observed)
-	summary := &Summary{Name: plan.Name}
+	summary := &Summary{Name: plan.Name, LostHosts: observed.LostHosts}
 	for index := range observed.Rounds {
 		summary.Rounds = append(summary.Rounds, o.checkRound(index+1))
 	}
-	summary.Violations, summary.Resources = o.violations, o.summarizeResources(summary.Rounds)
+	summary.Violations = o.violations
+	summary.Resources = o.summarizeResources(summary.Rounds, func(process record.ProcessUsage) string { return process.Role })
+	summary.Nodes = o.summarizeResources(summary.Rounds, func(process record.ProcessUsage) string {
+		if workload.Target(process.Role).IsCollector() {
+			return process.Name
+		}
+		return ""
+	})
 	return summary, nil
 }
 
@@ -78,21 +87,28 @@ func (o *oracle) checkRound(number int) RoundSummary {
 	enrollTimes, reportTimes := o.findFirstConfirmations(id, false), o.findFirstConfirmations(id, true)
 	summary.setLatencies(o.measureLatency(enrollTimes, times.enroll, times), o.measureLatency(reportTimes, times.end, times))
 	summary.Recovery = o.measureRecovery(number, id, times)
+	unmaskedFaults := o.listUnmaskedFaults(times)
+	verdicts := o.judgeRelays(times, unmaskedFaults)
 	if observed.State == record.StatePublished {
+		o.checkErasure(&summary, observed.KeyHolders)
 		summary.setFinalizeTime(times.closed.Sub(times.deadline))
 		summary.Exact = new(false)
 		if round, result, err := o.verifyResult(id, observed.Result); err != nil {
 			o.addViolation(&summary, "%v", err)
 		} else {
-			o.checkInclusions(&summary, times, result.Proposal.Inclusions, reportTimes)
+			o.checkInclusions(&summary, result.Proposal.Inclusions, verdicts)
+			o.checkCoverage(&summary, id, result.Proposal.Inclusions)
 			o.checkTotals(&summary, round, result)
 		}
 	}
-	o.checkExpectations(&summary, times)
+	o.checkExpectations(&summary, len(unmaskedFaults) == 0 && o.meetThresholds(verdicts))
 	return summary
 }
 
 func (o *oracle) verifyResult(id protocol.RoundID, data []byte) (*protocol.Round, *protocol.Result, error) {
+	if data == nil {
+		return nil, nil, errors.New("no record holds the result: add that of a host with a tally node, or with node 0 of keeper-0")
+	}
 	round, result, err := protocol.VerifyResult(o.record.Chain, data)
 	if err != nil {
 		return nil, nil, err
@@ -103,12 +119,34 @@ func (o *oracle) verifyResult(id protocol.RoundID, data []byte) (*protocol.Round
 	return round, result, nil
 }
 
-// checkExpectations applies the workload's expectations. A round without one must publish unless a fault fired
-// before it closed.
-func (o *oracle) checkExpectations(summary *RoundSummary, times roundTimes) {
+// checkErasure requires that no keeper's disks hold a usable round key after its vote: neither the key file of a
+// single node, nor the shares of two nodes.
+func (o *oracle) checkErasure(summary *RoundSummary, holders []workload.Node) {
+	var names []string
+	for _, node := range holders {
+		if o.plan.Network.KeeperNodeCount == 1 || containSiblings([]workload.Node{node}, holders) {
+			names = append(names, node.GetName())
+		}
+	}
+	if len(names) > 0 {
+		o.addViolation(summary, "%q hold a usable round key after their vote", names)
+	}
+}
+
+// meetThresholds reports whether the relays that must be included suffice for a result.
+func (o *oracle) meetThresholds(verdicts []verdict) bool {
+	relays, isIncluded := &roster.Roster{Relays: o.plan.Relays}, make([]bool, len(verdicts))
+	for index, expected := range verdicts {
+		isIncluded[index] = expected == mustBeIncluded
+	}
+	thresholds, err := privacy.ComputeThresholds(o.plan.Measurement, relays)
+	return err == nil && privacy.CheckIncluded(o.plan.Measurement, relays, thresholds, isIncluded) == nil
+}
+
+// checkExpectations applies the workload's expectations. mustPublish applies to a round without one.
+func (o *oracle) checkExpectations(summary *RoundSummary, mustPublish bool) {
 	expectations := slices.DeleteFunc(slices.Clone(o.plan.Expectations), func(e workload.Expectation) bool { return e.Round != summary.Number })
-	hasFired := func(span record.FaultSpan) bool { return !span.Began.IsZero() && span.Began.Before(times.closed) }
-	if len(expectations) == 0 && !slices.ContainsFunc(o.record.Faults, hasFired) {
+	if len(expectations) == 0 && mustPublish {
 		expectations = append(expectations, workload.Expectation{Outcome: workload.ExpectPublished})
 	}
 	isPublished := summary.State == record.StatePublished

@@ -3,11 +3,9 @@ package oracle
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/record"
-	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -63,57 +61,8 @@ func TestOracleCatchesWrongSets(t *testing.T) {
 		inclusions := f.buildResult(func(vector.Vector) {}).Proposal.Inclusions
 		change(inclusions)
 		f.oracle.violations = nil
-		f.oracle.checkInclusions(new(RoundSummary), f.getTimes(), inclusions, nil)
+		f.oracle.checkInclusions(new(RoundSummary), inclusions, f.oracle.judgeRelays(f.getTimes(), nil))
 		requireViolation(t, f.oracle.violations, expected)
-	}
-}
-
-func TestVerdicts(t *testing.T) {
-	const never = 1000
-	f := newFixture(t)
-	times := f.getTimes()
-	for _, test := range []struct {
-		action         workload.Action
-		began, ended   time.Duration // In seconds from the start.
-		hasCheckpoints bool
-		expected       verdict
-	}{
-		{workload.Kill, 2, 3, false, mustBeExcluded},
-		{workload.Kill, 2, 3, true, mayBeIncluded},
-		{workload.Kill, 2, never, true, mustBeExcluded},
-		{workload.Kill, -20, never, false, mustBeExcluded},
-		{workload.Kill, -4, -2, false, mustBeIncluded},
-		{workload.Kill, 14, never, false, mustBeIncluded},
-		{workload.Wipe, 2, 3, true, mustBeExcluded},
-		{workload.Stop, 2, 9, false, mustBeIncluded},
-		{workload.Stop, 2, 12, false, mayBeIncluded},
-		{workload.Pause, 2, 9, false, mustBeIncluded},
-		{workload.Partition, 2, never, false, mustBeExcluded},
-		{workload.Replay, 2, 2, false, mustBeIncluded},
-		{workload.DiskFull, 2, 3, false, mayBeIncluded},
-	} {
-		f.oracle.plan.Faults[0].Action = test.action
-		f.oracle.plan.Network.CheckpointInterval.Duration = 0
-		if test.hasCheckpoints {
-			f.oracle.plan.Network.CheckpointInterval.Duration = time.Second
-		}
-		f.oracle.record.Faults[0] = record.FaultSpan{Began: times.start.Add(test.began * time.Second), Ended: times.start.Add(test.ended * time.Second)}
-		if actual := f.oracle.judgeRelay(departedRelay, times, time.Time{}, nil); actual != test.expected {
-			t.Errorf("%+v: verdict is %d", test, actual)
-		}
-	}
-}
-
-func TestWaitForSourcesIsAllowedOnlyAfterPauseOfRelay(t *testing.T) {
-	f := newFixture(t)
-	times := f.getTimes()
-	times.deadline = times.end.Add(12 * time.Second)
-	times.closed = times.deadline
-	for target, expected := range map[workload.Target]verdict{workload.Relay: mayBeIncluded, workload.Operator: mayBeIncluded, workload.Source: mustBeIncluded} {
-		pause := firedFault{&workload.Fault{Target: target, Action: workload.Pause}, times.end.Add(-time.Second), times.deadline.Add(-2 * time.Second)}
-		if actual := f.oracle.judgeFault(pause, times); actual != expected {
-			t.Errorf("pause of a %s: verdict is %d, expected %d", target, actual, expected)
-		}
 	}
 }
 

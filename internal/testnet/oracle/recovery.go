@@ -10,7 +10,8 @@ import (
 
 // Recovery describes how the relays without a fault got through a collector's fault in the reporting phase.
 type Recovery struct {
-	// Seconds runs from the collector's return to the last confirmed report. It is 0 if that came earlier.
+	// Seconds runs from the collector's return to the last confirmed report, and is 0 if that came earlier. For a
+	// node that never returns, it runs from the beginning of the fault.
 	Seconds float64 `json:"seconds"`
 	// ReportAttempts counts up to each relay's last confirmation, and ConnectionAttempts from the beginning of the
 	// fault until the round has closed.
@@ -33,12 +34,15 @@ func summarizeAttempts(counts map[int]int, relayCount int) (attempts Attempts) {
 	return attempts
 }
 
-// findReportingOutage returns the span that covers the finished collector faults of a round's reporting phase.
+// findReportingOutage returns the span that covers the collector faults of a round's reporting phase.
 func (o *oracle) findReportingOutage(number int) (outage record.FaultSpan) {
 	for _, index := range o.collectorFaults {
 		fault, span := &o.plan.Faults[index], o.record.Faults[index]
-		if fault.Round != number || fault.Phase != workload.Reporting || span.Ended.IsZero() {
+		if fault.Round != number || fault.Phase != workload.Reporting || span.Began.IsZero() || fault.Action.IsInstant() {
 			continue
+		}
+		if span.Ended.IsZero() {
+			span.Ended = span.Began
 		}
 		if outage.Began.IsZero() || span.Began.Before(outage.Began) {
 			outage.Began = span.Began

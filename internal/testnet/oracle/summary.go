@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -15,6 +16,10 @@ type Summary struct {
 	Rounds     []RoundSummary `json:"rounds"`
 	// Resources has an entry for each of tally, keeper, relay and source of which a process ran throughout.
 	Resources map[string]*Resources `json:"resources"`
+	// Nodes has an entry for each collector node that ran throughout.
+	Nodes map[string]*Resources `json:"nodes"`
+	// LostHosts lists the machines whose records were missing, and whose nodes were therefore not audited.
+	LostHosts []int `json:"lost_hosts,omitempty"`
 }
 
 // RoundSummary describes one round. Figures that the round does not have are nil.
@@ -48,7 +53,7 @@ type Latency struct {
 	MaxSeconds float64 `json:"max_seconds"`
 }
 
-// Resources describes the processes of one role. A keeper's CPU time is the mean over the keepers.
+// Resources describes a set of processes. The figures of collector nodes are those of one node, as a mean over the set.
 type Resources struct {
 	ProcessCount int `json:"process_count"`
 	// StartupCPU covers the start of the processes and their TLS handshakes, and RoundCPU a round without them.
@@ -80,11 +85,12 @@ func (r *RoundSummary) setFinalizeTime(duration time.Duration) {
 	r.TurnaroundSeconds = &turnaround
 }
 
-// findFirstConfirmations maps relay indexes to the time of their first confirmed report or enrollment.
+// findFirstConfirmations maps relay indexes to the time of their first confirmed report, or of the first
+// confirmation that every keeper holds their enrollment.
 func (o *oracle) findFirstConfirmations(id protocol.RoundID, isReport bool) map[int]time.Time {
 	times := map[int]time.Time{}
 	for _, confirmation := range o.confirmations[id] {
-		if _, isKnown := times[confirmation.Relay]; !isKnown && confirmation.IsReport == isReport {
+		if _, isKnown := times[confirmation.Relay]; !isKnown && confirmation.IsReport == isReport && !confirmation.IsPartial {
 			times[confirmation.Relay] = confirmation.Time
 		}
 	}
@@ -108,38 +114,43 @@ func (o *oracle) measureLatency(confirmed map[int]time.Time, phaseStart time.Tim
 
 // summarizeResources divides the usage from the start of round 1 to the close of the last round by the number of
 // rounds. That interval holds as many enrollments as reports, because each round contains the next one's enrollment.
-func (o *oracle) summarizeResources(rounds []RoundSummary) map[string]*Resources {
+// getKey assigns a process to an entry, or with "" to none.
+func (o *oracle) summarizeResources(rounds []RoundSummary, getKey func(record.ProcessUsage) string) map[string]*Resources {
 	includedCount := 0
 	for _, round := range rounds {
 		includedCount += round.IncludedCount
 	}
 	resources, relayCounts, reportCounts := map[string]*Resources{}, map[string]int{}, map[string]int{}
 	for _, process := range o.record.Processes {
-		if resources[process.Role] == nil {
-			resources[process.Role] = new(Resources)
+		key := getKey(process)
+		if key == "" {
+			continue
 		}
-		total := resources[process.Role]
+		if resources[key] == nil {
+			resources[key] = new(Resources)
+		}
+		total := resources[key]
 		total.ProcessCount++
 		total.StartupCPU += process.Connected.CPU.Seconds() * 1000
 		total.RoundCPU += (process.Final.CPU - process.FirstRound.CPU).Seconds() * 1000
 		total.SentBytes += float64(process.Final.SentBytes - process.FirstRound.SentBytes)
 		total.PeakResidentBytes = max(total.PeakResidentBytes, process.Final.PeakResidentBytes)
 		if workload.Target(process.Role).IsCollector() {
-			relayCounts[process.Role] += len(o.plan.Relays)
-			reportCounts[process.Role] += includedCount
+			relayCounts[key] += len(o.plan.Relays)
+			reportCounts[key] += includedCount
 		} else {
-			relayCounts[process.Role] += process.RelayCount
-			reportCounts[process.Role] += process.RelayCount * len(rounds)
+			relayCounts[key] += process.RelayCount
+			reportCounts[key] += process.RelayCount * len(rounds)
 		}
 	}
-	for role, total := range resources {
-		if reportCounts[role] == 0 {
-			delete(resources, role)
+	for key, total := range resources {
+		if reportCounts[key] == 0 {
+			delete(resources, key)
 			continue
 		}
-		total.StartupCPU /= float64(relayCounts[role])
-		total.RoundCPU /= float64(reportCounts[role])
-		total.SentBytes /= float64(reportCounts[role])
+		total.StartupCPU /= float64(relayCounts[key])
+		total.RoundCPU /= float64(reportCounts[key])
+		total.SentBytes /= float64(reportCounts[key])
 	}
 	return resources
 }

@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/kalvane/kalcount/internal/parallel"
@@ -28,10 +27,9 @@ type Answer struct {
 func (o *oracle) checkTotals(summary *RoundSummary, round *protocol.Round, result *protocol.Result) {
 	var included []roster.Relay
 	isCounted := make([]bool, len(result.Proposal.Inclusions))
-	enrollments := result.Proposal.ListEnrollments()
 	for index, inclusion := range result.Proposal.Inclusions {
 		if inclusion == protocol.Included {
-			isCounted[index] = !slices.Contains(o.record.CopyEnrollments, enrollments[len(included)])
+			isCounted[index] = true
 			included = append(included, result.Roster.Relays[index])
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
 // The states of a round that has closed. StateAbsent is for a round that no collector lists.
@@ -34,19 +35,29 @@ type Record struct {
 	Segments      []Segment
 	Confirmations []Confirmation
 	Dials         []Dial
-	// CopyEnrollments lists the enrollments under which second copies of relays reported. A copy has no events.
-	CopyEnrollments []codec.Digest
-	Processes       []ProcessUsage
-	Violations      []string
+	Displacements []Displacement
+	Processes     []ProcessUsage
+	Violations    []string
+	// LostHosts lists the hosts whose records Merge was not given.
+	LostHosts []int `json:"-"`
 }
 
 // Round is the outcome of a round as an outside client saw it.
 type Round struct {
 	State, Reason string
-	// Result is the verified result, and ClosedAt the time at which the client knew the outcome.
-	Result   []byte
+	// ResultDigest is zero unless the host has downloaded the result. Only some of those hosts keep Result.
+	Result       []byte
+	ResultDigest codec.Digest
+	// ClosedAt is the time at which the client knew the outcome. If IsTimed, it had polled a local tally node from
+	// the report deadline on, and then downloaded and verified the result.
 	ClosedAt time.Time
+	IsTimed  bool
+	// KeyHolders lists the keeper nodes whose disk had a key file of the round after it was published.
+	KeyHolders []workload.Node
 }
+
+// IsFinal reports whether the round is published or aborted.
+func (r *Round) IsFinal() bool { return r.State == StatePublished || r.State == StateAborted }
 
 // FaultSpan holds the time at which a fault began and at which its targets were back. Either may be zero.
 type FaultSpan struct {
@@ -61,12 +72,22 @@ type Segment struct {
 	Filed        protocol.RoundID
 }
 
+// Displacement counts the seconds of traffic that a relay's source handled in the round Actual, by the true time, but
+// that its client filed under the round Filed. Filed is 0 for traffic that no client received.
+type Displacement struct {
+	Relay         int
+	Actual, Filed protocol.RoundID
+	SecondCount   int
+}
+
 // Confirmation is the tally's answer to a relay's enrollment or report.
 type Confirmation struct {
 	Relay    int
 	Round    protocol.RoundID
 	IsReport bool
-	Time     time.Time
+	// IsPartial marks an enrollment that a majority of the keepers hold, but not all.
+	IsPartial bool `json:",omitempty"`
+	Time      time.Time
 	// AttemptCount is, for a report, the number of times that the relay's process has tried to send it.
 	AttemptCount int `json:",omitempty"`
 }
@@ -87,7 +108,7 @@ type Usage struct {
 
 // ProcessUsage holds three samples of a process that no fault has ended.
 type ProcessUsage struct {
-	Role       string
+	Name, Role string
 	RelayCount int
 	// Connected is from before the first enroll window, FirstRound from the start of round 1, and Final from the
 	// time at which the last round closed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/failpoint"
 	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
@@ -32,12 +33,13 @@ type source struct {
 	faultMutex sync.Mutex
 	active     []*workload.Fault
 
-	mutex    sync.Mutex
-	client   *client.Client // nil while the source is down
-	isPaused bool
-	replayer *replayer // nil unless a replay fault selects the source
-	segments []record.Segment
-	line     []byte
+	mutex         sync.Mutex
+	client        *client.Client // nil while the source is down
+	isPaused      bool
+	replayer      *replayer // nil unless a replay fault selects the source
+	segments      []record.Segment
+	displacements []record.Displacement
+	line          []byte
 }
 
 func newSource(h *host, relayIndex int, socketPath string) *source {
@@ -68,45 +70,63 @@ func (s *source) open() {
 	s.client, s.replayer = opened, history
 }
 
-// sendEvents sends the events [start, end) of a round and records the round that the client files each under.
+// sendEvents handles one second of traffic: the events [start, end) of a round. A paused daemon handles none. While
+// the client is down, the traffic continues unseen, as with a daemon that has restarted with a wrong socket path.
 func (s *source) sendEvents(round int, start, end uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	roundSeconds := int64(s.host.plan.RoundDuration.Duration / time.Second)
-	for index := start; index < end && s.client != nil && !s.isPaused; index++ {
+	if s.isPaused || start == end {
+		return
+	}
+	earliest := s.findRound(time.Now().Unix())
+	var filed protocol.RoundID
+	for index := start; index < end && s.client != nil; index++ {
 		event := s.host.model.Generate(s.relayIndex, round, index)
 		s.line = event.AppendJSON(s.line[:0])
 		tick, err := s.client.Send(s.line)
-		// A discarded event happened: a relay that reports without it is wrong.
+		// An event that the client discards or refuses happened: a relay that reports without it is wrong.
 		if err != nil && !errors.Is(err, client.ErrDiscarded) {
-			return
+			tick = time.Now().Unix()
 		}
 		if s.replayer != nil {
 			s.replayer.addEvent(tick, s.line)
 		}
-		filed := protocol.RoundID(tick - tick%roundSeconds)
+		filed = s.findRound(tick)
 		if last := len(s.segments) - 1; last >= 0 && s.segments[last].Round == round && s.segments[last].End == index && s.segments[last].Filed == filed {
 			s.segments[last].End++
 		} else {
 			s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Round: round, Start: index, End: index + 1, Filed: filed})
 		}
 	}
+	if actual := s.findRound(time.Now().Unix()); filed < earliest || filed > actual {
+		s.addDisplacement(actual, filed)
+	}
 }
 
-func (s *source) listSegments() []record.Segment {
+func (s *source) findRound(unixSeconds int64) protocol.RoundID {
+	return protocol.RoundID(unixSeconds - unixSeconds%int64(s.host.plan.RoundDuration.Duration/time.Second))
+}
+
+func (s *source) addDisplacement(actual, filed protocol.RoundID) {
+	if last := len(s.displacements) - 1; last < 0 || s.displacements[last].Actual != actual || s.displacements[last].Filed != filed {
+		s.displacements = append(s.displacements, record.Displacement{Relay: s.relayIndex, Actual: actual, Filed: filed})
+	}
+	s.displacements[len(s.displacements)-1].SecondCount++
+}
+
+func (s *source) appendRecord(answer *control.Event) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Clone(s.segments)
+	answer.Segments, answer.Displacements = append(answer.Segments, s.segments...), append(answer.Displacements, s.displacements...)
+}
+
+func (s *source) getReplayer() *replayer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.replayer
 }
 
 func (s *source) beginFault(fault *workload.Fault) {
-	s.mutex.Lock()
-	history := s.replayer
-	s.mutex.Unlock()
-	if fault.Action == workload.Replay {
-		history.replayTicks()
-		return
-	}
 	s.faultMutex.Lock()
 	defer s.faultMutex.Unlock()
 	s.active = append(s.active, fault)

@@ -23,15 +23,16 @@ const (
 )
 
 type host struct {
-	plan    *workload.Plan
-	model   *traffic.Model
-	sources []*source
+	plan      *workload.Plan
+	model     *traffic.Model
+	sources   []*source
+	events    *control.Writer
+	isEndless bool
 }
 
 // Run serves the supervisor's commands until standard input ends.
 func Run() error {
-	var h host
-	events := control.NewWriter(os.Stdout)
+	h := &host{events: control.NewWriter(os.Stdout)}
 	control.Receive(os.Stdin, func(command *control.Command) {
 		go func() {
 			answer := control.Event{ID: command.ID}
@@ -39,7 +40,7 @@ func Run() error {
 				fmt.Fprintln(os.Stderr, err)
 				os.Exit(1)
 			}
-			events.Send(answer)
+			h.events.Send(answer)
 		}()
 	})
 	return nil
@@ -55,11 +56,16 @@ func (h *host) handleCommand(command *control.Command, answer *control.Event) er
 		h.forEachSelected(*command.BeginFault, (*source).beginFault)
 	case command.EndFault != nil:
 		h.forEachSelected(*command.EndFault, (*source).endFault)
+	case command.Repeat != nil:
+		go h.forEachSelected(command.Repeat.FaultIndex, func(s *source, _ *workload.Fault) {
+			s.getReplayer().replayTicks()
+			h.events.Send(control.Event{Repeated: &control.Repetition{FaultIndex: command.Repeat.FaultIndex, Relay: s.relayIndex}})
+		})
 	case command.Sample:
 		answer.Usage = control.MeasureUsage()
 	case command.Finish:
 		for _, s := range h.sources {
-			answer.Segments = append(answer.Segments, s.listSegments()...)
+			s.appendRecord(answer)
 		}
 	}
 	return nil
@@ -71,7 +77,7 @@ func (h *host) openSources(spec *control.SourceSpec) (err error) {
 	if err != nil {
 		return err
 	}
-	h.model = traffic.NewModel(h.plan)
+	h.model, h.isEndless = traffic.NewModel(h.plan), spec.IsEndless
 	var group sync.WaitGroup
 	for position, relayIndex := range spec.RelayIndexes {
 		s := newSource(h, relayIndex, spec.SocketPaths[position])
@@ -100,7 +106,7 @@ func (h *host) forEachSelected(faultIndex int, apply func(*source, *workload.Fau
 // be filed under the next round, which the segments record.
 func (h *host) generateTraffic(firstRound protocol.RoundID) {
 	secondCount := int(h.plan.RoundDuration.Duration / time.Second)
-	for slot := range h.plan.RoundCount * secondCount * slotCount {
+	for slot := 0; h.isEndless || slot < h.plan.RoundCount*secondCount*slotCount; slot++ {
 		time.Sleep(time.Until(firstRound.Time().Add(time.Duration(slot) * slotDuration)))
 		round, second := slot/slotCount/secondCount+1, uint64(slot/slotCount%secondCount)
 		for position := slot % slotCount; position < len(h.sources); position += slotCount {

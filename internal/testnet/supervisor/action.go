@@ -11,7 +11,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/testnet/control"
-	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -30,6 +29,9 @@ func (p *process) beginFault(faultIndex int) (end func() error, err error) {
 		if fault.Action.EndsProcess() {
 			// Only a clean stop leaves a relay a state file that can be corrupted.
 			p.end(fault.Action == workload.Stop || fault.Action == workload.Corrupt && p.role == workload.Relay)
+		}
+		if fault.Action == workload.Rollback {
+			p.rollbackTime.Store(new(time.Now()))
 		}
 		for _, name := range p.nodeNames {
 			fileErr = errors.Join(fileErr, damageFiles(fault.Action, p.run.layout.GetPath(name, ""), p.run.getSnapshotPath(faultIndex, name)))
@@ -82,7 +84,7 @@ func (p *process) startCopy(faultIndex int) (end func() error, err error) {
 		if spec.IsCopy {
 			err = errors.Join(err, r.layout.WriteRelay(name+suffix, p.indexes[position]))
 		} else {
-			err = r.layout.WriteCollector(name+suffix, layout.CopyCollectorIndex)
+			err = r.layout.WriteTallyCopy(name+suffix, p.node)
 		}
 	}
 	if err = errors.Join(err, p.copyState(func(name string) string { return r.layout.GetPath(name+suffix, "") })); err != nil {

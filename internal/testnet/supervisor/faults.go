@@ -1,14 +1,10 @@
 package supervisor
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -17,6 +13,7 @@ func (r *run) listTargets(fault *workload.Fault) (targets []*process) {
 	roles := []workload.Target{fault.Target}
 	switch {
 	case fault.Target.IsCollector():
+		return slices.DeleteFunc(r.listProcesses(fault.Target), func(p *process) bool { return !slices.Contains(fault.SelectedNodes, p.node) })
 	case fault.Target == workload.Source || fault.Action == workload.Replay:
 		roles[0] = workload.Source
 	case fault.Action == workload.Skew: // A relay and its source share a machine and its clock.
@@ -69,34 +66,6 @@ func (r *run) fireFault(faultIndex int) {
 			r.progress.printLine("fault ended: %s", fault)
 		}
 	})
-}
-
-// repeatRequests fires a replay or a resubmission. It counts as fired once every target has completed it.
-func (r *run) repeatRequests(faultIndex int, targets []*process) {
-	fault, began := &r.plan.Faults[faultIndex], time.Now()
-	round := r.rounds[fault.Round-1]
-	ctx, cancel := context.WithDeadline(r.ctx, round.times.ExpiryTime().Add(fault.GetOffset()+auditTimeout))
-	defer cancel()
-	var hasFailed atomic.Bool
-	forEach(targets, func(p *process) {
-		command, err := control.Command{Repeat: fault.Action, Round: round.times.ID}, errExited
-		if p.role == workload.Source {
-			command = control.Command{BeginFault: &faultIndex}
-		}
-		// A target that is down, or restarts meanwhile, gets the command again.
-		for errors.Is(err, errExited) && sleepUntil(ctx, time.Now().Add(tightPollInterval)) {
-			if running := p.getChild(); running != nil {
-				_, err = running.call(ctx, command)
-			}
-		}
-		if err != nil {
-			hasFailed.Store(true)
-		}
-	})
-	if !hasFailed.Load() {
-		r.record.Faults[faultIndex].Began, r.record.Faults[faultIndex].Ended = began, began
-		r.progress.printLine("fault: %s", fault)
-	}
 }
 
 // takeSnapshot saves the files that a rollback restores.

@@ -27,8 +27,7 @@ const (
 	workersPerCore = 2
 )
 
-// Placement assigns nodes to machines. Collector I runs on host I modulo the number of hosts, where the tally is
-// collector 0. Relays run on the hosts without a collector, or on all hosts if there is none.
+// Placement says which share of a workload this machine runs. See workload.Plan.ListShare.
 type Placement struct {
 	// Hosts holds the address of each machine, and HostIndex selects this one.
 	Hosts     []string
@@ -37,37 +36,27 @@ type Placement struct {
 	// Several hosts need both.
 	BasePort   int
 	FirstRound protocol.RoundID
+	// IsLate is set if the other hosts have begun the run. This one then fires only the faults that are still ahead.
+	IsLate bool
 }
 
-// createProcesses creates the processes of this host, and returns the collector and relay indexes of their nodes.
-func (r *run) createProcesses() (collectorIndexes, relayIndexes []int) {
-	hosts, hostIndex := r.options.Placement.Hosts, r.options.Placement.HostIndex
-	collectorCount := 1 + r.plan.Network.KeeperCount
-	for index := range collectorCount {
-		r.layout.CollectorHosts = append(r.layout.CollectorHosts, hosts[index%len(hosts)])
-		if index%len(hosts) != hostIndex {
-			continue
-		}
-		collectorIndexes = append(collectorIndexes, index)
-		name, role := layout.FormatCollectorName(index), workload.Keeper
-		if index == 0 {
-			role = workload.Tally
-		}
-		r.addNodeProcess(name, role, []int{max(index-1, 0)}, []string{name})
+// createProcesses creates the processes of this host, and returns their collector nodes and relays.
+func (r *run) createProcesses() (nodes []workload.Node, relayIndexes []int) {
+	nodes, groups := r.plan.ListShare(r.options.Placement.HostIndex, len(r.options.Placement.Hosts))
+	for _, node := range nodes {
+		p := r.addNodeProcess(node.GetRole(), nil, []string{node.GetName()})
+		p.node = node
+		p.startCommand.Nodes.KeepsRequests = slices.ContainsFunc(r.plan.Faults, func(fault workload.Fault) bool {
+			return fault.Action.IsInstant() && slices.Contains(fault.SelectedNodes, node)
+		})
 	}
-	firstRelayHost := 0
-	if len(hosts) > collectorCount {
-		firstRelayHost = collectorCount
-	}
-	for groupIndex, group := range r.plan.Groups {
-		if firstRelayHost+groupIndex%(len(hosts)-firstRelayHost) != hostIndex {
-			continue
-		}
+	for _, group := range groups {
 		var names []string
 		for _, relayIndex := range group {
 			names = append(names, workload.FormatRelayName(relayIndex))
 		}
-		r.addNodeProcess(names[0], workload.Relay, group, names)
+		r.addNodeProcess(workload.Relay, group, names).startCommand.Nodes.KeepsRequests = slices.ContainsFunc(r.plan.RelayFaults[group[0]],
+			func(index int) bool { return r.plan.Faults[index].Action == workload.Resubmit })
 		relayIndexes = append(relayIndexes, group...)
 	}
 	relayProcesses := r.listProcesses(workload.Relay)
@@ -75,27 +64,21 @@ func (r *run) createProcesses() (collectorIndexes, relayIndexes []int) {
 		p.startCommand.Nodes.WorkerCount = 1 + workersPerCore*runtime.NumCPU()/len(relayProcesses)
 	}
 	r.addSourceProcesses(slices.Sorted(slices.Values(relayIndexes)))
-	return collectorIndexes, relayIndexes
+	return nodes, relayIndexes
 }
 
-func (r *run) addNodeProcess(name string, role workload.Target, indexes []int, nodeNames []string) {
-	spec := new(control.NodeSpec)
+func (r *run) addNodeProcess(role workload.Target, indexes []int, nodeNames []string) *process {
+	name, spec := nodeNames[0], &control.NodeSpec{RelayIndexes: indexes}
 	for _, nodeName := range nodeNames {
 		spec.ConfigPaths = append(spec.ConfigPaths, r.layout.GetPath(nodeName, config.FileName))
-	}
-	if role == workload.Relay {
-		spec.RelayIndexes = indexes
 	}
 	if r.options.WritesProfiles && (role != workload.Relay || len(r.listProcesses(role)) == 0) {
 		spec.ProfilePath = filepath.Join(r.options.OutputDirectory, name+".pprof")
 	}
-	spec.KeepsRequests = r.countFaults(func(fault *workload.Fault) bool {
-		return fault.Action.IsInstant() && fault.Target == role && role.IsCollector()
-	}) > 0 ||
-		role == workload.Relay && slices.ContainsFunc(r.plan.RelayFaults[indexes[0]], func(index int) bool { return r.plan.Faults[index].Action == workload.Resubmit })
 	p := r.newProcess(name, role, indexes, control.Command{Nodes: spec})
 	p.nodeNames = nodeNames
 	r.processes = append(r.processes, p)
+	return p
 }
 
 func (r *run) addSourceProcesses(relayIndexes []int) {
@@ -104,7 +87,7 @@ func (r *run) addSourceProcesses(relayIndexes []int) {
 	}
 	processCount := max(min(len(relayIndexes)/minSourceCount, runtime.NumCPU()/2), len(relayIndexes)/maxSourceCount+1)
 	for groupIndex, group := range workload.Distribute(relayIndexes, processCount) {
-		spec := &control.SourceSpec{Workload: r.plan.Text, RelayIndexes: group}
+		spec := &control.SourceSpec{Workload: r.plan.Text, RelayIndexes: group, IsEndless: r.options.KeepsRunning}
 		for _, relayIndex := range group {
 			spec.SocketPaths = append(spec.SocketPaths, r.layout.GetPath(workload.FormatRelayName(relayIndex), layout.EventSocket))
 		}
@@ -116,7 +99,7 @@ func (r *run) addSourceProcesses(relayIndexes []int) {
 func (r *run) newProcess(name string, role workload.Target, indexes []int, startCommand control.Command) *process {
 	p := &process{
 		run: r, name: name, role: role, indexes: indexes, startCommand: startCommand, connected: make(chan struct{}),
-		usage: record.ProcessUsage{Role: string(role), RelayCount: len(indexes)},
+		usage: record.ProcessUsage{Name: name, Role: string(role), RelayCount: len(indexes)},
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

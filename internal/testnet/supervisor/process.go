@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,14 +26,15 @@ const (
 	storageExitDelay = 2 * time.Second
 )
 
-// process is a collector, a group of relays or a group of sources, across restarts.
+// process is a collector node, a group of relays or a group of sources, across restarts.
 type process struct {
 	run  *run
 	name string
 	role workload.Target
-	// nodeNames holds the directory names of the nodes, and indexes the relay indexes or the keeper index.
+	// nodeNames holds the directory names of the nodes, and indexes those of the relays. node is set for a collector.
 	nodeNames []string
 	indexes   []int
+	node      workload.Node
 	// startCommand is the first command of each run.
 	startCommand control.Command
 	usage        record.ProcessUsage
@@ -40,8 +42,12 @@ type process struct {
 	// connected is closed once all relays have had an answer from the tally.
 	connected     chan struct{}
 	connectedOnce sync.Once
-	// reached maps each control.Hold to a channel that is closed once the process has reached it.
+	// reached maps each control.Hold to a *latch that is closed once the process has reached it.
 	reached sync.Map
+	// repetitions is the set of the control.Repetition events so far.
+	repetitions sync.Map
+	// rollbackTime is the time of the latest rollback, or nil.
+	rollbackTime atomic.Pointer[time.Time]
 
 	mutex            sync.Mutex
 	child            *child // nil while the process is down
@@ -62,6 +68,12 @@ func (p *process) getChild() *child {
 	return p.child
 }
 
+func (p *process) isResponsive() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.child != nil && !p.hasAction(workload.Pause)
+}
+
 // update calls change with p.mutex held, and then puts the process in the state that its faults and holds imply.
 func (p *process) update(change func()) error {
 	p.mutex.Lock()
@@ -71,11 +83,15 @@ func (p *process) update(change func()) error {
 		return nil
 	}
 	conditions := &control.Conditions{
-		Holds: p.holds, IsPartitioned: p.hasAction(workload.Partition), CorruptsMessages: p.hasAction(workload.CorruptMessage),
+		Holds: p.holds, CorruptsMessages: p.hasAction(workload.CorruptMessage),
 		IsDiskFull: p.hasAction(workload.DiskFull), IsFsyncFailing: p.hasAction(workload.FsyncError),
 	}
 	for _, fault := range p.active {
 		conditions.ClockOffset += fault.Amount.Duration
+		if fault.Action == workload.Partition {
+			conditions.BlocksInbound = conditions.BlocksInbound || fault.Direction != workload.Outbound
+			conditions.BlocksOutbound = conditions.BlocksOutbound || fault.Direction != workload.Inbound
+		}
 	}
 	if p.child == nil {
 		if err := p.start(conditions); err != nil {
@@ -191,29 +207,12 @@ func (p *process) observeEvent(event *control.Event) {
 		p.connectedOnce.Do(func() { close(p.connected) })
 	case event.Reached != nil:
 		if reached, isAwaited := p.reached.LoadAndDelete(*event.Reached); isAwaited {
-			close(reached.(chan struct{}))
+			reached.(*latch).close()
 		}
+	case event.Repeated != nil:
+		p.repetitions.Store(*event.Repeated, true)
 	default:
 		p.run.recordEvent(event)
-	}
-}
-
-// addHold sets a failpoint and returns a channel that is closed once the process has reached it.
-func (p *process) addHold(hold control.Hold) <-chan struct{} {
-	reached := make(chan struct{})
-	p.reached.Store(hold, reached)
-	p.run.failIfError(p.update(func() { p.holds = append(p.holds, hold) }))
-	return reached
-}
-
-// removeHold does not restart a process that a storage fault has ended.
-func (p *process) removeHold(hold control.Hold) {
-	p.mutex.Lock()
-	p.holds = slices.DeleteFunc(p.holds, func(other control.Hold) bool { return other == hold })
-	isRunning := p.child != nil
-	p.mutex.Unlock()
-	if isRunning {
-		p.run.failIfError(p.update(func() {}))
 	}
 }
 

@@ -2,19 +2,14 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/results"
-	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -27,61 +22,6 @@ const (
 	connectTime         = 1200 * time.Millisecond
 	connectTimePerRelay = 200 * time.Microsecond
 )
-
-// prepareDirectory creates the output directory, and removes what an earlier run has left there.
-func prepareDirectory(directory string, workloadText []byte) error {
-	markerPath := filepath.Join(directory, networkDirectory, workloadFile)
-	if _, err := os.Stat(markerPath); err == nil {
-		for _, name := range []string{networkDirectory, logDirectory, ResultDirectory, SummaryFile, RecordFile} {
-			if err := os.RemoveAll(filepath.Join(directory, name)); err != nil {
-				return err
-			}
-		}
-	}
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return err
-	}
-	for _, name := range []string{networkDirectory, logDirectory, ResultDirectory} {
-		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
-			return errors.Join(fmt.Errorf("%s holds a %q that no run has created: choose another output directory", directory, name), err)
-		}
-	}
-	for _, name := range []string{networkDirectory, logDirectory, ResultDirectory} {
-		if err := os.Mkdir(filepath.Join(directory, name), 0o755); err != nil {
-			return err
-		}
-	}
-	return os.WriteFile(markerPath, workloadText, 0o644)
-}
-
-// writeNetwork writes this host's share of the network's files. Keys follow from the seed, so that hosts agree.
-func (r *run) writeNetwork(basePort int) (err error) {
-	if err := prepareDirectory(r.options.OutputDirectory, r.plan.Text); err != nil {
-		return err
-	}
-	r.layout = &layout.Layout{
-		Directory: filepath.Join(r.options.OutputDirectory, networkDirectory), BasePort: basePort,
-		Measurement: r.plan.Measurement, Relays: r.plan.Relays, CheckpointInterval: r.plan.Network.CheckpointInterval,
-		MaxHeldConnections: r.plan.Network.MaxHeldConnections,
-		DeriveKey:          func(name string) [32]byte { return workload.DeriveSeed(r.plan.Seed, "key", name) },
-	}
-	collectorIndexes, relayIndexes := r.createProcesses()
-	if err := checkThreadLimit(len(r.processes), len(relayIndexes)); err != nil {
-		return err
-	}
-	r.record.Chain, err = r.layout.Write(collectorIndexes, relayIndexes)
-	if err != nil {
-		return err
-	}
-	for index := range r.layout.CollectorHosts {
-		client, err := results.NewClient("http://"+r.layout.GetHTTPAddress(index), r.record.Chain)
-		if err != nil {
-			return err
-		}
-		r.clients = append(r.clients, client)
-	}
-	return nil
-}
 
 // runStage calls stage, and fails the run if that takes longer than startupTimeout.
 func (r *run) runStage(goal string, stage func()) {
@@ -111,6 +51,11 @@ func (r *run) startProcesses(roles ...workload.Target) {
 // startNetwork starts this host's processes, and sets the first round to one whose enroll window opens after all of
 // them are connected.
 func (r *run) startNetwork() error {
+	if r.options.Placement.IsLate {
+		r.record.FirstRound = r.options.Placement.FirstRound
+		r.startProcesses(workload.Keeper, workload.Tally)
+		return context.Cause(r.ctx)
+	}
 	r.startProcesses(workload.Keeper, workload.Relay)
 	r.startProcesses(workload.Source)
 	schedule, firstRound := r.plan.GetSchedule(), r.options.Placement.FirstRound
@@ -133,13 +78,7 @@ func (r *run) startNetwork() error {
 		for _, p := range r.listProcesses(workload.Relay) {
 			waitForChannel(r.ctx, p.connected)
 		}
-		pollUntil(r.ctx, pollInterval/4, func() bool {
-			entries, _ := r.clients[0].ListRounds(r.ctx)
-			if len(entries) > 0 {
-				describedRound = entries[0].RoundID()
-			}
-			return len(entries) > 0
-		})
+		describedRound = r.waitForFirstDescriptor()
 		forEach(r.processes, func(p *process) { p.sampleUsage(&p.usage.Connected) })
 	})
 	if r.ctx.Err() != nil {
@@ -151,4 +90,22 @@ func (r *run) startNetwork() error {
 	}
 	r.record.FirstRound = max(firstRound, earliestRound)
 	return nil
+}
+
+// waitForFirstDescriptor returns the first round that any tally node lists.
+func (r *run) waitForFirstDescriptor() protocol.RoundID {
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	var first atomic.Int64
+	forEach(workload.ListIndexes(r.layout.TallyNodeCount), func(index int) {
+		pollUntil(ctx, pollInterval/4, func() bool {
+			entries, _ := r.clients[workload.Node{Index: index}].ListRounds(ctx)
+			if len(entries) > 0 {
+				first.Store(int64(entries[0].RoundID()))
+				cancel()
+			}
+			return len(entries) > 0
+		})
+	})
+	return protocol.RoundID(first.Load())
 }

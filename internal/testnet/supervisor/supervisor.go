@@ -4,9 +4,9 @@ package supervisor
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +27,7 @@ const (
 	networkDirectory = "network"
 	logDirectory     = "logs"
 	workloadFile     = "workload.toml"
+	runDigestFile    = "run.digest"
 )
 
 // Options configures Run.
@@ -38,6 +39,8 @@ type Options struct {
 	// WritesProfiles makes the collectors and one relay process write CPU profiles to the output directory. It is
 	// off by default because sampling adds to the measured times. See journal/testnet-design.md.
 	WritesProfiles bool
+	// KeepsRunning keeps the relays and their traffic running until Finish returns.
+	KeepsRunning bool
 	// Finish is called with the record while the collectors still serve tallyURL. Its error is that of Run.
 	Finish func(observed *record.Record, tallyURL string) error
 }
@@ -45,25 +48,28 @@ type Options struct {
 // run is the state of one call of Run.
 type run struct {
 	// ctx ends when the run fails or is over. Its cause is the first error.
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	plan     *workload.Plan
-	options  Options
-	layout   *layout.Layout
-	progress *progress
-	// clients is indexed by collector.
-	clients   []*results.Client
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	plan      *workload.Plan
+	options   Options
+	layout    *layout.Layout
+	progress  *progress
+	clients   map[workload.Node]*results.Client
 	processes []*process
 	rounds    []*roundState
+	// countPreferringRelays caches computePreferringRelayCounts.
+	countPreferringRelays func() []int
 	// faults covers all scheduled faults and returns. snapshots holds, by fault, a channel that is closed once the
 	// files of a rollback are saved.
 	faults    sync.WaitGroup
 	snapshots []chan struct{}
 
-	// mutex guards created, rounds until they are scheduled, and the lists of observations in record.
-	mutex   sync.Mutex
-	created []*process
-	record  *record.Record
+	// mutex guards the fields below, rounds until they are scheduled, and the results in their outcomes.
+	mutex            sync.Mutex
+	created          []*process
+	record           *record.Record
+	confirmed        map[confirmationKey]bool
+	isRecordComplete bool
 }
 
 // Run runs this host's share of plan. No process that it started is left when it returns. The program's main
@@ -77,18 +83,19 @@ func Run(ctx context.Context, plan *workload.Plan, options Options) (err error) 
 		Workload: codec.HashBytes(plan.Text), HostIndex: options.Placement.HostIndex, HostCount: len(options.Placement.Hosts),
 		Faults: make([]record.FaultSpan, len(plan.Faults)),
 	}}
+	r.confirmed, r.countPreferringRelays = map[confirmationKey]bool{}, sync.OnceValue(r.computePreferringRelayCounts)
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	basePort := options.Placement.BasePort
 	if basePort == 0 {
-		var reservation io.Closer
-		basePort, reservation, err = layout.ReservePorts()
+		var release func()
+		basePort, release, err = layout.ReservePorts(plan.Network.Topology)
 		if err != nil {
 			return err
 		}
-		defer reservation.Close()
+		defer release()
 	}
 	defer r.stop()
-	if err := r.writeNetwork(basePort); err != nil {
+	if err := r.createNetwork(basePort); err != nil {
 		return err
 	}
 	r.progress.printLine("%s: %d relays, %d keepers, %d counters; starting %d processes",
@@ -101,12 +108,21 @@ func Run(ctx context.Context, plan *workload.Plan, options Options) (err error) 
 	if r.ctx.Err() != nil {
 		return context.Cause(r.ctx)
 	}
-	forEach(r.listProcesses(workload.Relay, workload.Source), (*process).retire)
+	if !options.KeepsRunning {
+		forEach(r.listProcesses(workload.Relay, workload.Source), (*process).retire)
+	}
 	if len(options.Placement.Hosts) > 1 && len(r.listProcesses(workload.Tally, workload.Keeper)) > 0 {
 		// Other hosts may still be waiting for a return of theirs, and then for these collectors.
 		sleepUntil(r.ctx, r.computeLastReturn().Add(auditTimeout))
 	}
-	return options.Finish(r.record, "http://"+r.layout.GetHTTPAddress(0))
+	return options.Finish(r.record, r.getTallyURL())
+}
+
+// getTallyURL returns the public HTTP API of the first tally node that no fault impairs for ever, or else of node 0.
+func (r *run) getTallyURL() string {
+	impaired, _ := r.findImpairedNodes()
+	index := slices.IndexFunc(r.layout.ListNodes()[:r.layout.TallyNodeCount], func(node workload.Node) bool { return !impaired[node] })
+	return "http://" + r.layout.GetHTTPAddress(workload.Node{Index: max(index, 0)})
 }
 
 func (r *run) stop() {
@@ -143,8 +159,8 @@ func (r *run) runRounds() {
 	r.mutex.Unlock()
 	r.scheduleFaults()
 	forEach(r.listProcesses(workload.Source), func(p *process) { r.failIfError(p.callRunning(control.Command{Round: r.record.FirstRound})) })
-	r.progress.printLine("all nodes are connected; round 1 starts in %.1fs; the tally serves http://%s",
-		time.Until(r.record.FirstRound.Time()).Seconds(), r.layout.GetHTTPAddress(0))
+	r.progress.printLine("all nodes are connected; round 1 starts in %.1fs; the tally serves %s",
+		time.Until(r.record.FirstRound.Time()).Seconds(), r.getTallyURL())
 
 	var background sync.WaitGroup
 	background.Go(r.showStatus)
@@ -174,59 +190,6 @@ func (r *run) runRounds() {
 		}
 	})
 	background.Wait()
-}
-
-func (r *run) collectRecord() {
-	for _, round := range r.rounds {
-		r.record.Rounds = append(r.record.Rounds, round.outcome)
-	}
-	for _, p := range r.processes {
-		if p.usage.FirstRound.CPU > 0 && p.usage.Final.CPU > 0 {
-			r.record.Processes = append(r.record.Processes, p.usage)
-		}
-		if running := p.getChild(); running != nil && p.role == workload.Source {
-			answer, err := running.call(r.ctx, control.Command{Finish: true})
-			r.failIfError(err)
-			if err == nil {
-				r.record.Segments = append(r.record.Segments, answer.Segments...)
-			}
-		}
-	}
-	r.mutex.Lock()
-	copies := r.created[len(r.processes):]
-	r.mutex.Unlock()
-	forEach(copies, (*process).retire)
-}
-
-func (r *run) recordEvent(event *control.Event) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if event.CopyEnrollment != nil {
-		r.record.CopyEnrollments = append(r.record.CopyEnrollments, *event.CopyEnrollment)
-	}
-	if event.Dial != nil {
-		r.record.Dials = append(r.record.Dials, *event.Dial)
-	}
-	confirmation := event.Confirmation
-	if confirmation == nil || len(r.rounds) == 0 {
-		return
-	}
-	index := int(confirmation.Round.Time().Sub(r.rounds[0].times.ID.Time()) / r.plan.RoundDuration.Duration)
-	if index < 0 || index >= len(r.rounds) {
-		return
-	}
-	r.record.Confirmations = append(r.record.Confirmations, *confirmation)
-	if confirmation.IsReport {
-		r.rounds[index].reportedCount.Add(1)
-	} else {
-		r.rounds[index].enrolledCount.Add(1)
-	}
-}
-
-func (r *run) addViolation(format string, arguments ...any) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.record.Violations = append(r.record.Violations, fmt.Sprintf(format, arguments...))
 }
 
 // failIfError ends the run with err, unless that is nil.

@@ -1,11 +1,10 @@
 package supervisor
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -16,12 +15,6 @@ type trigger struct {
 	// The slices hold fault indexes. immediate faults have no offset.
 	immediate, delayed, snapshots []int
 	holds                         []installedHold
-}
-
-type installedHold struct {
-	control.Hold
-	process *process
-	reached <-chan struct{}
 }
 
 // scheduleFaults sets the failpoints of all rounds and starts one goroutine in r.faults per phase with work.
@@ -37,7 +30,8 @@ func (r *run) scheduleFaults() {
 	r.snapshots = make([]chan struct{}, len(r.plan.Faults))
 	for index := range r.plan.Faults {
 		fault := &r.plan.Faults[index]
-		if len(r.listTargets(fault)) == 0 {
+		isPast := r.options.Placement.IsLate && r.getPhaseTime(fault.Round, fault.Phase).Add(fault.GetOffset()).Before(time.Now())
+		if isPast || len(r.listTargets(fault)) == 0 {
 			continue
 		}
 		if t := getTrigger(fault.Round, fault.Phase); fault.Offset == nil {
@@ -61,49 +55,6 @@ func (r *run) scheduleFaults() {
 	}
 }
 
-// installHolds sets the failpoints that keep a phase from ending before its faults have landed.
-func (r *run) installHolds(t *trigger) {
-	place := func(p *process, step control.Step, passCount int) {
-		if !slices.ContainsFunc(t.holds, func(other installedHold) bool { return other.process == p }) {
-			hold := control.Hold{Round: r.rounds[t.round-1].times.ID, Step: step, PassCount: passCount}
-			t.holds = append(t.holds, installedHold{hold, p, p.addHold(hold)})
-		}
-	}
-	switch t.phase {
-	case workload.Enrolling, workload.Reporting:
-		step := control.StepEnroll
-		if t.phase == workload.Reporting {
-			step = control.StepReport
-		}
-		for _, index := range t.immediate {
-			targets := r.listTargets(&r.plan.Faults[index])
-			if r.plan.Faults[index].Target == workload.Keeper && t.phase == workload.Reporting {
-				targets = r.listProcesses(workload.Tally) // A keeper receives no reports.
-			}
-			for _, p := range targets {
-				if p.role == workload.Tally {
-					place(p, step, len(r.plan.Relays)/2) // The middle of the burst.
-				} else if p.role == workload.Relay || p.role == workload.Keeper && t.phase == workload.Enrolling {
-					place(p, step, 0)
-				}
-			}
-		}
-	case workload.Voting, workload.Releasing:
-		// The tally drives both phases, so holding its requests holds every node. If it is the only target, it is
-		// held after keeper 0 has voted, where a new proposal would be wrong.
-		step := control.StepProposed
-		isOtherTarget := func(index int) bool { return r.plan.Faults[index].Target != workload.Tally }
-		if t.phase == workload.Releasing {
-			step = control.StepCertified
-		} else if len(t.delayed)+len(t.snapshots) == 0 && !slices.ContainsFunc(t.immediate, isOtherTarget) {
-			step = control.StepFirstVote
-		}
-		for _, tally := range r.listProcesses(workload.Tally) {
-			place(tally, step, 0)
-		}
-	}
-}
-
 func (r *run) runTrigger(t *trigger) {
 	phaseStart, hasBegun := r.waitForPhase(t)
 	if hasBegun {
@@ -124,16 +75,16 @@ func (r *run) runTrigger(t *trigger) {
 }
 
 // waitForPhase returns the start of the phase, or false if the round closes without reaching it. A host without
-// the tally has no failpoint for voting and releasing, and takes the report deadline as their start.
+// all of the tally's nodes has no failpoint for voting and releasing, and takes the report deadline as their start.
 func (r *run) waitForPhase(t *trigger) (time.Time, bool) {
 	switch {
 	case t.phase == workload.Published:
 		round := r.rounds[t.round-1]
-		isPublished := waitForChannel(r.ctx, round.closed) && round.outcome.Result != nil
+		isPublished := waitForChannel(r.ctx, round.closed) && round.outcome.State == record.StatePublished
 		return time.Now(), isPublished
 	case len(t.holds) > 0 && (t.phase == workload.Voting || t.phase == workload.Releasing):
 		select {
-		case <-t.holds[0].reached:
+		case <-t.holds[0].reached.done:
 			return time.Now(), true
 		case <-r.rounds[t.round-1].closed:
 			return time.Time{}, false
@@ -141,20 +92,4 @@ func (r *run) waitForPhase(t *trigger) (time.Time, bool) {
 	}
 	start := r.getPhaseTime(t.round, t.phase)
 	return start, sleepUntil(r.ctx, start)
-}
-
-// waitForHolds waits until the running targets have reached their failpoints, for at most half of the phase.
-func (r *run) waitForHolds(t *trigger, phaseStart time.Time) {
-	schedule := r.plan.GetSchedule()
-	duration := schedule.ReportGrace
-	if t.phase == workload.Enrolling {
-		duration = schedule.EnrollWindow
-	}
-	ctx, cancel := context.WithDeadline(r.ctx, phaseStart.Add(duration/2))
-	defer cancel()
-	for _, hold := range t.holds {
-		if hold.process.getChild() != nil {
-			waitForChannel(ctx, hold.reached)
-		}
-	}
 }

@@ -3,10 +3,13 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/testnet/record"
@@ -17,7 +20,9 @@ const (
 	// tightPollInterval is the resolution of finalize_seconds, during the first tightPollDuration.
 	tightPollInterval = 2 * time.Millisecond
 	tightPollDuration = 5 * time.Second
-	pollInterval      = 200 * time.Millisecond
+	// pollInterval applies to the nodes of this host, and remotePollInterval to the others, which every host polls.
+	pollInterval       = 200 * time.Millisecond
+	remotePollInterval = time.Second
 	// abortTimeout is the time after expiry within which the keepers' abort votes are expected.
 	abortTimeout = 3 * time.Second
 )
@@ -29,7 +34,7 @@ type roundState struct {
 	// closed is closed once outcome is set.
 	closed  chan struct{}
 	outcome record.Round
-	// The counts are of confirmations, for the progress display.
+	// The counts are of relays with a confirmation, for the progress display.
 	enrolledCount, reportedCount atomic.Int64
 }
 
@@ -40,87 +45,102 @@ func (r *run) watchRound(round *roundState) {
 		return
 	}
 	r.progress.printLine("round %d (%s): counting, %d enrollments confirmed", round.number, round.times.ID, round.enrolledCount.Load())
-	keyHolders := r.listKeyHolders(round.times.ID)
-	if r.countFaults(func(fault *workload.Fault) bool { return fault.Target.IsCollector() }) == 0 && len(keyHolders) != len(r.listProcesses(workload.Keeper)) {
-		r.addViolation("round %d: only %q hold a round key at the start", round.number, keyHolders)
-	}
-	if !sleepUntil(r.ctx, r.getPhaseTime(round.number, workload.Voting)) {
+	r.checkKeysExist(round)
+	deadline := r.getPhaseTime(round.number, workload.Voting)
+	isWatchedThroughout := time.Now().Before(deadline)
+	if !sleepUntil(r.ctx, deadline) {
 		return
 	}
-	round.outcome = r.pollOutcome(round.times.ID, round.times.ExpiryTime().Add(abortTimeout))
+	round.outcome = r.pollOutcome(round.times.ID, time.Now().Add(max(time.Until(round.times.ExpiryTime()), 0)+abortTimeout))
+	round.outcome.IsTimed = isWatchedThroughout && round.outcome.Result != nil
 	if r.ctx.Err() != nil {
 		return
 	}
 	r.progress.printLine("round %d (%s): %s, %d reports confirmed %s", round.number, round.times.ID, round.outcome.State, round.reportedCount.Load(), round.outcome.Reason)
-	// Every keeper has voted for a published round, and erases its key before it votes.
-	canRestoreKeys := r.countFaults(func(fault *workload.Fault) bool { return fault.Action == workload.Rollback }) > 0
-	if keyHolders := r.listKeyHolders(round.times.ID); round.outcome.Result != nil && !canRestoreKeys && len(keyHolders) > 0 {
-		r.addViolation("round %d: %q still hold a round key after their vote", round.number, keyHolders)
-	}
+	r.recordKeyHolders(round)
 }
 
-// pollOutcome asks all collectors, as an outside client, until one has the outcome of a round or deadline passes.
+// outcomeWatch collects what the collectors' nodes say of one round. Its context ends with the first final outcome.
+type outcomeWatch struct {
+	run    *run
+	id     protocol.RoundID
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex   sync.Mutex
+	outcome record.Round
+}
+
+// pollOutcome asks every collector's nodes, as an outside client, until one has the outcome of a round or deadline
+// passes. Only a host with a tally node downloads the result, so that the others put no load on the collectors.
 func (r *run) pollOutcome(id protocol.RoundID, deadline time.Time) record.Round {
-	ctx, cancel := context.WithDeadline(r.ctx, deadline)
-	defer cancel()
-	var mutex sync.Mutex
-	outcome := record.Round{State: record.StateAbsent}
-	setOutcome := func(state, reason string, result []byte) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if ctx.Err() == nil {
-			outcome = record.Round{State: state, Reason: reason, Result: result}
-			if state != record.StateUnconfirmed {
-				outcome.ClosedAt = time.Now()
-				cancel()
-			}
-		}
-	}
-	fetchResult := func(client *results.Client) bool {
-		data, err := client.FetchResultBytes(ctx, id)
-		if err == nil {
-			// The oracle reports a result that does not verify. It is verified here because that is part of finalize.
-			_, _, _ = protocol.VerifyResult(r.record.Chain, data)
-			setOutcome(record.StatePublished, "", data)
-		}
-		return err == nil
-	}
+	w := &outcomeWatch{run: r, id: id, outcome: record.Round{State: record.StateAbsent}}
+	w.ctx, w.cancel = context.WithDeadline(r.ctx, deadline)
+	defer w.cancel()
 	var group sync.WaitGroup
-	if r.options.Placement.HostIndex == 0 {
+	tallies := r.listProcesses(workload.Tally)
+	for _, p := range tallies {
 		group.Go(func() {
-			for tightEnd := time.Now().Add(tightPollDuration); !fetchResult(r.clients[0]) && time.Now().Before(tightEnd); {
-				if !sleepUntil(ctx, time.Now().Add(tightPollInterval)) {
-					return
-				}
-			}
+			tightEnd := time.Now().Add(tightPollDuration)
+			pollUntil(w.ctx, tightPollInterval, func() bool { return w.fetchResult(r.clients[p.node]) || time.Now().After(tightEnd) })
 		})
 	}
-	forEach(r.clients, func(client *results.Client) {
-		for sleepUntil(ctx, time.Now().Add(pollInterval)) {
-			switch entry, err := findRound(ctx, client, id); {
+	forEach(r.layout.ListNodes(), func(node workload.Node) {
+		interval := remotePollInterval
+		if r.layout.FindHost(node, len(r.layout.Hosts)) == r.options.Placement.HostIndex {
+			interval = pollInterval
+		}
+		for sleepUntil(w.ctx, time.Now().Add(interval/2+rand.N(interval))) {
+			switch entry, err := findRound(w.ctx, r.clients[node], id); {
 			case err != nil:
-			case entry.State == record.StatePublished:
-				fetchResult(client)
-			case entry.State == record.StateAborted:
-				setOutcome(entry.State, entry.Reason, nil)
+			case entry.State == record.StatePublished && len(tallies) > 0:
+				w.fetchResult(r.clients[node])
+			case entry.State == record.StatePublished || entry.State == record.StateAborted:
+				w.setOutcome(record.Round{State: entry.State, Reason: entry.Reason})
 			default:
-				setOutcome(record.StateUnconfirmed, entry.Reason, nil)
+				w.setOutcome(record.Round{State: record.StateUnconfirmed, Reason: entry.Reason})
 			}
 		}
 	})
 	group.Wait()
-	if outcome.ClosedAt.IsZero() {
-		outcome.ClosedAt = time.Now()
+	if !w.outcome.IsFinal() {
+		w.outcome.ClosedAt = time.Now()
 	}
-	return outcome
+	return w.outcome
+}
+
+func (w *outcomeWatch) fetchResult(client *results.Client) bool {
+	data, err := client.FetchResultBytes(w.ctx, w.id)
+	if err == nil {
+		w.setOutcome(record.Round{State: record.StatePublished, Result: data})
+	}
+	return err == nil
+}
+
+func (w *outcomeWatch) setOutcome(outcome record.Round) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.ctx.Err() != nil {
+		return
+	}
+	if outcome.IsFinal() {
+		w.cancel()
+	}
+	if outcome.Result != nil {
+		// The oracle reports a result that does not verify. It is verified here because that is part of finalize.
+		_, _, _ = protocol.VerifyResult(w.run.record.Chain, outcome.Result)
+	}
+	outcome.ClosedAt = time.Now()
+	if outcome.Result != nil {
+		outcome.ResultDigest = codec.HashBytes(outcome.Result)
+	}
+	w.outcome = outcome
 }
 
 func findRound(ctx context.Context, client *results.Client, id protocol.RoundID) (results.RoundEntry, error) {
 	entries, err := client.ListRounds(ctx)
-	for _, entry := range entries {
-		if entry.RoundID() == id {
-			return entry, nil
-		}
+	if index := slices.IndexFunc(entries, func(entry results.RoundEntry) bool { return entry.RoundID() == id }); index >= 0 {
+		return entries[index], nil
 	}
 	return results.RoundEntry{}, errors.Join(errors.New("the round is not listed"), err)
 }

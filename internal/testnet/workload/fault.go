@@ -83,6 +83,16 @@ func (a Action) LosesState() bool { return a == Wipe || a == Rollback || a == Co
 // IsInstant reports whether the action has no duration.
 func (a Action) IsInstant() bool { return a == Replay || a == Resubmit }
 
+// Direction selects the connections that a partition stalls. The empty value selects all.
+type Direction string
+
+// The values of Direction.
+const (
+	// Inbound selects the connections that others open to the target, and Outbound those that the target opens.
+	Inbound  Direction = "inbound"
+	Outbound Direction = "outbound"
+)
+
 // Fault is one table [[faults]].
 type Fault struct {
 	Round    int                `toml:"round"`
@@ -91,13 +101,19 @@ type Fault struct {
 	Target   Target             `toml:"target"`
 	Fraction float64            `toml:"fraction"`
 	Indexes  []int              `toml:"indexes"`
-	Action   Action             `toml:"action"`
+	// Nodes selects nodes of each selected collector, and all of them if it is empty.
+	Nodes  []int  `toml:"nodes"`
+	Action Action `toml:"action"`
+	// Direction limits a partition of collector nodes.
+	Direction Direction `toml:"direction"`
 	// Duration is nil if the target never returns.
 	Duration *textfile.Duration `toml:"duration"`
 	// Amount is the clock offset of the action skew.
 	Amount SignedDuration `toml:"amount"`
 	// Selected holds the ascending indexes of the keepers, of the relays, or of the tally. The plan sets it.
 	Selected []int `toml:"-"`
+	// SelectedNodes holds the nodes of a fault on collectors. The plan sets it.
+	SelectedNodes []Node `toml:"-"`
 }
 
 // GetOffset returns the time from the start of the phase to the fault.
@@ -112,6 +128,10 @@ func (f *Fault) GetOffset() time.Duration {
 func (f *Fault) String() string {
 	subject := fmt.Sprintf("%d %ss", len(f.Selected), f.Target)
 	switch {
+	case len(f.SelectedNodes) == 1 && len(f.Nodes) > 0:
+		subject = fmt.Sprintf("node %d of %s", f.SelectedNodes[0].Index, f.SelectedNodes[0].GetCollectorName())
+	case len(f.Nodes) > 0:
+		subject = fmt.Sprintf("%d %s nodes", len(f.SelectedNodes), f.Target)
 	case f.Target == Tally:
 		subject = "the tally"
 	case f.Target == Operator:

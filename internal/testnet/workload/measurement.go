@@ -13,7 +13,7 @@ const defaultEventsPerRound = 4e9
 // bounds that give the workload's traffic about the relative error of a real day.
 func (w *Workload) buildMeasurement() *measurement.Measurement {
 	m := measurement.Default()
-	m.Schedule = w.GetSchedule()
+	m.Schedule, m.Privacy.MinIncludedFraction = w.GetSchedule(), measurement.NewDecimal(w.Privacy.MinIncludedFraction)
 	if w.Network.CounterCount > 0 {
 		m.Statistics = resizeStatistics(m.Statistics, w.Network.CounterCount)
 	}

@@ -33,9 +33,6 @@ type Plan struct {
 // FormatRelayName returns the name of a relay in the roster and in the network directory.
 func FormatRelayName(index int) string { return fmt.Sprintf("relay-%d", index) }
 
-// FormatKeeperName returns the name of a keeper in the network file and in the network directory.
-func FormatKeeperName(index int) string { return fmt.Sprintf("keeper-%d", index) }
-
 // FormatOperatorName returns the name of an operator in the roster.
 func FormatOperatorName(index int) string { return fmt.Sprintf("operator-%d", index) }
 
@@ -121,10 +118,15 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 		if fault.Target == Operator {
 			fault.Selected = listRelaysOfOperators(operators, fault.Selected)
 		}
-		if !fault.Target.IsCollector() {
-			for _, relayIndex := range fault.Selected {
-				p.RelayFaults[relayIndex] = append(p.RelayFaults[relayIndex], faultIndex)
-			}
+		if fault.Target.IsCollector() {
+			fault.SelectedNodes = slices.DeleteFunc(p.Network.ListNodes(), func(node Node) bool {
+				return node.GetRole() != fault.Target || !slices.Contains(fault.Selected, max(node.Collector-1, 0)) ||
+					len(fault.Nodes) > 0 && !slices.Contains(fault.Nodes, node.Index)
+			})
+			continue
+		}
+		for _, relayIndex := range fault.Selected {
+			p.RelayFaults[relayIndex] = append(p.RelayFaults[relayIndex], faultIndex)
 		}
 	}
 	return nil

@@ -48,14 +48,24 @@ func checkChoice[Name ~string](key string, value Name, choices []Name) *keyError
 	return &keyError{key: key, cause: fmt.Sprintf("is %q, expected one of %q", value, choices)}
 }
 
+func checkNodeKey(key string, role Target, nodeCount int) *keyError {
+	if err := CheckNodeCount(role, nodeCount); err != nil {
+		return &keyError{key: key, cause: err.Error()}
+	}
+	return nil
+}
+
 func (w *Workload) validate() *keyError {
 	n, t := &w.Network, &w.Traffic
 	err := cmp.Or(
 		checkRange("rounds", w.RoundCount, 1, maxRoundCount),
+		checkRange("min_included_fraction", w.Privacy.MinIncludedFraction, 0, 1).setTable("privacy", 0),
 		cmp.Or(
 			checkRange("relays", n.RelayCount, 1, roster.MaxRelayCount),
 			checkRange("operators", n.OperatorCount, 1, n.RelayCount),
 			checkRange("keepers", n.KeeperCount, network.MinKeeperCount, network.MaxKeeperCount),
+			checkNodeKey("tally_nodes", Tally, n.TallyNodeCount),
+			checkNodeKey("keeper_nodes", Keeper, n.KeeperNodeCount),
 			checkRange("counters", cmp.Or(n.CounterCount, 2), 2, measurement.MaxCounterCount),
 			checkRange("guard_fraction", n.GuardFraction, 0, 1),
 			checkRange("exit_fraction", n.ExitFraction, 0, 1),
@@ -98,6 +108,15 @@ func (w *Workload) validateFault(fault *Fault) *keyError {
 	for _, index := range fault.Indexes {
 		err = cmp.Or(err, checkRange("indexes", index, 0, w.countCandidates(fault.Target)-1))
 	}
+	for _, index := range fault.Nodes {
+		if !fault.Target.IsCollector() {
+			return cmp.Or(err, &keyError{key: "nodes", cause: "is set, but applies only to the targets tally and keeper"})
+		}
+		err = cmp.Or(err, checkRange("nodes", index, 0, w.Network.CountNodes(fault.Target)-1))
+	}
+	if fault.Direction != "" {
+		err = cmp.Or(err, checkChoice("direction", fault.Direction, []Direction{Inbound, Outbound}))
+	}
 	switch hasFraction, hasIndexes := fault.Fraction > 0, len(fault.Indexes) > 0; {
 	case err != nil:
 		return err
@@ -109,6 +128,8 @@ func (w *Workload) validateFault(fault *Fault) *keyError {
 		return &keyError{key: "duration", cause: fmt.Sprintf("is set, but the action %s has none", fault.Action)}
 	case (fault.Action == Skew) != (fault.Amount.Duration != 0):
 		return &keyError{key: "amount", cause: "must be set for the action skew, and only for it"}
+	case fault.Direction != "" && (fault.Action != Partition || !fault.Target.IsCollector()):
+		return &keyError{key: "direction", cause: "is set, but applies only to a partition of the tally or of keepers"}
 	case fault.Action == Duplicate && fault.Target == Keeper:
 		return &keyError{key: "action", cause: "is duplicate, which applies to relays and the tally: two copies of a keeper could sign two sets"}
 	}

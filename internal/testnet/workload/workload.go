@@ -20,24 +20,30 @@ type Workload struct {
 	EnrollWindow   *textfile.Duration `toml:"enroll_window"`
 	ReportGrace    textfile.Duration  `toml:"report_grace"`
 	PublishTimeout textfile.Duration  `toml:"publish_timeout"`
+	MaxSourceGap   *textfile.Duration `toml:"max_source_gap"`
+	Privacy        Privacy            `toml:"privacy"`
 	Network        Network            `toml:"network"`
 	Traffic        Traffic            `toml:"traffic"`
 	Faults         []Fault            `toml:"faults"`
 	Expectations   []Expectation      `toml:"expect"`
 }
 
+// Privacy is the table [privacy].
+type Privacy struct {
+	MinIncludedFraction float64 `toml:"min_included_fraction"`
+}
+
 // Network is the table [network].
 type Network struct {
+	Topology
 	RelayCount    int `toml:"relays"`
 	OperatorCount int `toml:"operators"`
-	KeeperCount   int `toml:"keepers"`
 	// CounterCount is 0 for the default measurement.
-	CounterCount       int               `toml:"counters"`
-	GuardFraction      float64           `toml:"guard_fraction"`
-	ExitFraction       float64           `toml:"exit_fraction"`
-	RelaysPerProcess   int               `toml:"relays_per_process"`
-	CheckpointInterval textfile.Duration `toml:"checkpoint_interval"`
-	MaxHeldConnections int               `toml:"max_held_connections"`
+	CounterCount       int     `toml:"counters"`
+	GuardFraction      float64 `toml:"guard_fraction"`
+	ExitFraction       float64 `toml:"exit_fraction"`
+	RelaysPerProcess   int     `toml:"relays_per_process"`
+	MaxHeldConnections int     `toml:"max_held_connections"`
 }
 
 // Traffic is the table [traffic]. The skews are Zipf exponents.
@@ -80,7 +86,8 @@ func Load(path string) (*Plan, error) {
 func Parse(name string, text []byte) (*Plan, error) {
 	w := Workload{
 		Name: "unnamed", RoundCount: 1,
-		Network: Network{KeeperCount: 3, GuardFraction: 1, ExitFraction: 1, RelaysPerProcess: 1},
+		Privacy: Privacy{MinIncludedFraction: 0.85},
+		Network: Network{Topology: Topology{KeeperCount: 3, TallyNodeCount: 1, KeeperNodeCount: 1}, GuardFraction: 1, ExitFraction: 1, RelaysPerProcess: 1},
 		Traffic: Traffic{GuardsPerClient: 3, RelaySkew: 0.6, CounterSkew: 1.2, ClientSkew: 0.8},
 	}
 	if err := textfile.ParseTOML(name, text, &w); err != nil {
@@ -105,6 +112,10 @@ func (w *Workload) GetSchedule() measurement.Schedule {
 	schedule := measurement.NewSchedule(w.RoundDuration.Duration, w.ReportGrace.Duration, w.PublishTimeout.Duration)
 	if w.EnrollWindow != nil {
 		schedule.EnrollWindow = w.EnrollWindow.Duration
+	}
+	// As in a measurement file, a stated default leaves the digest unchanged, and a stated zero is invalid.
+	if w.MaxSourceGap != nil && w.MaxSourceGap.Duration != schedule.GetMaxSourceGap() {
+		schedule.MaxSourceGap = cmp.Or(w.MaxSourceGap.Duration, time.Nanosecond)
 	}
 	return schedule
 }

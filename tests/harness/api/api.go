@@ -42,6 +42,7 @@ type Distinct struct {
 	Estimate      float64 `json:"estimate"`
 	StandardError float64 `json:"standard_error"`
 	Saturated     bool    `json:"saturated"`
+	Implausible   bool    `json:"implausible"`
 }
 
 // StatusError is a response with a status other than 200.
@@ -63,10 +64,15 @@ type Exclusion struct {
 
 // Counter is one published value.
 type Counter struct {
-	Statistic string  `json:"statistic"`
-	Bin       string  `json:"bin"`
-	Value     int64   `json:"value"`
-	Sigma     float64 `json:"sigma"`
+	Statistic   string  `json:"statistic"`
+	Bin         string  `json:"bin"`
+	Value       int64   `json:"value"`
+	Sigma       float64 `json:"sigma"`
+	Implausible bool    `json:"implausible"`
+	// The network's total and its 95% interval are nil where the result has no such figure.
+	NetworkEstimate *float64 `json:"network_estimate"`
+	NetworkLow      *float64 `json:"network_low"`
+	NetworkHigh     *float64 `json:"network_high"`
 }
 
 var client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{}}

@@ -26,7 +26,7 @@ func (c *checker) checkEarlyAcknowledgments() {
 }
 
 // isEnrollmentImpossible reports whether the tally or half of the keepers were unreachable throughout
-// from and to. Earlier releases wait only for the tally.
+// from and to.
 func (c *checker) isEnrollmentImpossible(from, to time.Time) bool {
 	unreachable := slices.DeleteFunc(c.Setup.ListCollectors(), func(collector string) bool {
 		return !slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
@@ -35,7 +35,7 @@ func (c *checker) isEnrollmentImpossible(from, to time.Time) bool {
 				fault.Begin.Add(time.Second).Before(from) && getFaultEnd(fault).After(to.Add(c.settle))
 		})
 	})
-	return slices.Contains(unreachable, "tally") || (!c.Setup.HasOlderNodes && 2*len(unreachable) >= c.Setup.KeeperCount)
+	return slices.Contains(unreachable, "tally") || 2*len(unreachable) >= c.Setup.KeeperCount
 }
 
 // checkAcknowledgmentDelays checks that a required relay acknowledged each tick of r within the settle

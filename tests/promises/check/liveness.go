@@ -118,13 +118,10 @@ func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 }
 
 // computeReportLimit returns the time until which the tally waits for reports after an outage that ends at
-// returnTime, in the last grace period of r. An earlier release never waits into the last half.
+// returnTime, in the last grace period of r.
 func (c *checker) computeReportLimit(r round, returnTime time.Time) time.Time {
 	const minVotingTime = 10 * time.Second
 	limit := r.expiry.Add(-c.grace / 2)
-	if c.Setup.HasOlderNodes {
-		return limit
-	}
 	return getLater(limit, getEarlier(returnTime.Add(c.grace/4), r.expiry.Add(-max(c.grace/20, minVotingTime))))
 }
 

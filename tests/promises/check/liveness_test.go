@@ -12,17 +12,16 @@ func TestLateCollectorExemptsRelayOnlyIfTallyWaitsLessThanSettleTime(t *testing.
 	const expirySeconds = 2000
 	for _, test := range []struct {
 		graceSeconds, secondsBeforeExpiry int
-		hasOlderNodes, expected           bool
+		expected                          bool
 	}{
-		{10, 10, false, false}, {10, 9, false, true},
-		{40, 20, false, false}, {40, 15, false, false}, {40, 14, false, true},
-		{40, 25, true, false}, {40, 24, true, true},
-		{600, 35, false, false}, {600, 34, false, true},
+		{10, 10, false}, {10, 9, true},
+		{40, 20, false}, {40, 15, false}, {40, 14, true},
+		{600, 35, false}, {600, 34, true},
 	} {
 		r := round{id: getRoundID(0), end: getTime(20), deadline: getTime(20 + test.graceSeconds), expiry: getTime(expirySeconds)}
 		c := &checker{
 			Record: &record.Record{
-				Setup:  &record.Setup{HasOlderNodes: test.hasOlderNodes},
+				Setup:  &record.Setup{},
 				Faults: []record.Fault{newFault("tally", record.Kill, 17, expirySeconds-test.secondsBeforeExpiry)},
 			},
 			grace: time.Duration(test.graceSeconds) * time.Second, settle: 5 * time.Second,

@@ -12,11 +12,8 @@ import (
 var keeperName = regexp.MustCompile(`keeper-\d+`)
 
 // checkReasons checks that the reason of a round without a result names no keeper that kept its disk
-// and was back in time. An older collector words its reasons differently.
+// and was back in time.
 func (c *checker) checkReasons() {
-	if c.Setup.HasOlderNodes {
-		return
-	}
 	for _, listing := range c.Listings {
 		for _, listed := range listing.Rounds {
 			if listed.Reason == "" || !c.isReasonSettled(listing, listed.ID, listed.Reason) {

@@ -26,7 +26,7 @@ func (c *checker) checkStatements() {
 
 // isStatementBinding reports whether no fault before servedTime can have changed what statement says.
 func (c *checker) isStatementBinding(statement record.Statement, servedTime time.Time) bool {
-	if slices.Contains(c.Setup.OlderRelays, statement.Relay) || c.hasCopy(statement.Relay, statement.Time, servedTime) {
+	if c.hasCopy(statement.Relay, statement.Time, servedTime) {
 		return false
 	}
 	if !statement.IsCounted {

@@ -37,10 +37,6 @@ type Setup struct {
 	CheckpointRelays []string `json:"checkpoint_relays,omitempty"`
 	// DaemonRelays have a source that has run for 10 minutes, so they need not report a round without a source.
 	DaemonRelays []string `json:"daemon_relays,omitempty"`
-	// HasOlderNodes is set if any node starts with the binary of an earlier release.
-	HasOlderNodes bool `json:"has_older_nodes,omitempty"`
-	// OlderRelays are the relays among those.
-	OlderRelays []string `json:"older_relays,omitempty"`
 
 	RoundSeconds          int `json:"round_seconds"`
 	GraceSeconds          int `json:"grace_seconds"`

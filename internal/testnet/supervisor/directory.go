@@ -1,0 +1,85 @@
+package supervisor
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
+)
+
+// prepareDirectory creates the output directory, and removes what an earlier run has left there.
+func prepareDirectory(directory string, workloadText []byte) error {
+	markerPath := filepath.Join(directory, networkDirectory, workloadFile)
+	if _, err := os.Stat(markerPath); err == nil {
+		for _, name := range []string{networkDirectory, logDirectory, ResultDirectory, SummaryFile, RecordFile} {
+			if err := os.RemoveAll(filepath.Join(directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	for _, name := range []string{networkDirectory, logDirectory, ResultDirectory} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(fmt.Errorf("%s holds a %q that no run has created: choose another output directory", directory, name), err)
+		}
+	}
+	for _, name := range []string{networkDirectory, logDirectory, ResultDirectory} {
+		if err := os.Mkdir(filepath.Join(directory, name), 0o755); err != nil {
+			return err
+		}
+	}
+	return config.ReplaceFile(markerPath, workloadText)
+}
+
+// createNetwork creates this host's processes, clients and files. Keys follow from the seed, so that hosts agree.
+func (r *run) createNetwork(basePort int) (err error) {
+	r.layout = &layout.Layout{
+		Topology: r.plan.Network.Topology, Directory: filepath.Join(r.options.OutputDirectory, networkDirectory),
+		BasePort: basePort, Hosts: r.options.Placement.Hosts, Measurement: r.plan.Measurement, Relays: r.plan.Relays,
+		MaxHeldConnections: r.plan.Network.MaxHeldConnections,
+		DeriveKey:          func(name string) [32]byte { return workload.DeriveSeed(r.plan.Seed, "key", name) },
+	}
+	nodes, relayIndexes := r.createProcesses()
+	if r.options.Placement.IsLate && len(relayIndexes) > 0 {
+		return errors.New("the start time has passed, and this machine has relays: only a machine with collector nodes alone can join a run")
+	}
+	if err := checkThreadLimit(len(r.processes), len(relayIndexes)); err != nil {
+		return err
+	}
+	r.record.Chain, r.clients = r.layout.BuildChain(), map[workload.Node]*results.Client{}
+	for _, node := range r.layout.ListNodes() {
+		client, err := results.NewClient("http://"+r.layout.GetHTTPAddress(node), r.record.Chain)
+		if err != nil {
+			return err
+		}
+		r.clients[node] = client
+	}
+	return r.writeFiles(nodes, relayIndexes)
+}
+
+// writeFiles keeps the files, and the nodes' state, if an earlier process has written them for the same run on several
+// machines. The digest of the run is written last, so a directory with that digest is complete.
+func (r *run) writeFiles(nodes []workload.Node, relayIndexes []int) error {
+	placement, path := r.options.Placement, filepath.Join(r.layout.Directory, runDigestFile)
+	digest := codec.HashValue([]any{r.plan.Text, placement.Hosts, placement.HostIndex, placement.BasePort, placement.FirstRound})
+	if stored, _ := os.ReadFile(path); placement.FirstRound != 0 && bytes.Equal(stored, digest[:]) {
+		return nil
+	}
+	if err := prepareDirectory(r.options.OutputDirectory, r.plan.Text); err != nil {
+		return err
+	}
+	if err := r.layout.Write(nodes, relayIndexes); err != nil {
+		return err
+	}
+	return config.ReplaceFile(path, digest[:])
+}
