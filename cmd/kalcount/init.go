@@ -79,7 +79,7 @@ func newInitRelayCommand() *cobra.Command {
 func newInitCollectorCommand(role config.Role) *cobra.Command {
 	options := admin.CollectorOptions{Role: role}
 	command := &cobra.Command{
-		Use:     string(role) + " --dir DIR --address HOST:PORT",
+		Use:     string(role) + " --dir DIR --address HOST:PORT...",
 		Short:   fmt.Sprintf("Set up a %s and print its entry for the network file", role),
 		Example: fmt.Sprintf("  kalcount init %s --dir my%[1]s --address %[1]s.example.org:7300", role),
 		Args:    cobra.NoArgs,
@@ -91,15 +91,25 @@ func newInitCollectorCommand(role config.Role) *cobra.Command {
 			command.PrintErrf("Send the following (saved as %s) to whoever assembles the network file.\n"+
 				"Then run kalcount network install, and kalcount approve for the measurement and the roster.\n",
 				filepath.Join(options.Directory, admin.EntryFileName))
+			if len(options.Addresses) > 1 {
+				command.PrintErrln("After that, kalcount node add creates the directory of each further address.")
+			}
 			_, err = command.OutOrStdout().Write(entry)
 			return err
 		},
 	}
 	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create")
-	addRequiredFlag(command, &options.Address, "address", "`HOST:PORT` at which other nodes reach this one")
 	flags := command.Flags()
+	flags.StringSliceVar(&options.Addresses, "address", nil, "`HOST:PORT` at which other nodes reach this one; repeat it for the collector's further nodes")
+	cobra.CheckErr(command.MarkFlagRequired("address"))
 	flags.StringVar(&options.Name, "name", "", "`NAME` in the network file (default: the last element of DIR)")
-	flags.StringVar(&options.Listen, "listen", "", "`HOST:PORT` to listen on (default: the port of --address on every interface, or a loopback --address itself)")
-	flags.StringVar(&options.HTTPListen, "http-listen", "", "`HOST:PORT` of the results site, /healthz and /metrics (default: port 7380 of 127.0.0.1, or of a loopback --address)")
+	addListenerFlags(command, &options.Listeners)
 	return command
+}
+
+func addListenerFlags(command *cobra.Command, listeners *admin.Listeners) {
+	flags := command.Flags()
+	flags.StringVar(&listeners.Listen, "listen", "", "`HOST:PORT` to listen on (default: the port of --address on every interface, or a loopback --address itself)")
+	flags.StringVar(&listeners.HTTPListen, "http-listen", "", "`HOST:PORT` of the results site, /healthz and /metrics (default: port 7380 of 127.0.0.1, or of a loopback --address)")
+	flags.StringVar(&listeners.MetricsListen, "metrics-listen", "", "`HOST:PORT` that serves only /healthz and /metrics (default: none)")
 }

@@ -43,8 +43,8 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 			root.AddCommand(command)
 		}
 	}
-	addGroup("run", "Run a node:", newNodeCommand(config.Relay), newNodeCommand(config.Keeper), newNodeCommand(config.Tally), newStatusCommand(), newSendCommand())
-	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand())
+	addGroup("run", "Run a node:", newRunCommand(config.Relay), newRunCommand(config.Keeper), newRunCommand(config.Tally), newStatusCommand(), newSendCommand())
+	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand())
 	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
 	addUsageToArgumentErrors(root)
 	return root

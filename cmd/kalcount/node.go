@@ -1,84 +1,52 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
 
+	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/confine"
-	"github.com/kalvane/kalcount/internal/daemon"
-	"github.com/kalvane/kalcount/internal/status"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
-func newNodeCommand(role config.Role) *cobra.Command {
-	summaries := map[config.Role]string{
-		config.Relay:  "Count a relay daemon's events into masked counters",
-		config.Keeper: "Hold one share of every relay's masks",
-		config.Tally:  "Sum the relays' reports and publish the results",
-	}
+func newNodeCommand() *cobra.Command {
+	return newParentCommand("node", "Add a node to a keeper or the tally, or replace one", newNodeAddCommand(), newNodeReplaceCommand())
+}
+
+func newNodeAddCommand() *cobra.Command {
+	var options admin.NodeOptions
 	command := &cobra.Command{
-		Use:     string(role) + " --config FILE",
-		Short:   summaries[role],
-		Long:    summaries[role] + ".\n\nThe node runs in the foreground and logs to standard error. SIGTERM, SIGINT or SIGHUP stops it cleanly.",
-		Example: fmt.Sprintf("  kalcount %s --config my%[1]s/config.toml", role),
-		Args:    cobra.NoArgs,
+		Use:   "add --config FILE --dir DIR --address HOST:PORT",
+		Short: "Create the directory of a further node of this collector, and announce its address",
+		Long: `Create the directory of a further node of the collector that FILE configures, and announce its address.
+A keeper has 1 or 3 nodes, and the tally 1, or 3 to 16. No node restarts, and no other organization acts.
+The new node serves the rounds that are described from now on. An address that is listed already keeps its index.`,
+		Example: `  kalcount node add --config keeper-a/config.toml --dir keeper-a-1 --address a1.example.org:7300
+  kalcount node add --config keeper-a/config.toml --dir keeper-a-2 --address a2.example.org:7300`,
+		Args: cobra.NoArgs,
 	}
-	return runWithConfig(command, []config.Role{role}, func(cfg *config.Config, _ []string) error {
-		if role == config.Relay {
-			if err := confine.RestartForHeap(); err != nil {
-				return err
-			}
-		}
-		daemon.TuneProcess(role)
-		if err := worker.ForbidCoreDumps(); err != nil {
-			return err
-		}
-		// The reader of standard error may go away, as when journald restarts.
-		signal.Ignore(syscall.SIGPIPE)
-		signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-		// A closed terminal must not cost a relay its round, and nohup must keep its effect.
-		if !signal.Ignored(syscall.SIGHUP) {
-			signals = append(signals, syscall.SIGHUP)
-		}
-		ctx, stop := signal.NotifyContext(command.Context(), signals...)
-		defer stop()
-		return daemon.Run(ctx, cfg, daemon.Options{})
+	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create")
+	addRequiredFlag(command, &options.Address, "address", "`HOST:PORT` at which other nodes reach the new one")
+	addListenerFlags(command, &options.Listeners)
+	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, _ []string) error {
+		return admin.AddNode(command.OutOrStdout(), cfg, options)
 	})
 }
 
-func newStatusCommand() *cobra.Command {
+func newNodeReplaceCommand() *cobra.Command {
+	var options admin.NodeOptions
 	command := &cobra.Command{
-		Use:   "status --config FILE",
-		Short: "Show what a node is doing, and what its operator must fix",
-		Long: `Show what a node is doing, and what its operator must fix. On a relay, the first line says whether
-this round will count. The exit status is 0 only if the node is running and reports no problem.`,
-		Example: `  kalcount status --config myrelay/config.toml
-  kalcount status --config mykeeper/config.toml --format json`,
-		Args: cobra.NoArgs,
+		Use:   "replace --config FILE --index N --dir DIR [--address HOST:PORT]",
+		Short: "Create the directory of a node that takes over from a dead one",
+		Long: `Create the directory of a node that takes over from a dead node of the collector that FILE configures.
+FILE belongs to any other node, and kalcount status lists the indexes. Once started, the new node joins the open rounds.`,
+		Example: "  kalcount node replace --config keeper-a/config.toml --index 2 --dir keeper-a-2 --address a3.example.org:7300",
+		Args:    cobra.NoArgs,
 	}
-	format := command.Flags().String("format", "text", "output format: text or json")
-	return runWithConfig(command, config.AllRoles, func(cfg *config.Config, _ []string) error {
-		if *format != "text" && *format != "json" {
-			return fmt.Errorf("--format is %q, expected text or json", *format)
-		}
-		report, err := status.Fetch(command.Context(), cfg)
-		if err != nil {
-			return err
-		}
-		if *format == "json" {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(report)
-		} else {
-			err = report.WriteText(command.OutOrStdout())
-		}
-		if err == nil && len(report.Problems) > 0 {
-			err = fmt.Errorf("the %s needs attention", cfg.Role)
-		}
-		return err
+	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create")
+	index := command.Flags().Int("index", 0, "index `N` of the dead node")
+	cobra.CheckErr(command.MarkFlagRequired("index"))
+	command.Flags().StringVar(&options.Address, "address", "", "`HOST:PORT` at which other nodes reach the new one (default: that of the dead node)")
+	addListenerFlags(command, &options.Listeners)
+	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, _ []string) error {
+		return admin.ReplaceNode(command.OutOrStdout(), cfg, *index, options)
 	})
 }

@@ -53,17 +53,23 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 		return err
 	case !isChanged:
 		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
-		return nil
+		if isDryRun {
+			return nil
+		}
+		// The collector's other nodes may have another one.
+		return cfg.InstallShared(kind, func() error { return nil })
 	case isDryRun:
 		fmt.Fprintln(output, "Nothing was approved (dry run).")
 		return nil
 	}
 	storedPath := firstPath
-	if isMissing(firstPath) {
-		err = config.ReplaceFile(firstPath, text)
-	} else {
+	err = cfg.InstallShared(kind, func() (err error) {
+		if isMissing(firstPath) {
+			return config.ReplaceFile(firstPath, text)
+		}
 		storedPath, err = cfg.AddApproved(kind, text)
-	}
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -198,7 +198,7 @@ func compareGenerations(output io.Writer, before, after *network.Generation) {
 	listProperties := func(generation *network.Generation) properties {
 		items := properties{}
 		for index, collector := range generation.ListCollectors() {
-			items[describeCollector(index, collector)] = map[string]any{"address": collector.Address, "public_key": collector.PublicKey}
+			items[describeCollector(index, collector)] = map[string]any{"address": formatAddresses(collector), "public_key": collector.PublicKey}
 		}
 		return items
 	}

@@ -83,13 +83,29 @@ func encodeRosterLine(relay roster.Relay) ([]byte, error) {
 	return line, err
 }
 
+// Listeners holds the addresses on which a collector's node listens. Listen defaults to the port of the node's address on
+// every interface, and HTTPListen to port 7380 of 127.0.0.1. With a loopback IP address, both default to that address only.
+type Listeners struct{ Listen, HTTPListen, MetricsListen string }
+
+// apply sets the listeners of the node that has the given valid address.
+func (l Listeners) apply(cfg *config.Config, address string) {
+	host, port, _ := net.SplitHostPort(address)
+	if !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	cfg.Listen = cmp.Or(l.Listen, net.JoinHostPort(host, port))
+	cfg.HTTPListen = cmp.Or(l.HTTPListen, net.JoinHostPort(cmp.Or(host, "127.0.0.1"), defaultHTTPPort))
+	cfg.MetricsListen = l.MetricsListen
+}
+
 // CollectorOptions describes the collector that CreateCollector sets up.
 type CollectorOptions struct {
-	Role      config.Role
-	Directory string
-	// Name defaults to the last element of Directory, Listen to the port of Address on every interface, and
-	// HTTPListen to port 7380 of 127.0.0.1. If Address is a loopback IP address, both listen on that address only.
-	Name, Address, Listen, HTTPListen string
+	Role config.Role
+	// Name defaults to the last element of Directory.
+	Directory, Name string
+	// Addresses is by slot. Directory gets the node of slot 0.
+	Addresses []string
+	Listeners
 }
 
 // CreateCollector creates a directory with a key and a configuration, and returns the collector's entry.
@@ -98,19 +114,15 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	collector := network.Collector{Name: cmp.Or(options.Name, filepath.Base(directory)), Address: options.Address}
+	if count, maxCount := len(options.Addresses), options.Role.GetMaxNodeCount(); count == 0 || count > maxCount {
+		return nil, fmt.Errorf("got %d addresses, but a %s has 1 to %d nodes", count, options.Role, maxCount)
+	}
+	collector := network.Collector{Name: cmp.Or(options.Name, filepath.Base(directory)), Address: options.Addresses[0], OtherAddresses: options.Addresses[1:]}
 	if err := config.ValidateCollector(collector); err != nil {
 		return nil, err
 	}
-	host, port, _ := net.SplitHostPort(options.Address)
-	if !net.ParseIP(host).IsLoopback() {
-		host = ""
-	}
-	cfg := config.Config{
-		Role:       options.Role,
-		Listen:     cmp.Or(options.Listen, net.JoinHostPort(host, port)),
-		HTTPListen: cmp.Or(options.HTTPListen, net.JoinHostPort(cmp.Or(host, "127.0.0.1"), defaultHTTPPort)),
-	}
+	cfg := config.Config{Role: options.Role}
+	options.apply(&cfg, collector.Address)
 	return createNode(directory, cfg, nil, EntryFileName, func(key identity.PublicKey) ([]byte, error) {
 		collector.PublicKey = key
 		return config.Entry{Role: options.Role, Collector: collector}.Encode()

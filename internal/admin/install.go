@@ -56,7 +56,7 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 		return fmt.Errorf("%s: the tally endorses last, and %q have not endorsed yet", path, names)
 	}
 	// Installing comes first, so that no signature exists for a generation that its signer would not run.
-	if err := config.WriteNetwork(cfg.Network, chain); err != nil {
+	if err := installChain(cfg, chain); err != nil {
 		return err
 	}
 	if err := config.WriteNetwork(path, chain); err != nil {
@@ -74,7 +74,10 @@ func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, p
 	if err := cmp.Or(keyErr, chainErr); err != nil {
 		return err
 	}
-	err := cfg.CheckMembership(chain, key.Public())
+	var err error
+	if cfg.Role != config.Relay {
+		_, err = cfg.FindOwnCollector(chain, key.Public())
+	}
 	if err == nil && !isMissing(cfg.Network) {
 		var installed network.Chain
 		installed, err = config.LoadNetwork(cfg.Network)
@@ -86,12 +89,16 @@ func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, p
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if err := config.WriteNetwork(cfg.Network, chain); err != nil {
+	if err := installChain(cfg, chain); err != nil {
 		return err
 	}
 	DescribeChain(output, chain)
 	fmt.Fprintf(output, "Installed as %s; no restart is needed.\n", cfg.Network)
 	return nil
+}
+
+func installChain(cfg *config.Config, chain network.Chain) error {
+	return cfg.InstallShared(config.NetworkKind, func() error { return config.WriteNetwork(cfg.Network, chain) })
 }
 
 // checkReplacement refuses a chain that would move a described round to another generation, or discard

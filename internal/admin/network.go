@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
@@ -120,12 +121,13 @@ func checkTransition(chain network.Chain) error {
 	previous, successor := chain[len(chain)-2], chain.Latest()
 	for oldIndex, oldCollector := range previous.ListCollectors() {
 		for newIndex, newCollector := range successor.ListCollectors() {
+			sharedIndex := slices.IndexFunc(newCollector.ListAddresses(), func(address string) bool { return slices.Contains(oldCollector.ListAddresses(), address) })
 			switch hasSameKey := oldCollector.PublicKey == newCollector.PublicKey; {
 			case hasSameKey && (oldIndex == 0) != (newIndex == 0):
 				return fmt.Errorf("%s has the key of %s: a key keeps its role", describeCollector(newIndex, newCollector), describeCollector(oldIndex, oldCollector))
-			case !hasSameKey && oldCollector.Address == newCollector.Address:
+			case !hasSameKey && sharedIndex >= 0:
 				return fmt.Errorf("%s has a new key but the address %s, at which %s must run until its last round closes: choose another port",
-					describeCollector(newIndex, newCollector), newCollector.Address, describeCollector(oldIndex, oldCollector))
+					describeCollector(newIndex, newCollector), newCollector.ListAddresses()[sharedIndex], describeCollector(oldIndex, oldCollector))
 			}
 		}
 	}
@@ -137,12 +139,16 @@ func DescribeChain(output io.Writer, chain network.Chain) {
 	for index, generation := range chain {
 		fmt.Fprintf(output, "Generation %d of %s, digest %s\n", index+1, generation.Name, generation.Digest())
 		for collectorIndex, collector := range generation.ListCollectors() {
-			fmt.Fprintf(output, "  %s at %s, public key %s\n", describeCollector(collectorIndex, collector), collector.Address, collector.PublicKey)
+			fmt.Fprintf(output, "  %s at %s, public key %s\n", describeCollector(collectorIndex, collector), formatAddresses(collector), collector.PublicKey)
 		}
 		if index > 0 {
 			fmt.Fprintf(output, "  Starts at %s. %s\n", config.FormatStart(generation), describeEndorsements(chain[:index+1]))
 		}
 	}
+}
+
+func formatAddresses(collector network.Collector) string {
+	return strings.Join(collector.ListAddresses(), " and ")
 }
 
 func describeSuccessor(output io.Writer, chain network.Chain) {

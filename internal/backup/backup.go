@@ -54,27 +54,8 @@ func Create(cfg *config.Config, archivePath string) error {
 type archiveWriter struct{ *tar.Writer }
 
 func (w archiveWriter) addNode(cfg *config.Config) error {
-	text, err := relocateConfig(*cfg).Encode()
-	if err != nil {
+	if err := errors.Join(w.addData(formatName, nil), visitInstalledFiles(cfg, w.addData)); err != nil || cfg.Role == config.Relay {
 		return err
-	}
-	err = errors.Join(w.addData(formatName, nil), w.addData(config.FileName, text), w.addFile(keyName, cfg.IdentityKey), w.addFile(networkName, cfg.Network))
-	if err != nil || cfg.Role == config.Relay {
-		return err
-	}
-	for _, kind := range []config.Kind{config.MeasurementKind, config.RosterKind} {
-		sources, err := cfg.ListApproved(kind)
-		if err != nil {
-			return err
-		}
-		// The oldest approval that still counts becomes the first.
-		err = w.addFile(string(kind), sources[0])
-		for _, source := range sources[1:] {
-			err = errors.Join(err, w.addFile(path.Join(approvedDirectory, filepath.Base(source)), source))
-		}
-		if err != nil {
-			return err
-		}
 	}
 	for _, directory := range ledger.ListDirectories() {
 		if err := w.addLedgerDirectory(path.Join(stateDirectory, directory), filepath.Join(cfg.StateDirectory, directory)); err != nil {
@@ -82,19 +63,6 @@ func (w archiveWriter) addNode(cfg *config.Config) error {
 		}
 	}
 	return nil
-}
-
-// relocateConfig returns cfg for the default layout. It keeps a round key directory or event socket that the
-// operator has placed outside the node's directory.
-func relocateConfig(cfg config.Config) *config.Config {
-	cfg.IdentityKey, cfg.Network, cfg.StateDirectory, cfg.Measurement, cfg.Roster, cfg.ApprovedDirectory = "", "", "", "", "", ""
-	if config.IsInside(cfg.RoundKeyDirectory, filepath.Dir(cfg.Path)) {
-		cfg.RoundKeyDirectory = ""
-	}
-	if filepath.Dir(cfg.EventSocket) == filepath.Dir(cfg.Path) {
-		cfg.EventSocket = filepath.Base(cfg.EventSocket)
-	}
-	return &cfg
 }
 
 // addLedgerDirectory follows no symbolic link, and skips files that the node removes meanwhile.
@@ -105,7 +73,7 @@ func (w archiveWriter) addLedgerDirectory(name, source string) error {
 		case entry.IsDir() && sourcePath != source:
 			return fs.SkipDir
 		case entry.Type().IsRegular() && isLedgerName(entry.Name()):
-			err = w.addFile(path.Join(name, entry.Name()), sourcePath)
+			err = visitFile(path.Join(name, entry.Name()), sourcePath, w.addData)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -119,14 +87,6 @@ func isLedgerName(name string) bool {
 	_, idErr := protocol.ParseRoundID(name)
 	digest, digestErr := hex.DecodeString(name)
 	return idErr == nil || digestErr == nil && len(digest) == len(codec.Digest{})
-}
-
-func (w archiveWriter) addFile(name, source string) error {
-	data, err := os.ReadFile(source)
-	if err != nil {
-		return err
-	}
-	return w.addData(name, data)
 }
 
 func (w archiveWriter) addData(name string, data []byte) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/network"
 )
 
 const (
@@ -114,5 +115,18 @@ func TestRestoreRefusesBadArchivesAndLeavesNothing(t *testing.T) {
 		if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("directory remains after %q", test.expected)
 		}
+	}
+}
+
+func TestBackupKeepsTheSlotAndTheMembership(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	cfg.NodeIndex = 1
+	membership := network.SignMembership(configtest.NewKey(1), 4, []string{"a:1", "b:1", "c:1"})
+	configtest.Check(t, cfg.InstallMembership(membership))
+	path, _ := createArchive(t, cfg)
+	restored, err := Restore(path, filepath.Join(t.TempDir(), "restored"))
+	configtest.Check(t, err)
+	if settings, err := restored.LoadSettings(); err != nil || restored.NodeIndex != 1 || !reflect.DeepEqual(settings.Membership, membership) {
+		t.Errorf("restored node %d with the settings %+v (error %v)", restored.NodeIndex, settings, err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -31,13 +32,8 @@ func Restore(archivePath, directory string) (cfg *config.Config, err error) {
 		if err := extractArchive(file, directory); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
-		cfg, err = config.Load(filepath.Join(directory, config.FileName))
-		if err != nil {
-			return err
-		}
-		_, keyErr := config.LoadKey(cfg.IdentityKey)
-		_, settingsErr := cfg.LoadSettings()
-		return errors.Join(keyErr, settingsErr)
+		cfg, err = loadNode(directory)
+		return err
 	})
 	return cfg, err
 }
@@ -73,7 +69,7 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 		return path.Dir(name) == path.Join(stateDirectory, ledgerDirectory)
 	})
 	isInstalledFile := path.Dir(name) == approvedDirectory ||
-		slices.Contains([]string{config.FileName, keyName, networkName, string(config.MeasurementKind), string(config.RosterKind)}, name)
+		slices.Contains([]string{config.FileName, keyName, networkName, config.MembershipFileName, string(config.MeasurementKind), string(config.RosterKind)}, name)
 	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isInstalledFile)
 	if !isAllowedName || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes {
 		return fmt.Errorf("member %.80q does not belong in a backup", name)
@@ -82,8 +78,13 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 	if err != nil {
 		return err
 	}
+	return writeMember(directory, name, data)
+}
+
+// writeMember creates the file with the given name in an archive below directory.
+func writeMember(directory, name string, data []byte) error {
 	fileMode, directoryMode := fs.FileMode(0o644), fs.FileMode(0o755)
-	if isLedgerFile || name == keyName {
+	if strings.HasPrefix(name, stateDirectory+"/") || name == keyName {
 		fileMode, directoryMode = 0o600, 0o700
 	}
 	target := filepath.Join(directory, name)

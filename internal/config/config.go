@@ -15,7 +15,6 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -68,6 +67,7 @@ type Config struct {
 	Roster            string `toml:"roster,omitempty"`
 	ApprovedDirectory string `toml:"approved_directory,omitempty"`
 	RoundKeyDirectory string `toml:"round_key_directory,omitempty"`
+	Membership        string `toml:"membership,omitempty"`
 	// NodeIndex is the slot of this node among those of its collector.
 	NodeIndex int `toml:"node_index,omitempty"`
 	// MaxHeldConnections is peerserver.Options.MaxHeldConnections, or 0 for the default.
@@ -79,7 +79,7 @@ type Config struct {
 	// SourceMode is ContinuousSourceMode or BatchSourceMode, and SourceCount is relay.Options.SourceCount.
 	SourceMode  string `toml:"source_mode,omitempty"`
 	SourceCount int    `toml:"source_count,omitempty"`
-	// CheckpointInterval is relay.Options.CheckpointInterval.
+	// CheckpointInterval has no effect. It is accepted so that a configuration of v0.1.0 loads.
 	CheckpointInterval textfile.Duration `toml:"checkpoint_interval,omitempty"`
 }
 
@@ -105,6 +105,7 @@ func (c *Config) listStringKeys() []stringKey {
 		{"measurement", &c.Measurement, collectors, "measurement.toml", false, c.resolvePath},
 		{"roster", &c.Roster, collectors, "roster.csv", false, c.resolvePath},
 		{"approved_directory", &c.ApprovedDirectory, collectors, "approved", false, c.resolvePath},
+		{"membership", &c.Membership, collectors, MembershipFileName, false, c.resolvePath},
 		{"round_key_directory", &c.RoundKeyDirectory, []Role{Keeper}, "round-keys", false, c.resolvePath},
 		{"event_socket", &c.EventSocket, []Role{Relay}, "events.sock", false, c.resolvePath},
 		{"source_mode", &c.SourceMode, []Role{Relay}, ContinuousSourceMode, false, parseSourceMode},
@@ -156,8 +157,8 @@ func (c *Config) resolve() (key string, err error) {
 	if c.Role == Relay && c.NodeIndex != 0 {
 		return "node_index", fmt.Errorf("does not apply to a %s", c.Role)
 	}
-	if c.NodeIndex < 0 || c.NodeIndex >= network.MaxTallyNodeCount {
-		return "node_index", fmt.Errorf("is %d, expected 0 to %d", c.NodeIndex, network.MaxTallyNodeCount-1)
+	if c.NodeIndex < 0 || c.NodeIndex >= c.Role.GetMaxNodeCount() {
+		return "node_index", fmt.Errorf("is %d, expected 0 to %d", c.NodeIndex, c.Role.GetMaxNodeCount()-1)
 	}
 	if c.Role != Relay && c.SourceCount != 0 {
 		return "source_count", fmt.Errorf("does not apply to a %s", c.Role)
@@ -216,7 +217,7 @@ func (c *Config) checkLayout() (key string, err error) {
 	paths := []struct{ key, path string }{
 		{"round_key_directory", c.RoundKeyDirectory}, {"state_directory", c.StateDirectory},
 		{"approved_directory", c.ApprovedDirectory}, {"identity_key", c.IdentityKey}, {"network", c.Network},
-		{"measurement", c.Measurement}, {"roster", c.Roster},
+		{"measurement", c.Measurement}, {"roster", c.Roster}, {"membership", c.Membership},
 	}
 	for _, directory := range paths[:3] {
 		for _, other := range paths {

@@ -27,6 +27,7 @@ func TestConfigRoundTripsWithPathsRelativeToTheFile(t *testing.T) {
 	expected := config.Config{
 		Path: path, Role: config.Relay, Network: directory + "/network.toml", IdentityKey: directory + "/relay/identity.key",
 		StateDirectory: directory + "/relay/state", EventSocket: directory + "/relay/events.sock", LogLevel: slog.LevelWarn, CheckpointInterval: interval,
+		SourceMode: config.ContinuousSourceMode,
 	}
 	if *actual != expected {
 		t.Errorf("config is %+v, expected %+v", *actual, expected)

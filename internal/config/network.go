@@ -63,8 +63,17 @@ func (t collectorTable) buildCollector() network.Collector {
 
 // LoadNetwork reads a network file. It does not verify endorsements: the operator who installs a file trusts it.
 func LoadNetwork(path string) (network.Chain, error) {
+	text, err := textfile.Read(path, textfile.MaxTOMLBytes)
+	if err != nil {
+		return nil, err
+	}
+	return ParseNetwork(path, text)
+}
+
+// ParseNetwork is LoadNetwork for the text of the file at path.
+func ParseNetwork(path string, text []byte) (network.Chain, error) {
 	var file networkFile
-	if err := textfile.DecodeTOML(path, &file); err != nil {
+	if err := textfile.ParseTOML(path, text, &file); err != nil {
 		return nil, err
 	}
 	first, err := file.buildGeneration(nil)
@@ -140,6 +149,11 @@ func ValidateGeneration(generation *network.Generation) error {
 	}
 	if err := generation.Validate(); err != nil {
 		return err
+	}
+	for _, keeper := range generation.Keepers {
+		if count := len(keeper.ListAddresses()); count > Keeper.GetMaxNodeCount() {
+			return fmt.Errorf("keeper %.80q has %d addresses, expected at most %d", keeper.Name, count, Keeper.GetMaxNodeCount())
+		}
 	}
 	for _, collector := range generation.ListCollectors() {
 		if err := ValidateCollector(collector); err != nil {
@@ -221,19 +235,4 @@ func CheckHistory(installed, replacement network.Chain, now time.Time) error {
 		return fmt.Errorf("the file changes or omits generation %d, which has started: change collectors with kalcount network propose", commonCount+1)
 	}
 	return nil
-}
-
-// CheckMembership returns an error unless some generation lists key in the role of a collector.
-func (c *Config) CheckMembership(chain network.Chain, key identity.PublicKey) error {
-	if c.Role == Relay {
-		return nil
-	}
-	for _, generation := range chain {
-		isListedTally := c.Role == Tally && generation.Tally.PublicKey == key
-		isListedKeeper := c.Role == Keeper && generation.FindKeeper(key) >= 0
-		if isListedTally || isListedKeeper {
-			return nil
-		}
-	}
-	return fmt.Errorf("network file does not list the public key %s of %s as a %s", key, c.IdentityKey, c.Role)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 var successorStart = time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
@@ -78,10 +79,10 @@ func TestCheckHistoryProtectsGenerationsThatHaveStarted(t *testing.T) {
 	assert.ExpectError(t, config.CheckHistory(chain, chain[1:], successorStart.Add(-time.Second)), "generation 1")
 }
 
-func TestCheckMembershipRequiresTheConfiguredRole(t *testing.T) {
+func TestCheckSettingsRequiresTheConfiguredRole(t *testing.T) {
 	chain, _ := newChainWithSuccessor(t)
 	keeper := config.Config{Role: config.Keeper}
-	configtest.Check(t, keeper.CheckMembership(chain, configtest.NewKey(1).Public()))
-	configtest.Check(t, keeper.CheckMembership(chain, configtest.NewKey(3).Public()))
-	assert.ExpectError(t, keeper.CheckMembership(chain, chain[0].Tally.PublicKey), "as a keeper")
+	configtest.Check(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(1).Public()))
+	configtest.Check(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(3).Public()))
+	assert.ExpectError(t, keeper.CheckSettings(&node.Settings{Chain: chain}, chain[0].Tally.PublicKey), "as a keeper")
 }

@@ -19,24 +19,37 @@ import (
 // A file in use stays approved regardless.
 const MaxApprovedCount = 8
 
-// Kind is the kind of an approved file. Its value is the file's name after the sequence number.
+// Kind is the kind of an installed file. Its value is the default name, which in an approval follows the sequence number.
 type Kind string
 
 // The values of Kind.
 const (
 	MeasurementKind Kind = "measurement.toml"
 	RosterKind      Kind = "roster.csv"
+	NetworkKind     Kind = "network.toml"
 )
 
-// LoadSettings reads the network file and, for a collector, the approved measurements and rosters.
+// GetCommand returns the command that installs a file of this kind.
+func (k Kind) GetCommand() string {
+	if k == NetworkKind {
+		return "kalcount network install"
+	}
+	return "kalcount approve"
+}
+
+// LoadSettings reads the network file and, for a collector, the membership and the approved measurements and rosters.
 func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 	settings = &node.Settings{}
 	settings.Chain, err = LoadNetwork(c.Network)
 	if err != nil {
-		return nil, explainMissingFile(err, "kalcount network install")
+		return nil, explainMissingFile(err, NetworkKind)
 	}
 	if c.Role == Relay {
 		return settings, nil
+	}
+	settings.Membership, err = c.loadMembership()
+	if err != nil {
+		return nil, err
 	}
 	settings.Measurements, err = loadApproved(c, MeasurementKind, measurement.Load, node.ApproveMeasurement)
 	if err != nil {
@@ -49,9 +62,9 @@ func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 	return settings, nil
 }
 
-func explainMissingFile(err error, command string) error {
+func explainMissingFile(err error, kind Kind) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w (%s creates it)", err, command)
+		return fmt.Errorf("%w (%s creates it)", err, kind.GetCommand())
 	}
 	return err
 }
@@ -65,7 +78,7 @@ func loadApproved[File, Content any](c *Config, kind Kind, load func(string) (Fi
 	for _, path := range paths {
 		file, err := load(path)
 		if err != nil {
-			return nil, explainMissingFile(err, "kalcount approve")
+			return nil, explainMissingFile(err, kind)
 		}
 		// A file that is approved again counts as approved at the later time only.
 		approved := approve(file)
@@ -129,11 +142,15 @@ func (c *Config) listSequenceNumbers(kind Kind) (numbers []int, err error) {
 	return numbers, nil
 }
 
-// FingerprintSettings returns a value that changes when a file that LoadSettings reads does. It reads no content.
+// FingerprintSettings returns a value that changes when a file that LoadSettings or LoadRevision reads does. It reads no content.
 func (c *Config) FingerprintSettings() string {
 	var fingerprint strings.Builder
 	paths := []string{c.Network}
 	if c.Role != Relay {
+		paths = append(paths, c.Membership)
+		for _, kind := range SharedKinds {
+			paths = append(paths, c.getRevisionPath(kind))
+		}
 		for _, kind := range []Kind{MeasurementKind, RosterKind} {
 			approvedPaths, err := c.ListApproved(kind)
 			paths = append(paths, approvedPaths...)

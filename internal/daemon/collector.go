@@ -49,7 +49,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err
 	}
-	server := peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, machine), d.logger, peerserver.Options{
+	server := peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, sharedFileServer{machine, d.settings}), d.logger, peerserver.Options{
 		MaxHandshakes:      d.descriptors.handshakes,
 		MaxRelaySockets:    d.descriptors.relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
@@ -57,7 +57,10 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	})
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	getReport := func() *status.Report { return d.buildCollectorReport(machine) }
+	follower := &siblingFollower{daemon: d, ledger: machine.Ledger()}
+	d.services.Go(func() { follower.run(ctx) })
+
+	getReport := func() *status.Report { return d.buildCollectorReport(machine, follower) }
 	d.serveStatus(listeners, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
@@ -66,8 +69,9 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	return machine, nil
 }
 
-func (d *daemon) buildCollectorReport(machine collector) *status.Report {
+func (d *daemon) buildCollectorReport(machine collector, follower *siblingFollower) *status.Report {
 	report := d.buildReport(machine.GetHealth())
+	report.NodeIndex, report.Problems = d.config.NodeIndex, append(report.Problems, follower.listProblems()...)
 	approvals := machine.Ledger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
@@ -49,6 +50,8 @@ type daemon struct {
 	runtime     *systemRuntime
 	environment *node.Environment
 	descriptors descriptorBudget
+
+	corruptLogCount atomic.Int64
 
 	// cancel ends the node's context. Its cause is the error of a service that failed.
 	cancel context.CancelCauseFunc

@@ -5,7 +5,7 @@ import "syscall"
 // descriptorBudget divides the limit on open files among a node's users of file descriptors. Peers and HTTP clients
 // must not take those that storage needs, because a failed write ends a collector.
 type descriptorBudget struct {
-	// reserved covers files, listeners, workers and the connections between collectors.
+	// reserved covers files, listeners, workers and two connections per node of every collector.
 	reserved int
 	// These are numbers of sockets. A relay has only those of metrics.
 	metrics, http, handshakes, relays int
@@ -13,7 +13,7 @@ type descriptorBudget struct {
 
 func computeDescriptorBudget(openFileLimit int, hasMetricsListener bool) descriptorBudget {
 	budget := descriptorBudget{
-		reserved:   min(256, openFileLimit/2),
+		reserved:   min(max(256, openFileLimit/32), 1024, openFileLimit/2),
 		http:       min(512, openFileLimit/8),
 		handshakes: min(1024, openFileLimit/8),
 	}

@@ -24,6 +24,9 @@ func (d *daemon) openEnvironment() error {
 	if err != nil {
 		return err
 	}
+	if d.config.CheckpointInterval.Duration != 0 {
+		d.logger.Warn("checkpoint_interval has no effect: remove it", "file", d.config.Path)
+	}
 	d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings)
 	if err != nil {
 		return err
@@ -33,6 +36,10 @@ func (d *daemon) openEnvironment() error {
 		return err
 	}
 	d.addCloser(store.Close)
+	store.OnDamage = func(err error) {
+		d.logger.Error("a log is corrupt, and the node continues from its intact part: check the disk", "error", err)
+		d.corruptLogCount.Add(1)
+	}
 	if err := claimStore(store, key.Public()); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
 	}

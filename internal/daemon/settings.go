@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // A relay polls less often: its only file changes a few times a year, and each poll wakes an idle process.
@@ -29,6 +31,8 @@ type settingsWatcher struct {
 
 	current atomic.Pointer[node.Settings]
 	problem atomic.Pointer[node.Problem]
+	// shared describes the files in current to the collector's other nodes.
+	shared atomic.Pointer[protocol.SettingsResponse]
 
 	// polledFingerprint describes the files at the latest poll, and loadedFingerprint those in current.
 	polledFingerprint, loadedFingerprint string
@@ -41,6 +45,10 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 	fingerprint := cfg.FingerprintSettings()
 	w := &settingsWatcher{config: cfg, key: key, logger: logger, polledFingerprint: fingerprint, loadedFingerprint: fingerprint}
 	w.getChain = func() network.Chain { return w.current.Load().Chain }
+	revisions, err := loadRevisions(cfg)
+	if err != nil {
+		return nil, err
+	}
 	settings := preloaded
 	if settings == nil {
 		settings, err = cfg.LoadSettings()
@@ -49,7 +57,8 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 		}
 	}
 	w.current.Store(settings)
-	return w, cfg.CheckMembership(settings.Chain, key)
+	w.shared.Store(describeSharedFiles(settings, revisions))
+	return w, cfg.CheckSettings(settings, key)
 }
 
 // run polls until ctx ends, and calls onChange after each reload.
@@ -81,11 +90,12 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 	if fingerprint == w.loadedFingerprint && w.problem.Load() == nil || now.Before(w.retryTime) {
 		return false
 	}
+	revisions, revisionErr := loadRevisions(w.config)
 	settings, err := w.loadChecked(now)
 	if w.config.FingerprintSettings() != fingerprint {
 		return false
 	}
-	if err != nil {
+	if err := cmp.Or(err, revisionErr); err != nil {
 		w.logger.Error("keeping the previous settings", "error", err)
 		w.retryTime = now.Add(time.Minute)
 		w.problem.Store(&node.Problem{
@@ -96,6 +106,7 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 	}
 	w.loadedFingerprint = fingerprint
 	w.current.Store(settings)
+	w.shared.Store(describeSharedFiles(settings, revisions))
 	w.problem.Store(nil)
 	w.logger.Info("reloaded settings", "generations", len(settings.Chain), "measurements", len(settings.Measurements), "rosters", len(settings.Rosters))
 	return true
@@ -109,5 +120,5 @@ func (w *settingsWatcher) loadChecked(now time.Time) (*node.Settings, error) {
 	if err := config.CheckHistory(w.getChain(), settings.Chain, now); err != nil {
 		return nil, fmt.Errorf("%s: %w", w.config.Network, err)
 	}
-	return settings, w.config.CheckMembership(settings.Chain, w.key)
+	return settings, w.config.CheckSettings(settings, w.key)
 }

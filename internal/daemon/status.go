@@ -42,5 +42,5 @@ func (d *daemon) buildReport(health node.Health) *status.Report {
 	if problem := d.settings.problem.Load(); problem != nil {
 		health.Problems = append(health.Problems, *problem)
 	}
-	return &status.Report{Role: d.config.Role, PublicKey: d.environment.Key.Public(), Version: status.GetVersion(), Health: health}
+	return &status.Report{Role: d.config.Role, PublicKey: d.environment.Key.Public(), Version: status.GetVersion(), Health: health, CorruptLogCount: d.corruptLogCount.Load()}
 }

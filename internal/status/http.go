@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
@@ -35,8 +36,10 @@ func RegisterHandlers(mux *http.ServeMux, getReport func() *Report) {
 	})
 }
 
-// gauge writes one metric family in the Prometheus text format. Every label value is an ASCII identifier, for
-// which %q gives the format's quoting.
+// labelEscaper quotes a label value that an operator has chosen. The others are ASCII identifiers, for which %q suffices.
+var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+// gauge writes one metric family in the Prometheus text format.
 type gauge struct {
 	output io.Writer
 	name   string
@@ -70,6 +73,8 @@ func (r *Report) WriteMetrics(output io.Writer) {
 		problems.writeSample(problemCounts[kind], "kind=%q", kind)
 	}
 
+	declareGauge(output, "corrupt_logs", "Logs from which this run has removed corrupt records.").writeValue(r.CorruptLogCount)
+
 	rounds := declareGauge(output, "open_round_start_timestamp_seconds", "Start of each round that has no outcome yet.")
 	for _, round := range r.Rounds {
 		if id, err := protocol.ParseRoundID(round.ID); err == nil {
@@ -78,6 +83,7 @@ func (r *Report) WriteMetrics(output io.Writer) {
 	}
 	if r.Role != config.Relay {
 		r.writeRelayCounts(output)
+		r.writeNodeCounts(output)
 	}
 	if r.History != nil {
 		r.History.writeMetrics(output)
@@ -96,6 +102,17 @@ func (r *Report) writeRelayCounts(output io.Writer) {
 		if r.Role == config.Tally {
 			writeCount("reported", round.ReportedCount)
 		}
+	}
+}
+
+func (r *Report) writeNodeCounts(output io.Writer) {
+	counts := declareGauge(output, "collector_nodes", "Nodes of each collector that are listed, and that answer this node.")
+	for _, nodes := range r.Nodes {
+		writeCount := func(set string, count int) {
+			counts.writeSample(count, `collector="%s",own="%t",set=%q`, labelEscaper.Replace(nodes.Name), nodes.IsOwn, set)
+		}
+		writeCount("listed", len(nodes.Addresses))
+		writeCount("reachable", len(nodes.Addresses)-len(nodes.Unreachable))
 	}
 }
 

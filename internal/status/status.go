@@ -18,6 +18,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -36,8 +37,11 @@ type Report struct {
 	PublicKey identity.PublicKey `json:"public_key,omitzero"`
 	Version   string             `json:"version,omitempty"`
 	node.Health
+	// CorruptLogCount is the number of logs from which this run has removed corrupt records.
+	CorruptLogCount int64 `json:"corrupt_log_count,omitempty"`
 	// The remaining fields are set on collectors only.
-	History *History `json:"history,omitempty"`
+	NodeIndex int      `json:"node_index,omitempty"`
+	History   *History `json:"history,omitempty"`
 	// Measurements and Rosters are the digests of the approved files, oldest approval first.
 	Measurements []string `json:"measurements,omitempty"`
 	Rosters      []string `json:"rosters,omitempty"`
@@ -103,7 +107,7 @@ func Fetch(ctx context.Context, cfg *config.Config) (*Report, error) {
 }
 
 func reportAbsence(role config.Role, predicate string, problem node.Problem) *Report {
-	consequence := "no round can be published until it is back"
+	consequence := "no round can be published until it is back, unless the collector has enough other nodes"
 	if role == config.Relay {
 		consequence = "it is not counting"
 	}
@@ -147,8 +151,39 @@ func (r *Report) writeDetails(text *strings.Builder) {
 		}
 		fmt.Fprintln(text)
 	}
+	for _, nodes := range r.Nodes {
+		r.writeNodes(text, nodes)
+	}
+	if r.CorruptLogCount > 0 {
+		fmt.Fprintf(text, "Corrupt logs since the start: %d. The node continues from their intact parts; check the disk.\n", r.CorruptLogCount)
+	}
 	if r.Role != config.Relay {
 		fmt.Fprintf(text, "Approved measurements, oldest first: %.12s\nApproved rosters, oldest first: %.12s\n", r.Measurements, r.Rosters)
 	}
 	fmt.Fprintf(text, "Public key %s, kalcount %s\n", r.PublicKey, r.Version)
+}
+
+// writeNodes lists this collector's own nodes, and counts those of another. It omits a collector with one node.
+func (r *Report) writeNodes(text *strings.Builder, nodes node.CollectorNodes) {
+	count := len(nodes.Addresses)
+	if count == 1 {
+		return
+	}
+	fmt.Fprintf(text, "Nodes of %s: %d of %d answer", nodes.Name, count-len(nodes.Unreachable), count)
+	if network.CountUsableNodes(count) < count {
+		fmt.Fprintf(text, "; rounds use only node 0 until there are %d", network.ReplicaCount)
+	}
+	fmt.Fprintln(text)
+	if !nodes.IsOwn {
+		return
+	}
+	for index, address := range nodes.Addresses {
+		state := "answers"
+		if index == r.NodeIndex {
+			state = "this node"
+		} else if slices.Contains(nodes.Unreachable, address) {
+			state = "does not answer"
+		}
+		fmt.Fprintf(text, "  Node %d at %s: %s\n", index, address, state)
+	}
 }

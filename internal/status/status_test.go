@@ -25,6 +25,10 @@ func newTallyReport() *Report {
 			Headline: "The tally is counting.",
 			Problems: []node.Problem{{Kind: node.SettingsInvalid, Description: "/private/roster.csv:3: bad", Action: "correct it"}},
 			Rounds:   []node.RoundProgress{{ID: "20270106T000000Z", State: "counting", ListedCount: 12, RequiredCount: 11, EnrolledCount: 10}},
+			Nodes: []node.CollectorNodes{
+				{Name: "tally", IsOwn: true, Addresses: []string{"t0:1", "t1:1", "t2:1"}, Unreachable: []string{"t2:1"}},
+				{Name: "keeper \"é\"", Addresses: []string{"a0:1", "a1:1"}, Unreachable: []string{}},
+			},
 		},
 		History: &History{RoundCounts: map[string]int{"aborted": 1}, LatestClosed: closed},
 	}
@@ -68,7 +72,8 @@ func TestFetchDistinguishesStoppedSilentAndRunningNodes(t *testing.T) {
 	if !reflect.DeepEqual(report, newTallyReport()) {
 		t.Errorf("report is %+v, expected %+v", report, newTallyReport())
 	}
-	assert.ExpectText(t, text, "The tally is counting.\n", "Action: correct it", "keeper-a lost its key", "12 listed, 11 required, 10 enrolled, 0 reported")
+	assert.ExpectText(t, text, "The tally is counting.\n", "Action: correct it", "keeper-a lost its key", "12 listed, 11 required, 10 enrolled, 0 reported",
+		"Nodes of tally: 2 of 3 answer\n  Node 0 at t0:1: this node\n  Node 1 at t1:1: answers\n  Node 2 at t2:1: does not answer\n", "rounds use only node 0")
 }
 
 func TestHealthzGivesProblemKindsOnly(t *testing.T) {
@@ -86,6 +91,7 @@ func TestMetricsHaveTheSeriesThatAlertRulesUse(t *testing.T) {
 		`kalcount_problems{kind="settings_invalid"} 1`, `kalcount_problems{kind="no_descriptor"} 0`,
 		`kalcount_open_round_relays{round="20270106T000000Z",set="enrolled",state="counting"} 10`,
 		`kalcount_open_round_relays{round="20270106T000000Z",set="required",state="counting"} 11`,
+		`kalcount_collector_nodes{collector="tally",own="true",set="reachable"} 2`, `kalcount_collector_nodes{collector="keeper \"é\"",own="false",set="listed"} 2`,
 		"kalcount_latest_closed_round_end_timestamp_seconds 1799193600\n", "kalcount_latest_published_round_end_timestamp_seconds 0\n")
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not installed")
@@ -104,7 +110,7 @@ func TestRelayMetricsAreOnlyThoseKnownToBeIndependentOfEvents(t *testing.T) {
 			families = append(families, strings.Fields(line)[2])
 		}
 	}
-	if expected := []string{"kalcount_node_info", "kalcount_problems", "kalcount_open_round_start_timestamp_seconds"}; !reflect.DeepEqual(families, expected) {
+	if expected := []string{"kalcount_node_info", "kalcount_problems", "kalcount_corrupt_logs", "kalcount_open_round_start_timestamp_seconds"}; !reflect.DeepEqual(families, expected) {
 		t.Errorf("metric families are %v, expected %v", families, expected)
 	}
 }

@@ -2,14 +2,39 @@
 groups:
   - name: kalcount
     rules:
+      # The nodes of collectors that have three or more, also for a week after a node's last answer.
+      - record: kalcount:replicated_node
+        expr: max_over_time(kalcount_collector_nodes{own="true",set="listed"}[7d]) >= 3 and on (instance) up{job="kalcount"}
+
       - alert: KalcountNodeDown
-        expr: up{job="kalcount"} == 0
+        expr: up{job="kalcount"} == 0 unless on (instance) kalcount:replicated_node
         for: 5m
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           description: Start it. A round is lost if a collector is still down at the round's expiry.
+
+      # Rounds go on, so this wakes nobody.
+      - alert: KalcountRedundancyLost
+        expr: kalcount_problems{kind="redundancy_lost"} > 0 or (up{job="kalcount"} == 0 and on (instance) kalcount:replicated_node)
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A collector lacks a node, as seen at {{ $labels.instance }}. The loss of another could cost the open rounds."
+          description: kalcount status names the node. Restart it, or run kalcount node replace.
+
+      - alert: KalcountCollectorDown
+        expr: >-
+          count by (collector) (kalcount:replicated_node) unless on (collector)
+          (kalcount_collector_nodes{own="true",set="listed"} - ignoring (set) kalcount_collector_nodes{own="true",set="reachable"} <= 1)
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Two or more nodes of {{ $labels.collector }} do not answer."
+          description: Start them. A round is lost if they are still down at the round's expiry.
 
       # Each of these costs a round unless an operator acts.
       - alert: KalcountRoundAtRisk
@@ -23,13 +48,21 @@ groups:
 
       # Every other kind, so that a kind of a later release alerts too.
       - alert: KalcountNodeNeedsAttention
-        expr: kalcount_problems{kind!~"collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
+        expr: kalcount_problems{kind!~"redundancy_lost|collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
         for: 15m
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}."
           description: Run kalcount status on it for the cause and the action.
+
+      - alert: KalcountLogCorrupt
+        expr: kalcount_corrupt_logs > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has removed corrupt records from a log."
+          description: The node recovers by itself. Check its disk and memory; a restart clears the alert.
 
       # About 3% of relays drop out during a round.
       - alert: KalcountEnrollmentMarginLow

@@ -45,3 +45,26 @@ tests:
           - {labels: '{alertname="KalcountNodeNeedsAttention",instance="b",kind="settings_invalid",severity="warning"}', value: 1}
           - {labels: '{alertname="KalcountEnrollmentMarginLow",instance="b",severity="warning"}', value: 1}
           - {labels: '{alertname="KalcountRoundNotPublished",instance="b",severity="warning"}', value: 1}
+
+  - name: a replicated collector warns of one lost node, and is critical from the second on
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kalcount",instance="a0"}', values: 1x80 0x40}
+      - {series: 'up{job="kalcount",instance="a1"}', values: 1x10 0x110}
+      - {series: 'kalcount_collector_nodes{instance="a1",collector="a",own="true",set="listed"}', values: 3x10 stale}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="a",own="true",set="listed"}', values: 3x80 stale}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="a",own="true",set="reachable"}', values: 3x10 2x39 1x29 stale}
+      - {series: 'kalcount_problems{instance="a0",kind="redundancy_lost"}', values: 0x10 1x39 0x29 stale}
+      - {series: 'kalcount_corrupt_logs{instance="a0"}', values: 1x45 0x34 stale}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KalcountRedundancyLost",severity="warning"}', value: 2}
+          - {labels: '{alertname="KalcountLogCorrupt",severity="warning"}', value: 1}
+      - expr: count by (alertname, collector) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="KalcountCollectorDown",collector="a"}', value: 1}]
+      - expr: count by (alertname, collector) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 2h
+        exp_samples: [{labels: '{alertname="KalcountCollectorDown",collector="a"}', value: 1}]

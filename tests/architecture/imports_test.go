@@ -24,7 +24,7 @@ type layer struct{ name, packages, importableLayers string }
 var layers = []layer{
 	{"primitives", "codec confine identity noise parallel sketch textfile tick unixsocket vector", ""},
 	{"definitions", "event measurement network privacy roster", "primitives definitions"},
-	{"protocol", "mask node protocol", "primitives definitions protocol"},
+	{"protocol", "keyshare mask node protocol", "primitives definitions protocol"},
 	{"evidence", "ledger", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
 	{"system", "config storage transport transport/wire worker", "primitives definitions protocol system"},

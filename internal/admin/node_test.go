@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+// expectNodes checks that the node in directory can start in the given slot, with the given membership.
+func expectNodes(t *testing.T, directory string, slot int, version uint64, addresses ...string) *config.Config {
+	t.Helper()
+	cfg, err := config.Load(filepath.Join(directory, config.FileName))
+	configtest.Check(t, err)
+	nodes, err := loadCollectorNodes(cfg)
+	configtest.Check(t, err)
+	if actual := nodes.collector.ListAddresses(); cfg.NodeIndex != slot || nodes.version != version || !slices.Equal(actual, addresses) {
+		t.Errorf("%s is node %d of %q in version %d, expected node %d of %q in version %d", directory, cfg.NodeIndex, actual, nodes.version, slot, addresses, version)
+	}
+	return cfg
+}
+
+// No process can listen on port 0, so every node of these tests is stopped.
+func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
+	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	configtest.WriteFile(t, cfg.RoundKeyDirectory+"/round.key", "secret")
+	configtest.WriteFile(t, cfg.StateDirectory+"/ballots/round", "secret")
+	configtest.Check(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:0"}))
+	expectNodes(t, filepath.Dir(cfg.Path), 0, 1, "127.0.0.2:0", "127.0.0.10:0")
+	added := expectNodes(t, parent+"/added", 1, 1, "127.0.0.2:0", "127.0.0.10:0")
+	for _, path := range []string{added.RoundKeyDirectory, added.StateDirectory} {
+		if !config.IsInside(path, parent) || !isMissing(path) {
+			t.Errorf("%s exists or is outside the new directory", path)
+		}
+	}
+
+	refused := NodeOptions{Directory: parent + "/refused", Address: "127.0.0.11:0"}
+	assert.ExpectError(t, AddNode(io.Discard, cfg, refused), `no node answers at ["127.0.0.10:0"]`)
+	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 0, refused), "run the command beside another node")
+	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 2, refused), "node index is 2")
+	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/added", Address: refused.Address}), "file exists")
+	for address, expected := range map[string]string{"127.0.0.2:0": "listed twice", "no-port": "expected HOST:PORT"} {
+		assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: refused.Directory, Address: address}), expected)
+	}
+	if !isMissing(refused.Directory) {
+		t.Errorf("a refused command has left %s", refused.Directory)
+	}
+
+	configtest.Check(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/same"}))
+	expectNodes(t, parent+"/same", 1, 1, "127.0.0.2:0", "127.0.0.10:0")
+	configtest.Check(t, ReplaceNode(io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:0"}))
+	expectNodes(t, parent+"/moved", 0, 2, "127.0.0.12:0", "127.0.0.10:0")
+
+	configtest.WriteFile(t, added.Membership, strings.Replace(configtest.ReadFile(t, added.Membership), "0.12", "0.13", 1))
+	_, err := loadCollectorNodes(added)
+	assert.ExpectError(t, err, "lacks a valid signature")
+	configtest.Check(t, os.Remove(added.Membership))
+	_, err = loadCollectorNodes(added)
+	assert.ExpectError(t, err, "node_index is 1")
+}
+
+func TestListedAddressesKeepTheirSlotsUpToTheLimit(t *testing.T) {
+	cfg, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
+	chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:0", "127.0.0.11:0"}
+	configtest.Check(t, config.WriteNetwork(cfg.Network, chain))
+	configtest.Check(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:0"}))
+	expectNodes(t, parent+"/last", 2, 0, chain[0].Keepers[0].ListAddresses()...)
+	assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:0"}), "the limit for a keeper")
+
+	chain[0].Keepers[0].OtherAddresses = append(chain[0].Keepers[0].OtherAddresses, "127.0.0.12:0")
+	assert.ExpectError(t, config.WriteNetwork(cfg.Network, chain), "has 4 addresses")
+	_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: parent + "/new", Addresses: chain[0].Keepers[0].ListAddresses()})
+	assert.ExpectError(t, err, "1 to 3 nodes")
+}

@@ -1,0 +1,94 @@
+package config
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// MembershipFileName is the default of Config.Membership.
+const MembershipFileName = "membership.toml"
+
+type membershipFile struct {
+	Version   uint64   `toml:"version" comment:"Written by kalcount node add and kalcount node replace. An edit invalidates the signature."`
+	Addresses []string `toml:"addresses"`
+	Signature string   `toml:"signature"`
+}
+
+// loadMembership returns nil if the collector has never added or replaced a node.
+func (c *Config) loadMembership() (*network.Membership, error) {
+	var file membershipFile
+	if err := textfile.DecodeTOML(c.Membership, &file); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	signature, err := hex.DecodeString(file.Signature)
+	if err != nil {
+		return nil, fmt.Errorf("%s: signature: %w", c.Membership, err)
+	}
+	return &network.Membership{Version: file.Version, Addresses: file.Addresses, Signature: signature}, nil
+}
+
+// InstallMembership stores membership, unless the installed record is the same or a later one.
+func (c *Config) InstallMembership(membership *network.Membership) error {
+	installed, err := c.loadMembership()
+	if err != nil || !membership.Supersedes(installed) {
+		return err
+	}
+	text, err := toml.Marshal(membershipFile{membership.Version, membership.Addresses, hex.EncodeToString(membership.Signature)})
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(c.Membership, text)
+}
+
+// GetMaxNodeCount returns the number of nodes that a collector of this role may have.
+func (r Role) GetMaxNodeCount() int {
+	if r == Keeper {
+		return network.ReplicaCount
+	}
+	return network.MaxTallyNodeCount
+}
+
+// FindOwnCollector returns the latest entry that lists key in this node's role, with the addresses of the network file.
+func (c *Config) FindOwnCollector(chain network.Chain, key identity.PublicKey) (network.Collector, error) {
+	for _, generation := range slices.Backward(chain) {
+		if c.Role == Tally && generation.Tally.PublicKey == key {
+			return generation.Tally, nil
+		}
+		if index := generation.FindKeeper(key); c.Role == Keeper && index >= 0 {
+			return generation.Keepers[index], nil
+		}
+	}
+	return network.Collector{}, fmt.Errorf("network file does not list the public key %s of %s as a %s", key, c.IdentityKey, c.Role)
+}
+
+// CheckSettings returns an error unless settings give a collector's node with the given key its role and its slot.
+func (c *Config) CheckSettings(settings *node.Settings, key identity.PublicKey) error {
+	if c.Role == Relay {
+		return nil
+	}
+	own, err := c.FindOwnCollector(settings.Chain, key)
+	if err != nil {
+		return err
+	}
+	if settings.Membership != nil {
+		if err := settings.Membership.Verify(key); err != nil {
+			return fmt.Errorf("%s: %w", c.Membership, err)
+		}
+	}
+	if count := len(own.WithMembership(settings.Membership).ListAddresses()); c.NodeIndex >= count {
+		return fmt.Errorf("node_index is %d, but the last address of %s has index %d: create further nodes with kalcount node add", c.NodeIndex, own.Name, count-1)
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/status"
+)
+
+func TestMissingApprovalsEndInTheOtherNodesLatest(t *testing.T) {
+	listDigests := func(letters string) (digests []codec.Digest) {
+		for _, letter := range []byte(letters) {
+			digests = append(digests, codec.Digest{letter})
+		}
+		return digests
+	}
+	for _, test := range []struct{ own, other, expected string }{
+		{"ab", "ab", ""}, {"a", "abc", "bc"}, {"abc", "bcd", "d"}, {"ax", "ab", "b"}, {"ab", "ba", "a"}, {"ab", "a", "a"}, {"b", "ab", "ab"},
+	} {
+		if actual := listMissingApprovals(listDigests(test.own), listDigests(test.other)); !slices.Equal(actual, listDigests(test.expected)) {
+			t.Errorf("%q lacks %.2s of %q, expected %q", test.own, actual, test.other, test.expected)
+		}
+	}
+}
+
+// siblingNetwork routes the addresses of one collector's nodes to their listeners, and no other address.
+type siblingNetwork struct{ listeners sync.Map }
+
+func (n *siblingNetwork) startNode(t *testing.T, cfg *config.Config, address string) (stop func()) {
+	options := isolatedOptions
+	options.WrapListener = func(listener net.Listener) net.Listener {
+		n.listeners.Store(address, listener.Addr().String())
+		return listener
+	}
+	options.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if target, found := n.listeners.Load(address); found {
+			return new(net.Dialer).DialContext(ctx, network, target.(string))
+		}
+		return nil, errors.New("no peer is running")
+	}
+	stopNode := startNode(t, cfg, options)
+	return func() {
+		n.listeners.Delete(address)
+		stopNode()
+	}
+}
+
+func hasProblem(report *status.Report, kind node.ProblemKind) bool {
+	return slices.ContainsFunc(report.Problems, func(problem node.Problem) bool { return problem.Kind == kind })
+}
+
+func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
+	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:0"
+	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	configtest.Check(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress}))
+	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
+	configtest.Check(t, err)
+	approveRoster := func(cfg *config.Config, relayCount int) {
+		configtest.Check(t, admin.Approve(io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), false))
+	}
+	var siblings siblingNetwork
+	stopFirst := siblings.startNode(t, first, firstAddress)
+	approveRoster(first, 13)
+	approveRoster(first, 14)
+	siblings.startNode(t, second, secondAddress)
+	waitForReport(t, second, func(report *status.Report) bool { return len(report.Rosters) == 3 })
+
+	// The first node misses a change of addresses and of the network file.
+	stopFirst()
+	configtest.Check(t, second.InstallMembership(network.SignMembership(configtest.NewKey(1), 2, []string{firstAddress, secondAddress, "127.0.0.11:0"})))
+	chain := configtest.NewChain()
+	chain[0].Tally.Address = "127.0.0.20:0"
+	configtest.Check(t, second.InstallShared(config.NetworkKind, func() error { return config.WriteNetwork(second.Network, chain) }))
+	configtest.Check(t, os.RemoveAll(first.StateDirectory))
+	siblings.startNode(t, first, firstAddress)
+	waitForReport(t, first, func(*status.Report) bool {
+		settings, err := first.LoadSettings()
+		return err == nil && settings.Membership.Version == 2 && settings.Chain[0].Tally.Address == chain[0].Tally.Address
+	})
+
+	paths, err := second.ListApproved(config.RosterKind)
+	configtest.Check(t, err)
+	configtest.WriteFile(t, paths[len(paths)-1], configtest.FormatRoster(15))
+	waitForReport(t, first, func(report *status.Report) bool { return hasProblem(report, node.NodesDiffer) })
+	approveRoster(first, 14)
+	for _, cfg := range []*config.Config{first, second} {
+		waitForReport(t, cfg, func(report *status.Report) bool { return !hasProblem(report, node.NodesDiffer) })
+	}
+	waitForReport(t, second, func(report *status.Report) bool { return len(report.Rosters) == 4 })
+}
