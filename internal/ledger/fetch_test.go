@@ -118,6 +118,7 @@ func TestHistoryLeavesOneFetchSlotPerPeerWhileALaterRoundCloses(t *testing.T) {
 		}
 		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
 		c.runtime.SetTime(round.Times.EndTime())
+		source.runtime.SetTime(round.Times.EndTime())
 		callCount, firstBatchCount := 0, 0
 		c.runtime.OnCall = func(request protocol.Message, _ time.Duration) {
 			if _, isFetch := request.(*protocol.FetchRequest); isFetch {

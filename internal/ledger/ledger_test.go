@@ -33,7 +33,7 @@ func openCollector(peers *nodetest.Peers, store node.Store) *collector {
 }
 
 func (c *collector) Step() time.Time {
-	alarm := node.NewAlarm(c.runtime.Now(), time.Minute)
+	alarm := node.NewAlarm(c.GetEnvironment().Now(), time.Minute)
 	c.Ledger.Step(alarm)
 	return alarm.Next
 }
@@ -41,6 +41,7 @@ func (c *collector) Step() time.Time {
 // pullFrom runs the exchange with keepers that answer from source. The others are unreachable.
 func (c *collector) pullFrom(t *testing.T, source *collector, keeperNames ...string) {
 	c.runtime.SetTime(c.runtime.Now().Add(2 * time.Second))
+	source.runtime.SetTime(c.runtime.Now())
 	isIdle := c.runtime.RunUntilIdle(c, func(peer network.Collector, request protocol.Message) protocol.Message {
 		if !slices.Contains(keeperNames, peer.Name) {
 			return nil

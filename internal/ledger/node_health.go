@@ -38,7 +38,7 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 		case isDown:
 			health.Problems = append(health.Problems, node.Problem{
 				Kind: node.CollectorUnreachable, Description: description,
-				Action: "Check the network path and tell its operator: no round is described or published without it.",
+				Action: node.SuggestAction(failing[0].sync.LastError, "Check the network path and tell its operator: no round is described or published without it."),
 			})
 		case len(failing) > 0 && len(endpoints) >= network.ReplicaCount && (nodes.IsOwn || isTally):
 			health.Problems = append(health.Problems, node.Problem{

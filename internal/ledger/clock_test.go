@@ -1,0 +1,87 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+const clockError = 34 * 24 * time.Hour
+
+func (c *cluster) requireAgreedOffset(expected time.Duration) {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		now, _, isConfirmed := n.ReadClock()
+		if offset := now.Sub(c.now); !n.isDown && (!isConfirmed || (offset-expected).Abs() > 2*time.Millisecond) {
+			c.t.Fatalf("agreed time of %s has offset %s and isConfirmed %t, expected %s and true", n.address, offset, isConfirmed, expected)
+		}
+		if wallTime := n.ConvertToWallClock(now); !wallTime.Equal(n.runtime.Now()) {
+			c.t.Fatalf("%s converts the agreed time to %s, expected its wall clock %s", n.address, wallTime, n.runtime.Now())
+		}
+	}
+}
+
+func TestOneCollectorCannotMoveTheAgreedTime(t *testing.T) {
+	for _, step := range []time.Duration{clockError, -clockError, 7 * time.Second} {
+		for _, addresses := range [][]string{{"tally/0"}, {"keeper-1/0", "keeper-1/1", "keeper-1/2"}, {"tally/1", "keeper-0/0", "keeper-1/2", "keeper-2/1"}} {
+			c := newCluster(t, 3)
+			c.runFor(time.Second)
+			for _, address := range addresses {
+				stepped := c.findNode(address)
+				stepped.runtime.StepWallClock(step)
+				if now, _, _ := stepped.ReadClock(); !now.Equal(c.now) {
+					t.Fatalf("time of %s is %s right after a step of %s, expected %s", address, now, step, c.now)
+				}
+			}
+			c.runFor(2 * time.Second)
+			c.requireAgreedOffset(0)
+			if len(c.findNode("keeper-2/0").listProblems(node.ClockSkew)) != len(addresses) {
+				t.Errorf("health does not name each of %q for a step of %s", addresses, step)
+			}
+		}
+	}
+}
+
+func TestAgreedTimeFollowsTheMajority(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(time.Second)
+	_, version, _ := c.nodes[0].ReadClock()
+	for _, n := range c.nodes[1:] {
+		n.runtime.StepWallClock(time.Hour)
+	}
+	c.runFor(2 * time.Second)
+	c.requireAgreedOffset(time.Hour)
+	if _, later, _ := c.nodes[0].ReadClock(); later == version {
+		t.Error("the clock's version has not changed with its origin")
+	}
+}
+
+func TestTimeIsUnconfirmedWhileTwoCollectorsDisagree(t *testing.T) {
+	c := newCluster(t, 1)
+	c.findNode("keeper-1/0").isDown, c.findNode("keeper-2/0").isDown = true, true
+	c.findNode("tally/0").runtime.StepWallClock(time.Hour)
+	c.runFor(2 * time.Second)
+	for _, n := range c.nodes[:2] {
+		if now, _, isConfirmed := n.ReadClock(); isConfirmed || !now.Equal(c.now) {
+			t.Errorf("%s has time %s and isConfirmed %t, expected %s and false", n.address, now, isConfirmed, c.now)
+		}
+	}
+	c.findNode("keeper-1/0").isDown = false
+	c.runFor(2 * time.Second)
+	c.requireAgreedOffset(0)
+}
+
+// A suspension of the machine looks like a forward step, and must not delay the expiry of round keys.
+func TestIsolatedNodeFollowsItsWallClock(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(time.Second)
+	for _, n := range c.nodes[1:] {
+		n.isDown = true
+	}
+	c.nodes[0].runtime.StepWallClock(time.Hour)
+	c.runFor(2 * time.Second)
+	if now, _, isConfirmed := c.nodes[0].ReadClock(); isConfirmed || now.Sub(c.now) != time.Hour {
+		t.Errorf("time has offset %s and isConfirmed %t, expected 1h and false", now.Sub(c.now), isConfirmed)
+	}
+}

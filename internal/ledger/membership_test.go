@@ -1,0 +1,115 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func (n *clusterNode) listAddresses(collector network.Collector) (addresses []string) {
+	for _, status := range n.ListNodes(collector.PublicKey) {
+		addresses = append(addresses, status.Address)
+	}
+	return addresses
+}
+
+func TestReplacementMakesItselfKnown(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	keeper, settings := c.peers.Chain[0].Keepers[1], c.peers.BuildSettings()
+	expected := []string{"keeper-1/0", "new/1", "keeper-1/2"}
+	settings.Membership = network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)
+	replacement := c.startNode(keeper.At("new/1"), 1, settings, nodetest.NewStore())
+	c.runFor(2 * time.Second)
+	old := c.findNode("tally/2")
+	restarted := c.startNode(c.peers.Chain[0].Tally.At(old.address), 2, old.settings, old.store)
+	if actual := restarted.listAddresses(keeper); !slices.Equal(actual, expected) {
+		t.Errorf("a restarted node polls %q, expected %q", actual, expected)
+	}
+	if !c.findNode("keeper-1/1").IsReplaced() || c.findNode("keeper-1/0").IsReplaced() || replacement.IsReplaced() {
+		t.Error("IsReplaced does not hold for exactly the former node of slot 1")
+	}
+}
+
+func TestForgedOrOlderMembershipIsIgnored(t *testing.T) {
+	c := newCluster(t, 1)
+	tally, keeper := c.nodes[0], c.peers.Chain[0].Keepers[0]
+	for _, membership := range []*network.Membership{
+		network.SignMembership(c.peers.GetKeeperKey(0), 2, []string{"current/0"}),
+		network.SignMembership(c.peers.GetKeeperKey(0), 1, []string{"older/0"}),
+		network.SignMembership(c.peers.GetKeeperKey(1), 3, []string{"forged/0"}),
+		network.SignMembership(c.peers.GetKeeperKey(0), 4, nil),
+		nil,
+	} {
+		tally.HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: membership}})
+	}
+	c.runFor(0)
+	if actual := tally.listAddresses(keeper); !slices.Equal(actual, []string{"current/0"}) {
+		t.Errorf("the tally polls %q, expected current/0", actual)
+	}
+}
+
+func TestSiblingsFetchADescriptorWithoutWaitingForAPoll(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	assert.RequireNoError(t, c.findNode("tally/1").Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.peers.BuildRound(t, roundID).Signed}))
+	c.runFor(0)
+	if c.findNode("tally/0").Get(roundID) == nil || c.findNode("tally/2").Get(roundID) == nil {
+		t.Error("a sibling lacks the descriptor")
+	}
+}
+
+func TestCatchUpNeedsTwoNodesOfAKeeper(t *testing.T) {
+	c := newCluster(t, 3)
+	for _, address := range []string{"keeper-0/0", "keeper-1/0", "keeper-1/1", "keeper-2/0", "keeper-2/2"} {
+		c.findNode(address).isDown = true
+	}
+	c.runFor(time.Second)
+	if c.nodes[0].IsCaughtUp(roundID) {
+		t.Fatal("the tally has caught up with one node of keeper-1 and of keeper-2")
+	}
+	c.findNode("keeper-1/0").isDown = false
+	c.runFor(2 * time.Second)
+	if !c.nodes[0].IsCaughtUp(roundID) {
+		t.Fatal("the tally has not caught up with two nodes of two keepers")
+	}
+}
+
+func TestHealthTellsLostRedundancyFromAnOutage(t *testing.T) {
+	c := newCluster(t, 3)
+	requireCounts := func(address string, redundancyCount, outageCount int) {
+		t.Helper()
+		redundancy, outages := c.findNode(address).listProblems(node.RedundancyLost), c.findNode(address).listProblems(node.CollectorUnreachable)
+		if len(redundancy) != redundancyCount || len(outages) != outageCount {
+			t.Errorf("%s reports %q and %q, expected %d and %d problems", address, redundancy, outages, redundancyCount, outageCount)
+		}
+	}
+	c.findNode("keeper-0/2").isDown = true
+	c.runFor(time.Second)
+	requireCounts("keeper-0/0", 1, 0)
+	requireCounts("tally/1", 1, 0)
+	requireCounts("keeper-1/0", 0, 0)
+	c.findNode("keeper-0/1").isDown = true
+	c.runFor(2 * time.Second)
+	requireCounts("keeper-0/0", 0, 1)
+	requireCounts("keeper-1/0", 0, 1)
+}
+
+func TestKeeperApprovesByMajorityAndHoldsAnyKey(t *testing.T) {
+	c := newCluster(t, 3)
+	first, second := codec.Digest{1}, codec.Digest{2}
+	c.findNode("keeper-0/0").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first, second, second}}
+	c.findNode("keeper-0/2").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first}, RoundKeys: []codec.Digest{second}, IsSettled: true}
+	c.runFor(0)
+	status := c.nodes[0].GetPeerStatus(c.peers.Chain[0].Keepers[0].PublicKey).Keeper
+	if !slices.Equal(status.Rosters, []codec.Digest{first}) || !slices.Equal(status.RoundKeys, []codec.Digest{second}) || !status.IsSettled {
+		t.Errorf("status is %+v, expected one roster and one settled round key", status)
+	}
+}

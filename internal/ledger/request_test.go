@@ -1,0 +1,62 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// requestFromKeeper sends a request from node 0 of the tally to keeper-0, and returns its error and duration.
+func (c *cluster) requestFromKeeper() (duration time.Duration, err error) {
+	start, doneCount := c.now, 0
+	ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, callErr error) {
+		doneCount, duration, err = doneCount+1, c.now.Sub(start), callErr
+	})
+	c.runFor(2 * time.Second)
+	if doneCount != 1 {
+		c.t.Fatalf("the callback has run %d times, expected once", doneCount)
+	}
+	return duration, err
+}
+
+func TestRequestGoesToOneHealthyNode(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(0)
+	if _, err := c.requestFromKeeper(); err != nil || c.findNode("keeper-0/1").requestCount+c.findNode("keeper-0/2").requestCount != 0 {
+		t.Errorf("error is %v, expected none and no request to a second node", err)
+	}
+}
+
+func TestRequestFailsOverAtOnce(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(0)
+	c.findNode("keeper-0/0").isDown = true
+	c.findNode("keeper-0/1").answer = protocol.Refuse(protocol.Rejected, "not approved")
+	if duration, err := c.requestFromKeeper(); err != nil || duration != 0 {
+		t.Errorf("request ended after %s with %v, expected success at once", duration, err)
+	}
+}
+
+func TestSilentNodeDelaysOnlyOneRequest(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(0)
+	c.findNode("keeper-0/0").isSilent = true
+	for _, expected := range []time.Duration{700 * time.Millisecond, 0} {
+		if duration, err := c.requestFromKeeper(); err != nil || duration != expected {
+			t.Errorf("request ended after %s with %v, expected success after %s", duration, err, expected)
+		}
+	}
+}
+
+func TestSilentNodeDoesNotHideARefusal(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(0)
+	c.findNode("keeper-0/0").answer = protocol.Refuse(protocol.Rejected, "not approved")
+	c.findNode("keeper-0/1").answer = protocol.Refuse(protocol.Unavailable, "catching up")
+	c.findNode("keeper-0/2").isSilent = true
+	if _, err := c.requestFromKeeper(); !protocol.HasRefusalCode(err, protocol.Unavailable) {
+		t.Errorf("error is %v, expected the refusal that allows a retry", err)
+	}
+}
