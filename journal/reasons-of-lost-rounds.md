@@ -1,68 +1,24 @@
-# Which keeper the reason of an expired round names
+# The reason of a round without a result
 
-**Problem.** A round without a result names the keeper that cost it, and a public page shows that name. The only evidence is the signed abort votes, each with a set of keepers.
-The promise check compared reasons with the injected faults, and found that they named keepers without one.
+**Problem.** A public page says why a round was lost. In v0.1.0 each abort vote carried the keepers that its signer judged absent, and the reason was inferred from those sets. The promise check compared reasons with the injected faults, and kept finding
+healthy keepers named. The tally signed no vote, so a dead tally and too few relays gave the same sentence.
 
 | Rule | What went wrong |
 |---|---|
 | The union of the votes' sets, or else the keepers that had not voted | A keeper that was cut off named all others. A round with too few relays named every keeper. |
 | Keepers that most other votes name | With two of three keepers cut off the votes are symmetric, and the healthy one was named too. |
-| The same, and a keeper that reaches no collector names itself, which discounts its vote | Seed 9504524: a wiped keeper returned 0.7 s before the expiry, too late to say that it had lost its key, and nobody was named. The first rule named the two healthy keepers there. |
-| The same, and a vote also names keepers that returned in the last grace period | A keeper that returned 0.4 s before that period was noticed after it, and named. At 0.6 s its own first contacts straddled the period's start, and it named two healthy keepers. |
-| The same, with an allowance of one poll's timeout and interval for noticing a return (f0b8431) | A keeper that was away briefly near the expiry is named even if the round failed for another cause. |
+| The same, and a keeper that reaches no collector names itself | A wiped keeper returned 0.7 s before the expiry, and nobody was named. |
+| The same, and a vote also names keepers that returned in the last grace period, with an allowance for noticing | A wrong or missing name in 100 of 1,600 simulated schedules, and in 17 of 118 runs of real processes. |
+| The same with seven further rules: drafts at the expiry, votes after the abort, self-listing, a ranking of signers (v0.1.0) | 75 of 4,000 schedules, nearly all with fewer than two collectors up. A stricter proof of being connected fixed 3 in 4,000, and raised the failures with a 2 s grace period and a clock step from 0 to 28 of 60. |
+| **No inference: each collector signs whom it could not reach** | A reader has to draw the conclusion. |
 
-The last grace period is the one for which the protocol needs every collector. A keeper that was itself away then sees all others return, so it names late keepers only if it
-had contact with some collector throughout. The sets keep their format, and earlier releases show their union.
+Every rule was a failure detector, and a node that reaches nobody cannot tell whether it is cut off or all others are. The last row states only what is true in either case.
 
-## Every keeper's view at the expiry
+**Choice.** At the expiry each collector, the tally too, signs an *observation*: the collectors that failed one of its polls in the last grace period. The tally adds how many relays reported and how many were needed. The reason lists these with
+the votes and abort votes. An observation is evidence of its own, and not a field of the abort vote, for three reasons: the tally has no vote; a keeper that has voted may never abort; and a keeper's nodes must agree on a vote, while their views differ.
+The nodes of one collector may each sign one. Every ledger keeps the one with the fewest unanswered collectors, so all converge, and one node that is cut off does not speak for its collector.
 
-At f0b8431 one scenario of 58 named nobody: of three keepers, keeper 1 returned 5 s before the expiry and keeper 2 seven seconds after it. It failed in 1 of 21 further runs, whose logs confirmed the guess.
-Keeper 0 had voted, so it could only follow, and the two returning keepers made the majority without it.
-
-Four rules in a row had each been fixed by one example, so this time the test came first. `TestReasons` in the simulation kills, pauses and partitions collectors around the last grace period and the expiry.
-The old code gave a wrong name or omitted one in 100 of 1,600 schedules. An independent grid of 118 scenarios with real processes had 17 such failures.
-
-| Change | Defect that it removes | Failures in 1,600 schedules without it alone |
-|---|---|---|
-| A keeper drafts its vote at the expiry, also while it is catching up | It voted after the missing keeper's return, and saw nobody missing. | 13 |
-| It signs even if the round is already aborted | The reason depended on who made the majority. | 1 |
-| A keeper that was not running lists itself | Without a witness, it could not be told from a healthy keeper whose peers were all down. | 0 |
-| A keeper whose contact is younger than two polls lists all | It had reached one collector again, and named the others. | 0 |
-| A keeper that follows before its own expiry lists the absent too | A clock 50 ms behind gave an empty list. Only the simulation found this. | 1 |
-| The reason prefers connected signers, then those that nobody names | An isolated signer's list named the healthy keepers. | 4 |
-| An unconfirmed round prefers any unreachable keeper | It named a keeper that was only waiting to catch up. | Not counted |
-
-With all of them there is none. These counts use the final test, described below; the two zeros matter mainly without a witness, and have unit tests. The 100 above has no allowance, and the first four changes brought it to 52.
-
-**What cannot be fixed.** Nearly all of the remaining failures had fewer than two collectors available. A keeper that reaches nobody cannot tell whether it is cut off or all others are, and the tally signs no vote.
-The test therefore demands exact names only with a witness, which 82% of its aborted rounds have, and otherwise some name. Counted without that allowance, 75 of 4,000 schedules had a wrong or missing name at one of the last steps.
-
-**Mistakes on the way.** A review found three regressions in the first version: a clock that had been ahead made a keeper list itself for as long, a fallback for the votes of earlier releases blamed all others for one keeper's failed poll,
-and keepers that started after the expiry drafted before any poll had ended. The fallback is gone, so the stored votes {all, none, none} of 723b663 now name nobody. New seeds then found a resumed keeper that claimed to have followed
-(11488), and a retired keeper that was named because it is no longer polled (10107853).
-
-**A slow start.** On [separate machines](several-machines.md#a-rewritten-plan-at-cf41adc), a keeper that was restarted in time took 4.7 s to start, and was named beside the one that returned after the expiry. No allowance covers every start.
-In both failed runs on those machines another keeper had cost the round, so a vote now names late keepers only if every keeper answers at the expiry. A slow start can still get a keeper named in a round that has too few relays.
-The start itself was [shortened later](start-up-reads.md).
-
-**A short partition.** Three of 4,000 new schedules named a healthy keeper: 80512, 81360 and 81448. In each, the signer had been cut off for about a poll's timeout, so one peer was past that limit and another just within it.
-The signer took the second as proof that it was connected. That proof now needs answers at most half a timeout apart, for at least one interval. Applying the stricter limit only to late returns left 81448.
-
-The price is that one slow answer from each collector makes a keeper list all keepers if it comes at the expiry, and overlook a late return if it comes in the last grace period. A second reader counted wrong reasons in the simulation,
-with two keepers and a grace period of 2 s, where an answer is slow after 500 ms:
-
-| Condition | Before | After |
-|---|---|---|
-| Round trips of 100 to 200 ms and 1% loss, of 200 | 0 | 2 |
-| The same with a late return, of 26 | 0 | 3 |
-| 450 ms per write, of 90 | 6 | 11 |
-| The healthy keeper's clock steps by 0.5 s, of 60 | 0 | 6 |
-| The same with a late return and too few relays, of 60 | 0 | 28 |
-
-It found no difference with three keepers, or with a grace period of 4 s or more. By default an answer is slow after 150 s, while the fixed fault exists at any schedule, so the change stays.
-
-**Rejected.** The intersection of all lists is simpler, and independent of who makes the majority, but the empty list of an earlier release would erase every name. A separate signed field would not verify at earlier releases.
-Storing the draft would need a new file, and a restarted witness is covered by the absent keeper's own vote.
+`reason.go` went from 153 lines to about 100, and the keeper lost its drafts and its votes after the abort. The sets in stored votes of v0.1.0 are shown as observations.
 
 ## A collector that is back too late
 

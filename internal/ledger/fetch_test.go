@@ -29,7 +29,9 @@ func (r *concurrentRuntime) Call(_ network.Collector, request protocol.Message, 
 		if fetch, isFetch := request.(*protocol.FetchRequest); isFetch {
 			done(nodetest.CopyMessage(r.source.HandleFetch(fetch)), nil)
 		} else {
-			done(r.source.HandleSync(request.(*protocol.SyncRequest)), nil)
+			response := r.source.HandleSync(request.(*protocol.SyncRequest))
+			response.Time = r.Now().UnixMilli()
+			done(response, nil)
 		}
 	})
 }
