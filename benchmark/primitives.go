@@ -23,6 +23,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -71,7 +72,7 @@ func (c *costs) listPrimitives() []primitive {
 		}},
 		{"draw a noise slice", &c.drawNoise, func(s *primitiveState) error {
 			s.seed[0]++
-			s.round.Noise.AddSlice(s.seed, &s.round.Measurement, s.sum.Counters(), s.sum.Sketch())
+			s.round.Noise.WriteSlice(s.seed, &s.round.Measurement, measurement.AllRoles, s.sum)
 			return nil
 		}},
 		{"Ed25519 sign", &c.sign, func(s *primitiveState) error { s.signature = ed25519.Sign(s.key, s.round.Digest[:]); return nil }},

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cloudflare/circl/vdaf/prio3/sumvec"
 
-	"github.com/kalvane/kalcount/internal/event"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/testnet/traffic"
 )
 
@@ -45,7 +45,7 @@ func (b *benchmark) measurePrio3(context.Context) error {
 // countVectors returns the counters, in round 1 of the workload, of the first vectorCount relays that have events.
 func (b *benchmark) countVectors(vectorCount int) (vectors [][]uint64) {
 	model, round := traffic.NewModel(b.plan), b.buildRound()
-	classifier, touched := event.NewClassifier(&round.Measurement, round.Sketches), make([]uint64, round.Measurement.SketchWordCount())
+	classifier, touched := round.NewClassifier(measurement.AllRoles), make([]uint64, round.Measurement.SketchWordCount())
 	var line []byte
 	for relayIndex := 0; relayIndex < len(b.plan.Relays) && len(vectors) < vectorCount; relayIndex++ {
 		counters := make([]uint64, round.Measurement.CounterCount())

@@ -63,7 +63,7 @@ func TestPlanRefusesBadInput(t *testing.T) {
 	if _, err := runPlanCommand(t, 3); !errors.Is(err, privacy.ErrRosterTooSmall) || !strings.Contains(err.Error(), "roster.csv") {
 		t.Errorf("error is %v, expected ErrRosterTooSmall with the file name", err)
 	}
-	for flag, value := range map[string]string{"--format": "yaml", "--compare": "missing.toml"} {
+	for flag, value := range map[string]string{"--format": "yaml", "--compare": "missing.toml", "--keepers": "33"} {
 		if _, err := runPlanCommand(t, 4, flag, value); err == nil || !strings.Contains(err.Error(), value) {
 			t.Errorf("%s %s: error is %v, expected one that names the value", flag, value, err)
 		}
@@ -76,7 +76,7 @@ func TestPlanWarnsOfTotalThatCouldWrap(t *testing.T) {
 	relays, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(12)))
 	configtest.Check(t, err)
 	var stderr strings.Builder
-	_, err = computePlanForFile(&stderr, path, relays, "roster.csv")
+	_, err = computePlanForFile(&stderr, path, relays, "roster.csv", 6)
 	configtest.Check(t, err)
 	assert.ExpectText(t, stderr.String(), `large.toml: warning: approve will refuse this file: statistic "time"`)
 }

@@ -38,7 +38,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 			return nil, err
 		}
 		d.addCloser(keys.Close)
-		machine = keeper.New(d.environment, keys)
+		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, keys))
 	}
 	d.addCloser(d.runtime.tasks.stop)
 	d.settings.getChain = machine.Ledger().GetChain

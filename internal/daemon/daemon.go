@@ -37,6 +37,7 @@ type Options struct {
 	Masker node.Masker
 	// DrawNoiseSeed replaces the tally's, which reads that generator too.
 	DrawNoiseSeed func(protocol.RoundID) [32]byte
+	WrapRoundKeys func(node.RoundKeys) node.RoundKeys
 	// Settings is the result of Config.LoadSettings, for nodes that share their files. Later changes are reloaded.
 	Settings *node.Settings
 }

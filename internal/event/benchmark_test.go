@@ -73,7 +73,7 @@ func BenchmarkPrepareRound(b *testing.B) {
 		if err := decoded.Validate(); err != nil {
 			b.Fatal(err)
 		}
-		NewClassifier(&decoded, state.sketches)
+		NewClassifier(&decoded, state.sketches, measurement.AllRoles)
 	}
 	b.ReportMetric(float64(len(encoded)), "encoded-bytes")
 }

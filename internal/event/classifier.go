@@ -10,7 +10,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/sketch"
 )
 
 // MaxLineBytes is the length limit of an event, without its line terminator.
@@ -40,6 +39,8 @@ type typePlan struct {
 	distincts  []distinctCounter
 	// quotedIntegers is empty unless a statistic lists strings that look like integers.
 	quotedIntegers []quotedIntegers
+	// roleError is set if only statistics and distinct counts of roles that the relay lacks read the type.
+	roleError error
 	// similarTypeWarning is the warning for an unused type that resembles this one.
 	similarTypeWarning string
 }
@@ -53,82 +54,15 @@ type statisticCounter struct {
 	bins *binTable
 }
 
-// NewClassifier compiles a valid measurement. sketches holds the parameters of each of m.Distincts.
-func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters) *Classifier {
-	c := &Classifier{}
-	c.fields.addName("type")
-	// ruleIndexes maps a plan and a field to the index of their rule.
-	ruleIndexes := map[[2]int]int{}
-	addUse := func(planIndex int, fieldName string, use fieldUse) int {
-		plan, field := &c.plans[planIndex], c.fields.addName(fieldName)
-		ruleIndex, hasRule := ruleIndexes[[2]int{planIndex, field}]
-		if !hasRule {
-			ruleIndex = len(plan.rules)
-			plan.rules, ruleIndexes[[2]int{planIndex, field}] = append(plan.rules, fieldRule{field: field}), ruleIndex
-		}
-		rule := &plan.rules[ruleIndex]
-		rule.uses |= use
-		consequence := "adds nothing to the statistics that read it"
-		if rule.uses&(useSum|useEdges|useDistinct) == 0 {
-			consequence = `counts in the bin "` + measurement.OtherBinName + `"`
-		}
-		rule.warning = fmt.Sprintf("%s event: field %q is missing, so it %s", c.types.names[planIndex], fieldName, consequence)
-		return field
-	}
-
-	firstCounter := 0
-	for index := range len(m.Statistics) - 1 {
-		statistic := &m.Statistics[index]
-		planIndex := c.addPlan(statistic.Event)
-		counter := statisticCounter{firstCounter: firstCounter}
-		for _, fieldName := range statistic.Sum {
-			counter.sumFields = append(counter.sumFields, addUse(planIndex, fieldName, useSum))
-		}
-		if statistic.GroupBy != "" {
-			counter.bins = newBinTable(statistic, firstCounter)
-			use := useGroup
-			if len(statistic.Edges) > 0 {
-				use = useEdges
-			} else if len(counter.bins.stringCounters) > 0 {
-				use |= useGroupByString
-			}
-			counter.groupField = addUse(planIndex, statistic.GroupBy, use)
-			c.plans[planIndex].addQuotedIntegers(statistic, counter)
-		}
-		c.plans[planIndex].statistics = append(c.plans[planIndex].statistics, counter)
-		firstCounter += statistic.BinCount()
-	}
-	c.rejectedCounter = firstCounter
-
-	firstWord := 0
-	for index, distinct := range m.Distincts {
-		planIndex := c.addPlan(distinct.Event)
-		counter := distinctCounter{addUse(planIndex, distinct.Field, useDistinct), firstWord, sketch.NewHasher(sketches[index], distinct.Bits)}
-		c.plans[planIndex].distincts = append(c.plans[planIndex].distincts, counter)
-		firstWord += distinct.Bits / 64
-	}
-	return c
-}
-
-// addPlan returns the index of eventType's plan, which it creates if needed.
-func (c *Classifier) addPlan(eventType string) int {
-	index := c.types.addName(eventType)
-	if index == len(c.plans) {
-		warning := fmt.Sprintf("an event's type resembles %q, but no statistic uses it, so the event adds nothing", eventType)
-		c.plans = append(c.plans, typePlan{similarTypeWarning: warning})
-	}
-	return index
-}
-
 // CountRejected counts a line that the caller has discarded, such as one that overflowed its buffer.
 func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCounter]++ }
 
 // CountEvent adds the event in line to counters, and sets the bit of each sampled identifier in touched.
-// Their lengths are the measurement's CounterCount and SketchWordCount. line may end in CR, LF or both.
+// They have the layout of the relay's vector. line may end in CR, LF or both.
 //
 // A blank line and an event of an unused type change nothing. A null field, except "type", adds nothing to the
 // statistics that need it. A bad line changes only rejected_events, and gets an error that names the cause and quotes
-// nothing from line. A line is also bad if it would take one of counters to 2^63.
+// nothing from line. A line is also bad if it would take one of counters to 2^63, or if only other roles count its type.
 //
 // An event that does not match the measurement is no error. It counts in every statistic that can read it, and adds 1 to
 // rejected_events, so that the result shows the mismatch. warn, unless it is nil, gets each cause: an absent field that
@@ -207,6 +141,9 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 		return nil
 	}
 	plan := &c.plans[planIndex]
+	if plan.roleError != nil {
+		return plan.roleError
+	}
 	mayMismatch := len(plan.quotedIntegers) > 0
 	for index := range plan.rules {
 		rule := &plan.rules[index]

@@ -41,7 +41,7 @@ func newTestState(m *measurement.Measurement) *testState {
 	for index := range sketches {
 		sketches[index] = sketch.Parameters{Salt: [16]byte{byte(index)}, SampleRate: sketch.FullSampleRate}
 	}
-	return &testState{m, sketches, NewClassifier(m, sketches), make([]uint64, m.CounterCount()), make([]uint64, m.SketchWordCount())}
+	return &testState{m, sketches, NewClassifier(m, sketches, measurement.AllRoles), make([]uint64, m.CounterCount()), make([]uint64, m.SketchWordCount())}
 }
 
 func parseMeasurement(t testing.TB, text string) *measurement.Measurement {
@@ -241,7 +241,7 @@ func TestSpellingsOfOneClientTouchOneBit(t *testing.T) {
 
 func TestUnsampledClientTouchesNoBit(t *testing.T) {
 	state := newTestState(measurement.Default())
-	state.classifier = NewClassifier(state.measurement, []sketch.Parameters{{SampleRate: 1}})
+	state.classifier = NewClassifier(state.measurement, []sketch.Parameters{{SampleRate: 1}}, measurement.AllRoles)
 	err := state.countEvent([]byte(`{"type":"guard_connection","client":"192.0.2.7"}`))
 	if err != nil || state.countTouchedBits() != 0 || state.getTotals()["guard_connections"] != 1 {
 		t.Errorf("%d touched bits, totals %v, error %v", state.countTouchedBits(), state.getTotals(), err)

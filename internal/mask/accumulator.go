@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/parallel"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -13,7 +14,8 @@ import (
 type Scope struct {
 	Descriptor  codec.Digest
 	KeeperIndex int
-	Shape       vector.Shape
+	// Shape is that of the sum. The masks of a part have the segments of its contexts' roles.
+	Shape vector.Shape
 }
 
 // Part is one keeper's part of an enrollment.
@@ -66,28 +68,20 @@ type accumulatorEntry struct {
 	// lastSelection is the selectionCount of the latest selection that listed the entry.
 	lastSelection uint64
 	isExcluded    bool
+	roles         roster.Role
 }
 
 // NewAccumulator returns an empty accumulator for key.
 func NewAccumulator(key RoundKey) *Accumulator { return &Accumulator{key: key} }
 
-// partialSum is a sum of masks that one goroutine forms without the mutex.
-type partialSum struct{ masks, scratch vector.Vector }
-
 // takePartialSum returns a sum of no masks. The caller puts it back in partialSums.
 func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
 	partial, found := a.partialSums.Get().(*partialSum)
-	if !found || partial.masks.GetShape() != shape {
-		partial = &partialSum{vector.New(shape), vector.New(shape)}
+	if !found || partial.shape != shape {
+		partial = newPartialSum(shape)
 	}
-	partial.masks.Clear()
+	partial.clear()
 	return partial
-}
-
-func (p *partialSum) addMasks(seeds []Seed) {
-	for index := range seeds {
-		p.masks.AddKeyStream(seeds[index].NewKeyStream(), p.scratch)
-	}
 }
 
 // selectScope discards the state of any other scope, which belongs to a superseded revision of the descriptor.
@@ -104,12 +98,9 @@ func (a *Accumulator) Add(scope Scope, parts []Part) []Tag {
 	return tags
 }
 
-// addRange expands the masks directly into a partial sum. Residues are linear, so a part's tag is the change that it
-// causes in the residue of that sum.
 func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
 	partial := a.takePartialSum(scope.Shape)
 	defer a.partialSums.Put(partial)
-	var previous vector.Residue
 	added := make([]accumulatorEntry, 0, len(parts))
 	for index := range parts {
 		if entry, found := a.findEntry(scope, parts[index].Enrollment); found {
@@ -121,10 +112,9 @@ func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
 			tags[index].Refusal = err.Error()
 			continue
 		}
-		partial.addMasks(seeds)
-		current := partial.masks.ComputeResidue()
-		tags[index].Residue, previous = current.Subtract(previous), current
-		added = append(added, accumulatorEntry{enrollment: parts[index].Enrollment, seeds: seeds, residue: tags[index].Residue})
+		roles := parts[index].Contexts[0].Roles
+		tags[index].Residue = partial.addMasksWithResidue(roles, seeds)
+		added = append(added, accumulatorEntry{enrollment: parts[index].Enrollment, seeds: seeds, residue: tags[index].Residue, roles: roles})
 	}
 	a.commitEntries(scope, added, partial)
 }
@@ -143,6 +133,9 @@ func (a *Accumulator) recoverSeeds(part *Part, keeperIndex int) ([]Seed, error) 
 	}
 	seeds := make([]Seed, len(part.Contexts))
 	for layerIndex, context := range part.Contexts {
+		if context.Roles != part.Contexts[0].Roles {
+			return nil, fmt.Errorf("layer %d has the roles %q, but layer 0 has %q", layerIndex, context.Roles, part.Contexts[0].Roles)
+		}
 		var err error
 		seeds[layerIndex], err = a.key.Decapsulate(part.Encapsulations[layerIndex*EncapsulationSize:][:EncapsulationSize], context, keeperIndex)
 		if err != nil {
@@ -158,30 +151,32 @@ func (a *Accumulator) commitEntries(scope Scope, added []accumulatorEntry, parti
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.selectScope(scope)
-	var repeated []Seed
+	var repeated []*accumulatorEntry
 	for index, entry := range added {
 		if a.entries[entry.enrollment] != nil {
-			repeated = append(repeated, entry.seeds...)
+			repeated = append(repeated, &added[index])
 		} else {
 			a.entries[entry.enrollment], a.selection = &added[index], nil
 		}
 	}
-	a.total.Add(partial.masks)
+	partial.applyTo(a.total.Add)
 	a.applyMasks(repeated, a.total.Subtract)
 }
 
-// applyMasks passes apply, one at a time, partial sums that add up to the masks of seeds.
-func (a *Accumulator) applyMasks(seeds []Seed, apply func(vector.Vector)) {
-	if len(seeds) == 0 {
+// applyMasks passes apply, one at a time, partial sums that add up to the masks of entries.
+func (a *Accumulator) applyMasks(entries []*accumulatorEntry, apply func(vector.Vector)) {
+	if len(entries) == 0 {
 		return
 	}
 	var sumMutex sync.Mutex
-	parallel.ForRanges(len(seeds), func(start, end int) {
+	parallel.ForRanges(len(entries), func(start, end int) {
 		partial := a.takePartialSum(a.scope.Shape)
 		defer a.partialSums.Put(partial)
-		partial.addMasks(seeds[start:end])
+		for _, entry := range entries[start:end] {
+			partial.addMasks(entry.roles, entry.seeds)
+		}
 		sumMutex.Lock()
 		defer sumMutex.Unlock()
-		apply(partial.masks)
+		partial.applyTo(apply)
 	})
 }

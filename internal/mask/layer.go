@@ -13,12 +13,13 @@ type LayerRequest struct {
 	Context    Context
 	// RoundKeys holds each keeper's public round key.
 	RoundKeys [][]byte
-	Shape     vector.Shape
+	// Shape is that of a relay with Context.Roles.
+	Shape vector.Shape
 	// Slice is set for the first layer of a vector, which also carries the relay's noise.
 	Slice *NoiseSlice
 }
 
-// NoiseSlice determines the distribution of one relay's noise.
+// NoiseSlice determines the distribution of one slice of noise.
 type NoiseSlice struct {
 	Measurement *measurement.Measurement
 	Parameters  privacy.Parameters
@@ -29,8 +30,7 @@ type NoiseSlice struct {
 func CreateLayer(request *LayerRequest, noiseSeed [32]byte, output vector.Vector) ([]byte, error) {
 	output.Clear()
 	if slice := request.Slice; slice != nil {
-		slice.Parameters.AddSlice(noiseSeed, slice.Measurement, output.Counters(), output.Sketch())
-		output.SetChecksums()
+		slice.Parameters.WriteSlice(noiseSeed, slice.Measurement, request.Context.Roles, output)
 	}
 	scratch := vector.New(vector.Shape{CounterCount: request.Shape.CounterCount})
 	defer scratch.Clear()

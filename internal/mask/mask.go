@@ -7,13 +7,16 @@ package mask
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hmac"
 	"crypto/hpke"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -25,7 +28,8 @@ const (
 	EncapsulationSize = encapsulatedKeySize + 16
 
 	encapsulatedKeySize = 1120
-	infoLabel           = "kalcount/v1/layer\x00"
+	infoLabel           = "kalcount/v2/layer\x00"
+	topUpLabel          = "kalcount/v2/top-up\x00"
 	exporterContext     = "mask seed"
 )
 
@@ -37,28 +41,40 @@ type Seed [32]byte
 type Context struct {
 	Descriptor codec.Digest
 	Relay      identity.PublicKey
+	// Roles selects the segments that the layer masks. A keeper uses the roster's, so a relay that the tally has told
+	// other roles is not included with too few slices.
+	Roles roster.Role
 	// Preceding is the digest of the relay's earlier layers on the same vector.
 	Preceding codec.Digest
 }
 
 func (c Context) encodeInfo(keeperIndex int) []byte {
-	info := slices.Concat([]byte(infoLabel), c.Descriptor[:], c.Relay[:], c.Preceding[:])
+	info := slices.Concat([]byte(infoLabel), c.Descriptor[:], c.Relay[:], []byte{byte(c.Roles)}, c.Preceding[:])
 	return binary.BigEndian.AppendUint16(info, uint16(keeperIndex))
 }
 
 // RoundKey is a keeper's private key for one round.
 type RoundKey struct {
-	key hpke.PrivateKey
+	key    hpke.PrivateKey
+	secret [32]byte
 }
 
 // NewRoundKey expands a uniformly random secret into a round key.
 func NewRoundKey(secret [32]byte) (RoundKey, error) {
 	key, err := hpke.MLKEM768X25519().NewPrivateKey(secret[:])
-	return RoundKey{key}, err
+	return RoundKey{key, secret}, err
 }
 
 // Public returns the public key, of PublicKeySize bytes.
 func (k RoundKey) Public() []byte { return k.key.PublicKey().Bytes() }
+
+// DeriveNoiseSeed returns the seed of the keeper's top-up noise for a proposal. The keeper's nodes and retries thus agree
+// on one sum, two proposals never share noise, and the seed is erased with the key.
+func (k RoundKey) DeriveNoiseSeed(proposal codec.Digest) [32]byte {
+	mac := hmac.New(sha256.New, k.secret[:])
+	mac.Write(append([]byte(topUpLabel), proposal[:]...))
+	return [32]byte(mac.Sum(nil))
+}
 
 // Encapsulate draws a seed that only the holder of the round key with the given public half can recover.
 func Encapsulate(publicKey []byte, context Context, keeperIndex int) ([]byte, Seed, error) {

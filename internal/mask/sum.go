@@ -1,25 +1,44 @@
 package mask
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// TopUp describes the noise that a keeper adds to its sum. It crosses the pipe to a worker.
+// TopUp describes the noise that a keeper adds to a total. It crosses the pipe to a worker.
 type TopUp struct {
-	Proposal codec.Digest
+	Proposal    codec.Digest
+	Slice       NoiseSlice
+	SliceCounts privacy.SliceCounts
+	// Seed is nil, except in a test network, whose oracle must draw the same noise. It replaces RoundKey.DeriveNoiseSeed.
+	Seed *[32]byte
 }
 
-// Sum returns the sum of the masks of the given enrollments. An enrollment that is listed twice counts once.
-func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest, _ *TopUp) Sum {
+// DrawNoise returns the noise that seed determines, in the shape of a sum.
+func (t *TopUp) DrawNoise(shape vector.Shape, seed [32]byte) vector.Vector {
+	noise := vector.New(shape)
+	t.Slice.Parameters.WriteTopUp(seed, t.Slice.Measurement, t.SliceCounts, noise)
+	return noise
+}
+
+// Sum returns the sum of the masks of the given enrollments, less the noise of topUp unless that is nil. Subtracting it
+// from the reports thus adds the noise. An enrollment that is listed twice counts once.
+func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest, topUp *TopUp) Sum {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if missing := a.selectEntries(scope, enrollments); len(missing) > 0 {
 		return Sum{Missing: missing}
 	}
-	return Sum{Vector: bytes.Clone(a.total.Bytes())}
+	sum := vector.New(scope.Shape)
+	sum.Add(a.total)
+	if topUp != nil {
+		sum.Subtract(topUp.DrawNoise(scope.Shape, *cmp.Or(topUp.Seed, new(a.key.DeriveNoiseSeed(topUp.Proposal)))))
+	}
+	return Sum{Vector: sum.Bytes()}
 }
 
 // PrepareSum does the work of Sum in advance. A later Sum expands only the masks in which the two sets differ.
@@ -47,13 +66,13 @@ func (a *Accumulator) selectEntries(scope Scope, enrollments []codec.Digest) (mi
 	if len(missing) > 0 {
 		return missing
 	}
-	var added, removed []Seed
+	var added, removed []*accumulatorEntry
 	for _, entry := range a.entries {
 		isExcluded := entry.lastSelection != a.selectionCount
 		if isExcluded && !entry.isExcluded {
-			removed = append(removed, entry.seeds...)
+			removed = append(removed, entry)
 		} else if entry.isExcluded && !isExcluded {
-			added = append(added, entry.seeds...)
+			added = append(added, entry)
 		}
 		entry.isExcluded = isExcluded
 	}

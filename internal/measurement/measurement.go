@@ -18,9 +18,9 @@ const RejectedEventsName = "rejected_events"
 type Measurement struct {
 	Schedule Schedule `cbor:"schedule"`
 	Privacy  Privacy  `cbor:"privacy"`
-	// Statistics are in file order, followed by rejected_events. Their bins, in this order, are the counters.
+	// Statistics are in file order, followed by rejected_events. Their bins, in this order, are a result's counters.
 	Statistics []Statistic `cbor:"statistics"`
-	// Distincts are in file order. Their sketches follow one another in 64-bit words.
+	// Distincts are in file order.
 	Distincts []Distinct `cbor:"distincts,omitempty"`
 }
 
@@ -55,13 +55,21 @@ type Privacy struct {
 	MinIncludedFraction  Decimal `cbor:"min_included_fraction"`
 	MinRoleFraction      Decimal `cbor:"min_role_fraction"`
 	MaxColludingFraction Decimal `cbor:"max_colluding_fraction"`
+	// NoiseFraction is empty for the default. Read it through GetNoiseFraction.
+	NoiseFraction Decimal `cbor:"noise_fraction,omitempty"`
 }
+
+// defaultNoiseFraction has no encoding, so that a file has one digest whether it states or omits it.
+const defaultNoiseFraction Decimal = "0.93"
+
+// GetNoiseFraction returns the share of a segment's relays below which the collectors add noise.
+func (p *Privacy) GetNoiseFraction() Decimal { return cmp.Or(p.NoiseFraction, defaultNoiseFraction) }
 
 // Distinct estimates the number of different values of one event field, over all relays.
 type Distinct struct {
 	Name  string `cbor:"name"`
 	Event string `cbor:"event"`
-	// Role is the one role whose relays see Event, or 0 if any relay does.
+	// Role is the one role whose relays count Event, or 0 if every relay does.
 	Role          roster.Role `cbor:"role,omitempty"`
 	Field         string      `cbor:"field"`
 	Epsilon       Decimal     `cbor:"epsilon"`

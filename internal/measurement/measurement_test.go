@@ -172,8 +172,8 @@ func TestNonPositiveParametersAreRefusedByName(t *testing.T) {
 			}
 		}
 	}
-	if parameterCount != 14 {
-		t.Errorf("tested %d parameters, expected 14", parameterCount)
+	if parameterCount != 15 {
+		t.Errorf("tested %d parameters, expected 15", parameterCount)
 	}
 }
 

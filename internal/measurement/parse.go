@@ -40,6 +40,7 @@ type (
 		MinIncludedFraction  *float64 `toml:"min_included_fraction"`
 		MinRoleFraction      *float64 `toml:"min_role_fraction"`
 		MaxColludingFraction *float64 `toml:"max_colluding_fraction"`
+		NoiseFraction        *float64 `toml:"noise_fraction"`
 	}
 	statisticTable struct {
 		Name          string           `toml:"name"`
@@ -130,6 +131,9 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 	// A file that states the default has the digest of one that omits it. A stated zero stays invalid.
 	if gap := schedule.MaxSourceGap; gap != nil && gap.Duration != measurement.Schedule.GetMaxSourceGap() {
 		measurement.Schedule.MaxSourceGap = cmp.Or(gap.Duration, time.Nanosecond)
+	}
+	if fraction := toDecimal(privacy.NoiseFraction); fraction != defaultNoiseFraction {
+		measurement.Privacy.NoiseFraction = fraction
 	}
 	if schedule.EnrollWindow != nil {
 		measurement.Schedule.EnrollWindow = schedule.EnrollWindow.Duration

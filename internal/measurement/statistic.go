@@ -15,7 +15,7 @@ type Statistic struct {
 	Name string `cbor:"name"`
 	// Event is the event type. It is empty only for rejected_events.
 	Event string `cbor:"event,omitempty"`
-	// Role is the one role whose relays see Event, or 0 if any relay does.
+	// Role is the one role whose relays count Event, or 0 if every relay does.
 	Role roster.Role `cbor:"role,omitempty"`
 	// Sum lists the summed fields in ascending order. If it is empty, each event adds 1.
 	Sum []string `cbor:"sum,omitempty"`

@@ -180,12 +180,20 @@ func (p *Privacy) validate() *keyError {
 		p.MinIncludedFraction.checkRange("min_included_fraction", minParameter, 1),
 		p.MinRoleFraction.checkRange("min_role_fraction", minParameter, 1),
 		p.MaxColludingFraction.checkRange("max_colluding_fraction", minParameter, 1),
+		p.GetNoiseFraction().checkRange("noise_fraction", minParameter, 1),
 	)
-	if err == nil && p.MaxColludingFraction.Float() >= p.MinIncludedFraction.Float() {
-		return failKey("max_colluding_fraction", "%s must be less than min_included_fraction, %s, or no relay's noise is secret",
+	switch colluding := p.MaxColludingFraction.Float(); {
+	case err != nil:
+		return err
+	case colluding >= p.MinIncludedFraction.Float():
+		return failKey("max_colluding_fraction", "%s must be less than min_included_fraction, %s, or every included relay may collude",
 			p.MaxColludingFraction, p.MinIncludedFraction)
+	case p.NoiseFraction == defaultNoiseFraction:
+		return failKey("noise_fraction", "the default, %s, must be encoded as an absent field", p.NoiseFraction)
+	case p.NoiseFraction != "" && p.NoiseFraction.Float() <= colluding:
+		return failKey("noise_fraction", "%s must be greater than max_colluding_fraction, %s, or no relay's noise is secret", p.NoiseFraction, p.MaxColludingFraction)
 	}
-	return err
+	return nil
 }
 
 func (d *Distinct) validate() *keyError {

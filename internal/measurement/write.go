@@ -27,6 +27,7 @@ func (m *Measurement) WriteTOML(output io.Writer) error {
 			MinIncludedFraction:  toFloat(m.Privacy.MinIncludedFraction),
 			MinRoleFraction:      toFloat(m.Privacy.MinRoleFraction),
 			MaxColludingFraction: toFloat(m.Privacy.MaxColludingFraction),
+			NoiseFraction:        toFloat(m.Privacy.GetNoiseFraction()),
 		},
 	}
 	statistics, rejected := m.Statistics[:len(m.Statistics)-1], m.Statistics[len(m.Statistics)-1]

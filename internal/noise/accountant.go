@@ -46,7 +46,8 @@ func searchConversion(delta float64, isAllowed func(rho, epsilon float64) bool) 
 // partyCount discrete Gaussians, each of at least MinSliceVariance, and not a single one.
 //
 // Kairouz, Liu and Steinke (2021) give 10 * sum(exp(-2 pi^2 variance k/(k+1))) over 0 < k < partyCount.
-// The terms decrease, so the one at k = 2 bounds all that follow.
+// The terms decrease, so the one at k = 2 bounds all that follow. The result counts partyCount of those, which
+// also covers one more party, a collector, whose variance may be any multiple of the others'.
 func ComputeSumPenalty(partyCount int) float64 {
 	const exponent = -2 * math.Pi * math.Pi * MinSliceVariance
 	return 10 * (math.Exp(exponent/2) + float64(partyCount)*math.Exp(exponent*2/3))
@@ -62,4 +63,14 @@ func ComputeFlipProbability(epsilon float64, partyCount int) float64 {
 		logSignal = math.Log(-math.Expm1(-epsilon))
 	}
 	return -math.Expm1(logSignal/float64(partyCount)) / 2
+}
+
+// ComputeSketchRho returns the zCDP cost of one sketch whose flips follow from ComputeFlipProbability.
+//
+// An identifier changes the probability of one bit being set from exp(-epsilon)/2 to 1/2. The log-likelihood ratio is
+// epsilon for a set bit and -ln(2 - exp(-epsilon)) for a clear one. By Hoeffding's lemma, a ratio that stays within an
+// interval of width w gives w^2/8.
+func ComputeSketchRho(epsilon float64) float64 {
+	width := epsilon + math.Log1p(-math.Expm1(-epsilon))
+	return width * width / 8
 }

@@ -23,6 +23,12 @@ func CeilVariance(value float64) Variance {
 // Float returns the variance with a relative error of at most 2^-52.
 func (v Variance) Float() float64 { return math.Ldexp(float64(v.High), 64) + float64(v.Low) }
 
+// Multiply returns factor times the variance, which must be below 2^128.
+func (v Variance) Multiply(factor uint64) Variance {
+	product := uint128{v.High, v.Low}.multiply(factor)
+	return Variance{High: product.high, Low: product.low}
+}
+
 // uint128 is an unsigned integer. Callers keep every result in range.
 type uint128 struct{ high, low uint64 }
 

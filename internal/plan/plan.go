@@ -12,7 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/sketch"
 )
 
-// Plan describes a round in which every relay reports, which has the most noise.
+// Plan describes a round in which every relay reports.
 // A nil field is a figure that needs an expected_total which the measurement omits.
 type Plan struct {
 	RelayCount  int `json:"relay_count"`
@@ -24,6 +24,7 @@ type Plan struct {
 	Statistics  []Statistic   `json:"statistics"`
 	Distincts   []Distinct    `json:"distinct"`
 	PrivacyLoss []PrivacyLoss `json:"privacy_loss"`
+	Outages     *Outages      `json:"outages"`
 	Comparison  *Comparison   `json:"comparison,omitempty"`
 }
 
@@ -33,6 +34,10 @@ type Threshold struct {
 	ListedCount      int    `json:"listed_count"`
 	ColludingCount   int    `json:"colluding_count"`
 	MinIncludedCount int    `json:"min_included_count"`
+	// TargetCount is the number of included relays below which the collectors add noise.
+	TargetCount int `json:"target_count"`
+	// SegmentBytes is the size of the group's segment, which each of its relays sends.
+	SegmentBytes int `json:"segment_bytes"`
 }
 
 // Statistic is the predicted noise of one statistic. Each sigma is per counter.
@@ -44,7 +49,7 @@ type Statistic struct {
 	BudgetShare  float64 `json:"budget_share"`
 	// SigmaRequired is the least total noise that the budget demands.
 	SigmaRequired float64 `json:"sigma_required"`
-	// SigmaExpected is the noise of all relays' slices.
+	// SigmaExpected is the noise of the slices of all relays of the statistic's role.
 	SigmaExpected float64 `json:"sigma_expected"`
 	// IsAtFloor reports that noise.MinSliceVariance, and not the budget, determines SigmaExpected.
 	IsAtFloor bool `json:"at_slice_floor"`
@@ -73,8 +78,8 @@ type PrivacyLoss struct {
 	Epsilon    float64 `json:"epsilon"`
 }
 
-// Compute returns the plan for m on r, or the error with which the collectors would refuse them.
-func Compute(m *measurement.Measurement, r *roster.Roster) (*Plan, error) {
+// Compute returns the plan for m on r with keeperCount keepers, or the error with which the collectors would refuse them.
+func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Plan, error) {
 	parameters, err := privacy.Calibrate(m, r)
 	if err != nil {
 		return nil, err
@@ -83,20 +88,22 @@ func Compute(m *measurement.Measurement, r *roster.Roster) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	listedCounts := countListed(thresholds)
 	p := &Plan{
 		RelayCount:  len(r.Relays),
 		HonestCount: parameters.HonestCount,
 		Epsilon:     privacy.TotalEpsilon(m),
 		Delta:       m.Privacy.Delta.Float(),
-		Distincts:   predictDistincts(m, parameters, len(r.Relays)),
+		Distincts:   predictDistincts(m, parameters, listedCounts),
+		Outages:     predictOutages(m, parameters, thresholds, keeperCount),
 	}
-	p.Statistics, err = predictStatistics(m, parameters, p.RelayCount)
+	p.Statistics, err = predictStatistics(m, parameters, listedCounts)
 	if err != nil {
 		return nil, err
 	}
-	p.addSuggestions(m, r)
+	p.addSuggestions(m, r, listedCounts)
 	for _, t := range thresholds {
-		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount})
+		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
 	}
 	for _, dayCount := range []int{30, 365} {
 		period := time.Duration(dayCount) * 24 * time.Hour
@@ -106,14 +113,30 @@ func Compute(m *measurement.Measurement, r *roster.Roster) (*Plan, error) {
 	return p, nil
 }
 
-func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters, relayCount int) ([]Statistic, error) {
-	requiredVariances, err := privacy.ComputeRequiredVariances(m, parameters.HonestCount)
+func countListed(thresholds []privacy.Threshold) (counts privacy.SliceCounts) {
+	for _, threshold := range thresholds {
+		counts[threshold.Role] = threshold.ListedCount
+	}
+	return counts
+}
+
+func computeSegmentBytes(m *measurement.Measurement, role roster.Role) int {
+	byteCount := m.ComputeLayout(role).Shape.ByteCount()
+	if role != 0 {
+		byteCount -= computeSegmentBytes(m, 0)
+	}
+	return byteCount
+}
+
+func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters, sliceCounts privacy.SliceCounts) ([]Statistic, error) {
+	requiredVariances, err := privacy.ComputeRequiredVariances(m, parameters.Segments)
 	if err != nil {
 		return nil, err
 	}
 	statistics := make([]Statistic, len(m.Statistics))
 	for index, share := range privacy.ComputeBudgetShares(m) {
-		source, sigma := &m.Statistics[index], parameters.Sigma(index, relayCount)
+		source := &m.Statistics[index]
+		sigma := parameters.Sigma(index, sliceCounts[source.Role])
 		statistics[index] = Statistic{
 			Name:          source.Name,
 			CounterCount:  source.BinCount(),
@@ -122,19 +145,19 @@ func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters
 			BudgetShare:   share,
 			SigmaRequired: math.Sqrt(requiredVariances[index]),
 			SigmaExpected: sigma,
-			IsAtFloor:     requiredVariances[index] < noise.MinSliceVariance*float64(parameters.HonestCount),
+			IsAtFloor:     requiredVariances[index] < noise.MinSliceVariance*float64(parameters.GetSegment(source.Role).HonestCount),
 			RelativeError: computeRelativeError(sigma, source.ExpectedTotal),
 		}
 	}
 	return statistics, nil
 }
 
-func predictDistincts(m *measurement.Measurement, parameters privacy.Parameters, relayCount int) []Distinct {
+func predictDistincts(m *measurement.Measurement, parameters privacy.Parameters, sliceCounts privacy.SliceCounts) []Distinct {
 	distincts := make([]Distinct, len(m.Distincts))
 	for index, source := range m.Distincts {
 		total := source.ExpectedTotal.Float()
 		sampleRate := sketch.ChooseSampleRate(source.Bits, total)
-		estimate := sketch.PredictEstimate(total, source.Bits, sampleRate, parameters.FlipThresholds[index], relayCount)
+		estimate := sketch.PredictEstimate(total, source.Bits, sampleRate, parameters.FlipThresholds[index], sliceCounts[source.Role])
 		distincts[index] = Distinct{
 			Name:           source.Name,
 			Bits:           source.Bits,

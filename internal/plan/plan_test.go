@@ -26,7 +26,7 @@ func newRoster(relayCount int) *roster.Roster {
 // computePlan returns the plan and its table, with single spaces between cells.
 func computePlan(t *testing.T, m *measurement.Measurement, relayCount int) (*Plan, string) {
 	t.Helper()
-	p, err := Compute(m, newRoster(relayCount))
+	p, err := Compute(m, newRoster(relayCount), 6)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,14 +61,14 @@ func TestDefaultMeasurementPlan(t *testing.T) {
 	m := measurement.Default()
 	p, table := computePlan(t, m, 6500)
 	s := p.Statistics[1]
-	if factor := s.SigmaExpected / s.SigmaRequired; math.Abs(factor-math.Sqrt(6500.0/3900)) > 1e-6 ||
+	if factor := s.SigmaExpected / s.SigmaRequired; math.Abs(factor-math.Sqrt(6500.0/4420)) > 1e-6 ||
 		*s.RelativeError != s.SigmaExpected/m.Statistics[1].ExpectedTotal.Float() {
-		t.Errorf("statistic is %+v with slice factor %g, expected 1.291", s, factor)
+		t.Errorf("statistic is %+v with slice factor %g, expected 1.213", s, factor)
 	}
-	if relativeError := *p.Distincts[0].RelativeError; relativeError < 0.017 || relativeError > 0.019 {
-		t.Errorf("relative error of the distinct count is %g, expected 0.018", relativeError)
+	if relativeError := *p.Distincts[0].RelativeError; relativeError < 0.014 || relativeError > 0.0152 {
+		t.Errorf("relative error of the distinct count is %g, expected 0.0147", relativeError)
 	}
-	assert.ExpectText(t, table, "relays 6500 1625 5525 975", "exit relays 6500 1625 3900 2600", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
+	assert.ExpectText(t, table, "relays 6500 1625 3900 2600 6045 24", "guard relays 6500 1625 3900 2600 6045 65552", "3% 1.19 1.19 1.19 1.4", "30% 1.84 1.84 1.84 8.9", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
 }
 
 func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
@@ -128,7 +128,7 @@ func TestComparisonMatchesByName(t *testing.T) {
 func BenchmarkCompute100000Relays(b *testing.B) {
 	m, r := measurement.Default(), newRoster(100_000)
 	for b.Loop() {
-		if _, err := Compute(m, r); err != nil {
+		if _, err := Compute(m, r, 6); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -16,7 +16,7 @@ const minSuggestedShare = 1e-6
 // addSuggestions redistributes the weight of the statistics that have an expected_total, in
 // proportion to (user_bound / expected_total)^2, which equalizes their relative errors. The other
 // statistics keep their share. Weights that collectors would refuse are not suggested.
-func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster) {
+func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster, listedCounts privacy.SliceCounts) {
 	demands := make([]float64, len(m.Statistics))
 	var totalDemand, totalWeight float64
 	for index := range m.Statistics {
@@ -40,7 +40,7 @@ func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster) {
 	for index, demand := range demands {
 		if statistic := &suggested.Statistics[index]; demand > 0 {
 			p.Statistics[index].SuggestedWeight = new(statistic.BudgetWeight.Float())
-			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.Sigma(index, p.RelayCount), statistic.ExpectedTotal)
+			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.Sigma(index, listedCounts[statistic.Role]), statistic.ExpectedTotal)
 		}
 	}
 }

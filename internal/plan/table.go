@@ -15,7 +15,7 @@ func (p *Plan) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, writeSection := range []func(io.Writer){
 		p.writeStatistics, p.writeDistincts, p.writeExplanations, p.writeSuggestions,
-		p.writeThresholds, p.writePrivacyLoss, p.writeComparison,
+		p.writeThresholds, p.writeOutages, p.writePrivacyLoss, p.writeComparison,
 	} {
 		writeSection(table)
 	}
@@ -63,7 +63,7 @@ func (p *Plan) writeExplanations(table io.Writer) {
 			formatNumber(new(s.SigmaRequired/float64(s.UserBound))), formatNumber(new(s.SigmaExpected/s.SigmaRequired)), floorNote)
 	}
 	fmt.Fprintln(table, "Four times the budget share halves the budget factor.")
-	fmt.Fprintf(table, "The slice factor covers dropouts and collusion: %d relays add noise, and any %d add enough.\n", p.RelayCount, p.HonestCount)
+	fmt.Fprintln(table, "The slice factor covers dropouts and collusion: every relay of a role adds noise, and a part of them adds enough.")
 	if slices.ContainsFunc(p.Statistics, func(s Statistic) bool { return s.IsAtFloor }) {
 		fmt.Fprintln(table, "At the floor each relay adds the minimum slice, so more budget does not lower the noise.")
 	}
@@ -89,10 +89,39 @@ func (p *Plan) writeSuggestions(table io.Writer) {
 
 func (p *Plan) writeThresholds(table io.Writer) {
 	fmt.Fprintln(table, "\nRelays that a published round must include")
-	fmt.Fprintln(table, "GROUP\tLISTED\tMAY COLLUDE\tMUST REPORT\tMAY DROP OUT")
+	fmt.Fprintln(table, "GROUP\tLISTED\tMAY COLLUDE\tMUST REPORT\tMAY DROP OUT\tTOP-UP BELOW\tSEGMENT BYTES")
 	for _, t := range p.Thresholds {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\n", t.Group, t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.ListedCount-t.MinIncludedCount)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", t.Group, t.ListedCount, t.ColludingCount, t.MinIncludedCount,
+			t.ListedCount-t.MinIncludedCount, t.TargetCount, t.SegmentBytes)
 	}
+}
+
+func (p *Plan) writeOutages(table io.Writer) {
+	fmt.Fprintf(table, "\nSlice factors and distinct counts' errors when relays are missing, with %d keepers\n", p.Outages.KeeperCount)
+	fmt.Fprint(table, "MISSING")
+	for _, t := range p.Thresholds {
+		fmt.Fprint(table, "\t", strings.ToUpper(t.Group))
+	}
+	for _, d := range p.Distincts {
+		fmt.Fprint(table, "\t", d.Name)
+	}
+	for _, row := range p.Outages.Rows {
+		fmt.Fprint(table, "\n", formatPercent(&row.MissingFraction))
+		if !row.IsPublished {
+			fmt.Fprint(table, "\tno result")
+		}
+		for _, factor := range row.SigmaFactors {
+			fmt.Fprintf(table, "\t%.2f", factor)
+		}
+		for _, relativeError := range row.DistinctErrors {
+			cell := "saturated"
+			if relativeError != nil {
+				cell = formatPercent(relativeError)
+			}
+			fmt.Fprint(table, "\t", cell)
+		}
+	}
+	fmt.Fprintln(table, "\nA lower noise_fraction makes outages cheaper, and ordinary rounds noisier.")
 }
 
 func (p *Plan) writePrivacyLoss(table io.Writer) {

@@ -28,7 +28,7 @@ func ComposeEpsilon(m *measurement.Measurement, roundCount int) float64 {
 	for index := range m.Distincts {
 		epsilon := m.Distincts[index].Epsilon.Float()
 		sketchEpsilon += epsilon
-		sketchRho += epsilon * epsilon / 2
+		sketchRho += noise.ComputeSketchRho(epsilon)
 	}
 	// Both bounds hold. Adding the sketches' epsilons is the tighter one over few rounds.
 	return min(noise.ComputeEpsilon(rounds*counterRho, delta)+rounds*sketchEpsilon,
@@ -49,17 +49,18 @@ func ComputeBudgetShares(m *measurement.Measurement) []float64 {
 	return shares
 }
 
-// ComputeRequiredVariances returns, for each statistic, the least variance that honestCount relays
+// ComputeRequiredVariances returns, for each statistic, the least variance that the honest slices of its segment
 // must add together to each of its counters.
-func ComputeRequiredVariances(m *measurement.Measurement, honestCount int) ([]float64, error) {
+func ComputeRequiredVariances(m *measurement.Measurement, segments Segments) ([]float64, error) {
 	epsilon, delta := m.Privacy.Epsilon.Float(), m.Privacy.Delta.Float()
 	if !isPositiveFinite(epsilon) || !isPositiveFinite(delta) || delta >= 1 {
 		return nil, fmt.Errorf("epsilon is %q and delta is %q, expected epsilon > 0 and 0 < delta < 1", m.Privacy.Epsilon, m.Privacy.Delta)
 	}
-	rho, penalty := noise.ComputeRho(epsilon, delta), noise.ComputeSumPenalty(honestCount)
+	rho := noise.ComputeRho(epsilon, delta)
 	variances := make([]float64, len(m.Statistics))
 	for index, share := range ComputeBudgetShares(m) {
 		statistic := &m.Statistics[index]
+		penalty := noise.ComputeSumPenalty(segments.GetSegment(statistic.Role).HonestCount)
 		// A user changes at most one counter per unit of user_bound.
 		userBound := float64(statistic.UserBound)
 		availableRho := rho*share - penalty*min(userBound, float64(statistic.BinCount()))

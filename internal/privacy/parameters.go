@@ -1,5 +1,5 @@
-// Package privacy turns a measurement's privacy budget into each relay's slice of the noise, and
-// decides which sets of relays carry enough of it to be published.
+// Package privacy turns a measurement's privacy budget into each relay's slice of the noise and each collector's
+// top-up, and decides which sets of relays may be published. docs/privacy.md proves that the noise suffices.
 package privacy
 
 import (
@@ -19,21 +19,20 @@ const (
 	maxMargin         = 1 + 1e-6
 )
 
-// maxHonestCount exceeds the size of every roster.
-const maxHonestCount = 1 << 20
+// maxSliceCount exceeds the size of every roster.
+const maxSliceCount = 1 << 20
 
-// Parameters are the noise that each relay adds in a round. They are part of the signed descriptor.
+// Parameters are the noise of a round. They are part of the signed descriptor.
 type Parameters struct {
-	// HonestCount is the number of slices that add up to the required noise.
-	HonestCount int `cbor:"honest_count"`
-	// SliceVariances holds, for each statistic, the variance that one relay adds to each counter.
+	Segments
+	// SliceVariances holds, for each statistic, the variance that one slice adds to each counter.
 	SliceVariances []noise.Variance `cbor:"slice_variances"`
-	// FlipThresholds holds, for each distinct count, one relay's flip probability times 2^64.
+	// FlipThresholds holds, for each distinct count, one slice's flip probability times 2^64.
 	FlipThresholds []uint64 `cbor:"flip_thresholds"`
 }
 
-// Calibrate returns the least slices with which every set that CheckIncluded accepts meets the
-// measurement's budget. It returns ErrRosterTooSmall if there is no such set.
+// Calibrate returns the least slices with which every set that CheckIncluded accepts meets the measurement's budget,
+// given one honest collector's top-up. It returns ErrRosterTooSmall if there is no such set.
 func Calibrate(m *measurement.Measurement, r *roster.Roster) (Parameters, error) {
 	return calibrateWithMargin(m, r, calibrationMargin)
 }
@@ -43,55 +42,65 @@ func calibrateWithMargin(m *measurement.Measurement, r *roster.Roster, margin fl
 	if err != nil {
 		return Parameters{}, err
 	}
-	all := thresholds[0]
-	return computeSlices(m, all.MinIncludedCount-all.ColludingCount, all.ListedCount, margin)
-}
-
-// computeSlices returns the slices of which honestCount add up to margin times the required noise.
-// The standard deviation of relayCount slices must not exceed 2^56, which leaves a signed 64-bit
-// counter 128 standard deviations of range.
-func computeSlices(m *measurement.Measurement, honestCount, relayCount int, margin float64) (Parameters, error) {
-	requiredVariances, err := ComputeRequiredVariances(m, honestCount)
+	p, err := computeSlices(m, newSegments(thresholds), margin)
 	if err != nil {
 		return Parameters{}, err
 	}
-	p := Parameters{
-		HonestCount:    honestCount,
-		SliceVariances: make([]noise.Variance, len(m.Statistics)),
-		FlipThresholds: make([]uint64, len(m.Distincts)),
+	var listedCounts SliceCounts
+	for _, threshold := range thresholds {
+		listedCounts[threshold.Role] = threshold.ListedCount
 	}
+	return p, p.checkOverflow(m, listedCounts)
+}
+
+// computeSlices returns the slices of which each segment's HonestCount add up to margin times the required noise.
+func computeSlices(m *measurement.Measurement, segments Segments, margin float64) (Parameters, error) {
+	requiredVariances, err := ComputeRequiredVariances(m, segments)
+	if err != nil {
+		return Parameters{}, err
+	}
+	p := Parameters{segments, make([]noise.Variance, len(m.Statistics)), make([]uint64, len(m.Distincts))}
 	for index, required := range requiredVariances {
-		variance := max(required*margin/float64(honestCount), noise.MinSliceVariance)
-		if total := variance * float64(relayCount); total > noise.MaxVariance {
-			statistic := &m.Statistics[index]
-			return Parameters{}, fmt.Errorf("statistic %q: noise of standard deviation %.3g could overflow a 64-bit counter, expected at most %.3g; "+
-				"lower user_bound (%d) or raise budget_weight (%s) or epsilon (%s)", statistic.Name,
-				math.Sqrt(total), math.Sqrt(noise.MaxVariance), statistic.UserBound, statistic.BudgetWeight, m.Privacy.Epsilon)
-		}
-		p.SliceVariances[index] = noise.CeilVariance(variance)
+		honestCount := segments.GetSegment(m.Statistics[index].Role).HonestCount
+		// The upper limit is that of CeilVariance. Validate and checkOverflow refuse a variance that reaches it.
+		p.SliceVariances[index] = noise.CeilVariance(min(max(required*margin/float64(honestCount), noise.MinSliceVariance), 0x1p127))
 	}
 	for index := range m.Distincts {
 		distinct := &m.Distincts[index]
 		if !isPositiveFinite(distinct.Epsilon.Float()) {
 			return Parameters{}, fmt.Errorf("distinct %q: epsilon is %q, expected a positive number", distinct.Name, distinct.Epsilon)
 		}
-		probability := noise.ComputeFlipProbability(distinct.Epsilon.Float(), honestCount) * margin
+		probability := noise.ComputeFlipProbability(distinct.Epsilon.Float(), segments.GetSegment(distinct.Role).HonestCount) * margin
 		p.FlipThresholds[index] = uint64(min(max(math.Ceil(math.Ldexp(probability, 64)), 1), noise.MaxFlipThreshold))
 	}
 	return p, nil
 }
 
-// Validate is the check that needs no roster: p has the layout of m, AddSlice accepts it, and
-// HonestCount slices meet the budget.
+// checkOverflow requires that the standard deviation of sliceCounts slices is at most 2^56. With one slice per listed
+// relay that leaves a signed 64-bit counter 128 standard deviations of range, and 22 after the top-ups of 33 collectors.
+func (p Parameters) checkOverflow(m *measurement.Measurement, sliceCounts SliceCounts) error {
+	for index := range m.Statistics {
+		statistic := &m.Statistics[index]
+		if sigma, limit := p.Sigma(index, sliceCounts[statistic.Role]), math.Sqrt(noise.MaxVariance); sigma > limit {
+			return fmt.Errorf("statistic %q: noise of standard deviation %.3g could overflow a 64-bit counter, expected at most %.3g; "+
+				"lower user_bound (%d) or raise budget_weight (%s) or epsilon (%s)",
+				statistic.Name, sigma, limit, statistic.UserBound, statistic.BudgetWeight, m.Privacy.Epsilon)
+		}
+	}
+	return nil
+}
+
+// Validate is the check that needs no roster: p has the layout of m, WriteSlice and WriteTopUp accept it, and each
+// segment's HonestCount slices meet the budget.
 func (p Parameters) Validate(m *measurement.Measurement) error {
-	if p.HonestCount < 1 || p.HonestCount > maxHonestCount {
-		return fmt.Errorf("honest_count is %d, expected 1 to %d", p.HonestCount, maxHonestCount)
+	if err := p.validateCounts(m); err != nil {
+		return err
 	}
 	if len(p.SliceVariances) != len(m.Statistics) || len(p.FlipThresholds) != len(m.Distincts) {
 		return fmt.Errorf("noise has %d slice_variances and %d flip_thresholds, expected %d and %d",
 			len(p.SliceVariances), len(p.FlipThresholds), len(m.Statistics), len(m.Distincts))
 	}
-	lower, err := computeSlices(m, p.HonestCount, p.HonestCount, minMargin)
+	lower, err := computeSlices(m, p.Segments, minMargin)
 	if err != nil {
 		return err
 	}
@@ -106,18 +115,18 @@ func (p Parameters) Validate(m *measurement.Measurement) error {
 				m.Distincts[index].Name, threshold, minimum, uint64(noise.MaxFlipThreshold))
 		}
 	}
-	return nil
+	return p.checkOverflow(m, p.ComputeTopUp(SliceCounts{}))
 }
 
 // Check is a collector's check of parameters that another node calibrated. In addition to
-// Validate, HonestCount must follow from r, and no slice may be needlessly large.
+// Validate, the segments must follow from r, and no slice may be needlessly large.
 func (p Parameters) Check(m *measurement.Measurement, r *roster.Roster) error {
 	upper, err := calibrateWithMargin(m, r, maxMargin)
 	if err != nil {
 		return err
 	}
-	if p.HonestCount != upper.HonestCount {
-		return fmt.Errorf("honest_count is %d, expected %d for this roster", p.HonestCount, upper.HonestCount)
+	if err := p.requireEqual(upper.Segments); err != nil {
+		return err
 	}
 	if err := p.Validate(m); err != nil {
 		return err
@@ -135,28 +144,7 @@ func (p Parameters) Check(m *measurement.Measurement, r *roster.Roster) error {
 	return nil
 }
 
-// AddSlice adds one relay's noise to counters, modulo 2^64, and XORs its flips into sketchWords.
-// The noise is a function of seed, p and the layout of m, so seed must be secret and used once.
-//
-// p must have passed Validate. counters and sketchWords must hold at least m.CounterCount() and
-// m.SketchWordCount() elements, and any further elements are unchanged.
-func (p Parameters) AddSlice(seed [32]byte, m *measurement.Measurement, counters, sketchWords []uint64) {
-	generator := noise.NewGenerator(seed)
-	defer generator.Erase()
-	for index := range m.Statistics {
-		binCount := m.Statistics[index].BinCount()
-		generator.AddGaussian(counters[:binCount], p.SliceVariances[index])
-		counters = counters[binCount:]
-	}
-	for index := range m.Distincts {
-		wordCount := m.Distincts[index].Bits / 64
-		generator.FlipBits(sketchWords[:wordCount], p.FlipThresholds[index])
-		sketchWords = sketchWords[wordCount:]
-	}
-}
-
-// Sigma returns the standard deviation of the noise in each counter of a statistic, in a total
-// over includedCount relays.
-func (p Parameters) Sigma(statisticIndex, includedCount int) float64 {
-	return math.Sqrt(p.SliceVariances[statisticIndex].Float() * float64(includedCount))
+// Sigma returns the standard deviation of sliceCount slices in each counter of a statistic. See CountSlices.
+func (p Parameters) Sigma(statisticIndex, sliceCount int) float64 {
+	return math.Sqrt(p.SliceVariances[statisticIndex].Float() * float64(sliceCount))
 }

@@ -2,7 +2,6 @@ package privacy
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"strconv"
 	"testing"
@@ -31,32 +30,6 @@ func mustCalibrate(t testing.TB, m *measurement.Measurement, r *roster.Roster) P
 		t.Fatal(err)
 	}
 	return p
-}
-
-func TestHonestSlicesMeetTheBudget(t *testing.T) {
-	for expectedHonestCount, r := range map[int]*roster.Roster{
-		3:      newRoster(4, 4),
-		45:     mergeOperators(newRoster(100, 100), 0, 40),
-		3900:   newRoster(6500, 1500),
-		60_000: newRoster(100_000, 25_000),
-	} {
-		m := measurement.Default()
-		p := mustCalibrate(t, m, r)
-		if err := p.Check(m, r); err != nil || p.HonestCount != expectedHonestCount {
-			t.Fatalf("honest count is %d with error %v, expected %d", p.HonestCount, err, expectedHonestCount)
-		}
-		rho := 0.0
-		for index, statistic := range m.Statistics {
-			rho += math.Pow(float64(statistic.UserBound)/p.Sigma(index, p.HonestCount), 2) / 2
-		}
-		if epsilon := noise.ComputeEpsilon(rho, 1e-11); epsilon > 0.3 || epsilon < 0.28 {
-			t.Errorf("%d honest slices give epsilon %v, expected just under 0.3", p.HonestCount, epsilon)
-		}
-		signal := math.Pow(1-math.Ldexp(float64(p.FlipThresholds[0]), -63), float64(p.HonestCount))
-		if epsilon := -math.Log(1 - signal); epsilon > 0.5 || epsilon < 0.4999 {
-			t.Errorf("%d honest flips give epsilon %v, expected just under 0.5", p.HonestCount, epsilon)
-		}
-	}
 }
 
 func TestLargestEpsilonKeepsMinimumNoise(t *testing.T) {
@@ -101,19 +74,24 @@ func TestChecksRefuseAlteredParameters(t *testing.T) {
 		passesRelay  bool
 		expectedText string
 	}{
-		"zero value":         {func(p *Parameters) { *p = Parameters{} }, false, "honest_count"},
-		"fewer honest":       {func(p *Parameters) { p.HonestCount-- }, false, "honest_count"},
-		"more honest":        {func(p *Parameters) { p.HonestCount++ }, true, "honest_count"},
-		"missing variance":   {func(p *Parameters) { p.SliceVariances = p.SliceVariances[1:] }, false, "slice_variances"},
-		"missing threshold":  {func(p *Parameters) { p.FlipThresholds = nil }, false, "flip_thresholds"},
-		"zero variance":      {scaleVariance(0), false, "exit_bytes"},
-		"lower variance":     {scaleVariance(1 - 2e-9), false, "exit_bytes"},
-		"higher variance":    {scaleVariance(1.001), true, "exit_bytes"},
-		"variance overflows": {func(p *Parameters) { p.SliceVariances[2].High = 1 << 60 }, false, "exit_bytes"},
-		"zero threshold":     {func(p *Parameters) { p.FlipThresholds[0] = 0 }, false, "guard_clients"},
-		"lower threshold":    {func(p *Parameters) { p.FlipThresholds[0] -= p.FlipThresholds[0] >> 28 }, false, "guard_clients"},
-		"higher threshold":   {func(p *Parameters) { p.FlipThresholds[0] *= 2 }, true, "guard_clients"},
-		"certain flip":       {func(p *Parameters) { p.FlipThresholds[0] = math.MaxUint64 }, false, "guard_clients"},
+		"zero value":          {func(p *Parameters) { *p = Parameters{} }, false, "honest_count"},
+		"fewer honest":        {func(p *Parameters) { p.HonestCount-- }, false, "honest_count"},
+		"fewer honest exits":  {func(p *Parameters) { p.Exit.HonestCount-- }, false, "exit relays: honest_count"},
+		"lower target":        {func(p *Parameters) { p.Guard.TargetCount-- }, true, "guard relays: honest_count"},
+		"target below honest": {func(p *Parameters) { p.Exit.TargetCount = p.Exit.HonestCount - 1 }, false, "target_count"},
+		"missing segment":     {func(p *Parameters) { p.Exit = Segment{} }, false, "exit relays"},
+		"no common target":    {func(p *Parameters) { p.TargetCount = 0 }, false, "target_count"},
+		"more honest":         {func(p *Parameters) { p.HonestCount++ }, true, "honest_count"},
+		"missing variance":    {func(p *Parameters) { p.SliceVariances = p.SliceVariances[1:] }, false, "slice_variances"},
+		"missing threshold":   {func(p *Parameters) { p.FlipThresholds = nil }, false, "flip_thresholds"},
+		"zero variance":       {scaleVariance(0), false, "exit_bytes"},
+		"lower variance":      {scaleVariance(1 - 2e-9), false, "exit_bytes"},
+		"higher variance":     {scaleVariance(1.001), true, "exit_bytes"},
+		"variance overflows":  {func(p *Parameters) { p.SliceVariances[2].High = 1 << 60 }, false, "exit_bytes"},
+		"zero threshold":      {func(p *Parameters) { p.FlipThresholds[0] = 0 }, false, "guard_clients"},
+		"lower threshold":     {func(p *Parameters) { p.FlipThresholds[0] -= p.FlipThresholds[0] >> 28 }, false, "guard_clients"},
+		"higher threshold":    {func(p *Parameters) { p.FlipThresholds[0] *= 2 }, true, "guard_clients"},
+		"certain flip":        {func(p *Parameters) { p.FlipThresholds[0] = math.MaxUint64 }, false, "guard_clients"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := mustCalibrate(t, m, r)
@@ -143,65 +121,16 @@ func TestCheckToleratesFloatingPointDifferences(t *testing.T) {
 	}
 }
 
-func TestSumOfSlicesHasDeclaredNoise(t *testing.T) {
-	const relayCount = 97
-	m := measurement.Default()
-	m.Distincts = append(m.Distincts, measurement.Distinct{Epsilon: "2", Bits: 1 << 16})
-	p := mustCalibrate(t, m, newRoster(100, 100))
-	counters, words := make([]uint64, m.CounterCount()+1), make([]uint64, m.SketchWordCount()+1)
-	for relayIndex := range byte(relayCount) {
-		p.AddSlice([32]byte{relayIndex}, m, counters, words)
-	}
-	var sum, squareSum float64
-	for index, statistic := range m.Statistics {
-		for _, counter := range counters[:statistic.BinCount()] {
-			score := float64(int64(counter)) / p.Sigma(index, relayCount)
-			if score == 0 || math.Abs(score) > 5.5 {
-				t.Errorf("%s has noise of %g sigma", statistic.Name, score)
-			}
-			sum, squareSum = sum+score, squareSum+score*score
-		}
-		counters = counters[statistic.BinCount():]
-	}
-	counterCount := float64(m.CounterCount())
-	if mean, variance := sum/counterCount, squareSum/counterCount; math.Abs(mean) > 0.1 || math.Abs(variance-1) > 0.14 {
-		t.Errorf("noise / sigma has mean %.3f and variance %.3f, expected 0 and 1", mean, variance)
-	}
-	for index, distinct := range m.Distincts {
-		oneCount, bitCount := 0, float64(distinct.Bits)
-		for _, word := range words[:distinct.Bits/64] {
-			oneCount += bits.OnesCount64(word)
-		}
-		words = words[distinct.Bits/64:]
-		signal, expected := 1-2*float64(oneCount)/bitCount, math.Pow(1-math.Ldexp(float64(p.FlipThresholds[index]), -63), relayCount)
-		if math.Abs(signal-expected) > 4.5/math.Sqrt(bitCount) {
-			t.Errorf("sketch %d has signal %.4f, expected %.4f", index, signal, expected)
-		}
-	}
-	if counters[0] != 0 || words[0] != 0 {
-		t.Error("AddSlice changed an element beyond the layout")
-	}
-}
-
 func TestEpsilonComposition(t *testing.T) {
 	m := measurement.Default()
 	m.Privacy.Epsilon, m.Distincts[0].Epsilon = "0.1", "0.2"
 	if total, composed := TotalEpsilon(m), ComposeEpsilon(m, 1); total != 0.3 || math.Abs(composed-0.3) > 1e-12 {
 		t.Errorf("epsilon of one round is %v and composed %v, expected 0.3", total, composed)
 	}
-	rho := 365 * (noise.ComputeRho(0.1, 1e-11) + 0.2*0.2/2)
+	rho := 365 * (noise.ComputeRho(0.1, 1e-11) + math.Pow(0.2+math.Log(2-math.Exp(-0.2)), 2)/8)
 	closedForm := rho + 2*math.Sqrt(rho*math.Log(1e11))
 	if composed := ComposeEpsilon(m, 365); composed > closedForm || composed < 0.9*closedForm {
 		t.Errorf("epsilon of 365 rounds is %g, expected slightly under the closed form %g", composed, closedForm)
-	}
-}
-
-func BenchmarkAddSlice(b *testing.B) {
-	m := measurement.Default()
-	p := mustCalibrate(b, m, newRoster(6500, 1500))
-	counters, words := make([]uint64, m.CounterCount()), make([]uint64, m.SketchWordCount())
-	for seed := 0; b.Loop(); seed++ {
-		p.AddSlice([32]byte{byte(seed), byte(seed >> 8)}, m, counters, words)
 	}
 }
 

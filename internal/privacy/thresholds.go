@@ -9,8 +9,8 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// minHonestPerRole is the least number of included relays of a role beyond those that may collude.
-const minHonestPerRole = 3
+// minHonestRelayCount is the least number of included relays of a segment beyond those that may collude.
+const minHonestRelayCount = 3
 
 var (
 	// ErrRosterTooSmall reports a roster that cannot publish even if every relay reports.
@@ -19,59 +19,59 @@ var (
 	ErrTooFewIncluded = errors.New("too few relays are included")
 )
 
-// Threshold is the least number of included relays in one group of the roster.
+// Threshold holds the numbers of relays of one segment.
 type Threshold struct {
-	// Role selects the group. The zero value selects all relays.
+	// Role selects the segment's relays. The zero value selects all.
 	Role        roster.Role
 	ListedCount int
-	// ColludingCount is the greater of max_colluding_fraction of the group and its largest operator.
+	// ColludingCount is the greater of max_colluding_fraction of the listed relays and their largest operator.
 	ColludingCount int
-	// FractionCount is min_included_fraction, or for a role min_role_fraction, of the group.
+	// FractionCount is min_included_fraction, or for a role min_role_fraction, of the listed relays.
 	FractionCount int
-	// MinIncludedCount is the greater of FractionCount and, for a role, ColludingCount + 3.
+	// MinIncludedCount is the greater of FractionCount and ColludingCount + 3.
 	MinIncludedCount int
+	// TargetCount is the greater of noise_fraction of the listed relays and ColludingCount + 3. With fewer included
+	// relays, the collectors add noise.
+	TargetCount int
 }
 
 // ComputeThresholds returns the threshold for all relays, followed by one for each role that a
 // statistic or distinct count names. It returns ErrRosterTooSmall if no set can be published.
 func ComputeThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshold, error) {
-	operatorIndexes := indexOperators(r)
-	all := computeThreshold(r, operatorIndexes, 0, m.Privacy.MinIncludedFraction, m.Privacy.MaxColludingFraction)
-	if all.FractionCount <= all.ColludingCount {
-		return nil, fmt.Errorf("%w: min_included_fraction %s of %d relays is %d, expected more than the %d that may collude "+
-			"(max_colluding_fraction %s or the largest operator)", ErrRosterTooSmall,
-			m.Privacy.MinIncludedFraction, all.ListedCount, all.FractionCount, all.ColludingCount, m.Privacy.MaxColludingFraction)
+	return computeThresholds(m, r, minHonestRelayCount)
+}
+
+// ComputeUnsegmentedThresholds is ComputeThresholds for a result of format 1, in which all relays together needed
+// only one relay more than may collude.
+func ComputeUnsegmentedThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshold, error) {
+	return computeThresholds(m, r, 1)
+}
+
+func computeThresholds(m *measurement.Measurement, r *roster.Roster, minHonestCountOfAll int) ([]Threshold, error) {
+	operatorIndexes := IndexOperators(r)
+	thresholds := []Threshold{computeThreshold(m, r, operatorIndexes, 0, m.Privacy.MinIncludedFraction, minHonestCountOfAll)}
+	for remaining := m.CollectNamedRoles(); remaining != 0; remaining &= remaining - 1 {
+		thresholds = append(thresholds, computeThreshold(m, r, operatorIndexes, remaining&-remaining, m.Privacy.MinRoleFraction, minHonestRelayCount))
 	}
-	thresholds := []Threshold{all}
-	for remaining := collectNamedRoles(m); remaining != 0; remaining &= remaining - 1 {
-		role := remaining & -remaining
-		threshold := computeThreshold(r, operatorIndexes, role, m.Privacy.MinRoleFraction, m.Privacy.MaxColludingFraction)
-		threshold.MinIncludedCount = max(threshold.FractionCount, threshold.ColludingCount+minHonestPerRole)
+	for _, threshold := range thresholds {
 		if threshold.ListedCount < threshold.MinIncludedCount {
-			return nil, fmt.Errorf("%w: it lists %d %s relays, expected %s",
-				ErrRosterTooSmall, threshold.ListedCount, role, threshold.describeMinimum(m))
+			return nil, fmt.Errorf("%w: it lists %d %s, expected %s",
+				ErrRosterTooSmall, threshold.ListedCount, threshold.DescribeGroup(), threshold.describeMinimum(m))
 		}
-		thresholds = append(thresholds, threshold)
 	}
 	return thresholds, nil
 }
 
-// CheckIncluded returns an error unless the total over the included relays may be released:
-// the set carries the full noise without the colluding relays, and hides each role's relays among
-// enough others. included[i] refers to r.Relays[i]. A set that is too small gives ErrTooFewIncluded.
+// CheckIncluded returns an error unless the total over the included relays may be released, because each segment
+// has enough of them. included[i] refers to r.Relays[i]. A set that is too small gives ErrTooFewIncluded.
 // thresholds is the result of ComputeThresholds(m, r).
 func CheckIncluded(m *measurement.Measurement, r *roster.Roster, thresholds []Threshold, included []bool) error {
 	if len(included) != len(r.Relays) {
 		return fmt.Errorf("included set has %d entries, expected one for each of %d relays", len(included), len(r.Relays))
 	}
+	includedCounts := CountIncluded(r, func(relayIndex int) bool { return included[relayIndex] })
 	for _, threshold := range thresholds {
-		includedCount := 0
-		for index, isIncluded := range included {
-			if isIncluded && r.Relays[index].Roles&threshold.Role == threshold.Role {
-				includedCount++
-			}
-		}
-		if includedCount < threshold.MinIncludedCount {
+		if includedCount := includedCounts[threshold.Role]; includedCount < threshold.MinIncludedCount {
 			return fmt.Errorf("%w: %d of %d %s, expected %s", ErrTooFewIncluded,
 				includedCount, threshold.ListedCount, threshold.DescribeGroup(), threshold.describeMinimum(m))
 		}
@@ -79,29 +79,46 @@ func CheckIncluded(m *measurement.Measurement, r *roster.Roster, thresholds []Th
 	return nil
 }
 
+// CountIncluded returns the number of included relays of each segment.
+func CountIncluded(r *roster.Roster, isIncluded func(relayIndex int) bool) (counts SliceCounts) {
+	for index := range r.Relays {
+		if !isIncluded(index) {
+			continue
+		}
+		for role := range roster.Role(len(counts)) {
+			if r.Relays[index].Roles&role == role {
+				counts[role]++
+			}
+		}
+	}
+	return counts
+}
+
 // DescribeGroup returns "relays", "guard relays" or "exit relays".
-func (t Threshold) DescribeGroup() string {
-	if t.Role == 0 {
+func (t Threshold) DescribeGroup() string { return describeGroup(t.Role) }
+
+func describeGroup(role roster.Role) string {
+	if role == 0 {
 		return "relays"
 	}
-	return t.Role.String() + " relays"
+	return role.String() + " relays"
 }
 
 // describeMinimum names the rule that determines MinIncludedCount.
 func (t Threshold) describeMinimum(m *measurement.Measurement) string {
 	switch {
+	case t.MinIncludedCount > t.FractionCount:
+		return fmt.Sprintf("at least %d (%d more than the %d that may collude: max_colluding_fraction %s or the largest operator)",
+			t.MinIncludedCount, t.MinIncludedCount-t.ColludingCount, t.ColludingCount, m.Privacy.MaxColludingFraction)
 	case t.Role == 0:
 		return fmt.Sprintf("at least %d (min_included_fraction %s)", t.MinIncludedCount, m.Privacy.MinIncludedFraction)
-	case t.MinIncludedCount == t.FractionCount:
-		return fmt.Sprintf("at least %d (min_role_fraction %s)", t.MinIncludedCount, m.Privacy.MinRoleFraction)
 	default:
-		return fmt.Sprintf("at least %d (%d more than the %d that may collude: max_colluding_fraction %s or the largest operator)",
-			t.MinIncludedCount, minHonestPerRole, t.ColludingCount, m.Privacy.MaxColludingFraction)
+		return fmt.Sprintf("at least %d (min_role_fraction %s)", t.MinIncludedCount, m.Privacy.MinRoleFraction)
 	}
 }
 
-// indexOperators returns, for each relay, the index of the first relay with the same operator.
-func indexOperators(r *roster.Roster) []int {
+// IndexOperators returns, for each relay, the index of the first relay with the same operator.
+func IndexOperators(r *roster.Roster) []int {
 	operatorIndexes := make([]int, len(r.Relays))
 	indexByOperator := make(map[string]int, len(r.Relays))
 	for index := range r.Relays {
@@ -115,24 +132,21 @@ func indexOperators(r *roster.Roster) []int {
 	return operatorIndexes
 }
 
-func computeThreshold(r *roster.Roster, operatorIndexes []int, role roster.Role, includedFraction, colludingFraction measurement.Decimal) Threshold {
-	listedCount, largestOperatorCount := 0, 0
+func computeThreshold(m *measurement.Measurement, r *roster.Roster, operatorIndexes []int, role roster.Role, includedFraction measurement.Decimal, minHonestCount int) Threshold {
+	t, largestOperatorCount := Threshold{Role: role}, 0
 	countByOperator := make([]int, len(r.Relays))
 	for index, operatorIndex := range operatorIndexes {
 		if r.Relays[index].Roles&role == role {
-			listedCount++
+			t.ListedCount++
 			countByOperator[operatorIndex]++
 			largestOperatorCount = max(largestOperatorCount, countByOperator[operatorIndex])
 		}
 	}
-	fractionCount := multiplyRoundingUp(includedFraction, listedCount)
-	return Threshold{
-		Role:             role,
-		ListedCount:      listedCount,
-		ColludingCount:   max(multiplyRoundingUp(colludingFraction, listedCount), largestOperatorCount),
-		FractionCount:    fractionCount,
-		MinIncludedCount: fractionCount,
-	}
+	t.ColludingCount = max(multiplyRoundingUp(m.Privacy.MaxColludingFraction, t.ListedCount), largestOperatorCount)
+	t.FractionCount = multiplyRoundingUp(includedFraction, t.ListedCount)
+	t.MinIncludedCount = max(t.FractionCount, t.ColludingCount+minHonestCount)
+	t.TargetCount = max(multiplyRoundingUp(m.Privacy.GetNoiseFraction(), t.ListedCount), t.ColludingCount+minHonestCount)
+	return t
 }
 
 // multiplyRoundingUp returns ceil(fraction * count) exactly. In floating point, 0.55 * 100 exceeds 55.
@@ -140,14 +154,4 @@ func multiplyRoundingUp(fraction measurement.Decimal, count int) int {
 	exact := fraction.Rat()
 	negatedProduct := new(big.Int).Mul(exact.Num(), big.NewInt(-int64(count)))
 	return -int(negatedProduct.Div(negatedProduct, exact.Denom()).Int64())
-}
-
-func collectNamedRoles(m *measurement.Measurement) (roles roster.Role) {
-	for index := range m.Statistics {
-		roles |= m.Statistics[index].Role
-	}
-	for index := range m.Distincts {
-		roles |= m.Distincts[index].Role
-	}
-	return roles
 }

@@ -50,7 +50,8 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 		startIndex, maxAbsentCount int
 		expectedText               string
 	}{
-		"all relays":            {newRoster(6500, 1500), 2000, 975, "5524 of 6500 relays, expected at least 5525 (min_included_fraction 0.85)"},
+		"all relays":            {newRoster(6500, 1500), 2000, 2600, "3899 of 6500 relays, expected at least 3900 (min_included_fraction 0.6)"},
+		"collusion of all":      {mergeOperators(newRoster(100, 20), 20, 90), 50, 27, "72 of 100 relays, expected at least 73 (3 more than the 70 that may collude"},
 		"role fraction":         {newRoster(100, 20), 0, 8, "11 of 20 exit relays, expected at least 12 (min_role_fraction 0.6)"},
 		"role collusion":        {newRoster(100, 5), 0, 0, "4 of 5 exit relays, expected at least 5 (3 more than the 2 that may collude"},
 		"role largest operator": {mergeOperators(newRoster(100, 20), 8, 22), 0, 5, "expected at least 15 (3 more than the 12 that may collude"},
@@ -90,11 +91,11 @@ func TestOnlyNamedRolesHaveThresholds(t *testing.T) {
 
 func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
 	for expectedText, r := range map[string]*roster.Roster{
-		"of 0 relays":                       newRoster(0, 0),
-		"of 1 relays":                       newRoster(1, 1),
-		"3 guard relays":                    newRoster(3, 3),
+		"lists 0 relays":                    newRoster(0, 0),
+		"lists 1 relays":                    newRoster(1, 1),
+		"lists 3 relays":                    newRoster(3, 3),
 		"3 exit relays":                     newRoster(100, 3),
-		"more than the 85 that may collude": mergeOperators(newRoster(100, 100), 0, 85),
+		"more than the 98 that may collude": mergeOperators(newRoster(100, 100), 0, 98),
 	} {
 		_, err := Calibrate(measurement.Default(), r)
 		assert.ExpectError(t, err, expectedText)

@@ -53,7 +53,8 @@ type SignedDescriptor struct {
 type Round struct {
 	Scope
 	Descriptor
-	Times  Times
+	Times Times
+	// Shape is that of a sum. See GetShape for that of a relay's vector.
 	Shape  vector.Shape
 	Digest codec.Digest
 	Signed SignedDescriptor
@@ -80,7 +81,7 @@ func ParseDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, erro
 		round.RoundKeyDigests = append(round.RoundKeyDigests, codec.HashBytes(key))
 	}
 	round.Times = ComputeTimes(round.ID, round.Measurement.Schedule)
-	round.Shape = vector.Shape{CounterCount: round.Measurement.CounterCount(), SketchWordCount: round.Measurement.SketchWordCount()}
+	round.Shape = round.ComputeSumLayout().Shape
 	return round, nil
 }
 
@@ -96,6 +97,9 @@ func (r *Round) validate() error {
 	}
 	if r.Version != 0 && r.Version != ProtocolVersion {
 		return fmt.Errorf("protocol version is %d, expected %d: upgrade kalcount", r.Version, ProtocolVersion)
+	}
+	if r.IsCurrentVersion() && !r.Noise.IsSegmented() {
+		return errors.New("noise has no target_count")
 	}
 	if err := r.validateShards(); err != nil {
 		return err
@@ -158,6 +162,9 @@ func (r *Round) VerifyDescriptorSignature(collector network.Collector, signature
 
 // IsCurrentVersion reports whether the round belongs to this protocol. Any other can be verified, but not run.
 func (d *Descriptor) IsCurrentVersion() bool { return d.Version == ProtocolVersion }
+
+// GetFormatVersion returns the version of the format of the round's result.
+func (d *Descriptor) GetFormatVersion() int { return max(d.Version, 1) }
 
 // EnrollTime returns the instant at which the enroll window opens.
 func (r *Round) EnrollTime() time.Time {

@@ -98,7 +98,7 @@ func (h *EnrollmentHeader) Digest() codec.Digest { return codec.HashValue(h) }
 
 // ComputeContext returns the context of the layer with the given index, which may be len(h.Layers).
 func (h *EnrollmentHeader) ComputeContext(layerIndex int) mask.Context {
-	return mask.Context{Descriptor: h.Descriptor, Relay: h.Relay, Preceding: codec.HashValue(h.Layers[:layerIndex])}
+	return mask.Context{Descriptor: h.Descriptor, Relay: h.Relay, Roles: h.Roles, Preceding: codec.HashValue(h.Layers[:layerIndex])}
 }
 
 // ComputeStartClaim returns the claim that no other vector of the relay has counted in the round. It has the form of a

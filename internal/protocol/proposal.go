@@ -41,7 +41,7 @@ type Proposal struct {
 	Inclusions []Inclusion `cbor:"inclusions"`
 	// Enrollments is the concatenation of the included relays' enrollment digests, in roster order.
 	Enrollments []byte `cbor:"enrollments"`
-	// MaskedSum is the sum of the included relays' reports.
+	// MaskedSum is the sum of the included relays' reports and the tally's top-up noise.
 	MaskedSum []byte    `cbor:"masked_sum"`
 	Signature Signature `cbor:"signature"`
 }
@@ -68,7 +68,7 @@ func (r *Round) SignProposal(key identity.PrivateKey, proposal *Proposal) {
 func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 	includedCount := 0
 	for index, inclusion := range proposal.Inclusions {
-		if inclusion > Conflicted {
+		if inclusion > Conflicted || inclusion == Conflicted && !r.IsCurrentVersion() {
 			return codec.Digest{}, fmt.Errorf("proposal has the unknown %s for relay %d", inclusion, index)
 		} else if inclusion == Included {
 			includedCount++
@@ -99,13 +99,17 @@ func (r *Round) GetThresholds(relays *roster.Roster) ([]privacy.Threshold, error
 	cached := r.thresholds.Load()
 	if cached == nil || cached.relays.Value() != relays {
 		cached = &cachedThresholds{relays: weak.Make(relays)}
-		cached.thresholds, cached.err = privacy.ComputeThresholds(&r.Measurement, relays)
+		computeThresholds := privacy.ComputeThresholds
+		if !r.IsCurrentVersion() {
+			computeThresholds = privacy.ComputeUnsegmentedThresholds
+		}
+		cached.thresholds, cached.err = computeThresholds(&r.Measurement, relays)
 		r.thresholds.Store(cached)
 	}
 	return cached.thresholds, cached.err
 }
 
-// CheckInclusions checks that the included relays carry the full noise without those that may collude.
+// CheckInclusions checks that each segment has enough included relays.
 func (r *Round) CheckInclusions(relays *roster.Roster, inclusions []Inclusion) error {
 	if len(inclusions) != len(relays.Relays) {
 		return fmt.Errorf("proposal covers %d relays, but the roster has %d", len(inclusions), len(relays.Relays))
@@ -131,7 +135,7 @@ func (s Scope) VerifyVote(keeperIndex int, proposal codec.Digest, vote Signature
 	return s.verifyKeeper(keeperIndex, purposeVote, proposal, vote)
 }
 
-// Release is a keeper's sum of masks over the included set.
+// Release is a keeper's sum of masks over the included set, less its top-up noise.
 type Release struct {
 	MaskSum   []byte    `cbor:"mask_sum"`
 	Signature Signature `cbor:"signature"`

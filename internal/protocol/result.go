@@ -2,9 +2,9 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -12,12 +12,8 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-const (
-	// MaxResultSize bounds the encoding of a result with the largest roster, vector and number of keepers.
-	MaxResultSize = 256 << 20
-	// maxDeficitSigmas is how far below zero noise can take a counter. Noise exceeds it with probability below 1e-32.
-	maxDeficitSigmas = 12
-)
+// MaxResultSize bounds the encoding of a result with the largest roster, vector and number of keepers.
+const MaxResultSize = 256 << 20
 
 // Result is the self-contained record of a round. It is a pure function of its signed parts.
 type Result struct {
@@ -28,32 +24,6 @@ type Result struct {
 	Votes      []Signature      `cbor:"votes"`
 	Releases   []*Release       `cbor:"releases"`
 	Totals     Totals           `cbor:"totals"`
-}
-
-// Totals holds the unmasked values of a round.
-type Totals struct {
-	// Counters has one noisy total per bin, statistic after statistic.
-	Counters []int64 `cbor:"counters"`
-	// SketchOneCounts has the number of set bits of each distinct count's sketch.
-	SketchOneCounts []int    `cbor:"sketch_one_counts"`
-	RelayCount      int      `cbor:"relay_count"`
-	IncludedCount   int      `cbor:"included_count"`
-	All             Coverage `cbor:"all"`
-	Guard           Coverage `cbor:"guard"`
-	Exit            Coverage `cbor:"exit"`
-}
-
-// Coverage compares the weight of the included relays of a role with that of all listed relays of the role.
-type Coverage struct {
-	IncludedWeight uint64 `cbor:"included_weight"`
-	ListedWeight   uint64 `cbor:"listed_weight"`
-}
-
-func (c *Coverage) addRelay(weight uint64, included bool) {
-	c.ListedWeight += weight
-	if included {
-		c.IncludedWeight += weight
-	}
 }
 
 // AssembleResult cancels the masks and returns the result. The caller has verified proposal, votes and releases,
@@ -76,58 +46,26 @@ func (r *Round) AssembleResult(relays *roster.Roster, proposal *Proposal, votes 
 	if total.ComputeResidue() != (vector.Residue{}) {
 		return nil, fmt.Errorf("round %s: the total fails its checksum, so the masks did not cancel", r.ID)
 	}
-	totals := computeCoverage(relays, proposal.Inclusions)
-	totals.Counters, err = r.readCounters(total, totals.IncludedCount)
-	if err != nil {
-		return nil, err
+	totals := r.computeTotals(relays, proposal.Inclusions, total)
+	if err := r.checkVersionRules(relays, &totals); err != nil {
+		return nil, fmt.Errorf("round %s: %w", r.ID, err)
 	}
-	totals.SketchOneCounts = r.countSketchBits(total)
-	return &Result{Version, r.Signed, relays, proposal, votes, releases, totals}, nil
+	return &Result{r.GetFormatVersion(), r.Signed, relays, proposal, votes, releases, totals}, nil
 }
 
-func computeCoverage(relays *roster.Roster, inclusions []Inclusion) Totals {
-	totals := Totals{RelayCount: len(relays.Relays)}
-	for index := range relays.Relays {
-		relay, included := &relays.Relays[index], inclusions[index] == Included
-		if included {
-			totals.IncludedCount++
-		}
-		totals.All.addRelay(relay.Weight, included)
-		if relay.Roles&roster.Guard != 0 {
-			totals.Guard.addRelay(relay.Weight, included)
-		}
-		if relay.Roles&roster.Exit != 0 {
-			totals.Exit.addRelay(relay.Weight, included)
+// checkVersionRules makes the checks that only one format has. The declared noise of format 2 rests on the segments'
+// counts. Format 1 refused a total that format 2 publishes as implausible.
+func (r *Round) checkVersionRules(relays *roster.Roster, totals *Totals) error {
+	if r.IsCurrentVersion() {
+		thresholds, err := r.GetThresholds(relays)
+		return cmp.Or(err, r.Noise.CheckCounts(thresholds))
+	}
+	for index, values := range r.SplitCounters(totals) {
+		if hasDeficit(values, r.ComputeSigma(totals, index)) {
+			return fmt.Errorf("a total of %s is more than %d sigma below zero", r.Measurement.Statistics[index].Name, implausibleSigmas)
 		}
 	}
-	return totals
-}
-
-func (r *Round) readCounters(total vector.Vector, includedCount int) ([]int64, error) {
-	counters := make([]int64, 0, r.Shape.CounterCount)
-	for statisticIndex := range r.Measurement.Statistics {
-		statistic := &r.Measurement.Statistics[statisticIndex]
-		lowest := -maxDeficitSigmas * r.Noise.Sigma(statisticIndex, includedCount)
-		for _, word := range total.Counters()[len(counters):][:statistic.BinCount()] {
-			if float64(int64(word)) < lowest {
-				return nil, fmt.Errorf("round %s: a total of %s is more than %d sigma below zero", r.ID, statistic.Name, maxDeficitSigmas)
-			}
-			counters = append(counters, int64(word))
-		}
-	}
-	return counters, nil
-}
-
-func (r *Round) countSketchBits(total vector.Vector) []int {
-	oneCounts := make([]int, len(r.Measurement.Distincts))
-	words := total.Sketch()
-	for index, distinct := range r.Measurement.Distincts {
-		for _, word := range words[:distinct.Bits/64] {
-			oneCounts[index] += bits.OnesCount64(word)
-		}
-		words = words[distinct.Bits/64:]
-	}
-	return oneCounts
+	return nil
 }
 
 // VerifyResult checks an encoded result against nothing but the pinned collectors. It accepts exactly one
@@ -137,8 +75,8 @@ func VerifyResult(chain network.Chain, data []byte) (*Round, *Result, error) {
 	if err := codec.Decode(data, &claimed); err != nil {
 		return nil, nil, fmt.Errorf("not a result: %w", err)
 	}
-	if claimed.Version != Version {
-		return nil, nil, fmt.Errorf("result has format version %d, expected %d", claimed.Version, Version)
+	if claimed.Version < 1 || claimed.Version > ProtocolVersion {
+		return nil, nil, fmt.Errorf("result has format version %d, expected 1 to %d", claimed.Version, ProtocolVersion)
 	}
 	round, err := VerifyDescriptor(chain, claimed.Descriptor)
 	if err != nil {

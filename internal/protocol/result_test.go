@@ -55,7 +55,7 @@ func TestVerifyResultReturnsTotals(t *testing.T) {
 	}
 	totals := result.Totals
 	if round.ID != publishedRoundID || !slices.Equal(totals.Counters, []int64{1000, -3, 0}) || totals.IncludedCount != 7 ||
-		totals.Exit != (protocol.Coverage{IncludedWeight: 7, ListedWeight: 8}) {
+		totals.Exit.IncludedWeight != 7 || totals.Exit.ListedWeight != 8 {
 		t.Errorf("round %s has the totals %+v", round.ID, totals)
 	}
 }
@@ -212,7 +212,6 @@ func TestVerifyResultRejectsSignedDefects(t *testing.T) {
 	for expected, result := range map[string]*protocol.Result{
 		"did not cancel": staleMask,
 		"too few relays": builder.SignResult(round, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{0: protocol.NoReport, 1: protocol.NotEnrolled}}),
-		"below zero":     builder.SignResult(round, protocoltest.Outcome{Counts: map[string][]int64{"streams": {-1 << 40}}}),
 	} {
 		if err := verifyEncodedResult(builder.Chain, codec.Encode(result)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)

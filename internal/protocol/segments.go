@@ -3,31 +3,67 @@ package protocol
 import (
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
+// ComputeSumLayout returns the layout of the round's sums, whose shape is Shape.
+func (r *Round) ComputeSumLayout() measurement.Layout {
+	if !r.IsCurrentVersion() {
+		return r.Measurement.ComputeUnsegmentedLayout()
+	}
+	return r.Measurement.ComputeLayout(measurement.AllRoles)
+}
+
 // GetShape returns the shape of the vector of a relay with the given roles.
-func (r *Round) GetShape(roster.Role) vector.Shape { return r.Shape }
+func (r *Round) GetShape(roles roster.Role) vector.Shape {
+	return measurement.SelectSegments(r.Shape, roles)
+}
 
 // NewClassifier returns the classifier for the vector of a relay with the given roles.
-func (r *Round) NewClassifier(roster.Role) *event.Classifier {
-	return event.NewClassifier(&r.Measurement, r.Sketches)
+func (r *Round) NewClassifier(roles roster.Role) *event.Classifier {
+	return event.NewClassifier(&r.Measurement, r.Sketches, roles)
 }
 
 // NewLayerRequest returns the request for the layer that follows those of header. A vector's first layer has noise.
 func (r *Round) NewLayerRequest(header *EnrollmentHeader, hasNoise bool) *mask.LayerRequest {
 	request := &mask.LayerRequest{RoundStart: int64(r.ID), Context: header.ComputeContext(len(header.Layers)), RoundKeys: r.RoundKeys, Shape: r.GetShape(header.Roles)}
 	if hasNoise {
-		request.Slice = &mask.NoiseSlice{Measurement: &r.Measurement, Parameters: r.Noise}
+		request.Slice = new(r.getNoiseSlice())
 	}
 	return request
 }
 
-// AddTallyNoise adds the tally's top-up noise for inclusions to sum.
-func (r *Round) AddTallyNoise(*roster.Roster, []Inclusion, vector.Vector, func(RoundID) [32]byte) {}
+func (r *Round) getNoiseSlice() mask.NoiseSlice {
+	return mask.NoiseSlice{Measurement: &r.Measurement, Parameters: r.Noise}
+}
 
-// ComputeTopUp returns the noise that each keeper adds to its sum for proposal.
-func (r *Round) ComputeTopUp(_ *roster.Roster, proposal *Proposal) *mask.TopUp {
-	return &mask.TopUp{Proposal: proposal.Digest()}
+// AddTallyNoise adds the tally's top-up noise for inclusions, which have passed CheckInclusions, to sum. It calls
+// drawSeed only if a segment needs a top-up.
+func (r *Round) AddTallyNoise(relays *roster.Roster, inclusions []Inclusion, sum vector.Vector, drawSeed func(RoundID) [32]byte) {
+	if topUp := r.newTopUp(relays, inclusions); topUp != nil {
+		noise := topUp.DrawNoise(r.Shape, drawSeed(r.ID))
+		defer noise.Clear()
+		sum.Add(noise)
+	}
+}
+
+// ComputeTopUp returns the noise that each keeper adds for proposal, which has passed CheckInclusions. It is nil if no
+// segment needs a top-up. The keeper must check that each enrollment of proposal is that of the relay at its position.
+func (r *Round) ComputeTopUp(relays *roster.Roster, proposal *Proposal) *mask.TopUp {
+	topUp := r.newTopUp(relays, proposal.Inclusions)
+	if topUp != nil {
+		topUp.Proposal = proposal.Digest()
+	}
+	return topUp
+}
+
+func (r *Round) newTopUp(relays *roster.Roster, inclusions []Inclusion) *mask.TopUp {
+	sliceCounts := r.Noise.ComputeTopUp(privacy.CountIncluded(relays, func(relayIndex int) bool { return inclusions[relayIndex] == Included }))
+	if sliceCounts == (privacy.SliceCounts{}) {
+		return nil
+	}
+	return &mask.TopUp{Slice: r.getNoiseSlice(), SliceCounts: sliceCounts}
 }

@@ -13,9 +13,6 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 )
 
-// Version is the version of the wire protocol and of the result format.
-const Version = 1
-
 // Signature is an Ed25519 signature. In a list that is indexed by signer, an absent signature is empty.
 type Signature = []byte
 

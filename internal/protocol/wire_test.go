@@ -8,6 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -63,7 +64,8 @@ func FuzzParseDescriptor(f *testing.F) {
 		if !bytes.Equal(codec.Encode(round.Descriptor), body) || int64(round.ID) >= round.Times.End || round.Times.End >= round.Times.Expiry {
 			t.Fatalf("accepted a descriptor with another encoding or with times %+v", round.Times)
 		}
-		slice := vector.New(round.Shape)
-		round.Noise.AddSlice([32]byte{}, &round.Measurement, slice.Counters(), slice.Sketch())
+		if round.IsCurrentVersion() {
+			round.Noise.WriteSlice([32]byte{}, &round.Measurement, roster.Exit, vector.New(round.GetShape(roster.Exit)))
+		}
 	})
 }

@@ -122,7 +122,7 @@ func (r *Relay) resume() {
 	}
 	for _, saved := range record.Rounds {
 		if described := r.verifyStoredDescriptor(saved.Descriptor); described != nil {
-			round := &roundState{Round: described, exclusion: saved.Exclusion, downtimes: saved.Downtimes, isStartUnverified: saved.IsStartUnverified}
+			round := &roundState{Round: described, roles: r.roles, exclusion: saved.Exclusion, downtimes: saved.Downtimes, isStartUnverified: saved.IsStartUnverified}
 			round.mayBeIncluded = !r.env.Now().Before(round.Times.EndTime())
 			r.insertRound(round)
 			// A round that has not started gets the downtime too, because the clock may have stepped back.
@@ -170,7 +170,8 @@ func (r *Relay) resumeVector(round *roundState, saved checkpointRound) {
 		r.exclude(round, "the previous run counted in the round without the tally's clock having confirmed that it began before the start")
 		return
 	}
-	base, err := vector.FromBytes(round.Shape, saved.Vector)
+	round.roles = saved.Enrollment.Header.Roles
+	base, err := vector.FromBytes(round.GetShape(round.roles), saved.Vector)
 	if err == nil {
 		round.masked, round.enrollment, err = r.addLayer(round, base, saved.Enrollment)
 	}

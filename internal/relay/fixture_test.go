@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -62,7 +63,8 @@ func newDescribedFixture(t testing.TB, checkpointInterval time.Duration) *fixtur
 	f := newFixture(t)
 	f.options.CheckpointInterval = checkpointInterval
 	f.restartRelay()
-	f.sendStatus(&protocol.Status{Descriptors: []protocol.SignedDescriptor{f.rounds[0].Signed, f.rounds[1].Signed}})
+	roles := nodetest.GetRelayRoles(0)
+	f.sendStatus(&protocol.Status{Descriptors: []protocol.SignedDescriptor{f.rounds[0].Signed, f.rounds[1].Signed}, Roles: []roster.Role{roles, roles}})
 	return f
 }
 

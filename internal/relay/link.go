@@ -151,6 +151,9 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 			r.dropRounds(func(other *roundState) bool { return other == round })
 		}
 	}
+	for _, roles := range status.Roles {
+		r.roles = roles
+	}
 	if r.adoptDescriptors(l, status.Descriptors) || isChanged {
 		r.saveSchedule()
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const (
@@ -55,6 +56,8 @@ type Options struct {
 
 // Relay implements node.Machine.
 type Relay struct {
+	// roles are those of the latest described round.
+	roles   roster.Role
 	env     *node.Environment
 	options Options
 

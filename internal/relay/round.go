@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -21,6 +22,7 @@ import (
 // and can become excluded until it is reported.
 type roundState struct {
 	*protocol.Round
+	roles      roster.Role
 	classifier *event.Classifier
 	// enrollDelay separates the opening of the enroll window from the creation of the vector.
 	enrollDelay time.Duration
@@ -99,7 +101,7 @@ func (r *Relay) adoptDescriptor(described *protocol.Round) bool {
 		oldest := r.rounds[0]
 		r.dropRounds(func(round *roundState) bool { return round == oldest })
 	}
-	round := &roundState{Round: described, isStartUnverified: true}
+	round := &roundState{Round: described, roles: r.roles, isStartUnverified: true}
 	round.enrollDelay = r.drawDelay(round, len(round.RoundKeys)*mask.EncapsulationSize, round.Measurement.Schedule.EnrollWindow)
 	r.insertRound(round)
 	switch {
@@ -154,12 +156,9 @@ func (r *Relay) exclude(round *roundState, format string, arguments ...any) {
 // Without a base the layer is the first, and carries the noise. The masks are overwritten in place by the sum.
 func (r *Relay) addLayer(round *roundState, base vector.Vector, enrollment protocol.Enrollment) (vector.Vector, protocol.Enrollment, error) {
 	header := &enrollment.Header
-	header.Descriptor, header.Relay = round.Digest, r.env.Key.Public()
-	request := &mask.LayerRequest{RoundStart: int64(round.ID), Context: header.ComputeContext(len(header.Layers)), RoundKeys: round.RoundKeys, Shape: round.Shape}
-	if !base.IsAllocated() {
-		request.Slice = &mask.NoiseSlice{Measurement: &round.Measurement, Parameters: round.Noise}
-	}
-	layered := vector.New(round.Shape)
+	header.Descriptor, header.Relay, header.Roles = round.Digest, r.env.Key.Public(), round.roles
+	request := round.NewLayerRequest(header, !base.IsAllocated())
+	layered := vector.New(request.Shape)
 	encapsulations, err := r.options.Masker.CreateLayer(request, layered)
 	if err != nil {
 		layered.Clear()

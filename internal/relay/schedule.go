@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // The schedule is a file, and a log of later versions: an append costs a fraction of replacing a file.
@@ -24,6 +25,7 @@ type scheduleRecord struct {
 	Sequence    int64                       `cbor:"sequence"`
 	Successors  []*network.Generation       `cbor:"successors"`
 	Descriptors []protocol.SignedDescriptor `cbor:"descriptors"`
+	Roles       roster.Role                 `cbor:"roles,omitempty"`
 }
 
 // scheduleWriter is the state of the schedule's files.
@@ -46,13 +48,13 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 	if r.recordStorageOutcome(err) {
 		r.recordStorageOutcome(log.Close())
 	}
-	r.schedule.sequence = latest.Sequence
+	r.schedule.sequence, r.roles = latest.Sequence, latest.Roles
 	return latest
 }
 
 func (r *Relay) saveSchedule() {
 	r.schedule.sequence++
-	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors}
+	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, Roles: r.roles}
 	for _, round := range r.rounds {
 		if r.env.Now().Before(round.Times.EndTime()) {
 			record.Descriptors = append(record.Descriptors, round.Signed)

@@ -189,11 +189,11 @@ func (s *Session) beginTick(first int64) {
 			}
 		}
 		if round.classifier == nil {
-			round.classifier = event.NewClassifier(&round.Measurement, round.Sketches)
+			round.classifier = round.NewClassifier(round.roles)
 		}
 		s.round, s.classifier = round, round.classifier
-		if s.stageShape != round.Shape {
-			s.stage, s.stageShape = vector.New(round.Shape), round.Shape
+		if shape := round.GetShape(round.roles); s.stageShape != shape {
+			s.stage, s.stageShape = vector.New(shape), shape
 		}
 	}
 	s.isTickOpen, s.openTick, s.lineIndex = true, first, 0

@@ -86,7 +86,7 @@ func (r *Relay) restoreReport(name string) bool {
 	if described == nil || record.Enrollment.Header.Relay != r.env.Key.Public() {
 		return false
 	}
-	masked, err := vector.FromBytes(described.Shape, record.Report.Vector)
+	masked, err := vector.FromBytes(described.GetShape(record.Enrollment.Header.Roles), record.Report.Vector)
 	r.env.Check(err)
 	r.insertRound(&roundState{
 		Round: described, masked: masked, enrollment: record.Enrollment, report: record.Report, isReportSaved: true, mayBeIncluded: true,

@@ -34,6 +34,8 @@ type DocumentCounter struct {
 	Bin       string  `json:"bin"`
 	Value     int64   `json:"value"`
 	Sigma     float64 `json:"sigma"`
+	// Implausible is the same for all bins of a statistic.
+	Implausible bool `json:"implausible"`
 }
 
 // DocumentDistinct is a distinct count. If Saturated is set, Estimate is a lower bound.
@@ -42,6 +44,7 @@ type DocumentDistinct struct {
 	Estimate      float64 `json:"estimate"`
 	StandardError float64 `json:"standard_error"`
 	Saturated     bool    `json:"saturated"`
+	Implausible   bool    `json:"implausible"`
 }
 
 // BuildDocument returns the content of totals.json. It requires v.Result.
@@ -57,11 +60,11 @@ func (v *View) BuildDocument() *Document {
 	for _, statistic := range v.Statistics {
 		if statistic.Kind != KindCounter {
 			document.Distinct = append(document.Distinct,
-				DocumentDistinct{statistic.Name, float64(statistic.Values[0]), statistic.Sigma, statistic.Kind == KindLowerBound})
+				DocumentDistinct{statistic.Name, float64(statistic.Values[0]), statistic.Sigma, statistic.Kind == KindLowerBound, statistic.IsImplausible})
 			continue
 		}
 		for index, bin := range statistic.ListBins() {
-			document.Counters = append(document.Counters, DocumentCounter{statistic.Name, bin, statistic.Values[index], statistic.Sigma})
+			document.Counters = append(document.Counters, DocumentCounter{statistic.Name, bin, statistic.Values[index], statistic.Sigma, statistic.IsImplausible})
 		}
 	}
 	return document

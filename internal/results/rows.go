@@ -67,23 +67,23 @@ func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
 // cells that a statistic's rows share once, and appends only bin and values per row.
 type tidyEncoder struct {
 	header, separator, footer string
-	// labels has the text before each of the 11 cells, and then the end of the row.
-	labels [12]string
-	// null is the cell of an absent number.
+	// labels has the text before each of the 12 cells, and then the end of the row.
+	labels [13]string
+	// null is the cell of an absent number or flag.
 	null         string
 	appendQuoted func(text []byte, cell string) []byte
 }
 
 var csvEncoder = &tidyEncoder{
-	header:       "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason\n",
-	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
+	header:       "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible\n",
+	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
 	appendQuoted: appendCSVCell,
 }
 
 var jsonEncoder = &tidyEncoder{
 	header: "[", separator: ",", footer: "\n]\n", null: "null",
 	labels: [...]string{",\n" + `{"round":`, `,"start":`, `,"statistic":`, `,"bin":`, `,"value":`, `,"sigma":`,
-		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, "}"},
+		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, `,"implausible":`, "}"},
 	appendQuoted: appendJSONString,
 }
 
@@ -105,6 +105,7 @@ func (e *tidyEncoder) appendRound(text []byte, view *View) []byte {
 		beforeBin := e.appendCells(nil, 0, id, start, statistic.Name)
 		afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
 		afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, "")
+		afterEstimate = append(strconv.AppendBool(afterEstimate, statistic.IsImplausible), e.labels[12]...)
 		for index, bin := range statistic.ListBins() {
 			value := statistic.Values[index]
 			text = append(e.appendQuoted(append(text, beforeBin...), bin), e.labels[4]...)
@@ -125,7 +126,8 @@ func (e *tidyEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
 	for _, label := range e.labels[5:8] {
 		text = append(append(text, label...), e.null...)
 	}
-	return e.appendCells(text, 8, string(KindMissing), entry.State, entry.ExplainAbsence())
+	text = e.appendCells(text, 8, string(KindMissing), entry.State, entry.ExplainAbsence())
+	return append(append(text, e.null...), e.labels[12]...)
 }
 
 func formatFloat(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

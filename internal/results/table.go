@@ -48,22 +48,30 @@ func (e tableEncoder) appendRound(text []byte, view *View) []byte {
 		}
 		sigma, coverage := FormatInteger(int64(math.Ceil(statistic.Sigma))), FormatPercent(statistic.Coverage)
 		for _, index := range statistic.SelectLargestBins(limit) {
-			value, scaled, note := statistic.Values[index], "", ""
+			value, scaled := statistic.Values[index], ""
 			if estimate, ok := statistic.Scale(value); ok {
 				scaled = FormatQuantity(float64(estimate), statistic.SumsBytes())
 			}
-			if statistic.Kind == KindLowerBound {
-				note = "lower bound: the sketch is saturated"
-			} else if statistic.IsLostInNoise(value) {
-				note = "lost in the noise"
-			}
-			text = e.appendRow(text, id, statistic.Name+" "+bins[index], FormatInteger(value), sigma, coverage, scaled, note)
+			text = e.appendRow(text, id, statistic.Name+" "+bins[index], FormatInteger(value), sigma, coverage, scaled, statistic.annotateValue(value))
 		}
 		if omittedCount := len(bins) - limit; omittedCount > 0 {
 			text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", statistic.Name, omittedCount), "", "", "", "", "select with --statistic")
 		}
 	}
 	return text
+}
+
+func (s *Statistic) annotateValue(value int64) string {
+	var notes []string
+	if s.IsImplausible {
+		notes = append(notes, "implausible")
+	}
+	if s.Kind == KindLowerBound {
+		notes = append(notes, "lower bound: the sketch is saturated")
+	} else if s.IsLostInNoise(value) {
+		notes = append(notes, "lost in the noise")
+	}
+	return strings.Join(notes, "; ")
 }
 
 func (tableEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
@@ -98,8 +106,10 @@ func (v *View) DescribeRound() string {
 	if len(names) > 0 {
 		fmt.Fprintf(&text, "Excluded  %s\n", strings.Join(names, ", "))
 	}
-	if rejections := v.DescribeRejections(); rejections != "" {
-		fmt.Fprintf(&text, "Warning   %s\n", rejections)
+	for _, warning := range []string{v.DescribeImplausible(), v.DescribeRejections()} {
+		if warning != "" {
+			fmt.Fprintf(&text, "Warning   %s\n", warning)
+		}
 	}
 	return text.String()
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/sketch"
 )
 
 const (
@@ -51,6 +51,8 @@ type Statistic struct {
 	Sigma float64
 	// Coverage is the included share of the weight of the relays that see the statistic's events.
 	Coverage float64
+	// IsImplausible marks values that no honest traffic and noise explain. It applies to all bins.
+	IsImplausible bool
 	// Exactly one of Counter and Distinct is set.
 	Counter  *measurement.Statistic
 	Distinct *measurement.Distinct
@@ -70,8 +72,10 @@ func (s *Statistic) SumsBytes() bool {
 		!slices.ContainsFunc(s.Counter.Sum, func(field string) bool { return !strings.Contains(field, "bytes") })
 }
 
-// IsLostInNoise reports whether value cannot be distinguished from zero.
-func (s *Statistic) IsLostInNoise(value int64) bool { return float64(value) < NoiseSigmas*s.Sigma }
+// IsLostInNoise reports whether value cannot be distinguished from zero. An implausible value is not.
+func (s *Statistic) IsLostInNoise(value int64) bool {
+	return !s.IsImplausible && float64(value) < NoiseSigmas*s.Sigma
+}
 
 // Scale extrapolates value to the excluded relays, on the assumption that their traffic is proportional to their
 // weight. ok is false for a distinct count, which is not linear in the set of relays, and if Coverage is
@@ -120,36 +124,46 @@ type View struct {
 func (v *View) DescribeRejections() string {
 	// v.Statistics may be a selection, so the statistic comes from a complete view.
 	rejected := &NewView(v.Round, v.Totals).Statistics[len(v.Round.Measurement.Statistics)-1]
-	if rejected.IsLostInNoise(rejected.Values[0]) {
+	if rejected.IsImplausible || rejected.IsLostInNoise(rejected.Values[0]) {
 		return ""
 	}
 	return fmt.Sprintf("Relays rejected about %s event lines, which are in no other total.", FormatQuantity(float64(rejected.Values[0]), false))
 }
 
+// DescribeImplausible returns a sentence on the implausible statistics and distinct counts, or "" if there is none.
+func (v *View) DescribeImplausible() string {
+	var names []string
+	for _, statistic := range v.Statistics {
+		if statistic.IsImplausible {
+			names = append(names, statistic.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Implausible: %s. A total is far below zero or over %d times its expected_total, so a relay or a source probably sent false values.",
+		strings.Join(names, ", "), protocol.ImplausibleFactor)
+}
+
 // NewView returns the view of totals, which must have the shape of round.
 func NewView(round *protocol.Round, totals *protocol.Totals) *View {
 	view := &View{Round: round, Totals: totals}
-	counters := totals.Counters
-	for index := range round.Measurement.Statistics {
-		counter := &round.Measurement.Statistics[index]
-		binCount := counter.BinCount()
+	for index, values := range round.SplitCounters(totals) {
+		counter, sigma := &round.Measurement.Statistics[index], round.ComputeSigma(totals, index)
 		view.Statistics = append(view.Statistics, Statistic{
-			Name: counter.Name, Kind: KindCounter, Values: counters[:binCount], Counter: counter,
-			Sigma: round.Noise.Sigma(index, totals.IncludedCount), Coverage: view.ComputeCoverage(counter.Role),
+			Name: counter.Name, Kind: KindCounter, Values: values, Counter: counter, Sigma: sigma, Coverage: view.ComputeCoverage(counter.Role),
+			IsImplausible: protocol.IsImplausible(values, sigma, counter.ExpectedTotal.Float()),
 		})
-		counters = counters[binCount:]
 	}
 	for index := range round.Measurement.Distincts {
-		distinct := &round.Measurement.Distincts[index]
-		estimate := sketch.EstimateDistinct(totals.SketchOneCounts[index], distinct.Bits,
-			round.Sketches[index].SampleRate, round.Noise.FlipThresholds[index], totals.IncludedCount)
+		distinct, estimate := &round.Measurement.Distincts[index], round.EstimateDistinct(totals, index)
 		kind := KindDistinct
 		if estimate.Saturated {
 			kind = KindLowerBound
 		}
 		view.Statistics = append(view.Statistics, Statistic{
 			Name: distinct.Name, Kind: kind, Values: []int64{int64(math.Round(estimate.Value))}, Distinct: distinct,
-			Sigma: estimate.StandardError, Coverage: view.ComputeCoverage(distinct.Role),
+			Sigma: estimate.StandardError, Coverage: view.ComputeCoverage(distinct.Role), IsImplausible: round.IsDistinctImplausible(totals, index),
 		})
 	}
 	return view
@@ -189,13 +203,7 @@ func ParseStoredResult(chain network.Chain, data []byte) (*View, error) {
 // ComputeCoverage returns the included share of the weight of role, or of all relays if role is 0. It is 1 if the
 // roster lists no weight for role.
 func (v *View) ComputeCoverage(role roster.Role) float64 {
-	coverage := v.Totals.All
-	switch role {
-	case roster.Guard:
-		coverage = v.Totals.Guard
-	case roster.Exit:
-		coverage = v.Totals.Exit
-	}
+	coverage := v.Totals.GetCoverage(role)
 	if coverage.ListedWeight == 0 {
 		return 1
 	}
@@ -203,14 +211,7 @@ func (v *View) ComputeCoverage(role roster.Role) float64 {
 }
 
 // ComputeTotalEpsilon returns the sum of the counters' epsilon and that of each distinct count.
-func (v *View) ComputeTotalEpsilon() float64 {
-	total := v.Round.Measurement.Privacy.Epsilon.Rat()
-	for _, distinct := range v.Round.Measurement.Distincts {
-		total.Add(total, distinct.Epsilon.Rat())
-	}
-	epsilon, _ := total.Float64()
-	return epsilon
-}
+func (v *View) ComputeTotalEpsilon() float64 { return privacy.TotalEpsilon(&v.Round.Measurement) }
 
 // FindStatistic returns the statistic or distinct count with the given name, or nil.
 func (v *View) FindStatistic(name string) *Statistic {

@@ -30,12 +30,12 @@ type model struct {
 	bitCount, sampleFraction, emptySignal float64
 }
 
-func newModel(bits int, sampleRate, flipThreshold uint64, includedCount int) model {
+func newModel(bits int, sampleRate, flipThreshold uint64, sliceCount int) model {
 	flipProbability := min(math.Ldexp(float64(flipThreshold), -64), 0.5)
 	return model{
 		bitCount:       float64(max(bits, 1)),
 		sampleFraction: float64(clampSampleRate(float64(sampleRate))) / FullSampleRate,
-		emptySignal:    math.Pow(1-2*flipProbability, float64(max(includedCount, 0))),
+		emptySignal:    math.Pow(1-2*flipProbability, float64(max(sliceCount, 0))),
 	}
 }
 
@@ -57,16 +57,16 @@ func (m model) estimateFromSignal(signal float64) Estimate {
 }
 
 // EstimateDistinct returns the number of distinct identifiers in an unmasked sketch with oneCount
-// set bits, in which each of includedCount relays flipped each bit with probability
+// set bits, in which each of sliceCount slices flipped each bit with probability
 // flipThreshold/2^64. The result is always finite.
-func EstimateDistinct(oneCount, bits int, sampleRate, flipThreshold uint64, includedCount int) Estimate {
-	m := newModel(bits, sampleRate, flipThreshold, includedCount)
+func EstimateDistinct(oneCount, bits int, sampleRate, flipThreshold uint64, sliceCount int) Estimate {
+	m := newModel(bits, sampleRate, flipThreshold, sliceCount)
 	return m.estimateFromSignal(1 - 2*float64(oneCount)/m.bitCount)
 }
 
 // PredictEstimate returns what EstimateDistinct yields for the mean sketch of total identifiers.
-func PredictEstimate(total float64, bits int, sampleRate, flipThreshold uint64, includedCount int) Estimate {
-	m := newModel(bits, sampleRate, flipThreshold, includedCount)
+func PredictEstimate(total float64, bits int, sampleRate, flipThreshold uint64, sliceCount int) Estimate {
+	m := newModel(bits, sampleRate, flipThreshold, sliceCount)
 	return m.estimateFromSignal(m.emptySignal * math.Exp(-total*m.sampleFraction/m.bitCount))
 }
 

@@ -143,9 +143,7 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 			continue
 		}
 		if old := slices.Index(previous.Measurement.Distincts, distinct); old >= 0 {
-			rate := previous.Sketches[old].SampleRate
-			estimate := sketch.EstimateDistinct(summary.Totals.SketchOneCounts[old], distinct.Bits, rate, previous.Noise.FlipThresholds[old], summary.Totals.IncludedCount)
-			parameters.SampleRate = sketch.NextSampleRate(distinct.Bits, rate, estimate)
+			parameters.SampleRate = previous.ChooseNextSampleRate(&summary.Totals, old)
 		}
 	}
 	return sketches

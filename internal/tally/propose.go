@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // minVotingTime allows for round trips, fsyncs and clock skew, which do not shrink with a short report_grace.
@@ -92,7 +92,10 @@ func (c *collection) draftProposal(connectedSince time.Time, alarm *node.Alarm) 
 		}
 		return nil
 	}
-	c.isProposed, proposal.MaskedSum = true, bytes.Clone(c.sum.Bytes())
+	sum := vector.New(c.round.Shape)
+	sum.Add(c.sum)
+	c.round.AddTallyNoise(c.roster.Roster, proposal.Inclusions, sum, c.env.DrawNoiseSeed)
+	c.isProposed, proposal.MaskedSum = true, sum.Bytes()
 	c.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", c.includedCount, "listed", len(c.relays))
 	return proposal
 }

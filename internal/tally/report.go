@@ -35,7 +35,7 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 // addReport either returns a refusal or arranges for respond to be called. Only the sum is stored.
 func (c *collection) addReport(relayIndex int, report *protocol.Report, respond func(protocol.Message)) *protocol.Refusal {
 	var residue vector.Residue
-	masked, err := vector.FromBytes(c.round.Shape, report.Vector)
+	masked, err := vector.FromBytes(c.round.GetShape(c.roster.Relays[relayIndex].Roles), report.Vector)
 	if err == nil {
 		err = c.round.VerifyReport(c.roster.Relays[relayIndex].PublicKey, report)
 		residue = masked.ComputeResidue()

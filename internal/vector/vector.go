@@ -2,8 +2,9 @@
 
 // Package vector defines the array that a relay counts into and that masks, reports and sums share.
 //
-// A vector has two segments of little-endian 64-bit words. The counter segment is added modulo 2^64 and the
-// sketch segment by XOR. The last word of each segment is a checksum that is linear in the other words.
+// A vector is little-endian 64-bit words: the counters, their checksum, the sketch words, and their checksum. The first
+// two add modulo 2^64 and the last two by XOR. The counters, and likewise the sketch words, are in three segments: that
+// of the exits, that of the guards and the common one. A relay's vector omits the segments of the roles that it lacks.
 package vector
 
 import (
@@ -14,92 +15,99 @@ import (
 	"unsafe"
 )
 
-const wordSize = 8
-
-// Shape gives the lengths of a vector's segments, without their checksum words.
-type Shape struct {
-	CounterCount    int `cbor:"counter_count"`
-	SketchWordCount int `cbor:"sketch_word_count"`
-}
-
-// ByteCount returns the length of the encoding of a vector of this shape.
-func (s Shape) ByteCount() int { return (s.CounterCount + s.SketchWordCount + 2) * wordSize }
-
 // Vector refers to its words like a slice: copies of the value share them.
 type Vector struct {
-	words        []uint64
-	counterCount int
+	words []uint64
+	shape Shape
 }
 
 // New returns a vector of zeros.
-func New(shape Shape) Vector {
-	return Vector{make([]uint64, shape.ByteCount()/wordSize), shape.CounterCount}
-}
+func New(shape Shape) Vector { return Vector{make([]uint64, shape.ByteCount()/wordSize), shape} }
 
 // FromBytes returns a vector that shares its memory with data.
 func FromBytes(shape Shape, data []byte) (Vector, error) {
 	if len(data) != shape.ByteCount() {
 		return Vector{}, fmt.Errorf("vector has %d bytes, expected %d", len(data), shape.ByteCount())
 	}
-	return Vector{unsafe.Slice((*uint64)(unsafe.Pointer(&data[0])), len(data)/wordSize), shape.CounterCount}, nil
+	return Vector{unsafe.Slice((*uint64)(unsafe.Pointer(&data[0])), len(data)/wordSize), shape}, nil
 }
 
 // Bytes returns the encoding of v, which shares its memory. No copy is made, so that none has to be erased.
-func (v Vector) Bytes() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(&v.words[0])), len(v.words)*wordSize)
+func (v Vector) Bytes() []byte { return viewBytes(v.words) }
+
+func viewBytes(words []uint64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*wordSize)
 }
 
 // IsAllocated reports whether v differs from the zero value of Vector.
 func (v Vector) IsAllocated() bool { return v.words != nil }
 
-// GetShape returns the lengths of the segments of v.
-func (v Vector) GetShape() Shape { return Shape{v.counterCount, len(v.Sketch())} }
+// GetShape returns the shape of v.
+func (v Vector) GetShape() Shape { return v.shape }
 
-// Counters returns the counter words.
-func (v Vector) Counters() []uint64 { return v.words[:v.counterCount:v.counterCount] }
+// Counters returns the counters of all segments.
+func (v Vector) Counters() []uint64 { return v.words[:v.shape.CounterCount:v.shape.CounterCount] }
 
-// Sketch returns the sketch words.
-func (v Vector) Sketch() []uint64 { return v.words[v.counterCount+1 : len(v.words)-1] }
+// Sketch returns the sketch words of all segments.
+func (v Vector) Sketch() []uint64 { return v.words[v.shape.CounterCount+1 : len(v.words)-1] }
+
+type segment struct{ counters, sketch []uint64 }
+
+func (v Vector) splitSegments() (segments [segmentCount]segment) {
+	counters, sketch := v.Counters(), v.Sketch()
+	for index, size := range v.shape.listSegments() {
+		segments[index] = segment{counters[:size.CounterCount], sketch[:size.SketchWordCount]}
+		counters, sketch = counters[size.CounterCount:], sketch[size.SketchWordCount:]
+	}
+	return segments
+}
 
 // Clear sets every word to zero.
 func (v Vector) Clear() { clear(v.words) }
 
-// Add adds other, which must have the same shape, to v.
-func (v Vector) Add(other Vector) {
-	v.addCounters(other)
-	v.xorSketch(other)
+// Add adds other to v. other has the shape of v, or one that Shape.Select derives from it.
+func (v Vector) Add(other Vector) { v.combine(other, addWords) }
+
+// Subtract is the inverse of Add.
+func (v Vector) Subtract(other Vector) { v.combine(other, subtractWords) }
+
+func (v Vector) combine(other Vector, combineCounters func(target, source []uint64)) {
+	if v.shape.Select(other.shape.Exit != Size{}, other.shape.Guard != Size{}) != other.shape {
+		panic(fmt.Sprintf("vector of shape %+v is no part of the shape %+v", other.shape, v.shape))
+	}
+	targets := v.splitSegments()
+	for index, source := range other.splitSegments() {
+		combineCounters(targets[index].counters, source.counters)
+		sketch := viewBytes(targets[index].sketch)
+		subtle.XORBytes(sketch, sketch, viewBytes(source.sketch))
+	}
+	combineCounters(v.words[v.shape.CounterCount:], other.words[other.shape.CounterCount:][:1])
+	v.words[len(v.words)-1] ^= other.words[len(other.words)-1]
 }
 
-func (v Vector) addCounters(other Vector) {
-	source := other.words[:v.counterCount+1]
-	target := v.words[:len(source)]
+func addWords(target, source []uint64) {
+	target = target[:len(source)]
 	for index, word := range source {
 		target[index] += word
 	}
 }
 
+func subtractWords(target, source []uint64) {
+	target = target[:len(source)]
+	for index, word := range source {
+		target[index] -= word
+	}
+}
+
 // AddKeyStream adds the next bytes of stream, read as a vector of the same shape, to v. The cipher combines the sketch
-// segment in place. scratch, a vector with as many counters, is left with the counter segment of the stream.
+// words in place. scratch, a vector with at least as many counters, is left with the counters of the stream.
 func (v Vector) AddKeyStream(stream cipher.Stream, scratch Vector) {
-	offset := (v.counterCount + 1) * wordSize
-	counterBytes, sketchBytes := scratch.Bytes()[:offset], v.Bytes()[offset:]
+	counters := scratch.words[:v.shape.CounterCount+1]
+	counterBytes, sketchBytes := viewBytes(counters), viewBytes(v.words[len(counters):])
 	clear(counterBytes)
 	stream.XORKeyStream(counterBytes, counterBytes)
 	stream.XORKeyStream(sketchBytes, sketchBytes)
-	v.addCounters(scratch)
-}
-
-// Subtract subtracts other, which must have the same shape, from v.
-func (v Vector) Subtract(other Vector) {
-	for index, word := range other.words[:v.counterCount+1] {
-		v.words[index] -= word
-	}
-	v.xorSketch(other)
-}
-
-func (v Vector) xorSketch(other Vector) {
-	offset := (v.counterCount + 1) * wordSize
-	subtle.XORBytes(v.Bytes()[offset:], v.Bytes()[offset:], other.Bytes()[offset:])
+	addWords(v.words, counters)
 }
 
 // Residue is the difference between a vector's checksum words and the checksums of its contents. It is linear
@@ -120,15 +128,20 @@ func (r Residue) Subtract(other Residue) Residue {
 	return Residue{Counters: r.Counters - other.Counters, Sketch: r.Sketch ^ other.Sketch}
 }
 
-// ComputeResidue returns the residue of v.
+// ComputeResidue returns the residue of v. The coefficients start anew in each segment, so that a relay's vector has
+// the same residue by itself and within a sum.
 //
 // The coefficients must never change: a keeper discloses the residue of a mask, and a second linear function
 // of the same mask would no longer be hidden by the mask's checksum word.
 func (v Vector) ComputeResidue() Residue {
-	return Residue{
-		Counters: v.words[v.counterCount] - computeCounterChecksum(v.Counters()),
-		Sketch:   v.words[len(v.words)-1] ^ computeSketchChecksum(v.Sketch()),
+	residue := Residue{Counters: v.words[v.shape.CounterCount], Sketch: v.words[len(v.words)-1]}
+	for _, segment := range v.splitSegments() {
+		residue.Counters -= computeCounterChecksum(segment.counters)
+		if len(segment.sketch) > 0 {
+			residue.Sketch ^= computeSketchChecksum(segment.sketch)
+		}
 	}
+	return residue
 }
 
 // computeCounterChecksum multiplies each counter by an odd, hence invertible, coefficient: a change of one counter
@@ -165,6 +178,6 @@ func computeSketchChecksum(words []uint64) (checksum uint64) {
 // SetChecksums sets the checksum words so that the residue of v is zero.
 func (v Vector) SetChecksums() {
 	residue := v.ComputeResidue()
-	v.words[v.counterCount] -= residue.Counters
+	v.words[v.shape.CounterCount] -= residue.Counters
 	v.words[len(v.words)-1] ^= residue.Sketch
 }

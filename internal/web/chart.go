@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/results"
 )
 
@@ -77,6 +78,15 @@ func newChart(title string, t *trend) *chart {
 		Label:       fmt.Sprintf("%s, %s to %s", title, formatPeriod(first), formatPeriod(last)),
 		ColumnWidth: 1 / float64(len(t.points)), XTicks: buildXTicks(t.points),
 	}
+	// An implausible value is not drawn, because its magnitude would flatten all others.
+	t = &trend{isBytes: t.isBytes, points: slices.Clone(t.points)}
+	for index := range t.points {
+		if p := &t.points[index]; p.IsImplausible {
+			p.Absence, p.definition = p.describe(), codec.Digest{}
+		} else if p.Absence != "" {
+			p.Absence = "no result, " + p.Absence
+		}
+	}
 	yAxis := newAxis(t.points)
 	for index := range int(math.Round((yAxis.high-yAxis.low)/yAxis.step)) + 1 {
 		value := yAxis.low + float64(index)*yAxis.step
@@ -87,7 +97,7 @@ func newChart(title string, t *trend) *chart {
 	for index := range t.points {
 		p, x := &t.points[index], float64(index)*c.ColumnWidth
 		if p.Absence != "" {
-			c.Columns = append(c.Columns, chartColumn{x, formatPeriod(p.Entry) + ": no result, " + p.Absence, true})
+			c.Columns = append(c.Columns, chartColumn{x, formatPeriod(p.Entry) + ": " + p.Absence, true})
 			runStart = index + 1
 			continue
 		}

@@ -108,9 +108,9 @@ type figure struct {
 	// RelativeMargin is Margin as a percentage of the value. It is empty if the value is lost in the noise.
 	RelativeMargin string
 	// Scaled is the estimate for all listed relays. It is empty if there is none.
-	Scaled              string
-	Coverage            float64
-	IsLost, IsSaturated bool
+	Scaled                             string
+	Coverage                           float64
+	IsLost, IsSaturated, IsImplausible bool
 }
 
 func newFigure(statistic *results.Statistic, binIndex int) figure {
@@ -118,9 +118,9 @@ func newFigure(statistic *results.Statistic, binIndex int) figure {
 	f := figure{
 		Value: value, Coverage: statistic.Coverage, Quantity: results.FormatQuantity(float64(value), isBytes),
 		Margin: results.FormatQuantity(results.ConfidenceSigmas*statistic.Sigma, isBytes),
-		IsLost: statistic.IsLostInNoise(value), IsSaturated: statistic.Kind == results.KindLowerBound,
+		IsLost: statistic.IsLostInNoise(value), IsSaturated: statistic.Kind == results.KindLowerBound, IsImplausible: statistic.IsImplausible,
 	}
-	if !f.IsLost && !f.IsSaturated && value > 0 {
+	if !f.IsLost && !f.IsSaturated && !f.IsImplausible && value > 0 {
 		percent := 100 * results.ConfidenceSigmas * statistic.Sigma / float64(value)
 		f.RelativeMargin = fmt.Sprintf("%.*f%%", min(max(1-int(math.Floor(math.Log10(percent))), 0), 9), percent)
 	}
@@ -133,6 +133,8 @@ func newFigure(statistic *results.Statistic, binIndex int) figure {
 // describe returns the figure as plain text.
 func (f figure) describe() string {
 	switch {
+	case f.IsImplausible:
+		return f.Quantity + " (implausible)"
 	case f.IsSaturated:
 		return "at least " + f.Quantity + " (saturated)"
 	case f.IsLost:
@@ -181,7 +183,7 @@ func newBars(query url.Values, statistic *results.Statistic, binIndexes []int) [
 		sum += float64(value)
 	}
 	sumVariance := statistic.Sigma * statistic.Sigma * float64(len(bins))
-	hasShares := sum > 0 && sum*sum > results.NoiseSigmas*results.NoiseSigmas*sumVariance
+	hasShares := !statistic.IsImplausible && sum > 0 && sum*sum > results.NoiseSigmas*results.NoiseSigmas*sumVariance
 	bars := make([]bar, len(binIndexes))
 	for index, binIndex := range binIndexes {
 		value := float64(statistic.Values[binIndex])

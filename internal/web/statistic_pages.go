@@ -132,8 +132,9 @@ func (p *pageRequest) buildOverview() (any, error) {
 // statisticRow is a statistic in a list. Figure is nil if it has several bins.
 type statisticRow struct {
 	heading
-	BinCount int
-	Figure   *figure
+	BinCount      int
+	Figure        *figure
+	IsImplausible bool
 }
 
 // statisticTable is one page of the statistics of a round.
@@ -146,7 +147,7 @@ func (p *pageRequest) buildStatisticTable(view *results.View, query url.Values) 
 	statistics, links := selectPage(p, sortStatistics(view.Statistics))
 	table := statisticTable{Pager: links}
 	for _, statistic := range statistics {
-		row := statisticRow{heading: newHeading(query, &statistic), BinCount: len(statistic.Values)}
+		row := statisticRow{heading: newHeading(query, &statistic), BinCount: len(statistic.Values), IsImplausible: statistic.IsImplausible}
 		if row.BinCount == 1 {
 			row.Figure = new(newFigure(&statistic, 0))
 		}

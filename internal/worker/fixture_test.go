@@ -95,7 +95,7 @@ func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mas
 	parameters, err := privacy.Calibrate(m, &roster.Roster{Relays: relays})
 	assert.RequireNoError(t, err)
 	request := &mask.LayerRequest{
-		Shape: vector.Shape{CounterCount: m.CounterCount(), SketchWordCount: m.SketchWordCount()},
+		Context: mask.Context{Roles: measurement.AllRoles}, Shape: m.ComputeLayout(measurement.AllRoles).Shape,
 		Slice: &mask.NoiseSlice{Measurement: m, Parameters: parameters},
 	}
 	var keys []mask.RoundKey

@@ -36,7 +36,7 @@ func TestLayerIsMasksPlusNoise(t *testing.T) {
 		output.Subtract(share)
 	}
 	expected := vector.New(request.Shape)
-	_, err = mask.CreateLayer(&mask.LayerRequest{Shape: request.Shape, Slice: request.Slice}, testNoiseSeed, expected)
+	_, err = mask.CreateLayer(&mask.LayerRequest{Context: request.Context, Shape: request.Shape, Slice: request.Slice}, testNoiseSeed, expected)
 	assert.RequireNoError(t, err)
 	if !bytes.Equal(output.Bytes(), expected.Bytes()) || bytes.Equal(expected.Bytes(), vector.New(request.Shape).Bytes()) {
 		t.Error("the layer without its masks is not the noise of the seed")

@@ -14,7 +14,7 @@ import (
 	"github.com/dchest/siphash"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/event"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -52,7 +52,7 @@ func (f *fixture) newWorkload(t *testing.T) *workload {
 		w.lines = fmt.Appendf(w.lines, `{"type":"guard_connection","client":"%s"}`+"\n", text)
 	}
 	w.lines = bytes.Repeat(w.lines, repetitionCount)
-	classifier := event.NewClassifier(&f.round.Measurement, f.round.Sketches)
+	classifier := f.round.NewClassifier(measurement.AllRoles)
 	for line := range bytes.Lines(w.lines) {
 		assert.RequireNoError(t, classifier.CountEvent(line, w.increments.Counters(), w.increments.Sketch(), nil))
 	}

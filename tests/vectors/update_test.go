@@ -116,7 +116,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: g.round.Digest, Relay: key.Public(), Lineage: lineage}}
 	unmasked, masked := vector.New(shape), vector.New(shape)
 	unmasked.Counters()[0] = 2500
-	g.round.Noise.AddSlice(codec.HashValue(relayIndex), g.Measurement, unmasked.Counters(), unmasked.Sketch())
+	g.round.Noise.WriteSlice(codec.HashValue(relayIndex), g.Measurement, measurement.AllRoles, unmasked)
 	unmasked.SetChecksums()
 	masked.Add(unmasked)
 	var shares []reference.Mask

@@ -1,7 +1,6 @@
 package nodetest
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 
@@ -27,12 +26,13 @@ const (
 	RoundID protocol.RoundID = 1_800_000_000
 )
 
-// The counters of smallMeasurement are exit_streams and then the bins of rejected_events.
+// The counters of smallMeasurement are exit_streams and then the bins of rejected_events. Every relay has both, and only
+// an exit has the sketch. The noise_fraction is so low that no published set gets top-up noise.
 const smallMeasurement = `
 schedule = {round_duration = "60s", report_grace = "10s", publish_timeout = "60s"}
-privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 0.85, min_role_fraction = 0.6, max_colluding_fraction = 0.25}
-statistic = [{name = "exit_streams", event = "exit_stream", role = "exit", user_bound = 1, expected_total = 1000}]
-distinct = [{name = "clients", event = "guard_connection", field = "client", epsilon = 0.5, bits = 1024, expected_total = 100}]
+privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 0.85, min_role_fraction = 0.6, max_colluding_fraction = 0.25, noise_fraction = 0.5}
+statistic = [{name = "exit_streams", event = "exit_stream", user_bound = 1, expected_total = 1000}]
+distinct = [{name = "clients", event = "guard_connection", role = "exit", field = "client", epsilon = 0.5, bits = 1024, expected_total = 100}]
 `
 
 // Peers holds every private key of a small network, so that a test can play any node, honestly or not.
@@ -51,8 +51,8 @@ func NewPeersWithKeepers(t testing.TB, keeperCount int) *Peers {
 	var err error
 	p.Measurement, err = measurement.Parse("small.toml", []byte(smallMeasurement))
 	assert.RequireNoError(t, err)
-	for index := ExitCount; index < RelayCount; index++ {
-		p.Roster.Relays[index].Roles = roster.Guard
+	for index := range RelayCount {
+		p.Roster.Relays[index].Roles = GetRelayRoles(index)
 	}
 	for index := range p.RoundKeys {
 		p.RoundKeys[index] = new(RoundKeys)
@@ -80,6 +80,14 @@ func (p *Peers) GetKeeperKey(index int) identity.PrivateKey {
 // GetRelayKey returns the private key of a relay. The roster does not list an index of RelayCount or more.
 func GetRelayKey(index int) identity.PrivateKey {
 	return protocoltest.NewKey(fmt.Sprintf("relay-%d", index))
+}
+
+// GetRelayRoles returns the roles that the roster gives a relay.
+func GetRelayRoles(index int) roster.Role {
+	if index < ExitCount {
+		return roster.Guard | roster.Exit
+	}
+	return roster.Guard
 }
 
 // GetRoundKey returns a keeper's public key for round id under Measurement, and creates the key if there is none.
@@ -130,14 +138,13 @@ type Contribution struct {
 
 // BuildContribution returns a noiseless contribution in which the first counter is 1<<relayIndex.
 func BuildContribution(t testing.TB, round *protocol.Round, relayIndex, layerCount int) *Contribution {
-	key := GetRelayKey(relayIndex)
-	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: round.Digest, Relay: key.Public()}}
-	masked, layer := vector.New(round.Shape), vector.New(round.Shape)
+	key, roles := GetRelayKey(relayIndex), GetRelayRoles(relayIndex)
+	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: round.Digest, Relay: key.Public(), Roles: roles}}
+	masked, layer := vector.New(round.GetShape(roles)), vector.New(round.GetShape(roles))
 	masked.Counters()[0] = 1 << relayIndex
 	masked.SetChecksums()
-	for layerIndex := range layerCount {
-		request := &mask.LayerRequest{Context: enrollment.Header.ComputeContext(layerIndex), RoundKeys: round.RoundKeys, Shape: round.Shape}
-		encapsulations, err := Masker{}.CreateLayer(request, layer)
+	for range layerCount {
+		encapsulations, err := Masker{}.CreateLayer(round.NewLayerRequest(&enrollment.Header, false), layer)
 		assert.RequireNoError(t, err)
 		masked.Add(layer)
 		enrollment.Header.Layers = append(enrollment.Header.Layers, protocol.NewLayer(encapsulations))
@@ -157,12 +164,13 @@ func BuildContributions(t testing.TB, round *protocol.Round) (contributions []*C
 
 // BuildProposal returns the tally's signed proposal. contributions is indexed by relay, and nil excludes one.
 func (p *Peers) BuildProposal(round *protocol.Round, contributions []*Contribution) *protocol.Proposal {
-	sum, report := vector.New(round.Shape), vector.New(round.Shape)
+	sum := vector.New(round.Shape)
 	proposal := &protocol.Proposal{Descriptor: round.Digest, Inclusions: make([]protocol.Inclusion, len(contributions)), MaskedSum: sum.Bytes()}
 	for index, contribution := range contributions {
 		if contribution != nil {
 			proposal.Inclusions[index] = protocol.Included
 			proposal.Enrollments = append(proposal.Enrollments, contribution.Report.Enrollment[:]...)
+			report := vector.New(round.GetShape(contribution.Enrollment.Header.Roles))
 			copy(report.Bytes(), contribution.Report.Vector)
 			sum.Add(report)
 		}
@@ -219,10 +227,12 @@ func (p *Peers) SumMasks(t testing.TB, round *protocol.Round, keeperIndex int, e
 	return sum.Vector
 }
 
-// RemoveMasks returns the vector of a contribution's report without the masks of all keepers.
+// RemoveMasks returns the vector of a contribution's report without the masks of all keepers, in the shape of a sum.
 func (p *Peers) RemoveMasks(t testing.TB, round *protocol.Round, contribution *Contribution) vector.Vector {
-	plain, err := vector.FromBytes(round.Shape, bytes.Clone(contribution.Report.Vector))
+	report, err := vector.FromBytes(round.GetShape(contribution.Enrollment.Header.Roles), contribution.Report.Vector)
 	assert.RequireNoError(t, err)
+	plain := vector.New(round.Shape)
+	plain.Add(report)
 	for index := range round.RoundKeys {
 		p.AddParts(t, round, index, contribution.Enrollment.ExtractPart(index))
 		masks, err := vector.FromBytes(round.Shape, p.SumMasks(t, round, index, []codec.Digest{contribution.Report.Enrollment}))

@@ -156,10 +156,10 @@ func (b *Builder) SignResult(round *protocol.Round, outcome Outcome) *protocol.R
 		}
 		proposal.Inclusions = append(proposal.Inclusions, inclusion)
 	}
-	includedCount := len(b.Roster.Relays) - len(outcome.Excluded)
-	proposal.Enrollments = readRandom(source, includedCount*len(codec.Digest{}))
-	total := buildTotal(round, outcome, includedCount, rand.New(source))
-	result := &protocol.Result{Version: protocol.Version, Descriptor: round.Signed, Roster: b.Roster, Proposal: proposal}
+	includedCounts := privacy.CountIncluded(b.Roster, func(index int) bool { return proposal.Inclusions[index] == protocol.Included })
+	proposal.Enrollments = readRandom(source, includedCounts[0]*len(codec.Digest{}))
+	total := buildTotal(round, outcome, round.Noise.CountSlices(includedCounts, len(round.RoundKeys)+1), rand.New(source))
+	result := &protocol.Result{Version: round.GetFormatVersion(), Descriptor: round.Signed, Roster: b.Roster, Proposal: proposal}
 	for range round.Network.Keepers {
 		maskSum := vector.New(round.Shape)
 		copy(maskSum.Bytes(), readRandom(source, round.Shape.ByteCount()))
@@ -191,33 +191,29 @@ func (b *Builder) AttestSummary(scope protocol.Scope, summary *protocol.Summary)
 	return attested
 }
 
-func buildTotal(round *protocol.Round, outcome Outcome, includedCount int, random *rand.Rand) vector.Vector {
+func buildTotal(round *protocol.Round, outcome Outcome, sliceCounts privacy.SliceCounts, random *rand.Rand) vector.Vector {
 	drawNoise := func(sigma float64) float64 {
 		if !outcome.HasNoise {
 			return 0
 		}
 		return random.NormFloat64() * sigma
 	}
-	total := vector.New(round.Shape)
-	counters := total.Counters()
+	total, layout := vector.New(round.Shape), round.ComputeSumLayout()
 	for index, statistic := range round.Measurement.Statistics {
-		counts, sigma := make([]int64, statistic.BinCount()), round.Noise.Sigma(index, includedCount)
+		counts, sigma := make([]int64, statistic.BinCount()), round.Noise.Sigma(index, sliceCounts[statistic.Role])
 		copy(counts, outcome.Counts[statistic.Name])
 		for binIndex, count := range counts {
-			counters[binIndex] = uint64(count + int64(drawNoise(sigma)))
+			total.Counters()[layout.FirstCounters[index]+binIndex] = uint64(count + int64(drawNoise(sigma)))
 		}
-		counters = counters[len(counts):]
 	}
-	words := total.Sketch()
 	for index, distinct := range round.Measurement.Distincts {
 		bitCount := float64(distinct.Bits)
 		load := outcome.DistinctCounts[distinct.Name] * float64(round.Sketches[index].SampleRate) / sketch.FullSampleRate / bitCount
-		signal := math.Pow(1-2*math.Ldexp(float64(round.Noise.FlipThresholds[index]), -64), float64(includedCount)) * math.Exp(-load)
+		signal := math.Pow(1-2*math.Ldexp(float64(round.Noise.FlipThresholds[index]), -64), float64(sliceCounts[distinct.Role])) * math.Exp(-load)
 		oneCount := int(math.Round(bitCount*(1-signal)/2 + drawNoise(math.Sqrt(bitCount*(1-signal*signal))/2)))
 		for wordIndex := 0; oneCount > 0; wordIndex, oneCount = wordIndex+1, oneCount-64 {
-			words[wordIndex] = math.MaxUint64 >> max(64-oneCount, 0)
+			total.Sketch()[layout.FirstWords[index]+wordIndex] = math.MaxUint64 >> max(64-oneCount, 0)
 		}
-		words = words[distinct.Bits/64:]
 	}
 	total.SetChecksums()
 	return total

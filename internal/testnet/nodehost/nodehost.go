@@ -5,14 +5,12 @@ package nodehost
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime/pprof"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -34,11 +32,7 @@ import (
 
 // DeriveNoiseSeed gives a relay's worker the seed from which the oracle draws the same noise.
 func DeriveNoiseSeed(request *mask.LayerRequest) [32]byte {
-	seed, err := strconv.ParseInt(os.Getenv(control.SeedVariable), 10, 64)
-	if err != nil {
-		panic(fmt.Sprintf("%s: %v", control.SeedVariable, err))
-	}
-	return workload.DeriveNoiseSeed(seed, request.RoundStart, request.Context.Relay)
+	return workload.DeriveNoiseSeed(readWorkloadSeed(), request.RoundStart, request.Context.Relay)
 }
 
 // Run serves the supervisor's commands until SIGTERM or the end of standard input.
@@ -123,7 +117,7 @@ func buildOptions(injector *failpoint.Injector, position int, cfg *config.Config
 		masker = wrapper.WrapMasker(worker.NewMasker(DeriveNoiseSeed))
 	}
 	return daemon.Options{
-		Masker: masker,
+		Masker: masker, DrawNoiseSeed: deriveTallySeed, WrapRoundKeys: seedTopUps,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.LogLevel})).With("node", filepath.Base(filepath.Dir(cfg.Path))),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			wrapper.ObserveDial()

@@ -8,8 +8,10 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/sketch"
 	"github.com/kalvane/kalcount/internal/testnet/record"
@@ -20,8 +22,9 @@ import (
 const (
 	fixtureRound = protocol.RoundID(1_800_000_000)
 	// departedRelay is killed in the round.
-	departedRelay   = 3
-	fixtureWorkload = `round_duration = "10s"
+	departedRelay      = 3
+	fixtureKeeperCount = 2
+	fixtureWorkload    = `round_duration = "10s"
 report_grace = "2s"
 publish_timeout = "5s"
 network = { relays = 10 }
@@ -37,6 +40,8 @@ type fixture struct {
 	relays *roster.Roster
 	// Each relay's report is the sum of its counts, noise and masks.
 	counts, noise, masks []vector.Vector
+	// topUps holds the noise of each collector in the latest result.
+	topUps []vector.Vector
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -51,7 +56,8 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f := &fixture{oracle: newOracle(plan, observed), relays: &roster.Roster{Relays: plan.Relays}}
 	m := plan.Measurement
-	f.round = &protocol.Round{Scope: protocol.Scope{ID: fixtureRound}, Shape: vector.Shape{CounterCount: m.CounterCount(), SketchWordCount: m.SketchWordCount()}}
+	f.round = &protocol.Round{Scope: protocol.Scope{ID: fixtureRound}, Shape: m.ComputeLayout(measurement.AllRoles).Shape}
+	f.round.Version, f.round.RoundKeys = protocol.ProtocolVersion, make([][]byte, fixtureKeeperCount)
 	f.round.Measurement, f.round.Sketches = *m, []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}
 	f.round.Noise, err = privacy.Calibrate(m, f.relays)
 	if err != nil {
@@ -63,9 +69,10 @@ func newFixture(t *testing.T) *fixture {
 		segment := record.Segment{Relay: index, Round: 1, End: f.oracle.model.CountEvents(index), Filed: fixtureRound}
 		f.oracle.segments[fixtureRound] = append(f.oracle.segments[fixtureRound], segment)
 
-		counts, noise, masks := vector.New(f.round.Shape), vector.New(f.round.Shape), vector.New(f.round.Shape)
+		roles := plan.Relays[index].Roles
+		counts, masks := vector.New(f.round.Shape), vector.New(f.round.GetShape(roles))
 		copy(counts.Counters(), f.oracle.countSegments([]record.Segment{segment}).counters)
-		f.round.Noise.AddSlice(workload.DeriveNoiseSeed(plan.Seed, int64(fixtureRound), key), m, noise.Counters(), noise.Sketch())
+		noise := protocoltest.DrawSlice(f.round, roles, workload.DeriveNoiseSeed(plan.Seed, int64(fixtureRound), key))
 		(&mask.Seed{byte(index)}).Expand(masks)
 		f.counts, f.noise, f.masks = append(f.counts, counts), append(f.noise, noise), append(f.masks, masks)
 	}
@@ -80,12 +87,19 @@ func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result
 		inclusion := protocol.NoReport
 		if index != departedRelay {
 			inclusion = protocol.Included
-			result.Totals.IncludedCount++
 			result.Proposal.Enrollments = append(result.Proposal.Enrollments, make([]byte, len(codec.Digest{}))...)
 			total.Add(f.counts[index])
 			total.Add(f.noise[index])
 		}
 		result.Proposal.Inclusions = append(result.Proposal.Inclusions, inclusion)
+	}
+	counts := privacy.CountIncluded(f.relays, func(index int) bool { return index != departedRelay })
+	result.Totals.IncludedCount, result.Totals.Guard.IncludedCount, result.Totals.Exit.IncludedCount = counts[0], counts[roster.Guard], counts[roster.Exit]
+	f.topUps = nil
+	for index := range fixtureKeeperCount + 1 {
+		seed := workload.DeriveTopUpSeed(f.oracle.plan.Seed, int64(fixtureRound), index)
+		f.topUps = append(f.topUps, f.round.ComputeTopUp(f.relays, result.Proposal).DrawNoise(f.round.Shape, seed))
+		total.Add(f.topUps[index])
 	}
 	damage(total)
 	for _, counter := range total.Counters()[:f.round.Shape.CounterCount] {

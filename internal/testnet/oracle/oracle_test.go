@@ -36,6 +36,8 @@ func TestOracleCatchesWrongTotals(t *testing.T) {
 		}},
 		{"mask of a departed relay left in a sum", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.masks[departedRelay]) }},
 		{"missing noise slice", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.noise[0]) }},
+		{"missing top-up of the tally", "true count", false, func(total vector.Vector) { total.Subtract(f.topUps[0]) }},
+		{"missing top-up of a keeper", "true count", false, func(total vector.Vector) { total.Subtract(f.topUps[fixtureKeeperCount]) }},
 		{"one event too many", "exit_circuits", false, func(total vector.Vector) { total.Counters()[0]++ }},
 		{"sketch without noise", "guard_clients", true, func(total vector.Vector) { clear(total.Sketch()) }},
 	} {

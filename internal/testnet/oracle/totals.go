@@ -2,14 +2,10 @@ package oracle
 
 import (
 	"math"
-	"sync"
 
-	"github.com/kalvane/kalcount/internal/parallel"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/sketch"
 	"github.com/kalvane/kalcount/internal/testnet/record"
-	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
 // maxDistinctDeviations is the largest accepted error of a distinct count, in declared standard errors. A normal
@@ -41,25 +37,8 @@ func (o *oracle) checkTotals(summary *RoundSummary, round *protocol.Round, resul
 	}
 	counts := o.countSegments(segments)
 	summary.EventCount = counts.eventCount
-	summary.Exact = new(o.checkCounters(summary, round, result, counts, o.drawNoise(round, included)))
+	summary.Exact = new(o.checkCounters(summary, round, result, counts, o.drawNoise(summary, round, result, included)))
 	o.checkDistinctCounts(summary, round, result, float64(counts.clientCount))
-}
-
-// drawNoise returns the sum of the noise slices of relays.
-func (o *oracle) drawNoise(round *protocol.Round, relays []roster.Relay) []uint64 {
-	total := make([]uint64, round.Shape.CounterCount)
-	var mutex sync.Mutex
-	parallel.ForRanges(len(relays), func(start, end int) {
-		counters, sketchWords := make([]uint64, len(total)), make([]uint64, round.Shape.SketchWordCount)
-		for _, relay := range relays[start:end] {
-			seed := workload.DeriveNoiseSeed(o.plan.Seed, int64(round.ID), relay.PublicKey)
-			round.Noise.AddSlice(seed, &round.Measurement, counters, sketchWords)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		addCounters(total, counters)
-	})
-	return total
 }
 
 // checkCounters reports whether every counter equals its true count plus its noise.
@@ -67,7 +46,7 @@ func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, res
 	counterIndex, mismatchCount := 0, 0
 	for statisticIndex := range round.Measurement.Statistics {
 		statistic := &round.Measurement.Statistics[statisticIndex]
-		sigma := round.Noise.Sigma(statisticIndex, result.Totals.IncludedCount)
+		sigma := round.ComputeSigma(&result.Totals, statisticIndex)
 		for _, bin := range statistic.BinNames() {
 			trueCount, published := counts.counters[counterIndex], result.Totals.Counters[counterIndex]
 			if expected := int64(trueCount + noise[counterIndex]); published != expected {
@@ -90,8 +69,7 @@ func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, res
 
 func (o *oracle) checkDistinctCounts(summary *RoundSummary, round *protocol.Round, result *protocol.Result, clientCount float64) {
 	for index, distinct := range round.Measurement.Distincts {
-		estimate := sketch.EstimateDistinct(result.Totals.SketchOneCounts[index], distinct.Bits,
-			round.Sketches[index].SampleRate, round.Noise.FlipThresholds[index], result.Totals.IncludedCount)
+		estimate := round.EstimateDistinct(&result.Totals, index)
 		summary.Answers = append(summary.Answers, Answer{distinct.Name, "", clientCount, estimate.Value, estimate.StandardError})
 		deviation := math.Abs(estimate.Value - clientCount)
 		switch {

@@ -1,0 +1,44 @@
+package privacy
+
+import (
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/noise"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// WriteSlice overwrites output, the vector of a relay with the given roles, with one slice in each of its segments.
+// The noise is a function of its arguments, so seed must be secret and used once. p must have passed Validate.
+func (p Parameters) WriteSlice(seed [32]byte, m *measurement.Measurement, roles roster.Role, output vector.Vector) {
+	p.writeSlices(seed, m, m.ComputeLayout(roles), SliceCounts{1, 1, 1}, output)
+}
+
+// WriteTopUp is WriteSlice for a collector: output has the shape of a sum, and topUp is the result of ComputeTopUp.
+func (p Parameters) WriteTopUp(seed [32]byte, m *measurement.Measurement, topUp SliceCounts, output vector.Vector) {
+	p.writeSlices(seed, m, m.ComputeLayout(measurement.AllRoles), topUp, output)
+}
+
+// writeSlices draws one Gaussian of k times the slice variance for k slices, so its cost does not grow with k. It
+// repeats the flips k times, which costs about as much as the bits that they flip.
+func (p Parameters) writeSlices(seed [32]byte, m *measurement.Measurement, layout measurement.Layout, sliceCounts SliceCounts, output vector.Vector) {
+	if output.GetShape() != layout.Shape {
+		panic("the shape of the noise's vector does not follow from the measurement and the roles")
+	}
+	generator := noise.NewGenerator(seed)
+	defer generator.Erase()
+	output.Clear()
+	for index, firstCounter := range layout.FirstCounters {
+		statistic := &m.Statistics[index]
+		if sliceCount := sliceCounts[statistic.Role]; firstCounter != measurement.Absent && sliceCount > 0 {
+			generator.AddGaussian(output.Counters()[firstCounter:][:statistic.BinCount()], p.SliceVariances[index].Multiply(uint64(sliceCount)))
+		}
+	}
+	for index, firstWord := range layout.FirstWords {
+		if distinct := &m.Distincts[index]; firstWord != measurement.Absent {
+			for range sliceCounts[distinct.Role] {
+				generator.FlipBits(output.Sketch()[firstWord:][:distinct.Bits/64], p.FlipThresholds[index])
+			}
+		}
+	}
+	output.SetChecksums()
+}

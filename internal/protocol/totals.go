@@ -1,0 +1,117 @@
+package protocol
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// Totals holds the unmasked values of a round.
+type Totals struct {
+	// Counters has one noisy total per bin, statistic after statistic.
+	Counters []int64 `cbor:"counters"`
+	// SketchOneCounts has the number of set bits of each distinct count's sketch.
+	SketchOneCounts []int    `cbor:"sketch_one_counts"`
+	RelayCount      int      `cbor:"relay_count"`
+	IncludedCount   int      `cbor:"included_count"`
+	All             Coverage `cbor:"all"`
+	Guard           Coverage `cbor:"guard"`
+	Exit            Coverage `cbor:"exit"`
+}
+
+// Coverage compares the included relays of a role with all listed relays of the role. Format 1 has only the weights.
+type Coverage struct {
+	IncludedWeight uint64 `cbor:"included_weight"`
+	ListedWeight   uint64 `cbor:"listed_weight"`
+	IncludedCount  int    `cbor:"included_count,omitempty"`
+	ListedCount    int    `cbor:"listed_count,omitempty"`
+	// The squares tell how concentrated the weight is, and so how far an extrapolation to the excluded relays can be off.
+	// An operator's included weight is that of its included relays of the role, and likewise its excluded weight.
+	IncludedRelaySquares    SquareSum `cbor:"included_relay_squares,omitzero"`
+	ExcludedRelaySquares    SquareSum `cbor:"excluded_relay_squares,omitzero"`
+	IncludedOperatorSquares SquareSum `cbor:"included_operator_squares,omitzero"`
+	ExcludedOperatorSquares SquareSum `cbor:"excluded_operator_squares,omitzero"`
+}
+
+// SquareSum is a sum of squared weights, as the integer High * 2^64 + Low. roster.MaxTotalWeight keeps it below 2^100.
+type SquareSum struct {
+	High uint64 `cbor:"high"`
+	Low  uint64 `cbor:"low"`
+}
+
+// Float returns the sum with a relative error of at most 2^-52.
+func (s SquareSum) Float() float64 { return math.Ldexp(float64(s.High), 64) + float64(s.Low) }
+
+func (s *SquareSum) addSquare(weight uint64) {
+	high, low := bits.Mul64(weight, weight)
+	low, carry := bits.Add64(s.Low, low, 0)
+	*s = SquareSum{s.High + high + carry, low}
+}
+
+// GetCoverage returns the coverage of one role, or of all relays if role is 0.
+func (t *Totals) GetCoverage(role roster.Role) *Coverage {
+	switch role {
+	case roster.Guard:
+		return &t.Guard
+	case roster.Exit:
+		return &t.Exit
+	}
+	return &t.All
+}
+
+// computeTotals reads the totals from the unmasked sum.
+func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum vector.Vector) Totals {
+	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: make([]int, len(r.Measurement.Distincts))}
+	layout := r.ComputeSumLayout()
+	for index, firstCounter := range layout.FirstCounters {
+		for _, word := range sum.Counters()[firstCounter:][:r.Measurement.Statistics[index].BinCount()] {
+			totals.Counters = append(totals.Counters, int64(word))
+		}
+	}
+	for index, firstWord := range layout.FirstWords {
+		for _, word := range sum.Sketch()[firstWord:][:r.Measurement.Distincts[index].Bits/64] {
+			totals.SketchOneCounts[index] += bits.OnesCount64(word)
+		}
+	}
+	operatorIndexes := privacy.IndexOperators(relays)
+	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+		coverage := computeCoverage(relays, operatorIndexes, inclusions, role)
+		if role == 0 {
+			totals.RelayCount, totals.IncludedCount = coverage.ListedCount, coverage.IncludedCount
+		}
+		if !r.IsCurrentVersion() {
+			coverage = Coverage{IncludedWeight: coverage.IncludedWeight, ListedWeight: coverage.ListedWeight}
+		}
+		*totals.GetCoverage(role) = coverage
+	}
+	return totals
+}
+
+func computeCoverage(relays *roster.Roster, operatorIndexes []int, inclusions []Inclusion, role roster.Role) (c Coverage) {
+	operatorWeights := make([]struct{ included, excluded uint64 }, len(relays.Relays))
+	for index := range relays.Relays {
+		relay, operator := &relays.Relays[index], &operatorWeights[operatorIndexes[index]]
+		if relay.Roles&role != role {
+			continue
+		}
+		c.ListedCount++
+		c.ListedWeight += relay.Weight
+		if inclusions[index] == Included {
+			c.IncludedCount++
+			c.IncludedWeight += relay.Weight
+			c.IncludedRelaySquares.addSquare(relay.Weight)
+			operator.included += relay.Weight
+		} else {
+			c.ExcludedRelaySquares.addSquare(relay.Weight)
+			operator.excluded += relay.Weight
+		}
+	}
+	for _, operator := range operatorWeights {
+		c.IncludedOperatorSquares.addSquare(operator.included)
+		c.ExcludedOperatorSquares.addSquare(operator.excluded)
+	}
+	return c
+}
