@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs a network from the Debian package's units in an emulated amd64 guest without a network interface.
 # Usage, as root: packaging/check-systemd.sh WORK_DIRECTORY MIRROR_URL SUITE PACKAGE [PREVIOUS_PACKAGE]
+# PREVIOUS_PACKAGE must speak the same protocol, because the check upgrades it during a round.
 # Needs debootstrap, e2fsprogs and qemu-system-x86. WORK_DIRECTORY keeps the guest's base system and console.log.
 set -Eeuo pipefail
 
@@ -99,6 +100,8 @@ create_network() {
 		run_on_collector "$collector" approve measurement.toml
 		run_on_collector "$collector" approve roster.csv
 	done
+	# The check feeds the relays by hand.
+	echo "source_mode = 'batch'" | tee --append /var/lib/kalcount-relay/*/config.toml
 	configure_options
 	systemctl enable --now "${units[@]}"
 }
@@ -109,7 +112,7 @@ configure_options() {
 	echo "round_key_directory = '/srv/round-keys'" >>/var/lib/kalcount-keeper/keeper-a/config.toml
 	install -D -m 0644 /dev/stdin /etc/systemd/system/kalcount-keeper@keeper-a.service.d/override.conf \
 		<<<$'[Service]\nReadWritePaths=/srv/round-keys'
-	printf '%s\n' "checkpoint_interval = '5s'" "event_socket_group = 'kalcount-relay'" "metrics_listen = '127.0.0.1:7390'" \
+	printf '%s\n' "event_socket_group = 'kalcount-relay'" "metrics_listen = '127.0.0.1:7390'" \
 		>>/var/lib/kalcount-relay/dave/config.toml
 }
 

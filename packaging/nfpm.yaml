@@ -22,6 +22,7 @@ contents:
   - {src: packaging/systemd, dst: /lib/systemd/system, type: tree}
   - {src: packaging/prometheus/alerts.yml, dst: /usr/share/kalcount/alerts.yml}
   - {src: docs/*.md, dst: /usr/share/doc/kalcount/}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/kalcount/CHANGELOG.md}
   - {src: LICENSE, dst: /usr/share/doc/kalcount/copyright}
   - {src: "${OUTPUT}/THIRD-PARTY-LICENSES", dst: /usr/share/doc/kalcount/THIRD-PARTY-LICENSES, expand: true}
   - {src: "${OUTPUT}/completions/bash", dst: /usr/share/bash-completion/completions/kalcount, expand: true}

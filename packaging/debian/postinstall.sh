@@ -9,7 +9,7 @@ for role in relay keeper tally; do
 	[ -d "/var/lib/$user" ] || install -d -o "$user" -g "$user" -m 0750 "/var/lib/$user"
 done
 
-# A clean restart loses no round.
+# A clean restart loses no round, unless the changelog says that the protocol has changed.
 if [ -d /run/systemd/system ]; then
 	systemctl daemon-reload
 	systemctl try-restart 'kalcount-relay@*' 'kalcount-keeper@*' 'kalcount-tally@*'

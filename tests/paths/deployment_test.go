@@ -158,14 +158,20 @@ func (d *deployment) newNode(role, name string) *node {
 
 func (n *node) getEntryFile() string { return filepath.Join(n.Directory, "entry.toml") }
 
-func (d *deployment) createCollector(role, name string, flags ...string) *node {
-	d.t.Helper()
+// newCollectorNode returns a node on a new host, with the flags that create it.
+func (d *deployment) newCollectorNode(role, name string) (n *node, flags []string) {
 	d.hostCount++
 	host := fmt.Sprint("127.0.0.", d.hostCount+1)
 	httpAddress := fmt.Sprint(host, ":", d.httpPort)
-	n := d.newNode(role, name)
-	n.URL = "http://" + httpAddress
-	d.run(append([]string{"init", role, "--dir", n.Directory, "--address", fmt.Sprint(host, ":", d.peerPort), "--http-listen", httpAddress}, flags...)...)
+	n = d.newNode(role, name)
+	n.URL, n.ListenAddress = "http://"+httpAddress, fmt.Sprint(host, ":", d.peerPort)
+	return n, []string{"--dir", n.Directory, "--address", n.ListenAddress, "--http-listen", httpAddress}
+}
+
+func (d *deployment) createCollector(role, name string, flags ...string) *node {
+	d.t.Helper()
+	n, hostFlags := d.newCollectorNode(role, name)
+	d.run(slices.Concat([]string{"init", role}, hostFlags, flags)...)
 	return n
 }
 
@@ -174,6 +180,11 @@ func (d *deployment) createCollectors() {
 	d.t.Helper()
 	d.tally = d.createCollector("tally", "tally")
 	d.keepers = []*node{d.createCollector("keeper", "keeper-a"), d.createCollector("keeper", "keeper-b")}
+	d.createNetworkFile()
+}
+
+func (d *deployment) createNetworkFile() {
+	d.t.Helper()
 	d.run("network", "create", "--name", "kalvane", "--output", "network.toml", d.tally.getEntryFile(), d.keepers[0].getEntryFile(), d.keepers[1].getEntryFile())
 }
 

@@ -15,8 +15,7 @@ import (
 // replaceDisk kills n, deletes its directory, and starts it from its backup.
 func (d *deployment) replaceDisk(n *node, archiveName string) {
 	d.t.Helper()
-	n.process.kill()
-	requireNoError(d.t, os.RemoveAll(n.Directory))
+	d.destroyNode(n)
 	expectText(d.t, d.run("restore", "--dir", n.Directory, archiveName), "kalcount "+n.Role+" --config")
 	d.startNodes(n)
 }

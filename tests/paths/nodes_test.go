@@ -1,0 +1,164 @@
+package paths_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// createSibling runs kalcount node with the given arguments beside living, for a node on a new host.
+func (d *deployment) createSibling(living *node, name string, arguments ...string) *node {
+	d.t.Helper()
+	n, flags := d.newCollectorNode(living.Role, name)
+	expectText(d.t, d.runAt(living, slices.Concat([]string{"node"}, arguments, flags)...), "kalcount "+n.Role+" --config "+n.GetConfigFile())
+	return n
+}
+
+// addNodes follows the runbook until the running collector of first has nodeCount nodes, and returns them by index.
+func (d *deployment) addNodes(first *node, nodeCount int) []*node {
+	d.t.Helper()
+	nodes := []*node{first}
+	for len(nodes) < nodeCount {
+		nodes = append(nodes, d.createSibling(first, fmt.Sprint(first.Name, "-", len(nodes)), "add"))
+		d.startNodes(nodes[len(nodes)-1])
+	}
+	return nodes
+}
+
+func (d *deployment) waitForAllNodes(nodes ...*node) {
+	d.t.Helper()
+	for _, n := range nodes {
+		d.waitForStatus(n, true, fmt.Sprintf("%d of %[1]d answer\n  Node 0", len(nodes)))
+	}
+}
+
+// destroyNode kills n and deletes its directory.
+func (d *deployment) destroyNode(n *node) {
+	d.t.Helper()
+	n.process.kill()
+	requireNoError(d.t, os.RemoveAll(n.Directory))
+}
+
+// sleepIntoRound returns shortly after start.
+func sleepIntoRound(start time.Time) { time.Sleep(time.Until(start.Add(time.Second))) }
+
+func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T) {
+	d := startSmallDeployment(t)
+	first := d.waitForFirstRound()
+	sleepIntoRound(first)
+	collectors := [][]*node{d.addNodes(d.tally, 3), d.addNodes(d.keepers[0], 3)}
+	d.expectFailure("the limit for a keeper", "node", "add", "--config", d.keepers[0].GetConfigFile(), "--dir", "fourth", "--address", "127.0.0.99:7300")
+	for _, nodes := range collectors {
+		d.waitForAllNodes(nodes...)
+		d.expectFailure("is running: stop it first", "node", "replace", "--config", nodes[1].GetConfigFile(), "--index", "0", "--dir", "refused")
+	}
+
+	// The network file of every other organization lists only the nodes that are destroyed here.
+	replicated := findFirstUndescribedRound()
+	d.checkRounds(d.tally, first, replicated.Add(-roundDuration))
+	for _, nodes := range collectors {
+		d.destroyNode(nodes[0])
+	}
+	for _, nodes := range collectors {
+		expectText(t, d.waitForStatus(nodes[1], false, "Problem (redundancy_lost)"), "kalcount node replace", "2 of 3 answer")
+		d.expectProblem(nodes[1], "redundancy_lost")
+		nodes[0] = d.createSibling(nodes[1], nodes[0].Name+"-new", "replace", "--index", "0")
+		d.startNodes(nodes[0])
+	}
+	for _, nodes := range collectors {
+		d.waitForAllNodes(nodes...)
+	}
+
+	for _, nodes := range collectors {
+		d.destroyNode(nodes[1])
+	}
+	last := findNextStart(time.Now())
+	for _, nodes := range collectors {
+		d.checkRounds(nodes[0], first, last)
+	}
+}
+
+// startReplicatedDeployment sets up a network whose file lists three addresses for the tally and for keeper-a.
+func startReplicatedDeployment(t *testing.T) (d *deployment, collectors [][]*node) {
+	d = newDeployment(t)
+	var siblingFlags [][]string
+	var siblings []*node
+	createReplicated := func(role, name string) *node {
+		n, flags := d.newCollectorNode(role, name)
+		for index := 1; index < 3; index++ {
+			sibling, ownFlags := d.newCollectorNode(role, fmt.Sprint(name, "-", index))
+			flags = append(flags, "--address", sibling.ListenAddress)
+			siblings, siblingFlags = append(siblings, sibling), append(siblingFlags, append(ownFlags, "--config", n.GetConfigFile()))
+		}
+		expectText(t, d.run(append([]string{"init", role}, flags...)...), "addresses = [")
+		collectors = append(collectors, append([]*node{n}, siblings[len(siblings)-2:]...))
+		return n
+	}
+	d.tally, d.keepers = createReplicated("tally", "tally"), []*node{createReplicated("keeper", "keeper-a"), d.createCollector("keeper", "keeper-b")}
+	d.createNetworkFile()
+	d.createRelays("alice", "bob", "carol", "dave")
+	d.writeFile("measurement.toml", smallMeasurement)
+	d.installFiles("network.toml", d.listCollectors()...)
+	for _, flags := range siblingFlags {
+		d.run(append([]string{"node", "add"}, flags...)...)
+	}
+	d.startNodes(append(d.listCollectors(), siblings...)...)
+	d.startRelays(d.relays...)
+	return d, collectors
+}
+
+func TestWipedAndRestoredNodesRejoinDuringARound(t *testing.T) {
+	requireTools(t, "tar")
+	d, collectors := startReplicatedDeployment(t)
+	first := d.waitForFirstRound()
+	sleepIntoRound(first)
+	for _, nodes := range collectors {
+		d.runAt(nodes[2], "backup", "--output", nodes[2].Name+".tar.gz")
+	}
+	d.expectNoRoundKey(collectors[1][2], collectors[1][2].Name+".tar.gz")
+	for _, nodes := range collectors {
+		nodes[0].process.kill()
+		requireNoError(t, nodes[0].Wipe())
+		d.startNodes(nodes[0])
+	}
+	for _, nodes := range collectors {
+		d.waitForAllNodes(nodes...)
+	}
+	for _, nodes := range collectors {
+		d.replaceDisk(nodes[2], nodes[2].Name+".tar.gz")
+	}
+	for _, nodes := range collectors {
+		d.waitForAllNodes(nodes...)
+	}
+	for _, nodes := range collectors {
+		d.destroyNode(nodes[1])
+	}
+	last := findNextStart(time.Now())
+	for _, nodes := range collectors {
+		d.checkRounds(nodes[0], first, last)
+		d.checkRounds(nodes[2], first, last)
+	}
+}
+
+func TestApprovalAtOneNodeOutlivesThatNode(t *testing.T) {
+	d, collectors := startReplicatedDeployment(t)
+	first := d.waitForFirstRound()
+	d.writeFile("next.toml", smallMeasurement+addedStatistic)
+	_, digest, _ := strings.Cut(d.runAt(d.tally, "approve", "--dry-run", "next.toml"), "\nAfter:")
+	_, digest, _ = strings.Cut(digest, "digest ")
+	d.approveEverywhere("next.toml")
+	for _, nodes := range collectors {
+		d.waitForStatus(nodes[1], true, digest[:12])
+		d.waitForStatus(nodes[2], true, digest[:12])
+	}
+	for _, nodes := range collectors {
+		d.destroyNode(nodes[0])
+	}
+	firstNew, reader := findFirstUndescribedRound(), collectors[0][1]
+	d.checkRounds(reader, first, firstNew)
+	totals := d.fetchVerifiedTotals(reader, firstNew)
+	d.expectValue(totals, "exit_bytes_by_port", "443", d.sumSentBytes(firstNew, totals.Included), eventBytes)
+}
