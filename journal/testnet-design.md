@@ -28,10 +28,30 @@ so `run` now adds the threads in use to its estimate and refuses to start.
 Collectors time out on each other while hundreds of relay processes are runnable. Running relays at nice 10 was tried once: 2,039 of 6,500 had enrolled after 10 s,
 against all of them in 4.8 to 9.6 s in earlier runs, but under a different load. With no gain shown, it was removed.
 
-## A wrong guess about second copies
+## A strict truth
 
-The oracle first took every report of a second copy of a relay to be empty. A copy also resends the report that the original had saved, which has the original's events.
-That gave false alarms in 2 of 306 single-fault workloads. A copy's report now counts as empty only if the copy created the vector itself.
+The first oracle had three exemptions, and each hid a total that lacked traffic.
+
+| Exemption | What it hid | Now |
+|---|---|---|
+| A source that was down had no events | a daemon that restarts without reaching its relay | The traffic continues unseen. The source counts those seconds. |
+| An event belonged to the round of its tick | a clock step that moves traffic into another round | The source also counts the seconds that its client filed under another round than the true time's. |
+| An included second copy of a relay had a true count of zero | a copy that reports in place of the relay with the traffic | Deleted. |
+
+One option was to compare a total with the interval between the traffic with and without the allowed gap. That accepts any error of up to `max_source_gap` of the busiest relay's traffic, a
+doubled tick for one. The oracle instead keeps the comparison exact, against what the clients filed, and bounds the seconds by which that differs from the truth, for each included relay.
+
+A second copy of a relay loses its source before the next enroll window. One fault then tests both fencing rules: a conflict in the open round, and a forgotten copy that must win no later one.
+
+## Replicated collectors
+
+The supervisor cannot know which tally node coordinates a round, so the failpoints for voting and releasing are set on all of them, and the first to be reached starts the phase. A host that lacks
+some of them uses the scheduled deadline. Waiting for its own node would never fire if another coordinates.
+
+Two existing actions express a lost node: `wipe` without an end closes its connections, and `pause` without an end leaves them open and unanswered. A one-way partition could stall one direction of each
+byte stream, but then no TLS handshake completes, and after one timeout it is a full partition. `direction` therefore selects connections by who opened them, which stays asymmetric.
+
+Only hosts with a tally node download a result while the round closes. With 68 machines, each would otherwise take the result from the collectors in the phase that is being timed, and keep it in its record.
 
 ## Profiles
 

@@ -46,3 +46,11 @@ func TestRestartInReportBurstIsMeasured(t *testing.T) {
 		t.Errorf("recovery from the keeper's restart is %+v, expected at least one report per relay", keeper)
 	}
 }
+
+func TestFaultyNodesLoseNoRoundAndNoRelay(t *testing.T) {
+	t.Parallel()
+	// Without an expectation, the oracle requires both of a run with one faulty node per collector.
+	if recovery := checkWorkload(t, "replicated")[0].Recovery; recovery == nil || recovery.Seconds <= 0 {
+		t.Errorf("recovery from the silent tally node is %+v, expected a positive time", recovery)
+	}
+}

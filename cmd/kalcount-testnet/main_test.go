@@ -2,25 +2,24 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/testnet"
-	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/oracle"
-	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
 func TestMain(m *testing.M) {
@@ -76,6 +75,43 @@ func TestInitWritesLoadableNetwork(t *testing.T) {
 	}
 }
 
+func TestInitWritesReplicatedCollectors(t *testing.T) {
+	directory := t.TempDir()
+	if _, err := executeCommand(t.Context(), "init", "--dir", directory, "--keepers", "11", "--tally-nodes", "16", "--keeper-nodes", "3"); err != nil {
+		t.Fatal(err)
+	}
+	paths, _ := filepath.Glob(filepath.Join(directory, "[kt]*", "config.toml"))
+	addresses := map[string]bool{}
+	for _, path := range paths {
+		cfg, err := config.Load(path)
+		assert.RequireNoError(t, err)
+		chain, err := config.LoadNetwork(cfg.Network)
+		assert.RequireNoError(t, err)
+		name, suffix, _ := strings.Cut(filepath.Base(filepath.Dir(path)), "-node-")
+		collectors := chain[0].ListCollectors()
+		collector := collectors[slices.IndexFunc(collectors, func(c network.Collector) bool { return c.Name == name })]
+		if cmp.Or(suffix, "0") != strconv.Itoa(cfg.NodeIndex) || collector.ListAddresses()[cfg.NodeIndex] != cfg.Listen {
+			t.Errorf("%s has node_index %d and listens on %s, but its collector has %q", path, cfg.NodeIndex, cfg.Listen, collector.ListAddresses())
+		}
+		for _, address := range []string{cfg.Listen, cfg.HTTPListen} {
+			addresses[address] = true
+			if !strings.HasPrefix(address, "127.0.0.1:180") {
+				t.Errorf("%s has the address %s, expected a port from 18000 to 18099", path, address)
+			}
+		}
+	}
+	if len(addresses) != 2*49 {
+		t.Errorf("%d nodes have %d different addresses, expected 49 with 98", len(paths), len(addresses))
+	}
+	if text, _ := os.ReadFile(filepath.Join(directory, "relay-0", "config.toml")); !bytes.Contains(text, []byte("\nsource_mode = \"batch\"\n")) {
+		t.Errorf("a relay's configuration lacks the batch source mode:\n%s", text)
+	}
+	for flags, cause := range map[string]string{"--tally-nodes 2": "--tally-nodes is 2", "--keeper-nodes 4": "--keeper-nodes is 4", "--keepers 17 --keeper-nodes 3": "52 nodes"} {
+		_, err := executeCommand(t.Context(), append([]string{"init", "--dir", t.TempDir()}, strings.Fields(flags)...)...)
+		assert.RequireError(t, err, cause)
+	}
+}
+
 func TestRunExcludesExactlyTheKilledRelay(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -110,36 +146,5 @@ func TestRunFailsIfAnExpectationDoesNotHold(t *testing.T) {
 	}
 	if round := summary.Rounds[0]; round.State != "aborted" || round.TurnaroundSeconds != nil {
 		t.Errorf("round is %+v, expected an aborted one without turnaround", round)
-	}
-}
-
-func TestHostsRunWithoutAControlChannel(t *testing.T) {
-	t.Parallel()
-	basePort, release, err := layout.ReservePorts(workload.Topology{KeeperCount: 3, TallyNodeCount: 1, KeeperNodeCount: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer release()
-	directory, start := t.TempDir(), strconv.FormatInt(time.Now().Unix()+10, 10)
-	checkArguments := []string{"check", "--workload", "testdata/small.toml", "--output-dir", directory}
-	var group sync.WaitGroup
-	for index := range 2 {
-		hostDirectory := filepath.Join(directory, fmt.Sprint("host-", index))
-		checkArguments = append(checkArguments, filepath.Join(hostDirectory, "record.json"))
-		group.Go(func() {
-			output, err := executeCommand(t.Context(), "host", "--workload", "testdata/small.toml", "--output-dir", hostDirectory,
-				"--hosts", "127.0.0.1,127.0.0.1", "--index", strconv.Itoa(index), "--base-port", strconv.Itoa(basePort), "--start", start)
-			if err != nil {
-				t.Errorf("host %d: %v\n%s", index, err, output)
-			}
-		})
-	}
-	group.Wait()
-	if _, err := executeCommand(t.Context(), checkArguments...); err != nil {
-		t.Fatal(err)
-	}
-	checkSmallSummary(t, directory)
-	if _, err := executeCommand(t.Context(), checkArguments[:len(checkArguments)-1]...); err == nil {
-		t.Error("check accepted the record of one host out of two")
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // maxFileBytes admits MaxRelayCount rows with names of MaxNameBytes.
-const maxFileBytes = 80 << 20
+const maxFileBytes = 120 << 20
 
 // Indexes into columnNames. Every column before weightColumn is required.
 const (

@@ -130,7 +130,7 @@ func TestValidateRefusesDecodedDefects(t *testing.T) {
 		"unknown bits":    func(r *Roster) { r.Relays[0].Roles = 4 },
 		"total weight":    func(r *Roster) { r.Relays[1].Weight = 1<<64 - 1 },
 		"repeated spaces": func(r *Roster) { r.Relays[0].Operator = "a  b" },
-		"limit of 200000": func(r *Roster) { r.Relays = make([]Relay, MaxRelayCount+1) },
+		"limit of 300000": func(r *Roster) { r.Relays = make([]Relay, MaxRelayCount+1) },
 	} {
 		roster := generateRoster(4)
 		corrupt(roster)

@@ -13,7 +13,7 @@ import (
 
 // Limits of a roster.
 const (
-	MaxRelayCount = 200_000
+	MaxRelayCount = 300_000
 	// MaxNameBytes applies to relay names and operators.
 	MaxNameBytes = 128
 	// MaxTotalWeight keeps every sum of weights exact in a float64.

@@ -63,8 +63,9 @@ type NodeSpec struct {
 	WorkerCount int
 	// KeepsRequests makes the nodes retain their latest requests for Repeat.
 	KeepsRequests bool
-	// IsCopy marks second copies of relays. Each gets a source that sends no events.
-	IsCopy bool
+	// IsCopy marks second copies of relays. Each has a source that sends no events, until CopySourceEnd.
+	IsCopy        bool
+	CopySourceEnd time.Time
 	// ProfilePath, if set, receives a CPU profile.
 	ProfilePath string
 }

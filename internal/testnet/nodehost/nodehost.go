@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -95,9 +96,11 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 		options.Settings = settings
 		group.Go(func() error { return daemon.Run(ctx, cfg, options) })
 		if spec.IsCopy {
-			if _, err := client.Open(cfg.EventSocket, client.Options{Dial: unixsocket.Dial}); err != nil {
+			source, err := client.Open(cfg.EventSocket, client.Options{Dial: unixsocket.Dial})
+			if err != nil {
 				return err
 			}
+			time.AfterFunc(time.Until(spec.CopySourceEnd), func() { _ = source.Close(ctx) })
 		}
 	}
 	go func() {

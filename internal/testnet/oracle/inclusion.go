@@ -54,6 +54,8 @@ func (o *oracle) judgeFault(fault firedFault, times roundTimes, progress relayPr
 	switch {
 	case fault.Action.IsInstant():
 		return mustBeIncluded
+	case fault.Action == workload.Duplicate && fault.began.Add(2*recoveryTime).Before(times.enroll):
+		return mustBeIncluded // The copy has no source by the enroll window.
 	case isBackBeforeStart && (isInterruption || isCrash(fault.Action) && (isSource || isHeld || fault.began.Add(signalTime).Before(times.enroll))):
 		return mustBeIncluded
 	case isCrash(fault.Action) && fault.began.After(times.start) && fault.began.Add(signalTime).Before(times.end) && (isSource || isEnrolled):

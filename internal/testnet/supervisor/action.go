@@ -14,6 +14,9 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
+// copySourceMargin is the time before an enroll window at which the source of a relay's copy says goodbye.
+const copySourceMargin = time.Second
+
 // beginFault applies a fault that has a duration, and returns the function that ends it.
 func (p *process) beginFault(faultIndex int) (end func() error, err error) {
 	fault := &p.run.plan.Faults[faultIndex]
@@ -75,10 +78,13 @@ func (p *process) copyState(getDestination func(nodeName string) string) (err er
 	return err
 }
 
-// startCopy starts a second process with the keys of p and a copy of its state.
+// startCopy starts a second process with the keys of p and a copy of its state. A relay's copy competes with
+// it for the open rounds, and loses its source before the next enroll window.
 func (p *process) startCopy(faultIndex int) (end func() error, err error) {
 	r, suffix := p.run, fmt.Sprintf("-copy-%d", faultIndex+1)
 	spec := control.NodeSpec{RelayIndexes: p.startCommand.Nodes.RelayIndexes, WorkerCount: 1, IsCopy: p.role == workload.Relay}
+	schedule := r.plan.GetSchedule()
+	spec.CopySourceEnd = findRoundEnrollingAfter(schedule, time.Now()).Time().Add(-schedule.EnrollWindow - copySourceMargin)
 	for position, name := range p.nodeNames {
 		spec.ConfigPaths = append(spec.ConfigPaths, r.layout.GetPath(name+suffix, config.FileName))
 		if spec.IsCopy {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
@@ -59,15 +60,11 @@ func (r *run) startNetwork() error {
 	r.startProcesses(workload.Keeper, workload.Relay)
 	r.startProcesses(workload.Source)
 	schedule, firstRound := r.plan.GetSchedule(), r.options.Placement.FirstRound
-	findRoundAfter := func(enrollTime time.Time) protocol.RoundID {
-		seconds := int64(schedule.RoundDuration / time.Second)
-		return protocol.RoundID((enrollTime.Add(schedule.EnrollWindow).Unix()/seconds + 1) * seconds)
-	}
 	// The tally describes the first round whose enroll window is still ahead. It starts late enough that this is
 	// the workload's first round, so that no round without traffic precedes that.
 	expectedRound := firstRound
 	if firstRound == 0 {
-		expectedRound = findRoundAfter(time.Now().Add(connectTime + connectTimePerRelay*time.Duration(len(r.plan.Relays))))
+		expectedRound = findRoundEnrollingAfter(schedule, time.Now().Add(connectTime+connectTimePerRelay*time.Duration(len(r.plan.Relays))))
 	}
 	if len(r.listProcesses(workload.Tally)) > 0 {
 		sleepUntil(r.ctx, expectedRound.Time().Add(-schedule.EnrollWindow-schedule.RoundDuration))
@@ -84,7 +81,7 @@ func (r *run) startNetwork() error {
 	if r.ctx.Err() != nil {
 		return context.Cause(r.ctx)
 	}
-	earliestRound := max(findRoundAfter(time.Now().Add(scheduleTime)), describedRound)
+	earliestRound := max(findRoundEnrollingAfter(schedule, time.Now().Add(scheduleTime)), describedRound)
 	if firstRound != 0 && firstRound < earliestRound {
 		return fmt.Errorf("the nodes were not ready before the enroll window of round %s: choose a later start", firstRound)
 	}
@@ -108,4 +105,10 @@ func (r *run) waitForFirstDescriptor() protocol.RoundID {
 		})
 	})
 	return protocol.RoundID(first.Load())
+}
+
+// findRoundEnrollingAfter returns the first round whose enroll window opens after instant.
+func findRoundEnrollingAfter(schedule measurement.Schedule, instant time.Time) protocol.RoundID {
+	seconds := int64(schedule.RoundDuration / time.Second)
+	return protocol.RoundID((instant.Add(schedule.EnrollWindow).Unix()/seconds + 1) * seconds)
 }

@@ -89,6 +89,42 @@ func TestGroupsSeparateFaults(t *testing.T) {
 	}
 }
 
+func TestFaultSelectsNodesOfEachCollector(t *testing.T) {
+	plan := parsePlan(t, header+"tally_nodes = 3\nkeeper_nodes = 3\n"+formatFault(1, "keeper", "kill", "indexes = [0, 2]\nnodes = [1]")+formatFault(1, "tally", "kill", ""))
+	for index, expected := range [][]Node{{{1, 1}, {3, 1}}, {{0, 0}, {0, 1}, {0, 2}}} {
+		if actual := plan.Faults[index].SelectedNodes; !slices.Equal(actual, expected) {
+			t.Errorf("fault %d selects %v, expected %v", index+1, actual, expected)
+		}
+	}
+}
+
+func TestEachNodeGetsAMachineWhileMachinesRemain(t *testing.T) {
+	plan := parsePlan(t, header+"keepers = 2\ntally_nodes = 4\nkeeper_nodes = 3\n")
+	for _, test := range []struct {
+		hostIndex, hostCount, groupCount int
+		nodes                            []Node
+	}{
+		{3, 12, 0, []Node{{0, 3}}}, {4, 12, 0, []Node{{1, 0}}}, {9, 12, 0, []Node{{2, 2}}}, {10, 12, 10, nil},
+		{1, 4, 5, []Node{{0, 1}, {1, 1}, {2, 2}}},
+	} {
+		if nodes, groups := plan.ListShare(test.hostIndex, test.hostCount); !slices.Equal(nodes, test.nodes) || len(groups) != test.groupCount {
+			t.Errorf("%+v: the host has the nodes %v and %d groups", test, nodes, len(groups))
+		}
+	}
+}
+
+func TestMeasurementFollowsPrivacyAndGapKeys(t *testing.T) {
+	for text, expected := range map[string]string{
+		header: "0.85 2s",
+		"max_source_gap = \"3s\"\n" + header + "[privacy]\nmin_included_fraction = 0.6\n": "0.6 3s",
+	} {
+		m := parsePlan(t, text).Measurement
+		if actual := fmt.Sprint(m.Privacy.MinIncludedFraction, " ", m.Schedule.GetMaxSourceGap()); actual != expected {
+			t.Errorf("min_included_fraction and max_source_gap are %s, expected %s", actual, expected)
+		}
+	}
+}
+
 func TestMeasurementHasRequestedCounterCount(t *testing.T) {
 	for _, count := range append(ListIndexes(40)[2:], 2000, 65536, 131072) {
 		if actual := parsePlan(t, fmt.Sprintf("%scounters = %d\n", header, count)).Measurement.CounterCount(); actual != count {
@@ -99,8 +135,15 @@ func TestMeasurementHasRequestedCounterCount(t *testing.T) {
 
 func TestErrorsNameLineAndCause(t *testing.T) {
 	for suffix, expected := range map[string]string{
-		"keepers = 1\n": "w.toml:11: keepers is 1, expected 2 to 32",
-		"keeprs = 3\n":  "keeprs",
+		"keepers = 1\n":                                                       "w.toml:11: keepers is 1, expected 2 to 32",
+		"keeper_nodes = 2\n":                                                  "w.toml:11: keeper_nodes is 2, expected 1 or 3",
+		"tally_nodes = 17\n":                                                  "w.toml:11: tally_nodes is 17, expected 1, or 3 to 16",
+		"checkpoint_interval = \"2s\"\n":                                      "checkpoint_interval",
+		"[privacy]\nmin_included_fraction = 2\n":                              "w.toml:12: min_included_fraction is 2",
+		formatFault(1, "tally", "kill", "nodes = [1]"):                        "w.toml:16: nodes is 1, expected 0 to 0",
+		formatFault(1, "relay", "kill", "indexes = [1]\nnodes = [0]"):         "nodes is set",
+		formatFault(1, "tally", "kill", "direction = \"inbound\""):            "direction is set",
+		"keeprs = 3\n":                                                        "keeprs",
 		formatFault(3, "relay", "kill", "fraction = 0.1"):                     "w.toml:12: round is 3",
 		formatFault(1, "relay", "explode", "fraction = 0.1"):                  "w.toml:15: action is \"explode\"",
 		formatFault(1, "relay", "kill", "fraction = nan"):                     "fraction is NaN",
