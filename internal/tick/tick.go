@@ -37,6 +37,9 @@ type Hello struct {
 	Acknowledged int64 `json:"acknowledged"`
 	// Warnings asks for Warning lines. A source that does not know them would fail on one.
 	Warnings bool `json:"warnings,omitempty"`
+	// Batch marks a source that does not observe events as they happen, such as a file. Its events count and its lost
+	// ticks cost the round, but its ticks cover no time, and it is not one of the relay's source_count daemons.
+	Batch bool `json:"batch,omitempty"`
 }
 
 // Welcome is the relay's answer to Hello.
@@ -46,6 +49,9 @@ type Welcome struct {
 	// Counting reports whether an event sent now would count in a round. If not, Reason says why.
 	Counting bool   `json:"counting"`
 	Reason   string `json:"reason"`
+	// NeedsSource tells a Batch source that waiting is useless: the relay's source_mode is continuous, and no source
+	// that covers time is connected.
+	NeedsSource bool `json:"needs_source,omitempty"`
 }
 
 // Begin opens a tick. Its event lines follow.
@@ -54,7 +60,7 @@ type Begin int64
 // End closes the open tick and declares the later ticks up to its own value empty.
 type End int64
 
-// Goodbye closes the open tick, if any, and declares later time empty: after a daemon's run, only the rest of the round.
+// Goodbye closes the open tick, if any, and ends the source, which covers no later time.
 type Goodbye struct{}
 
 // Ack acknowledges every tick up to and including Tick.
