@@ -1,109 +1,84 @@
 package keeper
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// isUndecided reports whether this keeper has signed no abort vote for entry, and knows of no certificate. With a
-// certificate it may have released.
-func (k *Keeper) isUndecided(entry *ledger.Entry) bool {
-	keeperIndex := entry.Network.FindKeeper(k.env.Key.Public())
-	return keeperIndex >= 0 && !entry.Outline.Aborts.Has(keeperIndex) && !entry.Outline.HasResult() && !entry.IsCertified()
-}
-
-// findAbortCause applies the abort rule. A keeper that has voted aborts only after another keeper has: its vote may
-// be part of a certificate that it has not seen. Before it has caught up, it may have forgotten a certificate.
-func (k *Keeper) findAbortCause(entry *ledger.Entry, isExpired bool) (_ protocol.AbortCause, isDue bool) {
-	isCaughtUp := k.ledger.IsCaughtUp(entry.ID)
-	if isExpired && k.findBallot(entry.ID) == nil {
-		return protocol.AbortExpired, isCaughtUp
+// findAbortCause applies the abort rule to entry, which may be nil. A keeper that has voted aborts only after another
+// keeper has: its vote may be part of a certificate that it has not seen. With a certificate it may have released, so
+// it aborts only if it cannot release and the tally still needs that.
+func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *protocol.AbortProposal) (cause protocol.AbortCause, isDue bool) {
+	if entry == nil || !k.isUndecided(entry) || entry.IsCertified() && !proposal.NeedsRelease {
+		return "", false
 	}
-	return protocol.AbortFollowed, isCaughtUp && entry.Outline.Aborts != 0
+	switch {
+	case !entry.Round.IsCurrentVersion():
+		cause = protocol.AbortUpgraded
+	case !entry.IsCertified() && k.isExpired(r) && !k.mayBeCertified(r, entry):
+		cause = protocol.AbortExpired
+	case !entry.IsCertified() && entry.Outline.Aborts != 0:
+		cause = protocol.AbortFollowed
+	case proposal.NeedsRelease && k.hasPassed(entry.ID.Time()) && k.isKeyLost(r, entry):
+		// Before the start a revision can still replace the key.
+		cause = protocol.AbortKeyLost
+	default:
+		return "", false
+	}
+	return cause, k.checkReady(r) == nil
 }
 
-func (k *Keeper) abortDueRounds(alarm *node.Alarm) {
-	watchedIDs := k.listWatchedRounds()
-	for _, entry := range k.ledger.ListOpen() {
-		isExpired := alarm.IsDue(entry.Times.ExpiryTime())
-		if (isExpired || entry.Outline.Aborts != 0 || !slices.Contains(watchedIDs, entry.ID)) && k.isUndecided(entry) {
-			k.abortIfDue(entry.ID, isExpired)
+// mayBeCertified reports whether the keeper has voted and could still release.
+func (k *Keeper) mayBeCertified(r *replica, entry *ledger.Entry) bool {
+	return (r.hasSigned || k.hasOwnVote(entry)) && !k.isKeyLost(r, entry)
+}
+
+func (k *Keeper) abortIfDue(r *replica, entry *ledger.Entry, alarm *node.Alarm) {
+	proposal := new(protocol.AbortProposal)
+	if _, isDue := k.findAbortCause(r, entry, proposal); isDue && r.abort.Begin(alarm) {
+		k.requestAbort(r, entry, proposal, func(refusal *protocol.Refusal) {
+			var err error
+			if refusal != nil {
+				err = refusal
+			}
+			r.abort.End(k.env, err, k.ledger.GetTiming().SyncInterval)
+		})
+	}
+}
+
+// requestAbort signs the abort vote if a majority of the round's nodes find it due. This node commits itself last, so
+// one that is cut off from the others, and knows less, stays free to support their release.
+func (k *Keeper) requestAbort(r *replica, entry *ledger.Entry, proposal *protocol.AbortProposal, done func(*protocol.Refusal)) {
+	request := &protocol.ReplicaRequest{Times: r.times, Evidence: &protocol.Evidence{Round: entry.ID, Aborts: entry.Aborts}, Abort: proposal}
+	k.requestMajority(r, k.isSingle(r), request, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+		if refusal == nil {
+			entry := k.refreshReplica(r)
+			if cause, isDue := k.findAbortCause(r, entry, proposal); isDue {
+				k.signAbort(r, entry, cause)
+			}
 		}
-	}
-	for _, id := range watchedIDs {
-		if entry := k.ledger.Get(id); entry == nil || entry.IsClosed() {
-			k.closeWatchedRound(id)
-		}
-	}
+		done(refusal)
+	})
 }
 
-func (k *Keeper) listWatchedRounds() []protocol.RoundID {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return slices.Sorted(maps.Keys(k.abortDrafts))
+func (k *Keeper) consentToAbort(r *replica, proposal *protocol.AbortProposal) *protocol.Refusal {
+	if _, isDue := k.findAbortCause(r, k.refreshReplica(r), proposal); !isDue {
+		return protocol.Refuse(protocol.Unavailable, "node %d finds no cause to abort round %s", k.env.NodeIndex, r.times.ID)
+	}
+	if !r.isAborting() {
+		k.updateRecord(r, func(updated *record) { updated.IsAborting = true })
+	}
+	return nil
 }
 
-func (k *Keeper) abortIfDue(id protocol.RoundID, isExpired bool) {
-	k.decisionMutex.Lock()
-	defer k.decisionMutex.Unlock()
-	if entry := k.ledger.Get(id); entry != nil && entry.NeedsMasks() {
-		k.applyAbortRule(entry, isExpired)
-	}
-}
-
-// applyAbortRule reports whether it has aborted. The caller holds decisionMutex.
-func (k *Keeper) applyAbortRule(entry *ledger.Entry, isExpired bool) bool {
-	if !k.isUndecided(entry) {
-		return false
-	}
-	cause, isDue := k.findAbortCause(entry, isExpired)
-	draft := k.abortDrafts[entry.ID]
-	if draft == nil && (isExpired || isDue || entry.IsAborted()) {
-		draft = &protocol.Abort{Cause: cause, Unreachable: k.ledger.ListAbsent(entry)}
-	}
-	k.mutex.Lock()
-	k.abortDrafts[entry.ID] = draft
-	k.mutex.Unlock()
-	if isDue {
-		k.abort(entry, *draft)
-	}
-	return isDue
-}
-
-// closeWatchedRound votes in a round that the others have aborted without this keeper. They may be the absent keepers,
-// and the round's reason then depends on this vote.
-func (k *Keeper) closeWatchedRound(id protocol.RoundID) {
-	k.decisionMutex.Lock()
-	defer k.decisionMutex.Unlock()
-	_, isWatched := k.abortDrafts[id]
-	entry := k.ledger.Get(id)
-	owesVote := isWatched && entry != nil && entry.IsAborted() && k.isUndecided(entry)
-	if !owesVote || k.applyAbortRule(entry, !k.env.Now().Before(entry.Times.ExpiryTime())) {
-		k.unwatchRound(id)
-	}
-}
-
-func (k *Keeper) unwatchRound(id protocol.RoundID) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	delete(k.abortDrafts, id)
-}
-
-// abort erases the round key before it signs, so that no abort vote exists beside the key.
-func (k *Keeper) abort(entry *ledger.Entry, vote protocol.Abort) {
-	k.eraseRoundKeys(entry.ID)
-	keeperIndex := entry.Network.FindKeeper(k.env.Key.Public())
-	// A keeper that was not running at the expiry drafts its vote before any poll has ended.
-	if vote.Unreachable.Has(keeperIndex) {
-		vote.Unreachable |= k.ledger.ListAbsent(entry)
-	}
-	entry.SignAbort(k.env.Key, &vote)
+// signAbort erases the round key before it signs, so that no abort vote exists beside the key.
+func (k *Keeper) signAbort(r *replica, entry *ledger.Entry, cause protocol.AbortCause) {
+	k.abstain(r)
 	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
-	aborts[keeperIndex] = vote
+	vote := &aborts[k.findOwnIndex(entry)]
+	vote.Cause = cause
+	entry.SignAbort(k.env.Key, vote)
 	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {
 		// The network file may have moved the round since entry was read.
 		if !entry.BelongsTo(k.ledger.GetChain()) {
@@ -111,5 +86,5 @@ func (k *Keeper) abort(entry *ledger.Entry, vote protocol.Abort) {
 		}
 		k.env.Fail(err)
 	}
-	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", vote.Cause)
+	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", cause)
 }

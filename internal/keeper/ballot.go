@@ -4,73 +4,140 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 const ballotDirectory = "ballots"
 
-// ballot is a keeper's durable commitment to one proposal. It is the only thing that outlives the round key.
-type ballot struct {
-	// Evidence holds the descriptor, the proposal and the votes that preceded this keeper's, so that the round
-	// can be finished from this file alone.
-	Evidence protocol.Evidence `cbor:"evidence"`
-	Proposal codec.Digest      `cbor:"proposal"`
-	MaskSum  []byte            `cbor:"mask_sum"`
+// record is what a member stores when it gives up the round key. Without a proposal, it has only the ballot's round.
+type record struct {
+	protocol.Ballot
+	// Placement is nil if the round runs on one node.
+	Placement  *protocol.Placement `cbor:"placement,omitempty"`
+	IsAborting bool                `cbor:"aborting,omitempty"`
 }
 
-func (k *Keeper) findBallot(id protocol.RoundID) *ballot {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if index := slices.IndexFunc(k.ballots, func(b *ballot) bool { return b.Evidence.Round == id }); index >= 0 {
-		return k.ballots[index]
+func formatRecordName(id protocol.RoundID) string { return ballotDirectory + "/" + id.String() }
+
+func (r *replica) hasBallot() bool { return r.record != nil && r.record.Proposal != codec.Digest{} }
+
+func (r *replica) isAborting() bool { return r.record != nil && r.record.IsAborting }
+
+// updateRecord saves the record after change, and then erases the round's keys. No message shows the record before both
+// are done. After a crash in between, restoreRecord erases them.
+func (k *Keeper) updateRecord(r *replica, change func(*record)) {
+	updated := record{Ballot: protocol.Ballot{Evidence: protocol.Evidence{Round: r.times.ID}}}
+	if r.record != nil {
+		updated = *r.record
+	}
+	if placement := r.placement; !k.isSingle(r) {
+		updated.Placement = &placement
+	}
+	change(&updated)
+	k.env.Save(formatRecordName(r.times.ID), &updated)
+	r.record, r.isMember = &updated, true
+	k.eraseRoundKeys(r.times.ID)
+	k.env.Wake()
+}
+
+func (k *Keeper) deleteRecord(r *replica) {
+	if r.record != nil {
+		k.env.Delete(formatRecordName(r.times.ID))
+		r.record, r.hasSigned = nil, false
+	}
+}
+
+// restoreRecord discards a record of another slot, or of an earlier incarnation than the node's share: it comes from a
+// copied or old state directory.
+func (k *Keeper) restoreRecord(stored *record) {
+	id, slot := stored.Evidence.Round, k.env.NodeIndex
+	r := k.findReplica(id)
+	if !k.isOwnPlacement(stored.Placement) || r != nil && stored.Placement != nil && !r.hasWholeKey && r.placement.Incarnations[slot] > stored.Placement.Incarnations[slot] {
+		k.env.Delete(formatRecordName(id))
+		return
+	}
+	r = k.getReplica(protocol.Times{ID: id})
+	r.record, r.isMember = stored, true
+	k.eraseRoundKeys(id)
+	k.mergeEvidence(&stored.Evidence)
+	if stored.Placement != nil {
+		r.placement = *stored.Placement
+	} else if entry := k.ledger.Get(id); entry != nil && k.isUndecided(entry) && entry.Round.IsCurrentVersion() {
+		k.signVote(r)
+	}
+}
+
+// abstain gives up the round's keys without a ballot. The record keeps one of three nodes a member after a restart.
+func (k *Keeper) abstain(r *replica) {
+	if r.record == nil && r.isMember && r.descriptor != (codec.Digest{}) && !k.isSingle(r) {
+		k.updateRecord(r, func(*record) {})
+	}
+	k.eraseRoundKeys(r.times.ID)
+}
+
+func (k *Keeper) storeBallot(r *replica, ballot *protocol.Ballot) {
+	k.mergeEvidence(&ballot.Evidence)
+	k.updateRecord(r, func(updated *record) { updated.Ballot = *ballot })
+}
+
+// isChosen reports whether the keeper has signed its vote for ballot, which a majority has therefore stored.
+func (k *Keeper) isChosen(ballot *protocol.Ballot) bool {
+	entry := k.ledger.Get(ballot.Evidence.Round)
+	return k.hasOwnVote(entry) && entry.Outline.Proposal == ballot.Proposal
+}
+
+// copyBallot stores a sibling's ballot in place of a share. Any member also copies the ballot that is chosen.
+func (k *Keeper) copyBallot(r *replica, ballot *protocol.Ballot) {
+	if !r.isMember || r.hasBallot() && r.record.Proposal == ballot.Proposal {
+		return
+	}
+	if k.isChosen(ballot) || k.findKey(r.times).isShare() && k.checkNoOverlappingVote(r.times) == nil {
+		k.storeBallot(r, ballot)
+	}
+}
+
+func (k *Keeper) checkNoOverlappingVote(times protocol.Times) *protocol.Refusal {
+	hasVoted := func(other *ledger.Entry) bool {
+		r := k.findReplica(other.ID)
+		return other.Outline.HasResult() || k.hasOwnVote(other) || r != nil && r.hasBallot()
+	}
+	if slices.ContainsFunc(k.ledger.ListOverlapping(times), hasVoted) {
+		return protocol.Refuse(protocol.Rejected, "round %s overlaps a round in which this keeper has voted", times.ID)
 	}
 	return nil
 }
 
-// castBallot saves b, erases the round key, and only then signs the vote. After a crash at any point,
-// restoreBallots repeats the remaining steps.
-func (k *Keeper) castBallot(b *ballot) {
-	k.env.Save(ballotDirectory+"/"+b.Evidence.Round.String(), b)
-	k.completeBallot(b)
+// signIfMajority signs the vote if sibling, the state of a current incarnation, has the same ballot as this node.
+func (k *Keeper) signIfMajority(r *replica, sibling *protocol.ReplicaState) {
+	if r.hasBallot() && r.record.Proposal == sibling.Ballot && !r.isAborting() && !sibling.IsAborting {
+		k.signVote(r)
+	}
 }
 
-func (k *Keeper) completeBallot(b *ballot) {
-	k.mutex.Lock()
-	k.ballots = append(k.ballots, b)
-	k.mutex.Unlock()
-	k.eraseRoundKeys(b.Evidence.Round)
-
-	scope := protocol.NewScope(k.ledger.GetChain(), b.Evidence.Round)
-	evidence := b.Evidence
+// signVote requires that a majority of the round's nodes have stored the ballot of r.
+func (k *Keeper) signVote(r *replica) {
+	if r.hasSigned {
+		return
+	}
+	r.hasSigned = true
+	scope := protocol.NewScope(k.ledger.GetChain(), r.times.ID)
+	evidence := r.record.Evidence
 	evidence.Votes = make([]protocol.Signature, len(scope.Network.Keepers))
-	copy(evidence.Votes, b.Evidence.Votes)
+	copy(evidence.Votes, r.record.Evidence.Votes)
 	if keeperIndex := scope.Network.FindKeeper(k.env.Key.Public()); keeperIndex >= 0 {
-		evidence.Votes[keeperIndex] = scope.SignVote(k.env.Key, b.Proposal)
+		evidence.Votes[keeperIndex] = scope.SignVote(k.env.Key, r.record.Proposal)
 	}
-	if err := k.ledger.Merge(&evidence); err != nil {
-		k.env.Logger.Error("the ledger does not accept this keeper's vote", "round", scope.ID, "error", err)
-	}
+	k.mergeEvidence(&evidence)
+	k.env.Logger.Info("voted and erased the round key", "round", scope.ID)
 }
 
-func (k *Keeper) restoreBallots() {
-	for _, name := range k.env.ListFiles(ballotDirectory) {
-		b := new(ballot)
-		if k.env.Load(ballotDirectory+"/"+name, b) {
-			k.completeBallot(b)
-		}
+// mergeEvidence merges evidence, which may be nil, that a node of this keeper has verified.
+func (k *Keeper) mergeEvidence(evidence *protocol.Evidence) {
+	if evidence == nil {
+		return
 	}
-}
-
-// deleteUnusedBallots deletes the ballots of rounds that are closed or that the network file has reassigned.
-func (k *Keeper) deleteUnusedBallots() {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.ballots = slices.DeleteFunc(k.ballots, func(b *ballot) bool {
-		entry := k.ledger.Get(b.Evidence.Round)
-		if entry != nil && !entry.IsClosed() || k.hasKeyForRound(b.Evidence.Round) {
-			return false
-		}
-		k.env.Delete(ballotDirectory + "/" + b.Evidence.Round.String())
-		return true
-	})
+	if err := k.ledger.Merge(evidence); err != nil {
+		k.env.Logger.Warn("the ledger does not accept evidence of this keeper", "round", evidence.Round, "error", err)
+	}
 }

@@ -1,8 +1,8 @@
 package keeper
 
 import (
+	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -10,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.AdvanceRequest) protocol.Message {
+func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.AdvanceRequest, respond func(protocol.Message)) *protocol.Refusal {
 	id := request.Evidence.Round
 	keeperIndex, refusal := k.authorizeTally(peer, id)
 	if refusal != nil {
@@ -30,14 +30,15 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	if len(request.Forecast) > 0 {
 		k.prepareVote(id, keeperIndex, request.Forecast)
 	}
-	response := new(protocol.AdvanceResponse)
-	if request.NeedsRelease {
-		if refusal := k.decide(keeperIndex, request, response); refusal != nil {
-			return refusal
-		}
+	a := &advance{Keeper: k, request: request, keeperIndex: keeperIndex, respond: respond}
+	if !request.NeedsRelease {
+		a.finish(nil)
+		return nil
 	}
-	response.Outline, response.Evidence = k.ledger.Answer(request.Outline)
-	return response
+	k.decisionMutex.Lock()
+	defer k.decisionMutex.Unlock()
+	a.decide()
+	return nil
 }
 
 // prepareVote does in advance the work of a vote for a proposal whose enrollments are close to forecast. The sum stays
@@ -51,89 +52,169 @@ func (k *Keeper) prepareVote(id protocol.RoundID, keeperIndex int, forecast []by
 	_ = k.keys.PrepareSum(entry.Times, newMaskScope(entry.Round, keeperIndex), codec.SplitDigests(forecast))
 }
 
-// decide takes every step towards a release that the evidence allows, or aborts.
-func (k *Keeper) decide(keeperIndex int, request *protocol.AdvanceRequest, response *protocol.AdvanceResponse) *protocol.Refusal {
-	id := request.Evidence.Round
-	k.decisionMutex.Lock()
-	defer k.decisionMutex.Unlock()
-	entry := k.findOwnEntry(id, keeperIndex)
-	if entry == nil || !entry.NeedsMasks() || entry.Outline.Aborts.Has(keeperIndex) {
-		return nil
+// advance is an AdvanceRequest on its way through vote and release. Each of its steps ends in finish, or in the next.
+type advance struct {
+	*Keeper
+	request     *protocol.AdvanceRequest
+	keeperIndex int
+	replica     *replica
+	response    protocol.AdvanceResponse
+	respond     func(protocol.Message)
+}
+
+func (a *advance) finish(refusal *protocol.Refusal) {
+	if refusal == nil {
+		a.response.Outline, a.response.Evidence = a.ledger.Answer(a.request.Outline)
 	}
-	if !k.ledger.IsCaughtUp(id) {
-		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
-	}
-	now := k.env.Now()
-	if k.applyAbortRule(entry, !now.Before(entry.Times.ExpiryTime())) {
-		return nil
-	}
-	if k.findBallot(id) == nil {
-		if !k.hasKey(entry.Round, keeperIndex) {
-			// Before the start a revision can still replace the key, and so can a descriptor that the tally has
-			// and this keeper has not adopted.
-			if !now.Before(id.Time()) && entry.Outline.Descriptor == request.Outline.Descriptor {
-				k.abort(entry, protocol.Abort{Cause: protocol.AbortKeyLost})
-			}
-			return nil
-		}
-		var refusal *protocol.Refusal
-		response.Missing, refusal = k.vote(entry, keeperIndex, request.Evidence.Proposal)
-		if refusal != nil {
-			return refusal
-		}
-		entry = k.ledger.Get(id)
-	}
-	// The ledger has saved the certificate, so this keeper will not abort after a restart either.
-	if b := k.findBallot(id); b != nil && entry != nil && entry.IsCertified() && entry.Outline.Proposal == b.Proposal {
-		k.unwatchRound(id)
-		response.Release = entry.SignRelease(k.env.Key, b.Proposal, b.MaskSum)
-		response.AcceptsReleases = entry.IsAssemblable()
+	respondUnlessRefused(a.respond, refusal, &a.response)
+}
+
+// findUndecidedEntry returns the round's entry, or nil if the keeper has nothing to decide in it.
+func (a *advance) findUndecidedEntry() *ledger.Entry {
+	if entry := a.findOwnEntry(a.request.Evidence.Round, a.keeperIndex); entry != nil && a.isUndecided(entry) {
+		return entry
 	}
 	return nil
 }
 
-// vote casts a ballot for the proposal in entry, which has the vote of keeper 0. Keeper 0 itself may vote for the
-// offered one. It returns the enrollments whose parts it needs first, if any.
-func (k *Keeper) vote(entry *ledger.Entry, keeperIndex int, offered *protocol.Proposal) ([]codec.Digest, *protocol.Refusal) {
-	round, proposal, digest := entry.Round, entry.Proposal, entry.Outline.Proposal
-	if proposal == nil && keeperIndex == 0 && offered != nil {
+// decide takes every step towards a release that the evidence allows, or aborts. The caller holds decisionMutex.
+func (a *advance) decide() {
+	entry := a.findUndecidedEntry()
+	if entry == nil {
+		a.finish(nil)
+		return
+	}
+	r := a.getReplica(entry.Times)
+	a.replica = r
+	a.refreshReplica(r)
+	if refusal := a.checkReady(r); refusal != nil {
+		a.finish(refusal)
+		return
+	}
+	// A descriptor that the tally has, and this keeper has not adopted, can still replace a lost key.
+	abort := &protocol.AbortProposal{NeedsRelease: entry.Outline.Descriptor == a.request.Outline.Descriptor}
+	if _, isDue := a.findAbortCause(r, entry, abort); isDue {
+		a.requestAbort(r, entry, abort, a.finish)
+		return
+	}
+	if !r.hasBallot() {
+		if refusal := a.castBallot(entry); refusal != nil || !r.hasBallot() {
+			a.finish(refusal)
+			return
+		}
+	}
+	if r.hasSigned || !entry.Round.IsCurrentVersion() {
+		a.release()
+		return
+	}
+	a.requestMajority(r, a.isSingle(r), &protocol.ReplicaRequest{Times: r.times, Ballot: &r.record.Ballot}, func(response *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+		if refusal != nil {
+			a.finish(refusal)
+			return
+		}
+		// A sibling's response has led to signIfMajority.
+		if response == nil {
+			a.signVote(r)
+		}
+		a.release()
+	})
+}
+
+// castBallot stores a ballot for the proposal in entry, which has the vote of keeper 0. Keeper 0 itself may vote for the
+// offered one. It lists in the response the enrollments whose parts it needs first, if any.
+func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
+	r, round, proposal, digest := a.replica, entry.Round, entry.Proposal, entry.Outline.Proposal
+	if hasKey := a.hasKey(round, a.keeperIndex); !hasKey && a.isSingle(r) {
+		return nil
+	} else if !hasKey || a.hasOwnVote(entry) {
+		return protocol.Refuse(protocol.Unavailable, "node %d cannot cast a ballot in round %s", a.env.NodeIndex, round.ID)
+	}
+	if offered := a.request.Evidence.Proposal; proposal == nil && a.keeperIndex == 0 && offered != nil {
 		var err error
-		digest, err = round.VerifyProposal(offered)
-		if err != nil {
-			return nil, protocol.Refuse(protocol.Rejected, "%v", err)
+		if digest, err = round.VerifyProposal(offered); err != nil {
+			return protocol.Refuse(protocol.Rejected, "%v", err)
 		}
 		proposal = offered
 	}
 	if proposal == nil || entry.Roster == nil {
-		return nil, nil
+		return nil
 	}
 	if err := round.CheckInclusions(entry.Roster.Roster, proposal.Inclusions); err != nil {
-		return nil, protocol.Refuse(protocol.Rejected, "%v", err)
+		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
-	hasVoted := func(other *ledger.Entry) bool { return other.Outline.HasResult() || k.findBallot(other.ID) != nil }
-	if slices.ContainsFunc(k.ledger.ListOverlapping(round.Times), hasVoted) {
-		return nil, protocol.Refuse(protocol.Rejected, "round %s overlaps a round in which this keeper has voted", round.ID)
+	if refusal := a.checkNoOverlappingVote(round.Times); refusal != nil {
+		return refusal
 	}
-	log := k.openPartLog(round, entry.Roster, keeperIndex)
+	log := a.openPartLog(round.ID)
 	if log == nil {
-		return nil, protocol.Refuse(protocol.Unavailable, "the key for round %s has just expired", round.ID)
+		return protocol.Refuse(protocol.Unavailable, "the key for round %s has just expired", round.ID)
 	}
-	missing, err := log.findMissing(proposal)
+	var err error
+	if a.response.Missing, err = log.requireParts(proposal, entry.Roster); err != nil {
+		return protocol.Refuse(protocol.Rejected, "%v", err)
+	} else if len(a.response.Missing) > 0 {
+		return a.checkSiblingsLackParts(r)
+	}
+	maskSum, err := a.sumMasks(log, round, a.keeperIndex, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
 	if err != nil {
-		return nil, protocol.Refuse(protocol.Rejected, "%v", err)
+		return a.recordKeyError(round.Times, err)
 	}
-	if len(missing) > 0 {
-		return missing, nil
-	}
-	maskSum, err := k.sumMasks(log, keeperIndex, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
-	if err != nil {
-		return nil, k.refuseAfterKeyError(round.Times, err)
-	}
-	k.castBallot(&ballot{
-		Evidence: protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes},
-		Proposal: digest,
-		MaskSum:  maskSum,
+	evidence := protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}
+	a.updateRecord(r, func(updated *record) {
+		updated.Ballot = protocol.Ballot{Evidence: evidence, Proposal: digest, MaskSum: maskSum}
 	})
-	k.env.Logger.Info("voted and erased the round key", "round", round.ID)
-	return nil, nil
+	return nil
+}
+
+// release adds the mask sum to the response once a majority of the round's nodes have saved the certificate. None of
+// them consents to an abort after that, unless the sum is lost.
+func (a *advance) release() {
+	r, entry := a.replica, a.findUndecidedEntry()
+	if entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion() {
+		a.finish(nil)
+		return
+	}
+	checkSum := func() *protocol.Refusal {
+		if !r.hasBallot() || r.record.Proposal != entry.Outline.Proposal {
+			return protocol.Refuse(protocol.Unavailable, "node %d lacks the certified sum of round %s", a.env.NodeIndex, entry.ID)
+		}
+		return a.checkRelease(r, a.findUndecidedEntry())
+	}
+	if refusal := checkSum(); refusal != nil {
+		a.finish(refusal)
+		return
+	}
+	consent := &protocol.ReplicaRequest{Times: r.times, Evidence: &protocol.Evidence{Round: entry.ID, Votes: entry.Votes}, IsRelease: true}
+	a.requestMajority(r, a.isSingle(r), consent, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+		if refusal = cmp.Or(refusal, checkSum()); refusal == nil {
+			a.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)
+			a.response.AcceptsReleases = entry.IsAssemblable()
+		}
+		a.finish(refusal)
+	})
+}
+
+// checkReady refuses unless this node counts in the round, and knows what its keeper may have signed before a restart.
+func (k *Keeper) checkReady(r *replica) *protocol.Refusal {
+	if !k.ledger.IsCaughtUp(r.times.ID) {
+		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
+	}
+	return k.checkMember(r)
+}
+
+// checkRelease refuses unless this node consents to the release. entry may be nil.
+func (k *Keeper) checkRelease(r *replica, entry *ledger.Entry) *protocol.Refusal {
+	if entry == nil || !k.isUndecided(entry) || !entry.IsCertified() || r.isAborting() {
+		return protocol.Refuse(protocol.Unavailable, "node %d lacks the certificate of round %s, or has consented to its abort", k.env.NodeIndex, r.times.ID)
+	}
+	return k.checkReady(r)
+}
+
+func (k *Keeper) consentToVote(r *replica, request *protocol.ReplicaRequest) *protocol.Refusal {
+	k.copyBallot(r, request.Ballot)
+	if !r.hasBallot() || r.record.Proposal != request.Ballot.Proposal || r.isAborting() {
+		return protocol.Refuse(protocol.Unavailable, "node %d has no share of round %s to give up for this ballot", k.env.NodeIndex, r.times.ID)
+	}
+	k.signIfMajority(r, &request.Sender)
+	return nil
 }

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
@@ -11,7 +10,7 @@ import (
 )
 
 // checkSchedulable refuses a round that has begun, is far ahead, overlaps another or is already being decided.
-// Overlapping rounds would spend the privacy budget twice on the same events.
+// Overlapping rounds would spend the privacy budget twice on the same events. The caller holds decisionMutex.
 func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
 	start := times.ID.Time()
 	leadTime, roundDuration := start.Sub(k.env.Now()), times.EndTime().Sub(start)
@@ -22,68 +21,69 @@ func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
 	if !k.ledger.IsCaughtUp(times.ID) {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
-	if entry := k.ledger.Get(times.ID); entry != nil && (!entry.NeedsMasks() || entry.Outline.HasProposal() || entry.Outline.Aborts != 0) {
+	entry, r := k.ledger.Get(times.ID), k.findReplica(times.ID)
+	if entry != nil && (!entry.NeedsMasks() || entry.Outline.HasProposal() || entry.Outline.Aborts != 0) || r != nil && r.record != nil {
 		return protocol.Refuse(protocol.Rejected, "round %s already has a vote", times.ID)
+	}
+	if entry != nil && !entry.Round.IsCurrentVersion() {
+		return protocol.Refuse(protocol.Rejected, "round %s belongs to an earlier protocol", times.ID)
 	}
 	if overlapping := k.ledger.ListOverlapping(times); len(overlapping) > 0 {
 		return protocol.Refuse(protocol.Rejected, "round %s overlaps round %s", times.ID, overlapping[0].ID)
 	}
 	// A tally can withhold a descriptor that this keeper has signed, but the key for it is here.
-	for _, info := range k.listKeys() {
-		if info.Times.Overlaps(times) {
-			return protocol.Refuse(protocol.Rejected, "round %s overlaps round %s", times.ID, info.Times.ID)
+	for _, key := range k.listKeys() {
+		if key.isStored() && key.Times.Overlaps(times) {
+			return protocol.Refuse(protocol.Rejected, "round %s overlaps round %s", times.ID, key.Times.ID)
 		}
 	}
 	return nil
 }
 
-// handleRoundKey returns the same key to every request for the same times, so a revision of the descriptor never
-// invalidates an earlier one.
-func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.RoundKeyRequest) protocol.Message {
-	if _, refusal := k.authorizeTally(peer, request.Round); refusal != nil {
-		return refusal
-	}
-	approved := node.FindApproved(k.ledger.GetApprovals().Measurements, request.Measurement)
-	if approved == nil {
-		return protocol.Refuse(protocol.Rejected, "measurement %s is not approved", request.Measurement)
-	}
-	if duration := approved.Schedule.RoundDuration; int64(request.Round)%int64(duration/time.Second) != 0 {
-		return protocol.Refuse(protocol.Rejected, "round %s does not start at a multiple of round_duration %s", request.Round, duration)
-	}
-	times := protocol.ComputeTimes(request.Round, approved.Schedule)
-	k.decisionMutex.Lock()
-	defer k.decisionMutex.Unlock()
-	if refusal := k.checkSchedulable(times); refusal != nil {
-		return refusal
-	}
-	if publicKey := findKey(k.listKeys(), times); publicKey != nil {
-		return &protocol.RoundKeyResponse{PublicKey: publicKey}
-	}
-	info, err := k.keys.Create(times, nil)
-	if err != nil {
-		// The key may be on disk all the same, where nothing else would erase it.
-		k.env.Check(k.keys.Erase(times))
-		return protocol.Refuse(protocol.Unavailable, "create the key for round %s: %v", times.ID, err)
-	}
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.keyInfos = append(slices.Clone(k.keyInfos), info)
-	k.env.Wake()
-	return &protocol.RoundKeyResponse{PublicKey: info.PublicKey}
-}
-
-func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.DescribeRequest) protocol.Message {
-	approvals := k.ledger.GetApprovals()
-	round, err := protocol.ParseDescriptor(approvals.Chain, request.Draft)
+func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.DescribeRequest, respond func(protocol.Message)) *protocol.Refusal {
+	round, err := protocol.ParseDescriptor(k.ledger.GetChain(), request.Draft)
 	if err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
-	keeperIndex, refusal := k.authorizeTally(peer, round.ID)
-	if refusal != nil {
+	if _, refusal := k.authorizeTally(peer, round.ID); refusal != nil {
 		return refusal
 	}
-	if len(request.Draft.Signatures) != 1 || round.VerifyDescriptorSignature(round.Network.Tally, request.Draft.Signatures[0]) != nil {
+	if refusal := k.checkDraftContents(round); refusal != nil {
+		return refusal
+	}
+	k.decisionMutex.Lock()
+	defer k.decisionMutex.Unlock()
+	if refusal := k.checkDraftKey(round); refusal != nil {
+		return refusal
+	}
+	consent := &protocol.ReplicaRequest{Times: round.Times, Draft: &request.Draft}
+	k.requestMajority(k.getReplica(round.Times), !k.findKey(round.Times).isShare(), consent, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+		if refusal != nil {
+			respond(refusal)
+		} else {
+			respond(&protocol.DescribeResponse{Signature: round.SignDescriptor(k.env.Key)})
+		}
+	})
+	return nil
+}
+
+// checkDraft parses a draft that a sibling has passed on, and applies checkDraftContents.
+func (k *Keeper) checkDraft(draft protocol.SignedDescriptor) (*protocol.Round, *protocol.Refusal) {
+	round, err := protocol.ParseDescriptor(k.ledger.GetChain(), draft)
+	if err != nil {
+		return nil, protocol.Refuse(protocol.Rejected, "%v", err)
+	}
+	return round, k.checkDraftContents(round)
+}
+
+// checkDraftContents makes the checks that need no lock.
+func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
+	approvals := k.ledger.GetApprovals()
+	if signatures := round.Signed.Signatures; len(signatures) != 1 || round.VerifyDescriptorSignature(round.Network.Tally, signatures[0]) != nil {
 		return protocol.Refuse(protocol.Rejected, "draft of round %s lacks the tally's signature", round.ID)
+	}
+	if !round.IsCurrentVersion() {
+		return protocol.Refuse(protocol.Rejected, "draft of round %s has protocol version %d, expected %d", round.ID, round.Version, protocol.ProtocolVersion)
 	}
 	if node.FindApproved(approvals.Measurements, round.MeasurementDigest) == nil {
 		return protocol.Refuse(protocol.Rejected, "measurement %s is not approved", round.MeasurementDigest)
@@ -101,13 +101,21 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 			return protocol.Refuse(protocol.Rejected, "draft of round %s: %v", round.ID, err)
 		}
 	}
-	k.decisionMutex.Lock()
-	defer k.decisionMutex.Unlock()
+	return nil
+}
+
+// checkDraftKey refuses a draft unless it is schedulable and lists this node's key. The caller holds decisionMutex.
+func (k *Keeper) checkDraftKey(round *protocol.Round) *protocol.Refusal {
 	if refusal := k.checkSchedulable(round.Times); refusal != nil {
 		return refusal
 	}
-	if keeperIndex != round.Network.FindKeeper(k.env.Key.Public()) || !k.hasKey(round, keeperIndex) {
-		return protocol.Refuse(protocol.Rejected, "draft of round %s does not list this keeper's round key", round.ID)
+	keeperIndex := round.Network.FindKeeper(k.env.Key.Public())
+	if keeperIndex >= 0 && k.hasKey(round, keeperIndex) {
+		return nil
 	}
-	return &protocol.DescribeResponse{Signature: round.SignDescriptor(k.env.Key)}
+	code := protocol.Rejected
+	if len(k.ledger.ListOwnNodes()) > 1 {
+		code = protocol.Unavailable
+	}
+	return protocol.Refuse(code, "draft of round %s does not list this node's round key", round.ID)
 }

@@ -3,49 +3,148 @@ package keeper
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // GetHealth returns the keeper's problems and its progress in each open round.
 func (k *Keeper) GetHealth() node.Health {
+	approvalProblems := k.listApprovalProblems()
 	var problems []node.Problem
 	health := k.ledger.GetHealth(func(entry *ledger.Entry, progress *node.RoundProgress) {
-		keeperIndex := entry.Network.FindKeeper(k.env.Key.Public())
-		switch {
-		case keeperIndex < 0:
-			progress.Detail = "run by other keepers"
-		case entry.Outline.HasResult():
-			progress.Detail = "result stored; waiting for the other keepers' receipts"
-		case entry.Outline.Aborts.Has(keeperIndex):
-			progress.Detail = "voted to abort"
-		case k.findBallot(entry.ID) != nil:
-			progress.Detail = "voted and erased the round key; waiting for the other collectors"
-		case k.hasKey(entry.Round, keeperIndex):
-			progress.Detail = "holding the round key; waiting for the tally's proposal"
-			if entry.Roster != nil {
-				progress.EnrolledCount = k.countEnrolled(entry.Round, entry.Roster, keeperIndex)
-			}
-		default:
-			progress.Detail = "round key lost"
-			problems = append(problems, node.Problem{
-				Kind:        node.RoundKeyLost,
-				Description: fmt.Sprintf("This keeper does not hold its key for round %s.", entry.ID),
-				Action:      "Keep the keeper running: a round that has not started gets a new key, and one that has is aborted. Find out what removed the key.",
-			})
-		}
+		k.countParticipants(entry, progress)
+		problems = append(problems, k.describeRound(entry, progress)...)
 	})
-	health.Problems = append(health.Problems, problems...)
 	isScheduledOrCounting := func(round node.RoundProgress) bool {
 		return round.State == string(ledger.Scheduled) || round.State == string(ledger.Counting)
 	}
 	if !slices.ContainsFunc(health.Rounds, isScheduledOrCounting) {
-		health.Problems = append(health.Problems, node.Problem{
+		problems = append(problems, node.Problem{
 			Kind:        node.NoDescriptor,
 			Description: "No round is scheduled or counting.",
 			Action:      "Check that every collector is running and that all approve one measurement file and one roster.",
 		})
 	}
+	// Without the approval no round gets a new key or descriptor, so waiting would not help.
+	for index := range problems {
+		if len(approvalProblems) > 0 {
+			problems[index].Action = approvalProblems[0].Action
+		}
+	}
+	health.Problems = slices.Concat(approvalProblems, health.Problems, problems)
 	return health
+}
+
+// describeRound sets the detail of progress, and returns the round's problems.
+func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress) []node.Problem {
+	keeperIndex := k.findOwnIndex(entry)
+	known, isKnown := (*k.summaries.Load())[entry.ID]
+	switch {
+	case keeperIndex < 0:
+		progress.Detail = "run by other keepers"
+	case entry.Outline.HasResult():
+		progress.Detail = "result stored; waiting for the other keepers' receipts"
+	case entry.Outline.Aborts.Has(keeperIndex):
+		progress.Detail = "voted to abort"
+	case k.hasOwnVote(entry):
+		progress.Detail = "voted and erased the round key; waiting for " + k.formatAwaitedCollectors(entry)
+	case known.hasBallot:
+		progress.Detail = "stored a ballot; waiting for another node of this keeper"
+	case known.isOutside:
+		progress.Detail = "run by node 0 of this keeper alone"
+	case known.needsNewKey:
+		progress.Detail = "round key lost"
+		return []node.Problem{{
+			Kind:        node.RoundKeyLost,
+			Description: fmt.Sprintf("This keeper does not hold its key for round %s.", entry.ID),
+			Action:      "Keep the keeper running: a round that has not started gets a new key, and one that has is aborted. Find out what removed the key.",
+		}}
+	case k.hasKey(entry.Round, keeperIndex):
+		progress.Detail = "holding the round key; waiting for the tally's proposal"
+	default:
+		progress.Detail = "joining through the other nodes of this keeper"
+	}
+	if !isKnown || known.isSingle || len(known.emptySlots) == 0 || !k.isUndecided(entry) || k.hasOwnVote(entry) {
+		return nil
+	}
+	return []node.Problem{{
+		Kind:        node.RedundancyLost,
+		Description: fmt.Sprintf("Node %d of this keeper holds no share of the key for round %s.", known.emptySlots[0], entry.ID),
+		Action:      "Have all three nodes running and connected: a node gets its share from both others.",
+	}}
+}
+
+// formatAwaitedCollectors names the keepers that have not voted, or the tally.
+func (k *Keeper) formatAwaitedCollectors(entry *ledger.Entry) string {
+	var awaited, unreachable []string
+	for index, keeper := range entry.Network.Keepers {
+		if entry.Outline.Votes.Has(index) {
+			continue
+		}
+		if awaited = append(awaited, keeper.Name); !k.ledger.GetPeerStatus(keeper.PublicKey).IsReachable {
+			unreachable = append(unreachable, keeper.Name)
+		}
+	}
+	switch {
+	case len(unreachable) > 0:
+		return strings.Join(unreachable, ", ")
+	case len(awaited) > 0:
+		return strings.Join(awaited, ", ")
+	}
+	return entry.Network.Tally.Name
+}
+
+// countParticipants takes the counts from the proposal, because the parts are of no use after the vote.
+func (k *Keeper) countParticipants(entry *ledger.Entry, progress *node.RoundProgress) {
+	if entry.Proposal == nil {
+		if log := k.findPartLog(entry.ID); log != nil {
+			progress.EnrolledCount = log.countRelays()
+		}
+		return
+	}
+	for _, inclusion := range entry.Proposal.Inclusions {
+		if inclusion != protocol.NotEnrolled {
+			progress.EnrolledCount++
+		}
+		if inclusion == protocol.Included {
+			progress.ReportedCount++
+		}
+	}
+}
+
+// findLatestRound returns the descriptor of the latest round, or nil.
+func (k *Keeper) findLatestRound() *protocol.Round {
+	if times := k.ledger.ListTimesFrom(k.env.Now()); len(times) > 0 {
+		if entry := k.ledger.Get(times[len(times)-1].ID); entry != nil && entry.Round != nil {
+			return entry.Round
+		}
+	}
+	round, _ := k.ledger.LoadLatestSummary()
+	return round
+}
+
+// listApprovalProblems names the files of the latest round that this node does not approve, as after the restoring of
+// a backup that precedes their approval. The other collectors have retired the earlier files.
+func (k *Keeper) listApprovalProblems() (problems []node.Problem) {
+	round, approvals := k.findLatestRound(), k.ledger.GetApprovals()
+	if round == nil || round.Network.FindKeeper(k.env.Key.Public()) < 0 {
+		return nil
+	}
+	addProblem := func(fileKind string, digest fmt.Stringer) {
+		problems = append(problems, node.Problem{
+			Kind:        node.SettingsInvalid,
+			Description: fmt.Sprintf("Round %s uses %s %.16s, which this node does not approve, so it signs no later round.", round.ID, fileKind, digest),
+			Action:      fmt.Sprintf("Approve the %s file with digest %.16s again: run kalcount approve FILE.", fileKind, digest),
+		})
+	}
+	if node.FindApproved(approvals.Measurements, round.MeasurementDigest) == nil {
+		addProblem("measurement", round.MeasurementDigest)
+	}
+	if node.FindApproved(approvals.Rosters, round.Roster) == nil {
+		addProblem("roster", round.Roster)
+	}
+	return problems
 }

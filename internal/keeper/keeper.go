@@ -1,49 +1,61 @@
-// Package keeper is the state machine of a share keeper. For each round it holds a key that recovers its share of
-// every relay's masks, and it releases one sum of them, for a set that every keeper has signed.
+// Package keeper is the state machine of one node of a share keeper. For each round a keeper holds a key that recovers
+// its share of every relay's masks, and it releases one sum of them, for a set that every keeper has signed.
+//
+// A round runs on one node, or on three, of which two must consent to everything that the keeper answers or signs.
+// See journal/keeper-replication.md.
 package keeper
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// busyStepDelay separates the attempts of Step to take decisionMutex.
+const busyStepDelay = 10 * time.Millisecond
+
 // Keeper implements node.Machine and node.Server.
 type Keeper struct {
+	// env has the collectors' agreed time as its clock.
 	env    *node.Environment
 	keys   node.RoundKeys
 	ledger *ledger.Ledger
 
-	// decisionMutex serializes the creation of keys, votes, releases and aborts. It is taken before mutex.
+	// decisionMutex guards replicas, and so serializes the creation of keys, ballots, releases and aborts. It is taken
+	// before mutex. Neither Step, nor a status, nor the parts of a round on one node wait for it.
 	decisionMutex sync.Mutex
-	// abortDrafts has a key for each watched round: one that this keeper has seen undecided, and has not released.
-	// From the expiry on, the value is its unsigned abort vote as of that time, because a keeper that has voted or is
-	// catching up may sign only once the missing keepers are back. A change needs both mutexes.
-	abortDrafts map[protocol.RoundID]*protocol.Abort
+	// replicas is ordered by round.
+	replicas []*replica
+	// summaries is an immutable extract of replicas as of the latest Step.
+	summaries atomic.Pointer[map[protocol.RoundID]summary]
 
+	// mutex guards partLogs, and the replacement of heldKeys, which points to an immutable slice.
 	mutex    sync.Mutex
-	keyInfos []node.RoundKeyInfo
-	ballots  []*ballot
+	heldKeys atomic.Pointer[[]heldKey]
 	partLogs []*partLog
+
+	wasClockConfirmed atomic.Bool
+	// addressedUntil is the uptime up to which the latest request shows that this node has its slot's address.
+	addressedUntil atomic.Int64
 }
 
-// New restores a keeper from its store. It erases every round key that has expired or been used.
+// New restores a node from its store. It erases every round key that has been used.
 func New(env *node.Environment, keys node.RoundKeys) *Keeper {
-	k := &Keeper{env: env, keys: keys, abortDrafts: map[protocol.RoundID]*protocol.Abort{}}
-	var err error
-	k.keyInfos, err = keys.List()
-	env.Check(err)
-	// Expired keys go first: their erasure must not depend on a readable or writable state directory.
-	k.eraseKeys(func(times protocol.Times) bool { return !env.Now().Before(times.ExpiryTime()) })
-	k.ledger = ledger.Open(env)
-	k.restoreBallots()
+	k := &Keeper{env: env, keys: keys}
+	k.restoreKeys()
+	guarded := *env
+	guarded.Runtime = erasingRuntime{env.Runtime, k}
+	k.ledger = ledger.Open(&guarded)
+	k.env = k.ledger.GetEnvironment()
+	k.restoreReplicas()
 	k.eraseKeys(k.isKeyUsed)
 	k.deleteOrphanedPartLogs()
+	k.summarizeReplicas()
 	return k
 }
 
@@ -52,13 +64,45 @@ func (k *Keeper) Ledger() *ledger.Ledger { return k.ledger }
 
 // Step implements node.Machine.
 func (k *Keeper) Step() time.Time {
-	alarm := node.NewAlarm(k.env.Now(), time.Minute)
-	k.eraseKeys(func(times protocol.Times) bool { return alarm.IsDue(times.ExpiryTime()) || k.isKeyUsed(times) })
+	now, _, _ := k.ledger.ReadClock()
+	alarm := node.NewAlarm(now, time.Minute)
 	k.ledger.Step(alarm)
-	k.abortDueRounds(alarm)
+	k.scheduleExpiries(alarm)
+	if k.decisionMutex.TryLock() {
+		k.stepReplicas(alarm)
+	} else {
+		alarm.IsDue(alarm.Now.Add(busyStepDelay))
+	}
+	k.eraseKeys(func(times protocol.Times) bool { return k.hasPassed(times.ExpiryTime()) || k.isKeyUsed(times) })
 	k.closeUnusedPartLogs()
-	k.deleteUnusedBallots()
-	return alarm.Next
+	return k.ledger.ConvertToWallClock(alarm.Next)
+}
+
+// stepReplicas unlocks decisionMutex.
+func (k *Keeper) stepReplicas(alarm *node.Alarm) {
+	defer k.decisionMutex.Unlock()
+	for _, entry := range k.ledger.ListOpen() {
+		if k.findOwnIndex(entry) >= 0 && entry.NeedsMasks() {
+			k.getReplica(entry.Times)
+		}
+	}
+	k.deleteUnusedReplicas()
+	for _, r := range k.replicas {
+		entry := k.refreshReplica(r)
+		k.applyKeyDeadline(r, alarm)
+		if entry != nil && !k.isUndecided(entry) {
+			continue
+		}
+		if !k.isSingle(r) {
+			k.reconcileReplica(r, entry)
+			k.pollSiblings(r, entry, alarm)
+		}
+		if entry != nil {
+			k.abortIfDue(r, entry, alarm)
+			k.recoverSeeds(entry)
+		}
+	}
+	k.summarizeReplicas()
 }
 
 // GetRequestLimit implements node.Server.
@@ -74,30 +118,36 @@ func (k *Keeper) IsCollector(peer identity.PublicKey) bool { return k.ledger.IsC
 
 // Handle implements node.Server.
 func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
-	respond(k.answer(peer, request))
-}
-
-func (k *Keeper) answer(peer identity.PublicKey, request protocol.Message) protocol.Message {
 	if !k.ledger.IsCollector(peer) {
-		return protocol.Refuse(protocol.Rejected, "key %s is not that of a collector", peer)
+		respond(protocol.Refuse(protocol.Rejected, "key %s is not that of a collector", peer))
+		return
 	}
+	// A handler that returns a refusal has not called respond, and never will.
+	var refusal *protocol.Refusal
 	switch request := request.(type) {
 	case *protocol.SyncRequest:
+		k.markAddressed()
 		response := k.ledger.HandleSync(request)
 		response.Keeper = k.getStatus()
-		return response
+		respond(response)
 	case *protocol.FetchRequest:
-		return k.ledger.HandleFetch(request)
+		respond(k.ledger.HandleFetch(request))
 	case *protocol.RoundKeyRequest:
-		return k.handleRoundKey(peer, request)
+		refusal = k.handleRoundKey(peer, request, respond)
 	case *protocol.DescribeRequest:
-		return k.handleDescribe(peer, request)
+		refusal = k.handleDescribe(peer, request, respond)
 	case *protocol.PartsRequest:
-		return k.handleParts(peer, request)
+		refusal = k.handleParts(peer, request, respond)
 	case *protocol.AdvanceRequest:
-		return k.handleAdvance(peer, request)
+		refusal = k.handleAdvance(peer, request, respond)
+	case *protocol.ReplicaRequest:
+		refusal = k.handleSibling(peer, request, respond)
+	default:
+		refusal = protocol.Refuse(protocol.Rejected, "a keeper does not handle %T", request)
 	}
-	return protocol.Refuse(protocol.Rejected, "a keeper does not handle %T", request)
+	if refusal != nil {
+		respond(refusal)
+	}
 }
 
 // authorizeTally returns this keeper's index in a round, provided that peer is the round's tally.
@@ -110,20 +160,31 @@ func (k *Keeper) authorizeTally(peer identity.PublicKey, id protocol.RoundID) (i
 	return keeperIndex, nil
 }
 
+// findOwnIndex returns this keeper's index in the generation of entry, or -1.
+func (k *Keeper) findOwnIndex(entry *ledger.Entry) int {
+	return entry.Network.FindKeeper(k.env.Key.Public())
+}
+
 // findOwnEntry returns the entry of a round, or nil unless this keeper has keeperIndex in it. The network file may
 // have moved the round since authorizeTally returned keeperIndex.
 func (k *Keeper) findOwnEntry(id protocol.RoundID, keeperIndex int) *ledger.Entry {
-	if entry := k.ledger.Get(id); entry != nil && entry.Network.FindKeeper(k.env.Key.Public()) == keeperIndex {
+	if entry := k.ledger.Get(id); entry != nil && k.findOwnIndex(entry) == keeperIndex {
 		return entry
 	}
 	return nil
 }
 
-func (k *Keeper) getStatus() protocol.KeeperStatus {
-	approvals := k.ledger.GetApprovals()
-	status := protocol.KeeperStatus{IsSettled: true, Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
-	for _, info := range k.listKeys() {
-		status.RoundKeys = append(status.RoundKeys, codec.HashBytes(info.PublicKey))
+// isUndecided reports whether entry still needs this keeper's masks, and the keeper has signed no abort vote for it.
+func (k *Keeper) isUndecided(entry *ledger.Entry) bool {
+	keeperIndex := k.findOwnIndex(entry)
+	return keeperIndex >= 0 && entry.NeedsMasks() && !entry.Outline.Aborts.Has(keeperIndex)
+}
+
+// hasOwnVote reports whether entry, which may be nil, holds this keeper's vote.
+func (k *Keeper) hasOwnVote(entry *ledger.Entry) bool {
+	if entry == nil {
+		return false
 	}
-	return status
+	keeperIndex := k.findOwnIndex(entry)
+	return keeperIndex >= 0 && entry.Outline.Votes.Has(keeperIndex)
 }

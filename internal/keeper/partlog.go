@@ -3,139 +3,195 @@ package keeper
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync"
+	"unique"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-const partDirectory = "parts"
+// completeMarker is the record that shows that a log has every chain that its slot had held when it was written.
+var completeMarker = codec.Encode(true)
 
-// partLog stores and indexes a keeper's parts for one descriptor. It holds encapsulations, never seeds, and is
-// of no use once the round key is erased.
+// partLog stores and indexes a node's parts for all descriptors of one round. It holds encapsulations, never seeds, and
+// is of no use once the round key is erased.
 type partLog struct {
-	env   *node.Environment
-	round *protocol.Round
+	env *node.Environment
+	id  protocol.RoundID
+	// incarnation identifies order, which may differ after a restart.
+	incarnation uint64
 
 	mutex sync.Mutex
 	// log is nil once the partLog is closed.
-	log   node.Log
-	parts map[codec.Digest]storedPart
-	// lineages holds, per relay of the roster, the lineage of each of its stored parts.
-	lineages      [][]protocol.Lineage
-	enrolledCount int
+	log        node.Log
+	parts      map[codec.Digest]storedPart
+	order      []codec.Digest
+	relays     map[identity.PublicKey]*relayChain
+	isComplete bool
+	// required holds the missing parts of a proposal. They are stored whatever their chain, since the vote checks none.
+	required map[codec.Digest]bool
+	// unrecovered lists the parts whose seeds the worker may lack.
+	unrecovered  []codec.Digest
+	isRecovering bool
 }
 
 type storedPart struct {
 	position   int64
-	relayIndex int
+	relay      *relayChain
+	descriptor unique.Handle[codec.Digest]
 }
 
-// openPartLog returns the log for round, or nil if the keeper does not hold the round's key.
-func (k *Keeper) openPartLog(round *protocol.Round, relays *node.Roster, keeperIndex int) *partLog {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if !bytes.Equal(findKey(k.keyInfos, round.Times), round.RoundKeys[keeperIndex]) {
-		return nil
-	}
-	if index := slices.IndexFunc(k.partLogs, func(log *partLog) bool { return log.round.ID == round.ID }); index >= 0 {
-		if k.partLogs[index].round.Digest == round.Digest {
-			return k.partLogs[index]
-		}
-		k.partLogs[index].close()
-		k.partLogs = slices.Delete(k.partLogs, index, index+1)
-	}
-	log := &partLog{env: k.env, round: round, parts: map[codec.Digest]storedPart{}, lineages: make([][]protocol.Lineage, len(relays.Relays))}
+// relayChain is the first chain of a relay.
+type relayChain struct {
+	key   identity.PublicKey
+	chain protocol.Chain
+	// isForked is set once the log also has a part of another chain, as when two runs have raced at different nodes.
+	// The node may then have held either before it lost its disk, and holds neither.
+	isForked bool
+}
+
+// checkedPart is a part on its way from verification to its tag. err is set once it is refused.
+type checkedPart struct {
+	*protocol.Enrollment
+	digest codec.Digest
+	err    error
+}
+
+func newPartLog(env *node.Environment, id protocol.RoundID) *partLog {
+	p := &partLog{env: env, id: id, incarnation: env.Random() | 1, parts: map[codec.Digest]storedPart{}, relays: map[identity.PublicKey]*relayChain{}}
 	var err error
-	log.log, err = k.env.Store.OpenLog(partDirectory+"/"+round.ID.String(), func(position int64, record []byte) {
-		var part protocol.Enrollment
-		// The file also holds the parts of superseded descriptors.
-		k.env.Check(codec.Decode(record, &part))
-		if part.Header.Descriptor == round.Digest {
-			log.indexPart(part.Header.Digest(), part.Header.Lineage, storedPart{position, relays.Indexes[part.Header.Relay]})
+	p.log, err = env.Store.OpenLog(formatPartLogName(id), func(position int64, record []byte) {
+		if bytes.Equal(record, completeMarker) {
+			p.isComplete = true
+			return
 		}
+		var part protocol.Enrollment
+		env.Check(codec.Decode(record, &part))
+		p.indexPart(&part.Header, part.Header.Digest(), position)
 	})
-	k.env.Check(err)
-	k.partLogs = append(k.partLogs, log)
-	return log
+	env.Check(err)
+	p.requeueParts()
+	return p
 }
 
-func (p *partLog) indexPart(digest codec.Digest, lineage protocol.Lineage, part storedPart) {
-	if len(p.lineages[part.relayIndex]) == 0 {
-		p.enrolledCount++
+func (p *partLog) indexPart(header *protocol.EnrollmentHeader, digest codec.Digest, position int64) {
+	relay := p.relays[header.Relay]
+	if relay == nil {
+		relay = &relayChain{key: header.Relay}
+		p.relays[header.Relay] = relay
 	}
-	p.parts[digest] = part
-	p.lineages[part.relayIndex] = append(p.lineages[part.relayIndex], lineage)
+	merged, isHeld := relay.chain.Merge(protocol.NewChain(header, digest))
+	relay.chain, relay.isForked = merged, relay.isForked || !isHeld
+	p.parts[digest], p.order = storedPart{position, relay, unique.Make(header.Descriptor)}, append(p.order, digest)
 }
 
-// store makes the new parts durable and sets the error of those that it refuses. It returns false if the log is closed.
-func (p *partLog) store(parts []checkedPart) bool {
+// admitsChain reports whether the chain of part extends, or is a prefix of, all that the log has of its relay.
+func (p *partLog) admitsChain(part *checkedPart) bool {
+	relay := p.relays[part.Header.Relay]
+	if relay == nil {
+		return true
+	}
+	_, isHeld := relay.chain.Merge(protocol.NewChain(&part.Header, part.digest))
+	return isHeld && !relay.isForked
+}
+
+// partOrigin says who has supplied parts.
+type partOrigin int
+
+const (
+	// fromTally marks parts whose seeds the caller recovers.
+	fromTally partOrigin = iota
+	fromSibling
+	// fromSiblingLog marks parts that a sibling has stored, and that may therefore be held whatever this node knows.
+	fromSiblingLog
+)
+
+// store makes the new parts durable, and sets errConflict in those that it does not hold. It returns false if the log
+// is closed.
+func (p *partLog) store(parts []checkedPart, origin partOrigin) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.log == nil {
 		return false
 	}
 	var records [][]byte
-	var added []*checkedPart
+	firstIndex := len(p.order)
 	for index := range parts {
 		part := &parts[index]
-		if _, isStored := p.parts[part.digest]; isStored || part.err != nil {
+		if part.err != nil {
 			continue
 		}
-		part.err = protocol.CheckLineage(part.Header.Lineage, p.lineages[part.relayIndex])
-		if part.err == nil {
-			p.indexPart(part.digest, part.Header.Lineage, storedPart{relayIndex: part.relayIndex})
-			records, added = append(records, codec.Encode(part.Enrollment)), append(added, part)
+		if !p.admitsChain(part) {
+			part.err = errConflict
+		}
+		if _, isStored := p.parts[part.digest]; !isStored && (part.err == nil || origin == fromSiblingLog || p.required[part.digest]) {
+			p.indexPart(&part.Header, part.digest, 0)
+			records = append(records, codec.Encode(part.Enrollment))
 		}
 	}
-	if len(records) > 0 {
-		positions, err := p.log.Append(records)
-		p.env.Check(err)
-		for index, part := range added {
-			p.parts[part.digest] = storedPart{positions[index], part.relayIndex}
-		}
+	if len(records) == 0 {
+		return true
+	}
+	positions, err := p.log.Append(records)
+	p.env.Check(err)
+	for index, digest := range p.order[firstIndex:] {
+		stored := p.parts[digest]
+		stored.position = positions[index]
+		p.parts[digest] = stored
+	}
+	if origin != fromTally {
+		p.unrecovered = append(p.unrecovered, p.order[firstIndex:]...)
+		p.env.Wake()
 	}
 	return true
 }
 
-// load reads stored parts back. It returns none if the log is closed.
+// load reads back those of the parts that are stored. It returns none if the log is closed.
 func (p *partLog) load(digests []codec.Digest) (parts []checkedPart) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.log == nil {
-		return nil
-	}
 	var buffer []byte
 	for _, digest := range digests {
-		record, err := p.log.Read(p.parts[digest].position, &buffer)
-		p.env.Check(err)
-		part := checkedPart{Enrollment: new(protocol.Enrollment), digest: digest}
-		p.env.Check(codec.Decode(record, part.Enrollment))
-		parts = append(parts, part)
+		if stored, isStored := p.parts[digest]; isStored && p.log != nil {
+			record, err := p.log.Read(stored.position, &buffer)
+			p.env.Check(err)
+			part := checkedPart{Enrollment: new(protocol.Enrollment), digest: digest}
+			p.env.Check(codec.Decode(record, part.Enrollment))
+			parts = append(parts, part)
+		}
 	}
 	return parts
 }
 
-// findMissing returns the enrollments of proposal that are not stored. It fails if the proposal lists an enrollment
-// for another relay than the one that signed it, which would let one relay's noise stand for several.
-func (p *partLog) findMissing(proposal *protocol.Proposal) (missing []codec.Digest, err error) {
+// requireParts returns the enrollments of proposal that are not stored, and admits them from then on. It fails if the
+// proposal lists an enrollment for another relay than the one that signed it, which would let one relay's noise stand
+// for several.
+func (p *partLog) requireParts(proposal *protocol.Proposal, relays *node.Roster) (missing []codec.Digest, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	enrollments := proposal.ListEnrollments()
+	enrollments, descriptor := proposal.ListEnrollments(), unique.Make(proposal.Descriptor)
+	p.required = map[codec.Digest]bool{}
 	for relayIndex, inclusion := range proposal.Inclusions {
 		if inclusion != protocol.Included {
 			continue
 		}
-		if part, isStored := p.parts[enrollments[0]]; !isStored {
-			missing = append(missing, enrollments[0])
-		} else if part.relayIndex != relayIndex {
-			return nil, fmt.Errorf("proposal lists an enrollment of relay %d for relay %d", part.relayIndex, relayIndex)
+		if part := p.parts[enrollments[0]]; part.descriptor != descriptor {
+			missing, p.required[enrollments[0]] = append(missing, enrollments[0]), true
+		} else if part.relay.key != relays.Relays[relayIndex].PublicKey {
+			return nil, fmt.Errorf("proposal lists an enrollment of relay %d for relay %d", relays.Indexes[part.relay.key], relayIndex)
 		}
 		enrollments = enrollments[1:]
 	}
 	return missing, nil
+}
+
+// countRelays returns the number of relays with a stored part.
+func (p *partLog) countRelays() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.relays)
 }
 
 func (p *partLog) close() {
@@ -143,46 +199,4 @@ func (p *partLog) close() {
 	defer p.mutex.Unlock()
 	p.env.Check(p.log.Close())
 	p.log = nil
-}
-
-// countEnrolled returns the number of relays with a stored part for round.
-func (k *Keeper) countEnrolled(round *protocol.Round, relays *node.Roster, keeperIndex int) int {
-	log := k.openPartLog(round, relays, keeperIndex)
-	if log == nil {
-		return 0
-	}
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	return log.enrolledCount
-}
-
-// closeUnusedPartLogs deletes the logs of the rounds whose keys are erased. It waits until such a round needs no
-// masks or has expired, which keeps the deletion of a large file out of the time between vote and result.
-func (k *Keeper) closeUnusedPartLogs() {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	count := len(k.partLogs)
-	k.partLogs = slices.DeleteFunc(k.partLogs, func(log *partLog) bool {
-		entry := k.ledger.Get(log.round.ID)
-		isOpen := entry != nil && !entry.IsClosed() && k.env.Now().Before(entry.Times.ExpiryTime())
-		if isOpen || k.hasKeyForRound(log.round.ID) {
-			return false
-		}
-		log.close()
-		return true
-	})
-	if len(k.partLogs) < count {
-		k.deleteOrphanedPartLogs()
-	}
-}
-
-// deleteOrphanedPartLogs deletes the files that are not open and whose round keys are erased.
-func (k *Keeper) deleteOrphanedPartLogs() {
-	for _, name := range k.env.ListFiles(partDirectory) {
-		id, err := protocol.ParseRoundID(name)
-		isOpen := slices.ContainsFunc(k.partLogs, func(log *partLog) bool { return log.round.ID == id })
-		if err == nil && !isOpen && !k.hasKeyForRound(id) {
-			k.env.Delete(partDirectory + "/" + name)
-		}
-	}
 }

@@ -3,28 +3,19 @@ package keeper
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"sync/atomic"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/parallel"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// reloadBatchLength bounds the memory for parts that are read back after a restart.
-const reloadBatchLength = 1024
+var errConflict = errors.New("keeper holds another chain of enrollments of this relay")
 
-// checkedPart is a part on its way from verification to its tag. err is set once it is refused.
-type checkedPart struct {
-	*protocol.Enrollment
-	digest     codec.Digest
-	relayIndex int
-	err        error
-}
-
-func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsRequest) protocol.Message {
+func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsRequest, respond func(protocol.Message)) *protocol.Refusal {
 	keeperIndex, refusal := k.authorizeTally(peer, request.Round)
 	if refusal != nil {
 		return refusal
@@ -33,19 +24,84 @@ func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsReq
 	if entry == nil || entry.Roster == nil || entry.Round.Digest != request.Descriptor {
 		return protocol.Refuse(protocol.Unavailable, "keeper does not hold descriptor %s and its roster", request.Descriptor)
 	}
-	log := k.openPartLog(entry.Round, entry.Roster, keeperIndex)
-	if log == nil {
+	key := k.findKey(entry.Times)
+	if !k.hasKey(entry.Round, keeperIndex) || key.isIncomplete {
 		return protocol.Refuse(protocol.Unavailable, "keeper does not hold its key for round %s", request.Round)
 	}
+	if key.isShare() {
+		if refusal := k.checkMergedChains(entry.ID); refusal != nil {
+			return refusal
+		}
+	}
 	parts := verifyParts(entry.Round, entry.Roster, keeperIndex, request.Parts)
-	if !log.store(parts) {
+	if log := k.openPartLog(entry.ID); log == nil || !log.store(parts, fromTally) {
 		return protocol.Refuse(protocol.Unavailable, "keeper has stopped taking parts for descriptor %s", request.Descriptor)
 	}
-	tags, err := k.computeTags(entry.Round, keeperIndex, parts)
-	if err != nil {
-		return k.refuseAfterKeyError(entry.Times, err)
+	answer := &partsAnswer{parts: parts, respond: respond}
+	answer.pendingCount.Store(1)
+	if key.isShare() {
+		k.replicateParts(entry, answer)
 	}
-	return &protocol.PartsResponse{Tags: tags}
+	var err error
+	if answer.tags, err = k.computeTags(entry.Round, keeperIndex, parts); err != nil {
+		answer.tagRefusal = k.recordKeyError(entry.Times, err)
+	}
+	answer.finishTask()
+	return nil
+}
+
+// partsAnswer joins the computation of tags with the replication of the parts, which run concurrently.
+type partsAnswer struct {
+	parts        []checkedPart
+	respond      func(protocol.Message)
+	pendingCount atomic.Int32
+
+	tags       []mask.Tag
+	tagRefusal *protocol.Refusal
+	// siblingConflicts holds the indexes of the parts that the consenting sibling does not hold.
+	siblingConflicts []int
+	siblingRefusal   *protocol.Refusal
+}
+
+func (a *partsAnswer) finishTask() {
+	switch {
+	case a.pendingCount.Add(-1) > 0:
+	case a.tagRefusal != nil:
+		a.respond(a.tagRefusal)
+	case a.siblingRefusal != nil:
+		a.respond(a.siblingRefusal)
+	default:
+		for _, index := range a.siblingConflicts {
+			a.tags[index] = newRefusalTag(errConflict)
+		}
+		a.respond(&protocol.PartsResponse{Tags: a.tags})
+	}
+}
+
+// replicateParts passes on the parts that this node holds. It has stored them first, so a sibling that loses its disk
+// after its answer finds them here.
+func (k *Keeper) replicateParts(entry *ledger.Entry, answer *partsAnswer) {
+	held := &protocol.PartsRequest{Round: entry.ID, Descriptor: entry.Round.Digest}
+	var indexes []int
+	for index, part := range answer.parts {
+		if part.err == nil {
+			held.Parts, indexes = append(held.Parts, *part.Enrollment), append(indexes, index)
+		}
+	}
+	answer.pendingCount.Add(1)
+	k.decisionMutex.Lock()
+	defer k.decisionMutex.Unlock()
+	k.requestMajority(k.getReplica(entry.Times), false, &protocol.ReplicaRequest{Times: entry.Times, Parts: held}, func(response *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+		defer answer.finishTask()
+		if answer.siblingRefusal = refusal; refusal != nil {
+			return
+		}
+		for heldIndex, index := range indexes {
+			if heldIndex >= len(response.AreHeld) || !response.AreHeld[heldIndex] {
+				answer.siblingConflicts = append(answer.siblingConflicts, index)
+			}
+		}
+	})
 }
 
 func verifyParts(round *protocol.Round, relays *node.Roster, keeperIndex int, enrollments []protocol.Enrollment) []checkedPart {
@@ -53,63 +109,18 @@ func verifyParts(round *protocol.Round, relays *node.Roster, keeperIndex int, en
 	parallel.ForRanges(len(parts), func(start, end int) {
 		digests, errs := round.VerifyParts(enrollments[start:end], keeperIndex)
 		for index := start; index < end; index++ {
-			relayIndex, isListed := relays.Indexes[enrollments[index].Header.Relay]
-			parts[index] = checkedPart{&enrollments[index], digests[index-start], relayIndex, errs[index-start]}
-			if !isListed {
+			header := &enrollments[index].Header
+			parts[index] = checkedPart{&enrollments[index], digests[index-start], errs[index-start]}
+			if relayIndex, isListed := relays.Indexes[header.Relay]; !isListed {
 				parts[index].err = errors.New("relay is not in the roster")
+			} else if roles := relays.Relays[relayIndex].Roles; header.Roles != roles && parts[index].err == nil {
+				parts[index].err = fmt.Errorf("enrollment has roles %d, but the roster has %d", header.Roles, roles)
 			}
 		}
 	})
 	return parts
 }
 
-func newMaskScope(round *protocol.Round, keeperIndex int) mask.Scope {
-	return mask.Scope{Descriptor: round.Digest, KeeperIndex: keeperIndex, Shape: round.Shape}
-}
-
-// computeTags adds the masks of the parts that are not refused to the round's accumulator.
-func (k *Keeper) computeTags(round *protocol.Round, keeperIndex int, parts []checkedPart) ([]mask.Tag, error) {
-	accepted := make([]mask.Part, 0, len(parts))
-	for _, part := range parts {
-		if part.err == nil {
-			contexts := make([]mask.Context, len(part.Header.Layers))
-			for layerIndex := range contexts {
-				contexts[layerIndex] = part.Header.ComputeContext(layerIndex)
-			}
-			accepted = append(accepted, mask.Part{Enrollment: part.digest, Contexts: contexts, Encapsulations: part.Encapsulations})
-		}
-	}
-	computed, err := k.keys.Add(round.Times, newMaskScope(round, keeperIndex), accepted)
-	if err != nil {
-		return nil, err
-	}
-	tags := make([]mask.Tag, len(parts))
-	for index, part := range parts {
-		if part.err != nil {
-			tags[index].Refusal = part.err.Error()
-		} else {
-			tags[index], computed = computed[0], computed[1:]
-		}
-	}
-	return tags, nil
-}
-
-// sumMasks returns the sum of this keeper's masks over enrollments, all of which are in log. After a restart the
-// accumulator is empty, and the parts are added again first.
-func (k *Keeper) sumMasks(log *partLog, keeperIndex int, enrollments []codec.Digest, topUp *mask.TopUp) ([]byte, error) {
-	round := log.round
-	sum, err := k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments, topUp)
-	if err != nil || len(sum.Missing) == 0 {
-		return sum.Vector, err
-	}
-	for batch := range slices.Chunk(sum.Missing, reloadBatchLength) {
-		if _, err := k.computeTags(round, keeperIndex, log.load(batch)); err != nil {
-			return nil, err
-		}
-	}
-	sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments, topUp)
-	if err == nil && len(sum.Missing) > 0 {
-		err = fmt.Errorf("the masks of enrollment %s cannot be recovered", sum.Missing[0])
-	}
-	return sum.Vector, err
+func newRefusalTag(err error) mask.Tag {
+	return mask.Tag{Refusal: err.Error(), IsConflict: errors.Is(err, errConflict)}
 }

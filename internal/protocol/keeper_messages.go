@@ -16,6 +16,8 @@ var keeperMessageTypes = []reflect.Type{
 	reflect.TypeFor[*PartsResponse](),
 	reflect.TypeFor[*AdvanceRequest](),
 	reflect.TypeFor[*AdvanceResponse](),
+	reflect.TypeFor[*ReplicaRequest](),
+	reflect.TypeFor[*ReplicaResponse](),
 }
 
 // RoundKeyRequest asks a keeper for its key for a future round. The keeper creates the key if it has none.

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/kalvane/kalcount/internal/keyshare"
+import (
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+)
 
 // Placement says which node of a keeper has stored a share or ballot, and whom it knows in each slot.
 type Placement struct {
@@ -9,4 +12,93 @@ type Placement struct {
 	// Incarnations holds the greatest known incarnation per slot, the node's own included. A node that has lost its
 	// share or ballot of a round continues under a greater one, and the others then refuse the earlier ones.
 	Incarnations [keyshare.NodeCount]uint64
+}
+
+// Ballot is a keeper's commitment to one proposal. It is the only thing that outlives the round key.
+type Ballot struct {
+	// Evidence holds the descriptor, the proposal and the votes that preceded this keeper's, so that the round
+	// can be finished from the ballot alone.
+	Evidence Evidence     `cbor:"evidence"`
+	Proposal codec.Digest `cbor:"proposal"`
+	MaskSum  []byte       `cbor:"mask_sum"`
+}
+
+// ReplicaState is what one node of a keeper holds of a round. Every message between the nodes carries the sender's.
+type ReplicaState struct {
+	_         struct{} `cbor:",toarray"`
+	Placement Placement
+	// IsMember is set once the node has helped to create the key, or has joined through both other nodes.
+	IsMember bool
+	// IsSingle is set if the round runs on this node alone.
+	IsSingle bool
+	// Key is the digest of the public key whose share the node holds, and Ballot that of its ballot's proposal.
+	Key, Ballot codec.Digest
+	// IsAborting is set once the node has promised to support no release.
+	IsAborting bool
+}
+
+// ReplicaRequest goes from a node of a keeper to another. Exactly one of the fields after Evidence is set.
+type ReplicaRequest struct {
+	Times  Times        `cbor:"times"`
+	Sender ReplicaState `cbor:"sender"`
+	// Evidence holds the votes or abort votes on which the request rests.
+	Evidence *Evidence `cbor:"evidence,omitempty"`
+
+	Poll *ReplicaPoll `cbor:"poll,omitempty"`
+	// IsProbe asks for ReplicaResponse.PublicKey and Recipient.
+	IsProbe bool      `cbor:"probe,omitempty"`
+	Offer   *KeyOffer `cbor:"offer,omitempty"`
+	// The other fields ask for the node's consent to the keeper's answer or signature.
+	Draft     *SignedDescriptor `cbor:"draft,omitempty"`
+	Parts     *PartsRequest     `cbor:"parts,omitempty"`
+	Ballot    *Ballot           `cbor:"ballot,omitempty"`
+	IsRelease bool              `cbor:"release,omitempty"`
+	Abort     *AbortProposal    `cbor:"abort,omitempty"`
+}
+
+// ReplicaPoll asks a node for whatever the sender lacks.
+type ReplicaPoll struct {
+	// Outline is set until the sender is a member, and asks for the evidence that it lacks.
+	Outline     *Outline `cbor:"outline,omitempty"`
+	NeedsBallot bool     `cbor:"needs_ballot,omitempty"`
+	// Recipient asks for the node's share, sealed to this key.
+	Recipient []byte `cbor:"recipient,omitempty"`
+	// Cursor asks for the digests of the parts that the node has stored after it, and MissingParts for those parts.
+	Cursor       SyncCursor     `cbor:"cursor"`
+	MissingParts []codec.Digest `cbor:"missing_parts,omitempty"`
+}
+
+// KeyOffer carries a new round key to the nodes that have answered a probe. Its arrays are indexed by slot.
+type KeyOffer struct {
+	PublicKey []byte `cbor:"public_key"`
+	// Replaced holds the ReplicaState.Key of each answer. A node refuses the offer if its key has changed since.
+	Replaced [keyshare.NodeCount]codec.Digest `cbor:"replaced"`
+	Sealed   [keyshare.NodeCount][]byte       `cbor:"sealed"`
+}
+
+// AbortProposal asks a node to apply the abort rule.
+type AbortProposal struct {
+	// NeedsRelease is that of the tally's AdvanceRequest, if the abort answers one.
+	NeedsRelease bool `cbor:"needs_release,omitempty"`
+}
+
+// ReplicaResponse answers ReplicaRequest. Its other fields are set only for the request that asks for them.
+type ReplicaResponse struct {
+	// State is the responder's after the request.
+	State ReplicaState `cbor:"state"`
+
+	PublicKey []byte `cbor:"public_key,omitempty"`
+	// Recipient is absent if the node would refuse a KeyOffer.
+	Recipient []byte `cbor:"recipient,omitempty"`
+	// AreHeld has one element per part of the request, which is false if the node holds another chain of the relay.
+	AreHeld []bool `cbor:"held,omitempty"`
+
+	Evidence *Evidence    `cbor:"evidence,omitempty"`
+	Ballot   *Ballot      `cbor:"ballot,omitempty"`
+	Sealed   []byte       `cbor:"sealed,omitempty"`
+	Parts    []Enrollment `cbor:"parts,omitempty"`
+	// StoredParts lists the parts up to Cursor. HasMore is set if others follow.
+	StoredParts []codec.Digest `cbor:"stored_parts,omitempty"`
+	Cursor      SyncCursor     `cbor:"cursor"`
+	HasMore     bool           `cbor:"more,omitempty"`
 }

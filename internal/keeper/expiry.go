@@ -1,0 +1,77 @@
+package keeper
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// getClockTimeout returns the uptime from which a node whose clock no other collector has confirmed relies on it.
+// It leaves time for one failed poll and one that succeeds.
+func (k *Keeper) getClockTimeout() time.Duration { return 2 * k.ledger.GetTiming().SyncTimeout }
+
+// readTrustedClock returns the agreed time. That starts as this node's wall clock, which may be wrong at boot, so no
+// key is erased and no round aborted by it before isTrusted is set.
+func (k *Keeper) readTrustedClock() (now time.Time, isTrusted bool) {
+	now, _, isConfirmed := k.ledger.ReadClock()
+	if isConfirmed {
+		k.wasClockConfirmed.Store(true)
+	}
+	return now, k.wasClockConfirmed.Load() || k.env.GetUptime() >= k.getClockTimeout()
+}
+
+func (k *Keeper) hasPassed(instant time.Time) bool {
+	now, isTrusted := k.readTrustedClock()
+	return isTrusted && !now.Before(instant)
+}
+
+// isUptimeDue is node.Alarm.IsDue for an uptime.
+func (k *Keeper) isUptimeDue(alarm *node.Alarm, uptime time.Duration) bool {
+	return alarm.IsDue(alarm.Now.Add(uptime - k.env.GetUptime()))
+}
+
+// scheduleExpiries schedules a Step for each instant at which a key may have to be erased.
+func (k *Keeper) scheduleExpiries(alarm *node.Alarm) {
+	k.isUptimeDue(alarm, k.getClockTimeout())
+	for _, key := range k.listKeys() {
+		alarm.IsDue(key.Times.ExpiryTime())
+	}
+}
+
+// isExpired reports whether a round has expired, by the agreed time or by the uptime.
+func (k *Keeper) isExpired(r *replica) bool {
+	return k.hasPassed(r.times.ExpiryTime()) || r.deadline != 0 && k.env.GetUptime() >= r.deadline
+}
+
+// applyKeyDeadline bounds the life of a round's keys by the uptime, because the other collectors can hold back the
+// agreed time. The deadline is one round's duration after the expiry as the first trusted reading predicts it.
+func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
+	if now, isTrusted := k.readTrustedClock(); isTrusted && r.times.Expiry > r.deadlineExpiry {
+		start := r.times.ID.Time()
+		duration := r.times.EndTime().Sub(start)
+		lead := min(start.Sub(now), protocol.MaxRoundsAhead*duration)
+		r.deadline, r.deadlineExpiry = k.env.GetUptime()+max(lead+r.times.ExpiryTime().Sub(start), 0)+duration, r.times.Expiry
+	}
+	alarm.IsDue(r.times.ExpiryTime())
+	if r.deadline != 0 && k.isUptimeDue(alarm, r.deadline) || k.isExpired(r) {
+		k.abstain(r)
+	}
+}
+
+// erasingRuntime erases the keys that seem expired before it stops the node. A node whose state directory fails at
+// every start would otherwise never run for long enough to trust its clock.
+type erasingRuntime struct {
+	node.Runtime
+	keeper *Keeper
+}
+
+// Fail implements node.Runtime. It takes no lock of the keeper, since the caller may hold any.
+func (r erasingRuntime) Fail(err error) {
+	for _, key := range r.keeper.listKeys() {
+		if !r.keeper.env.Now().Before(key.Times.ExpiryTime()) {
+			_ = r.keeper.keys.Erase(key.Times) // The next start tries again.
+		}
+	}
+	r.Runtime.Fail(err)
+}

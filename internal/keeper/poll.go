@@ -1,0 +1,142 @@
+package keeper
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// sibling is what polls have told a replica of another node.
+type sibling struct {
+	poll node.Retry
+	// nextPoll is an uptime.
+	nextPoll time.Duration
+	// state is the latest answer since the descriptor changed, or nil. ballot and sealed are set once they were needed.
+	state  *protocol.ReplicaState
+	ballot *protocol.Ballot
+	sealed []byte
+	parts  partSync
+}
+
+// isAnswering reports whether the latest poll of s has given a current state.
+func (r *replica) isAnswering(s *sibling) bool {
+	return s.poll.LastError == nil && r.isCurrent(s.state)
+}
+
+// lacksBallot reports whether s has a ballot that this node has neither stored nor fetched.
+func (r *replica) lacksBallot(s *sibling) bool {
+	if !r.isCurrent(s.state) || s.state.Ballot == (codec.Digest{}) || s.state.IsSingle {
+		return false
+	}
+	return (s.ballot == nil || s.ballot.Proposal != s.state.Ballot) && (!r.hasBallot() || r.record.Proposal != s.state.Ballot)
+}
+
+// pollSiblings keeps one poll per sibling going. Polls are how a node joins, rebuilds its key, and obtains the parts
+// and the ballot that it has missed. entry is nil until the round is described.
+func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm) {
+	if entry == nil && !k.findKey(r.times).isShare() || !r.isMember && !k.isAddressed() {
+		return
+	}
+	for _, status := range k.listSiblings() {
+		s := &r.siblings[status.Slot]
+		if k.isUptimeDue(alarm, s.nextPoll) && s.poll.Begin(alarm) {
+			k.sendPoll(r, entry, status)
+		}
+	}
+}
+
+func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerStatus) {
+	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
+	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), Cursor: s.parts.cursor}
+	if !r.isMember {
+		poll.Outline = &entry.Outline
+	}
+	if k.needsShare(r, entry) {
+		if recipient := k.getRecipient(r.times); !bytes.Equal(recipient, r.recipient) {
+			r.dropSealedShares()
+			r.recipient = recipient
+		}
+		poll.Recipient = r.recipient
+	}
+	var log *partLog
+	if r.record == nil {
+		log = k.openPartLog(r.times.ID)
+		poll.MissingParts = log.selectMissing(s.parts.missing)
+	}
+	timeout := timing.SyncTimeout
+	if poll.NeedsBallot || len(poll.MissingParts) > 0 {
+		timeout = timing.RequestTimeout
+	}
+	request := &protocol.ReplicaRequest{Times: r.times, Sender: k.getState(r, r.times), Poll: poll}
+	s.nextPoll = k.env.GetUptime() + timing.SyncInterval
+	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
+		if err == nil {
+			k.mergeEvidence(response.Evidence)
+			log.storeCopies(response.Parts)
+		}
+		k.decisionMutex.Lock()
+		defer k.decisionMutex.Unlock()
+		if err == nil {
+			err = k.acceptResponse(r, status.Slot, &response.State)
+		}
+		s.poll.End(k.env, err, timing.SyncInterval)
+		// An answer about an earlier descriptor may precede the present key.
+		if entry := k.refreshReplica(r); err == nil && r.descriptor == descriptor && (entry == nil || k.isUndecided(entry)) {
+			k.recordPollResponse(r, entry, s, poll, response)
+			s.parts.recordResponse(log, response)
+			if s.parts.isBehind() {
+				s.nextPoll = 0
+			}
+		}
+	})
+}
+
+func (k *Keeper) recordPollResponse(r *replica, entry *ledger.Entry, s *sibling, poll *protocol.ReplicaPoll, response *protocol.ReplicaResponse) {
+	neededShare := k.needsShare(r, entry)
+	s.state, s.sealed = &response.State, nil
+	if response.Ballot != nil {
+		s.ballot = response.Ballot
+	}
+	if bytes.Equal(poll.Recipient, r.recipient) {
+		s.sealed = response.Sealed
+	}
+	if r.lacksBallot(s) && !poll.NeedsBallot {
+		s.nextPoll = 0
+	}
+	if !neededShare && k.needsShare(r, entry) {
+		r.pollNow()
+	}
+}
+
+// pollNow makes the next Step poll both siblings.
+func (r *replica) pollNow() {
+	for slot := range r.siblings {
+		r.siblings[slot].nextPoll = 0
+	}
+}
+
+func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
+	poll := request.Poll
+	if poll.Outline != nil {
+		_, evidence := k.ledger.Answer(*poll.Outline)
+		response.Evidence = &evidence
+	}
+	if poll.NeedsBallot && r.hasBallot() && !k.isSingle(r) {
+		response.Ballot = &r.record.Ballot
+	}
+	if poll.Recipient != nil && k.findKey(request.Times).isShare() {
+		var err error
+		if response.Sealed, err = k.keys.SealShare(request.Times, poll.Recipient); err != nil {
+			k.recordKeyError(request.Times, err)
+		}
+	}
+	// The latest poll may have shown the predecessor of the sender.
+	if s := &r.siblings[request.Sender.Placement.Slot]; s.state != nil && !r.isCurrent(s.state) {
+		s.nextPoll = 0
+		k.env.Wake()
+	}
+}

@@ -1,0 +1,168 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// incarnationRandomBits is the length of the random suffix that separates two incarnations of the same millisecond.
+const incarnationRandomBits = 16
+
+// replica is this node's state in one round. Every function that takes one requires decisionMutex.
+//
+// A member holds the key or a share, or a ballot, or neither: it then abstains. Only a member that erases a share
+// counts for a ballot. Every member counts for a release or an abort, but never for both.
+type replica struct {
+	// times are those of the descriptor, or of the latest key while there is none.
+	times      protocol.Times
+	descriptor codec.Digest
+	placement  protocol.Placement
+	isMember   bool
+	// hasWholeKey stays set after the erasure of a key that was not split.
+	hasWholeKey bool
+	// record is nil while the node may hold or obtain a key for the round.
+	record    *record
+	hasSigned bool
+
+	// siblings is indexed by slot. The element of this node is unused.
+	siblings [keyshare.NodeCount]sibling
+	// recipient is the key to which sibling.sealed is sealed.
+	recipient []byte
+	// hasMergedChains is set once this run may answer that it holds an enrollment.
+	hasMergedChains bool
+
+	abort node.Retry
+	// deadline is the uptime at which the round expires at the latest, as computed for deadlineExpiry, or zero.
+	deadline       time.Duration
+	deadlineExpiry int64
+}
+
+func (k *Keeper) searchReplicas(id protocol.RoundID) (int, bool) {
+	return slices.BinarySearchFunc(k.replicas, id, func(r *replica, id protocol.RoundID) int { return cmp.Compare(r.times.ID, id) })
+}
+
+func (k *Keeper) findReplica(id protocol.RoundID) *replica {
+	if index, found := k.searchReplicas(id); found {
+		return k.replicas[index]
+	}
+	return nil
+}
+
+// getReplica returns the replica of the round of times. A new one is no member, and has a new incarnation.
+func (k *Keeper) getReplica(times protocol.Times) *replica {
+	index, found := k.searchReplicas(times.ID)
+	if !found {
+		r := &replica{times: times, placement: protocol.Placement{Slot: k.env.NodeIndex}}
+		k.chooseIncarnation(r, 0)
+		k.replicas = slices.Insert(k.replicas, index, r)
+	}
+	return k.replicas[index]
+}
+
+// chooseIncarnation gives the node an incarnation above previous. The clock only makes it likely that the first
+// choice exceeds those that the node has forgotten.
+func (k *Keeper) chooseIncarnation(r *replica, previous uint64) {
+	if k.env.NodeIndex < keyshare.NodeCount {
+		prefix := max(previous>>incarnationRandomBits+1, uint64(max(k.env.Now().UnixMilli(), 0)))
+		r.placement.Incarnations[k.env.NodeIndex] = prefix<<incarnationRandomBits | k.env.Random()>>(64-incarnationRandomBits)
+	}
+}
+
+// refreshReplica follows a new descriptor, and returns the round's entry or nil.
+func (k *Keeper) refreshReplica(r *replica) *ledger.Entry {
+	entry := k.ledger.Get(r.times.ID)
+	if entry != nil && k.isUndecided(entry) && entry.Round.Digest != r.descriptor {
+		r.times, r.descriptor = entry.Times, entry.Round.Digest
+		key := k.findKey(r.times)
+		r.hasWholeKey = !key.isShare() && key.digest == k.getDescribedKey(entry)
+		// What the siblings have answered may precede the descriptor's key.
+		for slot := range r.siblings {
+			r.siblings[slot].state, r.siblings[slot].nextPoll = nil, 0
+		}
+		k.findPartLog(r.times.ID).requeueParts()
+	}
+	return entry
+}
+
+// adoptKey records a key or share that the node has stored.
+func (k *Keeper) adoptKey(r *replica, info node.RoundKeyInfo) {
+	k.putKey(info, false)
+	r.isMember, r.hasWholeKey = true, info.Placement == nil
+	if r.descriptor == (codec.Digest{}) {
+		r.times = info.Times
+	}
+	k.findPartLog(r.times.ID).requeueParts()
+	k.env.Wake()
+}
+
+// isSingle reports whether a round runs on slot 0 alone. What the node has stored decides, and otherwise the present
+// number of nodes: a key that was created before the keeper grew is not split.
+func (k *Keeper) isSingle(r *replica) bool {
+	if r.record != nil {
+		return r.record.Placement == nil
+	}
+	return r.hasWholeKey || !k.findKey(r.times).isShare() && !k.splitsKeys()
+}
+
+// splitsKeys reports whether this node holds a share of each new key.
+func (k *Keeper) splitsKeys() bool {
+	return len(k.ledger.ListOwnNodes()) >= keyshare.NodeCount && k.env.NodeIndex < keyshare.NodeCount
+}
+
+// checkMember refuses unless this node counts in the round.
+func (k *Keeper) checkMember(r *replica) *protocol.Refusal {
+	if isSingle := k.isSingle(r); isSingle && k.env.NodeIndex == 0 || !isSingle && r.isMember {
+		return nil
+	}
+	return protocol.Refuse(protocol.Unavailable, "node %d has not joined round %s", k.env.NodeIndex, r.times.ID)
+}
+
+// getState returns the node's state for a message about the key with the given times.
+func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
+	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, Key: k.findKey(times).digest}
+	if r.record != nil {
+		state.IsSingle, state.Ballot, state.IsAborting = r.record.Placement == nil, r.record.Proposal, r.record.IsAborting
+	}
+	return state
+}
+
+// restoreReplicas repeats the steps that a crash may have left out after a record was saved.
+func (k *Keeper) restoreReplicas() {
+	for _, key := range k.listKeys() {
+		r := k.getReplica(key.Times)
+		if key.isShare() {
+			r.placement = *key.Placement
+		}
+		r.isMember, r.hasWholeKey = true, !key.isShare()
+	}
+	for _, name := range k.env.ListFiles(ballotDirectory) {
+		if stored := new(record); k.env.Load(ballotDirectory+"/"+name, stored) {
+			k.restoreRecord(stored)
+		}
+	}
+	for _, r := range k.replicas {
+		k.refreshReplica(r)
+	}
+}
+
+// deleteUnusedReplicas forgets the rounds that are closed, that the network file has reassigned, or that have expired
+// without a descriptor.
+func (k *Keeper) deleteUnusedReplicas() {
+	k.replicas = slices.DeleteFunc(k.replicas, func(r *replica) bool {
+		entry := k.ledger.Get(r.times.ID)
+		isReassigned := r.record != nil || r.descriptor != codec.Digest{}
+		isUnused := entry == nil && (isReassigned || k.isExpired(r)) || entry != nil && entry.IsClosed()
+		if !isUnused || k.hasKeyForRound(r.times.ID) {
+			return false
+		}
+		k.deleteRecord(r)
+		return true
+	})
+}

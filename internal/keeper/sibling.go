@@ -1,0 +1,209 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+var errSuperseded = errors.New("one of the two nodes has been replaced in this round")
+
+// listSiblings returns the other nodes of the slots that hold shares.
+func (k *Keeper) listSiblings() []ledger.PeerStatus {
+	return slices.DeleteFunc(k.ledger.ListNodes(k.env.Key.Public()), func(status ledger.PeerStatus) bool { return status.Slot >= keyshare.NodeCount })
+}
+
+// markAddressed records that a request has reached this node. A process that another has replaced gets none, so it
+// starts no new incarnation, which would supersede its successor.
+func (k *Keeper) markAddressed() {
+	wasAddressed := k.isAddressed()
+	k.addressedUntil.Store(int64(k.env.GetUptime() + 2*k.ledger.GetTiming().SyncTimeout))
+	if !wasAddressed {
+		k.env.Wake()
+	}
+}
+
+func (k *Keeper) isAddressed() bool { return int64(k.env.GetUptime()) < k.addressedUntil.Load() }
+
+// mergePlacement durably adopts the incarnations that a sibling knows, and reports whether the sibling is current.
+// A node that learns of its own successor discards its share or ballot, and joins again.
+func (k *Keeper) mergePlacement(r *replica, remote protocol.Placement) (isCurrent bool) {
+	slot := k.env.NodeIndex
+	if remote.Slot == slot || remote.Slot < 0 || max(slot, remote.Slot) >= keyshare.NodeCount {
+		return false
+	}
+	isSingle := k.getState(r, r.times).IsSingle
+	if successor := remote.Incarnations[slot]; successor > r.placement.Incarnations[slot] {
+		if !k.isAddressed() {
+			return false
+		}
+		if !isSingle {
+			k.leaveRound(r)
+		}
+		k.chooseIncarnation(r, successor)
+	}
+	previous := r.placement
+	for index, incarnation := range remote.Incarnations {
+		r.placement.Incarnations[index] = max(r.placement.Incarnations[index], incarnation)
+	}
+	if r.placement != previous && !isSingle {
+		k.savePlacement(r)
+	}
+	return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]
+}
+
+func (k *Keeper) leaveRound(r *replica) {
+	if r.isMember {
+		k.env.Logger.Warn("discarding the outdated state of a round, and joining it again", "round", r.times.ID)
+	}
+	k.eraseRoundKeys(r.times.ID)
+	k.deleteRecord(r)
+	r.isMember = false
+	k.env.Wake()
+}
+
+// savePlacement stores the incarnations beside the share, where no old state directory can bring back earlier ones.
+func (k *Keeper) savePlacement(r *replica) {
+	if r.record != nil {
+		k.updateRecord(r, func(*record) {})
+	}
+	for _, key := range k.listKeys() {
+		if key.Times.ID != r.times.ID || !key.isShare() {
+			continue
+		}
+		if err := k.keys.SavePlacement(key.Times, r.placement); errors.Is(err, node.ErrRoundKeyLost) {
+			k.eraseKey(key.Times)
+		} else {
+			k.env.Check(err)
+		}
+	}
+}
+
+// isCurrent reports whether state, which may be nil, is from the latest known incarnation of a sibling, and that has
+// recorded this node's.
+func (r *replica) isCurrent(state *protocol.ReplicaState) bool {
+	if state == nil {
+		return false
+	}
+	own, remote := r.placement, state.Placement
+	return remote.Incarnations[own.Slot] == own.Incarnations[own.Slot] && remote.Incarnations[remote.Slot] == own.Incarnations[remote.Slot]
+}
+
+// acceptResponse merges the state in a response of the sibling in slot, and fails unless the response counts.
+func (k *Keeper) acceptResponse(r *replica, slot int, state *protocol.ReplicaState) error {
+	if state.Placement.Slot != slot {
+		return fmt.Errorf("the node at the address of slot %d has node_index %d", slot, state.Placement.Slot)
+	}
+	if k.findReplica(r.times.ID) != r || !k.mergePlacement(r, state.Placement) || !r.isCurrent(state) {
+		return errSuperseded
+	}
+	k.signIfMajority(r, state)
+	return nil
+}
+
+// requestMajority calls done, with decisionMutex held, once a majority of the round's nodes have consented to request,
+// or with a refusal. The caller has checked this node's own consent. For a round on one node that is the majority: done
+// runs at once, and gets no response.
+func (k *Keeper) requestMajority(r *replica, isSingle bool, request *protocol.ReplicaRequest, done func(*protocol.ReplicaResponse, *protocol.Refusal)) {
+	if isSingle {
+		done(nil, nil)
+		return
+	}
+	request.Sender = k.getState(r, request.Times)
+	siblings := k.listSiblings()
+	peers := make([]network.Collector, len(siblings))
+	for index, status := range siblings {
+		peers[index] = status.Collector
+	}
+	neededCount := node.ComputeMajority(keyshare.NodeCount) - 1
+	node.RequestQuorum(k.env, peers, request, k.ledger.GetTiming().RequestTimeout, neededCount, nil, func(responses []*protocol.ReplicaResponse, err error) {
+		k.decisionMutex.Lock()
+		defer k.decisionMutex.Unlock()
+		// A sibling's successor may join at any time, so a response is judged under the same lock as its consequence.
+		index := slices.IndexFunc(responses, func(response *protocol.ReplicaResponse) bool { return response != nil })
+		if err == nil {
+			err = k.acceptResponse(r, siblings[index].Slot, &responses[index].State)
+		}
+		if err != nil {
+			done(nil, protocol.Refuse(protocol.Unavailable, "round %s: no other node consents: %v", request.Times.ID, err))
+		} else {
+			done(responses[index], nil)
+		}
+	})
+}
+
+// handleSibling answers a request of another node of this keeper.
+func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.ReplicaRequest, respond func(protocol.Message)) *protocol.Refusal {
+	if peer != k.env.Key.Public() {
+		return protocol.Refuse(protocol.Rejected, "key %s is not that of this keeper", peer)
+	}
+	k.markAddressed()
+	response := new(protocol.ReplicaResponse)
+	// Checks and parts take long, so they precede the lock. The state in the response is therefore the later one.
+	var draft *protocol.Round
+	var refusal *protocol.Refusal
+	switch {
+	case request.Draft != nil:
+		draft, refusal = k.checkDraft(*request.Draft)
+	case request.Parts != nil:
+		response.AreHeld, refusal = k.storeSiblingParts(request)
+	}
+	if refusal != nil {
+		return refusal
+	}
+	if refusal := k.answerSibling(request, draft, response); refusal != nil {
+		return refusal
+	}
+	if request.Poll != nil && response.State.Ballot == (codec.Digest{}) {
+		k.listPartsForPoll(request, response)
+	}
+	respond(response)
+	return nil
+}
+
+func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol.Round, response *protocol.ReplicaResponse) (refusal *protocol.Refusal) {
+	k.decisionMutex.Lock()
+	defer k.decisionMutex.Unlock()
+	if entry := k.ledger.Get(request.Times.ID); entry != nil && !entry.NeedsMasks() {
+		return protocol.Refuse(protocol.Unavailable, "round %s is decided", entry.ID)
+	}
+	r := k.getReplica(request.Times)
+	k.refreshReplica(r)
+	isCurrent := k.mergePlacement(r, request.Sender.Placement)
+	if isCurrent {
+		k.signIfMajority(r, &request.Sender)
+		k.mergeEvidence(request.Evidence)
+	}
+	switch {
+	case !isCurrent && request.Poll == nil && !request.IsProbe:
+		refusal = protocol.Refuse(protocol.Unavailable, "%v", errSuperseded)
+	case !isCurrent:
+		// The state tells the sender of its successor.
+	case request.Poll != nil:
+		k.answerPoll(r, request, response)
+	case request.IsProbe:
+		k.answerProbe(request.Times, response)
+	case k.getState(r, request.Times).IsSingle:
+		refusal = protocol.Refuse(protocol.Unavailable, "round %s runs on one node", request.Times.ID)
+	case request.Offer != nil:
+		refusal = k.acceptOffer(r, request.Times, request.Offer)
+	case request.Draft != nil:
+		refusal = k.checkDraftKey(draft)
+	case request.Ballot != nil:
+		refusal = k.consentToVote(r, request)
+	case request.IsRelease:
+		refusal = k.checkRelease(r, k.refreshReplica(r))
+	case request.Abort != nil:
+		refusal = k.consentToAbort(r, request.Abort)
+	}
+	response.State = k.getState(r, request.Times)
+	return refusal
+}
