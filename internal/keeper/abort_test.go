@@ -4,136 +4,74 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
-
-const missingIndex = 2
-
-// runWithoutKeeper steps the keeper once a second, while every collector answers but the keeper with missingIndex.
-func (f *fixture) runWithoutKeeper(until time.Time) { f.runWithoutKeepers(1<<missingIndex, until) }
-
-func (f *fixture) runWithoutKeepers(missing protocol.KeeperSet, until time.Time) {
-	for now := f.runtime.Now(); !now.After(until); now = now.Add(time.Second) {
-		f.runtime.SetTime(now)
-		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
-			if index := f.Chain[0].FindKeeper(peer.PublicKey); index >= 0 && missing.Has(index) {
-				return nil
-			}
-			return new(protocol.SyncResponse)
-		})
-	}
-}
 
 func (f *fixture) sendAborts(signers protocol.KeeperSet) {
 	f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, signers)})
 	f.synchronize()
 }
 
-func (f *fixture) requireAbortVote(cause protocol.AbortCause, unreachable protocol.KeeperSet) {
+// requireAbortVote requires no abort vote if cause is empty.
+func (f *fixture) requireAbortVote(cause protocol.AbortCause) {
 	f.t.Helper()
-	if abort := f.keeper.Ledger().Get(roundID).Aborts[f.index]; abort.Cause != cause || abort.Unreachable != unreachable {
-		f.t.Errorf("abort vote has cause %q and unreachable set %#b, expected %q and %#b", abort.Cause, abort.Unreachable, cause, unreachable)
+	if abort := f.keeper.Ledger().Get(roundID).Aborts[f.index]; abort.Cause != cause || abort.Unreachable != 0 {
+		f.t.Errorf("abort vote has cause %q and unreachable set %#b, expected %q and none", abort.Cause, abort.Unreachable, cause)
 	}
 }
 
-// newVotedFixture returns a keeper that has voted, and has been paused from the expiry until the missing keeper is back.
-func newVotedFixture(t *testing.T) *fixture {
+func TestKeeperThatHasVotedAbortsOnlyAfterAnother(t *testing.T) {
 	f := newEnrolledFixture(t, 0)
 	f.sendProposal(f.buildProposal(), 0)
-	if !f.hasVoted() {
-		t.Fatal("the keeper has not voted")
-	}
-	f.runWithoutKeeper(f.round.Times.ExpiryTime())
-	f.runtime.SetTime(f.round.Times.ExpiryTime().Add(time.Minute))
-	f.synchronize()
-	return f
-}
-
-func TestKeeperThatHasVotedNamesKeeperMissingAtExpiry(t *testing.T) {
-	f := newVotedFixture(t)
-	f.sendAborts(1 << missingIndex)
-	f.requireAbortVote(protocol.AbortFollowed, 1<<missingIndex)
-}
-
-func TestKeeperVotesInRoundThatOthersHaveAborted(t *testing.T) {
-	f := newVotedFixture(t)
-	f.sendAborts(allKeepers &^ 1)
-	f.requireAbortVote(protocol.AbortFollowed, 1<<missingIndex)
-}
-
-func TestKeeperThatHasReleasedCastsNoLateAbortVote(t *testing.T) {
-	f := newVotedFixture(t)
-	if f.sendProposal(f.keeper.Ledger().Get(roundID).Proposal, allKeepers).Release == nil {
-		t.Fatal("the keeper has not released")
-	}
-	f.sendAborts(allKeepers &^ 1)
-	f.requireAbortVote("", 0)
-}
-
-func TestKeeperThatFollowsBeforeItsExpiryNamesMissingKeeper(t *testing.T) {
-	for _, signers := range []protocol.KeeperSet{0b0010, allKeepers &^ 1} {
-		f := newEnrolledFixture(t, 0)
-		f.runWithoutKeeper(f.round.Times.ExpiryTime().Add(-time.Second))
-		f.sendAborts(signers)
-		f.requireAbortVote(protocol.AbortFollowed, 1<<missingIndex)
-	}
-}
-
-// The keeper learns of the abort before its own expiry, and cannot catch up or sign until keeper 1 is back.
-func TestKeeperThatIsCatchingUpNamesKeepersMissingAtTheAbort(t *testing.T) {
-	const missing protocol.KeeperSet = 0b0110
-	f := newEnrolledFixture(t, 0)
-	f.startKeeper(f.runtime.Now())
-	f.runWithoutKeepers(missing, f.round.Times.ExpiryTime().Add(-3*time.Second))
-	f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, allKeepers&^1)})
-	f.runWithoutKeepers(missing, f.runtime.Now())
-	f.requireAbortVote("", 0)
-	f.runWithoutKeeper(f.round.Times.ExpiryTime().Add(-time.Second))
-	f.requireAbortVote(protocol.AbortFollowed, missing)
-}
-
-func TestKeeperThatStartsAfterTheExpiryNamesItself(t *testing.T) {
-	f := newEnrolledFixture(t, 1)
-	f.runtime.SetTime(f.round.Times.ExpiryTime().Add(time.Minute))
+	f.runtime.SetTime(f.round.Times.ExpiryTime().Add(time.Hour))
 	f.restartKeeper()
-	f.requireAbortVote(protocol.AbortExpired, 1<<f.index)
+	f.requireAbortVote("")
+	f.sendAborts(0b100)
+	f.requireAbortVote(protocol.AbortFollowed)
 }
 
-func TestKeeperThatResumesAfterTheAbortNamesItself(t *testing.T) {
-	f := newEnrolledFixture(t, 0)
-	f.synchronize()
-	f.runtime.SetTime(f.round.Times.ExpiryTime().Add(time.Minute))
-	f.sendAborts(allKeepers &^ 1)
-	f.requireAbortVote(protocol.AbortExpired, 1<<f.index)
-}
-
-func TestKeeperCastsLateAbortVoteOnlyOnceCaughtUp(t *testing.T) {
-	f := newVotedFixture(t)
-	f.startKeeper(f.runtime.Now())
-	f.keeper.Step()
-	f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, allKeepers&^1)})
-	f.keeper.Step()
-	f.requireAbortVote("", 0)
-	f.synchronize()
-	f.requireAbortVote(protocol.AbortFollowed, 1<<f.index)
-}
-
-func TestKeeperThatStartsAfterTheExpiryAlsoNamesMissingKeeper(t *testing.T) {
+func TestKeeperAbortsOnlyOnceCaughtUp(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
-	f.startKeeper(f.round.Times.ExpiryTime().Add(time.Minute))
-	f.runWithoutKeeper(f.runtime.Now())
-	f.requireAbortVote(protocol.AbortExpired, 1<<f.index|1<<missingIndex)
+	f.startKeeper(f.round.Times.ExpiryTime())
+	f.runWithoutPeers(time.Minute)
+	f.requireAbortVote("")
+	f.runFor(time.Minute)
+	f.requireAbortVote(protocol.AbortExpired)
 }
 
-func TestKeeperWhoseClockWasAheadDoesNotNameItself(t *testing.T) {
-	f := newFixture(t, 0)
-	now := f.runtime.Now()
-	f.startKeeper(now.Add(24 * time.Hour))
+func TestKeeperWithoutKeyAbortsOnlyAfterTheStart(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	f.RoundKeys[f.index] = new(nodetest.RoundKeys)
+	f.restartKeeper()
+	request := &protocol.AdvanceRequest{Outline: f.keeper.Ledger().Get(roundID).Outline, Evidence: protocol.Evidence{Round: roundID}, NeedsRelease: true}
+	f.sendRequest(request)
+	f.requireAbortVote("")
+	f.runtime.SetTime(roundID.Time())
 	f.synchronize()
-	f.runtime.SetTime(now)
-	f.synchronize()
-	f.enrollRelays(f.describeRound(roundID))
-	f.runWithoutKeeper(f.round.Times.ExpiryTime())
-	f.requireAbortVote(protocol.AbortExpired, 1<<missingIndex)
+	f.requireAbortVote("")
+	f.sendRequest(request)
+	f.requireAbortVote(protocol.AbortKeyLost)
+}
+
+func TestKeeperAbortsRoundOfProtocolOne(t *testing.T) {
+	for _, voters := range []protocol.KeeperSet{0, allKeepers} {
+		f := newFixture(t, 1)
+		descriptor := f.DraftDescriptor(t, roundID)
+		descriptor.Version, descriptor.TallyNodeCount, descriptor.ShardCount = 0, 0, 0
+		f.round = f.SignRound(t, descriptor)
+		proposal := f.BuildProposal(f.round, make([]*nodetest.Contribution, nodetest.RelayCount))
+		evidence := protocol.Evidence{Round: roundID, Descriptor: &f.round.Signed, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.Digest(), voters)}
+		assert.RequireNoError(t, f.keeper.Ledger().Merge(&evidence))
+		f.restartKeeper()
+		if count := f.countRoundKeys(); count != 0 {
+			t.Errorf("keeper holds %d round keys, expected none", count)
+		}
+		if voters == allKeepers {
+			f.requireAbortVote("")
+			f.sendRequest(&protocol.AdvanceRequest{Outline: f.keeper.Ledger().Get(roundID).Outline, Evidence: evidence, NeedsRelease: true})
+		}
+		f.requireAbortVote(protocol.AbortUpgraded)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -25,7 +24,7 @@ func TestKeeperChecksProposal(t *testing.T) {
 			return f.BuildProposal(f.round, slices.Repeat(f.contributions[:1], nodetest.RelayCount))
 		}, "enrollment of relay 0 for relay 1"},
 		"second enrollment of another relay": {func(f *fixture) *protocol.Proposal {
-			f.contributions[1] = nodetest.BuildContribution(f.t, f.round, 7, 1)
+			f.contributions[1] = extendChain(f.round, f.contributions[7].Enrollment, nodetest.BuildContribution(f.t, f.round, 7, 1), 7)
 			f.requireTag(f.contributions[1].Enrollment, "")
 			return f.buildProposal()
 		}, "enrollment of relay 7 for relay 1"},
@@ -72,8 +71,7 @@ func TestKeeperReleasesOneSetOnly(t *testing.T) {
 }
 
 func TestKeeperIssuesNoRoundKeyAfterEarlyVote(t *testing.T) {
-	f := newEnrolledFixture(t, 0)
-	f.runtime.SetTime(roundID.Time().Add(-time.Second))
+	f := newScheduledFixture(t, 0)
 	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
 	f.sendProposal(f.buildProposal(), allKeepers)
 	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "already has a vote")

@@ -106,8 +106,7 @@ func TestKeeperRefusesOverlappingRound(t *testing.T) {
 }
 
 func TestKeeperAuthorizesRequests(t *testing.T) {
-	f := newEnrolledFixture(t, 1)
-	f.runtime.SetTime(roundID.Time().Add(-time.Second))
+	f := newScheduledFixture(t, 1)
 	otherKeeper, relay := f.GetKeeperKey(0).Public(), nodetest.GetRelayKey(0).Public()
 	for request, keeperCause := range map[protocol.Message]string{
 		&protocol.RoundKeyRequest{Round: roundID, Measurement: f.round.MeasurementDigest}: "as its tally",

@@ -30,6 +30,8 @@ type fixture struct {
 	env      *node.Environment
 	runtime  *nodetest.Runtime
 	keeper   *keeper.Keeper
+	// peerClockOffset is how far the other collectors' clocks are ahead of the keeper's wall clock.
+	peerClockOffset time.Duration
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -45,9 +47,15 @@ func newFixture(t testing.TB, keeperIndex int) *fixture {
 
 // newEnrolledFixture returns a keeper that holds the part of every relay, at the report deadline.
 func newEnrolledFixture(t testing.TB, keeperIndex int) *fixture {
+	f := newScheduledFixture(t, keeperIndex)
+	f.runtime.SetTime(f.round.ReportDeadline())
+	return f
+}
+
+// newScheduledFixture is newEnrolledFixture before the round's start.
+func newScheduledFixture(t testing.TB, keeperIndex int) *fixture {
 	f := newFixture(t, keeperIndex)
 	f.enrollRelays(f.describeRound(roundID))
-	f.runtime.SetTime(f.round.ReportDeadline())
 	return f
 }
 
@@ -68,7 +76,9 @@ func (f *fixture) startKeeper(now time.Time) {
 
 // synchronize lets the keeper catch up with peers that deny all knowledge of any round.
 func (f *fixture) synchronize() {
-	f.runtime.RunUntilIdle(f.keeper, func(network.Collector, protocol.Message) protocol.Message { return new(protocol.SyncResponse) })
+	f.runtime.RunUntilIdle(f.keeper, func(network.Collector, protocol.Message) protocol.Message {
+		return &protocol.SyncResponse{Time: f.runtime.Now().Add(f.peerClockOffset).UnixMilli()}
+	})
 }
 
 func (f *fixture) restartKeeper() {

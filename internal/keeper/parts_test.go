@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -26,7 +27,7 @@ func TestKeeperChecksPart(t *testing.T) {
 		}, "not in the roster"},
 		"layer of another relay": {func(f *fixture, e *protocol.Enrollment) {
 			*e = f.contributions[0].Enrollment
-			e.Header.Relay = colluder.Public()
+			e.Header.Relay, e.Header.Roles = colluder.Public(), nodetest.GetRelayRoles(colluderIndex)
 		}, "key confirmation"},
 		"layer of another round": {func(f *fixture, e *protocol.Enrollment) {
 			other := f.round.Descriptor
@@ -46,12 +47,18 @@ func TestKeeperChecksPart(t *testing.T) {
 		"above the layer limit": {func(f *fixture, e *protocol.Enrollment) {
 			*e = nodetest.BuildContribution(f.t, f.round, colluderIndex, protocol.MaxLayerCount+1).Enrollment
 		}, "limit 32"},
-		"outdated checkpoint": {func(_ *fixture, e *protocol.Enrollment) {
-			e.Header.Lineage = protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{From: -1, To: 1}}}
-		}, "outdated checkpoint"},
+		"roles of another relay": {func(_ *fixture, e *protocol.Enrollment) { e.Header.Roles = nodetest.GetRelayRoles(0) }, "the roster has"},
+		"too many ancestors": {func(_ *fixture, e *protocol.Enrollment) {
+			e.Header.Ancestors = make([]codec.Digest, protocol.MaxEnrollmentCount)
+		}, "64 ancestors"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newEnrolledFixture(t, 1)
+			f := newFixture(t, 1)
+			f.round = f.describeRound(roundID)
+			f.contributions = nodetest.BuildContributions(t, f.round)
+			for _, honest := range f.contributions[:colluderIndex] {
+				f.requireTag(honest.Enrollment, "")
+			}
 			contribution := nodetest.BuildContribution(t, f.round, colluderIndex, 1)
 			test.change(f, &contribution.Enrollment)
 			contribution.Report.Enrollment = f.round.SignEnrollment(colluder, &contribution.Enrollment)
@@ -66,19 +73,44 @@ func TestKeeperChecksPart(t *testing.T) {
 	}
 }
 
-func TestKeeperLimitsEnrollmentsPerRelay(t *testing.T) {
+func TestKeeperHoldsOnlyTheFirstChain(t *testing.T) {
 	f := newEnrolledFixture(t, 0)
-	enrollment := f.contributions[0].Enrollment
-	for _, cause := range append(make([]string, protocol.MaxEnrollmentCount-1), "limit of 64", "limit of 64") {
-		enrollment.Header.Lineage.Epoch++
-		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
-		f.requireTag(enrollment, cause)
-		if cause != "" {
-			f.restartKeeper()
+	first := f.contributions[0].Enrollment
+	second := extendChain(f.round, first, nodetest.BuildContribution(t, f.round, 0, 1), 0).Enrollment
+	third := extendChain(f.round, second, nodetest.BuildContribution(t, f.round, 0, 1), 0).Enrollment
+	fork := extendChain(f.round, first, nodetest.BuildContribution(t, f.round, 0, 1), 0).Enrollment
+	otherRoot := nodetest.BuildContribution(t, f.round, 0, 1).Enrollment
+	for range 2 {
+		for _, held := range []protocol.Enrollment{third, first, second} {
+			f.requireTag(held, "")
 		}
+		for _, refused := range []protocol.Enrollment{fork, otherRoot} {
+			if tag := nodetest.RequireAnswer[protocol.PartsResponse](t, f.sendRequest(f.buildPartsRequest(refused))).Tags[0]; !tag.IsConflict || tag.Refusal == "" {
+				t.Errorf("tag of another chain is %+v, expected a conflict", tag)
+			}
+		}
+		f.restartKeeper()
 	}
-	f.requireTag(f.contributions[0].Enrollment, "")
-	f.requireTag(nodetest.BuildContribution(t, f.round, 1, 1).Enrollment, "")
+}
+
+// A keeper with an old disk can hold another chain than that of a confirmed report.
+func TestVoteChecksNoChain(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	f.contributions[0] = nodetest.BuildContribution(t, f.round, 0, 1)
+	if missing := f.sendProposal(f.buildProposal(), allKeepers).Missing; len(missing) != 1 {
+		t.Fatalf("keeper misses %d enrollments, expected 1", len(missing))
+	}
+	f.requireTag(f.contributions[0].Enrollment, "another chain")
+	if f.sendProposal(f.buildProposal(), allKeepers).Release == nil {
+		t.Error("keeper did not release for an enrollment of another chain")
+	}
+}
+
+// extendChain makes next, a contribution of the relay with the given index, the successor of previous.
+func extendChain(round *protocol.Round, previous protocol.Enrollment, next *nodetest.Contribution, relayIndex int) *nodetest.Contribution {
+	next.Enrollment.Header.Ancestors = protocol.NewChain(&previous.Header, previous.Header.Digest())
+	next.Report.Enrollment = round.SignEnrollment(nodetest.GetRelayKey(relayIndex), &next.Enrollment)
+	return next
 }
 
 // Both revisions have the same round key, so only the descriptor digest separates their masks.
@@ -91,7 +123,11 @@ func TestKeeperDoesNotMixRevisions(t *testing.T) {
 	if missing := f.sendProposal(f.buildProposal(), allKeepers).Missing; len(missing) != nodetest.RelayCount || f.hasVoted() {
 		t.Fatalf("keeper misses %d enrollments of the superseded descriptor, expected all", len(missing))
 	}
-	f.enrollRelays(f.round)
+	f.requireTag(nodetest.BuildContribution(t, f.round, 0, 1).Enrollment, "another chain")
+	for index, previous := range f.contributions {
+		f.contributions[index] = extendChain(f.round, previous.Enrollment, nodetest.BuildContribution(t, f.round, index, 1), index)
+		f.requireTag(f.contributions[index].Enrollment, "")
+	}
 	if f.sendProposal(f.buildProposal(), allKeepers).Release == nil {
 		t.Fatal("keeper did not release for the enrollments of the current descriptor")
 	}

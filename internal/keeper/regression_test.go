@@ -25,7 +25,7 @@ func TestKeeperLimitsOutlinesOfOnePeer(t *testing.T) {
 	const outlineLimit = 1 << 18
 	for fillerCount, isExpected := range map[int]bool{0: true, outlineLimit: false} {
 		f := newFixture(t, 1)
-		response := &protocol.SyncResponse{Outlines: make([]protocol.Outline, fillerCount)}
+		response := &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), Outlines: make([]protocol.Outline, fillerCount)}
 		for index := range response.Outlines {
 			response.Outlines[index].Times.ID = protocol.RoundID(index + 1)
 		}

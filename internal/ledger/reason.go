@@ -94,6 +94,3 @@ func formatReason(entry *Entry) string {
 	}
 	return strings.Join(facts, "; ")
 }
-
-// ListAbsent returns no keeper: observations have replaced the set in an abort vote.
-func (l *Ledger) ListAbsent(*Entry) protocol.KeeperSet { return 0 }
