@@ -45,7 +45,7 @@ func TestCheckSeriesDetectsWrongRows(t *testing.T) {
 }
 
 func TestComputeTurnaroundCountsOperations(t *testing.T) {
-	size := roundSize{relayCount: 64, keeperCount: 6, vectorBytes: 80_000, coreCount: 32}
+	size := roundSize{relayCount: 64, keeperCount: 6, vectorBytes: 80_000, coreCount: 32, sentFraction: 0.5}
 	// Both are in vectors: a relay's six encapsulations, and what one keeper receives and sends after the deadline.
 	const partsPerRelay, finalizeVectorCount = 6 * 1136 / 80_000.0, 9
 	for _, test := range []struct {
@@ -54,13 +54,13 @@ func TestComputeTurnaroundCountsOperations(t *testing.T) {
 	}{
 		{costs{encapsulate: 1}, 2 * 6},
 		{costs{decapsulate: 1}, 2 * 6},
-		{costs{drawNoise: 1}, 2},
-		{costs{addVector: 1}, 2 * (6 + 1)},
-		{costs{hash: 1}, 2*(3*partsPerRelay+2) + 2*finalizeVectorCount},
-		{costs{encrypt: 1}, 2*(4*partsPerRelay+2) + 2*finalizeVectorCount},
-		{costs{copyLoopback: 2}, 2*(4*partsPerRelay+2) + 2*finalizeVectorCount},
-		{costs{expandMask: 1}, 2 * 6},
-		{costs{addMask: 1}, 2 * 6},
+		{costs{drawNoise: 1}, 2 * 0.5},
+		{costs{addVector: 1}, 2 * 0.5 * (6 + 1)},
+		{costs{hash: 1}, 2*(3*partsPerRelay+2*0.5) + 2*finalizeVectorCount},
+		{costs{encrypt: 1}, 2*(4*partsPerRelay+2*0.5) + 2*finalizeVectorCount},
+		{costs{copyLoopback: 2}, 2*(4*partsPerRelay+2*0.5) + 2*finalizeVectorCount},
+		{costs{expandMask: 1}, 2 * 0.5 * 6},
+		{costs{addMask: 1}, 2 * 0.5 * 6},
 		{costs{verify: 1}, 2*(1+1) + 3*6},
 		{costs{verifyBatch: signatureBatchLength}, 2 * 6},
 		{costs{writeDurably: 1, sign: 0.5}, 2*0.5 + 2*0.5 + finalizeWriteCount},

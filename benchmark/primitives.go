@@ -43,6 +43,8 @@ type costs struct {
 
 type primitiveFigures struct {
 	vectorBytes int
+	// sentBytes is the mean size of a relay's vector.
+	sentBytes float64
 	// allCores holds the costs per core while every core runs the same operation.
 	oneCore, allCores costs
 }
@@ -189,6 +191,9 @@ func (b *benchmark) measurePrimitives(context.Context) error {
 	ballast := make([]byte, len(states)*ballastSizePerCore)
 	defer runtime.KeepAlive(ballast)
 	b.primitives = &primitiveFigures{vectorBytes: round.Shape.ByteCount()}
+	for _, relay := range b.plan.Relays {
+		b.primitives.sentBytes += float64(round.GetShape(relay.Roles).ByteCount()) / float64(len(b.plan.Relays))
+	}
 	duration := time.Duration(b.scaleCount(400, 50)) * time.Millisecond
 	return errors.Join(b.primitives.oneCore.measureCosts(states[:1], duration), b.primitives.allCores.measureCosts(states, duration))
 }

@@ -23,7 +23,7 @@ const (
 	emptyEnrollWindow = time.Second
 )
 
-// emptyWorkload has one process per relay, and sources that send no events.
+// emptyWorkload has one process per relay, the roles of the full-size workload, and sources that send no events.
 const emptyWorkload = `name = "empty"
 rounds = %d
 round_duration = %q
@@ -31,7 +31,9 @@ enroll_window = %q
 report_grace = %q
 publish_timeout = %q
 [network]
-relays = %d
+relays = 20
+guard_fraction = %g
+exit_fraction = %g
 keepers = %d
 counters = %d
 `
@@ -54,7 +56,7 @@ func (b *benchmark) measureRelay(ctx context.Context) error {
 	var summary *oracle.Summary
 	group.Go(func() (err error) {
 		summary, err = b.runWorkload(ctx, "empty", fmt.Appendf(nil, emptyWorkload, roundCount, shortRoundDuration, emptyEnrollWindow,
-			shortReportGrace, publishTimeout, b.scaleCount(20, localRelayCount), b.plan.Network.KeeperCount, b.plan.Network.CounterCount))
+			shortReportGrace, publishTimeout, b.plan.Network.GuardFraction, b.plan.Network.ExitFraction, b.plan.Network.KeeperCount, b.plan.Network.CounterCount))
 		return err
 	})
 	if err := group.Wait(); err != nil {

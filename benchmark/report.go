@@ -37,7 +37,8 @@ func formatMebibytes(byteCount int64) string {
 func formatKilobytes(byteCount float64) string { return fmt.Sprintf("%.1f KB", byteCount/1000) }
 
 func (b *benchmark) getRoundSize() roundSize {
-	return roundSize{float64(len(b.plan.Relays)), float64(b.plan.Network.KeeperCount), float64(b.primitives.vectorBytes), float64(runtime.GOMAXPROCS(0))}
+	vectorBytes := float64(b.primitives.vectorBytes)
+	return roundSize{float64(len(b.plan.Relays)), float64(b.plan.Network.KeeperCount), vectorBytes, float64(runtime.GOMAXPROCS(0)), b.primitives.sentBytes / vectorBytes}
 }
 
 // formatReport ends with the table of targets.
@@ -138,18 +139,18 @@ func (b *benchmark) listTargetRows() (rows [][]string) {
 	}
 	formatMemory := func(byteCount float64) string { return formatMebibytes(int64(byteCount)) }
 	if n := b.network; n != nil {
-		addRow("turnaround", formatSeconds, *n.slowestRound.TurnaroundSeconds, 2.5, roofline.turnaround, "PrivCount cannot start 6,500")
+		addRow("turnaround", formatSeconds, *n.slowestRound.TurnaroundSeconds, 1.2, roofline.turnaround, "PrivCount cannot start 6,500")
 		addDetail("enroll", *n.slowestRound.EnrollSeconds, roofline.enroll)
 		addDetail("report", *n.slowestRound.ReportSeconds, roofline.report)
 		addRow("– finalize", formatSeconds, n.maxFinalizeSeconds, 0.15, roofline.finalize, "PrivCount 115 s, extrapolated")
-		addRow("tally CPU per relay", formatSeconds, n.tally.RoundCPU/1000, 1e-3, roofline.tally, "PrivCount 30-49 ms"+prio3.tally)
-		addRow("keeper CPU per relay", formatSeconds, n.keeper.RoundCPU/1000, 0.35e-3, roofline.keeper, "PrivCount 12-18 ms"+prio3.keeper)
+		addRow("tally CPU per relay", formatSeconds, n.tally.RoundCPU/1000, 0.6e-3, roofline.tally, "PrivCount 30-49 ms"+prio3.tally)
+		addRow("keeper CPU per relay", formatSeconds, n.keeper.RoundCPU/1000, 0.25e-3, roofline.keeper, "PrivCount 12-18 ms"+prio3.keeper)
 		addRow("tally memory", formatMemory, float64(n.tally.PeakResidentBytes), 256*mebibyte, "", "PrivCount 4.9 GiB at 1,700")
 		addRow("keeper memory", formatMemory, float64(n.keeper.PeakResidentBytes), 256*mebibyte, "", "PrivCount 549 MiB at 500")
 		addRow("relay upload", formatKilobytes, n.relay.SentBytes, 92_000, "", "PrivCount 861 KB"+prio3.upload)
 	}
 	if r := b.relay; r != nil {
-		addRow("relay CPU per round", formatSeconds, r.roundSeconds, 6e-3, roofline.relay, "PrivCount 254 ms"+prio3.relay)
+		addRow("relay CPU per round", formatSeconds, r.roundSeconds, 5e-3, roofline.relay, "PrivCount 254 ms"+prio3.relay)
 		addDetail(fmt.Sprint("plus idle for ", b.roundDuration), r.idleFraction*b.roundDuration.Seconds(), "")
 		addRow("relay idle CPU", func(fraction float64) string { return fmt.Sprintf("%.2g%%", 100*fraction) }, r.idleFraction, 0.001, "", "")
 		addRow("relay memory", formatMemory, float64(r.peakResidentBytes), 20*mebibyte, "", "PrivCount 72 MiB")

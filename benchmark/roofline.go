@@ -3,7 +3,11 @@ package main
 import "github.com/kalvane/kalcount/internal/mask"
 
 // roundSize holds what the cost of a round depends on.
-type roundSize struct{ relayCount, keeperCount, vectorBytes, coreCount float64 }
+type roundSize struct {
+	relayCount, keeperCount, vectorBytes, coreCount float64
+	// sentFraction is the mean share of the whole vector that a relay's segments have.
+	sentFraction float64
+}
 
 // phaseCosts holds one role's CPU seconds per relay.
 type phaseCosts struct{ describe, enroll, report float64 }
@@ -19,18 +23,19 @@ func (c *costs) computeTransferCost() float64 { return c.encrypt + c.copyLoopbac
 func (c *costs) computeRoleCosts(size roundSize) roleCosts {
 	keeperCount, transfer := size.keeperCount, c.computeTransferCost()
 	// partFraction is the size of one encapsulation, in vectors.
-	partFraction, addMask := mask.EncapsulationSize/size.vectorBytes, c.expandMask+c.addVector
+	partFraction, sent := mask.EncapsulationSize/size.vectorBytes, size.sentFraction
+	addMask := sent * (c.expandMask + c.addVector)
 	return roleCosts{
 		relay: phaseCosts{
 			describe: (1 + keeperCount) * c.verify,
-			enroll:   c.drawNoise + c.sign + keeperCount*(c.encapsulate+addMask+partFraction*(c.hash+transfer)),
-			report:   c.hash + c.sign + transfer,
+			enroll:   sent*c.drawNoise + c.sign + keeperCount*(c.encapsulate+addMask+partFraction*(c.hash+transfer)),
+			report:   c.sign + sent*(c.hash+transfer),
 		},
 		tally: phaseCosts{
 			enroll: c.verify + keeperCount*partFraction*(c.hash+2*transfer),
-			report: transfer + c.hash + c.verify + c.addVector,
+			report: c.verify + sent*(transfer+c.hash+c.addVector),
 		},
-		keeper: phaseCosts{enroll: partFraction*(transfer+c.hash) + c.verifyBatch/signatureBatchLength + c.decapsulate + c.addMask},
+		keeper: phaseCosts{enroll: partFraction*(transfer+c.hash) + c.verifyBatch/signatureBatchLength + c.decapsulate + sent*c.addMask},
 	}
 }
 

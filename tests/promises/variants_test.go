@@ -2,7 +2,6 @@ package promises
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -10,10 +9,6 @@ import (
 // A variant keeps the faults and expectations of its scenario, and changes only the tally's limits or the time scale.
 
 const heldConnectionsKey = "max_held_connections"
-
-func findScenario(name string) scenario {
-	return scriptedScenarios[slices.IndexFunc(scriptedScenarios, func(s scenario) bool { return s.name == name })]
-}
 
 func (s scenario) suspendConnections() scenario {
 	s.name, s.isSuspended = s.name+"_suspended", true
