@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -84,14 +85,17 @@ func TestResultsCommand(t *testing.T) {
 }
 
 func TestVerifyCommand(t *testing.T) {
-	_, networkPath, result := publishSampleRounds(t)
+	collector, networkPath, result := publishSampleRounds(t)
+	summary := collector.BuildPublication(t, 1736121600, protocoltest.Outcome{Counts: map[string][]int64{"exit_bytes": {-1 << 60}}}).Summary
 	changed := bytes.Clone(result)
 	changed[len(changed)/2]++
 	for _, test := range []struct {
 		content       []byte
 		expectedParts []string
 	}{
-		{result, []string{"is valid", "20250108T000000Z", "9 of 10 relays", "all 3 keepers"}},
+		{result, []string{"is valid", "20250108T000000Z", "9 of 10 relays", "all 3 keepers", "noise of only 9 of 10 relays, 9 of 10 guard relays, 9 of 10 exit relays"}},
+		{codec.Encode(summary), []string{"is valid", "10 of 10 relays", "a summary, signed by 3 of 3 keepers", "Implausible: exit_bytes."}},
+		{codec.Encode(protocol.AttestedSummary{Body: summary.Body, Receipts: summary.Receipts[:1]}), []string{"error: ", "receipts of fewer than 2 keepers"}},
 		{changed, []string{"error: ", "does not verify"}},
 		{nil, []string{"error: ", "not a result"}},
 		{[]byte(`{"round":"20250108T000000Z"}`), []string{"error: ", "not a result"}},

@@ -3,12 +3,14 @@ package main
 import (
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
 )
@@ -20,13 +22,18 @@ const verifiedParts = `Verified  the descriptor, signed by the tally and all %[1
 SHA-256   %[4]s
 `
 
+const verifiedSummary = `Verified  a summary, signed by %d of %d keepers. Only the round's result proves the totals and names the relays.
+          That result has the SHA-256 %s
+`
+
 func newVerifyCommand() *cobra.Command {
 	var networkPath string
 	command := &cobra.Command{
 		Use:   "verify --network FILE RESULT_FILE",
-		Short: "Verify a result offline",
+		Short: "Verify a result or a summary offline",
 		Long: `Verify every signature in a result against the collectors that the network file pins, and recompute
-its totals. The exit status is 0 only if the result is valid.`,
+its totals. Of a summary, verify the receipts of a majority of the keepers. The exit status is 0
+only if the file is valid.`,
 		Example: `  curl -fo round.result https://tally.example.org/v1/rounds/20270106T000000Z/result
   kalcount verify --network network.toml round.result`,
 		Args: cobra.ExactArgs(1),
@@ -39,17 +46,33 @@ its totals. The exit status is 0 only if the result is valid.`,
 			if err != nil {
 				return err
 			}
-			view, err := results.VerifyResult(chain, data)
+			description, err := verifyFile(chain, data)
 			if err != nil {
 				return fmt.Errorf("%s does not verify against %s: %w\n%s", arguments[0], networkPath, err, results.OutdatedNetworkHint)
 			}
-			details := fmt.Sprintf(verifiedParts, len(view.Round.Network.Keepers), len(view.Totals.Counters), len(view.Round.Sketches), codec.HashBytes(data))
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n%s%s", arguments[0], view.DescribeRound(), details)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n%s", arguments[0], description)
 			return err
 		},
 	}
 	addNetworkFlag(command, &networkPath)
 	return command
+}
+
+// verifyFile verifies a result or a summary, and describes it.
+func verifyFile(chain network.Chain, data []byte) (string, error) {
+	if attested := new(protocol.AttestedSummary); codec.Decode(data, attested) == nil && len(attested.Body) > 0 {
+		round, summary, err := protocol.VerifySummary(chain, attested)
+		if err != nil {
+			return "", err
+		}
+		receiptCount := bits.OnesCount32(uint32(protocol.CollectSigners(attested.Receipts)))
+		return results.NewView(round, &summary.Totals).DescribeRound() + fmt.Sprintf(verifiedSummary, receiptCount, len(round.Network.Keepers), summary.Result), nil
+	}
+	view, err := results.VerifyResult(chain, data)
+	if err != nil {
+		return "", err
+	}
+	return view.DescribeRound() + fmt.Sprintf(verifiedParts, len(view.Round.Network.Keepers), len(view.Totals.Counters), len(view.Round.Sketches), codec.HashBytes(data)), nil
 }
 
 func addNetworkFlag(command *cobra.Command, networkPath *string) {

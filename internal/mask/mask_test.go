@@ -9,10 +9,12 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-var shape = vector.Shape{CounterCount: 5, SketchWordCount: 3}
+var shape = vector.Shape{CounterCount: 5, SketchWordCount: 3, Exit: vector.Size{CounterCount: 2}, Guard: vector.Size{CounterCount: 1, SketchWordCount: 2}}
 
 func newRoundKey(t *testing.T, secret byte) mask.RoundKey {
 	key, err := mask.NewRoundKey([32]byte{secret})
@@ -40,6 +42,7 @@ func TestDecapsulateConfirmsContext(t *testing.T) {
 		"descriptor":       {key, encapsulation, mask.Context{Descriptor: codec.Digest{1}}, 0},
 		"relay":            {key, encapsulation, mask.Context{Relay: [32]byte{1}}, 0},
 		"preceding layers": {key, encapsulation, mask.Context{Preceding: codec.Digest{1}}, 0},
+		"roles":            {key, encapsulation, mask.Context{Roles: roster.Exit}, 0},
 		"keeper index":     {key, encapsulation, mask.Context{}, 1},
 		"ciphertext":       {key, flipByte(0), mask.Context{}, 0},
 		"tag":              {key, flipByte(mask.EncapsulationSize - 1), mask.Context{}, 0},
@@ -80,8 +83,9 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 	for index := range parts {
 		parts[index].Enrollment, masks[index] = codec.Digest{byte(index)}, vector.New(shape)
 		for layerIndex := range 1 + index%2 {
-			context, layer := mask.Context{Preceding: codec.Digest{byte(layerIndex)}}, vector.New(shape)
-			encapsulation, err := mask.CreateLayer(&mask.LayerRequest{Context: context, RoundKeys: [][]byte{key.Public()}, Shape: shape}, [32]byte{}, layer)
+			context := mask.Context{Roles: roster.Role(index / 2 % 4), Preceding: codec.Digest{byte(layerIndex)}}
+			layer := vector.New(measurement.SelectSegments(shape, context.Roles))
+			encapsulation, err := mask.CreateLayer(&mask.LayerRequest{Context: context, RoundKeys: [][]byte{key.Public()}, Shape: layer.GetShape()}, [32]byte{}, layer)
 			assert.RequireNoError(t, err)
 			masks[index].Add(layer)
 			parts[index].Contexts, parts[index].Encapsulations = append(parts[index].Contexts, context), append(parts[index].Encapsulations, encapsulation...)
@@ -95,6 +99,8 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 	}
 	malformed := []mask.Part{{Enrollment: codec.Digest{100}}, {Enrollment: codec.Digest{101}, Contexts: make([]mask.Context, 2), Encapsulations: slices.Repeat(parts[0].Encapsulations, 3)},
 		{Enrollment: codec.Digest{102}, Contexts: parts[1].Contexts, Encapsulations: slices.Repeat(parts[0].Encapsulations, 2)}}
+	mixedRoles := mask.Part{Enrollment: codec.Digest{103}, Contexts: slices.Concat(parts[0].Contexts, parts[2].Contexts), Encapsulations: slices.Concat(parts[0].Encapsulations, parts[2].Encapsulations)}
+	malformed = append(malformed, mixedRoles)
 	for index, tag := range accumulator.Add(scope, malformed) {
 		if sum := accumulator.Sum(scope, []codec.Digest{{}, malformed[index].Enrollment}, nil); tag.Refusal == "" || len(sum.Missing) != 1 || sum.Vector != nil {
 			t.Errorf("malformed part %d has tag %+v and sum %+v", index, tag, sum)

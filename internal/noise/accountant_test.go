@@ -56,3 +56,21 @@ func TestFlipProbabilityGivesEpsilon(t *testing.T) {
 		}
 	}
 }
+
+// The test computes the Renyi divergence of the one bit that an identifier changes, in both directions.
+func TestSketchRhoBoundsEveryRenyiDivergence(t *testing.T) {
+	for _, epsilon := range []float64{0.01, 0.1, 0.5, 1, 2, 8} {
+		untouched, largestRatio := math.Exp(-epsilon)/2, 0.0
+		for order := 1.001; order < 80; order *= 1.05 {
+			for _, pair := range [][2]float64{{untouched, 0.5}, {0.5, untouched}} {
+				p, q := pair[0], pair[1]
+				divergence := math.Log(p*math.Pow(p/q, order-1)+(1-p)*math.Pow((1-p)/(1-q), order-1)) / (order - 1)
+				largestRatio = max(largestRatio, divergence/order/ComputeSketchRho(epsilon))
+			}
+		}
+		if largestRatio > 1 || epsilon <= 0.5 && largestRatio < 0.95 {
+			t.Errorf("epsilon %g: the largest divergence is %.4f of the bound, expected at most 1, and near it for a small epsilon", epsilon, largestRatio)
+		}
+		t.Logf("epsilon %g: rho %.4g, of which the divergence reaches %.4f", epsilon, ComputeSketchRho(epsilon), largestRatio)
+	}
+}

@@ -75,10 +75,10 @@ func (s Segments) validateCounts(m *measurement.Measurement) error {
 		}
 		switch isExpected := role == 0 || s.IsSegmented() && namedRoles&role != 0; {
 		case !isExpected && segment != Segment{}:
-			return fmt.Errorf("noise has a segment for %s, expected none", describeGroup(role))
+			return fmt.Errorf("noise has a segment for %s, expected none", DescribeGroup(role))
 		case isExpected && (segment.HonestCount < 1 || segment.HonestCount > limit || segment.TargetCount > maxSliceCount):
 			return fmt.Errorf("%s: honest_count is %d and target_count is %d, expected 1 <= honest_count <= target_count <= %d",
-				describeGroup(role), segment.HonestCount, segment.TargetCount, maxSliceCount)
+				DescribeGroup(role), segment.HonestCount, segment.TargetCount, maxSliceCount)
 		}
 	}
 	return nil
@@ -93,7 +93,7 @@ func (s Segments) requireEqual(other Segments) error {
 	for role, expected := range other.listByRole() {
 		if actual := s.listByRole()[role]; actual != expected {
 			return fmt.Errorf("%s: honest_count is %d and target_count is %d, expected %d and %d for this roster",
-				describeGroup(roster.Role(role)), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
+				DescribeGroup(roster.Role(role)), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
 		}
 	}
 	return nil

@@ -94,10 +94,11 @@ func CountIncluded(r *roster.Roster, isIncluded func(relayIndex int) bool) (coun
 	return counts
 }
 
-// DescribeGroup returns "relays", "guard relays" or "exit relays".
-func (t Threshold) DescribeGroup() string { return describeGroup(t.Role) }
+// DescribeGroup names the relays of t.
+func (t Threshold) DescribeGroup() string { return DescribeGroup(t.Role) }
 
-func describeGroup(role roster.Role) string {
+// DescribeGroup returns "relays", "guard relays" or "exit relays".
+func DescribeGroup(role roster.Role) string {
 	if role == 0 {
 		return "relays"
 	}

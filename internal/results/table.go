@@ -85,7 +85,7 @@ func (v *View) writeTable(output io.Writer, showsAllBins bool) error {
 	return err
 }
 
-// DescribeRound returns a few lines on the round's times, privacy budget and relays. It requires v.Result.
+// DescribeRound returns a few lines on the round's times, privacy budget and relays. Only a result names the excluded.
 func (v *View) DescribeRound() string {
 	var text strings.Builder
 	budget := v.Round.Measurement.Privacy
@@ -95,7 +95,10 @@ func (v *View) DescribeRound() string {
 		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
 	fmt.Fprintf(&text, "Included  %d of %d relays: %s of the guard weight, %s of the exit weight\n", v.Totals.IncludedCount,
 		v.Totals.RelayCount, FormatPercent(v.ComputeCoverage(roster.Guard)), FormatPercent(v.ComputeCoverage(roster.Exit)))
-	_, excluded := v.ListRelays()
+	var excluded []Exclusion
+	if v.Result != nil {
+		_, excluded = v.ListRelays()
+	}
 	var names []string
 	for _, exclusion := range excluded[:min(len(excluded), maxTableRelayCount)] {
 		names = append(names, fmt.Sprintf("%s (%s)", exclusion.Relay, exclusion.Reason))
@@ -105,6 +108,9 @@ func (v *View) DescribeRound() string {
 	}
 	if len(names) > 0 {
 		fmt.Fprintf(&text, "Excluded  %s\n", strings.Join(names, ", "))
+	}
+	if topUp := v.DescribeTopUp(); topUp != "" {
+		fmt.Fprintf(&text, "Noise     %s\n", topUp)
 	}
 	for _, warning := range []string{v.DescribeImplausible(), v.DescribeRejections()} {
 		if warning != "" {

@@ -130,6 +130,20 @@ func (v *View) DescribeRejections() string {
 	return fmt.Sprintf("Relays rejected about %s event lines, which are in no other total.", FormatQuantity(float64(rejected.Values[0]), false))
 }
 
+// DescribeTopUp returns a sentence on the segments to which the collectors added noise, or "" if there is none.
+func (v *View) DescribeTopUp() string {
+	var shortfalls []string
+	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+		if includedCount, targetCount := v.Totals.GetCoverage(role).IncludedCount, v.Round.Noise.GetSegment(role).TargetCount; includedCount < targetCount {
+			shortfalls = append(shortfalls, fmt.Sprintf("%d of %d %s", includedCount, targetCount, privacy.DescribeGroup(role)))
+		}
+	}
+	if len(shortfalls) == 0 {
+		return ""
+	}
+	return "The total has the noise of only " + strings.Join(shortfalls, ", ") + ", so each collector added the rest. The stated errors include it."
+}
+
 // DescribeImplausible returns a sentence on the implausible statistics and distinct counts, or "" if there is none.
 func (v *View) DescribeImplausible() string {
 	var names []string

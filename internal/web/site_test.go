@@ -156,3 +156,24 @@ func TestPagesReachEveryRoundAndRelay(t *testing.T) {
 		requireText(t, bodies, fmt.Sprintf("<code>%s</code>", today-age*webtest.Day))
 	}
 }
+
+func TestSiteFlagsImplausibleValuesWhereverItShowsThem(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	collector.Publish(t, firstRound, protocoltest.Outcome{Counts: map[string][]int64{"exit_circuits": {4e8}}})
+	collector.Publish(t, firstRound+webtest.Day, protocoltest.Outcome{
+		Counts: map[string][]int64{"exit_circuits": {-1 << 62}, "exit_bytes_by_port_class": {1 << 62}},
+	})
+	handler, lastRound := web.NewHandler(collector.GetSource()), (firstRound + webtest.Day).String()
+	trendPath := "/statistic?name=exit_circuits&until=" + lastRound
+	// The counts are those of the flagged values or statistics on each page.
+	for path, expectedCount := range map[string]int{
+		"/": 1 + 4, "/statistics": 2, "/rounds/" + lastRound: 2, "/rounds/" + firstRound.String(): 0,
+		trendPath: 2, "/statistic?name=exit_bytes_by_port_class": 4 + 4, "/statistic?name=exit_streams": 0,
+	} {
+		if count := strings.Count(getBody(t, handler, path), `class="tag implausible"`); count != expectedCount {
+			t.Errorf("%s has %d flags, expected %d", path, count, expectedCount)
+		}
+	}
+	requireText(t, getBody(t, handler, trendPath), "quintillion (implausible)</title>", ">400 million</text>")
+	requireText(t, getBody(t, handler, "/v1/rounds/"+lastRound+"/totals.csv"), ",counter,published,,true\n", ",counter,published,,false\n")
+}

@@ -100,6 +100,12 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 	for range b.Chain.At(int64(id)).Keepers {
 		descriptor.RoundKeys = append(descriptor.RoundKeys, readRandom(source, mask.PublicKeySize))
 	}
+	return b.SignDescriptorOfRound(t, descriptor)
+}
+
+// SignDescriptorOfRound returns the round of a valid descriptor, with the signature of every collector.
+func (b *Builder) SignDescriptorOfRound(t testing.TB, descriptor protocol.Descriptor) *protocol.Round {
+	t.Helper()
 	round, err := protocol.ParseDescriptor(b.Chain, protocol.SignedDescriptor{Body: codec.Encode(descriptor)})
 	if err != nil {
 		t.Fatal(err)

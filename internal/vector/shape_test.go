@@ -1,0 +1,46 @@
+package vector_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+var segmentedShape = vector.NewShape(vector.Size{CounterCount: 2, SketchWordCount: 1}, vector.Size{CounterCount: 3, SketchWordCount: 70}, vector.Size{CounterCount: 1, SketchWordCount: 2})
+
+func TestSumTakesEverySelectionOfSegments(t *testing.T) {
+	for _, test := range []struct {
+		hasExit, hasGuard bool
+		// The sum holds the relay's counters at counterIndexes, and its first sketch word at firstWord.
+		counterIndexes []int
+		firstWord      int
+	}{{false, false, []int{5}, 71}, {true, false, []int{0, 1, 5}, 0}, {false, true, []int{2, 3, 4, 5}, 1}, {true, true, []int{0, 1, 2, 3, 4, 5}, 0}} {
+		report, sum := newRandomVector(segmentedShape.Select(test.hasExit, test.hasGuard), 1), vector.New(segmentedShape)
+		sum.Add(report)
+		expected := make([]uint64, segmentedShape.CounterCount)
+		for index, counterIndex := range test.counterIndexes {
+			expected[counterIndex] = report.Counters()[index]
+		}
+		if !slices.Equal(sum.Counters(), expected) || sum.Sketch()[test.firstWord] != report.Sketch()[0] || sum.Sketch()[72] != report.Sketch()[len(report.Sketch())-1] {
+			t.Errorf("%+v: the sum has the report's words at other indexes", test)
+		}
+		if sum.ComputeResidue() != report.ComputeResidue() {
+			t.Errorf("%+v: the residue of the report changes within the sum", test)
+		}
+		sum.Subtract(report)
+		if !bytes.Equal(sum.Bytes(), vector.New(segmentedShape).Bytes()) {
+			t.Errorf("%+v: Subtract does not invert Add", test)
+		}
+	}
+}
+
+func TestAddPanicsOnAnUnrelatedShape(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("Add accepted a vector whose exit segment the sum lacks")
+		}
+	}()
+	vector.New(segmentedShape.Select(false, true)).Add(vector.New(segmentedShape))
+}
