@@ -44,7 +44,7 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 		}
 	}
 	addGroup("run", "Run a node:", newRunCommand(config.Relay), newRunCommand(config.Keeper), newRunCommand(config.Tally), newStatusCommand(), newSendCommand())
-	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand())
+	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand(), newResetSourcesCommand())
 	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
 	addUsageToArgumentErrors(root)
 	return root

@@ -33,9 +33,12 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if masker == nil {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
-	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, CheckpointInterval: d.config.CheckpointInterval.Duration}
+	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount}
 	if d.config.SourceMode == config.BatchSourceMode {
 		options.SourceMode = relay.BatchMode
+	}
+	if d.config.CheckpointInterval.Duration != 0 {
+		d.logger.Warn("checkpoint_interval has no effect, and a crash costs the round: remove it from config.toml")
 	}
 	machine := relay.New(d.environment, options)
 	// Closers run in reverse order: the listeners close, the relay writes its checkpoint, and then its tasks end.

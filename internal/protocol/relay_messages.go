@@ -34,6 +34,8 @@ const MaxHeldRoundCount = 256
 type HeldRound struct {
 	Round      RoundID      `cbor:"round"`
 	Descriptor codec.Digest `cbor:"descriptor"`
+	// HasGivenUp is set while the relay does not expect to report the round. A late source can clear it again.
+	HasGivenUp bool `cbor:"has_given_up,omitempty"`
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round that it holds.
@@ -50,6 +52,8 @@ type Status struct {
 	// Membership is the tally's, unless it has never had more than the one address in its network file.
 	Membership *network.Membership `cbor:"membership,omitempty"`
 	Rounds     []RoundStatus       `cbor:"rounds"`
+	// AwaitsApproval is set if the tally has open rounds, and the roster of none lists the relay.
+	AwaitsApproval bool `cbor:"awaits_approval,omitempty"`
 }
 
 // RoundStatus is what the tally knows of one relay in one round.

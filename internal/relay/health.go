@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,82 +11,80 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
+// maxEnrollmentWait is the time after which sources that wait for the keepers are a problem.
+const maxEnrollmentWait = time.Minute
+
 // GetHealth returns the relay's problems and its progress in each round.
 func (r *Relay) GetHealth() node.Health {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.env.Now()
 	var health node.Health
-	health.Headline, health.Problems = r.assessCurrentRound(now)
+	addProblem := func(kind node.ProblemKind, action, format string, arguments ...any) {
+		health.Problems = append(health.Problems, node.Problem{Kind: kind, Description: fmt.Sprintf(format, arguments...), Action: action})
+	}
+	next := slices.IndexFunc(r.rounds, func(round *roundState) bool { return now.Before(round.Times.EndTime()) })
+	awaitsApproval := next < 0 && slices.ContainsFunc(r.links, func(l *link) bool {
+		return l.lastError == nil && l.awaitsApproval || errors.Is(l.lastError, node.ErrKeyNotListed)
+	})
+	if awaitsApproval {
+		health.Headline = "This relay is waiting until every collector has approved a roster that lists its public key."
+	} else if kind, description, action := r.assessRound(next, now); kind == "" {
+		health.Headline = description + "."
+	} else {
+		health.Headline = fmt.Sprintf("%s; %s.", description, action)
+		addProblem(kind, strings.ToUpper(action[:1])+action[1:]+".", "%s.", description)
+	}
 	for _, round := range r.rounds {
 		health.Rounds = append(health.Rounds, r.describeRound(round, now))
-		waitFrom := slices.MaxFunc([]time.Time{r.startedAt, round.ID.Time()}, time.Time.Compare)
-		if round.needsStoredEnrollment && round.isCounting() && now.Sub(waitFrom) > maxStartDelay {
-			health.Problems = append(health.Problems, node.Problem{
-				Kind:        node.CollectorUnreachable,
-				Description: fmt.Sprintf("The collectors have not stored this relay's enrollment for round %s, so its sources keep their events.", round.ID),
-				Action:      "Check that the tally and a majority of the keepers are running. The round is lost once a source's buffer is full or too old.",
-			})
+		if round.Phase == enrolling && min(now.Sub(round.ID.Time()), r.env.GetUptime()) > maxEnrollmentWait {
+			addProblem(node.CollectorUnreachable, "Check that the tally and a majority of the keepers are running. The round counts if they are back in time.",
+				"The collectors have not stored this relay's enrollment for round %s, so its sources keep their events.", round.ID)
 		}
 	}
 	for _, l := range r.links {
-		if err := l.retry.LastError; err != nil {
-			health.Problems = append(health.Problems, node.Problem{
-				Kind:        node.CollectorUnreachable,
-				Description: fmt.Sprintf("The tally at %s does not answer: %v.", l.Address, err),
-				Action:      "Check outbound connections to that address, and that the approved roster lists this relay's public key. Counting goes on meanwhile.",
-			})
+		if err := l.lastError; err != nil && (!awaitsApproval || !errors.Is(err, node.ErrKeyNotListed)) {
+			addProblem(node.CollectorUnreachable, node.SuggestAction(err, "Check outbound connections to that address. Counting goes on meanwhile."),
+				"The tally at %s does not answer: %v.", strings.Join(r.listAddresses(l, nil), ", "), err)
 		}
 	}
 	if r.descriptorError != nil {
-		health.Problems = append(health.Problems, node.Problem{
-			Kind:        node.NoDescriptor,
-			Description: fmt.Sprintf("The tally's latest descriptor was refused: %v.", r.descriptorError),
-			Action:      "Install the current network file and the current release of kalcount.",
-		})
+		addProblem(node.NoDescriptor, "Install the current network file and the current release of kalcount.", "The tally's latest descriptor was refused: %v.", r.descriptorError)
 	}
 	if r.storageError != nil {
-		health.Problems = append(health.Problems, node.Problem{
-			Kind:        node.StorageFailing,
-			Description: fmt.Sprintf("The state directory cannot be written: %v.", r.storageError),
-			Action:      "Free space or repair the disk. Until then, a restart costs the round.",
-		})
+		addProblem(node.StorageFailing, "Free space or repair the disk. Until then, a restart costs the round.", "The state directory cannot be written: %v.", r.storageError)
 	}
 	return health
 }
 
-// assessCurrentRound says in one sentence whether the current round will count and, if not, why and what to do.
-func (r *Relay) assessCurrentRound(now time.Time) (string, []node.Problem) {
-	explain := func(kind node.ProblemKind, description, action string) (string, []node.Problem) {
-		return fmt.Sprintf("%s; %s.", description, action), []node.Problem{{Kind: kind, Description: description + ".", Action: strings.ToUpper(action[:1]) + action[1:] + "."}}
+// assessRound says whether the current or else the next round, which has the given index, will count. If not, it returns
+// the kind of the problem and what to do.
+func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, description, action string) {
+	if index < 0 {
+		return node.NoDescriptor, "This relay is not counting, because it has no descriptor for a current round",
+			"check that the tally is reachable, that every keeper is running and that this machine's clock is right"
 	}
-	round := r.findRound(now.Unix())
-	if round == nil {
-		if count := len(r.rounds); count > 0 && now.Before(r.rounds[count-1].ID.Time()) {
-			_, through := r.explainUncounted(new(sourceState), now.Unix())
-			round = r.findRound(through + 1)
-			if r.explainWait(round) == "" {
-				return fmt.Sprintf("No round is counting now; this relay will count in round %s.", round.ID), nil
-			}
-		} else {
-			return explain(node.NoDescriptor, "This relay is not counting, because it has no descriptor for a current round",
-				"check that the tally is reachable, that every keeper is running and that the approved roster lists this relay's public key")
-		}
-	}
-	switch reason := r.explainWait(round); {
-	case round.exclusion != "":
-		return explain(node.RoundIncomplete, fmt.Sprintf("Round %s will not count, because %s", round.ID, round.exclusion),
-			"keep the relay and its source running, and it takes part from "+round.Times.EndTime().Format(time.RFC3339))
-	case reason == noSourceReason:
-		return explain(node.NoSource, fmt.Sprintf("Round %s will not count while %s", round.ID, reason), "point the relay daemon at the event socket")
+	round := r.rounds[index]
+	prefix := fmt.Sprintf("Round %s will not count", round.ID)
+	runningCount, requiredCount := r.sources.countCovering(), r.computeRequiredSourceCount()
+	// A reason that has advice gives it after a semicolon.
+	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainMissingTicks(round, now)), "; ")
+	switch offset := r.explainClockOffset(round); {
+	case offset != "":
+		return node.ClockSkew, prefix + ", because " + offset, "synchronize the clock, for example with NTP"
+	case r.options.SourceMode == BatchMode && !r.sources.HasHadSource:
+		return node.NoSource, prefix + " while no source has connected to the event socket", "send events, or /dev/null, with kalcount send"
+	case r.options.SourceMode == ContinuousMode && runningCount < requiredCount:
+		return node.NoSource, fmt.Sprintf("%s while %d of %d sources are connected", prefix, runningCount, requiredCount), r.adviseOnSources()
+	case round.Phase.isGivenUp():
+		return node.RoundIncomplete, prefix + ", because " + reason,
+			cmp.Or(advice, "keep the relay and its source running") + "; the next round starts at " + round.Times.EndTime().Format(time.RFC3339)
 	case reason != "":
-		return explain(node.RoundIncomplete, fmt.Sprintf("Round %s will not count while %s", round.ID, reason),
-			"if that source was killed, start it again so that the next round counts, and stop it cleanly in future")
-	case len(r.sessions) == 0 && now.Sub(r.lastSourceAt) > round.Measurement.Schedule.RoundDuration:
-		return explain(node.NoSource, fmt.Sprintf("Round %s will count with no events, because no source has been connected since %s", round.ID, formatTick(r.lastSourceAt.Unix())),
-			"point the relay daemon at the event socket, or stop this relay")
+		return node.RoundIncomplete, prefix + " while " + reason, cmp.Or(advice, "if that source was killed, start it again, and stop it cleanly in future")
+	case now.Before(round.ID.Time()):
+		return "", fmt.Sprintf("No round is counting now; this relay will count in round %s", round.ID), ""
 	}
-	return fmt.Sprintf("Round %s will count.", round.ID), nil
+	return "", fmt.Sprintf("Round %s will count", round.ID), ""
 }
 
 func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgress {
@@ -95,23 +94,21 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 	} else if now.Before(round.Times.EndTime()) {
 		progress.State = "counting"
 	}
-	switch s := round.submission; {
-	case round.exclusion != "" && round.mayBeIncluded:
-		progress.Detail = "the tally may have a report, and the result shows whether it is included: " + round.exclusion
-	case round.exclusion != "":
-		progress.Detail = "excluded: " + round.exclusion
-	case s == nil:
-		progress.Detail = "enrolls at " + round.EnrollTime().Add(round.enrollDelay).Format(time.RFC3339)
-	case s.reportedTo != 0:
-		progress.Detail = "report confirmed"
-	case s.enrolledAt == 0:
-		progress.Detail = "enrolling"
-	case round.report != nil:
-		progress.Detail = "reporting"
-	case progress.State == "closing":
-		progress.Detail = "not sealed: " + cmp.Or(r.explainWait(round), "waiting for late sources, the tally's time or the sealing time")
+	switch enrollTime := round.EnrollTime().Add(round.enrollDelay); {
+	case round.Phase.isGivenUp() && progress.State == "closing":
+		progress.Detail = "given up, and the result shows whether the tally had a report: " + round.Exclusion
+	case round.Phase.isGivenUp():
+		progress.Detail = "excluded: " + round.Exclusion
+	case round.Phase == described && now.Before(enrollTime):
+		progress.Detail = "enrolls at " + enrollTime.Format(time.RFC3339)
+	case round.Phase == counting && progress.State == "closing":
+		progress.Detail = "not sealed: " + cmp.Or(r.explainWait(round, now), "waiting for late sources, the collectors' time or the sealing time")
 	default:
-		progress.Detail = "enrolled"
+		progress.Detail = phaseDetails[round.Phase]
 	}
 	return progress
+}
+
+var phaseDetails = map[phase]string{
+	described: "enrolls once a source is connected", enrolling: "enrolling", counting: "enrolled", sealed: "reporting", reported: "report confirmed",
 }

@@ -2,8 +2,10 @@ package relay
 
 import (
 	"errors"
+	"maps"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -25,7 +27,9 @@ type scheduleRecord struct {
 	Sequence    int64                       `cbor:"sequence"`
 	Successors  []*network.Generation       `cbor:"successors"`
 	Descriptors []protocol.SignedDescriptor `cbor:"descriptors"`
-	Roles       roster.Role                 `cbor:"roles,omitempty"`
+	// Roles is indexed like Descriptors, and Memberships by a tally's key.
+	Roles       []roster.Role                              `cbor:"roles"`
+	Memberships map[identity.PublicKey]*network.Membership `cbor:"memberships"`
 }
 
 // scheduleWriter is the state of the schedule's files.
@@ -48,16 +52,17 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 	if r.recordStorageOutcome(err) {
 		r.recordStorageOutcome(log.Close())
 	}
-	r.schedule.sequence, r.roles = latest.Sequence, latest.Roles
+	r.schedule.sequence, r.successors = latest.Sequence, latest.Successors
+	maps.Copy(r.memberships, latest.Memberships)
 	return latest
 }
 
 func (r *Relay) saveSchedule() {
 	r.schedule.sequence++
-	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, Roles: r.roles}
+	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, Memberships: r.memberships}
 	for _, round := range r.rounds {
 		if r.env.Now().Before(round.Times.EndTime()) {
-			record.Descriptors = append(record.Descriptors, round.Signed)
+			record.Descriptors, record.Roles = append(record.Descriptors, round.Signed), append(record.Roles, round.Roles)
 		}
 	}
 	r.recordStorageOutcome(r.schedule.write(r.env.Store, codec.Encode(record)))
@@ -71,7 +76,7 @@ func (w *scheduleWriter) write(store node.Store, data []byte) (err error) {
 			return nil
 		}
 	}
-	if err := errors.Join(closeLog(&w.log), store.Write(scheduleName, data)); err != nil {
+	if err := errors.Join(w.closeLog(), store.Write(scheduleName, data)); err != nil {
 		return err
 	}
 	if err := store.Remove(scheduleLogName); err != nil {
@@ -84,9 +89,9 @@ func (w *scheduleWriter) write(store node.Store, data []byte) (err error) {
 	return err
 }
 
-func closeLog(log *node.Log) (err error) {
-	if *log != nil {
-		err, *log = (*log).Close(), nil
+func (w *scheduleWriter) closeLog() (err error) {
+	if w.log != nil {
+		err, w.log = w.log.Close(), nil
 	}
 	return err
 }

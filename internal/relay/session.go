@@ -2,9 +2,11 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/sketch"
@@ -14,6 +16,10 @@ import (
 
 const (
 	maxSessionCount = 64
+	// At maxSessionCount, a session whose source has sent no control line for idleTimeout makes room for a new one.
+	idleTimeout = 5 * time.Second
+	// maxWelcomeLead is the most seconds by which a welcome moves a source ahead of the clock, past a sealed round.
+	maxWelcomeLead = 5
 	// maxLineSize admits a line of the largest length with a carriage return.
 	maxLineSize = event.MaxLineBytes + 1
 )
@@ -45,6 +51,8 @@ type Session struct {
 	acknowledged int64
 	isByeDue     bool
 	hasEnded     bool
+	// idleAt is the uptime from which the session is idle. One without a hello is idle from the start.
+	idleAt time.Duration
 
 	outputMutex sync.Mutex
 	output      []byte
@@ -56,12 +64,15 @@ type Session struct {
 func (r *Relay) OpenSession(notify func()) *Session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s := &Session{relay: r, notify: notify}
+	s := &Session{relay: r, notify: notify, idleAt: r.env.GetUptime()}
 	r.sessions = append(r.sessions, s)
 	if r.isStopped {
 		s.refuse(true, "the relay is shutting down")
 	} else if len(r.sessions) > maxSessionCount {
-		s.refuse(true, "the limit of %d connections is reached", maxSessionCount)
+		// This is s itself if no other session is idle.
+		idle := slices.MinFunc(r.sessions, func(a, b *Session) int { return cmp.Compare(a.idleAt, b.idleAt) })
+		idle.refuse(true, "the limit of %d connections is reached", maxSessionCount)
+		idle.notify()
 	}
 	return s
 }
@@ -109,6 +120,7 @@ func (s *Session) consumeLine(line []byte) {
 	if err != nil {
 		s.refuse(false, "expected a control line: %v", err)
 	} else if !s.hasEnded {
+		s.idleAt = s.relay.env.GetUptime() + idleTimeout
 		s.handleControl(message)
 		s.acknowledge()
 	}
@@ -139,7 +151,8 @@ func (s *Session) handleHello(hello tick.Hello) {
 		s.refuse(false, "protocol version %d is not supported, expected %d", hello.Version, tick.Version)
 		return
 	}
-	source, err := r.admitSource(hello)
+	now := r.observeClock()
+	source, err := r.admitSource(hello, now)
 	if err != nil {
 		s.refuse(true, "%v", err)
 		return
@@ -152,47 +165,35 @@ func (s *Session) handleHello(hello tick.Hello) {
 	if hello.Warnings {
 		s.warn, s.warned = s.sendWarning, map[string]bool{}
 	}
-	source.session, source.DisconnectedAt = s, 0
-	if r.coveredFrom == 0 || source.Start < r.coveredFrom {
-		r.coveredFrom = source.Start
+	source.session = s
+	if !source.HasSaidGoodbye {
+		source.EndedAt = 0
 	}
 	r.skipTicks(source, hello.Acknowledged)
-
-	now := r.env.Now().Unix()
-	welcome := tick.Welcome{Next: source.Cursor + 1}
-	for _, round := range r.rounds {
-		if round.report != nil && round.Times.End <= now+clockTolerance {
-			welcome.Next = max(welcome.Next, round.Times.End)
-		}
-	}
-	welcome.Reason, _ = r.explainUncounted(source, max(now, welcome.Next))
-	welcome.Counting = welcome.Reason == ""
-	s.reply(welcome)
+	s.reply(r.buildWelcome(source, now))
 	r.env.Wake()
 }
 
 func (s *Session) beginTick(first int64) {
 	r := s.relay
-	if s.source.HasSaidGoodbye && first > s.source.Cursor {
-		s.refuse(false, "tick %d follows the source's goodbye", first)
-		return
+	// The source repeats ticks that retractCursors has taken back, or goes on after its goodbye.
+	if first > s.source.Cursor {
+		s.source.HasSaidGoodbye, s.source.EndedAt = false, 0
 	}
 	r.skipTicks(s.source, first-1)
-	// A descriptor that arrives while this tick is open comes too late for its events.
-	r.consumedThrough = max(r.consumedThrough, first)
-	s.round, s.classifier = nil, nil
-	if round := r.findRound(first); round != nil && round.isCounting() {
-		if !round.masked.IsAllocated() {
-			if err := r.createVector(round); err != nil {
-				s.refuse(true, "%v", err)
-				return
-			}
+	round := r.findRound(first)
+	if round != nil && round.Phase == described {
+		if err := r.createVector(round, maskedVector{}); err != nil {
+			s.refuse(true, "%v", err)
+			return
 		}
+	}
+	if round != nil && round.Phase.isCounting() {
 		if round.classifier == nil {
-			round.classifier = round.NewClassifier(round.roles)
+			round.classifier = round.NewClassifier(round.Roles)
 		}
 		s.round, s.classifier = round, round.classifier
-		if shape := round.GetShape(round.roles); s.stageShape != shape {
+		if shape := round.GetShape(round.Roles); s.stageShape != shape {
 			s.stage, s.stageShape = vector.New(shape), shape
 		}
 	}
@@ -202,7 +203,7 @@ func (s *Session) beginTick(first int64) {
 // endTick applies the open tick unless it is a replay. It does the same work for an empty tick as for a full one.
 func (s *Session) endTick(last int64) {
 	source := s.source
-	if round := s.round; round != nil && s.openTick > source.Cursor && round.isCounting() {
+	if round := s.round; round != nil && s.openTick > source.Cursor && round.Phase.isCounting() {
 		sketch.Randomize(s.stage.Sketch())
 		s.stage.SetChecksums()
 		round.masked.Add(s.stage)
@@ -224,28 +225,8 @@ func (s *Session) handleGoodbye() {
 		s.endTick(s.openTick)
 	}
 	s.source.HasSaidGoodbye, s.isByeDue = true, true
-	if s.relay.options.CheckpointInterval > 0 {
-		s.relay.writePeriodicCheckpoint()
-	}
+	s.source.EndedAt = cmp.Or(s.source.EndedAt, s.relay.env.Now().UnixMilli())
 	s.relay.env.Wake()
-}
-
-// acknowledge sends the acknowledgements that are due, one per round, and reports whether there were any.
-func (s *Session) acknowledge() (hasReplied bool) {
-	if s.source == nil {
-		return false
-	}
-	for last := s.relay.computeAcknowledgeable(s.source); s.acknowledged < last; hasReplied = true {
-		reason, through := s.relay.explainUncounted(s.source, s.acknowledged+1)
-		s.acknowledged = min(last, through)
-		s.reply(tick.Ack{Tick: s.acknowledged, Counted: reason == "", Reason: reason})
-	}
-	if s.isByeDue && s.acknowledged >= s.source.Cursor {
-		s.reply(tick.Bye{Counted: true})
-		s.end()
-		return true
-	}
-	return hasReplied
 }
 
 // refuse ends the session with a last line.
@@ -259,13 +240,8 @@ func (s *Session) end() {
 	r, source := s.relay, s.source
 	s.source, s.hasEnded = nil, true
 	r.sessions = slices.DeleteFunc(r.sessions, func(other *Session) bool { return other == s })
-	if source == nil {
-		return
-	}
-	r.lastSourceAt = r.env.Now()
-	source.session, source.DisconnectedAt = nil, r.lastSourceAt.Unix()
-	if !source.HasSaidGoodbye && !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.source != nil }) {
-		r.coveredFrom = 0
+	if source != nil {
+		source.session, source.EndedAt = nil, cmp.Or(source.EndedAt, r.env.Now().UnixMilli())
 	}
 }
 

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,236 +12,162 @@ import (
 // maxSourceCount limits the sources that the relay remembers, each until its rounds are closed.
 const maxSourceCount = 16384
 
-// minDaemonTickCount is the length of a run from which a source is taken for a daemon, which can run again without
-// reaching the relay. A shorter source may start only when it has events, so its absence must not show in a result.
-// See journal/absent-daemons.md.
-const minDaemonTickCount = 600
-
 // sourceState is one run of a program that sends events. Every field is a time or a connection state.
 type sourceState struct {
 	ID    string `cbor:"id"`
 	Start int64  `cbor:"start"`
-	// CoveredFrom is Start or, if the source continues an unbroken series of sources, the first tick of that series.
-	CoveredFrom int64 `cbor:"covered_from"`
 	// Cursor is the latest tick that has been applied or is known to be lost.
 	Cursor int64 `cbor:"cursor"`
 	// LateThrough is the latest tick that arrived after its round was sealed.
 	LateThrough    int64 `cbor:"late_through"`
 	HasSaidGoodbye bool  `cbor:"has_said_goodbye"`
-	// DisconnectedAt is when the latest connection ended, in Unix seconds. It is zero while session is set, and for a
-	// source that was connected in the resumed checkpoint until the tally's clock has dated the resume.
-	DisconnectedAt int64 `cbor:"disconnected_at"`
+	// IsBatch is set for a source that feeds a relay in continuous mode by hand. It covers no time.
+	IsBatch bool `cbor:"is_batch"`
+	// StartedAt is the time of the first hello if that arrived in tick Start, and otherwise the start of that tick.
+	// EndedAt is that of the goodbye or, without one, of the latest disconnection. Both are Unix milliseconds.
+	StartedAt int64 `cbor:"started_at"`
+	EndedAt   int64 `cbor:"ended_at"`
 
 	session *Session
-	// checkpointed is the cursor of the latest periodic checkpoint.
-	checkpointed int64
-	// isSavedAsDisconnected is set once a checkpoint of this epoch lists the source as disconnected. A relay restored from
-	// that checkpoint would not wait for the source, so its return begins an epoch.
-	isSavedAsDisconnected bool
-	// successorRound is the start of a closed round after Cursor that had a source, or zero.
-	successorRound int64
 }
 
-// wasRunningAt reports whether the source has delivered the tick before boundary and had not ended by then.
-func (s *sourceState) wasRunningAt(boundary int64) bool {
-	isAtBoundary := s.Cursor == boundary-1 && !s.HasSaidGoodbye
-	return s.Start < boundary && (s.Cursor >= boundary || isAtBoundary)
+func (s *sourceState) isRunning() bool { return s.session != nil && !s.HasSaidGoodbye }
+
+func (s *sourceState) isCovering() bool { return s.isRunning() && !s.IsBatch }
+
+// computeLastTick returns the latest tick in which the source can have recorded an event, as far as the relay knows.
+func (s *sourceState) computeLastTick() int64 {
+	switch {
+	case s.HasSaidGoodbye:
+		return s.Cursor
+	case s.session != nil:
+		return s.Cursor + 1
+	}
+	return max(s.Cursor+1, s.EndedAt/1000)
 }
 
-func (s *sourceState) isDaemon() bool { return s.Cursor-s.Start >= minDaemonTickCount }
+// sourceTable is what the relay knows of its sources. A checkpoint stores it.
+type sourceTable struct {
+	Known        []*sourceState `cbor:"known"`
+	HasHadSource bool           `cbor:"has_had_source"`
+	// ForgottenThrough is the last tick of the sources that have left Known.
+	ForgottenThrough int64 `cbor:"forgotten_through"`
+}
 
-// hasSource reports whether a source has run during the round, or is connected and has started before its end.
-func (r *Relay) hasSource(round *roundState) bool {
-	return slices.ContainsFunc(r.sources, func(source *sourceState) bool {
-		isRunning := source.session != nil && !source.HasSaidGoodbye
-		return source.Start < round.Times.End && (isRunning || max(source.Start, source.Cursor) >= int64(round.ID))
+func (t *sourceTable) countSources(isSelected func(*sourceState) bool) (count int) {
+	for _, source := range t.Known {
+		if isSelected(source) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *sourceTable) countCovering() int { return t.countSources((*sourceState).isCovering) }
+
+// countRunningAt counts the sources that have delivered the tick before boundary and had not ended by then.
+func (t *sourceTable) countRunningAt(boundary int64) int {
+	return t.countSources(func(s *sourceState) bool {
+		return !s.IsBatch && s.Start < boundary && s.Cursor >= boundary-1 && s.computeLastTick() >= boundary
 	})
+}
+
+// hasReached reports whether a source has come to the first tick of a round, or a later one.
+func (t *sourceTable) hasReached(id protocol.RoundID) bool {
+	return t.ForgottenThrough >= int64(id) || slices.ContainsFunc(t.Known, func(s *sourceState) bool { return s.computeLastTick() >= int64(id) })
+}
+
+func (t *sourceTable) hasSourceIn(round *roundState) bool {
+	return slices.ContainsFunc(t.Known, func(s *sourceState) bool { return round.overlaps(s.Start, s.computeLastTick()) })
 }
 
 func formatTick(tick int64) string { return time.Unix(tick, 0).UTC().Format(time.RFC3339) }
 
 // admitSource returns the source that hello names, new or known, or the reason to refuse it for now.
-func (r *Relay) admitSource(hello tick.Hello) (*sourceState, error) {
-	index := slices.IndexFunc(r.sources, func(known *sourceState) bool { return known.ID == hello.Source })
-	isOtherConnected := func(other *sourceState) bool {
-		return other.ID != hello.Source && other.session != nil && !other.HasSaidGoodbye
+func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, error) {
+	t := &r.sources
+	if index := slices.IndexFunc(t.Known, func(known *sourceState) bool { return known.ID == hello.Source }); index >= 0 {
+		return t.Known[index], nil
 	}
-	if r.options.CheckpointInterval > 0 && slices.ContainsFunc(r.sources, isOtherConnected) {
-		return nil, errors.New("checkpoint_interval allows one source at a time, and another is connected")
-	}
-	if index >= 0 {
-		known := r.sources[index]
-		known.DisconnectedAt, known.successorRound = 0, 0
-		if known.isSavedAsDisconnected && r.options.CheckpointInterval > 0 {
-			known.isSavedAsDisconnected = false
-			r.beginEpoch()
+	// A source is needed while it has a tick in a round that the relay holds.
+	oldest := r.computeOldestTick(now)
+	t.Known = slices.DeleteFunc(t.Known, func(known *sourceState) bool {
+		isForgotten := known.session == nil && max(known.computeLastTick(), known.EndedAt/1000) < oldest
+		if isForgotten {
+			t.ForgottenThrough = max(t.ForgottenThrough, known.computeLastTick())
 		}
-		return known, nil
-	}
-	r.forgetSources()
-	if len(r.sources) >= maxSourceCount {
+		return isForgotten
+	})
+	if len(t.Known) >= maxSourceCount {
 		return nil, fmt.Errorf("the limit of %d sources in the open rounds is reached", maxSourceCount)
 	}
-	admitted := &sourceState{ID: hello.Source, Start: hello.Start, CoveredFrom: hello.Start, Cursor: hello.Start - 1, checkpointed: hello.Start - 1}
-	if r.coveredFrom != 0 {
-		admitted.CoveredFrom = min(r.coveredFrom, hello.Start)
+	admitted := &sourceState{ID: hello.Source, Start: hello.Start, Cursor: hello.Start - 1, StartedAt: hello.Start * 1000}
+	admitted.IsBatch = hello.Batch && r.options.SourceMode == ContinuousMode
+	if now.Unix() == hello.Start {
+		admitted.StartedAt = now.UnixMilli()
 	}
-	r.sources = append(r.sources, admitted)
-	r.forgetSources() // admitted may succeed a daemon.
-	if r.options.CheckpointInterval > 0 {
-		r.beginEpoch()
-	}
+	t.Known, t.HasHadSource = append(t.Known, admitted), true
 	return admitted, nil
 }
 
-// recordSuccessorRound sets successorRound of the sources that ended before round, if it has started and has a source.
-func (r *Relay) recordSuccessorRound(round *roundState) {
-	if r.env.Now().Before(round.ID.Time()) || !r.hasSource(round) {
-		return
+// computeOldestTick returns the start of the oldest round that the relay holds, or the current tick if that is earlier.
+func (r *Relay) computeOldestTick(now time.Time) int64 {
+	if len(r.rounds) == 0 {
+		return now.Unix()
 	}
-	for _, known := range r.sources {
-		if known.session == nil && known.Cursor < int64(round.ID) {
-			known.successorRound = cmp.Or(known.successorRound, int64(round.ID))
-		}
-	}
-}
-
-// forgetSources drops the sources that are not connected and have no tick in a round that the relay holds. It keeps
-// one daemon for explainWait until the oldest round, or a closed one after the daemon's last, has a source.
-func (r *Relay) forgetSources() {
-	oldest, keepsDaemons := r.env.Now().Unix(), true
-	if len(r.rounds) > 0 {
-		oldest, keepsDaemons = min(oldest, int64(r.rounds[0].ID)), !r.hasSource(r.rounds[0])
-	}
-	r.sources = slices.DeleteFunc(r.sources, func(known *sourceState) bool {
-		if keepsDaemons && known.isDaemon() && (known.successorRound == 0 || known.successorRound > oldest) {
-			keepsDaemons = false // More could fill maxSourceCount, and then no source could succeed them.
-			return false
-		}
-		return known.session == nil && known.DisconnectedAt != 0 && max(known.Cursor+1, known.DisconnectedAt) < oldest
-	})
+	return min(now.Unix(), int64(r.rounds[0].ID))
 }
 
 // skipTicks records that a source has lost its ticks up to and including last.
 func (r *Relay) skipTicks(source *sourceState, last int64) {
-	if last <= source.Cursor {
-		return
+	if last > source.Cursor {
+		r.giveUpTicks(source.Cursor+1, last, "a source's ticks from %s to %s are lost")
+		r.advanceCursor(source, last)
 	}
-	for _, round := range r.rounds {
-		if round.report == nil && source.Cursor+1 < round.Times.End && int64(round.ID) <= last {
-			r.exclude(round, "a source has lost its ticks from %s to %s", formatTick(source.Cursor+1), formatTick(last))
-		}
-	}
-	r.advanceCursor(source, last)
 }
 
-// advanceCursor marks a source's ticks up to and including last as consumed.
-func (r *Relay) advanceCursor(source *sourceState, last int64) {
-	now := r.env.Now()
-	startedRound := r.startedRound
+func (r *Relay) giveUpTicks(first, last int64, format string) {
 	for _, round := range r.rounds {
-		if source.Cursor+1 >= round.Times.End || int64(round.ID) > last {
+		if round.overlaps(first, last) {
+			r.giveUp(round, countsIncomplete, format, formatTick(first), formatTick(last))
+		}
+	}
+}
+
+// advanceCursor marks a source's ticks up to and including last as consumed. A tick that has not begun by the wall
+// clock shows that the source's clock is ahead, or that it was before a step.
+func (r *Relay) advanceCursor(source *sourceState, last int64) {
+	now := r.observeClock()
+	for _, round := range r.rounds {
+		if !round.overlaps(source.Cursor+1, last) {
 			continue
 		}
-		startedRound = max(startedRound, round.ID)
-		if round.report != nil {
+		if round.Phase.isSealed() {
 			source.LateThrough = min(last, round.Times.End-1)
-			if now.Before(round.Times.EndTime()) {
-				r.exclude(round, "the clock has stepped back into the round after it was sealed")
-			}
 		}
 		if last >= round.Times.End-1 {
 			r.env.Wake()
 		}
+		round.HasTicks, round.ClockError.Offset = true, max(round.ClockError.Offset, time.Unix(last, 0).Sub(now))
+		r.checkClockError(round)
 	}
-	source.Cursor, r.consumedThrough = last, max(r.consumedThrough, last)
-	// After a crash, a clock that has stepped back would make the relay believe that it ran before the start.
-	if startedRound > r.startedRound {
-		r.saveStartedRound(startedRound)
-	}
-	r.saveUndescribedRound(last)
+	source.Cursor = last
+	r.learnOverlap(now)
 }
 
-// checkSourceClocks excludes a round that a source has passed ahead of the relay's clock: the source files the
-// round's events under a later tick.
-func (r *Relay) checkSourceClocks(round *roundState, now int64) {
-	if !round.contains(now) || now >= round.Times.End-clockTolerance {
-		return
+// retractCursors moves back what a clock that was ahead has left of the sources that are gone. It would otherwise cover,
+// or cost, every round until that time.
+func (r *Relay) retractCursors(now time.Time) {
+	r.sources.ForgottenThrough = min(r.sources.ForgottenThrough, now.Unix())
+	limit := now
+	if count := len(r.rounds); count > 0 {
+		limit = now.Add(r.rounds[count-1].getAllowance())
 	}
-	for _, session := range r.sessions {
-		if source := session.source; source != nil && !source.HasSaidGoodbye && source.Cursor >= round.Times.End-1 {
-			r.exclude(round, "a source's ticks have reached %s, ahead of the relay's clock", formatTick(source.Cursor))
+	for _, source := range r.sources.Known {
+		source.EndedAt = min(source.EndedAt, now.UnixMilli())
+		if source.session == nil && source.Cursor > limit.Unix() {
+			r.giveUpTicks(now.Unix()+1, source.Cursor, "a source has sent the ticks from %s to %s ahead of their time")
+			source.Cursor = now.Unix()
 		}
 	}
-}
-
-// explainWait says which ticks of a round the relay still lacks, or returns "" if it has them all.
-func (r *Relay) explainWait(round *roundState) string {
-	for _, source := range r.sources {
-		// A source that disconnected before the round began is taken to have ended then. After a clock step, its open
-		// tick can be later than its disconnection.
-		hasEndedBefore := source.DisconnectedAt != 0 && max(source.DisconnectedAt, source.Cursor+1) < int64(round.ID)
-		if source.HasSaidGoodbye || hasEndedBefore || source.Cursor >= round.Times.End-1 {
-			continue
-		}
-		if source.session == nil {
-			return fmt.Sprintf("a source disconnected without a goodbye, and its ticks after %s are missing", formatTick(source.Cursor))
-		}
-		if !r.env.Now().Before(round.Times.EndTime()) {
-			return fmt.Sprintf("a source has not yet sent its ticks after %s", formatTick(source.Cursor))
-		}
-	}
-	isCovered := r.coveredFrom != 0 && r.coveredFrom < round.Times.End
-	coversLastTick := func(source *sourceState) bool {
-		return source.CoveredFrom < round.Times.End && source.Cursor >= round.Times.End-1
-	}
-	if !isCovered && !slices.ContainsFunc(r.sources, coversLastTick) {
-		return noSourceReason
-	}
-	// A daemon's goodbye covers only the rest of its round.
-	if slices.ContainsFunc(r.sources, (*sourceState).isDaemon) && !r.hasSource(round) {
-		return noSourceReason
-	}
-	return ""
-}
-
-const noSourceReason = "no source is connected to the event socket"
-
-// explainUncounted says why a source's events of the given tick are in no total, or returns "" if the relay can
-// still report them. The answer is the same for every tick up to and including through.
-func (r *Relay) explainUncounted(source *sourceState, first int64) (reason string, through int64) {
-	through = tick.MaxTick
-	for _, round := range slices.Backward(r.rounds) {
-		switch {
-		case first < int64(round.ID):
-			through = int64(round.ID) - 1
-		case !round.contains(first):
-		case round.exclusion != "":
-			return fmt.Sprintf("round %s: %s", round.ID, round.exclusion), round.Times.End - 1
-		case first <= source.LateThrough:
-			return fmt.Sprintf("round %s was sealed before the tick arrived", round.ID), min(source.LateThrough, round.Times.End-1)
-		case first > source.Cursor && round.report != nil:
-			return fmt.Sprintf("round %s is sealed, and the clock has stepped back into it", round.ID), round.Times.End - 1
-		default:
-			return "", round.Times.End - 1
-		}
-	}
-	if through < tick.MaxTick {
-		return fmt.Sprintf("the next round is %s", protocol.RoundID(through+1)), through
-	}
-	return "the relay has no descriptor for the current round", through
-}
-
-// computeAcknowledgeable returns the latest tick that a source may discard.
-func (r *Relay) computeAcknowledgeable(source *sourceState) int64 {
-	last := source.Cursor
-	if r.options.CheckpointInterval > 0 {
-		last = source.checkpointed
-	}
-	for _, round := range r.rounds {
-		if round.exclusion == "" && last >= int64(round.ID) && (round.needsStoredEnrollment || r.computeStartDelay(round) > 0) {
-			last = min(last, int64(round.ID)-1)
-		}
-	}
-	return last
 }

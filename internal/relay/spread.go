@@ -14,23 +14,11 @@ func computeSpread(honestCount, requestBytes int, phaseDuration time.Duration) t
 	return min(time.Duration(max(seconds, 0)*float64(time.Second)), phaseDuration/2)
 }
 
-// drawDelay returns a uniformly random duration below computeSpread.
+// drawDelay returns a uniformly random duration below computeSpread for the relays of one of the tally's nodes.
 func (r *Relay) drawDelay(round *roundState, requestBytes int, phaseDuration time.Duration) time.Duration {
-	spread := computeSpread(round.Noise.HonestCount, requestBytes, phaseDuration)
+	spread := computeSpread(round.Noise.HonestCount/round.TallyNodeCount, requestBytes, phaseDuration)
 	if spread == 0 {
 		return 0
 	}
 	return time.Duration(r.env.Random() % uint64(spread))
-}
-
-// delayReconnection spreads the handshakes of a large network at a tally that has restarted.
-func (r *Relay) delayReconnection(l *link) {
-	// A handshake takes the tally about as long as a request of handshakeBytes does.
-	const handshakeBytes = 60_000
-	if count := len(r.rounds); count > 0 {
-		round := r.rounds[count-1]
-		if delay := r.drawDelay(round, handshakeBytes, 4*round.computeRetryLimit()); delay > 0 {
-			l.lastPoll, l.pollDelay = r.env.Now(), delay
-		}
-	}
 }

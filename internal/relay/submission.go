@@ -5,92 +5,188 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-var errTallyChanged = errors.New("confirmation and status come from different runs of the tally")
+const (
+	// minRequestTimeout keeps a short grace period from cutting off an upload that is making progress.
+	minRequestTimeout = 30 * time.Second
+	// minStallTimeout is the least time after which a node that answers probes, but not a request, is left.
+	minStallTimeout = 3 * time.Second
 
-// submission is what one tally has confirmed of one enrollment and its report.
+	conflictReason = "the keepers hold the enrollment of another run: this relay has crashed or lost its disk since it enrolled, or a copy of it is running"
+)
+
+type requestKind uint8
+
+const (
+	noRequest requestKind = iota
+	enrollRequest
+	timeRequest
+	reportRequest
+	conflictRequest
+)
+
+// requestTarget identifies a request to one run of one node.
+type requestTarget struct {
+	kind        requestKind
+	address     string
+	incarnation uint64
+}
+
+// submission is the state of a round's requests. A request with a new target supersedes the running one, of whose
+// outcomes only success still counts.
 type submission struct {
-	enrollment codec.Digest
-	retry      node.Retry
-	// enrolledAt and reportedTo are the incarnations of the tally that confirmed, or zero.
-	enrolledAt, reportedTo uint64
+	target requestTarget
+	// targetedAt is when target was first sent, and sentAt when it was last. It is not repeated before notBefore.
+	targetedAt, sentAt, notBefore time.Time
+	// attemptCount identifies the latest request.
+	attemptCount, failureCount int
+	retry                      node.Retry
+	needsEnrollment            bool
+	// confirmedBy is the incarnation that confirmed the report or the conflict.
+	confirmedBy uint64
 }
 
-// forgetIfLost makes the relay repeat what a restarted or replaced tally no longer holds.
-func (s *submission) forgetIfLost(incarnation uint64, status protocol.RoundStatus) {
-	if s == nil {
-		return
-	}
-	if s.enrolledAt != incarnation && !slices.Contains(status.Enrollments, s.enrollment) {
-		s.enrolledAt = 0
-	}
-	if s.reportedTo != incarnation && !status.Reported {
-		s.reportedTo = 0
-	}
-	if !s.retry.IsRunning() {
-		s.retry = node.Retry{}
-	}
+// computeRetryLimit keeps retries well inside the enroll window and the grace period.
+func (round *roundState) computeRetryLimit() time.Duration {
+	return min(round.Measurement.Schedule.ReportGrace, round.Measurement.Schedule.EnrollWindow) / 8
 }
 
-// submit sends the enrollment and then the report. While the tally is down, only the status poll tries to reach it.
+// computeRequestTimeout also sets how soon the transport gives up a dead connection.
+func (round *roundState) computeRequestTimeout() time.Duration {
+	return max(round.Measurement.Schedule.ReportGrace, minRequestTimeout)
+}
+
+// selectRequest returns what the round needs of the tally next.
+func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind {
+	switch phase := round.Phase; {
+	case phase == refused && r.sources.hasSourceIn(round):
+		return conflictRequest
+	case round.enrollment == nil:
+	case phase.isCounting() && round.timeRequestCount > 0 && alarm.IsDue(round.Times.EndTime().Add(round.reportDelay)):
+		return timeRequest
+	case phase == enrolling || phase == fencing || round.submission.needsEnrollment && !phase.isGivenUp():
+		return enrollRequest
+	case phase == sealed:
+		return reportRequest
+	}
+	return noRequest
+}
+
+// chooseAddress returns the node in use unless that is known to be outside the round's shard, as after a change of the
+// number of nodes.
+func (r *Relay) chooseAddress(l *link, round *roundState) string {
+	shard, members := r.listShardAddresses(l, round)
+	if slices.Contains(shard, l.address) || !slices.Contains(members, l.address) {
+		return l.address
+	}
+	return shard[round.submission.failureCount%len(shard)]
+}
+
+// findPendingRequest returns when a request was sent that the node in use has not answered.
+func (r *Relay) findPendingRequest(l *link) (sentAt time.Time, isWaiting bool) {
+	for _, round := range r.listRounds(l) {
+		if s := &round.submission; s.retry.IsRunning() && s.target.address == l.address {
+			return s.sentAt, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// submit sends the round's next request. While no node is in use, only the link's probes try to reach the tally.
 func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
-	s, l := round.submission, r.findLink(round.Network)
-	isDone := s.enrolledAt != 0 && (round.report == nil || s.reportedTo != 0)
-	if isDone || l == nil || l.retry.LastError != nil {
+	s, l := &round.submission, r.findLink(round.Network)
+	if l == nil || l.address == "" {
 		return
 	}
-	// The first status may clear the downtimes of a round that has not started.
-	awaitsFirstStatus := l.incarnation == 0 && len(round.downtimes) > 0 && !alarm.IsDue(round.ID.Time())
-	if awaitsFirstStatus || !s.retry.Begin(alarm) {
-		return
+	target := requestTarget{r.selectRequest(round, alarm), r.chooseAddress(l, round), l.incarnation}
+	if target != s.target {
+		if s.retry.IsRunning() {
+			s.retry = node.Retry{}
+		}
+		s.target, s.targetedAt, s.notBefore, s.attemptCount = target, alarm.Now, time.Time{}, s.attemptCount+1
 	}
-	// The timeout also sets how soon the transport gives up a dead connection, which after the seal must be well
-	// inside the grace period.
-	timeout := round.computeHoldTimeout()
-	if round.report != nil {
-		timeout = round.computeReportTimeout()
+	stallTimeout := max(round.Measurement.Schedule.ReportGrace/3, minStallTimeout)
+	switch {
+	case target.kind == noRequest:
+	case round.TallyNodeCount > 1 && alarm.HasElapsed(s.targetedAt, stallTimeout):
+		s.targetedAt = alarm.Now
+		r.avoidNode(l, round, errors.New("the node leaves a request unconfirmed"))
+	case (alarm.Now.Before(s.sentAt) || alarm.IsDue(s.notBefore)) && s.retry.Begin(alarm):
+		s.sentAt = alarm.Now
+		r.sendRequest(l, round, alarm.Now)
 	}
-	if s.enrolledAt == 0 {
-		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: round.enrollment, StoreOnly: round.needsStoredEnrollment}
-		r.requestConfirmation(round, l, request, timeout, func(incarnation uint64) {
-			round.needsStoredEnrollment = false
-			if !request.StoreOnly {
-				s.enrolledAt = incarnation
-			}
-		})
-		return
-	}
-	r.requestConfirmation(round, l, round.report, timeout, func(incarnation uint64) {
-		s.reportedTo = incarnation
-		r.env.Logger.Info("report confirmed", "round", round.ID)
-	})
 }
 
-func (r *Relay) requestConfirmation(round *roundState, l *link, request protocol.Message, timeout time.Duration, confirm func(incarnation uint64)) {
-	s, wasPossiblyIncluded := round.submission, round.mayBeIncluded
-	round.mayBeIncluded = wasPossiblyIncluded || request == protocol.Message(round.report)
-	node.Request(r.env, l.Collector, request, timeout, func(confirmation *protocol.Confirmation, err error) {
+// avoidNode turns from the target of the round's request to the next node.
+func (r *Relay) avoidNode(l *link, round *roundState, cause error) {
+	round.submission.failureCount++
+	if round.submission.target.address == l.address {
+		r.leaveNode(l, cause)
+	}
+	r.env.Wake()
+}
+
+func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
+	s, timeout, sentAt := &round.submission, round.computeRequestTimeout(), r.env.GetUptime()
+	switch s.target.kind {
+	case timeRequest:
+		callTally(r, l, round, new(protocol.TimeRequest), timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response.Time, sentAt) })
+	case enrollRequest:
+		// The answer waits for the keepers. At the round's end the request for the time supersedes it.
+		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed}
+		callTally(r, l, round, request, max(round.Times.EndTime().Sub(now), 0)+timeout, func(*protocol.Confirmation) {
+			s.needsEnrollment = false
+			round.applyTransition(enrollmentHeld)
+		})
+	case reportRequest, conflictRequest:
+		request, confirm := protocol.Message(round.report), r.confirmReport
+		if s.target.kind == conflictRequest {
+			request, confirm = &protocol.ConflictNotice{Round: round.ID}, func(round *roundState) { round.applyTransition(conflictConfirmed) }
+		}
+		callTally(r, l, round, request, timeout, func(confirmation *protocol.Confirmation) {
+			// The status of a later run of the node may have overtaken this answer, and no other would correct it.
+			s.confirmedBy, l.isStatusStale = confirmation.Incarnation, l.isStatusStale || confirmation.Incarnation != l.incarnation
+			confirm(round)
+		})
+	case noRequest:
+	}
+}
+
+func (r *Relay) confirmReport(round *roundState) {
+	if round.applyTransition(reportConfirmed) {
+		r.env.Logger.Info("report confirmed", "round", round.ID)
+	}
+}
+
+// callTally sends request to the target of the round's submission, and calls accept with the mutex held.
+func callTally[Response any](r *Relay, l *link, round *roundState, request protocol.Message, timeout time.Duration, accept func(*Response)) {
+	s := &round.submission
+	attemptCount := s.attemptCount
+	node.Request(r.env, l.At(s.target.address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		if err == nil && !r.isStopped {
+			accept(response)
+		}
+		if attemptCount != s.attemptCount || r.isStopped {
+			return
+		}
 		s.retry.End(r.env, err, round.computeRetryLimit())
 		switch {
-		case r.isStopped || round.submission != s:
 		case err == nil:
-			// If the status of a later run of the tally has overtaken this answer, no other status would correct it.
-			if l.incarnation == confirmation.Incarnation || l.token == 0 {
-				confirm(confirmation.Incarnation)
-			} else {
-				s.retry.End(r.env, errTallyChanged, round.computeRetryLimit())
-			}
 		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
-			s.enrolledAt = 0
+			s.needsEnrollment = true
+		case protocol.HasRefusalCode(err, protocol.Conflict):
+			r.giveUp(round, chainRefused, conflictReason)
 		case protocol.HasRefusalCode(err, protocol.Rejected):
-			round.mayBeIncluded = wasPossiblyIncluded
-			r.exclude(round, "the tally answered %v", err)
+			r.giveUp(round, roundRejected, "the tally answered %v", err)
+		case getRetryAfter(err) > 0:
+			s.notBefore = r.env.Now().Add(getRetryAfter(err))
+		case round.TallyNodeCount > 1 || !protocol.HasRefusalCode(err, protocol.Unavailable):
+			r.avoidNode(l, round, err)
 		}
 	})
 }

@@ -1,0 +1,100 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// gapResolution is the precision of a round's total gap: the interval at which a source tries to connect.
+const gapResolution = 250 * time.Millisecond
+
+// computeGap returns the time of a round, up to now, in which fewer sources ran than it needs. A source that has not
+// said goodbye counts as running: the round waits for its ticks in any case.
+func (r *Relay) computeGap(round *roundState, now time.Time) (gap time.Duration) {
+	if r.options.SourceMode == BatchMode {
+		return 0
+	}
+	type edge struct {
+		time   int64
+		change int
+	}
+	from, until := int64(round.ID)*1000, min(now.UnixMilli(), round.Times.End*1000)
+	edges := []edge{{time: until}}
+	for _, source := range r.sources.Known {
+		end := until
+		if source.HasSaidGoodbye {
+			end = min(end, source.EndedAt, (source.Cursor+1)*1000)
+		} else if source.computeLastTick() < int64(round.ID) && source.session == nil {
+			continue
+		}
+		if source.StartedAt < end && !source.IsBatch {
+			edges = append(edges, edge{source.StartedAt, 1}, edge{end, -1})
+		}
+	}
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.time, b.time) })
+	missingCount := r.computeRequiredSourceCount()
+	for _, next := range edges {
+		if missingCount > 0 && next.time > from {
+			gap += time.Duration(next.time-from) * time.Millisecond
+		}
+		from, missingCount = max(from, next.time), missingCount-next.change
+	}
+	return max(gap-gapResolution, 0)
+}
+
+// explainMissingTicks says why a round cannot be reported unless an absent source still delivers past ticks, or returns "".
+func (r *Relay) explainMissingTicks(round *roundState, now time.Time) string {
+	for _, source := range r.sources.Known {
+		// A source that disconnected before the round began is taken to have ended then.
+		if source.session == nil && !source.HasSaidGoodbye && round.overlaps(source.Cursor+1, source.computeLastTick()) {
+			return fmt.Sprintf("a source disconnected without a goodbye, and its ticks after %s are missing", formatTick(source.Cursor))
+		}
+	}
+	if gap := r.computeGap(round, now); gap > round.getAllowance()-round.ClockError.computeSize() {
+		return fmt.Sprintf("gaps between sources and clock errors exceed max_source_gap (%s); %s", round.getAllowance(), r.adviseOnSources())
+	}
+	return ""
+}
+
+// explainWait is explainMissingTicks for a round that has ended, which also needs the ticks of the connected sources.
+func (r *Relay) explainWait(round *roundState, now time.Time) string {
+	for _, source := range r.sources.Known {
+		if source.isRunning() && source.Cursor < round.Times.End-1 {
+			return fmt.Sprintf("a source has not yet sent its ticks after %s", formatTick(source.Cursor))
+		}
+	}
+	return r.explainMissingTicks(round, now)
+}
+
+// adviseOnSources says what an operator can do about gaps.
+func (r *Relay) adviseOnSources() string {
+	switch count := r.computeRequiredSourceCount(); {
+	case count > max(r.options.SourceCount, 1):
+		return fmt.Sprintf("%d sources have run at once, so keep as many connected, or run `kalcount reset-sources --config FILE` if there are fewer now", count)
+	case count > 1:
+		return fmt.Sprintf("keep %d sources connected to the event socket, or lower source_count", count)
+	}
+	return "keep the relay daemon connected to the event socket or, to feed this relay by hand, set source_mode = \"batch\" in its config.toml"
+}
+
+// checkBlockedSources gives up a round whose missing ticks have kept a connected source waiting for its answer. Until a
+// source needs that answer, the absent one may still return.
+func (r *Relay) checkBlockedSources(round *roundState, alarm *node.Alarm) {
+	isWaiting := func(s *Session) bool { return s.source != nil && round.overlaps(s.acknowledged+1, s.source.Cursor) }
+	reason := ""
+	if slices.ContainsFunc(r.sessions, isWaiting) {
+		reason = r.explainMissingTicks(round, alarm.Now)
+	}
+	switch {
+	case reason == "":
+		round.blockedAt = time.Time{}
+	case round.blockedAt.Before(r.interruptedAt) || round.blockedAt.After(alarm.Now):
+		round.blockedAt = alarm.Now
+	case alarm.IsDue(round.blockedAt.Add(2 * round.computeReconnectDelay())):
+		r.giveUp(round, countsIncomplete, "%s", reason)
+	}
+}

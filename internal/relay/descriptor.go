@@ -1,0 +1,99 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// updateChain extends the installed chain by the successors that continue it with every endorsement.
+func (r *Relay) updateChain() {
+	if settings := r.env.GetSettings(); settings != r.settings {
+		received := r.successors
+		r.settings, r.chain, r.successors = settings, settings.Chain, nil
+		r.adoptSuccessors(received)
+		// The tally would repeat a descriptor that the previous file refused only with its next change.
+		r.refreshStatuses()
+	}
+}
+
+func (r *Relay) adoptSuccessors(successors []*network.Generation) (isChanged bool) {
+	for _, successor := range successors {
+		if successor == nil || successor.VerifyEndorsements(r.chain.Latest()) != nil {
+			continue
+		}
+		if extended, err := r.chain.Append(successor); err == nil {
+			r.chain, r.successors, isChanged = extended, append(r.successors, successor), true
+			r.env.Logger.Info("following a successor network", "start", protocol.RoundID(successor.Start))
+		}
+	}
+	return isChanged
+}
+
+// adoptDescriptors takes descriptors with the relay's roles in each. It reports whether anything changed.
+func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.Role) (isChanged bool) {
+	for index, signed := range descriptors[:min(len(descriptors), len(roles))] {
+		verified, err := protocol.VerifyDescriptor(r.chain, signed)
+		if r.descriptorError = err; err != nil {
+			r.env.Logger.Error("refusing a descriptor", "error", err)
+		} else if verified.IsCurrentVersion() && r.env.Now().Before(verified.Times.EndTime()) && r.adoptDescriptor(verified, roles[index]) {
+			isChanged = true
+		}
+	}
+	return isChanged
+}
+
+// adoptDescriptor adds a round, or replaces its descriptor. It reports whether anything changed.
+func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) bool {
+	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Times.Overlaps(verified.Times) }) {
+		return false
+	}
+	progress := roundProgress{Roles: roles, Phase: described}
+	if old := r.findRound(int64(verified.ID)); old != nil {
+		// A successor's descriptor can have the same body as its predecessor's.
+		isSame := old.Digest == verified.Digest && old.BelongsTo(r.chain)
+		// Before the start the relay follows its tally. Later, another descriptor costs the round, so it must be
+		// one that every collector will prefer.
+		if isSame || old.Phase.isSealed() || r.sources.hasReached(old.ID) && !verified.Supersedes(old.Round) {
+			return false
+		}
+		progress.Chain, progress.HasTicks, progress.ClockError = old.Chain, old.HasTicks, old.ClockError
+		r.dropRounds(func(round *roundState) bool { return round == old })
+	} else if len(r.rounds) >= protocol.MaxHeldRoundCount {
+		oldest := r.rounds[0]
+		r.dropRounds(func(round *roundState) bool { return round == oldest })
+	}
+	round := r.insertRound(verified, progress)
+	if round.HasTicks || r.sources.hasReached(round.ID) {
+		r.giveUp(round, countsIncomplete, "revision %d of its descriptor arrived after its start", round.Revision)
+	}
+	r.checkClockError(round)
+	return true
+}
+
+func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
+	round, schedule := &roundState{Round: verified, roundProgress: progress, timeRequestCount: maxTimeRequestCount}, verified.Measurement.Schedule
+	round.enrollDelay = r.drawDelay(round, len(round.RoundKeys)*mask.EncapsulationSize, schedule.EnrollWindow)
+	round.reportDelay = r.drawDelay(round, round.GetShape(round.Roles).ByteCount(), schedule.ReportGrace)
+	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
+	r.rounds = slices.Insert(r.rounds, index, round)
+	return round
+}
+
+func (r *Relay) dropRounds(isSelected func(*roundState) bool) {
+	r.rounds = slices.DeleteFunc(r.rounds, func(round *roundState) bool {
+		if !isSelected(round) {
+			return false
+		}
+		if round.report != nil {
+			r.recordStorageOutcome(r.env.Store.Remove(formatReportName(round.ID)))
+		}
+		// An open tick or a request may still refer to the round.
+		round.Phase = excluded
+		return true
+	})
+}

@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"fmt"
+
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// phase is the state of a round at the relay. Checkpoints store its value.
+type phase string
+
+const (
+	// described: the relay has no vector for the round's descriptor.
+	described phase = "described"
+	// enrolling: it counts, and acknowledges nothing until a majority of keepers hold its enrollment.
+	enrolling phase = "enrolling"
+	// counting: it counts and acknowledges.
+	counting phase = "counting"
+	// sealed: the vector is a report, which the tally does not have.
+	sealed phase = "sealed"
+	// reported: the tally has the report.
+	reported phase = "reported"
+	// fencing: it has given up, and enrolls only to keep out the report of a copy, which would lack this run's events.
+	fencing phase = "fencing"
+	// excluded: it has given up, and has nothing to send.
+	excluded phase = "excluded"
+	// refused: a keeper holds the chain of another run. If the round has a source, the tally must learn of that.
+	refused phase = "refused"
+	// conflicted: the tally has recorded the conflict.
+	conflicted phase = "conflicted"
+)
+
+// transition maps each phase in which an event has an effect to the next phase. A new descriptor and the resume
+// from a checkpoint begin anew, with the chain that the round had.
+type transition map[phase]phase
+
+var (
+	vectorCreated     = transition{described: enrolling}
+	enrollmentHeld    = transition{enrolling: counting, fencing: excluded}
+	vectorSealed      = transition{counting: sealed}
+	reportConfirmed   = transition{sealed: reported}
+	countsIncomplete  = transition{described: fencing, enrolling: fencing, counting: excluded}
+	chainRefused      = transition{described: refused, enrolling: refused, counting: refused, sealed: refused, fencing: refused}
+	conflictConfirmed = transition{refused: conflicted}
+	confirmationLost  = transition{reported: sealed, conflicted: refused}
+	roundRejected     = transition{described: excluded, enrolling: excluded, counting: excluded, sealed: excluded, fencing: excluded, refused: excluded}
+)
+
+// isCounting reports whether ticks are still added to the round.
+func (p phase) isCounting() bool { return p == described || p == enrolling || p == counting }
+
+func (p phase) isSealed() bool { return p == sealed || p == reported }
+
+func (p phase) isGivenUp() bool { return !p.isCounting() && !p.isSealed() }
+
+// applyTransition reports whether event has changed the phase.
+func (round *roundState) applyTransition(event transition) bool {
+	next, isDefined := event[round.Phase]
+	if isDefined {
+		round.Phase = next
+	}
+	return isDefined
+}
+
+// giveUp applies an event after which the relay cannot report the round. It keeps the first reason.
+func (r *Relay) giveUp(round *roundState, event transition, format string, arguments ...any) {
+	if !round.applyTransition(event) || round.Exclusion != "" {
+		return
+	}
+	round.Exclusion = fmt.Sprintf(format, arguments...)
+	if round.report != nil {
+		r.env.Delete(formatReportName(round.ID))
+	}
+	round.masked, round.classifier, round.report = vector.Vector{}, nil, nil
+	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
+	r.env.Wake()
+}

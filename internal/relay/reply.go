@@ -1,0 +1,113 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// TakeOutput appends the pending reply lines to buffer, and reports whether the connection must close after them.
+func (s *Session) TakeOutput(buffer []byte) (lines []byte, isClosing bool) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	lines = append(buffer, s.output...)
+	clear(s.output)
+	s.output = s.output[:0]
+	return lines, s.isClosing
+}
+
+func (s *Session) reply(message tick.Message) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if !s.isClosing {
+		s.output = tick.Append(s.output, message)
+		_, s.isClosing = message.(tick.Refused)
+	}
+}
+
+func (s *Session) sendWarning(cause string) {
+	if !s.warned[cause] {
+		s.warned[cause] = true
+		s.reply(tick.Warning{Tick: s.openTick, Line: s.lineIndex, Cause: cause})
+	}
+}
+
+func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
+	next := source.Cursor + 1
+	for _, round := range r.rounds {
+		if round.Phase.isSealed() && round.Times.End <= now.Unix()+maxWelcomeLead {
+			next = max(next, round.Times.End)
+		}
+	}
+	first := max(now.Unix(), next)
+	reason, _ := r.explainUncounted(source, first)
+	if round := r.findRound(first); reason == "" {
+		if risk := cmp.Or(r.explainMissingTicks(round, now), r.explainClockOffset(round)); risk != "" {
+			reason = fmt.Sprintf("round %s: %s", round.ID, risk)
+		}
+	}
+	needsSource := source.IsBatch && r.sources.countCovering() == 0
+	if needsSource {
+		reason = "no relay daemon is connected; " + r.adviseOnSources()
+	}
+	return tick.Welcome{Next: next, Counting: reason == "", NeedsSource: needsSource, Reason: reason}
+}
+
+// buildBye describes the round of the source's last tick. If that round now lacks a source, a daemon may be restarting,
+// so its bye only names the condition.
+func (r *Relay) buildBye(source *sourceState) tick.Bye {
+	last := max(source.Cursor, source.Start)
+	if reason, _ := r.explainUncounted(source, last); reason != "" {
+		return tick.Bye{Reason: reason}
+	}
+	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.EndTime()) > round.getAllowance() {
+		const format = "round %s counts only if a daemon connects within max_source_gap (%s); %s"
+		return tick.Bye{Counted: !source.IsBatch, Reason: fmt.Sprintf(format, round.ID, round.getAllowance(), r.adviseOnSources())}
+	}
+	return tick.Bye{Counted: true}
+}
+
+// acknowledge sends the acknowledgments that are due, one per round, and reports whether there were any.
+func (s *Session) acknowledge() (hasReplied bool) {
+	r := s.relay
+	if s.source == nil {
+		return false
+	}
+	for ; s.acknowledged < s.source.Cursor; hasReplied = true {
+		round := r.findRound(s.acknowledged + 1)
+		if round != nil && round.Phase.isCounting() && (round.Phase != counting || r.explainMissingTicks(round, r.env.Now()) != "") {
+			return hasReplied
+		}
+		reason, through := r.explainUncounted(s.source, s.acknowledged+1)
+		s.acknowledged = min(s.source.Cursor, through)
+		s.reply(tick.Ack{Tick: s.acknowledged, Counted: reason == "", Reason: reason})
+	}
+	if s.isByeDue {
+		s.reply(r.buildBye(s.source))
+		s.end()
+		return true
+	}
+	return hasReplied
+}
+
+// explainUncounted says why a source's events of the given tick are in no total, or returns "" if the relay can
+// still report them. The answer is the same for every tick up to and including through.
+func (r *Relay) explainUncounted(source *sourceState, first int64) (reason string, through int64) {
+	index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return first < round.Times.End })
+	if index < 0 {
+		return "the relay has no descriptor for the current round", tick.MaxTick
+	}
+	switch round := r.rounds[index]; {
+	case first < int64(round.ID):
+		return fmt.Sprintf("the next round is %s", round.ID), int64(round.ID) - 1
+	case round.Phase.isGivenUp():
+		return fmt.Sprintf("round %s: %s", round.ID, round.Exclusion), round.Times.End - 1
+	case first <= source.LateThrough || first > source.Cursor && round.Phase.isSealed():
+		return fmt.Sprintf("round %s was sealed before the tick arrived", round.ID), round.Times.End - 1
+	default:
+		return "", round.Times.End - 1
+	}
+}
