@@ -109,6 +109,10 @@ func (i *Injector) classifyRequest(request protocol.Message) (protocol.RoundID, 
 		return request.Round, control.StepEnroll
 	case *protocol.PartsRequest:
 		return request.Round, control.StepEnroll
+	case *protocol.ReplicaRequest:
+		if request.Parts != nil {
+			return request.Parts.Round, control.StepEnroll
+		}
 	case *protocol.Report:
 		return request.Round, control.StepReport
 	case *protocol.AdvanceRequest:

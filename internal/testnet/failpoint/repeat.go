@@ -38,19 +38,28 @@ func (h *history) addSent(request protocol.Message, send func()) {
 			h.reports = map[protocol.RoundID]func(){}
 		}
 		h.reports[report.Round] = send
-	} else if _, isSync := request.(*protocol.SyncRequest); !isSync {
+	} else if !isPoll(request) {
 		h.sent = appendBounded(h.sent, send)
 	}
 }
 
 func (h *history) addReceived(request protocol.Message, handle func()) {
-	switch request.(type) {
-	case *protocol.SyncRequest, *protocol.StatusRequest, *protocol.TimeRequest: // These frequent queries would displace all other requests.
-	default:
+	if !isPoll(request) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		h.received = appendBounded(h.received, handle)
 	}
+}
+
+// isPoll reports whether request is one of the frequent queries, which would displace all other requests.
+func isPoll(request protocol.Message) bool {
+	switch request := request.(type) {
+	case *protocol.SyncRequest, *protocol.StatusRequest, *protocol.TimeRequest:
+		return true
+	case *protocol.ReplicaRequest:
+		return request.Poll != nil
+	}
+	return false
 }
 
 func (h *history) waitForReport(round protocol.RoundID) func() {
