@@ -20,7 +20,7 @@ var chunkPool = sync.Pool{New: func() any { return new(chunk) }}
 // batch holds the event lines of one tick.
 type batch struct {
 	tick            int64
-	created         time.Time
+	created         time.Duration // uptime at the start of the tick; the time of the first event must not affect the expiry
 	firstEventIndex int64
 	eventCount      int64
 	chunks          []*chunk

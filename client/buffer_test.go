@@ -54,9 +54,10 @@ func TestGapAfterOutageDoesNotDependOnEvents(t *testing.T) {
 func TestRetentionCountsFromStartOfTick(t *testing.T) {
 	runScript(t, Options{Retention: 10 * time.Second}, func(s *script) {
 		s.stopRelay()
-		s.clockOffset.Add(int64(1500 * time.Millisecond))
+		time.Sleep(time.Second / 2)
+		s.clockOffset.Add(int64(900 * time.Millisecond)) // The event precedes the client's timer, and begins tick 101.
 		s.sendEvent("a", 101)
-		time.Sleep(9500 * time.Millisecond)
+		time.Sleep(9600 * time.Millisecond)
 		s.startRelay()
 		s.expectHello(100, 101)
 	})

@@ -7,10 +7,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 )
 
 var (
@@ -24,7 +26,12 @@ var (
 	ErrUncounted = errors.New("not counted in a round")
 	// ErrRefused reports that the relay refused this client permanently. The client has stopped.
 	ErrRefused = errors.New("the relay refused the source")
+	// ErrNeedsSource is returned by WaitUntilCounting with Options.Batch.
+	ErrNeedsSource = errors.New("no continuous source is connected to the relay")
 )
+
+// needsSourceTimeout is the time in which a daemon reconnects to a relay that has just started.
+const needsSourceTimeout = 2 * time.Second
 
 // Status is a snapshot of a Client. Its counts are exact and not noised: do not log or export
 // them from a production daemon.
@@ -66,23 +73,32 @@ type Client struct {
 
 	mutex sync.Mutex
 	// streams holds the sources that have not received a bye, oldest first. Only streams[0] is
-	// connected, and only the last records events. There are several only after a clock step.
-	streams         []*stream
-	session         *session // the connection of streams[0], or nil
-	status          Status
+	// connected, and only the last records events. There are several only after replaceStream.
+	streams          []*stream
+	session          *session // the connection of streams[0], or nil
+	status           Status
+	clock            clock
+	lastHeartbeat    time.Duration // uptime; only for a forwarder
+	needsSourceSince time.Time     // of the first of consecutive welcomes with NeedsSource, or zero
+	// uncountedReason is the relay's reason for the last events, or the last goodbye of a batch, that it did not count.
 	uncountedReason string
-	warnedCauses    map[string]bool
-	bufferedBytes   int           // chunk memory of all streams
-	unflushedBytes  int           // recorded since the writer last ran
-	attemptCount    int           // connection attempts that were welcomed or failed
-	stopCause       error         // ErrClosed or ErrRefused; nil while events are accepted
-	changed         chan struct{} // closed by notifyWaiters; nil without a waiter
+	isUncounted     bool
+	// reportedReason is the last argument of Options.OnUncounted. It belongs to the goroutine that reads replies.
+	reportedReason string
+	warnedCauses   map[string]bool
+	bufferedBytes  int           // chunk memory of all streams
+	unflushedBytes int           // recorded since the writer last ran
+	attemptCount   int           // connection attempts that were welcomed or failed
+	stopCause      error         // ErrClosed or ErrRefused; nil while events are accepted
+	changed        chan struct{} // closed by notifyWaiters; nil without a waiter
 }
 
 // Open starts a source for the relay that listens on socketPath. It waits for the outcome of one
 // connection attempt, at most options.ConnectTimeout, so that a running relay knows the source
 // before its first event. An absent relay is not an error: the client logs it, buffers and
 // reconnects.
+//
+// The source covers the time from Open to Close, so a daemon passes every event of that time to Send.
 func Open(socketPath string, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
@@ -94,9 +110,10 @@ func Open(socketPath string, options Options) (*Client, error) {
 		stop:         stop,
 		warnedCauses: map[string]bool{},
 		writable:     make(chan struct{}, 1),
-		streams:      []*stream{newStream(toTick(options.Now()))},
+		clock:        newClock(options.Now),
 		status:       Status{Reason: "the relay has not answered"},
 	}
+	c.streams = []*stream{newStream(c.clock.tick, options.Batch)}
 	c.goroutines.Go(func() { c.runClock(ctx) })
 	c.goroutines.Go(func() { c.runSessions(ctx) })
 
@@ -128,6 +145,9 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return fmt.Errorf("%s: %w", c.status.Reason, context.Cause(ctx))
 		}
+		if !c.needsSourceSince.IsZero() && time.Since(c.needsSourceSince) >= needsSourceTimeout {
+			return fmt.Errorf("%w: %s", ErrNeedsSource, c.status.Reason)
+		}
 		pollContext, cancel := context.WithTimeout(ctx, pollInterval)
 		if !c.waitUntil(pollContext, isDone) && ctx.Err() == nil && c.status.Connected {
 			c.session.cancel(errPolling) // Only a welcome carries the relay's state.
@@ -145,8 +165,11 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 // Without a goodbye the relay cannot tell that no event was lost, and sits out the round.
 func (c *Client) Close(ctx context.Context) error {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.stopCause == nil {
-		c.advanceClock(c.options.Now())
+		if !c.isForwarder() {
+			c.advanceClock()
+		}
 		c.stopCause = ErrClosed
 		c.getRecordingStream().finished = true
 		c.wakeWriter()
@@ -162,25 +185,35 @@ func (c *Client) Close(ctx context.Context) error {
 		}
 		errs = append(errs, fmt.Errorf("goodbye was not acknowledged: %s: %w", reason, context.Cause(ctx)))
 	}
-	c.stop() // Under the mutex, so that no hello follows the decision that none was sent.
-	c.mutex.Unlock()
-
-	c.goroutines.Wait()
-
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.abandonStreams()
+	c.stopGoroutines() // Under the mutex, so that no hello follows the decision that none was sent.
 	if errors.Is(c.stopCause, ErrRefused) {
 		errs = append(errs, c.stopCause)
 	}
 	// The messages omit the counts because a daemon is likely to log them.
-	if c.status.UncountedCount > 0 {
+	if c.isUncounted {
 		errs = append(errs, fmt.Errorf("events were %w: %s", ErrUncounted, c.uncountedReason))
 	}
 	if c.status.DiscardedCount > 0 {
 		errs = append(errs, fmt.Errorf("events were %w", ErrDiscarded))
 	}
 	return errors.Join(errs...)
+}
+
+// Abort stops the client without a goodbye, as a crash does, and zeroes the buffer. The relay does not report the round.
+func (c *Client) Abort() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopCause = cmp.Or(c.stopCause, ErrClosed)
+	c.stopGoroutines()
+}
+
+// stopGoroutines ends the connection and discards the buffer. The caller holds c.mutex, which is released while waiting.
+func (c *Client) stopGoroutines() {
+	c.stop()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+	c.mutex.Lock()
+	c.abandonStreams()
 }
 
 // waitUntil reports whether condition became true before ctx ended. The caller holds c.mutex,

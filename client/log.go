@@ -37,3 +37,12 @@ func logOutage(reason string) {
 		slog.Warn("kalcount: cannot connect to the relay", "cause", reason)
 	}
 }
+
+// logUncounted is the default of Options.OnUncounted.
+func logUncounted(reason string) {
+	if reason == "" {
+		slog.Info("kalcount: the relay counts events")
+	} else {
+		slog.Warn("kalcount: the relay does not count events", "cause", reason)
+	}
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -21,8 +22,14 @@ const (
 
 // Options configures a Client. The zero value suits a daemon.
 type Options struct {
+	// Batch declares that the caller does not see events as they happen, as when it reads a file. Its events count, but
+	// it covers no time: the relay needs a daemon beside it, or source_mode = "batch".
+	Batch bool
+	// MaxLag, if positive, makes the client a forwarder of events that another process writes: see Client.MarkCaughtUp.
+	// It is off by default because a daemon that stalls has no events, so its ticks can follow the clock. See journal/log-files.md.
+	MaxLag time.Duration
 	// Retention is the longest time that an unacknowledged tick, empty or not, is kept. It must exceed
-	// the relay's downtime during a restart plus its checkpoint_interval. Default: DefaultRetention.
+	// the relay's downtime during a restart. Default: DefaultRetention.
 	Retention time.Duration
 	// BufferBytes bounds the memory for unacknowledged events, which is allocated on demand. It
 	// must exceed one second of events. Default: DefaultBufferBytes.
@@ -39,16 +46,19 @@ type Options struct {
 	// Default: log each cause once with slog.Warn, in at most 32 entries together with the warnings.
 	OnRejected func(Rejection)
 	// OnWarning is called like OnRejected for the first event that lacks each field which the
-	// measurement reads, or whose type is nearly one that it uses. Either can be a misspelling that
-	// lowers a total. A field that is null gets no warning. Default: as for OnRejected.
+	// measurement reads, or whose type is nearly one that it uses. Such events also count in
+	// rejected_events. A field that is null gets no warning. Default: as for OnRejected.
 	OnWarning func(Warning)
 	// OnOutage is called with the reason when the client cannot connect to the relay, once per outage,
 	// and with "" when it has connected again. Calls do not overlap, and must not call Close or block.
 	// Default: log with slog.Warn and slog.Info.
 	OnOutage func(reason string)
+	// OnUncounted is called like OnRejected whenever the relay gives a new reason why acknowledged ticks are in no round
+	// that it can report, and with "" when they are again. Default: log with slog.Warn and slog.Info.
+	OnUncounted func(reason string)
 
-	// Now reads the clock, which must advance at the rate of real time between steps. It must not
-	// call the Client. Default: time.Now.
+	// Now reads the wall clock, which must advance at the rate of real time between steps. It must not
+	// block or call the Client. Default: time.Now.
 	Now func() time.Time
 	// Dial connects to the relay. Default: a Unix stream socket.
 	Dial func(ctx context.Context, socketPath string) (net.Conn, error)
@@ -82,6 +92,9 @@ func (o *Options) applyDefaults() error {
 	if o.OnOutage == nil {
 		o.OnOutage = logOutage
 	}
+	if o.OnUncounted == nil {
+		o.OnUncounted = logUncounted
+	}
 	if o.Now == nil {
 		o.Now = time.Now
 	}
@@ -93,8 +106,10 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("option Retention is %v, expected at least 2s", o.Retention)
 	case o.BufferBytes < MinBufferBytes:
 		return fmt.Errorf("option BufferBytes is %d, expected at least %d", o.BufferBytes, MinBufferBytes)
-	case o.BlockTimeout < 0 || o.ConnectTimeout < 0:
-		return fmt.Errorf("options BlockTimeout (%v) and ConnectTimeout (%v) must not be negative", o.BlockTimeout, o.ConnectTimeout)
+	case o.BlockTimeout < 0 || o.ConnectTimeout < 0 || o.MaxLag < 0:
+		return fmt.Errorf("options BlockTimeout (%v), ConnectTimeout (%v) and MaxLag (%v) must not be negative", o.BlockTimeout, o.ConnectTimeout, o.MaxLag)
+	case o.BlockTimeout > 0 && o.MaxLag > 0:
+		return errors.New("options BlockTimeout and MaxLag exclude each other: a forwarder that waits closes no tick")
 	}
 	return nil
 }

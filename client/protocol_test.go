@@ -140,30 +140,6 @@ func TestWelcomeMovesOnlyLaterEvents(t *testing.T) {
 	})
 }
 
-func TestClockSteps(t *testing.T) {
-	runScript(t, Options{}, func(s *script) {
-		s.stopRelay()
-		s.startRelay()
-		firstSource := s.acceptHello(100, 99)
-		s.clockOffset.Add(int64(1000 * time.Second))
-		s.sendEvent("a", 1100)
-		s.expectLines(`["tick",100]`, `["end",1099]`)
-		s.clockOffset.Add(int64(-60 * time.Second))
-		s.sendEvent("b", 1100)
-		s.clockOffset.Add(int64(-time.Second))
-		s.sendEvent("c", 1039)
-		s.expectLines(`["tick",1100]`, "a", "b", `["goodbye"]`)
-		s.writeReply(tick.Bye{Counted: true})
-		time.Sleep(reconnectInterval)
-		if s.acceptHello(1039, 1038) == firstSource {
-			s.Error("the source ID did not change")
-		}
-		time.Sleep(time.Second)
-		s.expectLines(`["tick",1039]`, "c", `["end",1039]`)
-		s.expectCounts(1, 2, 0, 0)
-	})
-}
-
 func TestCloseResendsGoodbyeAndReportsUncountedEvents(t *testing.T) {
 	runScript(t, Options{}, func(s *script) {
 		s.sendEvent("a", 100)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
 )
@@ -26,8 +27,11 @@ func (c *Client) readReplies(connection io.Reader, current *session) error {
 			if err := c.handleReply(current, m); err != nil {
 				return err
 			}
-			if _, isWelcome := m.(tick.Welcome); isWelcome {
+			switch m := m.(type) {
+			case tick.Welcome:
 				c.reportOutage()
+			case tick.Ack:
+				c.reportUncounted(m.Reason)
 			}
 		}
 	}
@@ -50,6 +54,11 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 		if !m.Counting {
 			c.status.Reason = "the relay is not counting: " + m.Reason
 		}
+		if !m.NeedsSource {
+			c.needsSourceSince = time.Time{}
+		} else if c.needsSourceSince.IsZero() {
+			c.needsSourceSince = time.Now()
+		}
 		c.wakeWriter()
 		c.notifyWaiters()
 		return nil
@@ -65,6 +74,10 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	case tick.Bye:
 		if s.finished {
 			c.acknowledgeTicks(current, tick.Ack{Tick: s.open, Counted: m.Counted, Reason: m.Reason})
+			// A batch job without events must fail too, if the relay will not report its zeros.
+			if c.options.Batch && !m.Counted {
+				c.isUncounted, c.uncountedReason = true, m.Reason
+			}
 			return errBye
 		}
 	case tick.Refused:
@@ -88,7 +101,15 @@ func (c *Client) acknowledgeTicks(current *session, ack tick.Ack) {
 		c.status.CountedCount += eventCount
 	} else if eventCount > 0 {
 		c.status.UncountedCount += eventCount
-		c.uncountedReason = ack.Reason
+		c.isUncounted, c.uncountedReason = true, ack.Reason
+	}
+}
+
+// reportUncounted calls Options.OnUncounted if reason has changed. Empty ticks have reasons too, so no call shows an event.
+func (c *Client) reportUncounted(reason string) {
+	if reason != c.reportedReason {
+		c.reportedReason = reason
+		c.options.OnUncounted(reason)
 	}
 }
 

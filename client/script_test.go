@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,9 @@ import (
 // script plays the relay's side line by line, in a synctest bubble whose clock starts at tick 100.
 type script struct {
 	*testing.T
-	client      *Client
+	client *Client
+	// isBatch is the expected Hello.Batch.
+	isBatch     bool
 	isDown      atomic.Bool
 	clockOffset atomic.Int64
 	dialCount   atomic.Int64
@@ -42,7 +45,7 @@ func (c countingConnection) Write(data []byte) (int, error) {
 // runScript calls body with a client that has been welcomed at tick 100.
 func runScript(t *testing.T, options Options, body func(*script)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &script{T: t}
+		s := &script{T: t, isBatch: options.Batch}
 		s.clockOffset.Store(int64(time.Until(time.Unix(100, 0))))
 		options.Now = func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
 		options.Dial = s.dial
@@ -122,7 +125,7 @@ func (s *script) expectHello(start, acknowledged int64) string {
 	lines := append([]string{""}, s.takeLines()...)
 	m, _ := tick.Parse([]byte(lines[len(lines)-1]))
 	hello, _ := m.(tick.Hello)
-	if hello != (tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true}) {
+	if hello != (tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true, Batch: s.isBatch}) {
 		s.Fatalf("last line is %#v, expected a hello with start %d and acknowledged %d", m, start, acknowledged)
 	}
 	return hello.Source
@@ -141,6 +144,17 @@ func (s *script) writeReply(m tick.Message) {
 		s.Fatal(err)
 	}
 	synctest.Wait()
+}
+
+// acceptGoodbye answers a goodbye that follows the expected lines, and returns the ID of the source that succeeds it at start.
+func (s *script) acceptGoodbye(start int64, expected ...string) string {
+	s.Helper()
+	s.expectLines(append(expected, `["goodbye"]`)...)
+	s.writeReply(tick.Bye{Counted: true})
+	s.mutex.Lock()
+	s.lines = slices.DeleteFunc(s.lines, func(line string) bool { return line == "EOF" }) // It races with the hello.
+	s.mutex.Unlock()
+	return s.acceptHello(start, start-1)
 }
 
 // stopRelay closes the connection and refuses new ones.

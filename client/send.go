@@ -24,7 +24,7 @@ const (
 //
 // The relay validates the line; see Options.OnRejected. Whatever line holds, it is exactly one
 // event line on the socket. The error is ErrClosed, ErrBlockTimeout, one that wraps ErrRefused,
-// or ErrDiscarded if the current tick alone has outgrown Options.BufferBytes.
+// or ErrDiscarded if the current tick alone has outgrown Options.BufferBytes or is lost.
 func (c *Client) Send(line []byte) (int64, error) {
 	line = bytes.TrimSuffix(line, []byte("\n"))
 	line = line[:min(len(line), truncatedLineBytes)]
@@ -39,8 +39,11 @@ func (c *Client) Send(line []byte) (int64, error) {
 	if c.stopCause != nil {
 		return 0, c.stopCause
 	}
-	now := c.options.Now()
-	c.advanceClock(now)
+	if c.isForwarder() {
+		c.openTick(c.clock.tick)
+	} else if toTick(c.options.Now()) != c.clock.tick {
+		c.advanceClock()
+	}
 	for !c.hasSpace(requiredBytes) {
 		c.discardOldestBatch()
 	}
@@ -52,7 +55,7 @@ func (c *Client) Send(line []byte) (int64, error) {
 		c.status.DiscardedCount++
 		return s.open, ErrDiscarded
 	}
-	c.bufferedBytes += s.getOpenBatch(now, eventIndex).appendEvent(line)
+	c.bufferedBytes += s.getOpenBatch(c.clock.tickUptime, eventIndex).appendEvent(line)
 
 	if c.unflushedBytes < flushBytes {
 		c.unflushedBytes += len(line) + 1

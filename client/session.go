@@ -49,12 +49,16 @@ func (s *session) hasSent(t int64) bool {
 func (c *Client) runSessions(ctx context.Context) {
 	for {
 		nextAttempt := time.After(reconnectInterval)
-		hasFailedToConnect, isRetryDue := c.finishSession(c.runSession(ctx))
+		cause := c.runSession(ctx)
+		hasFailedToConnect, isRetryDue := c.finishSession(cause)
 		if hasFailedToConnect && ctx.Err() == nil {
 			c.reportOutage()
 		}
 		if !isRetryDue {
 			return
+		}
+		if errors.Is(cause, errBye) {
+			continue // The next stream has not tried to connect yet.
 		}
 		select {
 		case <-ctx.Done():
@@ -98,7 +102,7 @@ func (c *Client) runSession(ctx context.Context) error {
 	s.announced = true
 	current := &session{stream: s, cancel: cancel, next: s.released + 1}
 	c.session = current
-	hello := tick.Hello{Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true}
+	hello := tick.Hello{Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch}
 	c.mutex.Unlock()
 
 	writerDone := make(chan struct{})

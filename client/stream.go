@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -11,42 +10,29 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-// maxClockRegression is the largest backward clock step, in seconds, that a source waits out in
-// its open tick. After a larger step, waiting would hold back acknowledgments for too long.
-const maxClockRegression = 60
-
 var errResynchronizing = errors.New("reconnecting because a partly sent tick has left the buffer")
 
 // stream is the sequence of ticks of one source ID. Client.mutex guards it.
 //
-// start-1 <= released <= open. The two are equal only if the open tick outgrew the buffer.
+// start-1 <= released <= open. The two are equal only if the open tick is lost.
 type stream struct {
-	source   string
-	start    int64
-	released int64    // last tick that was acknowledged or discarded
-	open     int64    // tick of new events; every earlier tick is closed
-	batches  []*batch // ticks after released, ascending; a tick without a batch is empty
-	// latestClock is the largest clock reading. It is less than open after a Welcome.Next that is
-	// ahead of the clock, which a new source ID would only receive again.
-	latestClock  int64
-	announced    bool // a hello may have reached the relay
-	finished     bool // goodbye follows the open tick
+	source       string
+	start        int64
+	released     int64    // last tick that was acknowledged or discarded
+	open         int64    // tick of new events; every earlier tick is closed
+	batches      []*batch // ticks after released, ascending; a tick without a batch is empty
+	isBatch      bool     // the ticks cover no time
+	announced    bool     // a hello may have reached the relay
+	finished     bool     // goodbye follows the open tick
 	lastRejected tick.EventError
 }
 
-func newStream(start int64) *stream {
-	return &stream{source: rand.Text(), start: start, released: start - 1, open: start, latestClock: start}
+func newStream(start int64, isBatch bool) *stream {
+	return &stream{source: rand.Text(), start: start, released: start - 1, open: start, isBatch: isBatch}
 }
 
-// toTick returns the tick of now, limited so that its neighbors are valid ticks too.
-func toTick(now time.Time) int64 {
-	return min(max(now.Unix(), 1), tick.MaxTick-1)
-}
-
-func (s *stream) getOpenBatch(now time.Time, eventIndex int64) *batch {
+func (s *stream) getOpenBatch(created time.Duration, eventIndex int64) *batch {
 	if len(s.batches) == 0 || s.batches[len(s.batches)-1].tick != s.open {
-		// The time of the first event must not affect the expiry. Truncate would drop the monotonic reading.
-		created := now.Add(-time.Duration(now.Nanosecond()))
 		s.batches = append(s.batches, &batch{tick: s.open, created: created, firstEventIndex: eventIndex})
 	}
 	return s.batches[len(s.batches)-1]
@@ -63,33 +49,6 @@ func (s *stream) findBatch(first int64) *batch {
 	return nil
 }
 
-// runClock closes each tick at its second boundary and enforces Options.Retention.
-func (c *Client) runClock(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		}
-		c.mutex.Lock()
-		now := c.options.Now()
-		if c.stopCause == nil {
-			c.advanceClock(now)
-			// An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
-			if s := c.getRecordingStream(); s.open > s.released {
-				s.getOpenBatch(now, c.status.SentCount)
-			}
-		}
-		for s := c.findOldestBuffered(); s != nil && now.Sub(s.batches[0].created) >= c.options.Retention; s = c.findOldestBuffered() {
-			c.discardOldestBatch()
-		}
-		timer.Reset(time.Second - time.Duration(now.Nanosecond()))
-		c.mutex.Unlock()
-	}
-}
-
 // The caller of each method below holds c.mutex.
 
 // getRecordingStream returns the stream of new events. c.stopCause is nil or was just set.
@@ -97,19 +56,19 @@ func (c *Client) getRecordingStream() *stream {
 	return c.streams[len(c.streams)-1]
 }
 
-// advanceClock closes the ticks before now, or starts a new stream after a large backward step.
-func (c *Client) advanceClock(now time.Time) {
-	s, current := c.getRecordingStream(), toTick(now)
-	s.latestClock = max(s.latestClock, current)
-	switch {
-	case current > s.open:
+// openTick closes the ticks of the recording stream before current.
+func (c *Client) openTick(current int64) {
+	if s := c.getRecordingStream(); current > s.open {
 		s.open = current
 		c.wakeWriter()
-	case current < s.latestClock-maxClockRegression:
-		s.finished = true
-		c.streams = append(c.streams, newStream(current))
-		c.wakeWriter()
 	}
+}
+
+// replaceStream says goodbye after the open tick, and continues under a new source ID at the clock's last reading.
+func (c *Client) replaceStream(isBatch bool) {
+	c.getRecordingStream().finished = true
+	c.streams = append(c.streams, newStream(c.clock.tick, isBatch))
+	c.wakeWriter()
 }
 
 // findOldestBuffered returns the oldest stream that has a batch, or nil.

@@ -4,8 +4,10 @@ As a program, it sends the JSON objects on standard input, one a line:
 
     python3 kalcount_source.py relay-0/events.sock < events.jsonl
 
-Unlike the Go client, it sends even a large tick only once it is closed, waits out a
-backward clock step of any size, and cannot zero the events that it releases.
+The program is a batch source, which covers no time. A daemon uses the class Source.
+
+Unlike the Go client, it sends even a large tick only once it is closed, and cannot
+zero the events that it releases.
 """
 
 import argparse
@@ -22,6 +24,8 @@ RECONNECT_SECONDS = 0.25
 RETENTION_SECONDS = 900
 BUFFER_BYTES = 64 << 20
 MAX_LOGGED_COUNT = 32
+MIN_STEP_SECONDS = 1
+MAX_READ_SECONDS = 0.1
 
 logger = logging.getLogger("kalcount_source")
 
@@ -31,17 +35,41 @@ def encode_line(value: object) -> bytes:
     return json.dumps(value, separators=(",", ":")).encode() + b"\n"
 
 
-class Source:
-    """An event source. Create and use it in one running event loop."""
+def read_clock_origin() -> float:
+    """Return the wall clock minus the monotonic clock, which only a step changes."""
+    while True:  # A stall between the two readings would look like a step.
+        uptime, now = time.monotonic(), time.time()
+        if time.monotonic() - uptime <= MAX_READ_SECONDS:
+            return now - uptime
 
-    def __init__(self, socket_path: str) -> None:
+
+class Stream:
+    """The ticks of one source ID, which ends at a clock step."""
+
+    def __init__(self) -> None:
+        self.source_id = secrets.token_hex(16)
+        self.clock_origin = read_clock_origin()
+        self.start = self.compute_tick()
+        self.open = self.start  # The tick of new events; earlier ticks are closed.
+        self.released = self.start - 1  # The last acknowledged or discarded tick.
+        self.ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
+        self.is_finished = False  # A goodbye follows the open tick.
+
+    def compute_tick(self) -> int:
+        """Return the current tick, had the clock not stepped since the stream began."""
+        return int(self.clock_origin + time.monotonic())
+
+
+class Source:
+    """An event source. Create and use it in one running event loop.
+
+    It covers the time until close, so it must get every event of that time, unless is_batch is set.
+    """
+
+    def __init__(self, socket_path: str, is_batch: bool = False) -> None:
         self._socket_path = socket_path
-        self._source_id = secrets.token_hex(16)
-        self._start = int(time.time())
-        self._open = self._start  # The tick of new events; earlier ticks are closed.
-        self._released = self._start - 1  # The last acknowledged or discarded tick.
-        self._ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
-        self._acknowledged_at = time.monotonic()  # Keeps a forward clock step from expiring ticks.
+        self._is_batch = is_batch
+        self._streams = [Stream()]  # Only the first is connected, and only the last records events.
         self._buffered_bytes = 0
         self._all_counted = True
         self._is_in_outage = False
@@ -51,17 +79,21 @@ class Source:
 
     def send_event(self, event: Mapping[str, object]) -> int:
         """Record event without waiting, and return the tick that it is filed under."""
-        if self._closing.is_set() or self._task.done():
+        if self._closing.is_set() or not self._streams or self._task.done():
             raise RuntimeError("the source is closed or the relay has refused it")
         line = encode_line(dict(event))
         self._advance_clock()
-        if self._open > self._released:  # Otherwise the open tick was discarded.
-            self._ticks.setdefault(self._open, bytearray()).extend(line)
+        stream = self._streams[-1]
+        if stream.open > stream.released:  # Otherwise the open tick was discarded.
+            stream.ticks.setdefault(stream.open, bytearray()).extend(line)
             self._buffered_bytes += len(line)
-        return self._open
+        return stream.open
 
     async def close(self, timeout_seconds: float = 60) -> bool:
         """Say goodbye, and return whether the relay counted every event."""
+        if self._streams:
+            self._advance_clock()
+            self._streams[-1].is_finished = True
         self._closing.set()
         try:
             await asyncio.wait_for(self._task, timeout_seconds)
@@ -85,43 +117,52 @@ class Source:
             logger.log(level, message)
 
     def _advance_clock(self) -> None:
-        if not self._closing.is_set():
-            self._open = max(self._open, int(time.time()))
-        # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
-        if time.monotonic() - self._acknowledged_at >= RETENTION_SECONDS:
-            self._discard_ticks(min(int(time.time()) - RETENTION_SECONDS, self._open))
-        while self._buffered_bytes > BUFFER_BYTES:
-            self._discard_ticks(next(iter(self._ticks)))
+        """Close the ticks that have passed, in a stall too. Time that a step skips becomes a gap."""
+        stream = self._streams[-1]
+        if not stream.is_finished:
+            now = time.time()
+            if abs(read_clock_origin() - stream.clock_origin) < MIN_STEP_SECONDS:
+                stream.open = max(stream.open, int(now))
+            else:
+                stream.open = max(stream.open, stream.compute_tick())
+                stream.is_finished = True
+                self._streams.append(Stream())
+        for stream in self._streams:
+            # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
+            self._discard_ticks(stream, min(stream.compute_tick() - RETENTION_SECONDS, stream.open))
+            while self._buffered_bytes > BUFFER_BYTES and stream.ticks:
+                self._discard_ticks(stream, next(iter(stream.ticks)))
 
-    def _discard_ticks(self, last: int) -> None:
-        if last > self._released:
-            self._release_ticks(last)
+    def _discard_ticks(self, stream: Stream, last: int) -> None:
+        if last > stream.released:
+            self._release_ticks(stream, last)
             self._report_loss("a tick was discarded from the buffer")
 
-    def _release_ticks(self, last: int) -> None:
-        for tick in [tick for tick in self._ticks if tick <= last]:
-            self._buffered_bytes -= len(self._ticks.pop(tick))
-        self._released = max(self._released, last)
+    def _release_ticks(self, stream: Stream, last: int) -> None:
+        for tick in [tick for tick in stream.ticks if tick <= last]:
+            self._buffered_bytes -= len(stream.ticks.pop(tick))
+        stream.released = max(stream.released, last)
 
     async def _run_connections(self) -> None:
-        while True:
+        while self._streams:
             self._advance_clock()
             try:
-                if await self._run_connection():
-                    return
+                if await self._run_connection(self._streams[0]):
+                    continue
             except OSError as error:
                 self._report_outage(str(error))
             await asyncio.sleep(RECONNECT_SECONDS)
 
-    async def _run_connection(self) -> bool:
-        """Serve one connection, and return whether the source has finished."""
+    async def _run_connection(self, stream: Stream) -> bool:
+        """Serve one connection, and return whether stream has ended and was removed."""
         reader, writer = await asyncio.open_unix_connection(self._socket_path)
         hello = {
             "version": 1,
-            "source": self._source_id,
-            "start": self._start,
-            "acknowledged": self._released,
+            "source": stream.source_id,
+            "start": stream.start,
+            "acknowledged": stream.released,
             "warnings": True,
+            "batch": self._is_batch,
         }
         writer.write(encode_line(["hello", hello]))
         writing: asyncio.Task[None] | None = None
@@ -130,9 +171,9 @@ class Source:
                 name, body = json.loads(line)
                 if name == "welcome":
                     self._is_in_outage = False
-                    if not self._closing.is_set():
-                        self._open = max(self._open, body["next"])
-                    writing = asyncio.create_task(self._write_ticks(writer))
+                    if not stream.is_finished:
+                        stream.open = max(stream.open, body["next"])
+                    writing = asyncio.create_task(self._write_ticks(stream, writer))
                 elif name == "error":
                     cause = body["cause"].partition(" at byte ")[0]
                     self._report_loss(f"line rejected: {cause}")
@@ -141,14 +182,15 @@ class Source:
                 elif name in ("ack", "bye"):
                     if not body["counted"]:
                         self._report_loss(body["reason"])
-                    self._acknowledged_at = time.monotonic()
-                    self._release_ticks(body.get("tick", self._open))
+                    self._release_ticks(stream, body.get("tick", stream.open))
                     if name == "bye":
+                        self._streams.pop(0)
                         return True
                 elif name == "refused" and body["retry"]:
                     self._report_outage(body["cause"])
                 elif name == "refused":
                     self._report_loss(f"source refused: {body['cause']}")
+                    self._streams.clear()
                     return True
             return False
         except OSError:
@@ -160,20 +202,20 @@ class Source:
                 writing.cancel()
             writer.transport.abort()
 
-    async def _write_ticks(self, writer: asyncio.StreamWriter) -> None:
+    async def _write_ticks(self, stream: Stream, writer: asyncio.StreamWriter) -> None:
         """Write each unacknowledged tick once it is closed, and finally a goodbye."""
         tick = 0
         while not writer.is_closing():
             self._advance_clock()
-            tick = max(tick, self._released + 1)  # The relay sees a discard as a gap.
-            lines = encode_line(["tick", tick]) + self._ticks.get(tick, b"")
-            if tick < self._open:
-                following = next((t for t in self._ticks if t > tick), self._open)
+            tick = max(tick, stream.released + 1)  # The relay sees a discard as a gap.
+            lines = encode_line(["tick", tick]) + stream.ticks.get(tick, b"")
+            if tick < stream.open:
+                following = next((t for t in stream.ticks if t > tick), stream.open)
                 writer.write(lines + encode_line(["end", following - 1]))
                 tick = following
                 with contextlib.suppress(OSError):  # The reader reconnects.
                     await writer.drain()
-            elif self._closing.is_set():
+            elif stream.is_finished:
                 writer.write(lines + encode_line(["goodbye"]))
                 return
             else:
@@ -183,7 +225,7 @@ class Source:
 
 async def send_standard_input(socket_path: str) -> bool:
     """Send every line of standard input, and return whether all were counted."""
-    source = Source(socket_path)
+    source = Source(socket_path, is_batch=True)
     all_valid = True
     while line := await asyncio.to_thread(sys.stdin.buffer.readline):
         try:

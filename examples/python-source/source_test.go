@@ -46,7 +46,7 @@ func TestSourceResendsAfterRelayRestart(t *testing.T) {
 	if err := command.Wait(); err != nil {
 		t.Errorf("%v: %s", err, stderr)
 	}
-	if r := relay.GetRecord(); !slices.Equal(r.Events, []string{`{"a":1}`, `{"a":2}`}) || r.GapCount != 0 || r.GoodbyeCount != 1 {
+	if r := relay.GetRecord(); !slices.Equal(r.Events, []string{`{"a":1}`, `{"a":2}`}) || r.GapCount != 0 || r.GoodbyeCount != 1 || r.CoveredTickCount != 0 {
 		t.Errorf("record is %+v", r)
 	}
 }
@@ -70,25 +70,39 @@ func TestSourceLogsEachWarningOnceAndSucceeds(t *testing.T) {
 	}
 }
 
-// The clocks that the arguments name advance by RETENTION_SECONDS before the first connection.
+// The clocks that the second argument names advance by the third before the first connection.
 const advancedClockScript = `import asyncio, sys, time
-from kalcount_source import RETENTION_SECONDS, Source
+from kalcount_source import Source
 async def run_source() -> None:
     source = Source(sys.argv[1])
+    source.send_event({"n": 1})
     for name in sys.argv[2].split():
-        setattr(time, name, lambda read_clock=getattr(time, name): read_clock() + RETENTION_SECONDS)
-    await asyncio.sleep(0)
+        setattr(time, name, lambda read_clock=getattr(time, name): read_clock() + int(sys.argv[3]))
+    tick = source.send_event({"n": 2})
+    assert 0 <= time.time() - tick < 30, "the tick does not follow the clock"
     await source.close()
 asyncio.run(run_source())`
 
-func TestEmptyTicksExpireButNotByClockStep(t *testing.T) {
+func TestClockStepIsAGapAndStallIsEmptyTime(t *testing.T) {
 	t.Parallel()
-	for clockNames, expectedGapCount := range map[string]int{"time monotonic": 1, "time": 0} {
+	for _, test := range []struct {
+		clockNames, seconds                string
+		eventCount, gapCount, goodbyeCount int
+		isCovered                          bool
+	}{
+		{"time monotonic", "100", 2, 0, 1, true},
+		{"time monotonic", "1000", 1, 1, 1, true}, // Ticks expire, empty ones too.
+		{"time", "1000", 2, 0, 2, false},
+		{"time", "-40", 2, 0, 2, false},
+	} {
 		relay := ticktest.StartRelay(t, ticktest.Behavior{})
 		command, stderr := newSourceCommand(t, relay)
-		command.Args = []string{"python3", "-B", "-c", advancedClockScript, relay.SocketPath, clockNames}
-		if err := command.Run(); err != nil || relay.GetRecord().GapCount != expectedGapCount {
-			t.Errorf("%s: error is %v, stderr is %q and record is %+v, expected GapCount %d", clockNames, err, stderr, relay.GetRecord(), expectedGapCount)
+		command.Args = []string{"python3", "-B", "-c", advancedClockScript, relay.SocketPath, test.clockNames, test.seconds}
+		err := command.Run()
+		r := relay.GetRecord()
+		if err != nil || len(r.Events) != test.eventCount || r.GapCount != test.gapCount || r.GoodbyeCount != test.goodbyeCount ||
+			(r.CoveredTickCount >= 100) != test.isCovered {
+			t.Errorf("%+v: error is %v, stderr is %q and record is %+v", test, err, stderr, r)
 		}
 	}
 }

@@ -56,7 +56,8 @@ func listenOnLoopback(address string) (net.Listener, error) {
 
 // runExit serves connections until ctx ends, then reports the open streams and says goodbye.
 func runExit(ctx context.Context, listener net.Listener, socketPath string) error {
-	// By default the client logs the cause of rejected events, and misspelled fields and types.
+	// The source covers the time from Open to Close, so no connection is served outside it. By default the client logs
+	// why the relay rejects or does not count events.
 	events, err := client.Open(socketPath, client.Options{})
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ import (
 type Behavior struct {
 	// NotCountingReason, if set, is sent in a welcome whose counting is false.
 	NotCountingReason string
+	// NeedsSource is sent in each welcome.
+	NeedsSource bool
 	// UncountedReason, if set, is sent in each ack and bye, whose counted is false.
 	UncountedReason string
 	// OmitAcks suppresses every ack and bye.
@@ -38,6 +40,8 @@ type Record struct {
 	HelloCount   int
 	GapCount     int
 	GoodbyeCount int
+	// CoveredTickCount is the number of applied ticks of sources that are not batch sources.
+	CoveredTickCount int64
 }
 
 // Relay serves the event protocol on a Unix socket. It applies each tick whole and once.
@@ -124,6 +128,7 @@ func (r *Relay) WaitUntil(condition func(Record) bool) {
 // sourceConnection is the state of one connection.
 type sourceConnection struct {
 	source        string
+	isBatch       bool
 	isOpen        bool
 	open          int64
 	lineCount     int
@@ -181,14 +186,19 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 	switch m := m.(type) {
 	case tick.Hello:
 		r.record.HelloCount++
-		c.source, c.ignoreEvents = m.Source, r.behavior.IgnoreEvents
+		c.source, c.isBatch, c.ignoreEvents = m.Source, m.Batch, r.behavior.IgnoreEvents
 		if m.Warnings {
 			c.warningCauses = r.behavior.WarningCauses
 		}
 		if _, isKnown := r.cursors[m.Source]; !isKnown {
 			r.cursors[m.Source] = m.Start - 1
 		}
-		return tick.Welcome{Next: r.cursors[m.Source] + 1, Counting: r.behavior.NotCountingReason == "", Reason: r.behavior.NotCountingReason}
+		if m.Acknowledged > r.cursors[m.Source] {
+			r.record.GapCount++
+			r.cursors[m.Source] = m.Acknowledged
+		}
+		reason := r.behavior.NotCountingReason
+		return tick.Welcome{Next: r.cursors[m.Source] + 1, Counting: reason == "", Reason: reason, NeedsSource: r.behavior.NeedsSource}
 	case tick.Begin:
 		if c.isOpen {
 			r.t.Errorf("tick %d begins inside tick %d", m, c.open)
@@ -219,6 +229,9 @@ func (r *Relay) applyTick(c *sourceConnection, last int64) {
 		r.record.Events = append(r.record.Events, c.staged...)
 		if c.open > cursor+1 {
 			r.record.GapCount++
+		}
+		if !c.isBatch {
+			r.record.CoveredTickCount += last - c.open + 1
 		}
 	}
 	r.cursors[c.source] = max(cursor, last)

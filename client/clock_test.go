@@ -1,0 +1,78 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+func TestClockStepEndsTheSourceAtItsOldTime(t *testing.T) {
+	for _, stepSeconds := range []int64{1, 7, 86_400, -1, -7, -90} {
+		runScript(t, Options{}, func(s *script) {
+			firstSource := s.client.streams[0].source
+			time.Sleep(time.Second / 2)
+			s.sendEvent("a", 100)
+			s.clockOffset.Add(stepSeconds * int64(time.Second))
+			s.sendEvent("b", 100+stepSeconds)
+			if s.acceptGoodbye(100+stepSeconds, `["tick",100]`, "a") == firstSource {
+				s.Error("the source ID did not change")
+			}
+			time.Sleep(time.Second / 2)
+			s.expectLines(fmt.Sprintf(`["tick",%d]`, 100+stepSeconds), "b", fmt.Sprintf(`["end",%d]`, 100+stepSeconds))
+			s.expectCounts(1, 1, 0, 0)
+		})
+	}
+}
+
+func TestIdleSourceLeavesNoTickAheadAfterStepAndReturn(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		time.Sleep(time.Second / 2)
+		s.clockOffset.Add(int64(24 * time.Hour))
+		time.Sleep(time.Second)
+		s.acceptGoodbye(86_501, `["tick",100]`, `["end",100]`, `["tick",101]`)
+		s.clockOffset.Add(int64(-24 * time.Hour))
+		time.Sleep(time.Second)
+		s.acceptGoodbye(102, `["tick",86501]`, `["end",86501]`, `["tick",86502]`)
+	})
+}
+
+func TestSmallClockStepsAddUp(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		time.Sleep(time.Second / 2)
+		s.clockOffset.Add(int64(600 * time.Millisecond))
+		s.sendEvent("a", 101)
+		s.expectLines(`["tick",100]`, `["end",100]`)
+		s.clockOffset.Add(int64(900 * time.Millisecond))
+		s.sendEvent("b", 102)
+		s.acceptGoodbye(102, `["tick",101]`, "a")
+	})
+}
+
+func TestStallIsEmptyTime(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		s.expectLines()
+		s.client.mutex.Lock()
+		// Both clocks advance, and no timer fires.
+		s.client.clock.openedAt = s.client.clock.openedAt.Add(-time.Minute)
+		s.clockOffset.Add(int64(time.Minute))
+		s.client.mutex.Unlock()
+		s.sendEvent("a", 160)
+		s.expectLines(`["tick",100]`, `["end",159]`)
+	})
+}
+
+func TestClockStepExpiresNoTick(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		s.stopRelay()
+		s.sendEvent("a", 100)
+		s.clockOffset.Add(int64(2 * DefaultRetention))
+		time.Sleep(time.Second)
+		s.startRelay()
+		s.acceptHello(100, 99)
+		s.acceptGoodbye(1901, `["tick",100]`, "a", `["end",100]`, `["tick",101]`)
+		s.writeReply(tick.Ack{Tick: 1900, Counted: true})
+		s.expectCounts(0, 1, 0, 0)
+	})
+}

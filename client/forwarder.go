@@ -1,0 +1,69 @@
+package client
+
+func (c *Client) isForwarder() bool { return c.options.MaxLag > 0 }
+
+// MarkCaughtUp declares that a forwarder has passed every event written so far to Send. Call it several times a second.
+// Send files an event under the tick of the last call, and no later tick is closed.
+//
+// If the last call was more than Options.MaxLag ago, the times of the events since then are unknown. MarkCaughtUp then
+// declares those ticks lost, as ReportLoss does, and returns true. It does nothing without Options.MaxLag.
+func (c *Client) MarkCaughtUp() (hasLagged bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopCause != nil || !c.isForwarder() {
+		return false
+	}
+	s, previousUptime := c.getRecordingStream(), c.clock.uptime
+	steadyTick, hasStepped := c.clock.update()
+	hasLagged = c.clock.uptime-previousUptime > c.options.MaxLag
+	if hasLagged {
+		c.loseTicks(steadyTick)
+		c.lastHeartbeat = c.clock.uptime // Later ones may be unread.
+	} else if s.isBatch {
+		c.openTick(steadyTick)
+	}
+	if isBatch := s.isBatch || c.clock.uptime-c.lastHeartbeat > c.options.MaxLag; hasStepped || isBatch != s.isBatch {
+		c.replaceStream(isBatch)
+	}
+	if hasLagged && hasStepped {
+		c.loseTicks(c.clock.tick) // The backlog goes in this tick.
+	}
+	return hasLagged
+}
+
+// RecordHeartbeat declares that a forwarder has evidence that the writer of its events is running. The source covers the
+// time between heartbeats that are at most Options.MaxLag apart. At other times, and from Open with Options.Batch, it
+// is a batch source. RecordHeartbeat does nothing without Options.MaxLag.
+func (c *Client) RecordHeartbeat() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopCause != nil || !c.isForwarder() {
+		return
+	}
+	c.lastHeartbeat = c.clock.uptime
+	c.openTick(c.clock.tick)
+	if c.getRecordingStream().isBatch {
+		c.replaceStream(false)
+	}
+}
+
+// ReportLoss declares that events of the current tick, or of an unacknowledged one, never reached Send.
+// The relay does not report that round.
+func (c *Client) ReportLoss() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopCause == nil {
+		c.loseTicks(toTick(c.clock.origin.Add(c.clock.getUptime())))
+	}
+}
+
+// loseTicks discards the recording stream through last, or through its open tick if that is later, and reconnects, because
+// only a hello declares a loss at once. The caller holds c.mutex.
+func (c *Client) loseTicks(last int64) {
+	s := c.getRecordingStream()
+	s.open = max(s.open, last)
+	c.status.DiscardedCount += c.releaseTicks(s, s.open)
+	if c.session != nil && c.session.stream == s {
+		c.session.cancel(errResynchronizing)
+	}
+}

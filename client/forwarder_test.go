@@ -1,0 +1,97 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// forwardFor calls MarkCaughtUp twice a second, which must not report a lag.
+func (s *script) forwardFor(duration time.Duration) {
+	s.Helper()
+	for range 2 * duration / time.Second {
+		time.Sleep(time.Second / 2)
+		if s.client.MarkCaughtUp() {
+			s.Fatal("MarkCaughtUp reported a lag")
+		}
+	}
+}
+
+func TestForwarderCoversOnlyTheTimeBetweenHeartbeats(t *testing.T) {
+	runScript(t, Options{Batch: true, MaxLag: 2 * time.Second}, func(s *script) {
+		s.forwardFor(time.Second)
+		s.expectLines(`["tick",100]`, `["end",100]`)
+		s.client.RecordHeartbeat()
+		s.isBatch = false
+		s.acceptGoodbye(101, `["tick",101]`)
+		s.forwardFor(2 * time.Second)
+		s.expectLines()
+		s.client.RecordHeartbeat()
+		s.sendEvent("a", 103)
+		s.forwardFor(2500 * time.Millisecond)
+		s.isBatch = true
+		s.acceptGoodbye(105, `["tick",101]`, `["end",102]`, `["tick",103]`, "a")
+	})
+}
+
+func TestForwarderDeclaresItsStallAndBacklogLost(t *testing.T) {
+	for _, isBatch := range []bool{false, true} {
+		runScript(t, Options{Batch: isBatch, MaxLag: 2 * time.Second}, func(s *script) {
+			time.Sleep(time.Minute)
+			s.sendEvent("a", 100)
+			s.expectLines()
+			if !s.client.MarkCaughtUp() {
+				s.Fatal("MarkCaughtUp reported no lag")
+			}
+			_, err := s.client.Send([]byte("b"))
+			s.expectError(err, ErrDiscarded)
+			s.forwardFor(time.Second)
+			s.acceptHello(100, 160)
+			s.sendEvent("c", 161)
+			s.expectCounts(1, 0, 0, 2)
+		})
+	}
+}
+
+func TestReportLossIsDeclaredInTheNextHello(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		s.client.ReportLoss()
+		s.expectLines("EOF")
+		time.Sleep(reconnectInterval)
+		s.acceptHello(100, 100)
+	})
+}
+
+func TestAbortSaysNoGoodbye(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		s.sendEvent("a", 100)
+		s.client.Abort()
+		s.expectLines("EOF")
+		s.expectCounts(0, 0, 0, 1)
+	})
+}
+
+func TestBatchWithoutEventsFailsIfItsRoundDoesNotCount(t *testing.T) {
+	for isBatch, expected := range map[bool]error{true: ErrUncounted, false: nil} {
+		runScript(t, Options{Batch: isBatch}, func(s *script) {
+			closed := s.startClose()
+			s.writeReply(tick.Bye{Reason: "no coverage"})
+			s.expectError(<-closed, expected)
+		})
+	}
+}
+
+func TestEachChangeOfTheUncountedReasonIsReportedWithoutEvents(t *testing.T) {
+	var reasons []string
+	runScript(t, Options{OnUncounted: func(reason string) { reasons = append(reasons, reason) }}, func(s *script) {
+		for index, reason := range []string{"", "conflict", "conflict", "gap", "", ""} {
+			time.Sleep(time.Second)
+			s.writeReply(tick.Ack{Tick: 100 + int64(index), Counted: reason == "", Reason: reason})
+		}
+	})
+	if expected := []string{"conflict", "gap", ""}; !slices.Equal(reasons, expected) {
+		t.Errorf("reasons are %q, expected %q", reasons, expected)
+	}
+}
