@@ -15,6 +15,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
@@ -127,6 +128,10 @@ func TestSendFailsUnlessEventsAreCounted(t *testing.T) {
 		{ticktest.Behavior{}, []string{"absent.jsonl"}, "absent.jsonl"},
 		{ticktest.Behavior{}, []string{"."}, "is a directory"},
 		{ticktest.Behavior{}, []string{"--timeout=0"}, "expected a positive duration"},
+		{ticktest.Behavior{}, []string{"--follow"}, "needs the path"},
+		{ticktest.Behavior{}, []string{"--follow", os.DevNull}, "not a regular file"},
+		{ticktest.Behavior{}, []string{"--follow", "absent/events.jsonl"}, "no such file"},
+		{ticktest.Behavior{}, []string{"--continuous", "send_test.go"}, "is a regular file"},
 	} {
 		_, err := runSendCommand(t.Context(), ticktest.StartRelay(t, test.behavior), strings.NewReader("{}"), test.arguments...)
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
@@ -158,7 +163,7 @@ func TestSendFailsEarlyOnlyIfAccessStaysDeniedAtTheStart(t *testing.T) {
 				}
 				return unixsocket.Dial(ctx, socketPath)
 			}
-			err := sender.run(t.Context(), relay.SocketPath)
+			err := sender.sendBatch(t.Context(), relay.SocketPath)
 			if !errors.Is(err, test.expectedErr) || (err != nil && !strings.Contains(err.Error(), "permission denied")) {
 				t.Errorf("error is %v, expected %v", err, test.expectedErr)
 			}
@@ -218,7 +223,7 @@ func TestSendPrintsEachOutageOnce(t *testing.T) {
 		return unixsocket.Dial(ctx, socketPath)
 	}
 	result := make(chan error)
-	go func() { result <- sender.run(t.Context(), relay.SocketPath) }()
+	go func() { result <- sender.sendBatch(t.Context(), relay.SocketPath) }()
 	relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) == 1 })
 	relay.Stop()
 	relay.SetBehavior(ticktest.Behavior{})
@@ -230,16 +235,32 @@ func TestSendPrintsEachOutageOnce(t *testing.T) {
 	}
 }
 
-func TestSendRenewsItsSourceDuringLongWait(t *testing.T) {
+func TestSendToRelayWithoutContinuousSourceSaysWhatToSet(t *testing.T) {
 	t.Parallel()
-	relay := ticktest.StartRelay(t, ticktest.Behavior{NotCountingReason: "no round"})
-	sender := &eventSender{stdin: strings.NewReader("{}"), stderr: io.Discard, timeout: time.Minute, dial: unixsocket.Dial, renewalInterval: 100 * time.Millisecond}
-	result := make(chan error)
-	go func() { result <- sender.run(t.Context(), relay.SocketPath) }()
-	relay.WaitUntil(func(r ticktest.Record) bool { return r.GoodbyeCount >= 2 })
-	relay.SetBehavior(ticktest.Behavior{})
-	assert.RequireNoError(t, <-result)
-	if r := relay.GetRecord(); len(r.Events) != 1 || r.GapCount != 0 {
-		t.Errorf("record is %+v, expected one event and no gap", r)
+	relay := ticktest.StartRelay(t, ticktest.Behavior{NotCountingReason: "no coverage", NeedsSource: true})
+	_, err := runSendCommand(t.Context(), relay, strings.NewReader("{}"), "--timeout=1h")
+	if !errors.Is(err, client.ErrNeedsSource) || !strings.Contains(err.Error(), `set source_mode = "batch"`) {
+		t.Errorf("error is %v, expected the setting", err)
+	}
+	if r := relay.GetRecord(); len(r.Events) != 0 || r.CoveredTickCount != 0 {
+		t.Errorf("record is %+v, expected no event and no covered tick", r)
+	}
+}
+
+func TestSendWithoutEventsFailsIfTheRoundDoesNotCount(t *testing.T) {
+	t.Parallel()
+	_, err := runSendCommand(t.Context(), ticktest.StartRelay(t, ticktest.Behavior{UncountedReason: "conflict"}), nil, os.DevNull)
+	if !errors.Is(err, client.ErrUncounted) || !strings.Contains(err.Error(), "conflict") {
+		t.Errorf("error is %v, expected the relay's reason", err)
+	}
+}
+
+func TestSendReadsUTF16File(t *testing.T) {
+	t.Parallel()
+	relay, path := ticktest.StartRelay(t, ticktest.Behavior{}), filepath.Join(t.TempDir(), "events.jsonl")
+	assert.RequireNoError(t, os.WriteFile(path, []byte("\xff\xfe{\x00}\x00\r\x00\n\x00{\x00}\x00"), 0o600))
+	_, err := runSendCommand(t.Context(), relay, nil, path)
+	if events := relay.GetRecord().Events; err != nil || !slices.Equal(events, []string{"{}", "{}"}) {
+		t.Errorf("events are %q with error %v", events, err)
 	}
 }

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/logfile"
+)
+
+const (
+	// sendShutdownTimeout bounds the wait for the relay's bye after a signal or a failed start.
+	sendShutdownTimeout = 5 * time.Second
+	// maxDeniedDialCount is the number of consecutive permission errors, 250 ms apart, that fail the start. One is
+	// not enough: a relay that is starting denies access until it has set its socket's group and mode.
+	maxDeniedDialCount = 5
+)
+
+var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
+
+// batchAdvice follows an error that source_mode causes.
+const batchAdvice = `a file or a pipe covers no time. For a relay that is fed by hand, set source_mode = "batch" in its config.toml ` +
+	`and restart it. For a daemon's log use --follow, and for a pipe straight from a daemon --continuous`
+
+// sendBatch sends the input once the relay is counting, and claims no time.
+func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err error) {
+	// Only the start is aborted. After it, buffered events are worth retrying for the whole timeout.
+	startContext, abortStart := context.WithCancelCause(ctx)
+	defer abortStart(nil)
+	options := s.buildOptions()
+	options.Batch, options.BlockTimeout, options.Dial = true, s.timeout, detectDeniedAccess(s.dial, abortStart)
+	options.OnUncounted = func(string) {} // Close returns the reason.
+	s.source, err = client.Open(socketPath, options)
+	if err != nil {
+		return err
+	}
+	if err := s.waitUntilCounting(startContext); err != nil {
+		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
+		return fmt.Errorf("no event was sent: %w", err)
+	}
+	s.hasStarted.Store(true)
+
+	select {
+	case err = <-s.startInput():
+	case <-ctx.Done():
+		err = fmt.Errorf("stopped before the end of %s: %w", s.inputName, context.Cause(ctx))
+	}
+	return s.finishRun(ctx, err)
+}
+
+// finishRun says goodbye, and adds to err why any event was not counted.
+func (s *eventSender) finishRun(ctx context.Context, err error) error {
+	if errors.Is(err, client.ErrRefused) {
+		err = nil // Close returns it too.
+	}
+	err = errors.Join(err, s.closeSource(ctx, s.timeout))
+
+	status := s.source.GetStatus()
+	switch {
+	case status.RejectedCount == 0 && (err == nil || !s.isRegularFile):
+		return err
+	case !s.isRegularFile:
+		return errors.Join(err, fmt.Errorf("%s: the relay rejected at least one line", s.inputName))
+	}
+	return errors.Join(err, fmt.Errorf("%s: events sent: %d, rejected: %d, possibly in no round: %d, not acknowledged: %d",
+		s.inputName, status.SentCount, status.RejectedCount, status.UncountedCount, status.DiscardedCount))
+}
+
+// detectDeniedAccess wraps dial, and calls abort after maxDeniedDialCount consecutive permission errors.
+// The client dials from one goroutine.
+func detectDeniedAccess(dial dialFunc, abort context.CancelCauseFunc) dialFunc {
+	deniedCount := 0
+	return func(ctx context.Context, socketPath string) (net.Conn, error) {
+		connection, err := dial(ctx, socketPath)
+		deniedCount++
+		if !errors.Is(err, fs.ErrPermission) {
+			deniedCount = 0
+		}
+		if deniedCount == maxDeniedDialCount {
+			abort(errSocketAccess)
+		}
+		return connection, err
+	}
+}
+
+func (s *eventSender) waitUntilCounting(ctx context.Context) error {
+	if status := s.source.GetStatus(); !status.Counting {
+		fmt.Fprintf(s.stderr, "waiting up to %v: %s\n", s.timeout, status.Reason)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("--timeout %v expired", s.timeout))
+	defer cancel()
+	err := s.source.WaitUntilCounting(ctx)
+	if errors.Is(err, client.ErrNeedsSource) {
+		return fmt.Errorf("%w\n%s", err, batchAdvice)
+	}
+	return err
+}
+
+// closeSource says goodbye and waits for timeout, or for sendShutdownTimeout once ctx has ended.
+func (s *eventSender) closeSource(ctx context.Context, timeout time.Duration) error {
+	closeContext, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("--timeout %v expired", timeout))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(sendShutdownTimeout, cancel) })()
+	return s.source.Close(closeContext)
+}
+
+// startInput sends the input from a goroutine, which the caller may abandon: a read from a pipe cannot be interrupted.
+func (s *eventSender) startInput() <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- s.sendInput() }()
+	return result
+}
+
+func (s *eventSender) sendInput() error {
+	if s.stdin != nil {
+		return s.sendLines(s.stdin)
+	}
+	file, err := os.Open(s.inputName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return s.sendLines(file)
+}
+
+func (s *eventSender) sendLines(input io.Reader) error {
+	// The decoder's buffers are not erased, so it serves only events that are on a disk anyway.
+	if s.isRegularFile {
+		input = transform.NewReader(bufio.NewReaderSize(input, logfile.ReadBytes), unicode.BOMOverride(transform.Nop))
+	}
+	var eventIndex, lineNumber, previousLineNumber int64
+	var sendErr error
+	splitter := logfile.Splitter{HandleLine: func(line []byte) {
+		if sendErr != nil {
+			return
+		}
+		if lineNumber++; len(line) == 0 {
+			return
+		}
+		if eventIndex == 0 || lineNumber != previousLineNumber+1 {
+			status := s.source.GetStatus()
+			s.lines.addRun(lineRun{eventIndex, lineNumber}, status.SentCount-status.PendingCount)
+		}
+		sendErr = s.sendLine(line)
+		eventIndex, previousLineNumber = eventIndex+1, lineNumber
+	}}
+	buffer := make([]byte, logfile.ReadBytes)
+	for {
+		byteCount, readErr := input.Read(buffer)
+		splitter.Split(buffer[:byteCount])
+		clear(buffer[:byteCount])
+		isAtEnd := errors.Is(readErr, io.EOF)
+		if isAtEnd {
+			splitter.Flush()
+		}
+		switch {
+		case sendErr != nil:
+			return s.formatLineError(lineNumber, sendErr)
+		case isAtEnd:
+			return nil
+		case readErr != nil:
+			return s.formatLineError(lineNumber+1, readErr)
+		}
+	}
+}
+
+// sendLine ignores a discard, which the relay detects and Close reports.
+func (s *eventSender) sendLine(line []byte) error {
+	if _, err := s.source.Send(line); err != nil && !errors.Is(err, client.ErrDiscarded) {
+		return err
+	}
+	return nil
+}

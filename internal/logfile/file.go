@@ -1,0 +1,105 @@
+package logfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"os"
+	"syscall"
+	"time"
+)
+
+// fingerprintBytes is the number of bytes before the offset that each read checks again.
+const fingerprintBytes = 256
+
+var fingerprintSeed = maphash.MakeSeed()
+
+var errTruncated = fmt.Errorf("%w: the file was truncated or overwritten; rotate it by renaming, not with copytruncate", ErrLinesLost)
+
+// openFile is one file of a log, under any name.
+type openFile struct {
+	file *os.File
+	// info is from the last read.
+	info   os.FileInfo
+	offset int64
+	// fingerprint is the hash of the bytes before offset. It detects a file that was truncated and has grown again.
+	fingerprint uint64
+	splitter    Splitter
+	// lastDataAt is the time of the last read that returned new bytes.
+	lastDataAt time.Time
+}
+
+func openRegularFile(path string, handleLine func([]byte)) (*openFile, error) {
+	// Without O_NONBLOCK, opening a FIFO would wait for its writer.
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not a regular file", path)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &openFile{file: file, info: info, fingerprint: maphash.Bytes(fingerprintSeed, nil), splitter: Splitter{HandleLine: handleLine}}, nil
+}
+
+// readLines handles the lines up to the size that the file has now. After errTruncated it continues at the end.
+func (f *openFile) readLines(buffer []byte) (err error) {
+	if f.info, err = f.file.Stat(); err != nil {
+		return err
+	}
+	for {
+		knownBytes := int(min(f.offset, fingerprintBytes))
+		data, err := f.readAt(buffer, f.offset-int64(knownBytes))
+		if err != nil {
+			return err
+		}
+		if len(data) < knownBytes || maphash.Bytes(fingerprintSeed, data[:knownBytes]) != f.fingerprint {
+			clear(data)
+			return cmp.Or(f.skipToEnd(), errTruncated)
+		}
+		if len(data) > knownBytes {
+			f.lastDataAt = time.Now()
+			f.advanceOffset(f.offset+int64(len(data)-knownBytes), data)
+			f.splitter.Split(data[knownBytes:])
+		}
+		clear(data)
+		if len(data) < len(buffer) || f.offset >= f.info.Size() {
+			return nil
+		}
+	}
+}
+
+// skipToEnd drops the lines that have begun so far.
+func (f *openFile) skipToEnd() (err error) {
+	if f.info, err = f.file.Stat(); err != nil {
+		return err
+	}
+	start := max(f.info.Size()-fingerprintBytes, 0)
+	data, err := f.readAt(make([]byte, f.info.Size()-start), start)
+	defer clear(data)
+	f.advanceOffset(start+int64(len(data)), data)
+	f.splitter.reset(len(data) > 0 && data[len(data)-1] != '\n')
+	return err
+}
+
+// advanceOffset moves to offset, at which data ends.
+func (f *openFile) advanceOffset(offset int64, data []byte) {
+	f.offset, f.fingerprint = offset, maphash.Bytes(fingerprintSeed, data[max(len(data)-fingerprintBytes, 0):])
+}
+
+func (f *openFile) readAt(buffer []byte, offset int64) ([]byte, error) {
+	byteCount, err := f.file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffer[:byteCount], err
+}
+
+// isDeleted reports whether a file has no name.
+func isDeleted(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }

@@ -1,0 +1,69 @@
+package logfile
+
+import (
+	"bytes"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+const (
+	// ReadBytes is a suitable size for one read of events.
+	ReadBytes = 256 << 10
+	// maxLineBytes is far over the relay's limit, so the start of a longer line is enough for the relay to reject it.
+	maxLineBytes = 4 * tick.MaxLineBytes
+)
+
+// Splitter cuts a stream into lines. It keeps only an incomplete line, and zeroes that once it is handled.
+type Splitter struct {
+	// HandleLine gets each line, a blank one too, without a byte order mark and trailing white space. It must not keep the line.
+	HandleLine func(line []byte)
+
+	// partial has a fixed capacity, because a growing slice would leave copies of an event in freed memory.
+	partial []byte
+	// isSkipping drops the bytes up to the next newline.
+	isSkipping bool
+}
+
+// Split handles the lines that data completes.
+func (s *Splitter) Split(data []byte) {
+	for len(data) > 0 {
+		part, rest, isComplete := bytes.Cut(data, []byte("\n"))
+		data = rest
+		switch {
+		case s.isSkipping:
+			s.isSkipping = !isComplete
+		case isComplete && len(s.partial) == 0:
+			s.emitLine(part)
+		default:
+			if s.partial == nil {
+				s.partial = make([]byte, 0, maxLineBytes)
+			}
+			s.partial = append(s.partial, part[:min(len(part), maxLineBytes-len(s.partial))]...)
+			if isComplete {
+				s.Flush()
+			}
+		}
+	}
+}
+
+// Flush handles an incomplete line as if it had ended.
+func (s *Splitter) Flush() {
+	if len(s.partial) > 0 {
+		s.emitLine(s.partial)
+	}
+	s.reset(false)
+}
+
+// reset drops an incomplete line. With isWithinLine, the next bytes are the rest of a line, and are dropped too.
+func (s *Splitter) reset(isWithinLine bool) {
+	clear(s.partial)
+	s.partial, s.isSkipping = s.partial[:0], isWithinLine
+}
+
+func (s *Splitter) emitLine(line []byte) {
+	// Trimming could make the start of a cut line look like a whole one.
+	if len(line) < maxLineBytes {
+		line = bytes.TrimRight(bytes.TrimPrefix(line, []byte("\ufeff")), " \t\r")
+	}
+	s.HandleLine(line)
+}
