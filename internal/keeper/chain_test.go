@@ -15,12 +15,10 @@ import (
 // installSuccessor makes the ledger adopt a generation that starts with roundID, and its descriptor of that round.
 // The generation has two keepers, of which the fixture's is the first.
 func (f *fixture) installSuccessor() {
-	f.env.Logger = slog.New(slog.DiscardHandler)
 	own := f.Chain[0].Keepers[f.index]
 	f.AddGeneration(f.Chain[0].Name, roundID, 2)
 	f.Chain[1].Keepers[0] = own
-	settings := f.BuildSettings()
-	f.env.GetSettings = func() *node.Settings { return settings }
+	f.settings = f.BuildSettings()
 	f.keeper.Ledger().Step(node.NewAlarm(f.runtime.Now(), time.Minute))
 	assert.RequireNoError(f.t, f.keeper.Ledger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.BuildRound(f.t, roundID).Signed}))
 }
@@ -51,7 +49,10 @@ func TestKeeperSurvivesReassignmentWhileItAborts(t *testing.T) {
 func TestKeeperSurvivesReassignmentAfterItAuthorizesTheTally(t *testing.T) {
 	f := newEnrolledFixture(t, keeperCount-1)
 	// The keeper logs the invalid abort vote after it has authorized the tally, and before it reads the entry.
-	f.env.Logger = slog.New(slog.NewTextHandler(&interruptingWriter{f.installSuccessor}, nil))
+	f.keeper.Ledger().GetEnvironment().Logger = slog.New(slog.NewTextHandler(&interruptingWriter{func() {
+		f.keeper.Ledger().GetEnvironment().Logger = slog.New(slog.DiscardHandler)
+		f.installSuccessor()
+	}}, nil))
 	request := buildAdvanceRequest(protocol.Evidence{Round: roundID, Aborts: []protocol.Abort{{Signature: []byte{1}}}})
 	request.Forecast = f.buildProposal().Enrollments
 	defer failOnPanic(t)
@@ -84,7 +85,7 @@ func TestKeeperDeletesBallotOfReassignedRound(t *testing.T) {
 	f.sendProposal(proposal, 0)
 	f.AddGeneration(f.Chain[0].Name, roundID, 2)
 	for _, settings := range []*node.Settings{f.BuildSettings(), f.settings} {
-		f.env.GetSettings = func() *node.Settings { return settings }
+		f.settings = settings
 		f.synchronize()
 	}
 	if response := f.sendProposal(proposal, allKeepers); response.Release != nil || len(f.env.ListFiles("ballots")) > 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -36,7 +37,7 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 	case key.isStored() && !key.isShare():
 	case k.splitsKeys():
 		r.hasWholeKey = false
-		return k.probeSiblings(r, times, respond)
+		return k.probeSiblings(r, times, keysBySlot{}, respond)
 	case k.env.NodeIndex != 0:
 		return protocol.Refuse(protocol.Unavailable, "node %d holds no keys while the keeper has fewer than three nodes", k.env.NodeIndex)
 	default:
@@ -59,9 +60,13 @@ func (k *Keeper) createKey(r *replica, times protocol.Times, placement *protocol
 	return nil
 }
 
+// keysBySlot holds the digests of the keys that a probe has found.
+type keysBySlot [keyshare.NodeCount]codec.Digest
+
 // probeSiblings looks for a key that a majority holds. It creates one only after every sibling that is not known to
-// be down has answered or failed, so that each gets its share at once and no usable key is replaced.
-func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(protocol.Message)) *protocol.Refusal {
+// be down has answered or failed, so that each gets its share at once. The answers are not simultaneous, and may miss a
+// majority that is just forming, so it replaces keys only if the previous probe has found the same.
+func (k *Keeper) probeSiblings(r *replica, times protocol.Times, previous keysBySlot, respond func(protocol.Message)) *protocol.Refusal {
 	siblings := k.listSiblings()
 	if reachable := slices.DeleteFunc(slices.Clone(siblings), func(status ledger.PeerStatus) bool { return status.LastError != nil }); len(reachable) > 0 {
 		siblings = reachable
@@ -71,6 +76,8 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 	}
 	request := &protocol.ReplicaRequest{Times: times, Sender: k.getState(r, times), IsProbe: true}
 	var answers []*protocol.ReplicaResponse
+	var found keysBySlot
+	found[k.env.NodeIndex] = request.Sender.Key
 	pendingCount := len(siblings)
 	for _, status := range siblings {
 		node.Request(k.env, status.Collector, request, k.ledger.GetTiming().SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
@@ -80,15 +87,21 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 				return
 			}
 			if err == nil && k.acceptResponse(r, status.Slot, &response.State) == nil {
-				answers = append(answers, response)
+				answers, found[status.Slot] = append(answers, response), response.State.Key
 			}
-			if publicKey := k.findMajorityKey(times, answers); publicKey != nil {
+			var refusal *protocol.Refusal
+			switch publicKey := k.findMajorityKey(times, answers); {
+			case publicKey != nil:
 				pendingCount = 0
 				respond(&protocol.RoundKeyResponse{PublicKey: publicKey})
-			} else if pendingCount == 0 {
-				if refusal := k.offerKey(r, request, answers, respond); refusal != nil {
-					respond(refusal)
-				}
+			case pendingCount > 0:
+			case found != previous:
+				refusal = k.probeSiblings(r, times, found, respond)
+			default:
+				refusal = k.offerKey(r, request, answers, respond)
+			}
+			if refusal != nil {
+				respond(refusal)
 			}
 		})
 	}
@@ -114,7 +127,7 @@ func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []
 	if len(answers) == 0 {
 		return protocol.Refuse(protocol.Unavailable, "no other node is ready for a key of round %s", times.ID)
 	}
-	if refusal := k.checkReplaceable(times, probe.Sender.Key); refusal != nil {
+	if refusal := k.checkReplaceable(r, times, probe.Sender.Key); refusal != nil {
 		return refusal
 	}
 	placement := r.placement
@@ -131,7 +144,9 @@ func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []
 		slot := answer.State.Placement.Slot
 		offer.Replaced[slot], offer.Sealed[slot] = answer.State.Key, sealed
 	}
+	r.offerDeadline = k.env.GetUptime() + k.ledger.GetTiming().SyncTimeout
 	k.requestMajority(r, false, &protocol.ReplicaRequest{Times: times, Offer: offer}, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+		r.offerDeadline = 0
 		respondUnlessRefused(respond, refusal, &protocol.RoundKeyResponse{PublicKey: offer.PublicKey})
 	})
 	return nil
@@ -144,17 +159,17 @@ func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refu
 	respond(response)
 }
 
-// checkReplaceable refuses a new key unless the node still holds the one with the digest expected, which may be zero.
-// Of two nodes that create keys at the same time, at most one therefore reaches a majority.
-func (k *Keeper) checkReplaceable(times protocol.Times, expected codec.Digest) *protocol.Refusal {
-	if k.findKey(times).digest != expected {
+// checkReplaceable refuses a new key unless the node still holds the one with the digest expected, which may be zero,
+// and is not offering it. Of two nodes that create keys at the same time, at most one therefore reaches a majority.
+func (k *Keeper) checkReplaceable(r *replica, times protocol.Times, expected codec.Digest) *protocol.Refusal {
+	if k.findKey(times).digest != expected || k.env.GetUptime() < r.offerDeadline {
 		return protocol.Refuse(protocol.Unavailable, "another node is creating the key for round %s", times.ID)
 	}
 	return k.checkSchedulable(times)
 }
 
-func (k *Keeper) answerProbe(times protocol.Times, response *protocol.ReplicaResponse) {
-	if k.checkSchedulable(times) == nil {
+func (k *Keeper) answerProbe(r *replica, times protocol.Times, response *protocol.ReplicaResponse) {
+	if k.checkReplaceable(r, times, k.findKey(times).digest) == nil {
 		response.Recipient = k.getRecipient(times)
 	}
 	response.PublicKey = k.findKey(times).PublicKey
@@ -165,7 +180,7 @@ func (k *Keeper) acceptOffer(r *replica, times protocol.Times, offer *protocol.K
 	if len(offer.Sealed[slot]) == 0 {
 		return protocol.Refuse(protocol.Unavailable, "the offer has no share for node %d", slot)
 	}
-	if refusal := k.checkReplaceable(times, offer.Replaced[slot]); refusal != nil {
+	if refusal := k.checkReplaceable(r, times, offer.Replaced[slot]); refusal != nil {
 		return refusal
 	}
 	if err := k.storeShare(r, times, offer.PublicKey, offer.Sealed[slot:slot+1]); err != nil {

@@ -70,6 +70,7 @@ func (f *fixture) enrollRelays(round *protocol.Round) {
 
 func (f *fixture) startKeeper(now time.Time) {
 	f.env, f.runtime = nodetest.NewEnvironment(f.GetKeeperKey(f.index), f.store, f.settings, now)
+	f.env.GetSettings = func() *node.Settings { return f.settings }
 	f.RoundKeys[f.index] = f.RoundKeys[f.index].Clone()
 	f.keeper = keeper.New(f.env, f.RoundKeys[f.index])
 }

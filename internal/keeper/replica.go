@@ -35,6 +35,8 @@ type replica struct {
 	siblings [keyshare.NodeCount]sibling
 	// recipient is the key to which sibling.sealed is sealed.
 	recipient []byte
+	// offerDeadline is the uptime until which the node awaits the answers to its KeyOffer.
+	offerDeadline time.Duration
 	// hasMergedChains is set once this run may answer that it holds an enrollment.
 	hasMergedChains bool
 

@@ -190,7 +190,7 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	case request.Poll != nil:
 		k.answerPoll(r, request, response)
 	case request.IsProbe:
-		k.answerProbe(request.Times, response)
+		k.answerProbe(r, request.Times, response)
 	case k.getState(r, request.Times).IsSingle:
 		refusal = protocol.Refuse(protocol.Unavailable, "round %s runs on one node", request.Times.ID)
 	case request.Offer != nil:
