@@ -60,8 +60,19 @@ func (k *Keeper) createKey(r *replica, times protocol.Times, placement *protocol
 	return nil
 }
 
-// keysBySlot holds the digests of the keys that a probe has found.
-type keysBySlot [keyshare.NodeCount]codec.Digest
+// foundKey is what a probe has found at one node. It is zero for a node without a key.
+type foundKey struct {
+	digest        codec.Digest
+	isReplaceable bool
+}
+
+type keysBySlot [keyshare.NodeCount]foundKey
+
+func (f *keysBySlot) record(state *protocol.ReplicaState, isReplaceable bool) {
+	if state.Key != (codec.Digest{}) {
+		f[state.Placement.Slot] = foundKey{state.Key, isReplaceable}
+	}
+}
 
 // probeSiblings looks for a key that a majority holds. It creates one only after every sibling that is not known to
 // be down has answered or failed, so that each gets its share at once. The answers are not simultaneous, and may miss a
@@ -77,7 +88,7 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, previous keysBy
 	request := &protocol.ReplicaRequest{Times: times, Sender: k.getState(r, times), IsProbe: true}
 	var answers []*protocol.ReplicaResponse
 	var found keysBySlot
-	found[k.env.NodeIndex] = request.Sender.Key
+	found.record(&request.Sender, k.checkReplaceable(r, times, request.Sender.Key) == nil)
 	pendingCount := len(siblings)
 	for _, status := range siblings {
 		node.Request(k.env, status.Collector, request, k.ledger.GetTiming().SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
@@ -87,7 +98,8 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, previous keysBy
 				return
 			}
 			if err == nil && k.acceptResponse(r, status.Slot, &response.State) == nil {
-				answers, found[status.Slot] = append(answers, response), response.State.Key
+				answers = append(answers, response)
+				found.record(&response.State, response.Recipient != nil)
 			}
 			var refusal *protocol.Refusal
 			switch publicKey := k.findMajorityKey(times, answers); {
