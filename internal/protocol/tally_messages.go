@@ -1,7 +1,127 @@
 package protocol
 
 import (
+	"cmp"
 	"reflect"
+
+	"github.com/kalvane/kalcount/internal/codec"
 )
 
-var tallyMessageTypes = []reflect.Type{}
+// The messages in this file travel only between the nodes of the tally.
+var tallyMessageTypes = []reflect.Type{
+	reflect.TypeFor[*RegisterRequest](),
+	reflect.TypeFor[*RegisterResponse](),
+	reflect.TypeFor[*ShardRequest](),
+	reflect.TypeFor[*ShardResponse](),
+	reflect.TypeFor[*ProgressRequest](),
+	reflect.TypeFor[*ProgressResponse](),
+	reflect.TypeFor[*ResendRequest](),
+}
+
+// RegisterBallot orders the proposers of a register. Proposer is random for each run of a node, so that no two runs
+// share a ballot, whatever their disks hold.
+type RegisterBallot struct {
+	_        struct{} `cbor:",toarray"`
+	Counter  uint64
+	Proposer uint64
+}
+
+// Compare orders ballots like cmp.Compare.
+func (b RegisterBallot) Compare(other RegisterBallot) int {
+	return cmp.Or(cmp.Compare(b.Counter, other.Counter), cmp.Compare(b.Proposer, other.Proposer))
+}
+
+// RegisterVersion identifies a value of a register. Sequence counts the values of one ballot from 1.
+type RegisterVersion struct {
+	_        struct{} `cbor:",toarray"`
+	Ballot   RegisterBallot
+	Sequence uint64
+}
+
+// Compare orders versions like cmp.Compare.
+func (v RegisterVersion) Compare(other RegisterVersion) int {
+	return cmp.Or(v.Ballot.Compare(other.Ballot), cmp.Compare(v.Sequence, other.Sequence))
+}
+
+// PagePosition identifies the first Count pages of a register's value by the end of their hash chain.
+type PagePosition struct {
+	_      struct{} `cbor:",toarray"`
+	Count  int
+	Digest codec.Digest
+}
+
+// RegisterDelta is a register's value without the pages up to Base, which the receiver is expected to hold.
+type RegisterDelta struct {
+	Head  []byte       `cbor:"head"`
+	Base  PagePosition `cbor:"base"`
+	Pages [][]byte     `cbor:"pages,omitempty"`
+	Tail  []byte       `cbor:"tail"`
+}
+
+// RegisterRequest asks a replica to promise Version.Ballot and, if Value is set, to accept Value as Version.
+type RegisterRequest struct {
+	Name    string          `cbor:"name"`
+	Version RegisterVersion `cbor:"version"`
+	Value   *RegisterDelta  `cbor:"value,omitempty"`
+	// Known and KnownPages describe the sender's own replica in a request without Value.
+	Known      RegisterVersion `cbor:"known"`
+	KnownPages PagePosition    `cbor:"known_pages"`
+	// IsJoin marks the read by which the sender becomes a voter. A replica that is not yet a voter answers no other.
+	IsJoin bool `cbor:"join,omitempty"`
+}
+
+// RegisterResponse answers RegisterRequest. The request has succeeded if Promise is its ballot and LacksPages is not set.
+type RegisterResponse struct {
+	Slot     int             `cbor:"slot"`
+	Promise  RegisterBallot  `cbor:"promise"`
+	Accepted RegisterVersion `cbor:"accepted"`
+	// Value is set in the answer to a request without one, if Accepted is later than its Known.
+	Value *RegisterDelta `cbor:"value,omitempty"`
+	// LacksPages is set if the replica lacks the base of the request's value. Pages then describes what it holds.
+	LacksPages bool         `cbor:"lacks_pages,omitempty"`
+	Pages      PagePosition `cbor:"pages"`
+}
+
+// ShardRequest asks one of a shard's nodes for the shard's committed value.
+type ShardRequest struct {
+	Round      RoundID      `cbor:"round"`
+	Descriptor codec.Digest `cbor:"descriptor"`
+	Shard      int          `cbor:"shard"`
+	// Closes makes the value final first.
+	Closes bool `cbor:"closes,omitempty"`
+}
+
+// ShardResponse answers ShardRequest.
+type ShardResponse struct {
+	// Records lists the changes of the relays' inclusions, in the encoding of package tally.
+	Records []byte `cbor:"records"`
+	// Sum is empty unless the shard is closed and includes a report.
+	Sum []byte `cbor:"sum,omitempty"`
+}
+
+// ProgressRequest asks a node what it knows of each relay in a round.
+type ProgressRequest struct {
+	Round      RoundID      `cbor:"round"`
+	Descriptor codec.Digest `cbor:"descriptor"`
+	// Known is the hash of the Flags that the sender has.
+	Known codec.Digest `cbor:"known"`
+}
+
+// ProgressResponse answers ProgressRequest.
+type ProgressResponse struct {
+	Incarnation uint64 `cbor:"incarnation"`
+	// Flags has one bit set per relay, as defined in package tally. It is empty if its hash is the request's Known.
+	Flags []byte `cbor:"flags,omitempty"`
+	// LastKeeperOutage is when an enrollment last waited for a keeper that did not answer, in Unix milliseconds.
+	LastKeeperOutage int64 `cbor:"last_keeper_outage,omitempty"`
+}
+
+// ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.
+type ResendRequest struct {
+	Round       RoundID      `cbor:"round"`
+	Descriptor  codec.Digest `cbor:"descriptor"`
+	KeeperIndex int          `cbor:"keeper_index"`
+	// RelayIndexes has one element per element of Enrollments.
+	Enrollments  []codec.Digest `cbor:"enrollments"`
+	RelayIndexes []int          `cbor:"relay_indexes"`
+}

@@ -1,0 +1,132 @@
+package register
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// nodeList holds the recipients of a phase. This node has the zero endpoint.
+type nodeList struct {
+	slots     []int
+	endpoints []network.Collector
+	// reachableCount includes this node, if it is listed.
+	reachableCount int
+}
+
+// selectNodes omits the peers that have no address.
+func (r *Register) selectNodes(includesSelf, includesPeers bool) (nodes nodeList) {
+	if includesSelf {
+		nodes = nodeList{[]int{r.env.NodeIndex}, make([]network.Collector, 1), 1}
+	}
+	for _, slot := range r.Slots {
+		if !includesPeers || slot == r.env.NodeIndex {
+			continue
+		}
+		if endpoint, isReachable := r.FindNode(slot); endpoint.Address != "" {
+			nodes.slots, nodes.endpoints = append(nodes.slots, slot), append(nodes.endpoints, endpoint)
+			if isReachable {
+				nodes.reachableCount++
+			}
+		}
+	}
+	return nodes
+}
+
+// checkResponse keeps a node that two addresses lead to from counting twice.
+func (n nodeList) checkResponse(index int, response *protocol.RegisterResponse) error {
+	if response.Slot != n.slots[index] {
+		return fmt.Errorf("the node at %s has node_index %d, expected %d", n.endpoints[index].Address, response.Slot, n.slots[index])
+	}
+	if response.LacksPages {
+		return fmt.Errorf("node %d lacks pages of the value", response.Slot)
+	}
+	return nil
+}
+
+// runPhase calls succeed once neededCount of nodes have granted request, whose Value, if any, encodes value. Otherwise it
+// fails the attempt. A higher promise counts as a response, so that a preempted proposer does not wait for a silent node.
+func (r *Register) runPhase(nodes nodeList, request *protocol.RegisterRequest, value Value, neededCount int, succeed func([]*protocol.RegisterResponse)) {
+	start, timeout := r.env.GetUptime(), r.getTimeout()
+	node.RequestQuorum(phaseRuntime{r.env, r, value}, nodes.endpoints, request, timeout, neededCount, nodes.checkResponse, func(responses []*protocol.RegisterResponse, err error) {
+		if r.isPreempted(request, responses) {
+			err = errPreempted
+		}
+		if neededCount > 0 {
+			r.recordDuration(r.env.GetUptime()-start, err == nil, nodes.reachableCount >= neededCount)
+		}
+		if err != nil {
+			r.failAttempt(err)
+		} else {
+			succeed(responses)
+		}
+	})
+}
+
+func (r *Register) getTimeout() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.timeout
+}
+
+// recordDuration adapts the timeout to the disks and links. It does not grow while the nodes are unreachable, because
+// it would then delay the recovery.
+func (r *Register) recordDuration(duration time.Duration, hasSucceeded, areNodesReachable bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case hasSucceeded:
+		// One long phase may have been a pause of this node.
+		r.latency = min(duration, 2*r.latency+maxTurn/turnPhaseCount)
+		r.timeout = min(max(minTimeout, turnPhaseCount*r.latency, r.timeout*7/8), maxTimeout)
+	case !areNodesReachable:
+		r.timeout = minTimeout
+	case duration >= r.timeout:
+		r.timeout = min(2*r.timeout, maxTimeout)
+	}
+}
+
+// isPreempted reports whether a response promises another ballot than that of request, and remembers that ballot.
+func (r *Register) isPreempted(request *protocol.RegisterRequest, responses []*protocol.RegisterResponse) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, response := range responses {
+		if response != nil {
+			r.highestCounter = max(r.highestCounter, response.Promise.Counter)
+		}
+	}
+	return slices.ContainsFunc(responses, func(response *protocol.RegisterResponse) bool {
+		return response != nil && response.Promise != request.Version.Ballot
+	})
+}
+
+// phaseRuntime delivers a request to this node without the network, and repeats one for a peer that lacks pages.
+// Its caller holds no lock, so it may run a callback before it returns.
+type phaseRuntime struct {
+	node.Runtime
+	register *Register
+	value    Value
+}
+
+// Call implements node.Runtime for a *protocol.RegisterRequest.
+func (p phaseRuntime) Call(peer network.Collector, message protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	send := func(request *protocol.RegisterRequest, done func(protocol.Message, error)) {
+		if peer.Address == "" {
+			p.register.Handle(request, func(response protocol.Message) { done(response, nil) })
+		} else {
+			p.Runtime.Call(peer, request, timeout, done)
+		}
+	}
+	request := message.(*protocol.RegisterRequest)
+	send(request, func(answer protocol.Message, err error) {
+		if response, isResponse := answer.(*protocol.RegisterResponse); isResponse && response.LacksPages {
+			send(&protocol.RegisterRequest{Name: request.Name, Version: request.Version, Value: p.value.encodeDelta(response.Pages)}, done)
+		} else {
+			done(answer, err)
+		}
+	})
+}

@@ -1,0 +1,180 @@
+package register
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// minTimeout also bounds the requests that accumulate for a silent replica.
+	minTimeout = 2 * time.Second
+	maxTimeout = 2 * time.Minute
+	// A turn is the time for which a proposer leaves another's ballot alone. It lasts about turnPhaseCount phases, and
+	// doubles with each failed attempt up to maxTurn.
+	minTurn        = 5 * time.Millisecond
+	maxTurn        = 500 * time.Millisecond
+	turnPhaseCount = 4
+)
+
+var errPreempted = errors.New("a replica has promised a higher ballot")
+
+// Change returns the value that is to follow current, and whether it differs from current.
+type Change func(current Value) (next Value, isChanged bool)
+
+// proposer runs one attempt at a time: a join, or a commit with the preparation that it may need.
+type proposer struct {
+	proposerID uint64
+	// change and done belong to the update that is running, and are nil if none is.
+	change       Change
+	done         func(Value, error)
+	isAttempting bool
+
+	// version is that of base while this node holds a ballot, and otherwise zero. Its Sequence is 0 after the
+	// preparation, when base need not be committed.
+	version protocol.RegisterVersion
+	base    Value
+	// highestCounter is that of the highest ballot that this node has used or been told of.
+	highestCounter uint64
+
+	// No attempt begins for turn after turnStart.
+	turnStart    time.Time
+	turn         time.Duration
+	failureCount int
+	// latency is the duration of the latest phase that succeeded.
+	latency, timeout time.Duration
+}
+
+// Update applies change to the latest value, and calls done once a majority of the nodes have stored the result. It
+// calls change again whenever another proposer intervenes; current may then already contain the earlier result. After
+// an error the change may or may not take effect. The caller waits for done before the next Update, and may hold locks
+// that change and done take.
+func (r *Register) Update(change Change, done func(committed Value, err error)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isDeleted {
+		r.env.Go(func() { done(Value{}, ErrDeleted) })
+		return
+	}
+	r.change, r.done = change, done
+	if !r.beginAttempt(node.NewAlarm(r.env.Now(), 0)) {
+		r.env.Wake()
+	}
+}
+
+// Step begins the attempt that is due, if any.
+func (r *Register) Step(alarm *node.Alarm) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.beginAttempt(alarm)
+}
+
+func (r *Register) beginAttempt(alarm *node.Alarm) bool {
+	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !alarm.HasElapsed(r.turnStart, r.turn) {
+		return false
+	}
+	r.isAttempting = true
+	change, version, base := r.change, r.version, r.base
+	switch {
+	case !r.isVoter:
+		r.env.Go(r.join)
+	case version != protocol.RegisterVersion{} && version.Ballot == r.promise:
+		r.env.Go(func() { r.commit(change, version, base) })
+	default:
+		r.env.Go(func() { r.prepare(change) })
+	}
+	return true
+}
+
+// yieldTurn delays the next attempt, so that another proposer can prepare and commit undisturbed.
+func (r *Register) yieldTurn() {
+	turn := max(turnPhaseCount*r.latency, min(max(turnPhaseCount*r.latency, minTurn)<<min(r.failureCount, 10), maxTurn))
+	r.turnStart, r.turn = r.env.Now(), turn+time.Duration(r.env.Random()%uint64(turn))
+}
+
+// newPromiseRequest returns a request for a new ballot, and the value that its Known names. The time in the ballot
+// makes a refusal unlikely for a node that has missed ballots. Nothing else depends on it.
+func (r *Register) newPromiseRequest() (*protocol.RegisterRequest, Value) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.highestCounter = max(r.highestCounter+1, r.promise.Counter+1, uint64(max(r.env.Now().UnixMilli(), 0)))
+	version := protocol.RegisterVersion{Ballot: protocol.RegisterBallot{Counter: r.highestCounter, Proposer: r.proposerID}}
+	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd()}, r.value
+}
+
+// prepare stores this node's promise before it asks the peers. A peer that joins then learns of the ballot from this node.
+func (r *Register) prepare(change Change) {
+	request, known := r.newPromiseRequest()
+	r.runPhase(r.selectNodes(true, false), request, Value{}, 1, func(own []*protocol.RegisterResponse) {
+		r.runPhase(r.selectNodes(false, true), request, Value{}, node.ComputeMajority(len(r.Slots))-1, func(others []*protocol.RegisterResponse) {
+			if _, latest, err := selectLatest(request.Known, known, append(own, others...)); err != nil {
+				r.failAttempt(err)
+			} else {
+				r.commit(change, request.Version, latest)
+			}
+		})
+	})
+}
+
+// commit proposes the successor of base. A committed value that does not change keeps its version, and needs no write.
+func (r *Register) commit(change Change, version protocol.RegisterVersion, base Value) {
+	next, isChanged := change(base)
+	if isChanged || version.Sequence == 0 {
+		version.Sequence++
+	}
+	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeDelta(base.getEnd())}
+	r.runPhase(r.selectNodes(true, true), request, next, node.ComputeMajority(len(r.Slots)), func([]*protocol.RegisterResponse) {
+		r.mutex.Lock()
+		done := r.takeUpdate()
+		r.version, r.base, r.isAttempting, r.failureCount = version, next, false, 0
+		r.mutex.Unlock()
+		done(next, nil)
+	})
+}
+
+// selectLatest returns the latest of the value known and those in the responses, which are relative to it.
+func selectLatest(version protocol.RegisterVersion, known Value, responses []*protocol.RegisterResponse) (protocol.RegisterVersion, Value, error) {
+	var delta *protocol.RegisterDelta
+	for _, response := range responses {
+		if response != nil && response.Accepted.Compare(version) > 0 {
+			if version, delta = response.Accepted, response.Value; delta == nil {
+				return version, Value{}, errors.New("a replica has announced a later version without its value")
+			}
+		}
+	}
+	if delta == nil {
+		return version, known, nil
+	}
+	latest, hasBase := known.applyDelta(delta)
+	if !hasBase {
+		return version, Value{}, errors.New("a replica has sent a value with an unknown base")
+	}
+	return version, latest, nil
+}
+
+// failAttempt gives up the ballot. The update continues after a preemption, and otherwise ends with err.
+func (r *Register) failAttempt(err error) {
+	done := func(Value, error) {}
+	r.mutex.Lock()
+	if !errors.Is(err, errPreempted) {
+		done = r.takeUpdate()
+	}
+	r.yieldTurn()
+	r.version, r.base, r.isAttempting = protocol.RegisterVersion{}, Value{}, false
+	r.failureCount++
+	r.mutex.Unlock()
+	done(Value{}, err)
+	r.env.Wake()
+}
+
+// takeUpdate ends the running update, and returns its callback for the caller to run without the mutex.
+func (r *Register) takeUpdate() func(Value, error) {
+	done := r.done
+	r.change, r.done = nil, nil
+	if done == nil {
+		return func(Value, error) {}
+	}
+	return done
+}

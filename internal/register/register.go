@@ -1,0 +1,132 @@
+// Package register is a compare-and-swap register on one or three nodes, without a log of commands or a leader
+// (CASPaxos). Each node is an acceptor, and proposes the changes of its own callers. A proposer that keeps its ballot
+// commits in one round trip and one write per node.
+//
+// A node cannot tell whether its disk is current, so after opening a register it votes only once it has joined: it has
+// read both peers under a new ballot. See journal/tally-replication.md.
+package register
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// ErrDeleted is the outcome of an update of a register that has been deleted.
+var ErrDeleted = errors.New("register is deleted")
+
+// Options describes a register and the node that opens it.
+type Options struct {
+	// Name is the same on all nodes, and a valid file name.
+	Name string
+	// Slots lists the nodes that store the register, this one included.
+	Slots []int
+	// FindNode returns the endpoint of another slot, and whether it has lately answered. The endpoint is the zero value
+	// if the slot has no address. It must not call the register.
+	FindNode func(slot int) (endpoint network.Collector, isReachable bool)
+	// IsDiskOlder reports whether this node's disk was in use before any node could update the register. Such a disk
+	// lacks no vote unless it was reverted, so the node joins with one peer if the other stays silent. It must not call
+	// the register.
+	IsDiskOlder func() bool
+}
+
+// Register is one node's replica and proposer. It is safe for concurrent use, and holds no lock while it calls the
+// functions that Update was given.
+type Register struct {
+	env *node.Environment
+	Options
+
+	// fileMutex is held while files are written or deleted, and guards files. It is taken before mutex.
+	fileMutex sync.Mutex
+	files     files
+
+	mutex sync.Mutex
+	replica
+	// isVoter is set once this run has joined.
+	isVoter   bool
+	isDeleted bool
+	// revision counts the changes of replica, and storedRevision those that are durable.
+	revision, storedRevision uint64
+	isStoring                bool
+	storeWaiters             []func()
+
+	proposer
+	// partialJoinStart is when the first of the consecutive joins began that only one peer answered.
+	partialJoinStart time.Time
+}
+
+// replica is the acceptor's state.
+type replica struct {
+	promise  protocol.RegisterBallot
+	accepted protocol.RegisterVersion
+	value    Value
+	// hasJoined is set once a run has joined with this disk.
+	hasJoined bool
+}
+
+// Open loads a register from the store of env. The caller then calls Step in each of its own steps.
+func Open(env *node.Environment, options Options) *Register {
+	r := &Register{env: env, Options: options, isVoter: len(options.Slots) == 1}
+	r.proposerID, r.timeout = env.Random(), minTimeout
+	r.replica = r.loadReplica()
+	return r
+}
+
+// GetValue returns the value that this node has accepted last. It may be outdated, and need not be committed.
+func (r *Register) GetValue() Value {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.value
+}
+
+// IsVoter reports whether this node has joined.
+func (r *Register) IsVoter() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isVoter
+}
+
+// Handle answers a request of the proposer on this or another node. It grants none before the grant is durable.
+func (r *Register) Handle(request *protocol.RegisterRequest, respond func(protocol.Message)) {
+	r.mutex.Lock()
+	response, isGranted := r.applyRequest(request)
+	isDeferred := isGranted && r.deferUntilStored(func() { respond(response) })
+	r.mutex.Unlock()
+	if !isDeferred {
+		respond(response)
+	}
+}
+
+func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.Message, isGranted bool) {
+	if r.isDeleted || !r.isVoter && !request.IsJoin {
+		return protocol.Refuse(protocol.Unavailable, "node %d is no voter of register %s", r.env.NodeIndex, r.Name), false
+	}
+	ballot := request.Version.Ballot
+	if ballot.Compare(r.promise) > 0 {
+		r.promise = ballot
+		r.revision++
+		if ballot.Proposer != r.proposerID {
+			r.yieldTurn()
+		}
+	}
+	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, Promise: r.promise, Accepted: r.accepted}
+	switch {
+	case ballot != r.promise:
+		return response, false
+	case request.Value == nil && r.accepted.Compare(request.Known) > 0:
+		response.Value = r.value.encodeDelta(request.KnownPages)
+	case request.Value != nil && request.Version.Compare(r.accepted) > 0:
+		value, hasBase := r.value.applyDelta(request.Value)
+		if !hasBase {
+			response.LacksPages, response.Pages = true, r.value.getEnd()
+			return response, false
+		}
+		r.accepted, r.value = request.Version, value
+		r.revision++
+	}
+	return response, true
+}
