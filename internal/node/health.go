@@ -28,13 +28,14 @@ const (
 	RoundIncomplete      ProblemKind = "round_incomplete"
 	StorageFailing       ProblemKind = "storage_failing"
 	SettingsInvalid      ProblemKind = "settings_invalid"
+	ApprovalMissing      ProblemKind = "approval_missing"
 	NodesDiffer          ProblemKind = "nodes_differ"
 )
 
 // ProblemKinds lists every kind, so that metrics can report zero for those that are absent.
 var ProblemKinds = []ProblemKind{
 	CollectorUnreachable, RedundancyLost, CatchingUp, ClockSkew, NoDescriptor, RoundKeyLost,
-	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing, SettingsInvalid, NodesDiffer,
+	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing, SettingsInvalid, ApprovalMissing, NodesDiffer,
 }
 
 // Health is the state that a node reports to its operator.

@@ -109,7 +109,6 @@ type ProgressRequest struct {
 
 // ProgressResponse answers ProgressRequest.
 type ProgressResponse struct {
-	Incarnation uint64 `cbor:"incarnation"`
 	// Flags has one bit set per relay, as defined in package tally. It is empty if its hash is the request's Known.
 	Flags []byte `cbor:"flags,omitempty"`
 	// LastKeeperOutage is when an enrollment last waited for a keeper that did not answer, in Unix milliseconds.

@@ -45,6 +45,9 @@ func (v Value) Append(data []byte) Value {
 	return v
 }
 
+// IsEmpty reports whether v is the value of a new register.
+func (v Value) IsEmpty() bool { return len(v.Head)+len(v.pages)+len(v.tail) == 0 }
+
 // ReadLog returns a copy of the log of v.
 func (v Value) ReadLog() []byte {
 	data, _ := v.ReadLogAfter(Value{})

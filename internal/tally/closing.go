@@ -24,8 +24,9 @@ type closing struct {
 	// isAssembled is set once the result has been attempted, and failure holds why there is none.
 	isAssembled bool
 	failure     error
-	// isForecastDone is set once the time for the forecast has passed.
-	isForecastDone bool
+	standby     standby
+	// isActive is set once this node has signed the proposal or taken over the votes. It then waits for no other node.
+	isActive bool
 }
 
 // advanceKeepers sends an AdvanceRequest to each keeper that has a step to take.
@@ -37,15 +38,28 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Outline.Proposal) {
 		state.releases, state.proposal, state.isAssembled = make([]*protocol.Release, len(state.retries)), entry.Outline.Proposal, false
 	}
+	var due []func()
 	for keeperIndex, keeper := range entry.Network.Keepers {
 		remote := t.ledger.GetPeerOutline(keeper.PublicKey, r.id)
 		needsRelease := entry.NeedsMasks() && state.releases[keeperIndex] == nil
-		if t.hasStepToTake(entry, keeperIndex, remote, needsRelease, alarm) && state.retries[keeperIndex].Begin(alarm) {
+		if !t.hasStepToTake(entry, keeperIndex, remote, needsRelease, alarm) {
+			continue
+		}
+		due = append(due, func() {
+			if !state.retries[keeperIndex].Begin(alarm) {
+				return
+			}
 			request := &protocol.AdvanceRequest{Outline: entry.Outline, NeedsRelease: needsRelease}
 			if entry.Outline.HasResult() && !remote.HasResult() {
 				request.Releases = state.takeReleases(keeperIndex)
 			}
 			t.env.Go(func() { t.requestAdvance(r, entry, keeperIndex, remote, request, timing) })
+		})
+	}
+	if state.isActive || state.standby.mayAct(t, len(due) > 0, alarm, timing) {
+		state.isActive = state.isActive || len(due) > 0 && entry.Outline.Votes != 0
+		for _, sendRequest := range due {
+			sendRequest()
 		}
 	}
 	if entry.IsAssemblable() && !slices.Contains(state.releases, nil) && !state.isAssembled {
@@ -87,13 +101,13 @@ func (t *Tally) hasStepToTake(entry *ledger.Entry, keeperIndex int, remote proto
 	case !remote.HasResult() && (remote.LacksDescriptor(local) || remote.LacksRoster(local)):
 		return true
 	}
-	return alarm.IsDue(entry.ID.Time()) && t.hasLostKey(entry, keeperIndex)
+	return !entry.Round.IsCurrentVersion() || alarm.IsDue(entry.ID.Time()) && t.hasLostKey(entry, keeperIndex)
 }
 
 // hasLostKey reports whether a keeper's status, requested after the descriptor was signed, lacks its round key.
 func (t *Tally) hasLostKey(entry *ledger.Entry, keeperIndex int) bool {
 	status := t.ledger.GetPeerStatus(entry.Network.Keepers[keeperIndex].PublicKey)
-	return status.IsReachable && status.RequestSequence >= entry.DescribedSequence && !slices.Contains(status.Keeper.RoundKeys, entry.Round.RoundKeyDigests[keeperIndex])
+	return status.IsReachable && status.Keeper.IsSettled && status.RequestSequence >= entry.DescribedSequence && !slices.Contains(status.Keeper.RoundKeys, entry.Round.RoundKeyDigests[keeperIndex])
 }
 
 // requestAdvance adds the evidence that the keeper lacks to request, and sends it.
@@ -107,10 +121,13 @@ func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, r
 		request.Evidence.Proposal = entry.Proposal
 	}
 	keeper := entry.Network.Keepers[keeperIndex]
-	node.Request(t.env, keeper, request, timing.RequestTimeout, func(response *protocol.AdvanceResponse, err error) {
+	ledger.Request(t.ledger, keeper.PublicKey, request, timing.RequestTimeout, func(response *protocol.AdvanceResponse, err error) {
 		var release *protocol.Release
 		if err == nil {
 			release, err = t.mergeAdvance(entry, keeperIndex, remote, response)
+		}
+		if response != nil && len(response.Missing) > 0 && entry.Proposal != nil {
+			t.requestParts(entry, keeperIndex, response.Missing, timing)
 		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -119,9 +136,6 @@ func (t *Tally) requestAdvance(r *round, entry *ledger.Entry, keeperIndex int, r
 			if response.AcceptsReleases {
 				r.closing.assemblers.Add(keeperIndex)
 			}
-		}
-		if response != nil && len(response.Missing) > 0 && r.collection != nil {
-			r.collection.resendParts(keeperIndex, response.Missing)
 		}
 		retry := &r.closing.retries[keeperIndex]
 		if protocol.HasRefusalCode(err, protocol.Rejected) && !protocol.HasRefusalCode(retry.LastError, protocol.Rejected) {

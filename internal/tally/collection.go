@@ -1,154 +1,125 @@
 package tally
 
 import (
+	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/internal/register"
 )
 
-// Directories of the store. Each holds one file per collection.
-const (
-	enrollmentDirectory = "enrollments"
-	sumDirectory        = "sums"
-)
+// enrollmentDirectory is the directory of the store that holds one log per collection.
+const enrollmentDirectory = "enrollments"
 
-// collection holds the enrollments and the running sum of reports for one descriptor.
+// collection is this node's part in one descriptor: the enrollments that it has received, and its replicas of the
+// round's registers. A node outside the round's slots has neither, and only follows the progress.
 type collection struct {
-	env          *node.Environment
-	round        *protocol.Round
-	roster       *node.Roster
-	name         string
-	confirmation *protocol.Confirmation
+	env         *node.Environment
+	round       *protocol.Round
+	roster      *node.Roster
+	name        string
+	incarnation uint64
+	// openedAt is an uptime.
+	openedAt time.Duration
 
-	// fileMutex is held for reading while the files are in use, and for writing to delete them. It is taken
-	// before mutex. log is nil once they are deleted.
+	// shards is indexed by shard, and nil where this node holds no replica. So is proposal.
+	shards   []*shard
+	proposal *register.Register
+	// registers lists all replicas.
+	registers []*register.Register
+	// recordCount counts the shard records that this node has learned of.
+	// newsCount counts the changes after which relays need a new status.
+	recordCount, newsCount atomic.Uint64
+
+	// fileMutex is held for reading while the log is in use, and for writing to delete it. It is taken
+	// before mutex. log is nil once it is deleted.
 	fileMutex sync.RWMutex
 	log       node.Log
 	// appendMutex keeps the log in the order of enrollments. It is taken between fileMutex and mutex.
 	appendMutex sync.Mutex
 
 	mutex sync.Mutex
-	// discarded is the answer to every request once the files are deleted.
+	// discarded is the answer to every enrollment once the log is deleted.
 	discarded *protocol.Refusal
-	// enrollments is in the order of the log, which the sum file refers to.
-	enrollments   []*enrollment
-	byDigest      map[codec.Digest]*enrollment
-	relays        []relayState
-	enrolledCount int
-	unwritten     []unwrittenRecord
-	queues        []partQueue
+	// enrollments is in the order of the log.
+	enrollments []*enrollment
+	byDigest    map[codec.Digest]*enrollment
+	relays      []relayState
+	unwritten   []unwrittenRecord
+	queues      []partQueue
 	// cachedSize is the number of bytes of encapsulations that the enrollments hold in memory.
 	cachedSize int
-
-	sum           vector.Vector
-	includedCount int
-	// sets is the next sum file without its Sum. It is updated per report, so that a commit need not visit every relay.
-	sets sumRecord
-	// committedCount is the number of included reports that the sum file holds.
-	committedCount int
-	isCommitting   bool
-	commitWaiters  []func(protocol.Message)
-	// isProposed is set once the set is fixed by this tally's own proposal.
-	isProposed bool
-	// joinedEnrollments is the latest result of joinEnrollments.
-	joinedEnrollments []byte
-
 	// lastKeeperOutage is the latest time at which an enrollment was waiting for a keeper that did not answer.
 	lastKeeperOutage time.Time
-	// extendedDeadline is set when too few relays have reported, and checkedCount is their number then.
-	extendedDeadline time.Time
-	checkedCount     int
-	shortfall        error
 }
 
 type relayState struct {
-	enrollments []*enrollment
-	// included is the enrollment of the report in the sum, and includedAt its rank among the included, from 1.
-	included         *enrollment
-	includedAt       int
-	isEnrolled       bool
-	hasInvalidReport bool
-	// isForked is set once two of the relay's enrollments contradict each other. The tally cannot tell which run
-	// has the relay's traffic, so it takes no further report from either.
-	isForked bool
+	enrollmentCount uint8
+	// isEnrolled is set once every keeper holds one of the relay's enrollments.
+	isEnrolled bool
+	// isPartMissing is set while a keeper needs a part of an enrollment that this node lacks.
+	isPartMissing bool
 }
 
-type enrollment struct {
-	digest     codec.Digest
-	relayIndex int
-	// logIndex is the index in collection.enrollments.
-	logIndex int
-	lineage  protocol.Lineage
-	// firstLayer identifies the vector, which keeps its first layer through every checkpoint.
-	firstLayer codec.Digest
-	// isLate is the result of isLateRestart when the enrollment arrived.
-	isLate bool
-	// position is valid once isStored is set.
-	position int64
-	isStored bool
-	// cached is the content of the log record, or nil. It is released once unsent, the keepers whose part has not
-	// been taken from it, is empty.
-	cached *protocol.Enrollment
-	unsent protocol.KeeperSet
-	// residue is the sum of the tags of the keepers in tagged.
-	tagged  protocol.KeeperSet
-	residue vector.Residue
-	refusal *protocol.Refusal
-	// respond answers the relay's latest request, and is nil if none is waiting.
-	respond   func(protocol.Message)
-	storeOnly bool
+func formatCollectionName(round *protocol.Round) string {
+	return round.ID.String() + "-" + round.Digest.String()[:16]
 }
 
-func openCollection(env *node.Environment, round *protocol.Round, roster *node.Roster, incarnation uint64) *collection {
+func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *collection {
 	c := &collection{
-		env: env, round: round, roster: roster,
-		name:         round.ID.String() + "-" + round.Digest.String()[:16],
-		confirmation: &protocol.Confirmation{Incarnation: incarnation},
-		byDigest:     map[codec.Digest]*enrollment{},
-		relays:       make([]relayState, len(roster.Relays)),
-		queues:       make([]partQueue, len(round.RoundKeys)),
-		sum:          vector.New(round.Shape),
-		sets:         sumRecord{Invalid: make([]byte, len(roster.Relays)/8+1)},
+		env: t.env, round: round, roster: roster, name: formatCollectionName(round), incarnation: t.incarnation,
+		openedAt: t.env.GetUptime(),
+		shards:   make([]*shard, round.ShardCount),
+		byDigest: map[codec.Digest]*enrollment{},
+		relays:   make([]relayState, len(roster.Relays)),
+		queues:   make([]partQueue, len(round.RoundKeys)),
 	}
 	var err error
-	c.log, err = env.Store.OpenLog(enrollmentDirectory+"/"+c.name, c.replayRecord)
-	env.Check(err)
+	c.log, err = t.env.Store.OpenLog(enrollmentDirectory+"/"+c.name, c.replayRecord)
+	t.env.Check(err)
 	for _, e := range c.enrollments {
 		if e.tagged == 0 {
 			c.enqueue(e)
 		}
 	}
-	var stored sumRecord
-	if env.Load(sumDirectory+"/"+c.name, &stored) && !c.restoreSum(&stored) {
-		// Relays see that the tally has forgotten their reports, and send them again.
-		env.Logger.Error("discarding a sum that does not match the enrollment log", "round", round.ID)
-		env.Delete(sumDirectory + "/" + c.name)
+	openReplica := func(suffix string, slots []int) *register.Register {
+		if !slices.Contains(slots, t.env.NodeIndex) {
+			return nil
+		}
+		c.registers = append(c.registers, t.openRegister(c.name+"-"+suffix, slots, func() bool { return t.isDiskOlderThan(round) }))
+		return c.registers[len(c.registers)-1]
+	}
+	c.proposal = openReplica("proposal", listCoordinatorSlots(round.TallyNodeCount))
+	for index := range c.shards {
+		if replica := openReplica(fmt.Sprintf("shard-%d", index), round.ListShardNodes(index)); replica != nil {
+			c.shards[index] = newShard(c, replica)
+		}
 	}
 	return c
 }
 
-func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
-	e := &enrollment{digest: digest, relayIndex: relayIndex, logIndex: len(c.enrollments), lineage: header.Lineage, firstLayer: header.Layers[0][0]}
-	if e.logIndex%8 == 0 {
-		c.sets.Included = append(c.sets.Included, 0)
-	}
-	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
-	c.relays[relayIndex].enrollments = append(c.relays[relayIndex].enrollments, e)
-	return e
+// findShard returns the shard of a listed relay, or nil if this node holds no replica of it.
+func (c *collection) findShard(relayIndex int) *shard {
+	return c.shards[c.round.FindShard(c.roster.Relays[relayIndex].PublicKey)]
 }
 
-func (c *collection) markEnrolled(e *enrollment) {
-	if relay := &c.relays[e.relayIndex]; !relay.isEnrolled {
-		relay.isEnrolled = true
-		c.enrolledCount++
+func (c *collection) stepRegisters(alarm *node.Alarm) {
+	if c.proposal != nil {
+		c.proposal.Step(alarm)
+	}
+	for _, s := range c.shards {
+		if s != nil {
+			s.step(alarm)
+		}
 	}
 }
 
-// useFiles calls use unless the files are deleted, and keeps them from being deleted meanwhile.
+// useFiles calls use unless the log is deleted, and keeps it from being deleted meanwhile.
 func (c *collection) useFiles(use func()) bool {
 	c.fileMutex.RLock()
 	defer c.fileMutex.RUnlock()
@@ -161,11 +132,13 @@ func (c *collection) useFiles(use func()) bool {
 
 // discard deletes the files, and tells the relays that are waiting to ask again.
 func (c *collection) discard() {
+	for _, replica := range c.registers {
+		replica.Delete()
+	}
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
 	c.env.Check(c.log.Close())
 	c.log = nil
-	c.env.Delete(sumDirectory + "/" + c.name)
 	c.env.Delete(enrollmentDirectory + "/" + c.name)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -173,8 +146,4 @@ func (c *collection) discard() {
 	for _, e := range c.enrollments {
 		e.answer(c.discarded)
 	}
-	for _, respond := range c.commitWaiters {
-		respond(c.discarded)
-	}
-	c.commitWaiters = nil
 }

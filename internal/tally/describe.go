@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -14,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/register"
 	"github.com/kalvane/kalcount/internal/sketch"
 )
 
@@ -25,7 +25,8 @@ var localPortPattern = regexp.MustCompile(`:\d+->`)
 
 // describer holds the state of the one descriptor that is being drafted.
 type describer struct {
-	retry node.Retry
+	standby standby
+	retry   node.Retry
 	// loggedCauses holds the error texts since the latest success, without local ports.
 	loggedCauses []string
 }
@@ -48,19 +49,20 @@ func (d *describer) recordCause(err error) (isNew bool) {
 }
 
 func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
+	drafts := t.stepDrafts(alarm)
 	approvals := t.ledger.GetApprovals()
 	candidates := t.listCandidates(approvals, alarm, timing)
-	if len(candidates) == 0 {
+	if drafts == nil || len(candidates) == 0 {
 		if !t.describer.retry.IsRunning() {
 			t.describer = describer{}
 		}
 		return
 	}
-	if !t.ledger.IsCaughtUp(candidates[0].id) || !t.describer.retry.Begin(alarm) {
+	if !t.describer.standby.mayAct(t, true, alarm, timing) || !t.ledger.IsCaughtUp(candidates[0].id) || !t.describer.retry.Begin(alarm) {
 		return
 	}
 	t.env.Go(func() {
-		t.describeRound(approvals, candidates, timing, func(err error) {
+		t.describeRound(drafts, approvals, candidates, timing, func(err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			if t.describer.recordCause(err) {
@@ -72,8 +74,8 @@ func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
 	})
 }
 
-// describeRound collects the keepers' round keys, then their signatures, and calls done with the outcome.
-func (t *Tally) describeRound(approvals node.Settings, candidates []candidate, timing ledger.Timing, done func(error)) {
+// describeRound collects the keepers' round keys, registers the draft, collects their signatures, and calls done with the outcome.
+func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings, candidates []candidate, timing ledger.Timing, done func(error)) {
 	descriptor, chosen, err := t.chooseFiles(approvals, candidates)
 	if err != nil {
 		done(err)
@@ -82,51 +84,59 @@ func (t *Tally) describeRound(approvals node.Settings, candidates []candidate, t
 	descriptor.Sketches = t.chooseSketches(descriptor)
 	generation := approvals.Chain.At(int64(descriptor.Round))
 	keyRequest := &protocol.RoundKeyRequest{Round: descriptor.Round, Measurement: chosen.measurement.Digest}
-	requestFromAll(t.env, generation.Keepers, keyRequest, timing.RequestTimeout, done, func(keys []*protocol.RoundKeyResponse) {
+	requestFromKeepers(t.ledger, generation.Keepers, keyRequest, timing.RequestTimeout, done, func(keys []*protocol.RoundKeyResponse) {
 		for _, key := range keys {
 			descriptor.RoundKeys = append(descriptor.RoundKeys, key.PublicKey)
 		}
-		round, err := protocol.ParseDescriptor(approvals.Chain, protocol.SignedDescriptor{Body: codec.Encode(descriptor)})
-		if err != nil {
+		if _, err := protocol.ParseDescriptor(approvals.Chain, protocol.SignedDescriptor{Body: codec.Encode(descriptor)}); err != nil {
 			done(err)
 			return
 		}
-		signed := protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: []protocol.Signature{round.SignDescriptor(t.env.Key)}}
-		requestFromAll(t.env, generation.Keepers, &protocol.DescribeRequest{Draft: signed}, timing.RequestTimeout, done, func(answers []*protocol.DescribeResponse) {
-			for _, answer := range answers {
-				signed.Signatures = append(signed.Signatures, answer.Signature)
+		t.registerDraft(drafts, descriptor, func(draft *protocol.Descriptor, err error) {
+			if err != nil {
+				done(err)
+			} else {
+				t.collectSignatures(approvals.Chain, draft, timing, done)
 			}
-			err := t.ledger.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &signed})
-			if err == nil {
-				t.env.Logger.Info("round described", "round", round.ID, "revision", round.Revision)
-			}
-			done(err)
 		})
 	})
 }
 
-// requestFromAll sends request to every keeper. Once all have answered or failed, it calls succeed or fail.
-func requestFromAll[Response any](env *node.Environment, keepers []network.Collector, request protocol.Message, timeout time.Duration, fail func(error), succeed func([]*Response)) {
-	var mutex sync.Mutex
-	responses, errs, remaining := make([]*Response, len(keepers)), make([]error, len(keepers)), len(keepers)
-	for index, keeper := range keepers {
-		node.Request(env, keeper, request, timeout, func(response *Response, err error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			responses[index] = response
+func (t *Tally) collectSignatures(chain network.Chain, draft *protocol.Descriptor, timing ledger.Timing, done func(error)) {
+	round, err := protocol.ParseDescriptor(chain, protocol.SignedDescriptor{Body: codec.Encode(draft)})
+	if err != nil {
+		done(err)
+		return
+	}
+	signed := protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: []protocol.Signature{round.SignDescriptor(t.env.Key)}}
+	requestFromKeepers(t.ledger, round.Network.Keepers, &protocol.DescribeRequest{Draft: signed}, timing.RequestTimeout, done, func(answers []*protocol.DescribeResponse) {
+		for _, answer := range answers {
+			signed.Signatures = append(signed.Signatures, answer.Signature)
+		}
+		err := t.ledger.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &signed})
+		if err == nil {
+			t.env.Logger.Info("round described", "round", round.ID, "revision", round.Revision)
+		}
+		done(err)
+	})
+}
+
+// requestFromKeepers sends request to every keeper. Once all have answered or failed, it calls succeed or fail.
+func requestFromKeepers[Response any](l *ledger.Ledger, keepers []network.Collector, request protocol.Message, timeout time.Duration, fail func(error), succeed func([]*Response)) {
+	collect := node.CollectOutcomes(len(keepers), func(responses []*Response, errs []error) {
+		for index, err := range errs {
 			if err != nil {
-				errs[index] = fmt.Errorf("%s: %w", keeper.Name, err)
+				errs[index] = fmt.Errorf("%s: %w", keepers[index].Name, err)
 			}
-			remaining--
-			if remaining > 0 {
-				return
-			}
-			if err := errors.Join(errs...); err != nil {
-				fail(err)
-			} else {
-				succeed(responses)
-			}
-		})
+		}
+		if err := errors.Join(errs...); err != nil {
+			fail(err)
+		} else {
+			succeed(responses)
+		}
+	})
+	for index, keeper := range keepers {
+		ledger.Request(l, keeper.PublicKey, request, timeout, collect(index))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/tally"
 )
 
 // failingRuntime fails each RoundKeyRequest with cause, unless that is nil, and with a new local port.
@@ -36,6 +37,7 @@ func TestTallyLogsEachCauseOfMissingDescriptorOnce(t *testing.T) {
 	var output strings.Builder
 	runtime := &failingRuntime{Runtime: f.runtime, localPort: 40000}
 	f.env.Runtime, f.env.Logger = runtime, slog.New(slog.NewTextHandler(&output, nil))
+	f.tally = tally.New(f.env)
 	for index, step := range []struct {
 		cause         error
 		expectedCount int

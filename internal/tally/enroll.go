@@ -1,34 +1,57 @@
 package tally
 
 import (
-	"errors"
-	"slices"
-
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
+// enrollment is what this node keeps in memory of an enrollment. Only the keepers decide which chain a relay has.
+type enrollment struct {
+	digest     codec.Digest
+	relayIndex int
+	layerCount int
+	// position is valid once isStored is set.
+	position int64
+	isStored bool
+	// cached is the content of the log record, or nil. It is released once unsent, the keepers whose part has not
+	// been taken from it, is empty.
+	cached *protocol.Enrollment
+	unsent protocol.KeeperSet
+	// residue is the sum of the tags of the keepers in tagged, which hold the enrollment.
+	tagged  protocol.KeeperSet
+	residue vector.Residue
+	refusal *protocol.Refusal
+	// respond answers the relay's latest request, and is nil if none is waiting.
+	respond     func(protocol.Message)
+	waitsForAll bool
+}
+
 func (t *Tally) handleEnroll(peer identity.PublicKey, request *protocol.EnrollRequest, respond func(protocol.Message)) {
-	c, relayIndex, refusal := t.findCollection(peer, request.Round)
+	s, relayIndex, refusal := t.findShard(peer, request.Round)
 	if refusal == nil {
-		refusal = c.enroll(relayIndex, request, respond)
+		refusal = s.c.enroll(relayIndex, request, respond)
 	}
 	if refusal != nil {
 		respond(refusal)
-	} else if c.countUnwritten() >= maxUnwrittenCount {
-		c.appendUnwritten()
+	} else if s.c.countUnwritten() >= maxUnwrittenCount {
+		s.c.appendUnwritten()
 	}
 }
 
 // enroll either returns a refusal or arranges for respond to be called. It also takes enrollments after the
 // proposal, because a keeper with an old disk may need their parts.
 func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, respond func(protocol.Message)) *protocol.Refusal {
-	header := &request.Enrollment.Header
-	if header.Descriptor != c.round.Digest {
+	header, listed := &request.Enrollment.Header, &c.roster.Relays[relayIndex]
+	switch {
+	case header.Descriptor != c.round.Digest:
 		return protocol.Refuse(protocol.Unavailable, "round %s has descriptor %s, not %s", c.round.ID, c.round.Digest, header.Descriptor)
-	}
-	if header.Relay != c.roster.Relays[relayIndex].PublicKey {
+	case header.Relay != listed.PublicKey:
 		return protocol.Refuse(protocol.Rejected, "enrollment is that of another relay, %s", header.Relay)
+	case header.Roles != listed.Roles:
+		return protocol.Refuse(protocol.Rejected, "enrollment has the roles %d, but the roster has %d", header.Roles, listed.Roles)
 	}
 	digest, err := c.round.VerifyEnrollment(&request.Enrollment)
 	if err != nil {
@@ -42,46 +65,45 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	}
 	e := c.byDigest[digest]
 	if e == nil {
-		var known []protocol.Lineage
-		for _, other := range c.relays[relayIndex].enrollments {
-			known = append(known, other.lineage)
+		if c.relays[relayIndex].enrollmentCount >= protocol.MaxEnrollmentCount {
+			return protocol.Refuse(protocol.Conflict, "relay has reached the limit of %d enrollments in one round", protocol.MaxEnrollmentCount)
 		}
-		if err := protocol.CheckLineage(header.Lineage, known); err != nil {
-			if errors.Is(err, protocol.ErrOutdatedCheckpoint) {
-				c.markForked(relayIndex)
-			}
-			return protocol.Refuse(protocol.Rejected, "%v", err)
-		}
-		// A confirmation would let the relay acknowledge events that the included report lacks.
-		if included := c.relays[relayIndex].included; included != nil && header.Lineage.Supersedes(included.lineage) {
-			return protocol.Refuse(protocol.Rejected, "round %s includes a report of the run that wrote the checkpoint", c.round.ID)
-		}
-		isLate := c.isLateRestart(relayIndex, header)
 		e = c.addEnrollment(digest, relayIndex, header)
-		e.isLate = isLate
-		c.appendLater(unwrittenRecord{logRecord{Digest: digest, Enrollment: &request.Enrollment, IsLate: isLate}, e})
+		c.appendLater(unwrittenRecord{logRecord{Digest: digest, Enrollment: &request.Enrollment}, e})
 	}
 	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))
-	e.respond, e.storeOnly = respond, request.StoreOnly
+	e.respond, e.waitsForAll = respond, request.WaitsForAll
 	c.answerIfDecided(e)
 	return nil
 }
 
-// isLateRestart reports whether an enrolled relay offers a new vector after the round's start, without a checkpoint.
-// With an old disk and a clock that has stepped back, the relay cannot know that it had counted into another one.
-func (c *collection) isLateRestart(relayIndex int, header *protocol.EnrollmentHeader) bool {
-	known := c.relays[relayIndex].enrollments
-	if index := slices.IndexFunc(known, func(e *enrollment) bool { return e.firstLayer == header.Layers[0][0] }); index >= 0 {
-		return known[index].isLate
-	}
-	return len(known) > 0 && len(header.Lineage.Downtimes) == 0 && !c.env.Now().Before(c.round.ID.Time())
+func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
+	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers)}
+	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
+	c.relays[relayIndex].enrollmentCount++
+	c.relays[relayIndex].isPartMissing = false
+	return e
 }
 
-func (c *collection) markForked(relayIndex int) {
-	if relay := &c.relays[relayIndex]; !relay.isForked {
-		relay.isForked = true
-		c.appendLater(unwrittenRecord{logRecord: logRecord{Forked: &relayIndex}})
+func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
+	if e.tagged.Has(keeperIndex) {
+		return
 	}
+	switch name := c.round.Network.Keepers[keeperIndex].Name; {
+	case tag.IsConflict:
+		e.refusal = protocol.Refuse(protocol.Conflict, "%s holds an enrollment of another run of this relay", name)
+	case tag.Refusal == "":
+		e.tagged.Add(keeperIndex)
+		e.residue = e.residue.Add(tag.Residue)
+	case e.refusal == nil:
+		e.refusal = protocol.Refuse(protocol.Rejected, "%s: %.200s", name, tag.Refusal)
+	}
+	if c.isHeldByAll(e) {
+		// The relay need not wait for this record: without it, the node asks the keepers for the same tags again.
+		c.appendLater(unwrittenRecord{logRecord: logRecord{Digest: e.digest, Residue: new(e.residue)}})
+		c.relays[e.relayIndex].isEnrolled = true
+	}
+	c.answerIfDecided(e)
 }
 
 func (e *enrollment) answer(message protocol.Message) {
@@ -91,20 +113,25 @@ func (e *enrollment) answer(message protocol.Message) {
 	}
 }
 
-func (c *collection) isConfirmed(e *enrollment) bool { return e.tagged == c.round.AllKeepers() }
-
-func (c *collection) refuseLateVector() *protocol.Refusal {
-	return protocol.Refuse(protocol.Rejected, "the relay replaced its vector after round %s had started, so it may have lost events", c.round.ID)
-}
+func (c *collection) isHeldByAll(e *enrollment) bool { return e.tagged == c.round.AllKeepers() }
 
 func (c *collection) answerIfDecided(e *enrollment) {
-	if e.refusal != nil {
+	isHeldByAll := c.isHeldByAll(e)
+	switch {
+	case e.respond == nil:
+	case e.refusal != nil && !isHeldByAll:
 		e.answer(e.refusal)
-	} else if e.isStored && e.isLate {
-		// The enrollment is stored all the same, so that a continuation of it is late too.
-		e.answer(c.refuseLateVector())
-	} else if c.isConfirmed(e) || (e.storeOnly && c.round.IsMajority(e.tagged)) {
-		// The relay then acknowledges events, so the enrollment must outlast the tally's disk and those of a minority.
-		e.answer(c.confirmation)
+	case isHeldByAll || !e.waitsForAll && c.round.IsMajority(e.tagged):
+		e.answer(&protocol.Confirmation{Incarnation: c.incarnation, IsHeldByAll: isHeldByAll})
 	}
+}
+
+// findResidue returns the residue that a relay's report with the given enrollment must have, if every keeper holds it.
+func (c *collection) findResidue(relayIndex int, digest codec.Digest) (_ vector.Residue, isHeldByAll bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if e := c.byDigest[digest]; e != nil && e.relayIndex == relayIndex && c.isHeldByAll(e) {
+		return e.residue, true
+	}
+	return vector.Residue{}, false
 }

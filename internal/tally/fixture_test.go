@@ -28,8 +28,6 @@ type fixture struct {
 	env      *node.Environment
 	runtime  *nodetest.Runtime
 	tally    *tally.Tally
-	// clockStep is the sum of the steps of the tally's wall clock in this run.
-	clockStep time.Duration
 	// tamper may edit or replace the answer of a keeper that follows the protocol. It may be nil.
 	tamper func(keeperIndex int, answer protocol.Message) protocol.Message
 
@@ -65,10 +63,9 @@ func (f *fixture) enrollAllRelays() {
 }
 
 func (f *fixture) startTally(now time.Time) {
-	f.clockStep = 0
 	f.env, f.runtime = nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, now)
 	f.env.GetSettings = func() *node.Settings { return f.settings }
-	f.tally = tally.NewWithUptime(f.env, func() time.Duration { return f.runtime.Now().Sub(now) - f.clockStep })
+	f.tally = tally.New(f.env)
 }
 
 func (f *fixture) restartTally() {
@@ -99,7 +96,7 @@ func (f *fixture) advanceTo(end time.Time) {
 func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) protocol.Message {
 	switch request := request.(type) {
 	case *protocol.SyncRequest:
-		status := protocol.KeeperStatus{Measurements: node.ListDigests(f.settings.Measurements), Rosters: node.ListDigests(f.settings.Rosters)}
+		status := protocol.KeeperStatus{Measurements: node.ListDigests(f.settings.Measurements), Rosters: node.ListDigests(f.settings.Rosters), IsSettled: true}
 		infos, _ := f.RoundKeys[keeperIndex].List()
 		for _, info := range infos {
 			status.RoundKeys = append(status.RoundKeys, codec.HashBytes(info.PublicKey))
@@ -150,7 +147,7 @@ func (f *fixture) sendFromRelay(relayIndex int, request protocol.Message) protoc
 }
 
 func (f *fixture) sendEnrollment(relayIndex int, enrollment protocol.Enrollment) protocol.Message {
-	return f.sendFromRelay(relayIndex, &protocol.EnrollRequest{Round: roundID, Enrollment: enrollment})
+	return f.sendFromRelay(relayIndex, &protocol.EnrollRequest{Round: roundID, Enrollment: enrollment, WaitsForAll: true})
 }
 
 // sendReports sends the reports of the relays whose bits are set. Their total equals relayBits.

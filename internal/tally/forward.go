@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
+	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
@@ -50,19 +49,10 @@ func (c *collection) enqueue(e *enrollment) {
 	}
 }
 
-// resendParts queues the parts that a keeper has lost, unless parts for it are already on their way.
-func (c *collection) resendParts(keeperIndex int, missing []codec.Digest) {
+func (c *collection) getLastKeeperOutage() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	queue := &c.queues[keeperIndex]
-	if queue.isBusy() {
-		return
-	}
-	for _, digest := range missing[:min(len(missing), len(c.relays))] {
-		if e := c.byDigest[digest]; e != nil && e.isStored {
-			queue.waiting = append(queue.waiting, e)
-		}
-	}
+	return c.lastKeeperOutage
 }
 
 func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
@@ -70,7 +60,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 	defer c.mutex.Unlock()
 	for keeperIndex, keeper := range c.round.Network.Keepers {
 		queue := &c.queues[keeperIndex]
-		if !entry.NeedsMasks() || entry.Outline.Aborts.Has(keeperIndex) || !queue.isBusy() {
+		if !entry.NeedsMasks() || (entry.Outline.Aborts | entry.Outline.Votes).Has(keeperIndex) || !queue.isBusy() {
 			continue
 		}
 		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable {
@@ -81,11 +71,11 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 			if len(queue.waiting) > 0 && cmp.Or(queue.failedSlot, slot) == slot && slot.Begin(alarm) {
 				length := 0
 				for layerCount := 0; length < len(queue.waiting) && layerCount < maxBatchLayerCount; length++ {
-					layerCount += 1 + 2*len(queue.waiting[length].lineage.Downtimes)
+					layerCount += queue.waiting[length].layerCount
 				}
 				batch := queue.waiting[:length:length]
 				queue.waiting = queue.waiting[length:]
-				t.env.Go(func() { c.sendParts(keeperIndex, batch, slot, timing) })
+				t.env.Go(func() { t.sendParts(c, keeperIndex, batch, slot, timing) })
 			}
 		}
 	}
@@ -126,7 +116,7 @@ func (c *collection) takeCachedParts(keeperIndex int, batch []*enrollment) []pro
 
 // sendParts reads the enrollments that are not cached back from the log, so that the tally's memory does not depend
 // on how long a keeper is down.
-func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.Retry, timing ledger.Timing) {
+func (t *Tally) sendParts(c *collection, keeperIndex int, batch []*enrollment, slot *node.Retry, timing ledger.Timing) {
 	request := &protocol.PartsRequest{Round: c.round.ID, Descriptor: c.round.Digest, Parts: c.takeCachedParts(keeperIndex, batch)}
 	isOpen := c.useFiles(func() {
 		var buffer []byte
@@ -139,7 +129,7 @@ func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.
 	if !isOpen {
 		return
 	}
-	node.Request(c.env, c.round.Network.Keepers[keeperIndex], request, timing.RequestTimeout, func(response *protocol.PartsResponse, err error) {
+	ledger.Request(t.ledger, c.round.Network.Keepers[keeperIndex].PublicKey, request, timing.RequestTimeout, func(response *protocol.PartsResponse, err error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if err == nil && len(response.Tags) != len(batch) {
@@ -157,26 +147,4 @@ func (c *collection) sendParts(keeperIndex int, batch []*enrollment, slot *node.
 			c.addTag(e, keeperIndex, response.Tags[index])
 		}
 	})
-}
-
-func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
-	if e.tagged.Has(keeperIndex) {
-		return
-	}
-	if tag.Refusal != "" {
-		e.refusal = protocol.Refuse(protocol.Rejected, "%s: %.200s", c.round.Network.Keepers[keeperIndex].Name, tag.Refusal)
-		// A keeper knows the enrollments that a replaced tally has never seen.
-		if strings.HasPrefix(tag.Refusal, protocol.ErrOutdatedCheckpoint.Error()) {
-			c.markForked(e.relayIndex)
-		}
-	} else {
-		e.tagged.Add(keeperIndex)
-		e.residue = e.residue.Add(tag.Residue)
-	}
-	if c.isConfirmed(e) {
-		// The relay need not wait for this record: without it, the tally asks the keepers for the same tags again.
-		c.appendLater(unwrittenRecord{logRecord: logRecord{Digest: e.digest, Residue: new(e.residue)}})
-		c.markEnrolled(e)
-	}
-	c.answerIfDecided(e)
 }

@@ -97,7 +97,7 @@ func TestTallyForgetsEarlierFailuresOfParts(t *testing.T) {
 		return answer
 	}
 	startEnrollment := func(relayIndex int) {
-		request := &protocol.EnrollRequest{Round: roundID, Enrollment: nodetest.BuildContribution(t, f.round, relayIndex, 1).Enrollment}
+		request := &protocol.EnrollRequest{Round: roundID, Enrollment: nodetest.BuildContribution(t, f.round, relayIndex, 1).Enrollment, WaitsForAll: true}
 		f.tally.Handle(nodetest.GetRelayKey(relayIndex).Public(), request, func(protocol.Message) { confirmedCount++ })
 	}
 	// The enrollments are one Step apart, so two slots fail, and only one of them repeats both.

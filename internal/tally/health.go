@@ -2,11 +2,13 @@ package tally
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/register"
 )
 
 // GetHealth returns the tally's problems and its progress in each open round.
@@ -14,6 +16,7 @@ func (t *Tally) GetHealth() node.Health {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var problems []node.Problem
+	timing := t.ledger.GetTiming()
 	health := t.ledger.GetHealth(func(entry *ledger.Entry, progress *node.RoundProgress) {
 		r := t.findRound(entry.ID)
 		if r == nil {
@@ -23,10 +26,11 @@ func (t *Tally) GetHealth() node.Health {
 		progress.Detail = describeClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
-			problems = append(problems, r.collection.checkParticipation(entry, progress)...)
+			problems = append(problems, r.collection.checkParticipation(entry, t.mergeProgress(r, timing), progress)...)
+			problems = append(problems, r.collection.checkReplicas(timing)...)
 		}
 	})
-	health.Problems = append(health.Problems, problems...)
+	health.Problems = slices.Concat(health.Problems, problems, t.checkNewestFiles())
 	if err := t.describer.retry.LastError; err != nil {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,
@@ -45,23 +49,26 @@ func (t *Tally) GetAbsence() *node.Absence {
 	now := t.env.Now()
 	for _, entry := range t.ledger.ListOpen() {
 		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
-			return r.collection.listAbsent(now.After(r.collection.round.ReportDeadline()))
+			return r.collection.listAbsent(t.mergeProgress(r, t.ledger.GetTiming()), now.After(r.collection.round.ReportDeadline()))
 		}
 	}
 	return nil
 }
 
-func (c *collection) listAbsent(isReportDue bool) *node.Absence {
+// listAbsent omits a relay that is running and has only lost this round, unless its report is due.
+func (c *collection) listAbsent(flags []relayFlags, isReportDue bool) *node.Absence {
 	absence := &node.Absence{Round: c.round.ID.String(), Message: "enrollment"}
+	for index, relay := range flags {
+		hasEnrolled := relay&flagEnrolling != 0
+		if !isIncluded(relay) && (isReportDue || !hasEnrolled || relay&flagPolling == 0) {
+			absence.Relays = append(absence.Relays, c.roster.Relays[index].PublicKey)
+			if hasEnrolled {
+				absence.Message = "enrollment or recent status request"
+			}
+		}
+	}
 	if isReportDue {
 		absence.Message = "report"
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index := range c.relays {
-		if relay := &c.relays[index]; len(relay.enrollments) == 0 || isReportDue && relay.included == nil {
-			absence.Relays = append(absence.Relays, c.roster.Relays[index].PublicKey)
-		}
 	}
 	return absence
 }
@@ -104,32 +111,79 @@ func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 	return problems
 }
 
+func isEnrolled(flags relayFlags) bool { return flags&flagEnrolled != 0 }
+
+// canBeIncluded reports whether a relay has reported, or has enrolled and is not known to have lost the round.
+func canBeIncluded(flags relayFlags) bool {
+	return isIncluded(flags) || isEnrolled(flags) && flags&(flagPolling|flagGivenUp|flagConflicted) == flagPolling
+}
+
 // checkParticipation fills in the counts of progress. From the middle of the enroll window on, it reports a problem
-// if the enrolled relays could not carry the round.
-func (c *collection) checkParticipation(entry *ledger.Entry, progress *node.RoundProgress) []node.Problem {
-	c.mutex.Lock()
-	progress.EnrolledCount, progress.ReportedCount = c.enrolledCount, c.includedCount
-	shortfall, subject := c.shortfall, "reported"
-	enrolled := make([]protocol.Inclusion, len(c.relays))
-	for index := range c.relays {
-		if c.relays[index].isEnrolled {
-			enrolled[index] = protocol.Included
-		}
-	}
-	c.mutex.Unlock()
-	if entry.Proposal != nil || c.env.Now().Before(c.round.ID.Time().Add(-c.round.Measurement.Schedule.EnrollWindow/2)) {
+// if the relays that can still report could not carry the round.
+func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags, progress *node.RoundProgress) []node.Problem {
+	enrolled, enrolledCount := selectRelays(flags, isEnrolled)
+	reported, reportedCount := selectRelays(flags, isIncluded)
+	remaining, remainingCount := selectRelays(flags, canBeIncluded)
+	progress.EnrolledCount, progress.ReportedCount = enrolledCount, reportedCount
+	now := c.env.Now()
+	if entry.Proposal != nil || now.Before(c.round.ID.Time().Add(-c.round.Measurement.Schedule.EnrollWindow/2)) {
 		return nil
 	}
-	if shortfall == nil {
-		shortfall, subject = c.round.CheckInclusions(c.roster.Roster, enrolled), "enrolled"
+	progress.Detail += fmt.Sprintf("; %d relays have reported or still can", remainingCount)
+	subject, shortfall := "have enrolled", c.round.CheckInclusions(c.roster.Roster, enrolled)
+	if shortfall == nil && now.After(c.round.ReportDeadline()) {
+		subject, shortfall = "have reported", c.round.CheckInclusions(c.roster.Roster, reported)
+	} else if shortfall == nil {
+		subject, shortfall = "can still report", c.round.CheckInclusions(c.roster.Roster, remaining)
 	}
 	if shortfall == nil {
 		return nil
 	}
 	return []node.Problem{{
 		Kind:        node.TooFewRelays,
-		Description: fmt.Sprintf("Too few relays have %s for round %s: %v.", subject, c.round.ID, shortfall),
+		Description: fmt.Sprintf("Too few relays %s for round %s: %v.", subject, c.round.ID, shortfall),
 		Action: "Check that relays can reach the tally and have an event source; kalcount status on a relay says why it does not report. " +
 			"If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
 	}}
+}
+
+// checkReplicas reports a node that still has no vote in a register a poll's timeout after it has opened them.
+func (c *collection) checkReplicas(timing ledger.Timing) []node.Problem {
+	if c.env.GetUptime()-c.openedAt < timing.SyncTimeout || !slices.ContainsFunc(c.registers, func(replica *register.Register) bool { return !replica.IsVoter() }) {
+		return nil
+	}
+	return []node.Problem{{
+		Kind:        node.RedundancyLost,
+		Description: fmt.Sprintf("This node has not read its part of round %s from the tally's other nodes, so it cannot replace one of them.", c.round.ID),
+		Action:      "Have every node of the tally running. A node with an empty disk needs both other replicas of each shard.",
+	}}
+}
+
+// checkNewestFiles names the keepers that lack the newest measurement or roster that this node approves.
+func (t *Tally) checkNewestFiles() (problems []node.Problem) {
+	approvals := t.ledger.GetApprovals()
+	generation := approvals.Chain.At(t.env.Now().Unix())
+	check := func(fileKind string, digests []codec.Digest) {
+		if len(digests) < 2 || generation.Tally.PublicKey != t.key {
+			// Without an older file the next round cannot be described, which is a problem of its own.
+			return
+		}
+		newest := digests[len(digests)-1]
+		var names []string
+		for _, keeper := range generation.Keepers {
+			if status := t.ledger.GetPeerStatus(keeper.PublicKey); !status.LastContact.IsZero() && !isApproved(status, newest) {
+				names = append(names, keeper.Name)
+			}
+		}
+		if len(names) > 0 {
+			problems = append(problems, node.Problem{
+				Kind:        node.ApprovalMissing,
+				Description: fmt.Sprintf("The newest %s, %.16s, lacks the approval of %s.", fileKind, newest, strings.Join(names, ", ")),
+				Action:      fmt.Sprintf("Ask their operators to approve it. Until then, rounds use the previous %s.", fileKind),
+			})
+		}
+	}
+	check("measurement", node.ListDigests(approvals.Measurements))
+	check("roster", node.ListDigests(approvals.Rosters))
+	return problems
 }

@@ -16,14 +16,12 @@ const maxUnwrittenCount = 512
 // recordBuffers holds buffers of one enrollment each. A buffer per batch would be regrown for every processor.
 var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// logRecord is an enrollment, the sum of all keepers' tags for an earlier one, or the index of a forked relay.
+// logRecord is an enrollment, or the sum of all keepers' tags for an earlier one.
 // An enrollment's encapsulations follow the record's encoding, so that one keeper's can be read without copying all.
 type logRecord struct {
 	Digest     codec.Digest         `cbor:"digest"`
 	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
 	Residue    *vector.Residue      `cbor:"residue,omitempty"`
-	Forked     *int                 `cbor:"forked,omitempty"`
-	IsLate     bool                 `cbor:"is_late,omitempty"`
 }
 
 // unwrittenRecord waits for the next append. enrollment is nil unless the record holds one.
@@ -48,12 +46,10 @@ func (c *collection) replayRecord(position int64, data []byte) {
 	if record.Enrollment != nil {
 		header := &record.Enrollment.Header
 		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
-		e.position, e.isStored, e.isLate = position, true, record.IsLate
-	} else if record.Forked != nil {
-		c.relays[*record.Forked].isForked = true
+		e.position, e.isStored = position, true
 	} else if e := c.byDigest[record.Digest]; e != nil {
 		e.tagged, e.residue = c.round.AllKeepers(), *record.Residue
-		c.markEnrolled(e)
+		c.relays[e.relayIndex].isEnrolled = true
 	}
 }
 
@@ -103,7 +99,6 @@ func (c *collection) appendUnwritten() {
 				e.position, e.isStored = positions[index], true
 				c.cacheEnrollment(e, record.Enrollment)
 				c.enqueue(e)
-				c.answerIfDecided(e)
 			}
 		}
 		c.env.Wake()

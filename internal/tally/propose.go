@@ -1,135 +1,193 @@
 package tally
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/register"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// minVotingTime allows for round trips, fsyncs and clock skew, which do not shrink with a short report_grace.
-const minVotingTime = 10 * time.Second
+const (
+	// The first survey, which gives the forecast, precedes the report deadline by report_grace / forecastLeadDivisor.
+	forecastLeadDivisor = 5
+	// While reports arrive after the scheduled deadline, surveys run for at most 1 / surveyDutyDivisor of the time.
+	surveyDutyDivisor = 10
+)
 
-// findConnectedSince returns the time since which a majority of the keepers have answered without a break.
-// It is the tally's evidence that it has been running and connected itself.
-func (t *Tally) findConnectedSince(generation *network.Generation) (since time.Time, isConnected bool) {
-	var times []time.Time
-	for _, keeper := range generation.Keepers {
-		if status := t.ledger.GetPeerStatus(keeper.PublicKey); status.IsReachable {
-			times = append(times, status.ReachableSince)
+// coordinator is this node's volatile state on the way to a round's proposal:
+//
+//	read the shards -> at the deadline, if the thresholds hold, close them -> write the proposal's register -> sign
+//
+// A node that takes over starts from the beginning, and finds what an earlier one has closed or written.
+type coordinator struct {
+	standby standby
+	// isActive is set once this node has begun. It then continues until the round has a proposal.
+	isActive bool
+	// survey is the one that is running, or nil, and snapshot the outcome of the latest.
+	survey   *survey
+	snapshot *snapshot
+	// extendedDeadline is set when too few relays have reported by a deadline.
+	extendedDeadline time.Time
+	// deadline is the one at which this node has begun to close the shards.
+	deadline time.Time
+	update   node.Retry
+	// hasBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
+	hasBallot bool
+}
+
+func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
+	c, state := r.collection, &r.coordinator
+	forecastTime := c.round.ReportDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / forecastLeadDivisor)
+	if c.proposal == nil || !entry.NeedsMasks() || entry.Proposal != nil || !alarm.IsDue(forecastTime) || !t.ledger.IsCaughtUp(entry.ID) {
+		return
+	}
+	outageEnd, isOutageOver := t.findOutageEnd(r, timing)
+	deadline, latest := computeDeadline(c.round, outageEnd, state.extendedDeadline), state.snapshot
+	if latest != nil && latest.isFinal {
+		deadline = c.round.ReportDeadline()
+	}
+	hasProposal := len(c.proposal.GetValue().Head) > 0
+	// An earlier coordinator that has seen no outage, or every report, acts at the scheduled deadline.
+	state.isActive = state.isActive || state.standby.mayAct(t, alarm.IsDue(c.round.ReportDeadline()), alarm, timing)
+	if !state.isActive {
+		return
+	}
+	isClosed := latest != nil && latest.sum.IsAllocated() && latest.shortfall == nil
+	if (hasProposal || isClosed || !state.hasBallot) && state.update.Begin(alarm) {
+		t.updateProposal(r, isClosed && !hasProposal, timing)
+	}
+	if hasProposal || isClosed {
+		return
+	}
+	if state.survey == nil {
+		t.chooseSurvey(r, deadline, isOutageOver && alarm.IsDue(deadline), alarm, timing)
+	}
+	if s := state.survey; s != nil && !s.isComplete && t.stepSurvey(c, s, alarm, timing) {
+		s.isComplete = true
+		t.env.Go(func() { t.finishSurvey(c, state, s, timing) })
+	}
+}
+
+// chooseSurvey begins the survey that is due, if any. Included sets only grow, so a snapshot that meets the thresholds
+// allows the closing whatever its age.
+func (t *Tally) chooseSurvey(r *round, deadline time.Time, isDeadlineDue bool, alarm *node.Alarm, timing ledger.Timing) {
+	c, state := r.collection, &r.coordinator
+	latest, recordCount := state.snapshot, c.recordCount.Load()
+	closes := latest != nil && isDeadlineDue && latest.shortfall == nil
+	switch {
+	case closes:
+		state.deadline = deadline
+	case latest == nil || isDeadlineDue && latest.start.Before(deadline):
+	case !alarm.IsDue(c.round.ReportDeadline()):
+		return
+	default:
+		if isDeadlineDue && !alarm.Now.Before(state.extendedDeadline) {
+			if state.extendedDeadline.IsZero() {
+				t.env.Logger.Warn("extending the report deadline", "round", c.round.ID, "reason", latest.shortfall)
+			}
+			// A further grace period lets relays that return together be included together.
+			state.extendedDeadline = alarm.Now.Add(c.round.Measurement.Schedule.ReportGrace)
+			t.env.Wake()
+		}
+		interval := timing.SyncInterval
+		if recordCount != latest.recordCount {
+			interval = min(interval, surveyDutyDivisor*latest.duration)
+		}
+		if !alarm.HasElapsed(latest.start, interval) {
+			return
 		}
 	}
-	if len(times) < generation.Majority() {
-		return time.Time{}, false
-	}
-	slices.SortFunc(times, time.Time.Compare)
-	return times[generation.Majority()-1], true
+	state.survey = &survey{closes: closes, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
 }
 
-// computeLatestDeadline leaves half a grace period to vote, release and publish before the round expires. After a late
-// outage it leaves as little as a twentieth, so that relays get a quarter, which bounds their delay before a retry.
-// See journal/reasons-of-lost-rounds.md.
-func (c *collection) computeLatestDeadline(connectedSince time.Time) time.Time {
-	expiry, grace := c.round.Times.ExpiryTime(), c.round.Measurement.Schedule.ReportGrace
-	timeAfterOutage := min(expiry.Sub(connectedSince), expiry.Sub(c.lastKeeperOutage))
-	votingTime := min(max(timeAfterOutage-grace/4, grace/20, minVotingTime), grace/2)
-	return slices.MaxFunc([]time.Time{expiry.Add(-votingTime), c.round.ReportDeadline()}, time.Time.Compare)
+func (t *Tally) finishSurvey(c *collection, state *coordinator, s *survey, timing ledger.Timing) {
+	latest, err := c.buildSnapshot(s)
+	t.env.Check(err)
+	latest.duration = t.env.Now().Sub(s.start)
+	if latest.shortfall == nil && t.env.Now().Before(c.round.ReportDeadline()) {
+		t.sendForecast(c, latest, timing)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state.survey == s {
+		state.survey, state.snapshot = nil, latest
+	}
+	t.env.Wake()
 }
 
-// computeDeadline gives relays a whole grace period after the last outage of a collector that could have kept
-// their reports out.
-func (c *collection) computeDeadline(connectedSince time.Time) time.Time {
-	if c.includedCount == len(c.relays) {
-		return c.round.ReportDeadline()
+// sendForecast tells the keepers which set is included shortly before the deadline. They then subtract the masks of the
+// other relays in advance. Nothing depends on the answers.
+func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timing) {
+	entry := t.ledger.Get(c.round.ID)
+	if entry == nil {
+		return
 	}
-	grace := c.round.Measurement.Schedule.ReportGrace
-	candidates := []time.Time{c.round.ReportDeadline(), connectedSince.Add(grace), c.lastKeeperOutage.Add(grace), c.extendedDeadline}
-	return slices.MinFunc([]time.Time{slices.MaxFunc(candidates, time.Time.Compare), c.computeLatestDeadline(connectedSince)}, time.Time.Compare)
+	request := &protocol.AdvanceRequest{Outline: entry.Outline, Evidence: protocol.Evidence{Round: entry.ID}, Forecast: latest.enrollments}
+	for _, keeper := range entry.Network.Keepers {
+		ledger.Request(t.ledger, keeper.PublicKey, request, timing.RequestTimeout, func(*protocol.AdvanceResponse, error) {})
+	}
 }
 
-// proposeIfDue fixes the included set once the deadline has passed, and reports whether it did.
-func (t *Tally) proposeIfDue(c *collection, entry *ledger.Entry, alarm *node.Alarm) bool {
-	if !entry.NeedsMasks() || entry.Proposal != nil || !alarm.IsDue(c.round.ReportDeadline()) || !t.ledger.IsCaughtUp(entry.ID) {
-		return false
+// updateProposal reads the proposal's register and, if isDrafting is set, writes a draft to it while it is empty. The
+// register is written once, and only its committed content is signed, so one masked sum leaves the tally.
+func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) {
+	c, state := r.collection, &r.coordinator
+	latest, deadline := state.snapshot, state.deadline
+	var enrolled []relayFlags
+	if isDrafting {
+		enrolled = t.mergeProgress(r, timing)
 	}
-	connectedSince, isConnected := t.findConnectedSince(entry.Network)
-	if !isConnected {
-		return false
-	}
-	proposal := c.draftProposal(connectedSince, alarm)
-	if proposal == nil {
-		return false
-	}
-	c.round.SignProposal(t.env.Key, proposal)
-	t.ledger.Propose(entry.ID, proposal)
-	return true
-}
-
-// draftProposal returns nil before the deadline, and while the set would not carry enough noise.
-func (c *collection) draftProposal(connectedSince time.Time, alarm *node.Alarm) *protocol.Proposal {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	deadline := c.computeDeadline(connectedSince)
-	if c.isProposed || !alarm.IsDue(deadline) {
-		return nil
-	}
-	if c.shortfall != nil && c.checkedCount == c.includedCount {
-		c.extendDeadline(alarm)
-		return nil
-	}
-	proposal := &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: c.listInclusions(), Enrollments: c.joinEnrollments()}
-	wasShort := c.shortfall != nil
-	c.shortfall = c.round.CheckInclusions(c.roster.Roster, proposal.Inclusions)
-	if c.shortfall != nil {
-		c.extendDeadline(alarm)
-		if !wasShort {
-			c.env.Logger.Warn("extending the report deadline", "round", c.round.ID, "reason", c.shortfall)
+	var draft []byte
+	c.proposal.Update(func(current register.Value) (register.Value, bool) {
+		if len(current.Head) > 0 || !isDrafting {
+			return current, false
 		}
-		return nil
+		if draft == nil {
+			draft = codec.Encode(c.draftProposal(latest, enrolled, deadline))
+		}
+		return register.Value{Head: draft}, true
+	}, func(committed register.Value, err error) {
+		if len(committed.Head) > 0 {
+			t.signProposal(c, committed.Head)
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if r.collection == c {
+			state.update.End(t.env, err, timing.SyncInterval)
+			state.hasBallot = true
+			r.closing.isActive = r.closing.isActive || len(committed.Head) > 0
+		}
+		t.env.Wake()
+	})
+}
+
+// draftProposal returns the unsigned proposal for a snapshot of closed shards. deadline is zero if another node or run
+// has closed them.
+func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, deadline time.Time) *protocol.Proposal {
+	if deadline.IsZero() {
+		deadline = findLatest(closed.start, c.round.ReportDeadline())
+	}
+	inclusions := make([]protocol.Inclusion, len(closed.inclusions))
+	for index, inclusion := range closed.inclusions {
+		if inclusion == protocol.NotEnrolled && flags[index]&flagEnrolled != 0 {
+			inclusion = protocol.NoReport
+		}
+		inclusions[index] = inclusion
 	}
 	sum := vector.New(c.round.Shape)
-	sum.Add(c.sum)
-	c.round.AddTallyNoise(c.roster.Roster, proposal.Inclusions, sum, c.env.DrawNoiseSeed)
-	c.isProposed, proposal.MaskedSum = true, sum.Bytes()
-	c.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", c.includedCount, "listed", len(c.relays))
-	return proposal
+	sum.Add(closed.sum)
+	c.round.AddTallyNoise(c.roster.Roster, inclusions, sum, c.env.DrawNoiseSeed)
+	return &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: inclusions, Enrollments: closed.enrollments, MaskedSum: sum.Bytes()}
 }
 
-func (c *collection) listInclusions() []protocol.Inclusion {
-	inclusions := make([]protocol.Inclusion, len(c.relays))
-	for index := range c.relays {
-		switch relay := &c.relays[index]; {
-		case relay.included != nil:
-			inclusions[index] = protocol.Included
-		case relay.hasInvalidReport:
-			inclusions[index] = protocol.InvalidReport
-		case relay.isEnrolled:
-			inclusions[index] = protocol.NoReport
-		}
-	}
-	return inclusions
-}
-
-// joinEnrollments returns the Enrollments of a proposal. The included set only grows, so its size identifies it.
-func (c *collection) joinEnrollments() []byte {
-	if size := c.includedCount * len(codec.Digest{}); len(c.joinedEnrollments) != size {
-		c.joinedEnrollments = make([]byte, 0, size)
-		for index := range c.relays {
-			if e := c.relays[index].included; e != nil {
-				c.joinedEnrollments = append(c.joinedEnrollments, e.digest[:]...)
-			}
-		}
-	}
-	return c.joinedEnrollments
-}
-
-// extendDeadline waits a further grace period, so that relays that return together are included together.
-func (c *collection) extendDeadline(alarm *node.Alarm) {
-	c.checkedCount, c.extendedDeadline = c.includedCount, alarm.Now.Add(c.round.Measurement.Schedule.ReportGrace)
-	alarm.IsDue(c.computeDeadline(time.Time{}))
+func (t *Tally) signProposal(c *collection, encoded []byte) {
+	proposal := new(protocol.Proposal)
+	t.env.Check(codec.Decode(encoded, proposal))
+	c.round.SignProposal(t.env.Key, proposal)
+	t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
+	t.ledger.Propose(c.round.ID, proposal)
 }

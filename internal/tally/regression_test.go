@@ -12,98 +12,6 @@ import (
 	"github.com/kalvane/kalcount/internal/tally"
 )
 
-// Each test here scripts a fixed bug. TestRevertedFixes in internal/simulation shows that it fails without the fix.
-
-// buildReplacement returns another vector of relay 7 with the given lineage.
-func (f *fixture) buildReplacement(lineage protocol.Lineage) *nodetest.Contribution {
-	key, contribution := nodetest.GetRelayKey(7), nodetest.BuildContribution(f.t, f.round, 7, 1)
-	contribution.Enrollment.Header.Lineage = lineage
-	contribution.Report = f.round.SignReport(key, f.round.SignEnrollment(key, &contribution.Enrollment), contribution.Report.Vector)
-	return contribution
-}
-
-// requireExclusion requires that the tally refuses report of relay 7, also after a restart, and publishes without it.
-func (f *fixture) requireExclusion(report *protocol.Report, cause string) {
-	f.t.Helper()
-	nodetest.RequireRefusal(f.t, f.sendFromRelay(7, report), cause)
-	f.restartTally()
-	nodetest.RequireRefusal(f.t, f.sendFromRelay(7, report), cause)
-	f.sendReports(0x7f)
-	f.requireTotal(0x7f)
-}
-
-func TestTallyRefusesLateReplacementVector(t *testing.T) {
-	f := newEnrolledFixture(t)
-	replacement := f.buildReplacement(protocol.Lineage{Epoch: 1})
-	for range 2 {
-		nodetest.RequireRefusal(t, f.sendEnrollment(7, replacement.Enrollment), "replaced its vector")
-	}
-	f.requireExclusion(replacement.Report, "replaced its vector")
-}
-
-func TestTallyAcceptsLateVectorAfterCleanRestart(t *testing.T) {
-	f := newEnrolledFixture(t)
-	replacement := f.buildReplacement(protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{From: -1, To: 1, IsWithdrawn: true}}})
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, replacement.Enrollment), "")
-	f.contributions[7] = replacement
-	f.sendReports(0xff)
-	f.requireTotal(0xff)
-}
-
-func TestTallyExcludesBothRunsFromOneCheckpoint(t *testing.T) {
-	f := newEnrolledFixture(t)
-	idle := f.buildReplacement(protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{From: 0, To: 1}}})
-	active := f.buildReplacement(protocol.Lineage{Epoch: 2, Downtimes: []protocol.Downtime{{From: 0, To: 2}}})
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, idle.Enrollment), "")
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, active.Enrollment), "outdated checkpoint")
-	f.requireExclusion(idle.Report, "two runs")
-}
-
-// A copy of a running relay resumes from its periodic checkpoint, and may acknowledge events once it has enrolled.
-func (f *fixture) buildResumedCopy() *nodetest.Contribution {
-	return f.buildReplacement(protocol.Lineage{Epoch: 9, Downtimes: []protocol.Downtime{{From: 0, To: 9}}})
-}
-
-func TestTallyExcludesRunThatReportsAfterItsCheckpointWasResumed(t *testing.T) {
-	f := newEnrolledFixture(t)
-	resumed := f.buildResumedCopy()
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, resumed.Enrollment), "")
-	nodetest.RequireRefusal(t, f.sendFromRelay(7, f.contributions[7].Report), "two runs")
-	f.requireExclusion(resumed.Report, "two runs")
-}
-
-func TestTallyExcludesCopyWhoseOriginalBeginsAnEpoch(t *testing.T) {
-	f := newEnrolledFixture(t)
-	resumed := f.buildResumedCopy()
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, resumed.Enrollment), "")
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, f.buildReplacement(protocol.Lineage{Epoch: 1}).Enrollment), "outdated checkpoint")
-	f.requireExclusion(resumed.Report, "two runs")
-}
-
-func TestTallyRefusesCopyOfRunThatHasReported(t *testing.T) {
-	f := newEnrolledFixture(t)
-	f.sendReports(0x80)
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, f.buildResumedCopy().Enrollment), "run that wrote the checkpoint")
-	f.sendReports(0x7f)
-	f.requireTotal(0xff)
-}
-
-// A keeper holds enrollments that a replaced tally has never seen.
-func TestTallyExcludesRelayWhoseLineageAKeeperRefuses(t *testing.T) {
-	f := newEnrolledFixture(t)
-	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
-		if response, isParts := answer.(*protocol.PartsResponse); isParts && keeperIndex == 1 {
-			response.Tags[0].Refusal = protocol.ErrOutdatedCheckpoint.Error()
-		}
-		return answer
-	}
-	// The tally's own enrollment, of epoch 0, neither contradicts this one nor is superseded by it.
-	resumed := f.buildReplacement(protocol.Lineage{Epoch: 2, Downtimes: []protocol.Downtime{{From: 1, To: 2}}})
-	nodetest.RequireRefusal(t, f.sendEnrollment(7, resumed.Enrollment), "outdated checkpoint")
-	f.tamper = nil
-	f.requireExclusion(f.contributions[7].Report, "two runs")
-}
-
 func TestTallyDescribesRoundThatLaterDescriptorSkipped(t *testing.T) {
 	f := newFixture(t)
 	f.runUntilIdle()
@@ -184,7 +92,7 @@ func TestTallyConfirmsStorageOnlyWithMajorityOfKeepers(t *testing.T) {
 			}
 			return answer
 		}
-		answer := f.sendFromRelay(7, &protocol.EnrollRequest{Round: roundID, Enrollment: f.buildResumedCopy().Enrollment, StoreOnly: true})
+		answer := f.sendFromRelay(7, &protocol.EnrollRequest{Round: roundID, Enrollment: nodetest.BuildContribution(t, f.round, 7, 1).Enrollment})
 		if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed != isExpected {
 			t.Errorf("%d of 3 keepers answer: isConfirmed is %t, expected %t", answeringCount, isConfirmed, isExpected)
 		}

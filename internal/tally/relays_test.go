@@ -6,12 +6,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 )
-
-// cleanRestart keeps a second vector from being refused as a late replacement.
-var cleanRestart = protocol.Downtime{From: -2, IsWithdrawn: true}
 
 func TestTallyChecksEnrollment(t *testing.T) {
 	f := newEnrolledFixture(t)
@@ -27,16 +26,13 @@ func TestTallyChecksEnrollment(t *testing.T) {
 		"truncated":             {1, func(e *protocol.Enrollment) { e.Encapsulations = e.Encapsulations[1:] }, "bytes of encapsulations"},
 		"copied layer": {1, func(e *protocol.Enrollment) {
 			*e = f.contributions[0].Enrollment
-			e.Header.Relay = key.Public()
+			e.Header.Relay, e.Header.Roles = key.Public(), nodetest.GetRelayRoles(7)
 		}, "key confirmation"},
-		"outdated checkpoint": {1, func(e *protocol.Enrollment) {
-			e.Header.Lineage = protocol.Lineage{Epoch: 1, Downtimes: []protocol.Downtime{{From: -1, To: 1}}}
-		}, "outdated checkpoint"},
+		"other roles": {1, func(e *protocol.Enrollment) { e.Header.Roles ^= roster.Exit }, "the roster has"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			enrollment := nodetest.BuildContribution(t, f.round, 7, test.layerCount).Enrollment
 			test.change(&enrollment)
-			enrollment.Header.Lineage.Downtimes = append(enrollment.Header.Lineage.Downtimes, cleanRestart)
 			f.round.SignEnrollment(key, &enrollment)
 			nodetest.RequireRefusal(t, f.sendEnrollment(7, enrollment), test.cause)
 		})
@@ -46,8 +42,8 @@ func TestTallyChecksEnrollment(t *testing.T) {
 func TestTallyLimitsEnrollmentsPerRelay(t *testing.T) {
 	f := newEnrolledFixture(t)
 	enrollment := f.contributions[0].Enrollment
-	for _, cause := range append(make([]string, protocol.MaxEnrollmentCount-1), "limit of 64", "limit of 64") {
-		enrollment.Header.Lineage.Epoch++
+	for index, cause := range append(make([]string, protocol.MaxEnrollmentCount-1), "limit of 64", "limit of 64") {
+		enrollment.Header.Ancestors = []codec.Digest{{byte(index)}}
 		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
 		nodetest.RequireRefusal(t, f.sendEnrollment(0, enrollment), cause)
 		if cause != "" {
@@ -91,8 +87,6 @@ func TestTallyCountsConcurrentResubmissionsOnce(t *testing.T) {
 	const submissionCount = 50
 	f := newEnrolledFixture(t)
 	second := nodetest.BuildContribution(t, f.round, 0, 1)
-	second.Enrollment.Header.Lineage.Downtimes = []protocol.Downtime{cleanRestart}
-	second.Report = f.round.SignReport(nodetest.GetRelayKey(0), f.round.SignEnrollment(nodetest.GetRelayKey(0), &second.Enrollment), second.Report.Vector)
 	nodetest.RequireRefusal(t, f.sendEnrollment(0, second.Enrollment), "")
 	var confirmationCount atomic.Int32
 	var group sync.WaitGroup
@@ -155,8 +149,8 @@ func TestTallyLimitsHeldStatusRequests(t *testing.T) {
 func TestTallyBoundsStatusSize(t *testing.T) {
 	f := newEnrolledFixture(t)
 	enrollment := f.contributions[0].Enrollment
-	for range protocol.MaxEnrollmentCount - 1 {
-		enrollment.Header.Lineage.Epoch++
+	for index := range protocol.MaxEnrollmentCount - 1 {
+		enrollment.Header.Ancestors = []codec.Digest{{byte(index)}}
 		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
 		nodetest.RequireRefusal(t, f.sendEnrollment(0, enrollment), "")
 	}

@@ -1,108 +1,183 @@
 package tally
 
 import (
-	"slices"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
+const (
+	// maxPendingSize bounds the bytes of the operations that wait for a commit. Each counts operationSize beside its vector.
+	maxPendingSize = 96 << 20
+	operationSize  = 1 << 10
+	// busyDelay is the RetryAfter of a refusal at that limit.
+	busyDelay = 250 * time.Millisecond
+)
+
+// reportBuffers holds the memory of the reports that wait for a commit.
+type reportBuffers struct {
+	pendingSize atomic.Int64
+	// pools holds a *sync.Pool of *vector.Vector for each vector.Shape.
+	pools sync.Map
+}
+
+// reserve returns a copy of report, which may be the zero value, and the function that releases it.
+// It returns no function if the memory is used up.
+func (b *reportBuffers) reserve(report vector.Vector, shape vector.Shape) (_ vector.Vector, release func()) {
+	size := int64(operationSize)
+	if report.IsAllocated() {
+		size += int64(shape.ByteCount())
+	}
+	if b.pendingSize.Add(size) > maxPendingSize {
+		b.pendingSize.Add(-size)
+		return vector.Vector{}, nil
+	}
+	if !report.IsAllocated() {
+		return report, func() { b.pendingSize.Add(-size) }
+	}
+	stored, found := b.pools.Load(shape)
+	if !found {
+		stored, _ = b.pools.LoadOrStore(shape, &sync.Pool{New: func() any { return new(vector.New(shape)) }})
+	}
+	pool := stored.(*sync.Pool)
+	buffer := pool.Get().(*vector.Vector)
+	copy(buffer.Bytes(), report.Bytes())
+	return *buffer, func() {
+		pool.Put(buffer)
+		b.pendingSize.Add(-size)
+	}
+}
+
 func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, respond func(protocol.Message)) {
-	c, relayIndex, refusal := t.findCollection(peer, report.Round)
+	s, relayIndex, refusal := t.findShard(peer, report.Round)
 	if refusal != nil {
 		respond(refusal)
 		return
 	}
-	entry := t.ledger.Get(report.Round)
-	switch {
-	case entry == nil || !t.ledger.IsCaughtUp(report.Round):
-		respond(protocol.Refuse(protocol.Unavailable, "the tally is catching up"))
-	case entry.Proposal != nil && entry.Proposal.Includes(relayIndex, report.Enrollment):
-		respond(c.confirmation)
-	case entry.Proposal != nil || !entry.NeedsMasks():
-		respond(protocol.Refuse(protocol.Rejected, "the included set of round %s is fixed", report.Round))
-	case t.env.Now().Before(c.round.Times.EndTime().Add(-c.round.Measurement.Schedule.ReportGrace)):
+	c, record := s.c, relayRecord{protocol.Included, report.Enrollment}
+	if t.env.Now().Before(c.round.Times.EndTime().Add(-c.round.Measurement.Schedule.ReportGrace)) {
 		// The relay's clock is ahead. If it steps back, the relay withdraws the report.
 		respond(protocol.Refuse(protocol.Unavailable, "round %s has not ended by the tally's clock", report.Round))
-	default:
-		if refusal := c.addReport(relayIndex, report, respond); refusal != nil {
-			respond(refusal)
-		}
+		return
+	}
+	if answer := t.findEarlyAnswer(s, relayIndex, record); answer != nil {
+		respond(answer)
+		return
+	}
+	masked, err := c.checkReport(relayIndex, report)
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		respond(refusal)
+	} else if err != nil {
+		t.submitRecord(s, relayIndex, relayRecord{inclusion: protocol.InvalidReport}, vector.Vector{}, func(protocol.Message) {
+			respond(protocol.Refuse(protocol.Rejected, "%v", err))
+		})
+	} else {
+		t.submitRecord(s, relayIndex, record, masked, respond)
 	}
 }
 
-// addReport either returns a refusal or arranges for respond to be called. Only the sum is stored.
-func (c *collection) addReport(relayIndex int, report *protocol.Report, respond func(protocol.Message)) *protocol.Refusal {
-	var residue vector.Residue
-	masked, err := vector.FromBytes(c.round.GetShape(c.roster.Relays[relayIndex].Roles), report.Vector)
+// checkReport returns the vector of report, a refusal if not every keeper holds its enrollment, or why it is invalid.
+func (c *collection) checkReport(relayIndex int, report *protocol.Report) (vector.Vector, error) {
+	residue, isHeldByAll := c.findResidue(relayIndex, report.Enrollment)
+	if !isHeldByAll {
+		return vector.Vector{}, protocol.Refuse(protocol.EnrollFirst, "enrollment %s is not confirmed", report.Enrollment)
+	}
+	relay := &c.roster.Relays[relayIndex]
+	masked, err := vector.FromBytes(c.round.GetShape(relay.Roles), report.Vector)
 	if err == nil {
-		err = c.round.VerifyReport(c.roster.Relays[relayIndex].PublicKey, report)
-		residue = masked.ComputeResidue()
+		err = c.round.VerifyReport(relay.PublicKey, report)
 	}
+	if err == nil && masked.ComputeResidue() != residue {
+		err = errors.New("the report fails its checksum, so its masks would not cancel")
+	}
+	return masked, err
+}
 
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	relay, e := &c.relays[relayIndex], c.byDigest[report.Enrollment]
-	switch {
-	case c.discarded != nil:
-		return c.discarded
-	case e == nil || e.relayIndex != relayIndex || (relay.included != e && !c.isConfirmed(e)):
-		return protocol.Refuse(protocol.EnrollFirst, "enrollment %s is not confirmed", report.Enrollment)
-	case err != nil:
-		c.markInvalid(relayIndex)
-		return protocol.Refuse(protocol.Rejected, "%v", err)
-	case relay.included == e:
-	case relay.included != nil:
-		return protocol.Refuse(protocol.Rejected, "round %s includes another report of this relay", c.round.ID)
-	case relay.isForked:
-		return protocol.Refuse(protocol.Rejected, "two runs of this relay have counted in the round, or resumed from one checkpoint")
-	case c.isProposed:
-		return protocol.Refuse(protocol.Rejected, "the included set of round %s is fixed", c.round.ID)
-	case slices.ContainsFunc(relay.enrollments, func(other *enrollment) bool { return other.lineage.Supersedes(e.lineage) }):
-		c.markForked(relayIndex)
-		return protocol.Refuse(protocol.Rejected, "two runs of this relay were counting: another has resumed from a checkpoint of epoch %d", e.lineage.Epoch)
-	case residue != e.residue:
-		c.markInvalid(relayIndex)
-		return protocol.Refuse(protocol.Rejected, "the report fails its checksum, so its masks would not cancel")
-	case e.isLate:
-		return c.refuseLateVector()
-	default:
-		c.sum.Add(masked)
-		c.markIncluded(e)
+func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.ConflictNotice, respond func(protocol.Message)) {
+	s, relayIndex, refusal := t.findShard(peer, notice.Round)
+	if refusal != nil {
+		respond(refusal)
+		return
 	}
-	if relay.includedAt <= c.committedCount {
-		respond(c.confirmation)
-		return nil
+	if wait := notice.Round.Time().Sub(t.env.Now()); wait > 0 {
+		// No register of a round changes before its start: see Tally.isDiskOlderThan. No tick of it has been lost yet.
+		refusal := protocol.Refuse(protocol.Unavailable, "round %s has not started", notice.Round)
+		refusal.RetryAfter = wait
+		respond(refusal)
+		return
 	}
-	c.commitWaiters = append(c.commitWaiters, respond)
-	if !c.isCommitting {
-		c.isCommitting = true
-		c.env.Go(c.commitSum)
+	record := relayRecord{inclusion: protocol.Conflicted}
+	if answer := t.findEarlyAnswer(s, relayIndex, record); answer != nil {
+		respond(answer)
+		return
+	}
+	t.submitRecord(s, relayIndex, record, vector.Vector{}, respond)
+}
+
+// findEarlyAnswer returns the answer to a request for a relay's record if it needs no commit, and otherwise nil.
+func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord) protocol.Message {
+	c := s.c
+	entry := t.ledger.Get(c.round.ID)
+	if entry == nil || !t.ledger.IsCaughtUp(c.round.ID) {
+		return protocol.Refuse(protocol.Unavailable, "the tally is catching up")
+	}
+	if entry.Proposal != nil {
+		return c.answerWithRecord(requested, findProposedRecord(entry, relayIndex, requested))
+	}
+	if known, isClosed := s.getRecord(relayIndex); known.isFinal() || isClosed || !entry.NeedsMasks() {
+		return c.answerWithRecord(requested, known)
+	}
+	if t.isCutOffFrom(s.register.Slots) {
+		return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard")
 	}
 	return nil
 }
 
-// commitSum writes the sum and its set in one atomic step, then confirms the reports that they hold.
-func (c *collection) commitSum() {
-	c.useFiles(func() {
-		c.mutex.Lock()
-		record, includedCount, waiters := c.snapshotSum(), c.includedCount, c.commitWaiters
-		c.commitWaiters = nil
-		c.mutex.Unlock()
+// findProposedRecord returns a relay's record in the proposal of entry. It has an enrollment only if that is the requested one.
+func findProposedRecord(entry *ledger.Entry, relayIndex int, requested relayRecord) relayRecord {
+	switch proposal := entry.Proposal; {
+	case relayIndex >= len(proposal.Inclusions):
+		return relayRecord{}
+	case requested.inclusion == protocol.Included && proposal.Includes(relayIndex, requested.enrollment):
+		return requested
+	default:
+		return relayRecord{inclusion: proposal.Inclusions[relayIndex]}
+	}
+}
 
-		c.env.Save(sumDirectory+"/"+c.name, record)
+func (t *Tally) submitRecord(s *shard, relayIndex int, record relayRecord, masked vector.Vector, respond func(protocol.Message)) {
+	report, release := t.buffers.reserve(masked, s.c.round.GetShape(s.c.roster.Relays[relayIndex].Roles))
+	if release == nil {
+		refusal := protocol.Refuse(protocol.Unavailable, "too many reports are waiting for their commit")
+		refusal.RetryAfter = busyDelay
+		respond(refusal)
+		return
+	}
+	s.submit(&operation{relayIndex: relayIndex, record: record, report: report, done: func(err error) {
+		if err != nil {
+			respond(refuseAfterCommitError(err))
+		} else {
+			respond(s.c.answerWithRecord(record, s.records[relayIndex]))
+		}
+		release()
+	}})
+}
 
-		c.mutex.Lock()
-		c.committedCount = includedCount
-		c.isCommitting = len(c.commitWaiters) > 0
-		if c.isCommitting {
-			c.env.Go(c.commitSum)
-		}
-		c.mutex.Unlock()
-		for _, respond := range waiters {
-			respond(c.confirmation)
-		}
-		c.env.Wake()
-	})
+// answerWithRecord answers a request for a relay's record, given the one that the relay has for good.
+func (c *collection) answerWithRecord(requested, final relayRecord) protocol.Message {
+	switch {
+	case final == requested:
+		return &protocol.Confirmation{Incarnation: c.incarnation}
+	case final.inclusion == protocol.Included:
+		return protocol.Refuse(protocol.Rejected, "round %s includes another report of this relay", c.round.ID)
+	case final.inclusion == protocol.Conflicted:
+		return protocol.Refuse(protocol.Conflict, "another run of this relay has had a source in round %s", c.round.ID)
+	}
+	return protocol.Refuse(protocol.Rejected, "the included set of round %s is fixed", c.round.ID)
 }

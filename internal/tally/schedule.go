@@ -70,9 +70,9 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 // findRoundToRevise returns the first round that starts after earliest and whose key a keeper has lost.
 func (t *Tally) findRoundToRevise(earliest time.Time) *ledger.Entry {
 	for _, entry := range t.ledger.ListOpen() {
-		isOwnRound := entry.Network.Tally.PublicKey == t.env.Key.Public()
+		isOwnRound := entry.Network.Tally.PublicKey == t.key
 		isBeingDecided := entry.Outline.Aborts != 0 || entry.Proposal != nil
-		if !isOwnRound || isBeingDecided || entry.Round == nil || entry.ID.Time().Before(earliest) {
+		if !isOwnRound || isBeingDecided || entry.Round == nil || !entry.Round.IsCurrentVersion() || entry.ID.Time().Before(earliest) {
 			continue
 		}
 		for keeperIndex := range entry.Network.Keepers {
@@ -89,11 +89,15 @@ func (t *Tally) findNextStart(chain network.Chain, from time.Time, duration time
 	seconds := int64(duration / time.Second)
 	for _, generation := range chain {
 		start := (max(from.Add(time.Second-1).Unix(), generation.Start) + seconds - 1) / seconds * seconds
-		if chain.At(start) == generation && generation.Tally.PublicKey == t.env.Key.Public() {
+		if chain.At(start) == generation && generation.Tally.PublicKey == t.key {
 			return protocol.RoundID(start), true
 		}
 	}
 	return 0, false
+}
+
+func isApproved(keeper ledger.PeerStatus, digest codec.Digest) bool {
+	return slices.Contains(keeper.Keeper.Measurements, digest) || slices.Contains(keeper.Keeper.Rosters, digest)
 }
 
 // checkApproval returns an error that names the first keeper that is not known to approve the given file.
@@ -103,7 +107,7 @@ func (t *Tally) checkApproval(generation *network.Generation, digest codec.Diges
 		if status.LastContact.IsZero() {
 			return fmt.Errorf("%s has not answered", keeper.Name)
 		}
-		if !slices.Contains(status.Keeper.Measurements, digest) && !slices.Contains(status.Keeper.Rosters, digest) {
+		if !isApproved(status, digest) {
 			return fmt.Errorf("%s has not approved %s %.16s", keeper.Name, fileKind, digest)
 		}
 	}
@@ -126,8 +130,9 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 			var noise privacy.Parameters
 			noise, err = privacy.Calibrate(chosen.measurement.Content, relays.Content.Roster)
 			if err == nil {
+				nodeCount := t.countUsableNodes()
 				return &protocol.Descriptor{
-					Version: protocol.ProtocolVersion, TallyNodeCount: 1, ShardCount: 1,
+					Version: protocol.ProtocolVersion, TallyNodeCount: nodeCount, ShardCount: chooseShardCount(nodeCount, len(relays.Content.Relays)),
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
 				}, chosen, nil
 			}

@@ -1,0 +1,175 @@
+package tally
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// maxPendingPerRelay allows for a second copy of a relay, and for requests whose connections have closed.
+	maxPendingPerRelay = 4
+	// A change reaches announceBatchLength relays per announceInterval, which bounds the answers in memory.
+	announceBatchLength = 256
+	announceInterval    = 10 * time.Millisecond
+	// Without a change, the node answers heartbeatBatchLength of the longest-held requests per heartbeatInterval, and so
+	// learns which relays still ask again. The fixed rate keeps the cost independent of the roster.
+	heartbeatBatchLength = 20
+	heartbeatInterval    = time.Second
+)
+
+// announcer holds the relays' StatusRequests until there is something new to tell them.
+type announcer struct {
+	// token changes whenever one of the fields in its group does.
+	token        uint64
+	rounds       []protocol.HeldRound
+	generation   *network.Generation
+	membership   *network.Membership
+	clockVersion uint64
+	// newsCount is the sum over the collections, and retiredNewsCount the part of those that are discarded.
+	newsCount, retiredNewsCount uint64
+
+	pollers map[identity.PublicKey]*poller
+	// waiting lists the pollers with a pending request in order of arrival. The first dueCount of them predate token.
+	waiting                  []*poller
+	dueCount                 int
+	lastBatch, lastHeartbeat time.Time
+}
+
+// poller is a relay that has asked this node for its status.
+type poller struct {
+	key     identity.PublicKey
+	pending []pendingRequest
+	// lastChange is when its oldest pending request arrived or, without one, when it was last answered.
+	lastChange time.Time
+	// givenUp lists the rounds that its latest request marks as given up.
+	givenUp []protocol.RoundID
+}
+
+type pendingRequest struct {
+	request *protocol.StatusRequest
+	respond func(protocol.Message)
+}
+
+func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRequest, respond func(protocol.Message)) {
+	var givenUp []protocol.RoundID
+	for index, held := range request.Rounds {
+		if index > 0 && held.Round <= request.Rounds[index-1].Round || index >= protocol.MaxHeldRoundCount {
+			respond(protocol.Refuse(protocol.Rejected, "status request must list at most %d rounds, in ascending order", protocol.MaxHeldRoundCount))
+			return
+		}
+		if held.HasGivenUp {
+			givenUp = append(givenUp, held.Round)
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	a := &t.announcer
+	p := a.pollers[peer]
+	if p == nil {
+		p = &poller{key: peer}
+		a.pollers[peer] = p
+	}
+	now, _, isConfirmed := t.ledger.ReadClock()
+	if p.givenUp = givenUp; len(p.pending) == 0 {
+		p.lastChange = now
+	}
+	switch {
+	case request.Token != a.token && isConfirmed:
+		respond(t.buildStatus(peer, request, now))
+		return
+	case !isConfirmed && len(t.listSiblings()) > 0:
+		respond(protocol.Refuse(protocol.Unavailable, "no other collector has confirmed this node's time"))
+		return
+	case len(p.pending) == 0:
+		// Without a confirmed time, the request waits for the token that the confirmation brings.
+		a.waiting = append(a.waiting, p)
+	case len(p.pending) == maxPendingPerRelay:
+		p.pending[0].respond(protocol.Refuse(protocol.Unavailable, "relay has more than %d open status requests", maxPendingPerRelay))
+		p.pending = p.pending[1:]
+	}
+	p.pending = append(p.pending, pendingRequest{request, respond})
+}
+
+func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
+	a := &t.announcer
+	now, clockVersion, isConfirmed := t.ledger.ReadClock()
+	if !isConfirmed {
+		return
+	}
+	t.updateToken(clockVersion)
+	length := 0
+	if a.dueCount > 0 && alarm.HasElapsed(a.lastBatch, announceInterval) {
+		length, a.lastBatch = min(a.dueCount, announceBatchLength), alarm.Now
+		if a.dueCount -= length; a.dueCount > 0 {
+			alarm.IsDue(a.lastBatch.Add(announceInterval))
+		}
+	} else if a.dueCount == 0 && alarm.HasElapsed(a.lastHeartbeat, heartbeatInterval) {
+		for length < min(len(a.waiting), heartbeatBatchLength) && alarm.HasElapsed(a.waiting[length].lastChange, timing.SyncTimeout) {
+			length, a.lastHeartbeat = length+1, alarm.Now
+		}
+		if length > 0 {
+			alarm.IsDue(alarm.Now.Add(heartbeatInterval))
+		}
+	}
+	for _, p := range a.waiting[:length] {
+		for _, pending := range p.pending {
+			pending.respond(t.buildStatus(p.key, pending.request, now))
+		}
+		p.pending, p.lastChange = nil, now
+	}
+	a.waiting = a.waiting[length:]
+}
+
+func (t *Tally) updateToken(clockVersion uint64) {
+	a := &t.announcer
+	rounds, newsCount := make([]protocol.HeldRound, len(t.rounds)), a.retiredNewsCount
+	for index, r := range t.rounds {
+		rounds[index].Round = r.id
+		if r.collection != nil {
+			rounds[index].Descriptor = r.collection.round.Digest
+			newsCount += r.collection.newsCount.Load()
+		} else if oldIndex := slices.IndexFunc(a.rounds, func(old protocol.HeldRound) bool { return old.Round == r.id }); oldIndex >= 0 {
+			// The end of a collection is not announced until the round leaves the list.
+			rounds[index] = a.rounds[oldIndex]
+		}
+	}
+	generation, membership := t.ledger.GetChain().Latest(), t.ledger.GetMembership()
+	if clockVersion != a.clockVersion || newsCount != a.newsCount || !slices.Equal(rounds, a.rounds) ||
+		!hasSameEncoding(generation, a.generation) || !hasSameEncoding(membership, a.membership) {
+		a.token, a.dueCount = max(a.token+1, 1), len(a.waiting)
+		a.rounds, a.clockVersion, a.newsCount = rounds, clockVersion, newsCount
+	}
+	a.generation, a.membership = generation, membership
+}
+
+// hasSameEncoding also compares a generation's endorsements, since relays can adopt a successor only once it has them all.
+func hasSameEncoding[Content any](content, other *Content) bool {
+	return content == other || codec.HashValue(content) == codec.HashValue(other)
+}
+
+// addPollingFlags marks the relays that wait for a status or have lately had one. A suspended relay gets its answer
+// within a poll's timeout. For twice as long after its own outage, a node cannot tell, and marks all.
+func (t *Tally) addPollingFlags(c *collection, flags []relayFlags, timing ledger.Timing) {
+	recently := t.env.Now().Add(-2 * timing.SyncTimeout)
+	if since, isConnected := t.findConnectedSince(c.round.Network); !isConnected || since.After(recently) {
+		for index := range flags {
+			flags[index] |= flagPolling
+		}
+	}
+	for key, p := range t.announcer.pollers {
+		relayIndex, isListed := c.roster.Indexes[key]
+		if isListed && (len(p.pending) > 0 || p.lastChange.After(recently)) {
+			flags[relayIndex] |= flagPolling
+			if slices.Contains(p.givenUp, c.round.ID) {
+				flags[relayIndex] |= flagGivenUp
+			}
+		}
+	}
+}

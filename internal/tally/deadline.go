@@ -1,0 +1,67 @@
+package tally
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// minVotingTime allows for round trips, fsyncs and clock skew, which do not shrink with a short report_grace.
+const minVotingTime = 10 * time.Second
+
+func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+func findEarliest(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }
+
+// findConnectedSince returns the time since which a majority of the keepers have answered without a break.
+// It is this node's evidence that it has been running and connected itself.
+func (t *Tally) findConnectedSince(generation *network.Generation) (since time.Time, isConnected bool) {
+	var times []time.Time
+	for _, keeper := range generation.Keepers {
+		if status := t.ledger.GetPeerStatus(keeper.PublicKey); status.IsReachable {
+			times = append(times, status.ReachableSince)
+		}
+	}
+	if len(times) < generation.Majority() {
+		return time.Time{}, false
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[generation.Majority()-1], true
+}
+
+// findOutageEnd returns the end of the latest outage that could have kept reports out: of this node, of a keeper for
+// which an enrollment was waiting, or of another node of the round, whose relays have to turn elsewhere when it fails.
+// isOver is false while this node is not connected, or a shard lacks its majority.
+func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, isOver bool) {
+	c := r.collection
+	end, isOver = t.findConnectedSince(c.round.Network)
+	end = findLatest(end, c.getLastKeeperOutage(), r.progress.lastKeeperOutage)
+	siblings := t.listSiblings()
+	var unreachable []int
+	for slot := range c.round.TallyNodeCount {
+		switch sibling := findSibling(siblings, slot); {
+		case slot == t.env.NodeIndex:
+		case sibling.IsReachable:
+			end = findLatest(end, sibling.ReachableSince)
+		default:
+			end, unreachable = findLatest(end, sibling.LastContact.Add(timing.SyncTimeout)), append(unreachable, slot)
+		}
+	}
+	for index := 0; index < c.round.ShardCount && len(unreachable) > 1 && isOver; index++ {
+		isOver = len(slices.DeleteFunc(c.round.ListShardNodes(index), func(slot int) bool { return slices.Contains(unreachable, slot) })) > 1
+	}
+	return end, isOver
+}
+
+// computeDeadline gives relays a whole grace period after outageEnd, and lasts until extendedDeadline. It leaves half a
+// grace period to vote, release and publish before the round expires. After a late outage it leaves as little as a
+// twentieth, so that relays get a quarter, which bounds their delay before a retry.
+// See journal/reasons-of-lost-rounds.md.
+func computeDeadline(round *protocol.Round, outageEnd, extendedDeadline time.Time) time.Time {
+	expiry, grace := round.Times.ExpiryTime(), round.Measurement.Schedule.ReportGrace
+	votingTime := min(max(expiry.Sub(outageEnd)-grace/4, grace/20, minVotingTime), grace/2)
+	return findLatest(round.ReportDeadline(), findEarliest(findLatest(outageEnd.Add(grace), extendedDeadline), expiry.Add(-votingTime)))
+}

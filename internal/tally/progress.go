@@ -1,0 +1,197 @@
+package tally
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// relayFlags is what a node knows of one relay in one round. The union over the nodes is what the tally knows.
+type relayFlags = byte
+
+const (
+	// flagEnrolling is set for any enrollment, and flagEnrolled once every keeper holds one.
+	flagEnrolling relayFlags = 1 << iota
+	flagEnrolled
+	// flagIncluded and flagConflicted stand for committed records.
+	flagIncluded
+	flagConflicted
+	// flagPolling is set while the relay asks for its status, or the node cannot tell yet.
+	flagPolling
+	flagGivenUp
+)
+
+// progress holds the other nodes' flags for one collection. Those of a node that has failed stay as they were.
+// No total depends on them. The tally's mutex guards it.
+type progress struct {
+	// siblings is indexed by slot.
+	siblings []siblingProgress
+	// lastKeeperOutage is the latest that any of the nodes has reported.
+	lastKeeperOutage time.Time
+	// countedAt is when the ledger was last given the round's participation.
+	countedAt time.Time
+}
+
+type siblingProgress struct {
+	poll     node.Retry
+	lastPoll time.Time
+	flags    []relayFlags
+	digest   codec.Digest
+}
+
+// stepProgress polls the round's other nodes from the opening of the enroll window.
+func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
+	c, state := r.collection, &r.progress
+	if !entry.NeedsMasks() || !alarm.IsDue(c.round.EnrollTime()) {
+		return
+	}
+	for slot := range state.siblings {
+		sibling := &state.siblings[slot]
+		if slot == t.env.NodeIndex || !alarm.HasElapsed(sibling.lastPoll, timing.SyncInterval) || !sibling.poll.Begin(alarm) {
+			continue
+		}
+		// The polls of all slots and rounds share a Step.
+		sibling.lastPoll = alarm.Now.Truncate(timing.SyncInterval)
+		request := &protocol.ProgressRequest{Round: c.round.ID, Descriptor: c.round.Digest, Known: sibling.digest}
+		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ProgressResponse, err error) {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			if sibling.poll.End(t.env, err, timing.SyncInterval); err == nil && r.collection == c {
+				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
+				sibling.adoptResponse(c, response)
+			}
+		})
+	}
+	isLate := alarm.IsDue(entry.Times.ExpiryTime().Add(-c.round.Measurement.Schedule.ReportGrace)) && alarm.IsDue(c.round.ReportDeadline())
+	if isLate && alarm.HasElapsed(state.countedAt, timing.SyncInterval/2) {
+		state.countedAt = alarm.Now
+		t.recordParticipation(r, entry, timing)
+	}
+}
+
+func (s *siblingProgress) adoptResponse(c *collection, response *protocol.ProgressResponse) {
+	if len(response.Flags) != len(c.relays) {
+		return
+	}
+	s.digest = codec.HashBytes(response.Flags)
+	hasLostRecords := false
+	for index, previous := range s.flags {
+		response.Flags[index] |= previous & (flagEnrolling | flagEnrolled)
+		hasLostRecords = hasLostRecords || previous&^response.Flags[index]&(flagIncluded|flagConflicted) != 0
+	}
+	if hasLostRecords {
+		c.newsCount.Add(1)
+	}
+	s.flags = response.Flags
+}
+
+// getSiblingFlags returns the union of the other nodes' flags for one relay.
+func (p *progress) getSiblingFlags(relayIndex int) (flags relayFlags) {
+	for index := range p.siblings {
+		if known := p.siblings[index].flags; known != nil {
+			flags |= known[relayIndex]
+		}
+	}
+	return flags
+}
+
+func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
+	t.mutex.Lock()
+	response := &protocol.ProgressResponse{Flags: t.listOwnFlags(c, t.ledger.GetTiming())}
+	t.mutex.Unlock()
+	if codec.HashBytes(response.Flags) == request.Known {
+		response.Flags = nil
+	}
+	// A node that is cut off from the keepers is itself the outage, and its relays turn to another.
+	if _, isConnected := t.findConnectedSince(c.round.Network); isConnected {
+		response.LastKeeperOutage = max(c.getLastKeeperOutage().UnixMilli(), 0)
+	}
+	return response
+}
+
+func convertToFlags(record relayRecord) relayFlags {
+	switch record.inclusion {
+	case protocol.Included:
+		return flagIncluded | flagEnrolled | flagEnrolling
+	case protocol.Conflicted:
+		return flagConflicted
+	}
+	return 0
+}
+
+// listOwnFlags returns this node's flags by relay. The caller holds the tally's mutex.
+func (t *Tally) listOwnFlags(c *collection, timing ledger.Timing) []relayFlags {
+	flags := make([]relayFlags, len(c.relays))
+	t.addPollingFlags(c, flags, timing)
+	c.mutex.Lock()
+	for index, relay := range c.relays {
+		if relay.isEnrolled {
+			flags[index] |= flagEnrolled
+		}
+		if relay.enrollmentCount > 0 {
+			flags[index] |= flagEnrolling
+		}
+	}
+	c.mutex.Unlock()
+	for _, s := range c.shards {
+		if s != nil {
+			s.mutex.Lock()
+			for index, record := range s.records {
+				flags[index] |= convertToFlags(record)
+			}
+			s.mutex.Unlock()
+		}
+	}
+	return flags
+}
+
+// mergeProgress returns the union of all nodes' flags by relay. The caller holds the tally's mutex.
+func (t *Tally) mergeProgress(r *round, timing ledger.Timing) []relayFlags {
+	flags := t.listOwnFlags(r.collection, timing)
+	for index := range flags {
+		flags[index] |= r.progress.getSiblingFlags(index)
+	}
+	return flags
+}
+
+// selectRelays returns inclusions that include the relays whose flags isSelected accepts, and their number.
+func selectRelays(flags []relayFlags, isSelected func(relayFlags) bool) (inclusions []protocol.Inclusion, count int) {
+	inclusions = make([]protocol.Inclusion, len(flags))
+	for index, relay := range flags {
+		if isSelected(relay) {
+			inclusions[index] = protocol.Included
+			count++
+		}
+	}
+	return inclusions, count
+}
+
+func isIncluded(flags relayFlags) bool { return flags&flagIncluded != 0 }
+
+// recordParticipation gives the ledger the counts of the first threshold that the reports miss, or else of all relays.
+func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger.Timing) {
+	c := r.collection
+	inclusions, _ := selectRelays(t.mergeProgress(r, timing), isIncluded)
+	if entry.Proposal != nil && len(entry.Proposal.Inclusions) == len(inclusions) {
+		inclusions = entry.Proposal.Inclusions
+	}
+	thresholds, err := c.round.GetThresholds(c.roster.Roster)
+	if err != nil {
+		return
+	}
+	counts := make([]protocol.Participation, len(thresholds))
+	for index, threshold := range thresholds {
+		counts[index] = protocol.Participation{Role: threshold.Role, RequiredCount: threshold.MinIncludedCount}
+		for relayIndex, inclusion := range inclusions {
+			if inclusion == protocol.Included && c.roster.Relays[relayIndex].Roles&threshold.Role == threshold.Role {
+				counts[index].ReportedCount++
+			}
+		}
+	}
+	missed := slices.IndexFunc(counts, func(count protocol.Participation) bool { return count.ReportedCount < count.RequiredCount })
+	t.ledger.SetParticipation(c.round.ID, counts[max(missed, 0)])
+}

@@ -1,0 +1,201 @@
+package tally
+
+import (
+	"bytes"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/register"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// A replicated commit sends a whole sum to two nodes, so it waits for fullGroupLength operations or for commitInterval
+// after the previous one. See journal/tally-replication.md.
+const (
+	commitInterval  = 20 * time.Millisecond
+	fullGroupLength = 64
+)
+
+// shard is this node's access to one shard's register, whose head is the masked sum and whose log holds the records.
+// Single reports stay in memory until a group commit has added them to the sum.
+type shard struct {
+	c        *collection
+	register *register.Register
+
+	mutex sync.Mutex
+	// committed is the latest value that this node knows to be committed. records and isClosed are its log's content.
+	committed register.Value
+	records   map[int]relayRecord
+	isClosed  bool
+	// isLoaded is set once this run has committed, or has found nothing to learn.
+	isLoaded bool
+
+	// waiting holds the operations that no commit has taken, and group those of the commit that is running.
+	waiting, group []*operation
+	isCommitting   bool
+	lastCommit     time.Time
+}
+
+// operation is a request to change or read a shard.
+type operation struct {
+	// record is written for relayIndex unless it is zero, the relay's record is final, or the shard is closed.
+	relayIndex int
+	record     relayRecord
+	// report is the relay's vector if record includes it.
+	report vector.Vector
+	closes bool
+	// done runs under the shard's mutex. Without an error, the shard's fields show the operation's outcome.
+	done func(error)
+}
+
+func newShard(c *collection, replica *register.Register) *shard {
+	s := &shard{c: c, register: replica, records: map[int]relayRecord{}}
+	if len(replica.Slots) == 1 {
+		s.adoptCommitted(replica.GetValue())
+	}
+	return s
+}
+
+// getRecord returns a relay's committed record, and whether the shard is known to be closed.
+func (s *shard) getRecord(relayIndex int) (_ relayRecord, isClosed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.records[relayIndex], s.isClosed
+}
+
+func (s *shard) submit(o *operation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waiting = append(s.waiting, o)
+	if o.record == (relayRecord{}) {
+		// The coordinator's requests wait for no group.
+		s.lastCommit = time.Time{}
+	}
+	if !s.beginCommit(node.NewAlarm(s.c.env.Now(), 0)) && !s.isCommitting && len(s.waiting) == 1 {
+		s.c.env.Wake()
+	}
+}
+
+func (s *shard) step(alarm *node.Alarm) {
+	s.register.Step(alarm)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isLoaded && !s.isCommitting && s.register.IsVoter() {
+		// Only a commit tells which part of a replica's value relays may be told of.
+		if s.isLoaded = s.register.GetValue().IsEmpty(); !s.isLoaded {
+			s.waiting = append(s.waiting, &operation{done: func(error) {}})
+		}
+	}
+	s.beginCommit(alarm)
+}
+
+func (s *shard) beginCommit(alarm *node.Alarm) bool {
+	if s.isCommitting || len(s.waiting) == 0 {
+		return false
+	}
+	if len(s.register.Slots) > 1 && len(s.waiting) < fullGroupLength && !alarm.HasElapsed(s.lastCommit, commitInterval) {
+		return false
+	}
+	s.isCommitting, s.lastCommit = true, alarm.Now
+	s.register.Update(s.applyGroup, s.finishCommit)
+	return true
+}
+
+// applyGroup is the register.Change that adds all operations so far to current, which may hold some of them already.
+func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
+	s.mutex.Lock()
+	s.group, s.waiting = append(s.group, s.waiting...), nil
+	added, isClosed := s.readAddedRecords(current)
+	var log []byte
+	var reports []vector.Vector
+	closes := false
+	for _, o := range s.group {
+		known, isAdded := added[o.relayIndex]
+		if !isAdded {
+			known = s.records[o.relayIndex]
+		}
+		closes = closes || o.closes
+		if isClosed || o.record == (relayRecord{}) || known.isFinal() || known == o.record {
+			continue
+		}
+		added[o.relayIndex], log = o.record, appendRecord(log, o.relayIndex, o.record)
+		if o.record.inclusion == protocol.Included {
+			reports = append(reports, o.report)
+		}
+	}
+	s.mutex.Unlock()
+	if closes && !isClosed {
+		log = append(log, closingRecord)
+	}
+	next := current.Append(log)
+	if len(reports) > 0 {
+		sum := vector.New(s.c.round.Shape)
+		copy(sum.Bytes(), current.Head)
+		for _, report := range reports {
+			sum.Add(report)
+		}
+		next.Head = sum.Bytes()
+	}
+	return next, len(log) > 0
+}
+
+// readAddedRecords returns the records of value that committed lacks. If the register has lost committed records, it
+// forgets them all, and has the relays told.
+func (s *shard) readAddedRecords(value register.Value) (_ map[int]relayRecord, isClosed bool) {
+	log, isExtension := value.ReadLogAfter(s.committed)
+	if !isExtension {
+		s.c.env.Logger.Error("a shard has lost confirmed reports, which relays will send again", "register", s.register.Name)
+		s.committed, s.records, s.isClosed, log = register.Value{}, map[int]relayRecord{}, false, value.ReadLog()
+		s.c.newsCount.Add(1)
+	}
+	added := map[int]relayRecord{}
+	isClosed, err := readRecords(log, len(s.c.roster.Relays), func(relayIndex int, record relayRecord) { added[relayIndex] = record })
+	s.c.env.Check(err)
+	return added, isClosed || s.isClosed
+}
+
+func (s *shard) adoptCommitted(value register.Value) {
+	added, isClosed := s.readAddedRecords(value)
+	maps.Copy(s.records, added)
+	s.committed, s.isClosed, s.isLoaded = value, isClosed, true
+	s.c.recordCount.Add(uint64(len(added)))
+}
+
+// finishCommit fails the waiting operations too after an error, so that their senders turn to another node.
+func (s *shard) finishCommit(committed register.Value, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		s.adoptCommitted(committed)
+	} else {
+		s.group, s.waiting = append(s.group, s.waiting...), nil
+	}
+	for _, o := range s.group {
+		o.done(err)
+	}
+	s.group, s.isCommitting = nil, false
+	s.beginCommit(node.NewAlarm(s.c.env.Now(), 0))
+	s.c.env.Wake()
+}
+
+// read answers a ShardRequest.
+func (s *shard) read(closes bool, respond func(protocol.Message)) {
+	s.submit(&operation{closes: closes, done: func(err error) {
+		if err != nil {
+			respond(refuseAfterCommitError(err))
+			return
+		}
+		response := &protocol.ShardResponse{Records: s.committed.ReadLog()}
+		if s.isClosed {
+			response.Sum = bytes.Clone(s.committed.Head)
+		}
+		respond(response)
+	}})
+}
+
+func refuseAfterCommitError(err error) *protocol.Refusal {
+	return protocol.Refuse(protocol.Unavailable, "this node cannot commit to the shard: %v", err)
+}

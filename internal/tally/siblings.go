@@ -1,0 +1,163 @@
+package tally
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/register"
+)
+
+// firstUseName is the file that holds the agreed time, in Unix milliseconds, since which this disk has been in use.
+const firstUseName = "first-use"
+
+// listCoordinatorSlots returns the slots that store a round's drafts and its proposal, in order of precedence.
+func listCoordinatorSlots(nodeCount int) []int {
+	return []int{0, 1, 2}[:min(nodeCount, network.ReplicaCount)]
+}
+
+// listSiblings returns the status of the tally's other nodes, in the order of slots.
+func (t *Tally) listSiblings() []ledger.PeerStatus { return t.ledger.ListNodes(t.key) }
+
+// findSibling returns the zero value if the slot is this node's, or has no address.
+func findSibling(siblings []ledger.PeerStatus, slot int) ledger.PeerStatus {
+	if index := slices.IndexFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.Slot == slot }); index >= 0 {
+		return siblings[index]
+	}
+	return ledger.PeerStatus{}
+}
+
+// isCutOffFrom reports whether slots has other nodes, and the latest poll of each has failed.
+func (t *Tally) isCutOffFrom(slots []int) bool {
+	return len(slots) > 1 && !slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
+		return sibling.LastError == nil && slices.Contains(slots, sibling.Slot)
+	})
+}
+
+func (t *Tally) openRegister(name string, slots []int, isDiskOlder func() bool) *register.Register {
+	return register.Open(t.env, register.Options{Name: name, Slots: slots, IsDiskOlder: isDiskOlder, FindNode: func(slot int) (network.Collector, bool) {
+		sibling := findSibling(t.listSiblings(), slot)
+		return sibling.Collector, sibling.IsReachable
+	}})
+}
+
+// recordFirstUse dates a new disk once the time is confirmed.
+func (t *Tally) recordFirstUse() {
+	if now, _, isConfirmed := t.ledger.ReadClock(); isConfirmed && t.firstUse.CompareAndSwap(0, now.UnixMilli()) {
+		t.env.Go(func() { t.env.Save(firstUseName, now.UnixMilli()) })
+	}
+}
+
+// isDiskOlderThan reports whether this disk was in use before the round's registers could change. No node updates them
+// before the round's start, and half an enroll window allows for the nodes' clocks.
+func (t *Tally) isDiskOlderThan(round *protocol.Round) bool {
+	firstUse := t.firstUse.Load()
+	return firstUse != 0 && time.UnixMilli(firstUse).Before(round.ID.Time().Add(-round.Measurement.Schedule.EnrollWindow/2))
+}
+
+// requestNode is node.Request for the tally's node in the given slot, which may be this one.
+func requestNode[Response any](t *Tally, slot int, request protocol.Message, timeout time.Duration, done func(*Response, error)) {
+	node.Request(slotRuntime{t.env, t, slot}, findSibling(t.listSiblings(), slot).Collector, request, timeout, done)
+}
+
+// slotRuntime delivers a request to this node without the network.
+type slotRuntime struct {
+	node.Runtime
+	tally *Tally
+	slot  int
+}
+
+// Call implements node.Runtime.
+func (s slotRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	switch {
+	case s.slot == s.tally.env.NodeIndex:
+		s.Go(func() {
+			// A handler may respond while it holds locks.
+			s.tally.handleSibling(request, func(answer protocol.Message) { s.Go(func() { done(answer, nil) }) })
+		})
+	case peer.Address == "":
+		s.Go(func() { done(nil, fmt.Errorf("slot %d of the tally has no address", s.slot)) })
+	default:
+		s.Runtime.Call(peer, request, timeout, done)
+	}
+}
+
+// handleSibling reports whether request is of a kind that the tally's nodes send each other, and if so handles it.
+func (t *Tally) handleSibling(request protocol.Message, respond func(protocol.Message)) bool {
+	withCollection := func(id protocol.RoundID, descriptor codec.Digest, handle func(*collection)) {
+		if c := t.findCollection(id); c != nil && c.round.Digest == descriptor {
+			handle(c)
+		} else {
+			respond(protocol.Refuse(protocol.Unavailable, "node %d is not collecting for descriptor %s", t.env.NodeIndex, descriptor))
+		}
+	}
+	switch request := request.(type) {
+	case *protocol.RegisterRequest:
+		if replica := t.findRegister(request.Name); replica != nil {
+			replica.Handle(request, respond)
+		} else {
+			respond(protocol.Refuse(protocol.Unavailable, "node %d has not opened register %.80s", t.env.NodeIndex, request.Name))
+		}
+	case *protocol.ShardRequest:
+		withCollection(request.Round, request.Descriptor, func(c *collection) {
+			if request.Shard < 0 || request.Shard >= len(c.shards) || c.shards[request.Shard] == nil {
+				respond(protocol.Refuse(protocol.Rejected, "node %d does not store shard %d", t.env.NodeIndex, request.Shard))
+			} else {
+				c.shards[request.Shard].read(request.Closes, respond)
+			}
+		})
+	case *protocol.ProgressRequest:
+		withCollection(request.Round, request.Descriptor, func(c *collection) { respond(t.answerProgress(c, request)) })
+	case *protocol.ResendRequest:
+		withCollection(request.Round, request.Descriptor, func(c *collection) { respond(c.resendParts(request)) })
+	default:
+		return false
+	}
+	return true
+}
+
+// findRegister takes no lock that a Step holds, so that no replica's answer waits for one.
+func (t *Tally) findRegister(name string) *register.Register {
+	hasName := func(replica *register.Register) bool { return replica != nil && replica.Name == name }
+	if drafts := t.drafts.Load(); hasName(drafts) {
+		return drafts
+	}
+	for _, c := range *t.collections.Load() {
+		if index := slices.IndexFunc(c.registers, hasName); index >= 0 {
+			return c.registers[index]
+		}
+	}
+	return nil
+}
+
+// standby decides when this node does a coordinator's task. There is no election: the registers and the keepers make
+// several coordinators harmless, so a node need only avoid repeating the work of one that is making progress.
+type standby struct {
+	// dueSince is when the task became due, and zero while it is not.
+	dueSince time.Time
+}
+
+// mayAct reports whether every earlier coordinator is unreachable, or has had its time since the task became due.
+func (s *standby) mayAct(t *Tally, isDue bool, alarm *node.Alarm, timing ledger.Timing) bool {
+	if !isDue {
+		s.dueSince = time.Time{}
+	} else if s.dueSince.IsZero() {
+		s.dueSince = alarm.Now
+	}
+	if t.env.NodeIndex >= network.ReplicaCount {
+		return false
+	}
+	delay := time.Duration(0)
+	for _, sibling := range t.listSiblings() {
+		// A sibling that this run has not polled yet may well be running.
+		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable || sibling.LastContact.IsZero() && sibling.LastError == nil) {
+			delay += min(max(2*timing.SyncInterval, time.Second), 15*time.Second)
+		}
+	}
+	return delay == 0 || isDue && alarm.HasElapsed(s.dueSince, delay)
+}

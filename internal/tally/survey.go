@@ -1,0 +1,131 @@
+package tally
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// shardHedgeDelay is how long a shard's node may be silent before the next is asked too. It exceeds a preparation and
+// a commit across continents, because two nodes that propose at once delay each other.
+const shardHedgeDelay = time.Second
+
+// survey is one read of every shard, which may close them. The tally's mutex guards it.
+type survey struct {
+	closes bool
+	start  time.Time
+	// recordCount is that of the collection at start.
+	recordCount uint64
+	shards      []shardQuery
+	isComplete  bool
+}
+
+// shardQuery asks a shard's nodes in turn until one answers.
+type shardQuery struct {
+	// retries is indexed like the shard's nodes.
+	retries  [3]node.Retry
+	lastSent time.Time
+	response *protocol.ShardResponse
+}
+
+// snapshot is the outcome of a survey.
+type snapshot struct {
+	*survey
+	duration time.Duration
+	// inclusions and enrollments are those of a proposal, without the relays that have only enrolled.
+	inclusions  []protocol.Inclusion
+	enrollments []byte
+	// isFinal is set if no relay can report any more, and sum is allocated if every shard is closed.
+	isFinal bool
+	sum     vector.Vector
+	// shortfall says why the included set cannot be proposed.
+	shortfall error
+}
+
+// stepSurvey sends the requests that are due, and reports whether every shard has answered.
+func (t *Tally) stepSurvey(c *collection, s *survey, alarm *node.Alarm, timing ledger.Timing) (isAnswered bool) {
+	isAnswered = true
+	siblings := t.listSiblings()
+	for index := range s.shards {
+		query := &s.shards[index]
+		if query.response != nil {
+			continue
+		}
+		isAnswered = false
+		isWaiting := slices.ContainsFunc(query.retries[:], func(retry node.Retry) bool { return retry.IsRunning() && retry.LastError == nil })
+		if isWaiting && !alarm.HasElapsed(query.lastSent, shardHedgeDelay) {
+			continue
+		}
+		for rank, slot := range c.round.ListShardNodes(index) {
+			retry := &query.retries[rank]
+			if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !retry.Begin(alarm) {
+				continue
+			}
+			request := &protocol.ShardRequest{Round: c.round.ID, Descriptor: c.round.Digest, Shard: index, Closes: s.closes}
+			requestNode(t, slot, request, timing.RequestTimeout, func(response *protocol.ShardResponse, err error) {
+				t.mutex.Lock()
+				defer t.mutex.Unlock()
+				retry.End(t.env, err, timing.SyncInterval)
+				if query.response == nil && !s.isComplete {
+					query.response = response
+				}
+			})
+			// A node that has failed before does not keep the next from being asked.
+			if retry.LastError == nil {
+				query.lastSent = alarm.Now
+				alarm.IsDue(alarm.Now.Add(shardHedgeDelay))
+				break
+			}
+		}
+	}
+	return isAnswered
+}
+
+// buildSnapshot combines the responses of a complete survey, and releases them.
+func (c *collection) buildSnapshot(s *survey) (*snapshot, error) {
+	relayCount := len(c.roster.Relays)
+	result := &snapshot{survey: s, inclusions: make([]protocol.Inclusion, relayCount)}
+	digests, sum := make([]codec.Digest, relayCount), vector.New(c.round.Shape)
+	finalCount, closedCount := 0, 0
+	for index := range s.shards {
+		response := s.shards[index].response
+		s.shards[index].response = nil
+		isClosed, err := readRecords(response.Records, relayCount, func(relayIndex int, record relayRecord) {
+			result.inclusions[relayIndex], digests[relayIndex] = record.inclusion, record.enrollment
+			if record.isFinal() {
+				finalCount++
+			}
+		})
+		if len(response.Sum) > 0 {
+			shardSum, shapeErr := vector.FromBytes(c.round.Shape, response.Sum)
+			if err = errors.Join(err, shapeErr); err == nil {
+				sum.Add(shardSum)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("shard %d of round %s: %w", index, c.round.ID, err)
+		}
+		if isClosed {
+			closedCount++
+		}
+	}
+	if closedCount == len(s.shards) {
+		result.sum = sum
+	}
+	result.isFinal = finalCount == relayCount || result.sum.IsAllocated()
+	result.enrollments = make([]byte, 0, finalCount*len(codec.Digest{}))
+	for index, inclusion := range result.inclusions {
+		if inclusion == protocol.Included {
+			result.enrollments = append(result.enrollments, digests[index][:]...)
+		}
+	}
+	result.shortfall = c.round.CheckInclusions(c.roster.Roster, result.inclusions)
+	return result, nil
+}
