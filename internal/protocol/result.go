@@ -82,6 +82,9 @@ func VerifyResult(chain network.Chain, data []byte) (*Round, *Result, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if claimed.Version != round.GetFormatVersion() {
+		return nil, nil, fmt.Errorf("result has format version %d, but its descriptor has version %d", claimed.Version, round.GetFormatVersion())
+	}
 	if err := round.verifySignedParts(&claimed); err != nil {
 		return nil, nil, err
 	}

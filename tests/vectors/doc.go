@@ -1,6 +1,7 @@
-// Package vectors checks the product against testdata/vectors, which docs/protocol.md describes.
+// Package vectors checks the product against testdata/vectors, which docs/formats.md describes.
 //
 //	go test ./tests/vectors -update
 //
-// rewrites those files. Their encapsulations and noise are random, so each update changes all of them.
+// rewrites the files of version 2. Their encapsulations are random, so each update changes all of them. The files of
+// version 1 never change.
 package vectors

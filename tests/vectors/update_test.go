@@ -24,26 +24,32 @@ import (
 	"github.com/kalvane/kalcount/tests/vectors/reference"
 )
 
-// measurementText has every kind of bin, and more than 64 sketch words, so that the checksum's rotation wraps.
+// measurementText has every kind of bin, segments in another order than the statistics, and more than 64 sketch words,
+// so that the checksum's rotation wraps.
 const measurementText = `
-schedule = {round_duration = "24h", report_grace = "10m", publish_timeout = "20h"}
-privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 0.8, min_role_fraction = 0.6, max_colluding_fraction = 0.2}
+schedule = {round_duration = "24h", report_grace = "10m", publish_timeout = "20h", max_source_gap = "5m"}
+privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 0.6, max_colluding_fraction = 0.2, noise_fraction = 0.9}
 statistic = [
-  {name = "streams", event = "exit_stream", role = "exit", user_bound = 1, expected_total = 1e4},
   {name = "by_class", event = "exit_stream", user_bound = 2, group_by = "port", classes = {web = ["80", "443"]}},
-  {name = "by_port", event = "exit_stream", user_bound = 2, group_by = "port", values = ["20-22", "none"]},
-  {name = "by_size", event = "exit_stream", user_bound = 100, sum = ["bytes"], group_by = "bytes", edges = [10, 100]},
+  {name = "by_port", event = "exit_stream", role = "guard", user_bound = 2, group_by = "port", values = [20, 21, "none"]},
+  {name = "streams", event = "exit_stream", role = "exit", user_bound = 1, expected_total = 1e4},
+  {name = "by_size", event = "exit_stream", role = "exit", user_bound = 100, sum = ["bytes"], group_by = "bytes", edges = [10, 100]},
 ]
-distinct = [{name = "clients", event = "guard_connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100}]
+distinct = [
+  {name = "clients", event = "connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100},
+  {name = "guard_clients", event = "connection", role = "guard", field = "client", epsilon = 2, bits = 128, expected_total = 100},
+  {name = "hosts", event = "exit_stream", role = "exit", field = "host", epsilon = 2, bits = 192, expected_total = 100},
+]
 `
 
-const roundID protocol.RoundID = 1_799_971_200
-
 const (
-	keeperCount = 2
-	// The last relay does not report.
-	relayCount = 5
+	roundID     protocol.RoundID = 1_799_971_200
+	keeperCount                  = 2
+	// includedCount relays are followed by one without a report and one in conflict, so every segment gets a top-up.
+	includedCount = 6
 )
+
+var relayRoles = []roster.Role{roster.Exit, 0, measurement.AllRoles, measurement.AllRoles, measurement.AllRoles, measurement.AllRoles, roster.Exit, roster.Guard}
 
 // generator plays every node of one round.
 type generator struct {
@@ -57,14 +63,18 @@ func writeVectors(t *testing.T) {
 	assert.RequireNoError(t, os.RemoveAll(directory))
 	assert.RequireNoError(t, os.MkdirAll(filepath.Join(directory, "invalid"), 0o755))
 	g := newGenerator(t)
-	contributions, maskSums := make([]*nodetest.Contribution, relayCount), []vector.Vector{vector.New(g.round.Shape), vector.New(g.round.Shape)}
-	for index := range relayCount - 1 {
+	contributions, maskSums := make([]*nodetest.Contribution, len(relayRoles)), []vector.Vector{vector.New(g.round.Shape), vector.New(g.round.Shape)}
+	for index := range includedCount {
 		contributions[index] = g.buildContribution(index, maskSums)
 	}
-	result := &protocol.Result{Proposal: g.BuildProposal(g.round, contributions)}
-	result.Proposal.Deadline, result.Proposal.Inclusions[relayCount-1] = g.round.ReportDeadline().UnixMilli(), protocol.NoReport
-	for _, maskSum := range maskSums {
-		result.Releases = append(result.Releases, &protocol.Release{MaskSum: maskSum.Bytes()})
+	proposal := g.BuildProposal(g.round, contributions)
+	proposal.Deadline, proposal.Inclusions[includedCount], proposal.Inclusions[includedCount+1] = g.round.ReportDeadline().UnixMilli(), protocol.NoReport, protocol.Conflicted
+	g.round.AddTallyNoise(g.Roster, proposal.Inclusions, g.viewSum(proposal.MaskedSum), func(protocol.RoundID) [32]byte { return [32]byte{} })
+	result := &protocol.Result{Proposal: proposal}
+	for index, maskSum := range maskSums {
+		seed := deriveNoiseSeed(t, g.vectors.RoundKeys[index], proposal)
+		maskSum.Subtract(g.round.ComputeTopUp(g.Roster, proposal).DrawNoise(g.round.Shape, [32]byte(seed)))
+		result.Releases, g.vectors.TopUpSeeds = append(result.Releases, &protocol.Release{MaskSum: maskSum.Bytes()}), append(g.vectors.TopUpSeeds, seed)
 	}
 	g.signResult(result)
 	result, err := g.round.AssembleResult(g.Roster, result.Proposal, result.Votes, result.Releases)
@@ -81,7 +91,7 @@ func writeVectors(t *testing.T) {
 }
 
 func newGenerator(t *testing.T) *generator {
-	g := &generator{Peers: &nodetest.Peers{Builder: protocoltest.NewBuilder("vectors", keeperCount, relayCount)}, t: t}
+	g := &generator{Peers: &nodetest.Peers{Builder: protocoltest.NewBuilder("vectors", keeperCount, len(relayRoles))}, t: t}
 	g.AddGeneration("vectors", roundID+86400, keeperCount)
 	for _, generation := range g.Chain {
 		described := reference.Generation{Name: generation.Name, Start: generation.Start}
@@ -94,9 +104,10 @@ func newGenerator(t *testing.T) *generator {
 	g.Measurement, err = measurement.Parse("vectors.toml", []byte(measurementText))
 	assert.RequireNoError(t, err)
 	for index := range g.Roster.Relays {
-		g.Roster.Relays[index].Weight = 1 << index
+		g.Roster.Relays[index].Weight, g.Roster.Relays[index].Roles = 1<<(6*index), relayRoles[index]
 	}
-	g.Roster.Relays[0].Roles = roster.Exit
+	g.Roster.Relays[3].Operator = g.Roster.Relays[0].Operator
+	g.Roster.Relays[7].Operator = g.Roster.Relays[6].Operator
 	descriptor := g.BuildRound(t, roundID).Descriptor
 	for index := range descriptor.RoundKeys {
 		secret := codec.HashValue(index)
@@ -111,29 +122,32 @@ func newGenerator(t *testing.T) *generator {
 // buildContribution returns a report of three layers, as after one restart, with real noise. It adds each keeper's
 // shares to maskSums, and records those of relay 0.
 func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) *nodetest.Contribution {
-	key, shape := nodetest.GetRelayKey(relayIndex), g.round.Shape
-	lineage := protocol.Lineage{Epoch: 2, Downtimes: []protocol.Downtime{{From: 1, To: 2}}}
-	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: g.round.Digest, Relay: key.Public(), Lineage: lineage}}
-	unmasked, masked := vector.New(shape), vector.New(shape)
-	unmasked.Counters()[0] = 2500
-	g.round.Noise.WriteSlice(codec.HashValue(relayIndex), g.Measurement, measurement.AllRoles, unmasked)
+	key, roles := nodetest.GetRelayKey(relayIndex), relayRoles[relayIndex]
+	shape := g.round.GetShape(roles)
+	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: g.round.Digest, Relay: key.Public(), Roles: roles}}
+	unmasked, masked := protocoltest.DrawSlice(g.round, roles, codec.HashValue(relayIndex)), vector.New(shape)
+	unmasked.Counters()[0] += 2500
 	unmasked.SetChecksums()
 	masked.Add(unmasked)
 	var shares []reference.Mask
 	for layerIndex := range 3 {
+		if layerIndex == 1 {
+			enrollment.Header.Ancestors = []codec.Digest{enrollment.Header.Digest()}
+		}
 		context, layer := enrollment.Header.ComputeContext(layerIndex), vector.New(shape)
-		encapsulations, err := mask.CreateLayer(&mask.LayerRequest{Context: context, RoundKeys: g.round.RoundKeys, Shape: shape}, [32]byte{}, layer)
+		encapsulations, err := mask.CreateLayer(g.round.NewLayerRequest(&enrollment.Header, false), [32]byte{}, layer)
 		assert.RequireNoError(g.t, err)
 		masked.Add(layer)
 		enrollment.Header.Layers = append(enrollment.Header.Layers, protocol.NewLayer(encapsulations))
 		enrollment.Encapsulations = append(enrollment.Encapsulations, encapsulations...)
 		for keeperIndex, encapsulation := range slices.Collect(slices.Chunk(encapsulations, mask.EncapsulationSize)) {
-			share, err := completeMask(&g.vectors, shape, reference.Mask{
+			share, err := completeMask(&g.vectors, g.round, reference.Mask{
 				Comment: fmt.Sprintf("layer %d, keeper %d", layerIndex, keeperIndex), KeeperIndex: keeperIndex,
-				Descriptor: context.Descriptor[:], Relay: context.Relay[:], Preceding: context.Preceding[:], Encapsulation: encapsulation,
+				Descriptor: context.Descriptor[:], Relay: context.Relay[:], Roles: byte(roles), Preceding: context.Preceding[:], Encapsulation: encapsulation,
 			})
 			assert.RequireNoError(g.t, err)
-			maskSums[keeperIndex].Add(g.viewVector(share.Expansion))
+			(*mask.Seed)(share.Seed).Expand(layer)
+			maskSums[keeperIndex].Add(layer)
 			shares = append(shares, share)
 		}
 	}
@@ -144,7 +158,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 	return &nodetest.Contribution{Enrollment: enrollment, Report: report}
 }
 
-func (g *generator) viewVector(data []byte) vector.Vector {
+func (g *generator) viewSum(data []byte) vector.Vector {
 	view, err := vector.FromBytes(g.round.Shape, data)
 	assert.RequireNoError(g.t, err)
 	return view
@@ -167,6 +181,8 @@ func (g *generator) writeFile(name, failure string, data []byte) {
 func (g *generator) writeResults(valid *protocol.Result) {
 	encoded := codec.Encode(valid)
 	g.writeFile("round.result", "", encoded)
+	g.vectors.SliceCounts = countSlices(g.round, valid)
+	g.writeImplausibleResult(decodeValue[protocol.Result](g.t, encoded))
 	edits := map[string]func(*protocol.Result){
 		"version":    func(r *protocol.Result) { r.Version++ },
 		"descriptor": func(r *protocol.Result) { r.Descriptor.Signatures[2] = r.Descriptor.Signatures[1] },
@@ -180,12 +196,10 @@ func (g *generator) writeResults(valid *protocol.Result) {
 			r.Proposal.Inclusions[0], r.Proposal.Enrollments = protocol.NoReport, r.Proposal.Enrollments[len(codec.Digest{}):]
 			g.signResult(r)
 		},
-		"deficit": func(r *protocol.Result) {
-			shift := vector.New(g.round.Shape)
-			shift.Counters()[0] = 1 << 20
-			shift.SetChecksums()
-			g.viewVector(r.Releases[1].MaskSum).Add(shift)
-			g.signResult(r)
+		"segments": func(r *protocol.Result) {
+			descriptor := g.round.Descriptor
+			descriptor.Noise.Exit.TargetCount--
+			*r = *g.SignResult(g.SignRound(g.t, descriptor), protocoltest.Outcome{})
 		},
 	}
 	for _, failure := range slices.Sorted(maps.Keys(edits)) {
@@ -195,6 +209,19 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	}
 	// The first byte is the head of a map of 7 pairs. Here its length takes a byte of its own.
 	g.writeFile("invalid/encoding.result", "totals", append([]byte{0xb8, 7}, encoded[1:]...))
+}
+
+// writeImplausibleResult shifts the first counter, which is that of streams, far below zero.
+func (g *generator) writeImplausibleResult(result *protocol.Result) {
+	shift := vector.New(g.round.Shape)
+	shift.Counters()[0] = 1 << 20
+	shift.SetChecksums()
+	g.viewSum(result.Releases[1].MaskSum).Add(shift)
+	g.signResult(result)
+	result, err := g.round.AssembleResult(g.Roster, result.Proposal, result.Votes, result.Releases)
+	assert.RequireNoError(g.t, err)
+	g.writeFile("implausible.result", "", codec.Encode(result))
+	g.vectors.Files[len(g.vectors.Files)-1].Implausible = []string{"streams"}
 }
 
 func (g *generator) writeSummaries(result *protocol.Result) {
@@ -213,6 +240,7 @@ func (g *generator) addInvalidMasks() {
 	edits := map[string]func(*reference.Mask){
 		"another descriptor":       func(m *reference.Mask) { flipBit(&m.Descriptor, 0) },
 		"another relay":            func(m *reference.Mask) { flipBit(&m.Relay, 0) },
+		"other roles":              func(m *reference.Mask) { m.Roles = byte(measurement.AllRoles) },
 		"another keeper":           func(m *reference.Mask) { m.KeeperIndex = 1 },
 		"repeated as layer 1":      func(m *reference.Mask) { m.Preceding = g.vectors.Masks[keeperCount].Preceding },
 		"corrupt ML-KEM part":      func(m *reference.Mask) { flipBit(&m.Encapsulation, 0) },
@@ -228,16 +256,19 @@ func (g *generator) addInvalidMasks() {
 }
 
 func (g *generator) addSignatures(result *protocol.Result) {
-	abort := protocol.Abort{Cause: protocol.AbortExpired, Unreachable: 0b10}
+	abort := protocol.Abort{Cause: protocol.AbortExpired}
 	g.round.SignAbort(g.GetKeeperKey(0), &abort)
 	g.vectors.Abort = codec.Encode(abort)
+	observation := protocol.Observation{Unanswered: 0b100, Participation: protocol.Participation{Role: roster.Exit, ReportedCount: 4, RequiredCount: 5}}
+	g.round.SignObservation(g.GetTallyKey(), &observation)
+	g.vectors.Observation = codec.Encode(observation)
 	signers := listSigners(g.t, &g.vectors, g.Chain, g.round, result)
 	for _, purpose := range slices.Sorted(maps.Keys(signers)) {
 		key := g.GetKeeperKey(0)
 		switch purpose {
 		case "enrollment", "report":
 			key = nodetest.GetRelayKey(0)
-		case "proposal":
+		case "proposal", "observation":
 			key = g.GetTallyKey()
 		}
 		g.vectors.Signatures = append(g.vectors.Signatures, reference.Signature{Purpose: purpose, PrivateKey: key.Ed25519().Seed(), Signature: signers[purpose](key)})

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -16,41 +17,43 @@ import (
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/tests/vectors/reference"
 )
 
-const directory = "../../testdata/vectors"
+const (
+	directory         = "../../testdata/vectors/v2"
+	version1Directory = "../../testdata/vectors/v1"
+)
 
-var shouldUpdate = flag.Bool("update", false, "rewrite testdata/vectors")
+var shouldUpdate = flag.Bool("update", false, "rewrite testdata/vectors/v2")
 
 // causeByFailure maps the name of each check to a part of the product's error for it.
 var causeByFailure = map[string]string{
 	"version": "format version", "descriptor": "descriptor signature", "roster": "roster does not match",
 	"proposal": "proposal signature", "vote": "vote signature", "release": "release signature",
 	"threshold": "too few relays", "checksum": "fails its checksum", "deficit": "below zero", "totals": "do not follow",
-	"receipt": "receipt signature", "majority": "receipts of fewer than",
+	"segments": "for this roster", "receipt": "receipt signature", "majority": "receipts of fewer than",
 }
 
 func TestVectors(t *testing.T) {
 	if *shouldUpdate {
 		writeVectors(t)
 	}
-	vectors, err := reference.Load(directory)
-	assert.RequireNoError(t, err)
-	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
-	assert.RequireNoError(t, err)
-	round, result, err := protocol.VerifyResult(chain, readFile(t, "round.result"))
+	vectors, chain := loadVectors(t, directory)
+	round, result, err := protocol.VerifyResult(chain, readFile(t, directory, "round.result"))
 	assert.RequireNoError(t, err)
 
 	t.Run("masks", func(t *testing.T) {
 		for _, expected := range vectors.Masks {
-			if actual, err := completeMask(vectors, round.Shape, expected); err != nil || !reflect.DeepEqual(actual, expected) {
+			if actual, err := completeMask(vectors, round, expected); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Errorf("%s: seed, expansion or residue differs (error %v)", expected.Comment, err)
 			}
 		}
 		for _, invalid := range vectors.InvalidMasks {
-			_, err := completeMask(vectors, round.Shape, invalid)
+			_, err := completeMask(vectors, round, invalid)
 			assert.RequireError(t, err, "key confirmation failed")
 		}
 	})
@@ -62,31 +65,96 @@ func TestVectors(t *testing.T) {
 			}
 		}
 	})
-	for _, file := range vectors.Files {
-		t.Run(file.Name, func(t *testing.T) {
-			var err error
-			if data := readFile(t, file.Name); filepath.Ext(file.Name) == ".summary" {
-				_, _, err = protocol.VerifySummary(chain, decodeValue[protocol.AttestedSummary](t, data))
-			} else {
-				_, _, err = protocol.VerifyResult(chain, data)
+	t.Run("noise", func(t *testing.T) {
+		for index, expected := range vectors.TopUpSeeds {
+			if actual := deriveNoiseSeed(t, vectors.RoundKeys[index], result.Proposal); !bytes.Equal(actual, expected) {
+				t.Errorf("top-up seed of keeper %d is %x, expected %x", index, actual, expected)
 			}
-			assert.RequireError(t, err, causeByFailure[file.Failure])
-		})
+		}
+		if actual := countSlices(round, result); !slices.Equal(actual, vectors.SliceCounts) {
+			t.Errorf("slice counts are %v, expected %v", actual, vectors.SliceCounts)
+		}
+	})
+	checkFiles(t, directory)
+}
+
+func TestFilesOfVersion1KeepTheirRulesAndBytes(t *testing.T) {
+	chain := checkFiles(t, version1Directory)
+	data := readFile(t, version1Directory, "round.result")
+	view, err := results.VerifyResult(chain, data)
+	assert.RequireNoError(t, err)
+	served := decodeValue[protocol.AttestedSummary](t, readFile(t, version1Directory, "round.summary"))
+	if !bytes.Equal(view.Result.Encode(), data) || !bytes.Equal(codec.Encode(view.Result.Summarize(data)), served.Body) {
+		t.Error("the result or its summary encodes to other bytes")
+	}
+	// Four relays added a slice to every statistic, whatever its role, and no collector did.
+	for index, statistic := range view.Statistics[:len(view.Round.Measurement.Statistics)] {
+		if expected := view.Round.Noise.Sigma(index, 4); statistic.Sigma != expected {
+			t.Errorf("%s has sigma %g, expected %g", statistic.Name, statistic.Sigma, expected)
+		}
 	}
 }
 
+// checkFiles verifies each result and summary in directory, and returns their chain.
+func checkFiles(t *testing.T, directory string) network.Chain {
+	vectors, chain := loadVectors(t, directory)
+	for _, file := range vectors.Files {
+		t.Run(file.Name, func(t *testing.T) {
+			data := readFile(t, directory, file.Name)
+			if filepath.Ext(file.Name) == ".summary" {
+				_, _, err := protocol.VerifySummary(chain, decodeValue[protocol.AttestedSummary](t, data))
+				assert.RequireError(t, err, causeByFailure[file.Failure])
+				return
+			}
+			view, err := results.VerifyResult(chain, data)
+			assert.RequireError(t, err, causeByFailure[file.Failure])
+			if err != nil {
+				return
+			}
+			for _, statistic := range view.Statistics {
+				if statistic.IsImplausible != slices.Contains(file.Implausible, statistic.Name) {
+					t.Errorf("%s is implausible: %t, expected only %q to be", statistic.Name, statistic.IsImplausible, file.Implausible)
+				}
+			}
+		})
+	}
+	return chain
+}
+
+func loadVectors(t *testing.T, directory string) (*reference.Vectors, network.Chain) {
+	vectors, err := reference.Load(directory)
+	assert.RequireNoError(t, err)
+	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
+	assert.RequireNoError(t, err)
+	return vectors, chain
+}
+
+func deriveNoiseSeed(t *testing.T, privateKey []byte, proposal *protocol.Proposal) []byte {
+	key, err := mask.NewRoundKey([32]byte(privateKey))
+	assert.RequireNoError(t, err)
+	seed := key.DeriveNoiseSeed(proposal.Digest())
+	return seed[:]
+}
+
+func countSlices(round *protocol.Round, result *protocol.Result) (counts []int) {
+	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+		counts = append(counts, round.CountSlices(&result.Totals, role))
+	}
+	return counts
+}
+
 // completeMask returns share with the seed, expansion and residue that follow from its other fields.
-func completeMask(vectors *reference.Vectors, shape vector.Shape, share reference.Mask) (reference.Mask, error) {
+func completeMask(vectors *reference.Vectors, round *protocol.Round, share reference.Mask) (reference.Mask, error) {
 	key, err := mask.NewRoundKey([32]byte(vectors.RoundKeys[share.KeeperIndex]))
 	if err != nil {
 		return share, err
 	}
-	context := mask.Context{Descriptor: codec.Digest(share.Descriptor), Relay: identity.PublicKey(share.Relay), Preceding: codec.Digest(share.Preceding)}
+	context := mask.Context{Descriptor: codec.Digest(share.Descriptor), Relay: identity.PublicKey(share.Relay), Roles: roster.Role(share.Roles), Preceding: codec.Digest(share.Preceding)}
 	seed, err := key.Decapsulate(share.Encapsulation, context, share.KeeperIndex)
 	if err != nil {
 		return share, err
 	}
-	expansion := vector.New(shape)
+	expansion := vector.New(round.GetShape(context.Roles))
 	seed.Expand(expansion)
 	residue := expansion.ComputeResidue()
 	share.Seed, share.Expansion = seed[:], expansion.Bytes()
@@ -115,11 +183,16 @@ func listSigners(t *testing.T, vectors *reference.Vectors, chain network.Chain, 
 			return round.SignRelease(key, proposal.Digest(), result.Releases[0].MaskSum).Signature
 		},
 		"receipt": func(key identity.PrivateKey) []byte { return round.SignReceipt(key, summary) },
-		"abort":   func(key identity.PrivateKey) []byte { round.SignAbort(key, abort); return abort.Signature },
+		"observation": func(key identity.PrivateKey) []byte {
+			observation := decodeValue[protocol.Observation](t, vectors.Observation)
+			round.SignObservation(key, observation)
+			return observation.Signature
+		},
+		"abort": func(key identity.PrivateKey) []byte { round.SignAbort(key, abort); return abort.Signature },
 	}
 }
 
-func readFile(t *testing.T, name string) []byte {
+func readFile(t *testing.T, directory, name string) []byte {
 	data, err := os.ReadFile(filepath.Join(directory, name))
 	assert.RequireNoError(t, err)
 	return data

@@ -1,4 +1,4 @@
-// Package reference is a second, minimal implementation of docs/protocol.md. It uses the standard library and
+// Package reference is a second, minimal implementation of docs/formats.md. It uses the standard library and
 // generic CBOR values only, which shows that the document suffices to check the files in testdata/vectors.
 package reference
 
@@ -27,12 +27,16 @@ type Vectors struct {
 	Generations []Generation `json:"generations"`
 	// RoundKeys holds each keeper's private round key.
 	RoundKeys []Bytes `json:"round_keys"`
-	// Enrollment, Report and Abort are CBOR. Masks belongs to Enrollment, and Unmasked is Report without them.
-	Enrollment Bytes  `json:"enrollment"`
-	Report     Bytes  `json:"report"`
-	Unmasked   Bytes  `json:"unmasked"`
-	Abort      Bytes  `json:"abort"`
-	Masks      []Mask `json:"masks"`
+	// Enrollment, Report, Abort and Observation are CBOR. Masks belongs to Enrollment, and Unmasked is Report without them.
+	Enrollment  Bytes  `json:"enrollment"`
+	Report      Bytes  `json:"report"`
+	Unmasked    Bytes  `json:"unmasked"`
+	Abort       Bytes  `json:"abort"`
+	Observation Bytes  `json:"observation"`
+	Masks       []Mask `json:"masks"`
+	// TopUpSeeds holds the seed of each keeper's noise, and SliceCounts the slices of all relays, the guards and the exits.
+	TopUpSeeds  []Bytes `json:"top_up_seeds"`
+	SliceCounts []int   `json:"slice_counts"`
 	// InvalidMasks lists inputs for which key confirmation must fail.
 	InvalidMasks []Mask      `json:"invalid_masks"`
 	Signatures   []Signature `json:"signatures"`
@@ -59,6 +63,7 @@ type Mask struct {
 	KeeperIndex   int    `json:"keeper_index"`
 	Descriptor    Bytes  `json:"descriptor"`
 	Relay         Bytes  `json:"relay"`
+	Roles         byte   `json:"roles"`
 	Preceding     Bytes  `json:"preceding"`
 	Encapsulation Bytes  `json:"encapsulation"`
 	Seed          Bytes  `json:"seed,omitempty"`
@@ -78,6 +83,8 @@ type Signature struct {
 type File struct {
 	Name    string `json:"name"`
 	Failure string `json:"failure,omitempty"`
+	// Implausible names the statistics of a valid result that a reader must flag.
+	Implausible []string `json:"implausible,omitempty"`
 }
 
 // Load reads vectors.json in directory.

@@ -11,7 +11,6 @@ import (
 	"crypto/sha256"
 	"crypto/sha3"
 	"encoding/binary"
-	"math/bits"
 	"reflect"
 	"slices"
 
@@ -74,29 +73,19 @@ func computeGenerationDigest(generations []Generation) []byte {
 
 // round is a decoded descriptor with the generations up to its own.
 type round struct {
-	descriptor   object
-	digest       []byte
-	generations  []Generation
-	counterCount int
+	descriptor  object
+	digest      []byte
+	generations []Generation
+	version     int64
 }
 
 func parseRound(generations []Generation, body []byte) *round {
 	r := &round{descriptor: decodeObject(body), digest: hashBytes(body), generations: generations}
+	r.version = max(getField[int64](r.descriptor, "version"), 1)
 	for len(r.generations) > 1 && r.generations[len(r.generations)-1].Start > getField[int64](r.descriptor, "round") {
 		r.generations = r.generations[:len(r.generations)-1]
 	}
-	for _, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
-		r.counterCount += countBins(statistic)
-	}
 	return r
-}
-
-func countBins(statistic any) int {
-	count := 1 + len(getField[[]any](statistic, "classes")) + len(getField[[]any](statistic, "edges")) + len(getField[[]any](statistic, "values", "strings"))
-	for _, bounds := range getField[[]any](statistic, "values", "ranges") {
-		count += int(getField[int64](bounds, 1)-getField[int64](bounds, 0)) + 1
-	}
-	return count
 }
 
 func (r *round) listCollectors() []Collector { return r.generations[len(r.generations)-1].Collectors }
@@ -115,35 +104,6 @@ func computeProposalDigest(proposal object) []byte {
 		hashBytes(getField[[]byte](proposal, "enrollments")), hashBytes(getField[[]byte](proposal, "masked_sum")))
 }
 
-func readWords(vector []byte) (words []uint64) {
-	for word := range slices.Chunk(vector, 8) {
-		words = append(words, binary.LittleEndian.Uint64(word))
-	}
-	return words
-}
-
-func (r *round) subtractVector(words []uint64, vector []byte) {
-	for index, word := range readWords(vector) {
-		if index <= r.counterCount {
-			words[index] -= word
-		} else {
-			words[index] ^= word
-		}
-	}
-}
-
-func (r *round) computeResidue(words []uint64) [2]uint64 {
-	residue := [2]uint64{words[r.counterCount], words[len(words)-1]}
-	for j, counter := range words[:r.counterCount] {
-		p := uint64(j+1) * 0x9e3779b97f4a7c15
-		residue[0] -= ((p ^ (p >> 32)) | 1) * counter
-	}
-	for j, word := range words[r.counterCount+1 : len(words)-1] {
-		residue[1] ^= bits.RotateLeft64(word, j%64)
-	}
-	return residue
-}
-
 // deriveRoundKey is the key generation of MLKEM768-X25519.
 func deriveRoundKey(privateKey []byte) (*mlkem.DecapsulationKey768, *ecdh.PrivateKey) {
 	expanded := sha3.SumSHAKE256(privateKey, 96)
@@ -152,7 +112,7 @@ func deriveRoundKey(privateKey []byte) (*mlkem.DecapsulationKey768, *ecdh.Privat
 
 // recoverSeed returns nil if key confirmation fails. It follows RFC 9180, sections 4, 5.1, 5.2 and 5.3, without
 // crypto/hpke, which the product uses.
-func recoverSeed(privateKey []byte, share Mask) []byte {
+func (r *round) recoverSeed(privateKey []byte, share Mask) []byte {
 	latticeKey, curveKey := deriveRoundKey(privateKey)
 	latticePart, curvePart, confirmation := share.Encapsulation[:1088], share.Encapsulation[1088:1120], share.Encapsulation[1120:]
 	sharedSecret := sha3.Sum256(slices.Concat(requireValue(latticeKey.Decapsulate(latticePart)),
@@ -165,7 +125,11 @@ func recoverSeed(privateKey []byte, share Mask) []byte {
 	expandLabeled := func(key []byte, label string, info []byte, length byte) []byte {
 		return requireValue(hkdf.Expand(sha256.New, key, string([]byte{0, length})+prefix+label+string(info), int(length)))
 	}
-	info := binary.BigEndian.AppendUint16(slices.Concat(Bytes("kalcount/v1/layer\x00"), share.Descriptor, share.Relay, share.Preceding), uint16(share.KeeperIndex))
+	info := slices.Concat(Bytes("kalcount/v2/layer\x00"), share.Descriptor, share.Relay, Bytes{share.Roles}, share.Preceding)
+	if r.version == 1 {
+		info = slices.Concat(Bytes("kalcount/v1/layer\x00"), share.Descriptor, share.Relay, share.Preceding)
+	}
+	info = binary.BigEndian.AppendUint16(info, uint16(share.KeeperIndex))
 	context := slices.Concat([]byte{0}, extractLabeled(nil, "psk_id_hash", nil), extractLabeled(nil, "info_hash", info))
 	secret := extractLabeled(sharedSecret[:], "secret", nil)
 	aead := requireValue(cipher.NewGCM(requireValue(aes.NewCipher(expandLabeled(secret, "key", context, 32)))))

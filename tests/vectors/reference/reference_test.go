@@ -3,19 +3,54 @@ package reference
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 )
 
-const directory = "../../../testdata/vectors"
+// fixture is the directory of one version's vectors.
+type fixture struct {
+	directory string
+	vectors   *Vectors
+	result    object
+	round     *round
+}
 
-func readFile(name string) []byte { return requireValue(os.ReadFile(filepath.Join(directory, name))) }
+func (f *fixture) readFile(name string) []byte {
+	return requireValue(os.ReadFile(filepath.Join(f.directory, name)))
+}
 
-func loadRound() (*Vectors, object, *round) {
-	vectors, result := requireValue(Load(directory)), decodeObject(readFile("round.result"))
-	return vectors, result, parseRound(vectors.Generations, getField[[]byte](result, "descriptor", "body"))
+func loadFixture(version string) *fixture {
+	f := &fixture{directory: filepath.Join("../../../testdata/vectors", version)}
+	f.vectors, f.result = requireValue(Load(f.directory)), decodeObject(f.readFile("round.result"))
+	f.round = parseRound(f.vectors.Generations, getField[[]byte](f.result, "descriptor", "body"))
+	return f
+}
+
+func TestEveryVersion(t *testing.T) {
+	for _, version := range []string{"v1", "v2"} {
+		f := loadFixture(version)
+		t.Run(version+"/masks", f.checkMasks)
+		t.Run(version+"/signatures", f.checkSignatures)
+		t.Run(version+"/files", f.checkFiles)
+	}
+}
+
+func TestTopUp(t *testing.T) {
+	f := loadFixture("v2")
+	for index, privateKey := range f.vectors.RoundKeys {
+		mac := hmac.New(sha256.New, privateKey)
+		mac.Write(append([]byte("kalcount/v2/top-up\x00"), computeProposalDigest(getField[object](f.result, "proposal"))...))
+		checkBytes(t, "top-up seed", mac.Sum(nil), f.vectors.TopUpSeeds[index])
+	}
+	for role, expected := range f.vectors.SliceCounts {
+		if actual := f.round.countSlices(f.result, int64(role)); actual != int64(expected) {
+			t.Errorf("role %d has %d slices, expected %d", role, actual, expected)
+		}
+	}
 }
 
 func checkBytes(t *testing.T, name string, actual, expected []byte) {
@@ -25,47 +60,48 @@ func checkBytes(t *testing.T, name string, actual, expected []byte) {
 	}
 }
 
-func TestMasks(t *testing.T) {
-	vectors, _, r := loadRound()
+func (f *fixture) checkMasks(t *testing.T) {
+	vectors, r := f.vectors, f.round
 	for index, privateKey := range vectors.RoundKeys {
 		latticeKey, curveKey := deriveRoundKey(privateKey)
 		checkBytes(t, "round key", append(latticeKey.EncapsulationKey().Bytes(), curveKey.PublicKey().Bytes()...), getField[[]byte](r.descriptor, "round_keys", index))
 	}
 	enrollment, report := decodeObject(vectors.Enrollment), getField[[]byte](decodeObject(vectors.Report), "vector")
-	layers, words := getField[[]any](enrollment, "header", "layers"), readWords(report)
+	layers, roles := getField[[]any](enrollment, "header", "layers"), getField[int64](enrollment, "header", "roles")
+	unmasked := r.parseVector(report, roles)
 	encapsulations := slices.Collect(slices.Chunk(getField[[]byte](enrollment, "encapsulations"), 1120+16))
 	for index, encapsulation := range encapsulations {
 		layerIndex, keeperIndex, expected := index/len(vectors.RoundKeys), index%len(vectors.RoundKeys), vectors.Masks[index]
 		checkBytes(t, "encapsulation digest", hashBytes(encapsulation), getField[[]byte](layers, layerIndex, keeperIndex))
-		seed := recoverSeed(vectors.RoundKeys[keeperIndex], Mask{
+		seed := r.recoverSeed(vectors.RoundKeys[keeperIndex], Mask{
 			KeeperIndex: keeperIndex, Descriptor: r.digest, Relay: getField[[]byte](enrollment, "header", "relay"),
-			Preceding: hashArray(layers[:layerIndex]...), Encapsulation: encapsulation,
+			Roles: byte(roles), Preceding: hashArray(layers[:layerIndex]...), Encapsulation: encapsulation,
 		})
 		checkBytes(t, "seed", seed, expected.Seed)
 		share := expandSeed(seed, len(report))
 		checkBytes(t, "expansion", share, expected.Expansion)
-		if residue := r.computeResidue(readWords(share)); !slices.Equal(residue[:], readWords(expected.Residue)) {
+		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:], readWords(expected.Residue)) {
 			t.Errorf("%s: residue is %x, expected the words of %x", expected.Comment, residue, expected.Residue)
 		}
-		r.subtractVector(words, share)
+		unmasked.subtractVector(share)
 	}
-	if !slices.Equal(words, readWords(vectors.Unmasked)) || r.computeResidue(words) != [2]uint64{} {
-		t.Errorf("the unmasked report is %x, expected the words of %x and a zero residue", words, vectors.Unmasked)
+	if !slices.Equal(unmasked.words, readWords(vectors.Unmasked)) || unmasked.computeResidue() != [2]uint64{} {
+		t.Errorf("the unmasked report is %x, expected the words of %x and a zero residue", unmasked.words, vectors.Unmasked)
 	}
 	for _, invalid := range vectors.InvalidMasks {
-		if recoverSeed(vectors.RoundKeys[invalid.KeeperIndex], invalid) != nil {
+		if r.recoverSeed(vectors.RoundKeys[invalid.KeeperIndex], invalid) != nil {
 			t.Errorf("%s: key confirmation succeeded", invalid.Comment)
 		}
 	}
 }
 
-func TestSignatures(t *testing.T) {
-	vectors, result, r := loadRound()
+func (f *fixture) checkSignatures(t *testing.T) {
+	vectors, result, r := f.vectors, f.result, f.round
 	proposal, abort := computeProposalDigest(getField[object](result, "proposal")), decodeObject(vectors.Abort)
 	enrollment := hashBytes(encodeValue(decodeObject(vectors.Enrollment)["header"]))
-	summary := object{"descriptor": getField[[]byte](result, "descriptor", "body"), "totals": result["totals"], "result": hashBytes(readFile("round.result"))}
+	summary := object{"descriptor": getField[[]byte](result, "descriptor", "body"), "totals": result["totals"], "result": hashBytes(f.readFile("round.result"))}
 	checkBytes(t, "first enrollment digest of the proposal", getField[[]byte](result, "proposal", "enrollments")[:len(enrollment)], enrollment)
-	checkBytes(t, "summary", encodeValue(summary), getField[[]byte](decodeObject(readFile("round.summary")), "body"))
+	checkBytes(t, "summary", encodeValue(summary), getField[[]byte](decodeObject(f.readFile("round.summary")), "body"))
 
 	var collectors []object
 	for _, collector := range vectors.Generations[1].Collectors {
@@ -84,6 +120,10 @@ func TestSignatures(t *testing.T) {
 	} {
 		messages[purpose] = r.encodeSignedMessage(purpose, subject)
 	}
+	if r.version > 1 {
+		observation := decodeObject(vectors.Observation)
+		messages["observation"] = r.encodeSignedMessage("observation", hashArray(observation["unanswered"], observation["participation"]))
+	}
 	for _, expected := range vectors.Signatures {
 		checkBytes(t, expected.Purpose, ed25519.Sign(ed25519.NewKeyFromSeed(expected.PrivateKey), messages[expected.Purpose]), expected.Signature)
 		delete(messages, expected.Purpose)
@@ -93,15 +133,20 @@ func TestSignatures(t *testing.T) {
 	}
 }
 
-func TestFiles(t *testing.T) {
-	vectors, _, _ := loadRound()
+func (f *fixture) checkFiles(t *testing.T) {
+	vectors := f.vectors
 	for _, file := range vectors.Files {
 		findFailure := findResultFailure
 		if filepath.Ext(file.Name) == ".summary" {
 			findFailure = findSummaryFailure
 		}
-		if actual := findFailure(vectors.Generations, readFile(file.Name)); actual != file.Failure {
+		if actual := findFailure(vectors.Generations, f.readFile(file.Name)); actual != file.Failure {
 			t.Errorf("%s fails the check %q, expected %q", file.Name, actual, file.Failure)
+		}
+		if file.Failure == "" && filepath.Ext(file.Name) == ".result" {
+			if actual := f.round.listImplausible(decodeObject(f.readFile(file.Name))); !slices.Equal(actual, file.Implausible) {
+				t.Errorf("%s has the implausible statistics %q, expected %q", file.Name, actual, file.Implausible)
+			}
 		}
 	}
 }

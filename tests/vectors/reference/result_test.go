@@ -2,21 +2,17 @@ package reference
 
 import (
 	"bytes"
-	"math"
 	"math/big"
 	"math/bits"
-	"slices"
 )
-
-const includedState = 3
 
 // findResultFailure returns the name of the first check that a result fails, or "".
 func findResultFailure(generations []Generation, data []byte) string {
 	result := decodeObject(data)
-	if getField[int64](result, "version") != 1 {
+	r, proposal := parseRound(generations, getField[[]byte](result, "descriptor", "body")), getField[object](result, "proposal")
+	if getField[int64](result, "version") != r.version || r.version > 2 {
 		return "version"
 	}
-	r, proposal := parseRound(generations, getField[[]byte](result, "descriptor", "body")), getField[object](result, "proposal")
 	for index := range r.listCollectors() {
 		if !r.isSignedBy(index, "descriptor", r.digest, getField[[]byte](result, "descriptor", "signatures", index)) {
 			return "descriptor"
@@ -29,7 +25,7 @@ func findResultFailure(generations []Generation, data []byte) string {
 	if !bytes.Equal(getField[[]byte](proposal, "descriptor"), r.digest) || !r.isSignedBy(0, "proposal", digest, getField[[]byte](proposal, "signature")) {
 		return "proposal"
 	}
-	total := readWords(getField[[]byte](proposal, "masked_sum"))
+	total := r.parseVector(getField[[]byte](proposal, "masked_sum"), bothRoles)
 	for index := range r.listCollectors()[1:] {
 		maskSum := getField[[]byte](result, "releases", index, "mask_sum")
 		if !r.isSignedBy(index+1, "vote", digest, getField[[]byte](result, "votes", index)) {
@@ -38,99 +34,87 @@ func findResultFailure(generations []Generation, data []byte) string {
 		if !r.isSignedBy(index+1, "release", hashArray(digest, hashBytes(maskSum)), getField[[]byte](result, "releases", index, "signature")) {
 			return "release"
 		}
-		r.subtractVector(total, maskSum)
+		total.subtractVector(maskSum)
 	}
-	relays, inclusions := getField[[]any](result, "roster", "relays"), getField[[]byte](proposal, "inclusions")
-	if !r.meetsThresholds(relays, inclusions) {
-		return "threshold"
+	for _, role := range r.listSegmentRoles() {
+		if g := r.describeGroup(result, role); g.includedCount < g.minIncludedCount {
+			return "threshold"
+		}
 	}
-	if r.computeResidue(total) != [2]uint64{} {
+	if total.computeResidue() != [2]uint64{} {
 		return "checksum"
 	}
-	if r.hasDeficit(total, bytes.Count(inclusions, []byte{includedState})) {
+	result["totals"] = decodeObject(encodeValue(r.computeTotals(result, total)))
+	if r.version == 1 && r.hasDeficit(result) {
 		return "deficit"
 	}
-	result["totals"] = r.computeTotals(total, relays, inclusions)
+	if r.version == 2 && !r.hasSegmentsOfRoster(result) {
+		return "segments"
+	}
 	if !bytes.Equal(encodeValue(result), data) {
 		return "totals"
 	}
 	return ""
 }
 
-// meetsThresholds follows docs/privacy.md. The role 0 stands for all relays.
-func (r *round) meetsThresholds(relays []any, inclusions []byte) bool {
-	m := getField[object](r.descriptor, "measurement")
-	roles := []int64{0}
-	for _, entry := range slices.Concat(getField[[]any](m, "statistics"), getField[[]any](m, "distincts")) {
-		roles = append(roles, getField[int64](entry, "role"))
-	}
-	for _, role := range roles {
-		var listedCount, includedCount, largestOperatorCount int64
-		countByOperator := map[string]int64{}
-		for index, relay := range relays {
-			if operator := getField[string](relay, 2); getField[int64](relay, 3)&role == role {
-				listedCount++
-				countByOperator[operator]++
-				largestOperatorCount = max(largestOperatorCount, countByOperator[operator])
-				if inclusions[index] == includedState {
-					includedCount++
-				}
-			}
-		}
-		computeShare := func(key string) int64 {
-			fraction, _ := new(big.Rat).SetString(getField[string](m, "privacy", key))
-			return (fraction.Num().Int64()*listedCount + fraction.Denom().Int64() - 1) / fraction.Denom().Int64()
-		}
-		minimum := computeShare("min_included_fraction")
-		if role != 0 {
-			minimum = max(computeShare("min_role_fraction"), max(computeShare("max_colluding_fraction"), largestOperatorCount)+3)
-		}
-		if includedCount < minimum {
-			return false
-		}
-	}
-	return true
-}
-
-func (r *round) hasDeficit(total []uint64, includedCount int) bool {
-	for index, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
-		variance := getField[object](r.descriptor, "noise", "slice_variances", index)
-		sigma := math.Sqrt((float64(getField[int64](variance, "high"))*0x1p64 + float64(getField[int64](variance, "low"))) * float64(includedCount))
-		if slices.ContainsFunc(total[:countBins(statistic)], func(word uint64) bool { return float64(int64(word)) < -12*sigma }) {
-			return true
-		}
-		total = total[countBins(statistic):]
-	}
-	return false
-}
-
-func (r *round) computeTotals(total []uint64, relays []any, inclusions []byte) object {
+func (r *round) computeTotals(result object, total *vector) object {
 	counters, oneCounts := []int64{}, []int{}
-	for _, word := range total[:r.counterCount] {
-		counters = append(counters, int64(word))
+	for _, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
+		for _, word := range total.byName[getField[string](statistic, "name")] {
+			counters = append(counters, int64(word))
+		}
 	}
-	words := total[r.counterCount+1:]
 	for _, distinct := range getField[[]any](r.descriptor, "measurement", "distincts") {
-		wordCount, oneCount := getField[int64](distinct, "bits")/64, 0
-		for _, word := range words[:wordCount] {
+		oneCount := 0
+		for _, word := range total.byName[getField[string](distinct, "name")] {
 			oneCount += bits.OnesCount64(word)
 		}
-		words, oneCounts = words[wordCount:], append(oneCounts, oneCount)
+		oneCounts = append(oneCounts, oneCount)
 	}
-	totals := object{"counters": counters, "sketch_one_counts": oneCounts, "relay_count": len(relays), "included_count": bytes.Count(inclusions, []byte{includedState})}
+	all := r.describeGroup(result, 0)
+	totals := object{"counters": counters, "sketch_one_counts": oneCounts, "relay_count": all.listedCount, "included_count": all.includedCount}
 	for role, name := range []string{"all", "guard", "exit"} {
-		var listedWeight, includedWeight int64
-		for index, relay := range relays {
-			if weight := getField[int64](relay, 4); int(getField[int64](relay, 3))&role == role {
-				listedWeight += weight
-				if inclusions[index] == includedState {
-					includedWeight += weight
-				}
-			}
-		}
-		totals[name] = object{"included_weight": includedWeight, "listed_weight": listedWeight}
+		totals[name] = r.computeCoverage(result, int64(role))
 	}
 	return totals
+}
+
+func (r *round) computeCoverage(result object, role int64) object {
+	// weights is indexed by the name of a sum of squares, and then by relay or operator.
+	weights, sums := map[string]map[string]int64{}, map[string]int64{}
+	for relay, isIncluded := range listRelays(result, role) {
+		weight, state := getField[int64](relay, 4), "excluded"
+		if isIncluded {
+			state = "included"
+			sums["included_weight"] += weight
+			sums["included_count"]++
+		}
+		sums["listed_weight"] += weight
+		sums["listed_count"]++
+		for key, column := range map[string]int{state + "_relay_squares": 0, state + "_operator_squares": 2} {
+			if weights[key] == nil {
+				weights[key] = map[string]int64{}
+			}
+			weights[key][getField[string](relay, column)] += weight
+		}
+	}
+	coverage := object{"included_weight": sums["included_weight"], "listed_weight": sums["listed_weight"]}
+	if r.version == 1 {
+		return coverage
+	}
+	for key, sum := range sums {
+		coverage[key] = sum
+	}
+	for key, byName := range weights {
+		sum := new(big.Int)
+		for _, weight := range byName {
+			sum.Add(sum, new(big.Int).Mul(big.NewInt(weight), big.NewInt(weight)))
+		}
+		if high, low := new(big.Int).DivMod(sum, new(big.Int).Lsh(big.NewInt(1), 64), new(big.Int)); sum.Sign() > 0 {
+			coverage[key] = object{"high": high.Uint64(), "low": low.Uint64()}
+		}
+	}
+	return coverage
 }
 
 // findSummaryFailure is findResultFailure for a summary.

@@ -1,0 +1,99 @@
+package reference
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	guardRole = 1
+	exitRole  = 2
+	// bothRoles selects every segment, as a sum has.
+	bothRoles = guardRole + exitRole
+)
+
+func countBins(statistic any) int {
+	count := 1 + len(getField[[]any](statistic, "classes")) + len(getField[[]any](statistic, "edges")) + len(getField[[]any](statistic, "values", "strings"))
+	for _, bounds := range getField[[]any](statistic, "values", "ranges") {
+		count += int(getField[int64](bounds, 1)-getField[int64](bounds, 0)) + 1
+	}
+	return count
+}
+
+func readWords(data []byte) (words []uint64) {
+	for word := range slices.Chunk(data, 8) {
+		words = append(words, binary.LittleEndian.Uint64(word))
+	}
+	return words
+}
+
+// vector holds the words of a vector, and views of them.
+type vector struct {
+	words []uint64
+	// counterCount words precede the counters' checksum.
+	counterCount int
+	// byName holds the words of each statistic and distinct count. The lists hold those of each segment.
+	byName                          map[string][]uint64
+	counterSegments, sketchSegments [][]uint64
+}
+
+// getSegmentRole returns the role of the segment of a statistic or distinct count.
+func (r *round) getSegmentRole(entry any) int64 {
+	if r.version == 1 {
+		return 0
+	}
+	return getField[int64](entry, "role")
+}
+
+// parseVector reads the vector of a relay with the given roles.
+func (r *round) parseVector(data []byte, roles int64) *vector {
+	v, offset := &vector{words: readWords(data), byName: map[string][]uint64{}}, 0
+	readSegments := func(key string, countWords func(entry any) int) (segments [][]uint64) {
+		for _, role := range []int64{exitRole, guardRole, 0} {
+			start := offset
+			for _, entry := range getField[[]any](r.descriptor, "measurement", key) {
+				if r.getSegmentRole(entry) == role && roles&role == role {
+					v.byName[getField[string](entry, "name")] = v.words[offset : offset+countWords(entry)]
+					offset += countWords(entry)
+				}
+			}
+			segments = append(segments, v.words[start:offset])
+		}
+		return segments
+	}
+	v.counterSegments = readSegments("statistics", countBins)
+	v.counterCount, offset = offset, offset+1
+	v.sketchSegments = readSegments("distincts", func(distinct any) int { return int(getField[int64](distinct, "bits") / 64) })
+	if offset+1 != len(v.words) {
+		panic("the vector's length does not follow from the measurement")
+	}
+	return v
+}
+
+// subtractVector takes the encoding of a vector with the same segments.
+func (v *vector) subtractVector(data []byte) {
+	for index, word := range readWords(data) {
+		if index <= v.counterCount {
+			v.words[index] -= word
+		} else {
+			v.words[index] ^= word
+		}
+	}
+}
+
+func (v *vector) computeResidue() [2]uint64 {
+	residue := [2]uint64{v.words[v.counterCount], v.words[len(v.words)-1]}
+	for _, segment := range v.counterSegments {
+		for j, counter := range segment {
+			p := uint64(j+1) * 0x9e3779b97f4a7c15
+			residue[0] -= ((p ^ (p >> 32)) | 1) * counter
+		}
+	}
+	for _, segment := range v.sketchSegments {
+		for j, word := range segment {
+			residue[1] ^= bits.RotateLeft64(word, j%64)
+		}
+	}
+	return residue
+}
