@@ -1,10 +1,7 @@
 package protocol
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -31,62 +28,11 @@ func NewLayer(encapsulations []byte) (layer Layer) {
 	return layer
 }
 
-// Downtime is a relay's claim that it did not run between two of its epochs.
-type Downtime struct {
-	_        struct{} `cbor:",toarray"`
-	From, To int64
-	// IsWithdrawn marks a downtime that claims nothing. It still shows that a run has resumed the checkpoint of From.
-	IsWithdrawn bool
-}
-
-// Lineage lets collectors detect a relay that resumed from an outdated checkpoint.
-type Lineage struct {
-	// Epoch increases whenever the relay may acknowledge events that an earlier checkpoint knows nothing of.
-	Epoch int64 `cbor:"epoch"`
-	// Downtimes has one element for each time that the relay resumed this round from a checkpoint, and at most
-	// one start claim.
-	Downtimes []Downtime `cbor:"downtimes"`
-}
-
-// Contradicts reports whether other, the lineage of a known enrollment of the same relay and round, shows that
-// the relay ran during one of the downtimes of l. The vector of l would then lack the events of that run.
-func (l Lineage) Contradicts(other Lineage) bool {
-	return slices.ContainsFunc(l.Downtimes, func(downtime Downtime) bool {
-		if downtime.IsWithdrawn {
-			return false
-		}
-		return downtime.From < other.Epoch && other.Epoch < downtime.To ||
-			slices.ContainsFunc(other.Downtimes, func(known Downtime) bool { return known.From == downtime.From && known.To != downtime.To })
-	})
-}
-
-// Supersedes reports whether l claims that the run of other had ended, because l resumed from a checkpoint of that
-// run's epoch. If that run reports nevertheless, two copies of the relay were counting.
-func (l Lineage) Supersedes(other Lineage) bool {
-	return slices.ContainsFunc(l.Downtimes, func(downtime Downtime) bool { return !downtime.IsWithdrawn && downtime.From == other.Epoch })
-}
-
-// ErrOutdatedCheckpoint reports two runs of a relay of which neither need hold all of its events.
-var ErrOutdatedCheckpoint = errors.New("relay resumed from an outdated checkpoint")
-
-// CheckLineage decides whether a collector accepts a further enrollment of a relay, given those that it holds.
-// Either lineage may contradict the other: the run that wrote a checkpoint can outlive one that resumed from it.
-func CheckLineage(candidate Lineage, known []Lineage) error {
-	if len(known) >= MaxEnrollmentCount {
-		return fmt.Errorf("relay has reached the limit of %d enrollments in one round", MaxEnrollmentCount)
-	}
-	if slices.ContainsFunc(known, func(other Lineage) bool { return candidate.Contradicts(other) || other.Contradicts(candidate) }) {
-		return fmt.Errorf("%w, or a copy of it is running (epoch %d)", ErrOutdatedCheckpoint, candidate.Epoch)
-	}
-	return nil
-}
-
 // EnrollmentHeader is the signed part of an enrollment. Its digest identifies the enrollment.
 type EnrollmentHeader struct {
 	Descriptor codec.Digest       `cbor:"descriptor"`
 	Relay      identity.PublicKey `cbor:"relay"`
 	Layers     []Layer            `cbor:"layers"`
-	Lineage    Lineage            `cbor:"lineage"`
 	// Roles are the relay's in the roster. They select the segments of its vector.
 	Roles roster.Role `cbor:"roles,omitempty"`
 	// Ancestors holds the digests of the relay's earlier enrollments in the chain of this round, oldest first.
@@ -99,12 +45,6 @@ func (h *EnrollmentHeader) Digest() codec.Digest { return codec.HashValue(h) }
 // ComputeContext returns the context of the layer with the given index, which may be len(h.Layers).
 func (h *EnrollmentHeader) ComputeContext(layerIndex int) mask.Context {
 	return mask.Context{Descriptor: h.Descriptor, Relay: h.Relay, Roles: h.Roles, Preceding: codec.HashValue(h.Layers[:layerIndex])}
-}
-
-// ComputeStartClaim returns the claim that no other vector of the relay has counted in the round. It has the form of a
-// resume from a checkpoint that all vectors share, so those of two vectors contradict each other. No epoch is inside it.
-func (h *EnrollmentHeader) ComputeStartClaim() Downtime {
-	return Downtime{From: math.MinInt64, To: math.MinInt64 + 1 + int64(binary.BigEndian.Uint64(h.Layers[0][0][:])>>2)}
 }
 
 // Enrollment lists the mask layers on a relay's vector.
@@ -138,8 +78,8 @@ func (r *Round) checkEncapsulations(enrollment *Enrollment, firstKeeper, keeperC
 	switch {
 	case header.Descriptor != r.Digest:
 		return fmt.Errorf("enrollment is for descriptor %s, expected %s", header.Descriptor, r.Digest)
-	case layerCount < 1 || layerCount > MaxLayerCount || len(header.Lineage.Downtimes) > MaxLayerCount:
-		return fmt.Errorf("enrollment has %d layers and %d downtimes, limit %d", layerCount, len(header.Lineage.Downtimes), MaxLayerCount)
+	case layerCount < 1 || layerCount > MaxLayerCount:
+		return fmt.Errorf("enrollment has %d layers, limit %d", layerCount, MaxLayerCount)
 	case len(header.Ancestors) >= MaxEnrollmentCount:
 		return fmt.Errorf("enrollment has %d ancestors, limit %d", len(header.Ancestors), MaxEnrollmentCount-1)
 	case len(enrollment.Encapsulations) != layerCount*keeperCount*mask.EncapsulationSize:

@@ -18,7 +18,7 @@ func (r *PartsRequest) appendTo(data []byte) []byte {
 }
 
 func (h *EnrollmentHeader) appendTo(data []byte) []byte {
-	data = codec.AppendMapHead(data, 4+min(int(h.Roles), 1)+min(len(h.Ancestors), 1))
+	data = codec.AppendMapHead(data, 3+min(int(h.Roles), 1)+min(len(h.Ancestors), 1))
 	data = codec.AppendBytes(codec.AppendText(data, "relay"), h.Relay[:])
 	if h.Roles != 0 {
 		data = codec.AppendUint(codec.AppendText(data, "roles"), uint64(h.Roles))
@@ -30,7 +30,6 @@ func (h *EnrollmentHeader) appendTo(data []byte) []byte {
 			data = codec.AppendBytes(data, layer[index][:])
 		}
 	}
-	data = append(codec.AppendText(data, "lineage"), codec.Encode(&h.Lineage)...)
 	if len(h.Ancestors) > 0 {
 		data = append(codec.AppendText(data, "ancestors"), codec.Encode(h.Ancestors)...)
 	}

@@ -61,10 +61,9 @@ type RoundStatus struct {
 	Round RoundID `cbor:"round"`
 	// Closed is set once the round has a result or is aborted.
 	Closed bool `cbor:"closed,omitempty"`
-	// Enrollments lists the relay's enrollments that the tally has stored.
-	Enrollments []codec.Digest `cbor:"enrollments,omitempty"`
-	Reported    bool           `cbor:"reported,omitempty"`
-	// Conflicted is set once the relay's conflict is durable, and NeedsEnrollment while a keeper lacks its part.
+	// Reported is set once the relay's report is durable.
+	Reported bool `cbor:"reported,omitempty"`
+	// Conflicted is set once the relay's conflict is durable, and NeedsEnrollment while this node or a keeper lacks its enrollment.
 	Conflicted      bool `cbor:"conflicted,omitempty"`
 	NeedsEnrollment bool `cbor:"needs_enrollment,omitempty"`
 }
@@ -73,8 +72,6 @@ type RoundStatus struct {
 type EnrollRequest struct {
 	Round      RoundID    `cbor:"round"`
 	Enrollment Enrollment `cbor:"enrollment"`
-	// StoreOnly asks for the answer once a majority of the keepers have stored the enrollment, without waiting for the others.
-	StoreOnly bool `cbor:"store_only,omitempty"`
 	// WaitsForAll delays the answer until every keeper holds the enrollment. Otherwise a majority suffices.
 	WaitsForAll bool `cbor:"waits_for_all,omitempty"`
 }

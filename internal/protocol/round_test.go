@@ -34,27 +34,6 @@ func TestUnsignedDescriptorIsRefusedBeforeItsMeasurementIsDecoded(t *testing.T) 
 	assert.RequireError(t, err, "descriptor signature")
 }
 
-func TestLineageDetectsOutdatedCheckpoint(t *testing.T) {
-	resume := func(epoch int64, earlier ...protocol.Downtime) protocol.Lineage {
-		return protocol.Lineage{Epoch: epoch, Downtimes: earlier}
-	}
-	candidate := resume(30, protocol.Downtime{From: 10, To: 30})
-	for name, test := range map[string]struct {
-		known      protocol.Lineage
-		isOutdated bool
-	}{
-		"run of the checkpoint":        {resume(10), false},
-		"same run":                     {candidate, false},
-		"later run":                    {resume(40, protocol.Downtime{From: 10, To: 30}, protocol.Downtime{From: 30, To: 40}), false},
-		"run during the downtime":      {resume(20), true},
-		"other resumption, later time": {resume(50, protocol.Downtime{From: 10, To: 50}), true},
-	} {
-		if err := protocol.CheckLineage(candidate, []protocol.Lineage{test.known}); (err != nil) != test.isOutdated {
-			t.Errorf("%s: CheckLineage returned %v", name, err)
-		}
-	}
-}
-
 func TestTimesOverlap(t *testing.T) {
 	times := protocol.Times{ID: 60, End: 120}
 	for other, expected := range map[protocol.Times]bool{
