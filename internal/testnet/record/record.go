@@ -72,12 +72,12 @@ type Segment struct {
 	Filed        protocol.RoundID
 }
 
-// Displacement counts the seconds of traffic that a relay's source handled in the round Actual, by the true time, but
+// Displacement is the duration of the traffic that a relay's source handled in the round Actual, by the true time, but
 // that its client filed under the round Filed. Filed is 0 for traffic that no client received.
 type Displacement struct {
 	Relay         int
 	Actual, Filed protocol.RoundID
-	SecondCount   int
+	Duration      time.Duration
 }
 
 // Confirmation is the tally's answer to a relay's enrollment or report.

@@ -33,9 +33,11 @@ type source struct {
 	faultMutex sync.Mutex
 	active     []*workload.Fault
 
-	mutex         sync.Mutex
-	client        *client.Client // nil while the source is down
-	isPaused      bool
+	mutex    sync.Mutex
+	client   *client.Client // nil while the source is down
+	isPaused bool
+	// downSince is the time from which a daemon without a client has had unseen traffic, or zero.
+	downSince     time.Time
 	replayer      *replayer // nil unless a replay fault selects the source
 	segments      []record.Segment
 	displacements []record.Displacement
@@ -48,6 +50,9 @@ func newSource(h *host, relayIndex int, socketPath string) *source {
 
 // open starts a new run of the source.
 func (s *source) open() {
+	s.mutex.Lock()
+	s.recordDowntime()
+	s.mutex.Unlock()
 	var history *replayer
 	if plan := s.host.plan; slices.ContainsFunc(plan.RelayFaults[s.relayIndex], func(index int) bool { return plan.Faults[index].Action == workload.Replay }) {
 		history = newReplayer()
@@ -70,17 +75,16 @@ func (s *source) open() {
 	s.client, s.replayer = opened, history
 }
 
-// sendEvents handles one second of traffic: the events [start, end) of a round. A paused daemon handles none. While
-// the client is down, the traffic continues unseen, as with a daemon that has restarted with a wrong socket path.
+// sendEvents handles one second of traffic: the events [start, end) of a round. A paused daemon handles none.
 func (s *source) sendEvents(round int, start, end uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isPaused || start == end {
+	if s.client == nil || s.isPaused || start == end {
 		return
 	}
 	earliest := s.findRound(time.Now().Unix())
 	var filed protocol.RoundID
-	for index := start; index < end && s.client != nil; index++ {
+	for index := start; index < end; index++ {
 		event := s.host.model.Generate(s.relayIndex, round, index)
 		s.line = event.AppendJSON(s.line[:0])
 		tick, err := s.client.Send(s.line)
@@ -99,7 +103,7 @@ func (s *source) sendEvents(round int, start, end uint64) {
 		}
 	}
 	if actual := s.findRound(time.Now().Unix()); filed < earliest || filed > actual {
-		s.addDisplacement(actual, filed)
+		s.addDisplacement(actual, filed, time.Second)
 	}
 }
 
@@ -107,16 +111,29 @@ func (s *source) findRound(unixSeconds int64) protocol.RoundID {
 	return protocol.RoundID(unixSeconds - unixSeconds%int64(s.host.plan.RoundDuration.Duration/time.Second))
 }
 
-func (s *source) addDisplacement(actual, filed protocol.RoundID) {
+func (s *source) addDisplacement(actual, filed protocol.RoundID, duration time.Duration) {
 	if last := len(s.displacements) - 1; last < 0 || s.displacements[last].Actual != actual || s.displacements[last].Filed != filed {
 		s.displacements = append(s.displacements, record.Displacement{Relay: s.relayIndex, Actual: actual, Filed: filed})
 	}
-	s.displacements[len(s.displacements)-1].SecondCount++
+	s.displacements[len(s.displacements)-1].Duration += duration
+}
+
+// recordDowntime ends the time without a client. The traffic has continued unseen, as with a daemon that has restarted
+// with a wrong socket path. The caller holds s.mutex.
+func (s *source) recordDowntime() {
+	for now := time.Now(); !s.downSince.IsZero() && s.downSince.Before(now); {
+		round := s.findRound(s.downSince.Unix())
+		roundEnd := round.Time().Add(s.host.plan.RoundDuration.Duration)
+		s.addDisplacement(round, 0, min(roundEnd.Sub(s.downSince), now.Sub(s.downSince)))
+		s.downSince = roundEnd
+	}
+	s.downSince = time.Time{}
 }
 
 func (s *source) appendRecord(answer *control.Event) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.recordDowntime()
 	answer.Segments, answer.Displacements = append(answer.Segments, s.segments...), append(answer.Displacements, s.displacements...)
 }
 
@@ -156,8 +173,8 @@ func (s *source) applyFaults() {
 	s.mutex.Lock()
 	running := s.client
 	s.isPaused = isActive[workload.Pause]
-	if isDown {
-		s.client = nil
+	if isDown && running != nil {
+		s.client, s.downSince = nil, time.Now()
 	}
 	s.mutex.Unlock()
 	switch {
