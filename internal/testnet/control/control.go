@@ -119,10 +119,10 @@ type Event struct {
 	// IsConnected reports that every relay of the process has had an answer from the tally.
 	IsConnected bool `json:",omitempty"`
 	// Reached reports that every node of the process has a request in this hold.
-	Reached      *Hold                `json:",omitempty"`
-	Confirmation *record.Confirmation `json:",omitempty"`
-	Dial         *record.Dial         `json:",omitempty"`
-	Repeated     *Repetition          `json:",omitempty"`
+	Reached       *Hold                 `json:",omitempty"`
+	Confirmations []record.Confirmation `json:",omitempty"`
+	Dial          *record.Dial          `json:",omitempty"`
+	Repeated      *Repetition           `json:",omitempty"`
 }
 
 // Writer writes messages. It is safe for concurrent use.

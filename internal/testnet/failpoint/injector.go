@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 )
@@ -18,7 +19,8 @@ type Injector struct {
 	Inbound, Outbound Link
 
 	spec        *control.NodeSpec
-	keeperCount int
+	settings    *node.Settings
+	holders     holderSets
 	events      *control.Writer
 	conditions  atomic.Pointer[control.Conditions]
 	workerSlots chan struct{}
@@ -37,8 +39,9 @@ type holdState struct {
 }
 
 // NewInjector returns an injector without faults for the nodes of spec. It writes observations to events.
-func NewInjector(spec *control.NodeSpec, keeperCount int, events *control.Writer) *Injector {
-	i := &Injector{spec: spec, keeperCount: keeperCount, events: events, holds: map[control.Hold]*holdState{}}
+func NewInjector(spec *control.NodeSpec, settings *node.Settings, events *control.Writer) *Injector {
+	i := &Injector{spec: spec, settings: settings, events: events, holds: map[control.Hold]*holdState{}}
+	i.holders.byRound = map[protocol.RoundID][]protocol.KeeperSet{}
 	i.workerSlots = make(chan struct{}, spec.WorkerCount)
 	i.conditions.Store(new(control.Conditions))
 	return i
@@ -120,7 +123,7 @@ func (i *Injector) classifyRequest(request protocol.Message) (protocol.RoundID, 
 		case !outline.HasProposal() || outline.HasResult():
 		case outline.Votes == 0:
 			return outline.Times.ID, control.StepProposed
-		case uint64(outline.Votes) == 1<<i.keeperCount-1:
+		case i.hasAllKeepers(outline.Votes):
 			return outline.Times.ID, control.StepCertified
 		default:
 			return outline.Times.ID, control.StepFirstVote

@@ -67,7 +67,7 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 			n.history.addSent(request, func() { n.Runtime.Call(peer, request, timeout, func(protocol.Message, error) {}) })
 		}
 		n.Runtime.Call(peer, request, timeout, func(response protocol.Message, err error) {
-			n.observeResponse(request, response, attemptCount)
+			n.observeResponse(peer.PublicKey, request, response, attemptCount)
 			done(response, err)
 		})
 	}
@@ -86,7 +86,7 @@ func (n *Node) ObserveDial() {
 	}
 }
 
-func (n *Node) observeResponse(request, response protocol.Message, attemptCount int) {
+func (n *Node) observeResponse(peer identity.PublicKey, request, response protocol.Message, attemptCount int) {
 	i := n.injector
 	switch response := response.(type) {
 	case *protocol.Status:
@@ -95,15 +95,16 @@ func (n *Node) observeResponse(request, response protocol.Message, attemptCount 
 				i.events.Send(control.Event{IsConnected: true})
 			}
 		})
+	case *protocol.PartsResponse:
+		i.observeTags(peer, request.(*protocol.PartsRequest), response)
 	case *protocol.Confirmation:
 		round, step := i.classifyRequest(request)
 		if n.relayIndex < 0 || i.spec.IsCopy || step == "" {
 			return
 		}
-		i.events.Send(control.Event{Confirmation: &record.Confirmation{
-			Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, IsPartial: step == control.StepEnroll && !response.IsHeldByAll,
-			Time: time.Now(), AttemptCount: attemptCount,
-		}})
+		i.events.Send(control.Event{Confirmations: []record.Confirmation{{
+			Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, Time: time.Now(), AttemptCount: attemptCount,
+		}}})
 	}
 }
 

@@ -85,7 +85,7 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 	if err != nil {
 		return err
 	}
-	injector := failpoint.NewInjector(spec, len(settings.Chain.Latest().Keepers), events)
+	injector := failpoint.NewInjector(spec, settings, events)
 	injector.SetConditions(first.Conditions)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -85,16 +85,25 @@ func (r *RoundSummary) setFinalizeTime(duration time.Duration) {
 	r.TurnaroundSeconds = &turnaround
 }
 
-// findFirstConfirmations maps relay indexes to the time of their first confirmed report, or of the first
-// confirmation that every keeper holds their enrollment.
+// findFirstConfirmations maps relay indexes to the time of their first confirmed report, or to the time from which
+// their enrollment was both confirmed and held by every keeper.
 func (o *oracle) findFirstConfirmations(id protocol.RoundID, isReport bool) map[int]time.Time {
-	times := map[int]time.Time{}
+	confirmed, held := map[int]time.Time{}, map[int]time.Time{}
 	for _, confirmation := range o.confirmations[id] {
-		if _, isKnown := times[confirmation.Relay]; !isKnown && confirmation.IsReport == isReport && !confirmation.IsPartial {
+		times := confirmed
+		if confirmation.IsHeldByAll {
+			times = held
+		}
+		if first, isKnown := times[confirmation.Relay]; confirmation.IsReport == isReport && (!isKnown || confirmation.Time.Before(first)) {
 			times[confirmation.Relay] = confirmation.Time
 		}
 	}
-	return times
+	for relayIndex, confirmedAt := range confirmed {
+		if held[relayIndex].After(confirmedAt) {
+			confirmed[relayIndex] = held[relayIndex]
+		}
+	}
+	return confirmed
 }
 
 func (o *oracle) measureLatency(confirmed map[int]time.Time, phaseStart time.Time, times roundTimes) *Latency {

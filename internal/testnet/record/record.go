@@ -85,9 +85,9 @@ type Confirmation struct {
 	Relay    int
 	Round    protocol.RoundID
 	IsReport bool
-	// IsPartial marks an enrollment that a majority of the keepers hold, but not all.
-	IsPartial bool `json:",omitempty"`
-	Time      time.Time
+	// IsHeldByAll marks no answer, but the time at which a tally node learned that every keeper holds the enrollment.
+	IsHeldByAll bool `json:",omitempty"`
+	Time        time.Time
 	// AttemptCount is, for a report, the number of times that the relay's process has tried to send it.
 	AttemptCount int `json:",omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -52,15 +53,18 @@ func (r *run) recordEvent(event *control.Event) {
 	if event.Dial != nil {
 		r.record.Dials = append(r.record.Dials, *event.Dial)
 	}
-	confirmation := event.Confirmation
-	if confirmation == nil {
-		return
+	for _, confirmation := range event.Confirmations {
+		r.recordConfirmation(confirmation)
 	}
+}
+
+// recordConfirmation ignores the rounds outside the workload. The caller holds r.mutex.
+func (r *run) recordConfirmation(confirmation record.Confirmation) {
 	index := int(confirmation.Round.Time().Sub(r.rounds[0].times.ID.Time()) / r.plan.RoundDuration.Duration)
 	if index < 0 || index >= len(r.rounds) {
 		return
 	}
-	r.record.Confirmations = append(r.record.Confirmations, *confirmation)
+	r.record.Confirmations = append(r.record.Confirmations, confirmation)
 	key := confirmationKey{index, confirmation.Relay, confirmation.IsReport}
 	if r.confirmed[key] {
 		return
