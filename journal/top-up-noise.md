@@ -1,0 +1,55 @@
+# Top-up noise
+
+## Problem
+
+Slices were sized for the fewest relays that may publish. `min_included_fraction` 0.85 thus cost 1.27 times the required sigma on an ordinary
+day, and losing 16% of the relays cost every round until the roster changed.
+
+## Options
+
+Sigma over the required sigma / standard error of 2 million distinct clients, from `kalcount plan` at 6,500 relays and 6 keepers. The first
+two columns follow from the same formulas without a top-up.
+
+| Missing | No top-up, threshold 0.85 | No top-up, threshold 0.6 | `noise_fraction` 0.9 | 0.93 (chosen) | 0.95 | 0.97 | 1 |
+|---|---|---|---|---|---|---|---|
+| 0 | 1.29 / 1.77% | 1.69 / 5.4% | 1.24 / 1.57% | 1.21 / 1.47% | 1.20 / 1.41% | 1.18 / 1.36% | 1.15 / 1.29% |
+| 3% | 1.27 / 1.69% | 1.66 / 5.0% | 1.22 / 1.50% | 1.19 / 1.41% | 1.18 / 1.36% | 1.16 / 1.31% | 1.25 / 1.62% |
+| 10% | 1.22 / 1.51% | 1.60 / 4.1% | 1.18 / 1.36% | 1.28 / 1.72% | 1.34 / 1.98% | 1.39 / 2.27% | 1.46 / 2.75% |
+| 15% | 1.19 / 1.40% | 1.56 / 3.6% | 1.36 / 2.10% | 1.44 / 2.60% | 1.49 / 2.96% | 1.53 / 3.35% | 1.59 / 3.99% |
+| 30% | no result | 1.41 / 2.4% | 1.80 / 7.7% | 1.84 / 8.9% | 1.87 / 9.9% | 1.90 / 10.8% | 1.93 / 12.2% |
+| 40% | no result | 1.31 / 1.8% | 2.04 / 18% | 2.07 / saturated | 2.09 / saturated | 2.10 / saturated | 2.13 / saturated |
+
+0.93 is the lowest of these that keeps an ordinary day within 1.20, and it leaves four points between the usual 3% of dropouts and the first top-up.
+The price is paid between 9% and 15% missing, where rounds are noisier than before, because seven collectors each add the shortfall.
+
+## Decisions
+
+- **One Gaussian for k slices.** The top-up is one draw of variance k * s per counter, so its cost does not grow with the outage. Drawing k slices
+  would take 3 s at 250,000 relays, inside the vote. Flips are repeated k times instead: their cost follows the flipped bits, and a combined probability would need
+  a rounded power on which a keeper's nodes of different architectures must agree. TOPUP
+- **t is at least c + 3.** The starting design left t <= c undefined, which one operator with 93% of a role reaches, or a measurement of the first release with a high
+  `max_colluding_fraction`. Every published set has c + 3 relays anyway, so this floor never causes a top-up.
+- **The sum penalty is unchanged.** The starting design counted one more party. With a top-up the secret terms are m - c slices and one top-up, which is at most h, and the bound
+  already had two terms to spare. Calibration of format 1 thus still validates bit for bit.
+- **t and h are in the descriptor,** per segment, so that a summary determines sigma. `verify` recomputes them from the roster in a result.
+- **An omitted `min_included_fraction` stays 0.85.** Only the shipped file says 0.6. A new default would change the digest of files that operators have approved, and lower
+  their threshold without their consent. For the same reason `noise_fraction` 0.93 has no encoding.
+- **The test network seeds a keeper's top-up through `mask.TopUp.Seed`,** which only its wrapper of the round keys sets. The worker, its pipe and the sampler are the product's.
+
+## Composition of sketches
+
+A sketch's log-likelihood ratio spans epsilon + ln(2 - exp(-epsilon)), not 2 * epsilon. The bound rho = width^2 / 8 follows from Hoeffding's lemma. A test computes the exact Renyi
+divergence in both directions, at orders from 1.001 to 80: it reaches 1.0000, 0.979, 0.846 and 0.483 of the bound at epsilon 0.01, 0.5, 2 and 8, and never exceeds it.
+The default's epsilon over 365 days falls from 113 to 87.4. Over 30 days it stays 16.7, where adding the epsilons is tighter.
+
+The usual statement of the bound for sums of discrete Gaussians adds a constant at every order. The derivation in docs/privacy.md gives it only for orders from 1.71 on, so the page claims no more. The default uses the order 134.
+
+## Measured
+
+[Declared and observed errors](../docs/privacy.md#declared-and-observed-errors) has the runs of the real binary. The first attempt published nothing at 30% missing: its 20 relays had 7 exits,
+of which c + 3 = 5 must report. In a small roster that rule, and not 0.6, is the limit.
+
+## Weak points
+
+- At 40% missing the default sketch saturates, and the next round's sample rate falls to a quarter although the count has not grown. It recovers in two rounds.
+- Below 15 relays, one missing relay causes a top-up. With 10 relays and 6 keepers it takes M from 10 to 16.
