@@ -12,7 +12,7 @@ const (
 	minClockStep = 100 * time.Millisecond
 	// maxTimeRequestCount limits the readings of the collectors' time for one round. A reading is repeated if its
 	// round trip leaves open whether the clock is within the allowance.
-	maxTimeRequestCount = 3
+	maxTimeRequestCount = 2
 )
 
 // clock relates the wall clock and the collectors' time to the monotonic clock. Each field is a time at uptime zero.

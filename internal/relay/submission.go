@@ -177,6 +177,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 		s.retry.End(r.env, err, round.computeRetryLimit())
 		switch {
 		case err == nil:
+			s.target = requestTarget{}
 		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
 			s.needsEnrollment = true
 		case protocol.HasRefusalCode(err, protocol.Conflict):

@@ -1,0 +1,208 @@
+package relay_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// addCopy starts the relay on a new machine from a backup, which has no state.
+func (f *fixture) addCopy() *machine {
+	m := f.addMachine(f.options.SourceMode, nodetest.NewStore())
+	f.advanceBy(2 * timeStep)
+	return m
+}
+
+// takeSnapshot stops the relay, copies its disk and starts it again.
+func (f *fixture) takeSnapshot() *nodetest.Store {
+	f.stopRelay()
+	snapshot := f.store.Clone()
+	f.startRelay()
+	return snapshot
+}
+
+func TestOneChainCountsPerRound(t *testing.T) {
+	runScenarios(t, map[string]scenario{
+		"daemon moves, and the old relay keeps running": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			d.stop()
+			f.addCopy().startDaemon()
+		}, []int64{conflict, 60, 60}},
+		"traffic on both machines": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			f.addCopy().startDaemon()
+		}, []int64{conflict, conflict}},
+		"copy with traffic that the tally forgets": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			f.addCopy().startDaemon()
+			f.advanceTo(20)
+			clear(f.tally.conflicts)
+			f.tally.nodes[0].restart()
+		}, []int64{conflict}},
+		"copy with traffic that restarts before it reaches the tally": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			m := f.addCopy()
+			m.isCutOff = true
+			d := m.startDaemon()
+			f.advanceTo(30)
+			d.stop()
+			m.isCutOff = false
+			m.restartCleanly()
+		}, []int64{conflict, 60}},
+		"forgotten copy without a source": {func(f *fixture, d *daemon) {
+			d.disconnect()
+			f.addCopy()
+			f.advanceTo(5)
+			d.isDisconnected = false
+		}, []int64{60, 60}},
+		"two runs from one checkpoint": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			f.addMachine(relay.ContinuousMode, f.takeSnapshot()).startDaemon()
+		}, []int64{conflict, conflict}},
+		"revert of the disk after a run without the tally": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			d.stop()
+			snapshot := f.takeSnapshot()
+			f.isCutOff, d = true, f.startDaemon()
+			f.advanceTo(40)
+			d.kill()
+			f.store, f.isCutOff = snapshot, false
+			f.startRelay()
+			f.startDaemon()
+		}, []int64{noReport, 60}},
+		"revert of the disk under a daemon that kept its ticks": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			snapshot := f.takeSnapshot()
+			f.isCutOff = true
+			f.advanceTo(40)
+			f.store, f.isCutOff = snapshot, false
+			f.startRelay()
+		}, []int64{60, 60}},
+		"crash": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			f.startRelay()
+		}, []int64{conflict, 60}},
+		"crash after a clean restart": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			f.restartCleanly()
+			f.startRelay()
+		}, []int64{conflict, 60}},
+		"crash in the enroll window": {func(f *fixture, _ *daemon) {
+			f.advanceTo(50)
+			f.startRelay()
+		}, []int64{conflict, conflict, 60}},
+		"crash before the keepers hold an enrollment": {func(f *fixture, _ *daemon) {
+			f.tally.areKeepersDown = true
+			f.advanceTo(15)
+			f.startRelay()
+			f.tally.areKeepersDown = false
+		}, []int64{60, 60}},
+		"collectors down at the start": {func(f *fixture, d *daemon) {
+			f.advanceTo(55)
+			f.isCutOff = true
+			f.advanceTo(65)
+			if ack := findReply[tick.Ack](d); ack != (tick.Ack{Tick: startTick + 64, Counted: true}) {
+				f.t.Errorf("latest ack is %+v, expected one for tick 64", ack)
+			}
+			f.isCutOff = false
+		}, []int64{60, 60}},
+	})
+}
+
+func TestCleanRestartCountsInEveryPhase(t *testing.T) {
+	scenarios := map[string]scenario{}
+	for _, second := range []float64{-9, -0.05, 0, 0.5, 29.95, 30, 45, 59.95, 60, 60.05, 60.1, 60.15, 65} {
+		for _, isCutOff := range []bool{false, true} {
+			scenarios[fmt.Sprintf("second %v, cut off %t", second, isCutOff)] = scenario{func(f *fixture, _ *daemon) {
+				f.advanceTo(second - 0.1)
+				f.isCutOff = isCutOff
+				f.advanceTo(second)
+				f.restartCleanly()
+				f.stopRelay()
+				f.advanceTo(second + 3)
+				f.isCutOff = false
+				f.startRelay()
+			}, []int64{60, 60}}
+		}
+	}
+	for restartCount, expected := range map[int]int64{protocol.MaxLayerCount/2 - 1: 60, protocol.MaxLayerCount / 2: noReport} {
+		scenarios[fmt.Sprintf("%d restarts", restartCount)] = scenario{func(f *fixture, _ *daemon) {
+			f.advanceTo(5)
+			for range restartCount {
+				f.restartCleanly()
+			}
+		}, []int64{expected, 60}}
+	}
+	runScenarios(t, scenarios)
+}
+
+// In batch mode no gap shows that another run has acknowledged events.
+func TestRestoredDiskCannotHideAcknowledgedBatch(t *testing.T) {
+	for _, snapshotSecond := range []float64{-9, 5, 15} {
+		f := newDescribedFixture(t, relay.BatchMode)
+		if snapshotSecond > 10 {
+			f.advanceTo(10)
+			f.sendBatch(1)
+		}
+		f.advanceTo(snapshotSecond)
+		snapshot := f.takeSnapshot()
+		f.advanceTo(20)
+		f.sendBatch(2)
+		f.store = snapshot
+		f.startRelay()
+		d := f.sendBatch(4)
+		if ack := findReply[tick.Ack](d); ack.Counted || ack.Reason == "" {
+			t.Errorf("snapshot at second %v: replies are %+v, expected an uncounted tick", snapshotSecond, d.replies)
+		}
+		f.requireHealth("another run", node.RoundIncomplete)
+		f.requireCounts(conflict, 0)
+	}
+}
+
+func TestRefusedCopyWithoutSourceInTheRoundCostsNothing(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.sendBatch(0)
+	f.addCopy().sendBatch(0)
+	f.advanceTo(10)
+	f.sendBatch(3)
+	f.requireCounts(3)
+}
+
+func TestTicksAreAcknowledgedOnlyOnceKeepersHoldTheEnrollment(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	d := f.startDaemon()
+	f.advanceTo(5)
+	f.tally.areKeepersDown = true
+	f.restartCleanly()
+	f.advanceTo(59)
+	f.requireHealth("enrolling")
+	f.advanceTo(67)
+	f.requireHealth("sources keep their events", node.CollectorUnreachable)
+	if d.hello.Acknowledged != startTick+4 {
+		t.Fatalf("tick %d is acknowledged, expected 4", d.hello.Acknowledged-startTick)
+	}
+	f.tally.areKeepersDown = false
+	f.requireCounts(60, 60)
+}
+
+// A second report of the same events would carry independent noise, which the collectors could average out.
+func TestRevisionCountsOnlyBeforeTheFirstTick(t *testing.T) {
+	for second, expected := range map[float64]int64{-5: 60, 0.2: noReport, 30: noReport} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.startDaemon()
+		f.advanceTo(second)
+		revised := f.rounds[0].Descriptor
+		revised.Revision++
+		f.rounds[0] = f.SignRound(t, revised)
+		f.announceRounds()
+		f.requireCounts(expected, 60)
+		if chain := f.tally.chains[roundID]; len(chain) != 2 {
+			t.Errorf("revision at second %v: the chain has %d enrollments, expected 2", second, len(chain))
+		}
+	}
+}

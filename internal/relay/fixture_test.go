@@ -1,0 +1,202 @@
+package relay_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+const (
+	roundID   = nodetest.RoundID
+	startTick = int64(roundID)
+	// timeStep is the resolution of the fixture's time.
+	timeStep = 50 * time.Millisecond
+
+	// The outcomes of a round other than a count.
+	noReport, conflict = -1, -2
+)
+
+// fixture is a mock tally and the machines that run one relay key, without noise. Its rounds last 60 s, and their
+// max_source_gap is 2 s. Tests give times in seconds from the start of the first round.
+type fixture struct {
+	*nodetest.Peers
+	// machine is the first of machines.
+	*machine
+	t        testing.TB
+	now      time.Time
+	tally    *mockTally
+	rounds   [3]*protocol.Round
+	machines []*machine
+}
+
+// machine is a relay with its disk, clock and daemons.
+type machine struct {
+	fixture  *fixture
+	options  relay.Options
+	settings *node.Settings
+	store    *nodetest.Store
+	// clockOffset is the wall clock minus the true time.
+	clockOffset time.Duration
+	// isFrozen stops the machine with both of its clocks.
+	isCutOff, isFrozen bool
+	runtime            *heldRuntime
+	// relay is nil while it is stopped.
+	relay   *relay.Relay
+	daemons []*daemon
+}
+
+// newFixture returns a relay that holds no descriptor, at second -10.
+func newFixture(t testing.TB, mode relay.SourceMode) *fixture {
+	f := &fixture{Peers: nodetest.NewPeers(t), t: t, now: time.Unix(startTick-10, 0)}
+	f.tally = newMockTally(f.Chain[0].Tally.Address)
+	for index := range f.rounds {
+		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, roundID+protocol.RoundID(60*index)))
+	}
+	f.machine = f.addMachine(mode, nodetest.NewStore())
+	return f
+}
+
+// newDescribedFixture returns a relay that holds all rounds.
+func newDescribedFixture(t testing.TB, mode relay.SourceMode) *fixture {
+	f := newFixture(t, mode)
+	f.announceRounds()
+	return f
+}
+
+func (f *fixture) announceRounds() {
+	f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed, f.rounds[2].Signed)
+	f.advanceBy(2 * timeStep)
+}
+
+func (f *fixture) addMachine(mode relay.SourceMode, store *nodetest.Store) *machine {
+	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, SourceMode: mode}
+	m := &machine{fixture: f, options: options, settings: &node.Settings{Chain: f.Chain}, store: store}
+	f.machines = append(f.machines, m)
+	m.startRelay()
+	return m
+}
+
+// startRelay follows a crash if the relay is running.
+func (m *machine) startRelay() {
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), m.store, nil, m.readClock())
+	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
+	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
+	m.relay = relay.New(env, m.options)
+	for _, d := range m.daemons {
+		d.session = nil
+	}
+}
+
+func (m *machine) stopRelay() {
+	assert.RequireNoError(m.fixture.t, m.relay.Shutdown())
+	m.relay = nil
+}
+
+func (m *machine) restartCleanly() {
+	m.stopRelay()
+	m.startRelay()
+	m.fixture.advanceBy(2 * timeStep)
+}
+
+func (m *machine) readClock() time.Time { return m.fixture.now.Add(m.clockOffset) }
+
+func (m *machine) stepClock(step time.Duration) {
+	m.clockOffset += step
+	m.runtime.StepWallClock(step)
+}
+
+func (m *machine) advance(duration time.Duration) {
+	if m.isFrozen {
+		m.clockOffset -= duration
+		return
+	}
+	m.runtime.SetTime(m.readClock())
+	for _, d := range m.daemons {
+		d.advance()
+	}
+	for range 100 {
+		if m.relay == nil || m.runtime.RunUntilIdle(m.relay, nil) && !m.runtime.completeCalls(m.isCutOff) {
+			return
+		}
+	}
+	m.fixture.t.Fatal("the relay is in a busy loop")
+}
+
+func (f *fixture) advanceBy(duration time.Duration) {
+	f.now = f.now.Add(duration)
+	for _, m := range f.machines {
+		m.advance(duration)
+	}
+}
+
+// advanceTo moves the true time in steps that are too short to count as a pause.
+func (f *fixture) advanceTo(second float64) {
+	for f.now.Before(roundID.Time().Add(time.Duration(second * float64(time.Second)))) {
+		f.advanceBy(timeStep)
+	}
+}
+
+// readReport returns the unmasked report of one of the rounds, or a vector that is not allocated.
+func (f *fixture) readReport(roundIndex int) vector.Vector {
+	round := f.rounds[roundIndex]
+	report := f.tally.reports[round.ID]
+	if report == nil {
+		return vector.Vector{}
+	}
+	assert.RequireNoError(f.t, round.VerifyReport(nodetest.GetRelayKey(0).Public(), report))
+	enrollment := f.tally.enrollments[slices.IndexFunc(f.tally.enrollments, func(e protocol.Enrollment) bool { return e.Header.Digest() == report.Enrollment })]
+	plain := f.RemoveMasks(f.t, round, &nodetest.Contribution{Enrollment: enrollment, Report: report})
+	if plain.ComputeResidue() != (vector.Residue{}) {
+		f.t.Fatal("the unmasked report fails its checksum")
+	}
+	return plain
+}
+
+// requireCounts runs past the end of one round per argument, and compares the reported numbers of streams.
+func (f *fixture) requireCounts(expected ...int64) {
+	f.t.Helper()
+	f.advanceTo(float64(60*len(expected) + 9))
+	actual := slices.Repeat([]int64{noReport}, len(expected))
+	for index := range actual {
+		if plain := f.readReport(index); plain.IsAllocated() {
+			actual[index] = int64(plain.Counters()[0])
+		} else if f.tally.conflicts[f.rounds[index].ID] {
+			actual[index] = conflict
+		}
+	}
+	if !slices.Equal(actual, expected) {
+		f.t.Fatalf("reported counts are %v, expected %v (%d is no report and %d a conflict)", actual, expected, noReport, conflict)
+	}
+}
+
+// requireHealth compares the kinds of the problems, and looks for text in the whole health.
+func (f *fixture) requireHealth(text string, kinds ...node.ProblemKind) {
+	f.t.Helper()
+	health := f.relay.GetHealth()
+	hasKinds := slices.EqualFunc(health.Problems, kinds, func(problem node.Problem, kind node.ProblemKind) bool { return problem.Kind == kind })
+	if !hasKinds || !strings.Contains(fmt.Sprint(health), text) {
+		f.t.Fatalf("health is %+v, expected %q and the problems %v", health, text, kinds)
+	}
+}
+
+// cloneFixture returns a relay that has restarted from a copy of the store of f, with a new tally.
+func (f *fixture) cloneFixture(t *testing.T) *fixture {
+	peers := *f.Peers
+	for index, keys := range peers.RoundKeys {
+		peers.RoundKeys[index] = keys.Clone()
+	}
+	clone := &fixture{Peers: &peers, t: t, now: f.now, tally: newMockTally(f.Chain[0].Tally.Address), rounds: f.rounds}
+	clone.machine = clone.addMachine(f.options.SourceMode, f.store.Clone())
+	clone.settings = f.settings
+	clone.advanceBy(timeStep)
+	return clone
+}

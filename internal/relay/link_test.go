@@ -1,0 +1,187 @@
+package relay_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+)
+
+// newClusterFixture returns a relay with a daemon whose network file has one address of a tally with nodeCount nodes,
+// and the nodes of its shard in order of preference. The relay holds only the first round.
+func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNode) {
+	f = newFixture(t, relay.ContinuousMode)
+	addresses := []string{f.Chain[0].Tally.Address}
+	for slot := 1; slot < nodeCount; slot++ {
+		addresses = append(addresses, fmt.Sprintf("tally-%d.example:1", slot))
+	}
+	f.tally = newMockTally(addresses...)
+	f.tally.news.Membership = network.SignMembership(f.GetTallyKey(), 1, addresses)
+	for index, round := range f.rounds {
+		descriptor := round.Descriptor
+		descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
+		f.rounds[index] = f.SignRound(t, descriptor)
+	}
+	f.tally.announce(f.rounds[0].Signed)
+	f.advanceBy(timeStep)
+	f.startDaemon()
+	for _, slot := range f.rounds[0].ListShardNodes(f.rounds[0].FindShard(nodetest.GetRelayKey(0).Public())) {
+		shard = append(shard, f.tally.nodes[slot])
+	}
+	return f, shard
+}
+
+// requireConfirmation checks the time of the first round's report, and how often it was sent to each of nodes.
+func (f *fixture) requireConfirmation(latestSecond float64, nodes []*mockNode, expectedReportCounts ...int) {
+	f.t.Helper()
+	f.advanceTo(latestSecond)
+	f.requireCounts(60)
+	var reportCounts []int
+	for _, node := range nodes {
+		reportCounts = append(reportCounts, countRequests[protocol.Report](node))
+	}
+	second := f.tally.confirmedAt[roundID].Sub(roundID.Time()).Seconds()
+	f.t.Logf("confirmed at second %v", second)
+	if second > latestSecond || !slices.Equal(reportCounts, expectedReportCounts) {
+		f.t.Errorf("confirmed at second %v after %v reports, expected at most %v and %v", second, reportCounts, latestSecond, expectedReportCounts)
+	}
+}
+
+func TestReportFailsOver(t *testing.T) {
+	for name, test := range map[string]struct {
+		second       float64
+		injectFault  func(shard []*mockNode)
+		latestSecond float64
+		reportCounts []int
+	}{
+		"no fault":                    {0, func([]*mockNode) {}, 60.1, []int{1, 0, 0}},
+		"silent before the time":      {59.9, func(shard []*mockNode) { shard[0].isSilent = true }, 62, []int{0, 1, 0}},
+		"silent before the report":    {60.05, func(shard []*mockNode) { shard[0].isSilent = true }, 62, []int{1, 1, 0}},
+		"two silent nodes":            {59.9, func(shard []*mockNode) { shard[0].isSilent, shard[1].isSilent = true, true }, 64, []int{0, 0, 1}},
+		"refused connections":         {60, func(shard []*mockNode) { shard[0].err = nodetest.ErrUnreachable }, 60.2, []int{0, 1, 0}},
+		"unavailable":                 {0, func(shard []*mockNode) { shard[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "alone") }, 60.2, []int{1, 1, 0}},
+		"report that is never stored": {0, func(shard []*mockNode) { shard[0].reportLatency = time.Hour }, 63.6, []int{1, 1, 0}},
+		"busy with reports": {0, func(shard []*mockNode) {
+			for _, node := range shard {
+				node.reportLatency = 3 * time.Second
+			}
+		}, 63.2, []int{1, 0, 0}},
+		"busy with every request": {59, func(shard []*mockNode) {
+			for _, node := range shard {
+				node.latency = 2500 * time.Millisecond
+			}
+		}, 68, []int{1, 0, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, shard := newClusterFixture(t, 6)
+			f.advanceTo(test.second)
+			test.injectFault(shard)
+			f.requireConfirmation(test.latestSecond, shard, test.reportCounts...)
+		})
+	}
+}
+
+func TestRelayWaitsForRetryAfterAtTheSameNode(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	shard[0].reportRefusal = &protocol.Refusal{Code: protocol.Unavailable, RetryAfter: 2 * time.Second}
+	f.advanceTo(62)
+	shard[0].reportRefusal = nil
+	f.requireConfirmation(62.2, shard, 2, 0, 0)
+}
+
+func TestPollLeavesSilentNodeAndReturnsOnce(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.advanceTo(20)
+	shard[0].isSilent = true
+	f.announceRounds()
+	f.advanceTo(37)
+	if roundCount := len(f.relay.GetHealth().Rounds); roundCount != len(f.rounds) {
+		t.Fatalf("the relay holds %d rounds a quarter of a round after its node fell silent, expected %d", roundCount, len(f.rounds))
+	}
+	f.requireHealth("will count")
+	f.advanceTo(70)
+	shard[0].isSilent = false
+	f.requireCounts(60, 60, 60)
+	if first, second := countRequests[protocol.Report](shard[0]), countRequests[protocol.Report](shard[1]); first != 2 || second != 1 {
+		t.Errorf("the nodes got %d and %d reports, expected 2 and 1", first, second)
+	}
+}
+
+func TestStoredMembershipOutlivesTheAddressInTheNetworkFile(t *testing.T) {
+	f, _ := newClusterFixture(t, 3)
+	f.advanceTo(20)
+	f.tally.nodes[0].err = nodetest.ErrUnreachable
+	f.restartCleanly()
+	f.requireCounts(60)
+}
+
+func TestRelayIgnoresMembershipOfAnotherKey(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	other := &mockNode{address: "other.example:1"}
+	f.tally.nodes, f.tally.news.Membership = append(f.tally.nodes, other), network.SignMembership(f.GetKeeperKey(0), 1, []string{other.address})
+	f.announceRounds()
+	f.advanceTo(30)
+	if len(other.requests) > 0 {
+		t.Errorf("the relay sent %d requests to an address that the tally has not signed", len(other.requests))
+	}
+}
+
+func TestSingleNodeGetsOneRequestOfEachKind(t *testing.T) {
+	f, shard := newClusterFixture(t, 1)
+	f.requireConfirmation(60.1, shard, 1)
+	// The first status and its poll, the enrollment, the time and the report.
+	if count := len(shard[0].requests); count != 5 {
+		t.Errorf("the relay sent %d requests, expected 5", count)
+	}
+}
+
+func TestRetryAfterOutageSendsOneReportAndFewProbes(t *testing.T) {
+	f, shard := newClusterFixture(t, 1)
+	f.advanceTo(60)
+	shard[0].err, shard[0].requests = nodetest.ErrUnreachable, nil
+	f.advanceTo(62)
+	if count := len(shard[0].requests); count > 3 {
+		t.Errorf("the relay dialed %d times in an outage of 2 s, expected at most 3", count)
+	}
+	f.requireHealth("does not answer", node.NoDescriptor, node.CollectorUnreachable)
+	shard[0].restart()
+	f.requireConfirmation(63.3, shard, 1)
+}
+
+func TestRelayRepeatsOnlyTheReportThatTheTallyLacks(t *testing.T) {
+	f, shard := newClusterFixture(t, 1)
+	f.advanceTo(61)
+	shard[0].restart()
+	f.requireConfirmation(60.1, shard, 1)
+	clear(f.tally.reports)
+	shard[0].restart()
+	f.requireConfirmation(71, shard, 2)
+}
+
+func TestRelayAwaitsApprovalWithoutProblem(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	f.tally.nodes[0].err = fmt.Errorf("call tally: %w", node.ErrKeyNotListed)
+	f.advanceTo(-8)
+	f.requireHealth("waiting until every collector has approved")
+	f.tally.nodes[0].err, f.tally.news.AwaitsApproval = nil, true
+	f.advanceTo(-6)
+	f.requireHealth("waiting until every collector has approved")
+	f.tally.news.AwaitsApproval = false
+	f.tally.announce()
+	f.advanceTo(-5)
+	f.requireHealth("no descriptor", node.NoDescriptor)
+	f.announceRounds()
+	f.requireHealth("0 of 1 sources", node.NoSource)
+	f.startDaemon()
+	f.advanceTo(-4)
+	f.requireHealth("will count in round")
+	f.tally.nodes[0].err = node.ErrKeyNotListed
+	f.advanceTo(-3)
+	f.requireHealth("roster", node.CollectorUnreachable)
+}

@@ -1,0 +1,195 @@
+package relay_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// mockTally plays the tally and the keepers for one relay key. Its nodes share everything but their tags.
+type mockTally struct {
+	nodes []*mockNode
+	// news is the part of each status that does not depend on the request. Token changes with it.
+	news   protocol.Status
+	closed []protocol.RoundID
+	// areKeepersDown makes enrollments wait.
+	areKeepersDown bool
+
+	chains      map[protocol.RoundID]protocol.Chain
+	enrollments []protocol.Enrollment
+	reports     map[protocol.RoundID]*protocol.Report
+	confirmedAt map[protocol.RoundID]time.Time
+	conflicts   map[protocol.RoundID]bool
+	latestPoll  *protocol.StatusRequest
+}
+
+type mockNode struct {
+	address     string
+	incarnation uint64
+	// err fails every call. A silent node lets them time out.
+	err      error
+	isSilent bool
+	// latency delays every answer, and reportLatency that to a report further.
+	latency, reportLatency time.Duration
+	// reportRefusal, if set, answers reports.
+	reportRefusal *protocol.Refusal
+	tags          []codec.Digest
+	requests      []protocol.Message
+}
+
+func newMockTally(addresses ...string) *mockTally {
+	tally := &mockTally{
+		news: protocol.Status{Token: 1}, chains: map[protocol.RoundID]protocol.Chain{}, reports: map[protocol.RoundID]*protocol.Report{},
+		confirmedAt: map[protocol.RoundID]time.Time{}, conflicts: map[protocol.RoundID]bool{},
+	}
+	for index, address := range addresses {
+		tally.nodes = append(tally.nodes, &mockNode{address: address, incarnation: uint64(index+1) << 32})
+	}
+	return tally
+}
+
+func (m *mockTally) announce(descriptors ...protocol.SignedDescriptor) {
+	m.news.Token, m.news.Descriptors, m.news.Roles = m.news.Token+1, descriptors, nil
+	for range descriptors {
+		m.news.Roles = append(m.news.Roles, nodetest.GetRelayRoles(0))
+	}
+}
+
+func (m *mockTally) closeRound(id protocol.RoundID) {
+	m.closed, m.news.Token = append(m.closed, id), m.news.Token+1
+}
+
+// restart gives the node a new incarnation without tags.
+func (n *mockNode) restart() { n.incarnation, n.tags, n.err = n.incarnation+1, nil, nil }
+
+func countRequests[Request any](nodes ...*mockNode) (count int) {
+	for _, node := range nodes {
+		for _, request := range node.requests {
+			if _, isSelected := request.(*Request); isSelected {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// answer returns nil while the node holds the request.
+func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Time) protocol.Message {
+	switch request := request.(type) {
+	case *protocol.StatusRequest:
+		return m.answerStatus(node, request, now)
+	case *protocol.TimeRequest:
+		return &protocol.TimeResponse{Time: now.UnixMilli()}
+	case *protocol.EnrollRequest:
+		if m.areKeepersDown {
+			return nil
+		}
+		header := &request.Enrollment.Header
+		merged, isHeld := m.chains[request.Round].Merge(protocol.NewChain(header, header.Digest()))
+		if !isHeld {
+			return protocol.Refuse(protocol.Conflict, "another chain")
+		}
+		m.chains[request.Round], m.enrollments, node.tags = merged, append(m.enrollments, request.Enrollment), append(node.tags, header.Digest())
+	case *protocol.Report:
+		switch {
+		case node.reportRefusal != nil:
+			return node.reportRefusal
+		case m.conflicts[request.Round]:
+			return protocol.Refuse(protocol.Conflict, "a copy has counted")
+		case !slices.Contains(node.tags, request.Enrollment):
+			return protocol.Refuse(protocol.EnrollFirst, "no tags")
+		case m.reports[request.Round] == nil:
+			m.reports[request.Round], m.confirmedAt[request.Round] = request, now
+		}
+	case *protocol.ConflictNotice:
+		if m.reports[request.Round] != nil {
+			return protocol.Refuse(protocol.Rejected, "the report is included")
+		}
+		m.conflicts[request.Round] = true
+	}
+	return &protocol.Confirmation{Incarnation: node.incarnation}
+}
+
+func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest, now time.Time) protocol.Message {
+	if request.Token == m.news.Token {
+		return nil
+	}
+	status := m.news
+	status.Incarnation, status.Time = node.incarnation, now.UnixMilli()
+	for _, held := range request.Rounds {
+		chain := m.chains[held.Round]
+		status.Rounds = append(slices.Clip(status.Rounds), protocol.RoundStatus{
+			Round: held.Round, Closed: slices.Contains(m.closed, held.Round), Reported: m.reports[held.Round] != nil, Conflicted: m.conflicts[held.Round],
+			NeedsEnrollment: m.reports[held.Round] == nil && len(chain) > 0 && !slices.Contains(node.tags, chain[len(chain)-1]),
+		})
+	}
+	return &status
+}
+
+// heldRuntime is a nodetest.Runtime whose calls stay open until the mock tally answers them.
+type heldRuntime struct {
+	*nodetest.Runtime
+	fixture *fixture
+	calls   []*openCall
+}
+
+type openCall struct {
+	node        *mockNode
+	incarnation uint64
+	request     protocol.Message
+	sentAt      time.Time
+	timeout     time.Duration
+	done        func(protocol.Message, error)
+}
+
+func (r *heldRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	tally, node := r.fixture.tally, &mockNode{err: fmt.Errorf("no node has address %s", peer.Address)}
+	if index := slices.IndexFunc(tally.nodes, func(node *mockNode) bool { return node.address == peer.Address }); index >= 0 {
+		node = tally.nodes[index]
+	}
+	request = nodetest.CopyMessage(request)
+	if poll, isPoll := request.(*protocol.StatusRequest); isPoll {
+		tally.latestPoll = poll
+	}
+	node.requests = append(node.requests, request)
+	r.calls = append(r.calls, &openCall{node, node.incarnation, request, r.fixture.now, timeout, done})
+}
+
+// completeCalls reports whether any call has ended.
+func (r *heldRuntime) completeCalls(isCutOff bool) (hasCompleted bool) {
+	calls, now := r.calls, r.fixture.now
+	r.calls = nil
+	for _, call := range calls {
+		var answer protocol.Message
+		var err error
+		latency := call.node.latency
+		if _, isReport := call.request.(*protocol.Report); isReport {
+			latency += call.node.reportLatency
+		}
+		switch {
+		case call.node.err != nil:
+			err = call.node.err
+		case isCutOff || call.incarnation != call.node.incarnation:
+			err = nodetest.ErrUnreachable
+		case now.Sub(call.sentAt) >= call.timeout:
+			err = os.ErrDeadlineExceeded
+		case !call.node.isSilent && now.Sub(call.sentAt) >= latency:
+			if answer = r.fixture.tally.answer(call.node, call.request, now); answer != nil {
+				answer = nodetest.CopyMessage(answer)
+			}
+		}
+		if answer == nil && err == nil {
+			r.calls = append(r.calls, call)
+		} else {
+			call.done(answer, err)
+			hasCompleted = true
+		}
+	}
+	return hasCompleted
+}
