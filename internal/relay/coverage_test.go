@@ -80,7 +80,7 @@ func TestRoundNeedsCoverage(t *testing.T) {
 			f.advanceTo(0)
 			f.sendBatch(1)
 		}, []int64{noReport, noReport}},
-		"batch source that stays connected without a daemon": {func(f *fixture, d *daemon) { d.hello.Batch = true }, []int64{noReport, noReport}},
+		"batch source that stays connected without a daemon": {func(_ *fixture, d *daemon) { d.hello.Batch = true }, []int64{noReport, noReport}},
 		"batch beside the daemon": {func(f *fixture, _ *daemon) {
 			f.advanceTo(10)
 			f.startDaemon().hello.Batch = true

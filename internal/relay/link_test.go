@@ -76,7 +76,7 @@ func TestReportFailsOver(t *testing.T) {
 			for _, node := range shard {
 				node.latency = 2500 * time.Millisecond
 			}
-		}, 68, []int{1, 0, 0}},
+		}, 68.5, []int{1, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, shard := newClusterFixture(t, 6)

@@ -39,7 +39,7 @@ func (r *Relay) requestNews(l *link, alarm *node.Alarm) {
 		return
 	}
 	if l.poll == nil {
-		l.poll = r.requestStatus(l, l.address, l.token, func(request *protocol.StatusRequest, err error) bool {
+		l.poll = r.requestStatus(l, l.address, l.token, func(request *protocol.StatusRequest, _ error) bool {
 			if l.poll != request {
 				return false
 			}
