@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/worker"
@@ -20,7 +22,7 @@ import (
 var shouldUpdate = flag.Bool("update", false, "rewrite "+currentFixture)
 
 const (
-	currentFixture = "testdata/v1"
+	currentFixture = "testdata/v2"
 	backupName     = "tally-backup.tar.gz"
 	keyName        = "identity.key"
 )
@@ -29,16 +31,19 @@ const (
 // and the relays were in the middle of countingRound. Relays add no noise, so that totals are exact.
 const (
 	roundSeconds = 60
+	relayCount   = 4
 
 	firstRound    protocol.RoundID = 1_800_000_000
 	abortedRound                   = firstRound + roundSeconds
 	votingRound                    = abortedRound + roundSeconds
 	countingRound                  = votingRound + roundSeconds
+	// laterRound is the first that had not been described.
+	laterRound = countingRound + 2*roundSeconds
 
 	// The offsets are in seconds from firstRound.
 	startOffset  = -50
 	stopOffset   = 3*roundSeconds + 15
-	finishOffset = 4*roundSeconds + 15
+	finishOffset = 6*roundSeconds + 15
 )
 
 func TestMain(m *testing.M) {
@@ -46,63 +51,103 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+// commonPatterns and fixturePatterns name the kinds of file that a fixture must have, which would otherwise go untested.
+var (
+	commonPatterns = []string{
+		"keeper-0/state/ballots/" + votingRound.String(), "keeper-1/state/parts/" + votingRound.String(), "keeper-1/round-keys/*.key",
+		"relay-0/state/checkpoint", "relay-0/state/reports/" + votingRound.String(), "relay-0/state/schedule",
+	}
+	fixturePatterns = map[string][]string{
+		"testdata/v1": {"tally/state/enrollments/*", "tally/state/sums/*"},
+		"testdata/v2": {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*"},
+	}
+)
+
 func TestFixtures(t *testing.T) {
 	if *shouldUpdate {
 		writeFixture(t, currentFixture)
 	}
-	directories, _ := filepath.Glob("testdata/*")
-	if !slices.Contains(directories, currentFixture) {
-		t.Fatalf("%s is missing: run with -update", currentFixture)
-	}
-	for _, directory := range directories {
-		t.Run(filepath.Base(directory)+"/contents", func(t *testing.T) { checkContents(t, directory) })
+	for directory, patterns := range fixturePatterns {
+		for _, pattern := range slices.Concat(commonPatterns, patterns) {
+			if len(listFiles(t, directory, pattern)) == 0 {
+				t.Errorf("no file of %s matches %s", directory, pattern)
+			}
+		}
 		t.Run(filepath.Base(directory)+"/state", func(t *testing.T) { checkState(t, directory) })
 		t.Run(filepath.Base(directory)+"/backup", func(t *testing.T) { checkBackup(t, directory) })
 	}
 }
 
-// checkContents fails if a fixture lacks a kind of file, which would then go untested.
-func checkContents(t *testing.T, directory string) {
-	for _, pattern := range []string{
-		"keeper-0/state/ballots/" + votingRound.String(), "keeper-1/state/parts/" + votingRound.String(), "keeper-1/round-keys/*.key",
-		"relay-0/state/checkpoint", "relay-0/state/reports/" + votingRound.String(), "relay-0/state/schedule",
-		"tally/state/enrollments/*", "tally/state/sums/*",
-	} {
-		if matches, _ := filepath.Glob(filepath.Join(directory, pattern)); len(matches) == 0 {
-			t.Errorf("no file matches %s", pattern)
-		}
-	}
-}
-
 func checkState(t *testing.T, directory string) {
-	n := openNetwork(t, copyFixture(t, directory), stopOffset)
+	copied := copyFixture(t, directory)
+	n := openNetwork(t, copied, stopOffset)
 	// No collector has heard from another yet, so each must serve this from its own files.
-	for _, name := range collectorNames {
-		requireResult(t, n.collectors[name].Ledger(), directory, firstRound)
+	for _, machine := range n.collectors {
+		requireResult(t, machine.Ledger(), directory, firstRound)
 	}
 	if _, err := n.collectors["tally"].Ledger().ReadResult(votingRound); err == nil {
 		t.Fatalf("round %s is not open in the fixture", votingRound)
+	}
+	// The open rounds of an earlier protocol end without a result, and their keys go before they would expire.
+	isCurrentProtocol := directory == currentFixture
+	if !isCurrentProtocol {
+		n.advanceTo(stopOffset + 5)
+		for id := votingRound; id < laterRound; id += roundSeconds {
+			if keys := listFiles(t, copied, fmt.Sprintf("*/round-keys/%d-*", int64(id))); len(keys) > 0 {
+				t.Errorf("the keys %q remain", keys)
+			}
+		}
 	}
 	n.advanceTo(finishOffset)
 
 	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
 	assert.RequireNoError(t, err)
-	for _, name := range collectorNames {
-		evidence := n.collectors[name].Ledger()
-		requireResult(t, evidence, directory, votingRound)
-		rounds, err := evidence.ListRounds()
-		if err != nil || len(rounds) < 2 || rounds[1].Times.ID != abortedRound || rounds[1].State != ledger.Aborted {
-			t.Errorf("%s lists the rounds %v (error %v), expected the second to be aborted", name, rounds, err)
+	for name, machine := range n.collectors {
+		evidence := machine.Ledger()
+		if isCurrentProtocol {
+			requireResult(t, evidence, directory, votingRound)
 		}
-		// The bytes for countingRound vary, because each relay adds a fresh layer to its checkpoint.
-		for _, id := range []protocol.RoundID{firstRound, votingRound, countingRound} {
-			data, err := evidence.ReadResult(id)
-			assert.RequireNoError(t, err)
-			_, result, err := protocol.VerifyResult(chain, data)
-			assert.RequireNoError(t, err)
-			if actual, expected := result.Totals.Counters[0], int64(roundSeconds*len(relayNames)); actual != expected {
-				t.Errorf("%s serves the total %d for round %s, expected %d", name, actual, id, expected)
+		rounds, err := evidence.ListRounds()
+		assert.RequireNoError(t, err)
+		for id := firstRound; id <= laterRound; id += roundSeconds {
+			expected := ledger.Aborted
+			if id == firstRound || id == laterRound || isCurrentProtocol && id != abortedRound {
+				expected = ledger.Published
 			}
+			if round := rounds[(id-firstRound)/roundSeconds]; round.Times.ID != id || round.State != expected {
+				t.Errorf("%s lists round %s as %s (%s), expected round %s as %s", name, round.Times.ID, round.State, round.Reason, id, expected)
+			} else if expected == ledger.Published {
+				checkTotal(t, evidence, chain, id)
+			}
+		}
+	}
+	for _, pattern := range []string{"*/state/parts/", "*/state/enrollments/", "*/state/sums/", "*/state/reports/"} {
+		if paths := listFiles(t, copied, pattern+votingRound.String()+"*"); len(paths) > 0 {
+			t.Errorf("the files %q outlive their round", paths)
+		}
+	}
+}
+
+func checkTotal(t *testing.T, evidence *ledger.Ledger, chain network.Chain, id protocol.RoundID) {
+	t.Helper()
+	data, err := evidence.ReadResult(id)
+	assert.RequireNoError(t, err)
+	_, result, err := protocol.VerifyResult(chain, data)
+	assert.RequireNoError(t, err)
+	if actual, expected := result.Totals.Counters[0], int64(roundSeconds*relayCount); actual != expected {
+		t.Errorf("round %s has the total %d, expected %d", id, actual, expected)
+	}
+}
+
+// A reader may hold the result of any round that a release has published.
+func TestResultsVerify(t *testing.T) {
+	for _, path := range listFiles(t, "testdata", "*/*.result") {
+		chain, err := config.LoadNetwork(filepath.Join(filepath.Dir(path), "network.toml"))
+		assert.RequireNoError(t, err)
+		data, err := os.ReadFile(path)
+		assert.RequireNoError(t, err)
+		if _, _, err := protocol.VerifyResult(chain, data); err != nil {
+			t.Errorf("%s: %v", path, err)
 		}
 	}
 }
@@ -121,8 +166,8 @@ func checkBackup(t *testing.T, directory string) {
 func copyFixture(t *testing.T, directory string) string {
 	target := t.TempDir()
 	assert.RequireNoError(t, os.CopyFS(target, os.DirFS(directory)))
-	for _, name := range slices.Concat(collectorNames, relayNames) {
-		assert.RequireNoError(t, os.Chmod(filepath.Join(target, name, keyName), 0o600))
+	for _, path := range listFiles(t, target, "*/"+keyName) {
+		assert.RequireNoError(t, os.Chmod(path, 0o600))
 	}
 	return target
 }

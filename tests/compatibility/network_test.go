@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,10 +24,8 @@ import (
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
-var (
-	collectorNames = []string{"tally", "keeper-0", "keeper-1"}
-	relayNames     = []string{"relay-0", "relay-1", "relay-2", "relay-3"}
-)
+// addressSuffix follows the name of a node's directory in its address. No test opens such an address.
+const addressSuffix = ".invalid:7000"
 
 type collector interface {
 	node.Machine
@@ -36,10 +35,11 @@ type collector interface {
 
 // testNetwork runs the roles on their real files, with a fake clock and one queue instead of sockets.
 type testNetwork struct {
-	t          *testing.T
-	now        time.Time
-	tasks      []func()
-	machines   []node.Machine
+	t        *testing.T
+	now      time.Time
+	tasks    []func()
+	machines []node.Machine
+	// collectors is keyed by the name of the node's directory.
 	collectors map[string]collector
 	relays     []*relay.Relay
 	sessions   []*relay.Session
@@ -67,7 +67,7 @@ func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ t
 			done(nil, nodetest.ErrUnreachable)
 			return
 		}
-		r.network.collectors[peer.Name].Handle(r.key, nodetest.CopyMessage(request), func(answer protocol.Message) {
+		r.network.collectors[strings.TrimSuffix(peer.Address, addressSuffix)].Handle(r.key, nodetest.CopyMessage(request), func(answer protocol.Message) {
 			answer = nodetest.CopyMessage(answer)
 			r.Go(func() { done(answer, nil) })
 		})
@@ -79,25 +79,39 @@ func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ t
 func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 	n := &testNetwork{t: t, now: time.Unix(int64(firstRound)+offset, 0), collectors: map[string]collector{}}
 	t.Cleanup(n.closeFiles)
-	for _, name := range collectorNames {
-		cfg, env := n.openNode(filepath.Join(directory, name))
-		if cfg.Role == config.Tally {
-			n.collectors[name] = tally.New(env)
-		} else {
+	for _, path := range listFiles(t, directory, "*/"+config.FileName) {
+		cfg, env := n.openNode(filepath.Dir(path))
+		var machine node.Machine
+		switch cfg.Role {
+		case config.Tally:
+			machine = tally.New(env)
+		case config.Keeper:
 			keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
 			assert.RequireNoError(t, err)
-			n.collectors[name], n.closers = keeper.New(env, keys), append(n.closers, keys.Close)
+			machine, n.closers = keeper.New(env, keys), append(n.closers, keys.Close)
+		default:
+			machine = n.openRelay(env)
 		}
-		n.machines = append(n.machines, n.collectors[name])
-	}
-	for _, name := range relayNames {
-		_, env := n.openNode(filepath.Join(directory, name))
-		machine := relay.New(env, relay.Options{Masker: nodetest.Masker{OmitNoise: true}})
-		session := machine.OpenSession(func() {})
-		session.Consume(tick.Append(nil, tick.Hello{Version: tick.Version, Source: "source", Start: int64(firstRound) + startOffset, Acknowledged: n.now.Unix() - 1}))
-		n.machines, n.relays, n.sessions = append(n.machines, machine), append(n.relays, machine), append(n.sessions, session)
+		if machine, isCollector := machine.(collector); isCollector {
+			n.collectors[filepath.Base(filepath.Dir(path))] = machine
+		}
+		n.machines = append(n.machines, machine)
 	}
 	return n
+}
+
+func (n *testNetwork) openRelay(env *node.Environment) *relay.Relay {
+	machine := relay.New(env, relay.Options{Masker: nodetest.Masker{OmitNoise: true}})
+	session := machine.OpenSession(func() {})
+	session.Consume(tick.Append(nil, tick.Hello{Version: 1, Source: "source", Start: int64(firstRound) + startOffset, Acknowledged: n.now.Unix() - 1}))
+	n.relays, n.sessions = append(n.relays, machine), append(n.sessions, session)
+	return machine
+}
+
+func listFiles(t *testing.T, directory, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	assert.RequireNoError(t, err)
+	return paths
 }
 
 func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environment) {
@@ -107,11 +121,13 @@ func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environm
 	assert.RequireNoError(n.t, err)
 	settings, err := cfg.LoadSettings()
 	assert.RequireNoError(n.t, err)
+	assert.RequireNoError(n.t, cfg.CheckSettings(settings, key.Public()))
 	store, err := storage.Open(cfg.StateDirectory)
 	assert.RequireNoError(n.t, err)
 	n.closers = append(n.closers, store.Close)
 	return cfg, &node.Environment{
 		Runtime: queueRuntime{n, key.Public()}, Key: key, Store: store, GetSettings: func() *node.Settings { return settings },
+		NodeIndex: cfg.NodeIndex, DrawNoiseSeed: func(protocol.RoundID) [32]byte { return worker.DrawNoiseSeed(nil) },
 		Logger: slog.New(slog.NewTextHandler(n.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 	}
 }

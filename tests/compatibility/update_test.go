@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -54,27 +53,47 @@ func writeFixture(t *testing.T, directory string) {
 	}
 }
 
+// writeInstalledFiles gives the tally three nodes through a membership, and keeper 0 through the network file.
 func writeInstalledFiles(t *testing.T, directory string) {
-	var collectors []network.Collector
 	rosterText := "name,public_key,operator,roles,weight\n"
-	for _, name := range slices.Concat(collectorNames, relayNames) {
-		key := protocoltest.NewKey(name)
-		role, _, _ := strings.Cut(name, "-")
-		text := fmt.Sprintf("role = %q\nnetwork = \"../network.toml\"\n", role)
-		if config.Role(role) == config.Relay {
-			rosterText += fmt.Sprintf("%s,%s,operator-of-%[1]s,guard exit,1\n", name, key.Public())
-		} else {
-			// No test opens these addresses.
-			collectors = append(collectors, network.Collector{Name: name, Address: name + ".invalid:7000", PublicKey: key.Public()})
-			text += "listen = \"127.0.0.1:7000\"\nhttp_listen = \"127.0.0.1:7001\"\nmeasurement = \"../measurement.toml\"\nroster = \"../roster.csv\"\n"
-		}
-		writeFile(t, filepath.Join(directory, name, config.FileName), text)
-		assert.RequireNoError(t, config.WriteKey(filepath.Join(directory, name, keyName), key))
+	for index := range relayCount {
+		name := fmt.Sprint("relay-", index)
+		writeNode(t, filepath.Join(directory, name), name, "")
+		rosterText += fmt.Sprintf("%s,%s,operator-of-%[1]s,guard exit,1\n", name, protocoltest.NewKey(name).Public())
 	}
 	writeFile(t, filepath.Join(directory, "roster.csv"), rosterText)
 	writeFile(t, filepath.Join(directory, "measurement.toml"), measurementText)
-	chain := network.Chain{{Name: "compatibility", Tally: collectors[0], Keepers: collectors[1:]}}
+	tally, tallyConfigs := writeCollector(t, directory, "tally", 3)
+	for _, cfg := range tallyConfigs {
+		assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(protocoltest.NewKey("tally"), 2, tally.ListAddresses())))
+	}
+	firstKeeper, _ := writeCollector(t, directory, "keeper-0", 3)
+	secondKeeper, _ := writeCollector(t, directory, "keeper-1", 1)
+	chain := network.Chain{{Name: "compatibility", Tally: tally.At(tally.Address), Keepers: []network.Collector{firstKeeper, secondKeeper}}}
 	assert.RequireNoError(t, config.WriteNetwork(filepath.Join(directory, "network.toml"), chain))
+}
+
+func writeCollector(t *testing.T, directory, name string, nodeCount int) (collector network.Collector, configs []*config.Config) {
+	const configText = "listen = \"127.0.0.1:7000\"\nhttp_listen = \"127.0.0.1:7001\"\nmeasurement = \"../measurement.toml\"\nroster = \"../roster.csv\"\n"
+	collector = network.Collector{Name: name, Address: name + addressSuffix, PublicKey: protocoltest.NewKey(name).Public()}
+	configs = append(configs, writeNode(t, filepath.Join(directory, name), name, configText))
+	for index := 1; index < nodeCount; index++ {
+		nodeName := fmt.Sprint(name, "-node-", index)
+		collector.OtherAddresses = append(collector.OtherAddresses, nodeName+addressSuffix)
+		configs = append(configs, writeNode(t, filepath.Join(directory, nodeName), name, fmt.Sprintf("%snode_index = %d\n", configText, index)))
+	}
+	return collector, configs
+}
+
+// writeNode writes the key and the configuration of a node of the party with the given name, which begins with its role.
+func writeNode(t *testing.T, directory, name, configText string) *config.Config {
+	role, _, _ := strings.Cut(name, "-")
+	path := filepath.Join(directory, config.FileName)
+	writeFile(t, path, fmt.Sprintf("role = %q\nnetwork = \"../network.toml\"\n%s", role, configText))
+	assert.RequireNoError(t, config.WriteKey(filepath.Join(directory, keyName), protocoltest.NewKey(name)))
+	cfg, err := config.Load(path)
+	assert.RequireNoError(t, err)
+	return cfg
 }
 
 func writeFile(t *testing.T, path, text string) {
