@@ -14,7 +14,7 @@ import (
 )
 
 // MaxInputBytes bounds a file that an operator command reads whole. It admits the largest roster.
-const MaxInputBytes = 80 << 20
+const MaxInputBytes = 120 << 20
 
 // approval is a collector's latest approved file of each kind. Either is nil until its first approval.
 type approval struct {

@@ -45,6 +45,8 @@ user_bound = 1
 type node struct {
 	harness.Node
 	process *process
+	// isGuardOnly marks a relay that rejects the streams of its source, because only exits count them.
+	isGuardOnly bool
 }
 
 // deployment is a network that is set up with the commands of the manual. Each collector has its own loopback

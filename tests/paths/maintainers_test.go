@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -31,7 +32,7 @@ func TestStatisticAndRelayAreAddedWithStaggeredApprovalsAndNoLostRound(t *testin
 	d.writeFile("old.csv", d.readFile("roster.csv"))
 	newRelay := d.createRelays("erin")[0]
 	d.startRelays(newRelay)
-	d.waitForStatus(newRelay, false, "roster lists this relay's public key")
+	d.waitForStatus(newRelay, true, "waiting until every collector has approved a roster")
 	expectText(t, d.run("roster", "compare", "old.csv", "roster.csv"), "+ erin", "1 added, 0 removed")
 	d.writeFile("next.toml", smallMeasurement+addedStatistic)
 	expectText(t, d.run("plan", "--measurement", "measurement.toml", "--roster", "roster.csv", "--compare", "next.toml"), "exit_bytes_by_port")
@@ -96,13 +97,17 @@ func TestPruneRemovesARelayThatIsAbsentFromPublishedRounds(t *testing.T) {
 
 func TestPruneAtTheTallyResumesPublication(t *testing.T) {
 	d := startWithAbsentRelays(t, strings.Fields("alice bob carol dave"), []string{"gone-1", "gone-2", "silent"})
-	// A relay without a source enrolls, but never reports.
-	d.startNodes(d.newNode("relay", "silent"))
+	silent := d.newNode("relay", "silent")
+	d.startNodes(silent)
+	source, err := client.Open(silent.GetEventSocket(), client.Options{})
+	requireNoError(t, err)
 	first := d.waitForFirstRound()
 	warning := d.waitForStatus(d.tally, false, "Too few relays have enrolled for round "+api.FormatRoundID(first))
 	expectText(t, warning, "roster prune --tally-config")
 	d.expectProblem(d.tally, "too_few_relays")
 	d.waitForStatus(d.tally, false, "counting     collecting enrollments and reports (relays: 7 listed, 6 required, 5 enrolled")
+	// A relay whose source has ended keeps running, but does not report.
+	requireNoError(t, source.Close(t.Context()))
 
 	prune := []string{"roster", "prune", "--roster", "roster.csv", "--output", "next.csv", "--tally-config"}
 	d.expectFailure(`role is "keeper"`, append(prune, d.keepers[0].GetConfigFile())...)

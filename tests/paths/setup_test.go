@@ -18,6 +18,7 @@ func TestNewNetworkPublishesTheDefaultMeasurementWithTwentyRelaysOnOneMachine(t 
 	var relays []*node
 	for number := 1; number <= 20; number++ {
 		relays = append(relays, d.newNode("relay", fmt.Sprint("alice-", number)))
+		relays[number-1].isGuardOnly = true
 	}
 	d.addToRoster(lines, relays)
 	_, statistics, _ := strings.Cut(d.run("measurement"), "\n[privacy]")

@@ -35,7 +35,7 @@ func (d *deployment) startRelays(relays ...*node) {
 		source, err := client.Open(relay.GetEventSocket(), client.Options{})
 		requireNoError(d.t, err)
 		var sender sync.WaitGroup
-		sender.Go(func() { d.sendStreams(relay.Name, source) })
+		sender.Go(func() { d.sendStreams(relay, source) })
 		d.t.Cleanup(func() {
 			sender.Wait()
 			// Streams outside the checked rounds need not count, so the error is irrelevant.
@@ -46,17 +46,19 @@ func (d *deployment) startRelays(relays ...*node) {
 	}
 }
 
-func (d *deployment) sendStreams(relayName string, source *client.Client) {
+func (d *deployment) sendStreams(relay *node, source *client.Client) {
 	for ; d.t.Context().Err() == nil; time.Sleep(eventInterval) {
 		d.traffic.mutex.Lock()
 		tick, err := source.SendExitStream(443, eventBytes-1, 1)
 		if d.traffic.ticks == nil {
 			d.traffic.ticks = map[string][]int64{}
 		}
-		d.traffic.ticks[relayName] = append(d.traffic.ticks[relayName], tick)
+		if !relay.isGuardOnly {
+			d.traffic.ticks[relay.Name] = append(d.traffic.ticks[relay.Name], tick)
+		}
 		d.traffic.mutex.Unlock()
 		if err != nil {
-			d.t.Errorf("source of %s: %v", relayName, err)
+			d.t.Errorf("source of %s: %v", relay.Name, err)
 			return
 		}
 	}
