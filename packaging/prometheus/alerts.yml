@@ -48,13 +48,23 @@ groups:
 
       # Every other kind, so that a kind of a later release alerts too.
       - alert: KalcountNodeNeedsAttention
-        expr: kalcount_problems{kind!~"redundancy_lost|collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
+        expr: kalcount_problems{kind!~"approval_missing|redundancy_lost|collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
         for: 15m
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}."
           description: Run kalcount status on it for the cause and the action.
+
+      # Operators approve at different times, and rounds go on with the previous file meanwhile.
+      - alert: KalcountApprovalOverdue
+        expr: kalcount_problems{kind="approval_missing"} > 0
+        for: 2d
+        labels:
+          severity: warning
+        annotations:
+          summary: "For two days, a collector has not approved a file that others have."
+          description: kalcount status on {{ $labels.instance }} names it.
 
       - alert: KalcountLogCorrupt
         expr: kalcount_corrupt_logs > 0

@@ -68,3 +68,13 @@ tests:
       - expr: count by (alertname, collector) (ALERTS{alertstate="firing",severity="critical"})
         eval_time: 2h
         exp_samples: [{labels: '{alertname="KalcountCollectorDown",collector="a"}', value: 1}]
+
+  - name: staggered approvals raise no alert, and a forgotten one does
+    interval: 5m
+    input_series:
+      - {series: 'kalcount_problems{instance="a",kind="approval_missing"}', values: 1x600}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 47h, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 49h
+        exp_samples: [{labels: '{alertname="KalcountApprovalOverdue"}', value: 1}]

@@ -105,7 +105,7 @@ func TestPruneAtTheTallyResumesPublication(t *testing.T) {
 	warning := d.waitForStatus(d.tally, false, "Too few relays have enrolled for round "+api.FormatRoundID(first))
 	expectText(t, warning, "roster prune --tally-config")
 	d.expectProblem(d.tally, "too_few_relays")
-	d.waitForStatus(d.tally, false, "counting     collecting enrollments and reports (relays: 7 listed, 6 required, 5 enrolled")
+	d.waitForStatus(d.tally, false, "counting     collecting enrollments and reports; 5 relays have reported or still can (relays: 7 listed, 6 required, 5 enrolled")
 	// A relay whose source has ended keeps running, but does not report.
 	requireNoError(t, source.Close(t.Context()))
 
@@ -113,7 +113,7 @@ func TestPruneAtTheTallyResumesPublication(t *testing.T) {
 	d.expectFailure(`role is "keeper"`, append(prune, d.keepers[0].GetConfigFile())...)
 	prune = append(prune, d.tally.GetConfigFile())
 	expectText(t, d.run(prune...), "no enrollment from 2 relays", "- gone-1", "- gone-2", "0 added, 2 removed")
-	d.waitForStatus(d.tally, false, "Too few relays have reported for round "+api.FormatRoundID(first))
+	d.waitForStatus(d.tally, false, "Problem (round_overdue): Round "+api.FormatRoundID(first))
 	expectText(t, d.run(prune...), "no report from 3 relays", "- gone-1", "- gone-2", "- silent", "0 added, 3 removed")
 	d.checkRound(d.tally, d.approveEverywhere("next.csv"), d.relays)
 	if round := d.waitForOutcome(d.tally, first); round.State != "aborted" {
