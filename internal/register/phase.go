@@ -96,7 +96,7 @@ func (r *Register) isPreempted(request *protocol.RegisterRequest, responses []*p
 	defer r.mutex.Unlock()
 	for _, response := range responses {
 		if response != nil {
-			r.highestCounter = max(r.highestCounter, response.Promise.Counter)
+			r.observeBallot(response.Promise)
 		}
 	}
 	return slices.ContainsFunc(responses, func(response *protocol.RegisterResponse) bool {

@@ -17,6 +17,8 @@ const (
 	minTurn        = 5 * time.Millisecond
 	maxTurn        = 500 * time.Millisecond
 	turnPhaseCount = 4
+	// maxYieldCount bounds the turns for which one attempt waits, so that two rivals cannot starve a third.
+	maxYieldCount = 2
 )
 
 var errPreempted = errors.New("a replica has promised a higher ballot")
@@ -36,13 +38,14 @@ type proposer struct {
 	// preparation, when base need not be committed.
 	version protocol.RegisterVersion
 	base    Value
-	// highestCounter is that of the highest ballot that this node has used or been told of.
-	highestCounter uint64
+	// A new ballot's counter is the uptime in milliseconds plus counterOffset, which grows to pass every ballot that this
+	// node sees. So the nodes' counters advance together, and a node that has missed ballots is seldom refused.
+	counterOffset uint64
 
 	// No attempt begins for turn after turnStart.
-	turnStart    time.Time
-	turn         time.Duration
-	failureCount int
+	turnStart                time.Time
+	turn                     time.Duration
+	yieldCount, failureCount int
 	// latency is the duration of the latest phase that succeeded.
 	latency, timeout time.Duration
 }
@@ -75,7 +78,7 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !alarm.HasElapsed(r.turnStart, r.turn) {
 		return false
 	}
-	r.isAttempting = true
+	r.isAttempting, r.yieldCount = true, 0
 	change, version, base := r.change, r.version, r.base
 	switch {
 	case !r.isVoter:
@@ -88,19 +91,35 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 	return true
 }
 
+// yieldToRival follows a promise to another proposer.
+func (r *Register) yieldToRival() {
+	if !r.isVoter || r.change != nil {
+		r.yieldCount++
+	}
+	if r.yieldCount <= maxYieldCount {
+		r.yieldTurn()
+	}
+}
+
 // yieldTurn delays the next attempt, so that another proposer can prepare and commit undisturbed.
 func (r *Register) yieldTurn() {
 	turn := max(turnPhaseCount*r.latency, min(max(turnPhaseCount*r.latency, minTurn)<<min(r.failureCount, 10), maxTurn))
 	r.turnStart, r.turn = r.env.Now(), turn+time.Duration(r.env.Random()%uint64(turn))
 }
 
-// newPromiseRequest returns a request for a new ballot, and the value that its Known names. The time in the ballot
-// makes a refusal unlikely for a node that has missed ballots. Nothing else depends on it.
+// observeBallot makes every later ballot of this node exceed ballot.
+func (r *Register) observeBallot(ballot protocol.RegisterBallot) {
+	if uptime := uint64(r.env.GetUptime().Milliseconds()); ballot.Counter >= uptime+r.counterOffset {
+		r.counterOffset = ballot.Counter + 1 - uptime
+	}
+}
+
+// newPromiseRequest returns a request for a new ballot, and the value that its Known names.
 func (r *Register) newPromiseRequest() (*protocol.RegisterRequest, Value) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.highestCounter = max(r.highestCounter+1, r.promise.Counter+1, uint64(max(r.env.Now().UnixMilli(), 0)))
-	version := protocol.RegisterVersion{Ballot: protocol.RegisterBallot{Counter: r.highestCounter, Proposer: r.proposerID}}
+	version := protocol.RegisterVersion{Ballot: protocol.RegisterBallot{Counter: uint64(r.env.GetUptime().Milliseconds()) + r.counterOffset, Proposer: r.proposerID}}
+	r.observeBallot(version.Ballot)
 	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd()}, r.value
 }
 

@@ -73,6 +73,8 @@ func Open(env *node.Environment, options Options) *Register {
 	r := &Register{env: env, Options: options, isVoter: len(options.Slots) == 1}
 	r.proposerID, r.timeout = env.Random(), minTimeout
 	r.replica = r.loadReplica()
+	r.observeBallot(r.promise)
+	r.observeBallot(protocol.RegisterBallot{Counter: uint64(max(env.Now().UnixMilli(), 0))})
 	return r
 }
 
@@ -102,6 +104,7 @@ func (r *Register) Handle(request *protocol.RegisterRequest, respond func(protoc
 }
 
 func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.Message, isGranted bool) {
+	r.observeBallot(request.Version.Ballot)
 	if r.isDeleted || !r.isVoter && !request.IsJoin {
 		return protocol.Refuse(protocol.Unavailable, "node %d is no voter of register %s", r.env.NodeIndex, r.Name), false
 	}
@@ -110,7 +113,7 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 		r.promise = ballot
 		r.revision++
 		if ballot.Proposer != r.proposerID {
-			r.yieldTurn()
+			r.yieldToRival()
 		}
 	}
 	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, Promise: r.promise, Accepted: r.accepted}

@@ -28,6 +28,8 @@ type fixture struct {
 	env      *node.Environment
 	runtime  *nodetest.Runtime
 	tally    *tally.Tally
+	// onRequest may answer in the place of a keeper, or return nil. It may be nil itself.
+	onRequest func(keeperIndex int, request protocol.Message) protocol.Message
 	// tamper may edit or replace the answer of a keeper that follows the protocol. It may be nil.
 	tamper func(keeperIndex int, answer protocol.Message) protocol.Message
 
@@ -73,15 +75,20 @@ func (f *fixture) restartTally() {
 	f.runUntilIdle()
 }
 
-func (f *fixture) runUntilIdle() {
-	f.runtime.RunUntilIdle(f.tally, func(keeper network.Collector, request protocol.Message) protocol.Message {
-		keeperIndex := f.Chain[0].FindKeeper(keeper.PublicKey)
-		answer := nodetest.CopyMessage(f.answerAsKeeper(keeperIndex, request))
-		if f.tamper != nil {
-			return f.tamper(keeperIndex, answer)
+func (f *fixture) runUntilIdle() { f.runtime.RunUntilIdle(f.tally, f.answerCall) }
+
+func (f *fixture) answerCall(keeper network.Collector, request protocol.Message) protocol.Message {
+	keeperIndex := f.Chain[0].FindKeeper(keeper.PublicKey)
+	if f.onRequest != nil {
+		if answer := f.onRequest(keeperIndex, request); answer != nil {
+			return answer
 		}
-		return answer
-	})
+	}
+	answer := nodetest.CopyMessage(f.answerAsKeeper(keeperIndex, request))
+	if f.tamper != nil {
+		return f.tamper(keeperIndex, answer)
+	}
+	return answer
 }
 
 // advanceTo moves the clock in steps that are too short to count as an outage.
@@ -186,13 +193,21 @@ func (f *fixture) offerEvidence(evidence protocol.Evidence, outline protocol.Out
 // closeRound runs past the deadline and returns the published total of the first counter, or -1 if there is none.
 func (f *fixture) closeRound() int64 {
 	f.advanceTo(f.runtime.Now().Add(2*f.Measurement.Schedule.ReportGrace + time.Second))
+	if result := f.readResult(); result != nil {
+		return result.Totals.Counters[0]
+	}
+	return -1
+}
+
+// readResult returns nil unless the round is published.
+func (f *fixture) readResult() *protocol.Result {
 	data, err := f.tally.Ledger().ReadResult(roundID)
 	if err != nil {
-		return -1
+		return nil
 	}
 	_, result, err := protocol.VerifyResult(f.Chain, data)
 	assert.RequireNoError(f.t, err)
-	return result.Totals.Counters[0]
+	return result
 }
 
 func (f *fixture) requireTotal(expected int64) {

@@ -23,6 +23,8 @@ const (
 	// flagPolling is set while the relay asks for its status, or the node cannot tell yet.
 	flagPolling
 	flagGivenUp
+
+	lastingFlags = flagEnrolling | flagEnrolled
 )
 
 // progress holds the other nodes' flags for one collection. Those of a node that has failed stay as they were.
@@ -80,7 +82,7 @@ func (s *siblingProgress) adoptResponse(c *collection, response *protocol.Progre
 	s.digest = codec.HashBytes(response.Flags)
 	hasLostRecords := false
 	for index, previous := range s.flags {
-		response.Flags[index] |= previous & (flagEnrolling | flagEnrolled)
+		response.Flags[index] |= previous & lastingFlags
 		hasLostRecords = hasLostRecords || previous&^response.Flags[index]&(flagIncluded|flagConflicted) != 0
 	}
 	if hasLostRecords {
@@ -102,6 +104,12 @@ func (p *progress) getSiblingFlags(relayIndex int) (flags relayFlags) {
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
 	t.mutex.Lock()
 	response := &protocol.ProgressResponse{Flags: t.listOwnFlags(c, t.ledger.GetTiming())}
+	if r := t.findRound(c.round.ID); r != nil && r.collection == c {
+		// Passed on, an enrollment stays known after the loss of the node that took it.
+		for index := range response.Flags {
+			response.Flags[index] |= r.progress.getSiblingFlags(index) & lastingFlags
+		}
+	}
 	t.mutex.Unlock()
 	if codec.HashBytes(response.Flags) == request.Known {
 		response.Flags = nil

@@ -1,0 +1,60 @@
+package tally_test
+
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func (f *fixture) requireRefusalCode(answer protocol.Message, expected protocol.RefusalCode) {
+	f.t.Helper()
+	if refusal, isRefusal := answer.(*protocol.Refusal); !isRefusal || refusal.Code != expected {
+		f.t.Fatalf("the answer is %v, expected a refusal with code %q", answer, expected)
+	}
+}
+
+func TestConflictExcludesRelayUnlessItHasReported(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	notice := &protocol.ConflictNotice{Round: roundID}
+	c.sendReports(0x7f)
+	c.requireRefusalCode(c.sendToNode(c.listRunningSlots(0)[1], 0, notice), protocol.Rejected)
+	slots := c.listRunningSlots(7)
+	nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slots[1], 7, notice))
+	c.stopNode(slots[1])
+	c.requireRefusalCode(c.sendToNode(slots[0], 7, c.contributions[7].Report), protocol.Conflict)
+	if !c.getRoundStatus(slots[0], 7).Conflicted {
+		t.Error("the status does not show the conflict")
+	}
+	if inclusion := c.requireTotal(0x7f).Proposal.Inclusions[7]; inclusion != protocol.Conflicted {
+		t.Errorf("the relay is %s, expected %s", inclusion, protocol.Conflicted)
+	}
+}
+
+func TestConflictNoticeWaitsForTheStart(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilIdle()
+	answer := f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
+	f.requireRefusalCode(answer, protocol.Unavailable)
+	f.advanceTo(f.runtime.Now().Add(answer.(*protocol.Refusal).RetryAfter))
+	nodetest.RequireAnswer[protocol.Confirmation](t, f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID}))
+}
+
+func TestReportNeedsEveryKeeperToHoldItsEnrollment(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+		if response, isParts := answer.(*protocol.PartsResponse); isParts && keeperIndex == 2 {
+			response.Tags[0].IsConflict = true
+		}
+		return answer
+	}
+	other := nodetest.BuildContribution(t, f.round, 7, 1)
+	for range 2 {
+		f.requireRefusalCode(f.sendEnrollment(7, other.Enrollment), protocol.Conflict)
+		f.requireRefusalCode(f.sendFromRelay(7, other.Report), protocol.EnrollFirst)
+		f.restartTally()
+	}
+	// A refused enrollment without a notice, as from a copy without a source, costs the relay nothing.
+	f.sendReports(0xff)
+	f.requireTotal(0xff)
+}

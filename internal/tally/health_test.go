@@ -1,0 +1,106 @@
+package tally_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+// requireProblem requires a problem of the given kind that contains text or, if text is empty, none of that kind.
+func requireProblem(t *testing.T, health node.Health, kind node.ProblemKind, text string) {
+	t.Helper()
+	if slices.ContainsFunc(health.Problems, func(problem node.Problem) bool {
+		return problem.Kind == kind && strings.Contains(problem.Description, text)
+	}) == (text == "") {
+		t.Errorf("the problems are %+v, expected %s with %q", health.Problems, kind, text)
+	}
+}
+
+func TestHealthCountsRelaysThatCanStillReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		stoppedBits, givenUpBits uint8
+		problem                  string
+		absentIndexes            []int
+	}{
+		"all run":               {0, 0, "", nil},
+		"one has stopped":       {0x80, 0, "", []int{7}},
+		"two have stopped":      {0xc0, 0, "can still report", []int{6, 7}},
+		"stopped, and given up": {0x80, 0x40, "can still report", []int{7}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.describeRound()
+			c.enrollRelays()
+			// A stopped relay has left a request behind, and does not follow its answer with another.
+			var requestStatus func(relayIndex int, token uint64)
+			requestStatus = func(relayIndex int, token uint64) {
+				n, held := c.nodes[c.listRunningSlots(relayIndex)[0]], protocol.HeldRound{Round: roundID, HasGivenUp: test.givenUpBits>>relayIndex&1 != 0}
+				n.tally.Handle(nodetest.GetRelayKey(relayIndex).Public(), &protocol.StatusRequest{Token: token, Rounds: []protocol.HeldRound{held}}, func(answer protocol.Message) {
+					if test.stoppedBits>>relayIndex&1 == 0 || c.runtime.Now().Before(roundID.Time().Add(15*time.Second)) {
+						n.Go(func() { requestStatus(relayIndex, answer.(*protocol.Status).Token) })
+					}
+				})
+			}
+			for index := range c.contributions {
+				requestStatus(index, 0)
+			}
+			c.advanceTo(roundID.Time().Add(40 * time.Second))
+			var expected []identity.PublicKey
+			for _, index := range test.absentIndexes {
+				expected = append(expected, nodetest.GetRelayKey(index).Public())
+			}
+			for _, n := range c.nodes {
+				requireProblem(t, n.tally.GetHealth(), node.TooFewRelays, test.problem)
+				if absent := n.tally.GetAbsence().Relays; !slices.Equal(absent, expected) {
+					t.Errorf("the absent relays are %v, expected %v", absent, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestHealthNamesKeeperThatLacksTheNewestRoster(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.settings.Rosters = append(f.settings.Rosters, node.ApproveRoster(protocoltest.NewRoster(9)))
+	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+		if response, isSync := answer.(*protocol.SyncResponse); isSync && keeperIndex == 1 {
+			response.Keeper.Rosters = response.Keeper.Rosters[:1]
+		}
+		return answer
+	}
+	f.advanceTo(f.runtime.Now().Add(2 * time.Second))
+	requireProblem(t, f.tally.GetHealth(), node.ApprovalMissing, "approval of keeper-1.")
+	f.tamper = nil
+	f.advanceTo(f.runtime.Now().Add(2 * time.Second))
+	requireProblem(t, f.tally.GetHealth(), node.ApprovalMissing, "")
+}
+
+func TestHealthShowsNodeThatCannotRejoin(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.stopNode(1)
+	c.startNode(0, nodetest.NewStore())
+	c.advanceBy(8 * time.Second)
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.RedundancyLost, "has not read its part")
+	c.startNode(1, c.nodes[1].store)
+	c.advanceBy(3 * time.Second)
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.RedundancyLost, "")
+}
+
+func TestUnconfirmedRoundKeepsNoFilesAndStatesItsCounts(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x3f)
+	f.advanceTo(f.round.Times.ExpiryTime().Add(2 * f.Measurement.Schedule.ReportGrace))
+	for _, directory := range []string{"enrollments", "registers"} {
+		if names := f.env.ListFiles(directory); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, roundID.String()) }) {
+			t.Errorf("%s has %q after the expiry of round %s", directory, names, roundID)
+		}
+	}
+	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "6 reported, 7 needed")
+}
