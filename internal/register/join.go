@@ -78,5 +78,6 @@ func (r *Register) becomeVoter(ballot protocol.RegisterBallot, version protocol.
 	r.accepted, r.value, r.hasJoined = version, latest, true
 	r.isVoter, r.isAttempting, r.failureCount = true, false, 0
 	r.revision++
-	r.deferUntilStored(func() {})
+	r.deferUntilStored(func(bool) {})
+	r.endDeletedUpdate()
 }

@@ -17,7 +17,7 @@ var plantedBugs = map[string]struct{ file, original, replacement, schedules, rul
 	"empty disk joins with one peer": {"join.go", "(isDiskOlder || r.hasJoined) &&", "(isDiskOlder || true) &&", "wipes", "safety"},
 	"join adopts no value":           {"join.go", "r.accepted, r.value, r.hasJoined = version, latest, true", "r.hasJoined = true", "wipes", "safety"},
 	"old disk is trusted":            {"register.go", "r.replica = r.loadReplica()", "r.replica = r.loadReplica()\nr.isVoter = r.hasJoined", "old_disks", "safety"},
-	"grant precedes its write":       {"register.go", "r.deferUntilStored(func() { respond(response) })", "r.deferUntilStored(func() {}) && false", "wipes", "safety"},
+	"grant precedes its write":       {"register.go", "isGranted && r.deferUntilStored(", "isGranted && !r.deferUntilStored(func(bool) {}) && r.deferUntilStored(", "wipes", "safety"},
 	"preparation asks no peer":       {"proposer.go", "node.ComputeMajority(len(r.Slots))-1", "0", "wipes", "safety"},
 	"one acceptance commits":         {"proposer.go", "request, next, node.ComputeMajority(len(r.Slots))", "request, next, 1", "wipes", "safety"},
 	"empty nodes do not answer":      {"register.go", "!r.isVoter && !request.IsJoin", "!r.isVoter && (!request.IsJoin || !r.IsDiskOlder())", "lost_majority", "liveness"},

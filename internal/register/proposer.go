@@ -57,11 +57,8 @@ type proposer struct {
 func (r *Register) Update(change Change, done func(committed Value, err error)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isDeleted {
-		r.env.Go(func() { done(Value{}, ErrDeleted) })
-		return
-	}
 	r.change, r.done = change, done
+	r.endDeletedUpdate()
 	if !r.beginAttempt(node.NewAlarm(r.env.Now(), 0)) {
 		r.env.Wake()
 	}
@@ -183,6 +180,7 @@ func (r *Register) failAttempt(err error) {
 	r.yieldTurn()
 	r.version, r.base, r.isAttempting = protocol.RegisterVersion{}, Value{}, false
 	r.failureCount++
+	r.endDeletedUpdate()
 	r.mutex.Unlock()
 	done(Value{}, err)
 	r.env.Wake()

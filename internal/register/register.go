@@ -52,7 +52,7 @@ type Register struct {
 	// revision counts the changes of replica, and storedRevision those that are durable.
 	revision, storedRevision uint64
 	isStoring                bool
-	storeWaiters             []func()
+	storeWaiters             []func(isStored bool)
 
 	proposer
 	// partialJoinStart is when the first of the consecutive joins began that only one peer answered.
@@ -96,7 +96,12 @@ func (r *Register) IsVoter() bool {
 func (r *Register) Handle(request *protocol.RegisterRequest, respond func(protocol.Message)) {
 	r.mutex.Lock()
 	response, isGranted := r.applyRequest(request)
-	isDeferred := isGranted && r.deferUntilStored(func() { respond(response) })
+	isDeferred := isGranted && r.deferUntilStored(func(isStored bool) {
+		if !isStored {
+			response = protocol.Refuse(protocol.Unavailable, "%v", ErrDeleted)
+		}
+		respond(response)
+	})
 	r.mutex.Unlock()
 	if !isDeferred {
 		respond(response)

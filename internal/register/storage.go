@@ -67,8 +67,9 @@ func (r *Register) loadReplica() replica {
 	return replica{stored.Promise, stored.Accepted, value, stored.HasJoined}
 }
 
-// deferUntilStored reports whether the replica has changes that are not durable, and if so calls done once they are.
-func (r *Register) deferUntilStored(done func()) bool {
+// deferUntilStored reports whether the replica has changes that are not durable, and if so calls done once they are, or
+// once the register is deleted.
+func (r *Register) deferUntilStored(done func(isStored bool)) bool {
 	if r.storedRevision == r.revision {
 		return false
 	}
@@ -82,23 +83,24 @@ func (r *Register) deferUntilStored(done func()) bool {
 
 // storeReplica writes only the latest state, so a slow disk delays the answers but lets no work accumulate.
 func (r *Register) storeReplica() {
-	for _, done := range r.writeLatestReplica() {
-		done()
+	waiters, isStored := r.writeLatestReplica()
+	for _, done := range waiters {
+		done(isStored)
 	}
 }
 
 // writeLatestReplica returns the callbacks that were waiting for the state that it has written.
-func (r *Register) writeLatestReplica() []func() {
+func (r *Register) writeLatestReplica() (_ []func(bool), isStored bool) {
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
 	r.mutex.Lock()
-	latest, revision, waiters, isDeleted, isStored := r.replica, r.revision, r.storeWaiters, r.isDeleted, r.storedRevision == r.revision
+	latest, revision, waiters, isDeleted, isChanged := r.replica, r.revision, r.storeWaiters, r.isDeleted, r.storedRevision != r.revision
 	r.storeWaiters = nil
 	r.mutex.Unlock()
 	if isDeleted {
-		return nil
+		return waiters, false
 	}
-	if value := latest.value; !isStored {
+	if value := latest.value; isChanged {
 		r.writePages(value)
 		r.env.Save(replicaDirectory+"/"+r.Name, storedReplica{latest.promise, latest.accepted, latest.hasJoined, value.Head, value.getEnd(), value.tail})
 	}
@@ -108,7 +110,7 @@ func (r *Register) writeLatestReplica() []func() {
 	if r.isStoring {
 		r.env.Go(r.storeReplica)
 	}
-	return waiters
+	return waiters, true
 }
 
 // writePages precedes the write of the file that refers to the pages. After a crash in between they are unreferenced.
@@ -132,19 +134,25 @@ func (r *Register) writePages(value Value) {
 	}
 }
 
-// Delete ends the running update with ErrDeleted, and removes this node's replica.
+// Delete removes this node's replica. A running update ends with its attempt, whose change may be executing right now.
 func (r *Register) Delete() {
 	r.mutex.Lock()
 	r.isDeleted = true
-	done := r.takeUpdate()
+	r.endDeletedUpdate()
 	r.mutex.Unlock()
-	done(Value{}, ErrDeleted)
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
 	r.env.Delete(replicaDirectory + "/" + r.Name)
 	if r.files.pageLog != nil {
 		r.env.Check(r.files.pageLog.Close())
 		r.env.Delete(pageDirectory + "/" + r.Name)
+	}
+}
+
+func (r *Register) endDeletedUpdate() {
+	if r.isDeleted && !r.isAttempting && r.change != nil {
+		done := r.takeUpdate()
+		r.env.Go(func() { done(Value{}, ErrDeleted) })
 	}
 }
 

@@ -101,7 +101,7 @@ func (t *Tally) chooseSurvey(r *round, deadline time.Time, isDeadlineDue bool, a
 			return
 		}
 	}
-	state.survey = &survey{closes: closes, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
+	state.survey = &survey{closes: closes, prefersOwnReplica: closes || latest == nil, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
 }
 
 func (t *Tally) finishSurvey(c *collection, state *coordinator, s *survey, timing ledger.Timing) {

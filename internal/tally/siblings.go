@@ -16,6 +16,12 @@ import (
 // firstUseName is the file that holds the agreed time, in Unix milliseconds, since which this disk has been in use.
 const firstUseName = "first-use"
 
+// A node leaves a task to each earlier coordinator that answers for two poll intervals, within these limits.
+const (
+	minTakeoverDelay = 2 * time.Second
+	maxTakeoverDelay = 30 * time.Second
+)
+
 // listCoordinatorSlots returns the slots that store a round's drafts and its proposal, in order of precedence.
 func listCoordinatorSlots(nodeCount int) []int {
 	return []int{0, 1, 2}[:min(nodeCount, network.ReplicaCount)]
@@ -156,7 +162,7 @@ func (s *standby) mayAct(t *Tally, isDue bool, alarm *node.Alarm, timing ledger.
 	for _, sibling := range t.listSiblings() {
 		// A sibling that this run has not polled yet may well be running.
 		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable || sibling.LastContact.IsZero() && sibling.LastError == nil) {
-			delay += min(max(2*timing.SyncInterval, time.Second), 15*time.Second)
+			delay += min(max(2*timing.SyncInterval, minTakeoverDelay), maxTakeoverDelay)
 		}
 	}
 	return delay == 0 || isDue && alarm.HasElapsed(s.dueSince, delay)

@@ -20,7 +20,10 @@ const shardHedgeDelay = time.Second
 // survey is one read of every shard, which may close them. The tally's mutex guards it.
 type survey struct {
 	closes bool
-	start  time.Time
+	// prefersOwnReplica makes this node the proposer of the shards that it stores. The closing then takes one round trip
+	// instead of two, but the node that takes the shard's reports has to prepare again.
+	prefersOwnReplica bool
+	start             time.Time
 	// recordCount is that of the collection at start.
 	recordCount uint64
 	shards      []shardQuery
@@ -29,7 +32,7 @@ type survey struct {
 
 // shardQuery asks a shard's nodes in turn until one answers.
 type shardQuery struct {
-	// retries is indexed like the shard's nodes.
+	// retries is in the order in which the shard's nodes are asked.
 	retries  [3]node.Retry
 	lastSent time.Time
 	response *protocol.ShardResponse
@@ -63,7 +66,11 @@ func (t *Tally) stepSurvey(c *collection, s *survey, alarm *node.Alarm, timing l
 		if isWaiting && !alarm.HasElapsed(query.lastSent, shardHedgeDelay) {
 			continue
 		}
-		for rank, slot := range c.round.ListShardNodes(index) {
+		slots := c.round.ListShardNodes(index)
+		if own := slices.Index(slots, t.env.NodeIndex); own > 0 && s.prefersOwnReplica {
+			slots[0], slots[own] = slots[own], slots[0]
+		}
+		for rank, slot := range slots {
 			retry := &query.retries[rank]
 			if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !retry.Begin(alarm) {
 				continue
