@@ -77,6 +77,7 @@ func (r *Relay) observeClock() time.Time {
 // round is among them, because the step hides from the reading at its seal how wrong the clock was.
 func (r *Relay) chargeStep(now time.Time, step time.Duration) {
 	r.env.Logger.Warn("the wall clock has stepped", "step", step)
+	r.interruptedAt = now
 	for _, round := range r.rounds {
 		if !now.Add(max(-step, 0)).Before(round.ID.Time()) {
 			round.ClockError.StepTotal += min(step.Abs(), round.Measurement.Schedule.RoundDuration+round.getAllowance())

@@ -2,15 +2,65 @@ package relay
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
 // gapResolution is the precision of a round's total gap: the interval at which a source tries to connect.
 const gapResolution = 250 * time.Millisecond
+
+// SourceCountName is the state file with the most sources that have run at once. Deleting it resets that number,
+// also while the relay runs.
+const SourceCountName = "source-count"
+
+type overlapRecord struct {
+	sourceCount int
+	// isSaved tells a file that the operator has deleted from one that could not be written.
+	isSaved bool
+}
+
+func (r *Relay) computeRequiredSourceCount() int {
+	if r.options.SourceMode == BatchMode {
+		return 1
+	}
+	return max(r.options.SourceCount, r.overlap.sourceCount, 1)
+}
+
+// learnOverlap remembers how many running sources share ticks for longer than the allowance. Sources that follow each
+// other can share ticks too, after a backward clock step, but do not run at once.
+func (r *Relay) learnOverlap(now time.Time) {
+	if r.options.SourceMode == BatchMode || len(r.rounds) == 0 || len(r.sessions) <= r.computeRequiredSourceCount() {
+		return
+	}
+	sharedUntil := now.UnixMilli()
+	for _, source := range r.sources.Known {
+		if source.isCovering() {
+			sharedUntil = min(sharedUntil, (source.Cursor+1)*1000)
+		}
+	}
+	latestStart := sharedUntil - r.rounds[len(r.rounds)-1].getAllowance().Milliseconds()
+	count := r.sources.countSources(func(source *sourceState) bool { return source.isCovering() && source.StartedAt < latestStart })
+	if count > r.computeRequiredSourceCount() {
+		r.env.Logger.Warn("rounds now need more sources than source_count", "source_count", count)
+		r.overlap = overlapRecord{count, r.recordStorageOutcome(r.env.Store.Write(SourceCountName, codec.Encode(count)))}
+	}
+}
+
+// checkOverlapReset notices the deletion of the file. Sources that still run at once are then counted anew.
+func (r *Relay) checkOverlapReset() {
+	if r.overlap.isSaved {
+		if _, err := r.env.Store.Read(SourceCountName); errors.Is(err, fs.ErrNotExist) {
+			r.env.Logger.Info("the number of sources has been reset to source_count")
+			r.overlap = overlapRecord{}
+		}
+	}
+}
 
 // computeGap returns the time of a round, up to now, in which fewer sources ran than it needs. A source that has not
 // said goodbye counts as running: the round waits for its ticks in any case.

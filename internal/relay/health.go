@@ -25,7 +25,7 @@ func (r *Relay) GetHealth() node.Health {
 	}
 	next := slices.IndexFunc(r.rounds, func(round *roundState) bool { return now.Before(round.Times.EndTime()) })
 	awaitsApproval := next < 0 && slices.ContainsFunc(r.links, func(l *link) bool {
-		return l.lastError == nil && l.awaitsApproval || errors.Is(l.lastError, node.ErrKeyNotListed)
+		return l.LastError == nil && l.awaitsApproval || errors.Is(l.LastError, node.ErrKeyNotListed)
 	})
 	if awaitsApproval {
 		health.Headline = "This relay is waiting until every collector has approved a roster that lists its public key."
@@ -43,9 +43,9 @@ func (r *Relay) GetHealth() node.Health {
 		}
 	}
 	for _, l := range r.links {
-		if err := l.lastError; err != nil && (!awaitsApproval || !errors.Is(err, node.ErrKeyNotListed)) {
+		if err := l.LastError; err != nil && (!awaitsApproval || !errors.Is(err, node.ErrKeyNotListed)) {
 			addProblem(node.CollectorUnreachable, node.SuggestAction(err, "Check outbound connections to that address. Counting goes on meanwhile."),
-				"The tally at %s does not answer: %v.", strings.Join(r.listAddresses(l, nil), ", "), err)
+				"The tally at %s does not answer: %v.", strings.Join(l.ListAddresses(), ", "), err)
 		}
 	}
 	if r.descriptorError != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -51,7 +52,7 @@ func (r *Relay) createVectorAhead(round *roundState) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.installVector(round, layered, err)
-		round.maskRetry.End(r.env, err, round.computeRetryLimit())
+		round.maskRetry.End(r.env, err, failover.ComputeRetryLimit(round.Round))
 	})
 }
 

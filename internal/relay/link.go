@@ -1,191 +1,176 @@
 package relay
 
 import (
-	"errors"
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// A node that leaves a request unanswered for probeDelay gets a probe, which it answers at once however long the request
-// takes. Only one that is silent to the probe too, for minProbeTimeout or more, is left. See journal/tally-failover.md.
-const (
-	probeDelay      = 750 * time.Millisecond
-	minProbeTimeout = time.Second
-	// maxDialInterval applies early in an outage. Later the interval is the outage's duration divided by outageDivisor.
-	maxDialInterval, outageDivisor = 1200 * time.Millisecond, 20
-)
+// minPollInterval keeps a faulty tally from making the relay poll in a loop. idlePollTimeout applies without a schedule.
+const minPollInterval, idlePollTimeout = 20 * time.Millisecond, 2 * time.Minute
 
-// link is the relay's connection to one tally. There are two only while the tally's key changes. All requests go to one
-// of the tally's nodes, and only after it has answered a probe: a status request without a token.
+// link is the relay's connection to one tally. There are two only while the tally's key changes.
 type link struct {
-	network.Collector
-	// address is that of the node in use. It is empty while the relay searches for one.
-	address string
-	// token and incarnation are those of the latest status, and heldRounds that of the latest request.
+	tally network.Collector
+	// Selector's probe is a status request without a token.
+	failover.Selector
+	// rounds are those of this tally, as of the latest Step.
+	rounds []*roundState
+	// token, incarnation, awaitsApproval and answeredAt are those of the latest status.
 	token, incarnation uint64
-	heldRounds         []protocol.HeldRound
-	// poll is the long poll that is running at incarnation, or nil. probes holds the start of the running probes, by address.
+	awaitsApproval     bool
+	answeredAt         time.Time
+	// poll is the long poll that is running at incarnation, or nil. heldRounds is from the latest request.
 	poll          *protocol.StatusRequest
-	probes        map[string]time.Time
+	heldRounds    []protocol.HeldRound
 	isStatusStale bool
-	// answeredAt is the time of the latest status, and roundTrip that which the latest probe took.
-	answeredAt, heartbeatAt time.Time
-	roundTrip               time.Duration
-	awaitsApproval          bool
-
-	// The search probes the address with index searchIndex once searchDelay has passed since searchedAt.
-	searchIndex, attemptCount int
-	searchedAt, failedAt      time.Time
-	searchDelay               time.Duration
-	// lastError is set once every address has failed.
-	lastError error
 }
 
 // updateLinks keeps one link to the tally of each generation that has a round here or still to come.
 func (r *Relay) updateLinks(now time.Time) {
 	generations := r.chain[slices.Index(r.chain, r.chain.At(r.computeOldestTick(now))):]
 	r.links = slices.DeleteFunc(r.links, func(l *link) bool {
-		return !slices.ContainsFunc(generations, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.PublicKey })
+		return !slices.ContainsFunc(generations, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.tally.PublicKey })
 	})
 	for _, generation := range generations {
-		if l := r.findLink(generation); l != nil {
-			l.Collector = generation.Tally
-		} else {
-			r.links = append(r.links, &link{Collector: generation.Tally, probes: map[string]time.Time{}})
+		index := slices.IndexFunc(r.links, func(l *link) bool { return l.tally.PublicKey == generation.Tally.PublicKey })
+		if index < 0 {
+			index, r.links = len(r.links), append(r.links, &link{Selector: failover.Selector{Env: r.env}})
+		}
+		l := r.links[index]
+		l.tally = generation.Tally
+		l.rounds = slices.DeleteFunc(append(l.rounds[:0], r.rounds...), func(round *roundState) bool { return round.Network.Tally.PublicKey != l.tally.PublicKey })
+		var next *protocol.Round
+		if len(l.rounds) > 0 {
+			next = l.rounds[0].Round
+		}
+		l.UpdatePlan(l.tally, r.memberships[l.tally.PublicKey], next)
+	}
+}
+
+// findWaitStart returns when a request was sent that the node in use has not answered, or zero.
+func (l *link) findWaitStart() time.Time {
+	for _, round := range l.rounds {
+		if s := &round.submission; s.retry.IsRunning() && s.target.address == l.Address {
+			return s.sentAt
 		}
 	}
+	return time.Time{}
 }
 
-func (r *Relay) findLink(generation *network.Generation) *link {
-	if index := slices.IndexFunc(r.links, func(l *link) bool { return l.PublicKey == generation.Tally.PublicKey }); index >= 0 {
-		return r.links[index]
+// refreshStatuses makes the relay ask for the status again, without waiting for the tally's next change.
+func (r *Relay) refreshStatuses() {
+	for _, l := range r.links {
+		l.isStatusStale = true
 	}
-	return nil
 }
 
-func (r *Relay) listRounds(l *link) []*roundState {
-	return slices.DeleteFunc(slices.Clone(r.rounds), func(round *roundState) bool { return round.Network.Tally.PublicKey != l.PublicKey })
-}
-
-// listShardAddresses returns the nodes that take the relay's requests for a round, in order of preference, and all nodes.
-func (r *Relay) listShardAddresses(l *link, round *roundState) (shard, members []string) {
-	key, members := r.env.Key.Public(), l.WithMembership(r.memberships[l.PublicKey]).ListAddresses()
-	slots := []int{protocol.HashRelay(key) % network.CountUsableNodes(len(members))}
-	if round != nil {
-		slots = round.ListShardNodes(round.FindShard(key))
+// listHeldRounds marks the rounds that the relay does not expect to report. In batch mode it marks none, because the time of
+// a source's failure would show when the relay had events.
+func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
+	for _, round := range l.rounds {
+		hasGivenUp := r.options.SourceMode == ContinuousMode &&
+			(round.Phase.isGivenUp() || round.Phase.isCounting() && r.explainMissingTicks(round, r.env.Now()) != "")
+		held = append(held, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest, HasGivenUp: hasGivenUp})
 	}
-	for _, slot := range slots {
-		shard = append(shard, members[slot%len(members)])
-	}
-	return shard, members
+	return held
 }
 
-// listAddresses returns every address of a tally, in order of preference for round, which may be nil. Those of the
-// network file stay in the list in case the stored membership is outdated.
-func (r *Relay) listAddresses(l *link, round *roundState) (addresses []string) {
-	shard, members := r.listShardAddresses(l, round)
-	for _, address := range slices.Concat(shard, members, l.ListAddresses()) {
-		if !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
-}
-
-// findOldestRound returns the round whose report is next, which selects the node and the intervals, or nil.
-func (r *Relay) findOldestRound(l *link) *roundState {
-	if rounds := r.listRounds(l); len(rounds) > 0 {
-		return rounds[0]
-	}
-	return nil
-}
-
-func (l *link) computeProbeTimeout() time.Duration {
-	return minProbeTimeout + 4*min(l.roundTrip, time.Second)
-}
-
+// stepLink keeps a long poll running at the node in use, and probes it if the poll's request or answer is outdated.
 func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
-	addresses := r.listAddresses(l, r.findOldestRound(l))
-	if l.address != "" && !slices.Contains(addresses, l.address) {
-		r.leaveNode(l, errors.New("the address is no longer the tally's"))
-	}
-	if l.address != "" && len(addresses) > 1 {
-		r.watchNode(l, addresses[0], alarm)
-	}
-	if l.address != "" {
-		r.requestNews(l, alarm)
-	} else if alarm.HasElapsed(l.searchedAt, l.searchDelay) {
-		r.probeNode(l, addresses[l.searchIndex%len(addresses)])
-		l.searchIndex, l.attemptCount = l.searchIndex+1, l.attemptCount+1
-		l.searchedAt, l.searchDelay = alarm.Now, l.computeProbeTimeout()*time.Duration(min(l.attemptCount, len(addresses)))
-	}
-}
-
-// watchNode probes the node in use while a request waits for it, and four times per round, because a silent node would
-// hold the long poll for ever. That heartbeat also finds the preferred node once it is back.
-func (r *Relay) watchNode(l *link, preferred string, alarm *node.Alarm) {
-	heartbeatInterval := min(max(r.env.GetUptime()/8, time.Second), idleRetryLimit)
-	if round := r.findOldestRound(l); round != nil {
-		heartbeatInterval = min(max(round.Measurement.Schedule.RoundDuration/4, time.Second), 10*time.Minute)
-	}
-	probedAt, isProbing := l.probes[l.address]
-	switch sentAt, isWaiting := r.findPendingRequest(l); {
-	case isProbing:
-		if alarm.HasElapsed(probedAt, l.computeProbeTimeout()) {
-			r.leaveNode(l, errors.New("the node is silent"))
+	probes := l.Step(alarm, l.findWaitStart())
+	if l.Address != "" && alarm.HasElapsed(l.answeredAt, minPollInterval) {
+		if l.poll == nil {
+			l.poll = r.requestStatus(l, l.Address, false)
 		}
-	case isWaiting:
-		if alarm.HasElapsed(sentAt, probeDelay) && alarm.HasElapsed(l.answeredAt, max(probeDelay, alarm.Now.Sub(sentAt)/8)) {
-			r.probeNode(l, l.address)
-		}
-	case alarm.HasElapsed(l.heartbeatAt, heartbeatInterval):
-		l.heartbeatAt = alarm.Now
-		r.probeNode(l, l.address)
-		r.probeNode(l, preferred)
-	}
-}
-
-// leaveNode starts the search at the node after the one in use. Requests that are running there can still succeed.
-func (r *Relay) leaveNode(l *link, cause error) {
-	r.env.Logger.Debug("leaving a node of the tally", "address", l.address, "cause", cause)
-	l.searchIndex, l.attemptCount = slices.Index(r.listAddresses(l, r.findOldestRound(l)), l.address)+1, 1
-	l.address, l.heartbeatAt = "", r.env.Now()
-	r.delaySearch(l, cause)
-}
-
-// delaySearch schedules the next probe after a failure: at once while an address is untried, and then with a backoff.
-func (r *Relay) delaySearch(l *link, cause error) {
-	now, round := r.env.Now(), r.findOldestRound(l)
-	l.searchedAt, l.searchDelay = now, 0
-	promptInterval, limit := maxDialInterval, idleRetryLimit
-	if round != nil {
-		// A handshake takes the tally about as long as a request of handshakeBytes does.
-		const handshakeBytes = 60_000
-		promptInterval, limit = min(promptInterval, 2*round.computeRetryLimit()), min(limit, round.computeRetryLimit())
-		l.searchDelay = r.drawDelay(round, handshakeBytes, 4*round.computeRetryLimit())
-	}
-	if l.attemptCount < len(r.listAddresses(l, round)) {
-		return
-	}
-	if l.lastError == nil {
-		l.failedAt = now
-		if errors.Is(cause, node.ErrKeyNotListed) {
-			r.env.Logger.Info("waiting for a roster that lists this relay")
-		} else {
-			r.env.Logger.Warn("the tally is unreachable", "error", cause)
+		if l.isStatusStale || !slices.Equal(l.heldRounds, r.listHeldRounds(l)) {
+			probes = append(probes, l.Address)
 		}
 	}
-	interval := max(promptInterval, min(now.Sub(l.failedAt)/outageDivisor, limit), 2)
-	l.lastError, l.searchDelay = cause, max(l.searchDelay, interval/2+time.Duration(r.env.Random()%uint64(interval/2)), getRetryAfter(cause))
+	for _, address := range probes {
+		if l.BeginProbe(address) {
+			l.isStatusStale = false
+			r.requestStatus(l, address, true)
+		}
+	}
+	for _, round := range l.rounds {
+		r.submit(l, round, alarm)
+	}
 }
 
-func getRetryAfter(err error) time.Duration {
-	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
-		return refusal.RetryAfter
+func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.StatusRequest {
+	l.heldRounds = r.listHeldRounds(l)
+	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.Latest().Digest()}
+	timeout, holdTimeout, sentAt := idlePollTimeout, idlePollTimeout, r.env.GetUptime()
+	if len(l.rounds) > 0 {
+		// The tally's status changes at least once per round.
+		timeout, holdTimeout = l.rounds[0].computeRequestTimeout(), 2*l.rounds[0].Measurement.Schedule.RoundDuration
 	}
-	return 0
+	if !isProbe {
+		request.Token, timeout = l.token, max(timeout, holdTimeout)
+	}
+	node.Request(r.env, l.tally.At(address), request, timeout, func(status *protocol.Status, err error) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		switch {
+		case r.isStopped || !isProbe && l.poll != request:
+			return
+		case isProbe:
+			l.EndProbe(address, err, !l.findWaitStart().IsZero())
+		default:
+			l.poll = nil
+		}
+		if address == l.Address && err != nil {
+			l.Leave(err)
+		} else if address == l.Address {
+			r.clock.recordCollectorTime(status.Time, sentAt, r.env.GetUptime())
+			r.applyStatus(l, status)
+		}
+	})
+	return request
+}
+
+func (r *Relay) applyStatus(l *link, status *protocol.Status) {
+	if status.Incarnation != l.incarnation {
+		l.poll = nil
+	}
+	l.token, l.incarnation, l.answeredAt, l.awaitsApproval = status.Token, status.Incarnation, r.observeClock(), status.AwaitsApproval
+	isChanged := r.adoptSuccessors(status.Successors)
+	if status.Membership.Supersedes(r.memberships[l.tally.PublicKey]) && status.Membership.Verify(l.tally.PublicKey) == nil {
+		r.memberships[l.tally.PublicKey], isChanged = status.Membership, true
+	}
+	for _, roundStatus := range status.Rounds {
+		switch round := r.findRound(int64(roundStatus.Round)); {
+		case round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey:
+		case !roundStatus.Closed:
+			if l.ChooseAddress(round.Round, 0) == l.Address {
+				r.applyRoundStatus(round, roundStatus, status.Incarnation)
+			}
+		case l.answeredAt.Before(round.Times.EndTime()):
+			r.giveUp(round, roundRejected, "the collectors have closed it")
+		default:
+			r.dropRounds(func(other *roundState) bool { return other == round })
+		}
+	}
+	if r.adoptDescriptors(status.Descriptors, status.Roles) || isChanged {
+		r.saveSchedule()
+	}
+}
+
+// applyRoundStatus spares the relay what the tally has, and makes it repeat what a restarted or replaced node lacks.
+func (r *Relay) applyRoundStatus(round *roundState, status protocol.RoundStatus, incarnation uint64) {
+	round.submission.needsEnrollment = status.NeedsEnrollment
+	switch {
+	case status.Reported:
+		r.confirmReport(round)
+	case status.Conflicted:
+		r.giveUp(round, chainRefused, conflictReason)
+		round.applyTransition(conflictConfirmed)
+	case round.submission.confirmedBy != incarnation:
+		round.applyTransition(confirmationLost)
+	}
 }

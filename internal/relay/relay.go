@@ -94,12 +94,12 @@ func (r *Relay) Step() time.Time {
 	})
 	r.retractCursors(alarm.Now)
 	r.checkOverlapReset()
+	for _, round := range r.rounds {
+		r.stepRound(round, alarm)
+	}
 	r.updateLinks(alarm.Now)
 	for _, l := range r.links {
 		r.stepLink(l, alarm)
-	}
-	for _, round := range r.rounds {
-		r.stepRound(round, alarm)
 	}
 	for _, session := range slices.Clone(r.sessions) {
 		if session.acknowledge() {

@@ -49,8 +49,6 @@ type roundState struct {
 	isReportSaved bool
 }
 
-func (round *roundState) contains(tick int64) bool { return round.overlaps(tick, tick) }
-
 // overlaps reports whether the round has one of the ticks from first to last.
 func (round *roundState) overlaps(first, last int64) bool {
 	return max(first, int64(round.ID)) <= min(last, round.Times.End-1)
@@ -66,7 +64,7 @@ func (round *roundState) computeReconnectDelay() time.Duration {
 }
 
 func (r *Relay) findRound(tick int64) *roundState {
-	if index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return round.contains(tick) }); index >= 0 {
+	if index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return round.overlaps(tick, tick) }); index >= 0 {
 		return r.rounds[index]
 	}
 	return nil
@@ -83,7 +81,6 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 		round.report, round.classifier = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes()), nil
 		round.applyTransition(vectorSealed)
 	}
-	r.submit(round, alarm)
 	if round.isReportSaveDue(alarm) {
 		r.saveReport(round)
 	}

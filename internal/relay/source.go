@@ -121,15 +121,15 @@ func (r *Relay) computeOldestTick(now time.Time) int64 {
 // skipTicks records that a source has lost its ticks up to and including last.
 func (r *Relay) skipTicks(source *sourceState, last int64) {
 	if last > source.Cursor {
-		r.giveUpTicks(source.Cursor+1, last, "a source's ticks from %s to %s are lost")
+		r.giveUpTicks(source.Cursor+1, last, "are lost")
 		r.advanceCursor(source, last)
 	}
 }
 
-func (r *Relay) giveUpTicks(first, last int64, format string) {
+func (r *Relay) giveUpTicks(first, last int64, cause string) {
 	for _, round := range r.rounds {
 		if round.overlaps(first, last) {
-			r.giveUp(round, countsIncomplete, format, formatTick(first), formatTick(last))
+			r.giveUp(round, countsIncomplete, "a source's ticks from %s to %s %s", formatTick(first), formatTick(last), cause)
 		}
 	}
 }
@@ -166,7 +166,7 @@ func (r *Relay) retractCursors(now time.Time) {
 	for _, source := range r.sources.Known {
 		source.EndedAt = min(source.EndedAt, now.UnixMilli())
 		if source.session == nil && source.Cursor > limit.Unix() {
-			r.giveUpTicks(now.Unix()+1, source.Cursor, "a source has sent the ticks from %s to %s ahead of their time")
+			r.giveUpTicks(now.Unix()+1, source.Cursor, "came ahead of their time")
 			source.Cursor = now.Unix()
 		}
 	}

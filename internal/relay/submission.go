@@ -2,9 +2,9 @@ package relay
 
 import (
 	"errors"
-	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -49,11 +49,6 @@ type submission struct {
 	confirmedBy uint64
 }
 
-// computeRetryLimit keeps retries well inside the enroll window and the grace period.
-func (round *roundState) computeRetryLimit() time.Duration {
-	return min(round.Measurement.Schedule.ReportGrace, round.Measurement.Schedule.EnrollWindow) / 8
-}
-
 // computeRequestTimeout also sets how soon the transport gives up a dead connection.
 func (round *roundState) computeRequestTimeout() time.Duration {
 	return max(round.Measurement.Schedule.ReportGrace, minRequestTimeout)
@@ -75,33 +70,13 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 	return noRequest
 }
 
-// chooseAddress returns the node in use unless that is known to be outside the round's shard, as after a change of the
-// number of nodes.
-func (r *Relay) chooseAddress(l *link, round *roundState) string {
-	shard, members := r.listShardAddresses(l, round)
-	if slices.Contains(shard, l.address) || !slices.Contains(members, l.address) {
-		return l.address
-	}
-	return shard[round.submission.failureCount%len(shard)]
-}
-
-// findPendingRequest returns when a request was sent that the node in use has not answered.
-func (r *Relay) findPendingRequest(l *link) (sentAt time.Time, isWaiting bool) {
-	for _, round := range r.listRounds(l) {
-		if s := &round.submission; s.retry.IsRunning() && s.target.address == l.address {
-			return s.sentAt, true
-		}
-	}
-	return time.Time{}, false
-}
-
 // submit sends the round's next request. While no node is in use, only the link's probes try to reach the tally.
-func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
-	s, l := &round.submission, r.findLink(round.Network)
-	if l == nil || l.address == "" {
+func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
+	s := &round.submission
+	if l.Address == "" {
 		return
 	}
-	target := requestTarget{r.selectRequest(round, alarm), r.chooseAddress(l, round), l.incarnation}
+	target := requestTarget{r.selectRequest(round, alarm), l.ChooseAddress(round.Round, s.failureCount), l.incarnation}
 	if target != s.target {
 		if s.retry.IsRunning() {
 			s.retry = node.Retry{}
@@ -123,8 +98,8 @@ func (r *Relay) submit(round *roundState, alarm *node.Alarm) {
 // avoidNode turns from the target of the round's request to the next node.
 func (r *Relay) avoidNode(l *link, round *roundState, cause error) {
 	round.submission.failureCount++
-	if round.submission.target.address == l.address {
-		r.leaveNode(l, cause)
+	if round.submission.target.address == l.Address {
+		l.Leave(cause)
 	}
 	r.env.Wake()
 }
@@ -165,7 +140,7 @@ func (r *Relay) confirmReport(round *roundState) {
 func callTally[Response any](r *Relay, l *link, round *roundState, request protocol.Message, timeout time.Duration, accept func(*Response)) {
 	s := &round.submission
 	attemptCount := s.attemptCount
-	node.Request(r.env, l.At(s.target.address), request, timeout, func(response *Response, err error) {
+	node.Request(r.env, l.tally.At(s.target.address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if err == nil && !r.isStopped {
@@ -174,7 +149,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 		if attemptCount != s.attemptCount || r.isStopped {
 			return
 		}
-		s.retry.End(r.env, err, round.computeRetryLimit())
+		s.retry.End(r.env, err, failover.ComputeRetryLimit(round.Round))
 		switch {
 		case err == nil:
 			s.target = requestTarget{}
@@ -184,8 +159,8 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 			r.giveUp(round, chainRefused, conflictReason)
 		case protocol.HasRefusalCode(err, protocol.Rejected):
 			r.giveUp(round, roundRejected, "the tally answered %v", err)
-		case getRetryAfter(err) > 0:
-			s.notBefore = r.env.Now().Add(getRetryAfter(err))
+		case failover.GetRetryAfter(err) > 0:
+			s.notBefore = r.env.Now().Add(failover.GetRetryAfter(err))
 		case round.TallyNodeCount > 1 || !protocol.HasRefusalCode(err, protocol.Unavailable):
 			r.avoidNode(l, round, err)
 		}

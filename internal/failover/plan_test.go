@@ -1,8 +1,10 @@
-package relay
+package failover
 
 import (
 	"testing"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 func TestSpreadGrowsWithTheNetwork(t *testing.T) {
@@ -16,7 +18,9 @@ func TestSpreadGrowsWithTheNetwork(t *testing.T) {
 		{60_000, 10 * time.Minute, 28 * time.Second},
 		{60_000, 20 * time.Second, 10 * time.Second},
 	} {
-		if actual := computeSpread(test.honestCount, vectorBytes, test.grace).Round(time.Second); actual != test.expected {
+		round := new(protocol.Round)
+		round.Noise.HonestCount, round.TallyNodeCount = 3*test.honestCount, 3
+		if actual := computeSpread(round, vectorBytes, test.grace).Round(time.Second); actual != test.expected {
 			t.Errorf("spread for honestCount %d and grace %s is %s, expected %s", test.honestCount, test.grace, actual, test.expected)
 		}
 	}

@@ -1,0 +1,140 @@
+// Package failover selects the one node of a tally to which a relay sends its requests, and paces the relay's dials.
+//
+// A request goes only to a node that has answered a probe, which a node does at once however long other requests take.
+// So a busy node is told from a dead one without repeating a large request, and during an outage only probes dial.
+// See journal/tally-failover.md.
+package failover
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// A node that leaves a request unanswered for probeDelay gets a probe, and minProbeTimeout or more to answer it.
+	probeDelay      = 750 * time.Millisecond
+	minProbeTimeout = time.Second
+	// maxDialInterval applies early in an outage. Later the interval is the outage's duration divided by outageDivisor.
+	maxDialInterval, outageDivisor = 1200 * time.Millisecond, 20
+)
+
+var errSilent = errors.New("the node does not answer")
+
+// Selector is the state of the selection. Its methods are not safe for concurrent use.
+type Selector struct {
+	Env *node.Environment
+	plan
+	// Address is that of the node in use. It is empty during a search.
+	Address string
+	// LastError is set from the failure of every address until the next answer.
+	LastError error
+
+	// probes holds the start of the running probes, by address.
+	probes                  map[string]time.Time
+	answeredAt, heartbeatAt time.Time
+	roundTrip               time.Duration
+	// The search probes the address with index searchIndex once searchDelay has passed since searchedAt.
+	searchIndex, attemptCount int
+	searchedAt, failedAt      time.Time
+	searchDelay               time.Duration
+}
+
+// computeProbeTimeout grows with the latest round trip, so that a tally whose nodes are all slow is not searched.
+func (s *Selector) computeProbeTimeout() time.Duration {
+	return minProbeTimeout + 4*min(s.roundTrip, time.Second)
+}
+
+// Step returns the addresses that are due for a probe. waitingSince is when a request was sent that the node in use has
+// not answered, or zero.
+func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time) []string {
+	addresses := s.addresses
+	probedAt, isProbing := s.probes[s.Address]
+	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.HasElapsed(probedAt, s.computeProbeTimeout())) {
+		s.Leave(errSilent)
+	}
+	switch {
+	case s.Address == "":
+		if alarm.HasElapsed(s.searchedAt, s.searchDelay) {
+			address := addresses[s.searchIndex%len(addresses)]
+			s.searchIndex, s.attemptCount = s.searchIndex+1, s.attemptCount+1
+			s.searchedAt, s.searchDelay = alarm.Now, s.computeProbeTimeout()*time.Duration(min(s.attemptCount, len(addresses)))
+			return []string{address}
+		}
+	case len(addresses) == 1 || isProbing:
+	case !waitingSince.IsZero():
+		if alarm.HasElapsed(waitingSince, probeDelay) && alarm.HasElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
+			return []string{s.Address}
+		}
+	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
+	case alarm.HasElapsed(s.heartbeatAt, s.heartbeatInterval):
+		s.heartbeatAt = alarm.Now
+		return []string{s.Address, addresses[0]}
+	}
+	return nil
+}
+
+// BeginProbe returns false if a probe of address is running. Otherwise the caller sends one, and later calls EndProbe.
+func (s *Selector) BeginProbe(address string) bool {
+	if _, isRunning := s.probes[address]; isRunning {
+		return false
+	}
+	if s.probes == nil {
+		s.probes = map[string]time.Time{}
+	}
+	s.probes[address] = s.Env.Now()
+	return true
+}
+
+// EndProbe takes a node into use if it is the first to answer in a search, or if it is the preferred one and has answered
+// in time while no request is waiting that would have to be repeated.
+func (s *Selector) EndProbe(address string, err error, isWaiting bool) {
+	now := s.Env.Now()
+	roundTrip := max(now.Sub(s.probes[address]), 0)
+	delete(s.probes, address)
+	isBetter := address == s.addresses[0] && roundTrip < s.computeProbeTimeout() && !isWaiting
+	switch {
+	case err != nil && s.Address == "":
+		s.delaySearch(err)
+	case err != nil && s.Address == address:
+		s.Leave(err)
+	case err == nil && (s.Address == "" || s.Address == address || isBetter):
+		s.Address, s.answeredAt, s.roundTrip, s.LastError = address, now, roundTrip, nil
+	}
+}
+
+// Leave starts a search at the node after the one in use. Requests that are running there can still succeed.
+func (s *Selector) Leave(cause error) {
+	s.searchIndex, s.attemptCount = slices.Index(s.addresses, s.Address)+1, 1
+	s.Address, s.heartbeatAt = "", s.Env.Now()
+	s.delaySearch(cause)
+}
+
+// delaySearch schedules the next probe after a failure: without a backoff only while an address is untried.
+func (s *Selector) delaySearch(cause error) {
+	s.searchedAt, s.searchDelay = s.Env.Now(), drawDelay(s.Env, s.spread)
+	if s.attemptCount < len(s.addresses) {
+		return
+	}
+	if s.LastError == nil {
+		s.failedAt = s.searchedAt
+		if errors.Is(cause, node.ErrKeyNotListed) {
+			s.Env.Logger.Info("waiting for a roster that lists this relay")
+		} else {
+			s.Env.Logger.Warn("the tally is unreachable", "addresses", s.addresses, "error", cause)
+		}
+	}
+	interval := max(min(maxDialInterval, 2*s.retryLimit), min(s.searchedAt.Sub(s.failedAt)/outageDivisor, s.retryLimit))
+	s.LastError, s.searchDelay = cause, max(s.searchDelay, interval/2+drawDelay(s.Env, interval/2), GetRetryAfter(cause))
+}
+
+// GetRetryAfter returns the delay for which a refusal asks, or zero for another error.
+func GetRetryAfter(err error) time.Duration {
+	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		return refusal.RetryAfter
+	}
+	return 0
+}
