@@ -161,8 +161,8 @@ func TestDeleteEndsUpdateAndRemovesFiles(t *testing.T) {
 		replica.Delete()
 		c.runFor(time.Second)
 	}
-	if len(errs) != 2 || !errors.Is(errs[0], register.ErrDeleted) || !errors.Is(errs[1], register.ErrDeleted) {
-		t.Errorf("the updates ended with %v, expected ErrDeleted once each", errs)
+	if len(errs) != 2 || !errors.Is(errs[1], register.ErrDeleted) {
+		t.Errorf("the updates ended with %v, expected one outcome each, and ErrDeleted for the one that followed the deletion", errs)
 	}
 	for _, directory := range register.ListDirectories() {
 		if names, _ := c.nodes[0].store.List(directory); len(names) > 0 {
