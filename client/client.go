@@ -26,8 +26,10 @@ var (
 	ErrUncounted = errors.New("not counted in a round")
 	// ErrRefused reports that the relay refused this client permanently. The client has stopped.
 	ErrRefused = errors.New("the relay refused the source")
+	// ErrNoBye reports that the context of Close ended before the relay answered.
+	ErrNoBye = errors.New("goodbye was not acknowledged")
 	// ErrNeedsSource is returned by WaitUntilCounting with Options.Batch.
-	ErrNeedsSource = errors.New("no continuous source is connected to the relay")
+	ErrNeedsSource = errors.New("a file or a pipe covers no time")
 )
 
 // needsSourceTimeout is the time in which a daemon reconnects to a relay that has just started.
@@ -159,7 +161,7 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 
 // Close says goodbye, waits until the relay has acknowledged every tick or ctx ends, and zeroes
 // the buffer. It returns nil only if every event was acknowledged as counted; otherwise the error
-// wraps ErrUncounted, ErrDiscarded, ErrRefused or the cause of ctx. Rejected lines are reported
+// wraps ErrUncounted, ErrDiscarded, ErrRefused, or ErrNoBye and the cause of ctx. Rejected lines are reported
 // only to Options.OnRejected.
 //
 // Without a goodbye the relay cannot tell that no event was lost, and sits out the round.
@@ -183,7 +185,7 @@ func (c *Client) Close(ctx context.Context) error {
 		if c.status.Connected {
 			reason = "the relay is connected but has not answered"
 		}
-		errs = append(errs, fmt.Errorf("goodbye was not acknowledged: %s: %w", reason, context.Cause(ctx)))
+		errs = append(errs, fmt.Errorf("%w: %s: %w", ErrNoBye, reason, context.Cause(ctx)))
 	}
 	c.stopGoroutines() // Under the mutex, so that no hello follows the decision that none was sent.
 	if errors.Is(c.stopCause, ErrRefused) {

@@ -28,10 +28,6 @@ const (
 
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
-// batchAdvice follows an error that source_mode causes.
-const batchAdvice = `a file or a pipe covers no time. For a relay that is fed by hand, set source_mode = "batch" in its config.toml ` +
-	`and restart it. For a daemon's log use --follow, and for a pipe straight from a daemon --continuous`
-
 // sendBatch sends the input once the relay is counting, and claims no time.
 func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err error) {
 	// Only the start is aborted. After it, buffered events are worth retrying for the whole timeout.
@@ -101,7 +97,7 @@ func (s *eventSender) waitUntilCounting(ctx context.Context) error {
 	defer cancel()
 	err := s.source.WaitUntilCounting(ctx)
 	if errors.Is(err, client.ErrNeedsSource) {
-		return fmt.Errorf("%w\n%s", err, batchAdvice)
+		return fmt.Errorf("%w\nto send a daemon's log, use --follow; for a pipe straight from a daemon, use --continuous", err)
 	}
 	return err
 }

@@ -13,8 +13,12 @@ import (
 	"github.com/kalvane/kalcount/internal/logfile"
 )
 
-// livePollInterval bounds the difference between the time at which a daemon writes an event and the time of its tick.
 const livePollInterval = 100 * time.Millisecond
+
+// schedulePoll waits for the next multiple of livePollInterval, so that a tick closes at its second boundary.
+func schedulePoll() <-chan time.Time {
+	return time.After(livePollInterval - time.Duration(time.Now().Nanosecond())%livePollInterval)
+}
 
 // openForwarder opens a source that starts at once, like a daemon, and lets the caller close its ticks.
 func (s *eventSender) openForwarder(socketPath string, options client.Options) (err error) {
@@ -55,9 +59,9 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 	}
 	// A service manager signals the whole pipeline, and the daemon may still write its last events.
 	var stopTimeout <-chan time.Time
-	for inputDone, signaled, polls := s.startInput(), ctx.Done(), time.Tick(livePollInterval); ; {
+	for inputDone, signaled := s.startInput(), ctx.Done(); ; {
 		select {
-		case <-polls:
+		case <-schedulePoll():
 			s.markCaughtUp()
 			s.source.RecordHeartbeat()
 		case err := <-inputDone:
@@ -112,7 +116,7 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		s.source.ReportLoss()
 		s.printLoss("the log was already being written; start this command before the daemon")
 	}
-	for polls := time.Tick(livePollInterval); ; <-polls {
+	for ; ; <-schedulePoll() {
 		hasData, err := follower.Poll()
 		if errors.Is(err, logfile.ErrLinesLost) {
 			s.source.ReportLoss()
@@ -130,7 +134,11 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		case !hasHeartbeats:
 			return s.abortRun("the log has no heartbeat, so its writer may still be running")
 		case time.Since(lastLineAt) > s.maxLag:
-			return s.finishRun(ctx, nil)
+			// Events in no round are ordinary in a long run, and their reasons have been printed.
+			if err := s.closeSource(ctx, s.timeout); errors.Is(err, client.ErrNoBye) || errors.Is(err, client.ErrRefused) {
+				return err
+			}
+			return nil
 		case lastLineAt.Sub(stoppedAt) > sendShutdownTimeout:
 			return s.abortRun("the log is still being written; stop the daemon before this command")
 		}

@@ -237,9 +237,9 @@ func TestSendPrintsEachOutageOnce(t *testing.T) {
 
 func TestSendToRelayWithoutContinuousSourceSaysWhatToSet(t *testing.T) {
 	t.Parallel()
-	relay := ticktest.StartRelay(t, ticktest.Behavior{NotCountingReason: "no coverage", NeedsSource: true})
+	relay := ticktest.StartRelay(t, ticktest.Behavior{NotCountingReason: `set source_mode = "batch"`, NeedsSource: true})
 	_, err := runSendCommand(t.Context(), relay, strings.NewReader("{}"), "--timeout=1h")
-	if !errors.Is(err, client.ErrNeedsSource) || !strings.Contains(err.Error(), `set source_mode = "batch"`) {
+	if !errors.Is(err, client.ErrNeedsSource) || !strings.Contains(err.Error(), `set source_mode = "batch"`) || !strings.Contains(err.Error(), "--follow") {
 		t.Errorf("error is %v, expected the setting", err)
 	}
 	if r := relay.GetRecord(); len(r.Events) != 0 || r.CoveredTickCount != 0 {
