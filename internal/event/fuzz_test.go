@@ -142,6 +142,8 @@ func (e *referenceEvent) computeTotals(state *testState, touched []uint64) total
 			return 2*big.NewRat(edge, 1).Cmp(number) - 1
 		})
 		return totals{"size/" + []string{"(-inf, -1)", "[-1, 0)", "[0, 10)", "[10, inf)"}[index]: 1}
+	case "S", "V", "H", "C", "G":
+		return totals{"rejected_events": 1}
 	case "c":
 		markClient(0, 0)
 	case "g":

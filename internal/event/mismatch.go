@@ -1,8 +1,10 @@
 package event
 
 import (
+	"bytes"
 	"fmt"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
@@ -50,6 +52,11 @@ func (p *typePlan) reportMismatches(values []fieldValue, warn func(string)) (has
 
 // findSimilarType returns the index of the used event type that the unused one in text misspells, or -1.
 func (c *Classifier) findSimilarType(text []byte) int {
+	if bytes.IndexByte(text, '\\') >= 0 {
+		var scratch nameScratch
+		defer confine.Erase(scratch[:])
+		text = unescapeText(scratch[:], text)
+	}
 	for index, name := range c.types.names {
 		if isMisspelling(text, name) {
 			return index

@@ -22,7 +22,7 @@ func TestMisspelledTypeCountsInRejectedEvents(t *testing.T) {
 	m := parseMeasurement(t, privacyTable+"[[statistic]]\nname = 'n'\nevent = 'tcp4_stream'\nuser_bound = 1")
 	for eventType, isMisspelled := range map[string]bool{
 		"tcp4_streams": true, "tcp4_strem": true, "tcp4_straem": true, "tcp4-stream": true, "tcp4Stream": true, "TCP4_STREAM": true,
-		" tcp4_stream": true, "tcp4_streem": true, "tcp4_circuit": false, "tcp4_stream_end": false, "udp4_stream": false,
+		" tcp4_stream": true, "tcp4_streem": true, `\u0074cp4_strem`: true, "tcp4_circuit": false, "tcp4_stream_end": false, "udp4_stream": false,
 		"tcp6_stream": false, "tcp4": false, "": false,
 	} {
 		state, expectedTotals := newTestState(m), totals{}

@@ -20,6 +20,8 @@ type nameIndex struct {
 	names []string
 	// indexes also holds each name's decomposed form (NFD), because a measurement has composed accents and an event may not.
 	indexes map[string]int
+	// needsMap is set if names is too long for a linear search, or lacks a decomposed form.
+	needsMap bool
 	// keyPatterns holds the pattern of each of the first maxLinearSearchCount names.
 	keyPatterns []keyPattern
 }
@@ -73,6 +75,7 @@ func (n *nameIndex) addName(name string) int {
 		if decomposed := norm.NFD.String(name); len(decomposed) <= measurement.MaxNameBytes {
 			n.indexes[decomposed] = index
 		}
+		n.needsMap = len(n.names) > maxLinearSearchCount || len(n.indexes) > len(n.names)
 		if index < maxLinearSearchCount {
 			n.keyPatterns = append(n.keyPatterns, newKeyPattern(name))
 		}
@@ -85,7 +88,7 @@ func (n *nameIndex) findText(text []byte, kind valueKind) int {
 	if kind == kindEscapedString {
 		return n.findEscapedText(text)
 	}
-	if len(n.names) <= maxLinearSearchCount && len(n.indexes) == len(n.names) {
+	if !n.needsMap {
 		for index, name := range n.names {
 			if name == string(text) {
 				return index

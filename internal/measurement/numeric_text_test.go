@@ -5,8 +5,20 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/kalvane/kalcount/internal/codec"
 )
+
+// hasOnlyParsableStrings reports whether Parse would neither refuse nor compose a string of m.
+func hasOnlyParsableStrings(m *Measurement) bool {
+	isRefused := func(texts []string, isClassMember bool) bool {
+		return slices.ContainsFunc(texts, func(text string) bool { return checkStringItem(text, isClassMember) != nil })
+	}
+	return norm.NFC.IsNormal(codec.Encode(m)) && !slices.ContainsFunc(m.Statistics, func(s Statistic) bool {
+		return isRefused(s.Values.Strings, false) || slices.ContainsFunc(s.Classes, func(c Class) bool { return isRefused(c.Members.Strings, true) })
+	})
+}
 
 func TestMistypedClassMembersAreRefused(t *testing.T) {
 	for _, member := range []string{
