@@ -12,17 +12,20 @@ import (
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
-// keeperProbe holds what must disappear from one keeper.
+// keeperProbe holds what must disappear from one node of a keeper.
 type keeperProbe struct {
 	*harness.Node
-	keyForms     []secret
+	keyForms []secret
+	// stored is the part of keyForms that belongs in the key file.
+	stored       []secret
 	seeds, masks secret
 	keyPath      string
 	// keyFile stays open, so that it shows the contents that the keeper leaves in the unlinked file.
 	keyFile *os.File
 }
 
-// probeKeepers waits until each keeper's worker holds its secrets, which is the positive control.
+// probeKeepers waits until each node's worker holds its secrets, which is the positive control. The probes are ordered
+// by keeper, and then by slot.
 func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 	keys := f.readRoundKeys(t)
 	var shares []share
@@ -30,16 +33,35 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 		shares = append(shares, f.recoverShares(t, keys, f.listEnrollments(t, r)[0])...)
 	}
 	for keeperIndex, keeper := range f.Keepers {
-		p := &keeperProbe{Node: keeper, keyForms: keys[keeperIndex].listForms(), keyPath: f.getKeyPath(keeper)}
-		p.seeds, p.masks = describeShares(slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return s.keeperIndex != keeperIndex }))
-		var err error
-		p.keyFile, err = os.Open(p.keyPath)
-		assert.RequireNoError(t, err)
-		t.Cleanup(func() { _ = p.keyFile.Close() })
-		p.expectConfined(t, "during the round", p.listSecrets())
-		probes = append(probes, p)
+		for _, node := range keeper.Siblings {
+			p := &keeperProbe{Node: node, keyForms: keys[keeperIndex].listForms(), keyPath: f.getKeyPath(node)}
+			p.seeds, p.masks = describeShares(slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return s.keeperIndex != keeperIndex }))
+			p.stored = p.keyForms[:1]
+			if len(keeper.Siblings) > 1 {
+				pieces := f.describePieces(t, keeper)
+				slot := slices.Index(keeper.Siblings, node)
+				p.keyForms, p.stored = append(p.keyForms, pieces...), slices.Delete(slices.Clone(pieces), slot, slot+1)
+			}
+			p.openKeyFile(t)
+			p.expectConfined(t, "during the round", p.listSecrets())
+			probes = append(probes, p)
+		}
 	}
 	return probes
+}
+
+func (p *keeperProbe) openKeyFile(t *testing.T) {
+	file, err := os.Open(p.keyPath)
+	assert.RequireNoError(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	p.keyFile = file
+}
+
+// listUnstoredSecrets returns the secrets that not even the key file may hold.
+func (p *keeperProbe) listUnstoredSecrets() []secret {
+	return slices.DeleteFunc(p.listSecrets(), func(value secret) bool {
+		return slices.ContainsFunc(p.stored, func(stored secret) bool { return stored.name == value.name })
+	})
 }
 
 func (p *keeperProbe) listSecrets() []secret {
@@ -57,7 +79,8 @@ func (p *keeperProbe) expectConfined(t *testing.T, moment string, inWorker []sec
 	expectPresent(t, "workers of "+p.Name+" "+moment, workers, inWorker...)
 	expectAbsent(t, "main process of "+p.Name+" "+moment, captureProcess(t, p.GetProcessID()), p.listSecrets()...)
 	disk := captureDisk(t, p.Node)
-	expectPresent(t, "disk of "+p.Name+" "+moment, disk, p.keyForms[0])
+	expectPresent(t, "disk of "+p.Name+" "+moment, disk, p.stored...)
+	expectAbsent(t, "disk of "+p.Name+" "+moment, disk, p.listUnstoredSecrets()...)
 	disk = slices.DeleteFunc(disk, func(part region) bool { return filepath.Join(p.Directory, part.name) == p.keyPath })
 	expectAbsent(t, "other files of "+p.Name+" "+moment, disk, p.listSecrets()...)
 }
@@ -85,7 +108,7 @@ func restartNode(t *testing.T, node *harness.Node) {
 
 func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 2*time.Minute, "", "", "", "")
+	f := startFixture(t, 2*time.Minute, 1)
 	probes := f.probeKeepers(t)
 	restartNode(t, f.Keepers[1])
 	probes[1].expectConfined(t, "after a restart during the round", probes[1].keyForms)
@@ -96,10 +119,7 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 			// Keeper 0 votes first. Without keeper 1 the round stays in that phase.
 			assert.RequireNoError(t, f.Keepers[1].Pause())
 		}
-		s := f.openSource(t, r)
-		s.openTick()
-		s.sendGoodbye()
-		reports = append(reports, newRandomSecret("the report of "+r.Name, f.waitForReport(t, r).Vector))
+		reports = append(reports, newRandomSecret("the report of "+r.Name, f.reportEmptyRound(t, r).Vector))
 		if disk := captureDisk(t, f.Tally); index == 0 {
 			// The running sum over one report equals that report. See journal/erasure.md.
 			expectPresent(t, "tally's disk with one report", disk, reports...)
@@ -126,7 +146,7 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 
 func TestKeeperAfterAbort(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 10*time.Minute, "", "", "", "")
+	f := startFixture(t, 10*time.Minute, 1)
 	probe := f.probeKeepers(t)[0]
 	f.Keepers[1].Kill()
 	assert.RequireNoError(t, f.Keepers[1].Wipe())
@@ -140,7 +160,7 @@ func TestKeeperAfterAbort(t *testing.T) {
 
 func TestKeeperAfterExpiry(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 12*time.Second, "", "", "", "")
+	f := startFixture(t, 12*time.Second, 1)
 	probes := f.probeKeepers(t)
 	f.Tally.Kill()
 	f.Keepers[1].Kill()
@@ -151,5 +171,7 @@ func TestKeeperAfterExpiry(t *testing.T) {
 	f.Keepers[0].Kill()
 	expectPresent(t, "disk of a keeper that was down at the expiry", captureDisk(t, f.Keepers[1]), probes[1].keyForms[0])
 	restartNode(t, f.Keepers[1])
+	// It first asks the other collectors for the time.
+	probes[1].waitUntilKeyUnlinked(t)
 	probes[1].expectErased(t, "after a start past the expiry")
 }

@@ -58,11 +58,13 @@ type relay struct {
 	metricsURL string
 }
 
-// startFixture starts one relay per element of checkpointIntervals; "" leaves periodic checkpoints off.
-func startFixture(t *testing.T, publishTimeout time.Duration, checkpointIntervals ...string) *fixture {
+// relayCount is the least that a roster allows.
+const relayCount = 4
+
+func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount int) *fixture {
 	requirePtraceCapability(t)
 	f := &fixture{Network: harness.NewNetwork(t, harness.Options{
-		RelayCount: len(checkpointIntervals), KeeperCount: 2, Measurement: measurementText,
+		RelayCount: relayCount, KeeperCount: 2, KeeperNodeCount: keeperNodeCount, Measurement: measurementText,
 		RoundDuration: 6 * time.Second, ReportGrace: time.Second, PublishTimeout: publishTimeout,
 	})}
 	for _, collector := range f.ListCollectors() {
@@ -77,9 +79,6 @@ func startFixture(t *testing.T, publishTimeout time.Duration, checkpointInterval
 		address := fmt.Sprint("127.0.0.1:", basePort+20+index)
 		assert.RequireNoError(t, node.SetConfigValue("metrics_listen", address))
 		assert.RequireNoError(t, node.SetConfigValue("log_level", "debug"))
-		if interval := checkpointIntervals[index]; interval != "" {
-			assert.RequireNoError(t, node.SetConfigValue("checkpoint_interval", interval))
-		}
 		f.relays = append(f.relays, &relay{node, insertRecorder(t, f.Network, node), "http://" + address + "/metrics"})
 		assert.RequireNoError(t, node.Start())
 	}
@@ -123,6 +122,14 @@ func (f *fixture) waitForReport(t *testing.T, r *relay) (report *protocol.Report
 		return report != nil && f.isReportConfirmed(t, r)
 	}))
 	return report
+}
+
+// reportEmptyRound ends the round at a relay, and returns its report once that is confirmed.
+func (f *fixture) reportEmptyRound(t *testing.T, r *relay) *protocol.Report {
+	s := f.openSource(t, r)
+	s.openTick()
+	s.sendGoodbye()
+	return f.waitForReport(t, r)
 }
 
 func (f *fixture) isReportConfirmed(t *testing.T, r *relay) bool {

@@ -28,24 +28,21 @@ type observation struct {
 	// tickCount and layerCount describe the live vector. memory is nil while the relay is stopped.
 	tickCount, layerCount int
 	memory, output        snapshot
-	// checkpoint was read from the disk before memory, so the relay had finished its layer when the capture began.
-	checkpoint []byte
+	checkpoint            []byte
 }
 
 func TestRelay(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 2*time.Minute, "", "", "1s", "1s", "", "1s")
+	f := startFixture(t, 2*time.Minute, 1)
 	keys, w := f.readRoundKeys(t), f.newWorkload(t)
-	// The round stays open until the last case has reported, so the others' report files stay on disk.
+	// The round stays open until the last relay has reported, so the others' report files stay on disk.
 	for _, testCase := range []struct {
 		name        string
 		busy, idle  *relay
 		isRestarted bool
 	}{
 		{"default", f.relays[0], f.relays[1], false},
-		{"checkpoint_interval", f.relays[2], f.relays[3], false},
-		{"restart", f.relays[4], nil, true},
-		{"restart with checkpoint_interval", f.relays[5], nil, true},
+		{"restart", f.relays[2], nil, true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			observations := f.runTicks(t, testCase.busy, w, testCase.isRestarted)
@@ -55,6 +52,7 @@ func TestRelay(t *testing.T) {
 			}
 		})
 	}
+	f.reportEmptyRound(t, f.relays[3])
 	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
 	assert.RequireNoError(t, err)
 }
@@ -63,7 +61,7 @@ func TestRelay(t *testing.T) {
 func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
 	s, layerCount := f.openSource(t, r), 1
 	observe := func(description string) {
-		observations = append(observations, f.observeRelay(t, r, description, int(s.nextTick-s.start), layerCount)...)
+		observations = append(observations, f.observeRelay(t, r, description, int(s.nextTick-s.start), layerCount))
 	}
 	observe("before the first tick")
 	for tickIndex := range tickCount {
@@ -92,20 +90,11 @@ func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool
 	return observations
 }
 
-// observeRelay captures a running relay. A checkpoint that is written during the capture has its layer's secrets in
-// memory legitimately, so they are searched for in a second capture. The first is still searched for all others.
-func (f *fixture) observeRelay(t *testing.T, r *relay, description string, countedTickCount, layerCount int) []observation {
-	first := observation{description: description, tickCount: countedTickCount, layerCount: layerCount}
-	first.checkpoint = captureDisk(t, r.Node).findRegion(checkpointRegion)
-	first.memory = captureMemory(t, r.Node)
-	first.output = append(f.captureOutput(t, r), r.traffic.captureTraffic()...)
-	second := first
-	second.checkpoint = first.output.findRegion(checkpointRegion)
-	if bytes.Equal(first.checkpoint, second.checkpoint) {
-		return []observation{first}
-	}
-	second.description, second.memory = description+" and a concurrent checkpoint", captureMemory(t, r.Node)
-	return []observation{first, second}
+func (f *fixture) observeRelay(t *testing.T, r *relay, description string, countedTickCount, layerCount int) observation {
+	o := observation{description: description, tickCount: countedTickCount, layerCount: layerCount, memory: captureMemory(t, r.Node)}
+	o.output = append(f.captureOutput(t, r), r.traffic.captureTraffic()...)
+	o.checkpoint = o.output.findRegion(checkpointRegion)
+	return o
 }
 
 // sendWhileScraping makes the relay allocate while it counts, so that its garbage collector preempts the counting.

@@ -12,8 +12,10 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/tests/harness"
 )
@@ -24,14 +26,41 @@ func (f *fixture) getKeyPath(keeper *harness.Node) string {
 	return filepath.Join(keeper.GetRoundKeyDirectory(), fmt.Sprintf("%d-%d-%d.key", int64(f.round.ID), f.round.Times.End, f.round.Times.Expiry))
 }
 
-// readRoundKeys returns each keeper's secret, with which its key file ends.
+// readKeySecrets returns the second record of the key file of each node of a keeper: the secret, or a share.
+func (f *fixture) readKeySecrets(t *testing.T, keeper *harness.Node) (stored [][]byte) {
+	const offset = 2*storage.RecordHeaderSize + 3*wordSize + mask.PublicKeySize
+	size := keyshare.SecretSize
+	if len(keeper.Siblings) > 1 {
+		size = keyshare.ShareSize
+	}
+	for _, node := range keeper.Siblings {
+		var content []byte
+		assert.RequireNoError(t, harness.WaitUntil(waitTimeout, node.Name+" has stored its key or share", func() bool {
+			content, _ = os.ReadFile(f.getKeyPath(node))
+			return len(content) >= offset+size
+		}))
+		stored = append(stored, content[offset:][:size])
+	}
+	return stored
+}
+
 func (f *fixture) readRoundKeys(t *testing.T) (keys []roundKeySecret) {
 	for _, keeper := range f.Keepers {
-		content, err := os.ReadFile(f.getKeyPath(keeper))
+		key, err := keyshare.Rebuild(f.readKeySecrets(t, keeper)...)
 		assert.RequireNoError(t, err)
-		keys = append(keys, roundKeySecret(content[len(content)-len(roundKeySecret{}):]))
+		keys = append(keys, key)
 	}
 	return keys
+}
+
+// describePieces returns the three pieces of a split key. The share of slot i lacks piece i.
+func (f *fixture) describePieces(t *testing.T, keeper *harness.Node) (pieces []secret) {
+	stored := f.readKeySecrets(t, keeper)
+	for index := range stored {
+		piece := stored[(index+1)%len(stored)][index*keyshare.SecretSize:][:keyshare.SecretSize]
+		pieces = append(pieces, newRandomSecret(fmt.Sprint("piece ", index, " of the round key"), piece))
+	}
+	return pieces
 }
 
 // listForms returns the secret and what key generation derives from it.

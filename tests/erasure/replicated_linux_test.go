@@ -1,0 +1,79 @@
+package erasure
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+const keeperNodeCount = 3
+
+// rejoinEmpty wipes a node, and waits until it has a share and its worker every secret again.
+func (p *keeperProbe) rejoinEmpty(t *testing.T) {
+	p.Kill()
+	assert.RequireNoError(t, p.Wipe())
+	assert.RequireNoError(t, p.Start())
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, p.Name+" has a share again", func() bool {
+		info, err := os.Stat(p.keyPath)
+		return err == nil && info.Size() > 0
+	}))
+	p.openKeyFile(t)
+	p.expectConfined(t, "after it has joined", p.listSecrets())
+}
+
+func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2*time.Minute, keeperNodeCount)
+	probes := f.probeKeepers(t)
+	probes[1].rejoinEmpty(t)
+	restartNode(t, probes[5].Node)
+	probes[5].expectConfined(t, "after a restart during the round", probes[5].listSecrets())
+	// The nodes that have sealed their shares for others have kept them from their main processes too.
+	for _, p := range probes {
+		p.expectConfined(t, "after a sibling has rebuilt the key", p.listSecrets())
+	}
+
+	killed, paused := probes[0], probes[3]
+	killed.Kill()
+	assert.RequireNoError(t, paused.Pause())
+	for _, r := range f.relays {
+		f.reportEmptyRound(t, r)
+	}
+	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
+	assert.RequireNoError(t, err)
+	for keeperProbes := range slices.Chunk(probes, keeperNodeCount) {
+		offline, disks := keeperProbes[0], captureDisk(t, keeperProbes[0].Node)
+		expectPresent(t, "disk of "+offline.Name+", which is offline", disks, offline.stored...)
+		for _, p := range keeperProbes[1:] {
+			p.expectErased(t, "after the vote")
+			disks = append(disks, captureDisk(t, p.Node)...)
+		}
+		expectAbsent(t, "all disks of the keeper of "+offline.Name, disks, offline.listUnstoredSecrets()...)
+	}
+
+	assert.RequireNoError(t, killed.Start())
+	assert.RequireNoError(t, paused.Resume())
+	for _, p := range []*keeperProbe{killed, paused} {
+		p.waitUntilKeyUnlinked(t)
+		p.expectErased(t, "after its return")
+	}
+}
+
+func TestLoneNodeAfterExpiry(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 30*time.Second, keeperNodeCount)
+	probe := f.probeKeepers(t)[0]
+	for _, node := range f.ListCollectors() {
+		if node != probe.Node {
+			node.Kill()
+		}
+	}
+	probe.expectConfined(t, "without any other node", probe.listSecrets())
+	time.Sleep(time.Until(f.round.Times.ExpiryTime()))
+	probe.waitUntilKeyUnlinked(t)
+	probe.expectErased(t, "after the expiry without any other node")
+}
