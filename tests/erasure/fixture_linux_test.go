@@ -56,6 +56,8 @@ type relay struct {
 	*harness.Node
 	traffic    *recorder
 	metricsURL string
+	// source has been connected since the round's start.
+	source *source
 }
 
 // relayCount is the least that a roster allows.
@@ -79,11 +81,20 @@ func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount in
 		address := fmt.Sprint("127.0.0.1:", basePort+20+index)
 		assert.RequireNoError(t, node.SetConfigValue("metrics_listen", address))
 		assert.RequireNoError(t, node.SetConfigValue("log_level", "debug"))
-		f.relays = append(f.relays, &relay{node, insertRecorder(t, f.Network, node), "http://" + address + "/metrics"})
+		f.relays = append(f.relays, &relay{Node: node, traffic: insertRecorder(t, f.Network, node), metricsURL: "http://" + address + "/metrics"})
 		assert.RequireNoError(t, node.Start())
+	}
+	for _, r := range f.relays {
+		// A relay enrolls only once it has had a source.
+		s := openSource(t, r, time.Now().Unix())
+		s.openTick()
+		s.sendGoodbye()
 	}
 	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "every relay has enrolled in one round", func() bool { return f.selectRound(t) }))
 	time.Sleep(time.Until(f.round.ID.Time()))
+	for _, r := range f.relays {
+		r.source = openSource(t, r, int64(f.round.ID))
+	}
 	return f
 }
 
@@ -126,7 +137,7 @@ func (f *fixture) waitForReport(t *testing.T, r *relay) (report *protocol.Report
 
 // reportEmptyRound ends the round at a relay, and returns its report once that is confirmed.
 func (f *fixture) reportEmptyRound(t *testing.T, r *relay) *protocol.Report {
-	s := f.openSource(t, r)
+	s := r.getSource(t)
 	s.openTick()
 	s.sendGoodbye()
 	return f.waitForReport(t, r)
@@ -161,8 +172,14 @@ type source struct {
 	nextTick   int64
 }
 
-func (f *fixture) openSource(t *testing.T, r *relay) *source {
-	s := &source{t: t, start: int64(f.round.ID), nextTick: int64(f.round.ID)}
+// getSource returns the relay's source for use in t, which may be a subtest.
+func (r *relay) getSource(t *testing.T) *source {
+	r.source.t = t
+	return r.source
+}
+
+func openSource(t *testing.T, r *relay, start int64) *source {
+	s := &source{t: t, start: start, nextTick: start}
 	s.connect(r)
 	return s
 }
@@ -174,7 +191,7 @@ func (s *source) connect(r *relay) {
 	s.t.Cleanup(func() { _ = connection.Close() })
 	assert.RequireNoError(s.t, connection.SetDeadline(time.Now().Add(2*waitTimeout)))
 	s.connection, s.replies = connection, bufio.NewScanner(connection)
-	s.write(tick.Append(nil, tick.Hello{Version: tick.Version, Source: "erasure", Start: s.start, Acknowledged: s.nextTick - 1}))
+	s.write(tick.Append(nil, tick.Hello{Version: tick.Version, Source: fmt.Sprint("erasure-", s.start), Start: s.start, Acknowledged: s.nextTick - 1}))
 	waitForReply[tick.Welcome](s)
 }
 

@@ -59,7 +59,7 @@ func TestRelay(t *testing.T) {
 
 // runTicks sends the workload tickCount times and a goodbye. It observes the relay before, between and after.
 func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
-	s, layerCount := f.openSource(t, r), 1
+	s, layerCount := r.getSource(t), 1
 	observe := func(description string) {
 		observations = append(observations, f.observeRelay(t, r, description, int(s.nextTick-s.start), layerCount))
 	}

@@ -82,7 +82,7 @@ func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
 	if slices.Equal(f.describeShape(t, busy), f.describeShape(t, idle)) {
 		t.Error("positive control: a relay that has reported has the shape of one that has not")
 	}
-	s := f.openSource(t, idle)
+	s := idle.getSource(t)
 	for range tickCount {
 		s.openTick()
 		s.closeTick()
