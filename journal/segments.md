@@ -9,7 +9,11 @@ the vector, a guard 66 KB, and the 36% with neither role 24 bytes.
 
 A relay's vector holds only the segments of its roles. The mean vector at 53% guards and 24% exits is 38.5 KB instead of 81.0 KB.
 
-UPLOAD
+With enrollment, status requests and TLS, a relay sends 47.1 KB per round, down from 90.7 KB. That is the mean over the 4,550 relays that ran through
+`examples/workloads/mass-outage.toml` (6 keepers, 2,000 counters; 52.9% guards and 23.8% exits). The target was 48 KB. What remains is mostly the sketch, 34.7 KB, and the
+encapsulations, 6.8 KB.
+
+Drawing a slice takes 306 us for an exit, 20 us for a guard and 1 us for a relay with neither role (`BenchmarkWriteSlice`).
 
 ## One checksum pair and one key stream, not one per segment
 
@@ -33,7 +37,7 @@ measurement in its order. That could hide an indexing error, so the test vectors
 A tag is the change in the residue of a partial sum. With one partial sum of the full shape, a relay without a role would still cost a pass over
 81 KB, so there is one partial sum per set of roles.
 
-KEEPER
+A part then costs 159 us without a role, 184 for a guard, 190 for an exit and 197 for both (`BenchmarkAddPartsByRole`, one shared core). Decapsulation dominates, so segments save a keeper only about a tenth.
 
 ## What it costs
 

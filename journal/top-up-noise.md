@@ -25,8 +25,8 @@ The price is paid between 9% and 15% missing, where rounds are noisier than befo
 ## Decisions
 
 - **One Gaussian for k slices.** The top-up is one draw of variance k * s per counter, so its cost does not grow with the outage. Drawing k slices
-  would take 3 s at 250,000 relays, inside the vote. Flips are repeated k times instead: their cost follows the flipped bits, and a combined probability would need
-  a rounded power on which a keeper's nodes of different architectures must agree. TOPUP
+  would take 4 s, inside the vote, with 30% of 250,000 relays missing (13,800 exit slices of 306 us). Flips are repeated k times instead: their cost follows the flipped bits, and a combined probability would need
+  a rounded power on which a keeper's nodes of different architectures must agree. At 30% missing a collector's top-up takes 13 ms, nearly all of it flips.
 - **t is at least c + 3.** The starting design left t <= c undefined, which one operator with 93% of a role reaches, or a measurement of the first release with a high
   `max_colluding_fraction`. Every published set has c + 3 relays anyway, so this floor never causes a top-up.
 - **The sum penalty is unchanged.** The starting design counted one more party. With a top-up the secret terms are m - c slices and one top-up, which is at most h, and the bound
@@ -48,6 +48,15 @@ The usual statement of the bound for sums of discrete Gaussians adds a constant 
 
 [Declared and observed errors](../docs/privacy.md#declared-and-observed-errors) has the runs of the real binary. The first attempt published nothing at 30% missing: its 20 relays had 7 exits,
 of which c + 3 = 5 must report. In a small roster that rule, and not 0.6, is the limit.
+
+`examples/workloads/mass-outage.toml` runs 6,500 relays and 6 keepers with seeded noise. Every counter was exact in both rounds, top-up included.
+
+| Missing | Sigma / required | Standard error of the distinct count | Its actual error |
+|---|---|---|---|
+| 3% | 1.195 | 1.42% | 0.6% |
+| 30% | 1.84 to 1.86 | 9.1% | 14% |
+
+That workload scales the user bounds down. Its statistics with bounds of 3 and 1 had 1.199, 1.31 and 1.75 at 3% missing, because a slice's variance is an integer of at least 4. No shipped bound is that small.
 
 ## Weak points
 

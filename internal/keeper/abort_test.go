@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
 func (f *fixture) sendAborts(signers protocol.KeeperSet) {
@@ -59,7 +60,7 @@ func TestKeeperAbortsRoundOfProtocolOne(t *testing.T) {
 	for _, voters := range []protocol.KeeperSet{0, allKeepers} {
 		f := newFixture(t, 1)
 		descriptor := f.DraftDescriptor(t, roundID)
-		descriptor.Version, descriptor.TallyNodeCount, descriptor.ShardCount = 0, 0, 0
+		protocoltest.ConvertToVersion1(&descriptor)
 		f.round = f.SignRound(t, descriptor)
 		proposal := f.BuildProposal(f.round, make([]*nodetest.Contribution, nodetest.RelayCount))
 		evidence := protocol.Evidence{Round: roundID, Descriptor: &f.round.Signed, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.Digest(), voters)}

@@ -98,8 +98,8 @@ func (r *Round) validate() error {
 	if r.Version != 0 && r.Version != ProtocolVersion {
 		return fmt.Errorf("protocol version is %d, expected %d: upgrade kalcount", r.Version, ProtocolVersion)
 	}
-	if r.IsCurrentVersion() && !r.Noise.IsSegmented() {
-		return errors.New("noise has no target_count")
+	if r.IsCurrentVersion() != r.Noise.IsSegmented() {
+		return fmt.Errorf("noise has the target_count %d in a descriptor of version %d", r.Noise.TargetCount, r.GetFormatVersion())
 	}
 	if err := r.validateShards(); err != nil {
 		return err

@@ -3,6 +3,7 @@ package accuracy
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +22,10 @@ const (
 	waitTimeout   = time.Minute
 )
 
-func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler)) // Every source would log its relay's start and death.
+	os.Exit(harness.RunMain(m))
+}
 
 // relay is a running relay with its source.
 type relay struct {
@@ -52,7 +56,7 @@ func startNetwork(t *testing.T, measurement string, roles []string) *network {
 	assert.RequireNoError(t, n.StartAll())
 	for index, node := range n.Relays {
 		assert.RequireNoError(t, node.WaitUntilListening(waitTimeout))
-		source, err := client.Open(node.GetEventSocket(), client.Options{OnOutage: func(string) {}, OnRejected: func(client.Rejection) {}})
+		source, err := client.Open(node.GetEventSocket(), client.Options{})
 		assert.RequireNoError(t, err)
 		n.relays = append(n.relays, &relay{node, source, roles[index]})
 		// The test's context has ended by then, so Close does not wait for the relay.

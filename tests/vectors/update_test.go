@@ -42,9 +42,10 @@ distinct = [
 ]
 `
 
+const roundID protocol.RoundID = 1_799_971_200
+
 const (
-	roundID     protocol.RoundID = 1_799_971_200
-	keeperCount                  = 2
+	keeperCount = 2
 	// includedCount relays are followed by one without a report and one in conflict, so every segment gets a top-up.
 	includedCount = 6
 )
