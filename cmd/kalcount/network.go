@@ -11,7 +11,7 @@ import (
 
 func newNetworkCommand() *cobra.Command {
 	return newParentCommand("network", "Create the network file, and change the collectors that it pins",
-		newNetworkCreateCommand(), newNetworkProposeCommand(), newNetworkEndorseCommand(), newNetworkInstallCommand(), newNetworkShowCommand())
+		newNetworkCreateCommand(), newNetworkProposeCommand(), newNetworkEndorseCommand(), newNetworkInstallCommand(), newNetworkExportCommand(), newNetworkShowCommand())
 }
 
 func newNetworkCreateCommand() *cobra.Command {
@@ -57,7 +57,7 @@ Pass the file from keeper to keeper, and last to the tally, for kalcount network
 		if err != nil {
 			return err
 		}
-		return admin.ProposeSuccessor(command.OutOrStdout(), cfg, path, proposal, time.Now())
+		return admin.ProposeSuccessor(command.Context(), command.OutOrStdout(), cfg, path, proposal, time.Now())
 	})
 }
 
@@ -86,6 +86,22 @@ The file may add generations and change addresses, but not change a generation t
 	}
 	return runWithConfig(command, config.AllRoles, func(cfg *config.Config, arguments []string) error {
 		return admin.InstallNetwork(command.Context(), command.OutOrStdout(), cfg, arguments[0], time.Now())
+	})
+}
+
+func newNetworkExportCommand() *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use:   "export --config FILE --output FILE",
+		Short: "Write the network file with every collector's current addresses, for new relays",
+		Long: `Write this collector's network file with the addresses that its running node knows. Publish it after the tally's
+nodes have changed: a new relay needs one address that answers. Running nodes need not install it.`,
+		Example: "  kalcount network export --config mytally/config.toml --output current.toml",
+		Args:    cobra.NoArgs,
+	}
+	addRequiredFlag(command, &path, "output", "network `FILE` to create")
+	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, _ []string) error {
+		return admin.ExportNetwork(command.Context(), command.OutOrStdout(), cfg, path)
 	})
 }
 

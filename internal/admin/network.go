@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/status"
 )
 
 // MinRoundsAhead is the least lead time of a proposed generation. Rounds are described up to 1.5 rounds ahead, so
@@ -71,7 +73,8 @@ type Proposal struct {
 }
 
 // ProposeSuccessor writes the collector's network file, extended by a successor, to path, which must not exist.
-func ProposeSuccessor(output io.Writer, cfg *config.Config, path string, proposal Proposal, now time.Time) error {
+// If the node is running, the successor has the addresses that it knows.
+func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config, path string, proposal Proposal, now time.Time) error {
 	if proposal.RoundsAhead < MinRoundsAhead || proposal.RoundsAhead > 10_000 {
 		return fmt.Errorf("successor would start %d rounds ahead, expected %d to 10000", proposal.RoundsAhead, MinRoundsAhead)
 	}
@@ -88,6 +91,12 @@ func ProposeSuccessor(output io.Writer, cfg *config.Config, path string, proposa
 		Name: previous.Name, Previous: previous.Digest(), Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
 		Start: (now.Unix()/roundSeconds + 1 + int64(proposal.RoundsAhead)) * roundSeconds,
 	}
+	report, err := status.Fetch(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	updateAddresses(successor, report.Nodes)
+	unchanged := successor.ListCollectors()
 	for _, name := range proposal.RemovedNames {
 		index := findByName(successor.Keepers, name)
 		if index < 0 {
@@ -98,7 +107,7 @@ func ProposeSuccessor(output io.Writer, cfg *config.Config, path string, proposa
 	if err := addEntries(successor, proposal.Entries); err != nil {
 		return err
 	}
-	if slices.EqualFunc(successor.ListCollectors(), previous.ListCollectors(), network.Collector.Equal) {
+	if slices.EqualFunc(successor.ListCollectors(), unchanged, network.Collector.Equal) {
 		return errors.New("successor has the same collectors as the latest generation")
 	}
 	chain, err := settings.Chain.Append(successor)

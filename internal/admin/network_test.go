@@ -28,7 +28,7 @@ func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string)
 	path = filepath.Join(t.TempDir(), "next.toml")
 	var output strings.Builder
 	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RemovedNames: []string{"keeper-b"}, RoundsAhead: MinRoundsAhead}
-	configtest.Check(t, ProposeSuccessor(&output, cfg, path, proposal, proposalTime))
+	configtest.Check(t, ProposeSuccessor(t.Context(), &output, cfg, path, proposal, proposalTime))
 	assert.ExpectText(t, output.String(), "starts at 2027-01-10T00:00:00Z", "- keeper keeper-b", "+ keeper keeper-c")
 	return path
 }
@@ -119,7 +119,7 @@ func TestProposeRefusesUnworkableSuccessors(t *testing.T) {
 		"are both the tally":   {Entries: []config.Entry{newTally, newTally}, RoundsAhead: 3},
 	} {
 		path := filepath.Join(t.TempDir(), "next.toml")
-		assert.ExpectError(t, ProposeSuccessor(io.Discard, keeper, path, proposal, proposalTime), expected)
+		assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, keeper, path, proposal, proposalTime), expected)
 		if !isMissing(path) {
 			t.Errorf("refusal %q left a file", expected)
 		}

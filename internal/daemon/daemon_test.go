@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -114,4 +115,13 @@ func TestRunStopsWhenItsListenerFails(t *testing.T) {
 		return listener
 	}
 	assert.ExpectError(t, Run(t.Context(), configtest.NewNode(t, config.Tally, 0), options), "listen: ")
+}
+
+func TestCorruptLogIsReported(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Relay, 100)
+	content := storage.AppendRecord(storage.AppendRecord(nil, []byte("first")), []byte("second"))
+	content[storage.RecordHeaderSize] ^= 1
+	configtest.WriteFile(t, cfg.StateDirectory+"/schedule-log", string(content))
+	startNode(t, cfg, isolatedOptions)
+	waitForReport(t, cfg, func(report *status.Report) bool { return report.CorruptLogCount == 1 })
 }

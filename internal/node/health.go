@@ -50,8 +50,9 @@ type Health struct {
 
 // CollectorNodes says how many of a collector's nodes answer.
 type CollectorNodes struct {
-	Name  string `json:"name"`
-	IsOwn bool   `json:"own"`
+	Name      string             `json:"name"`
+	PublicKey identity.PublicKey `json:"public_key"`
+	IsOwn     bool               `json:"own"`
 	// Addresses is by slot, and Unreachable is the part of it that does not answer.
 	Addresses   []string `json:"addresses"`
 	Unreachable []string `json:"unreachable"`

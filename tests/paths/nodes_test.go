@@ -49,7 +49,7 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 	d := startSmallDeployment(t)
 	first := d.waitForFirstRound()
 	sleepIntoRound(first)
-	collectors := [][]*node{d.addNodes(d.tally, 3), d.addNodes(d.keepers[0], 3)}
+	collectors := [][]*node{d.addNodes(d.tally, 4), d.addNodes(d.keepers[0], 3)}
 	d.expectFailure("the limit for a keeper", "node", "add", "--config", d.keepers[0].GetConfigFile(), "--dir", "fourth", "--address", "127.0.0.99:7300")
 	for _, nodes := range collectors {
 		d.waitForAllNodes(nodes...)
@@ -63,7 +63,7 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 		d.destroyNode(nodes[0])
 	}
 	for _, nodes := range collectors {
-		expectText(t, d.waitForStatus(nodes[1], false, "Problem (redundancy_lost)"), "kalcount node replace", "2 of 3 answer")
+		expectText(t, d.waitForStatus(nodes[1], false, "Problem (redundancy_lost)"), "kalcount node replace", fmt.Sprintf("%d of %d answer", len(nodes)-1, len(nodes)))
 		d.expectProblem(nodes[1], "redundancy_lost")
 		nodes[0] = d.createSibling(nodes[1], nodes[0].Name+"-new", "replace", "--index", "0")
 		d.startNodes(nodes[0])
@@ -79,6 +79,12 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 	for _, nodes := range collectors {
 		d.checkRounds(nodes[0], first, last)
 	}
+
+	d.runAt(d.keepers[1], "network", "export", "--output", "current.toml")
+	d.writeFile("network.toml", d.readFile("current.toml"))
+	newRelay := d.createRelays("erin")[0]
+	d.startNodes(newRelay)
+	d.waitForStatus(newRelay, true, "waiting until every collector has approved a roster")
 }
 
 // startReplicatedDeployment sets up a network whose file lists three addresses for the tally and for keeper-a.
@@ -161,4 +167,16 @@ func TestApprovalAtOneNodeOutlivesThatNode(t *testing.T) {
 	d.checkRounds(reader, first, firstNew)
 	totals := d.fetchVerifiedTotals(reader, firstNew)
 	d.expectValue(totals, "exit_bytes_by_port", "443", d.sumSentBytes(firstNew, totals.Included), eventBytes)
+}
+
+func TestSuccessorIsEndorsedAtOneNodeOfEachCollector(t *testing.T) {
+	d, collectors := startReplicatedDeployment(t)
+	d.changeCollectors(d.keepers[1], d.createCollector("keeper", "keeper-c"), "--remove", "keeper-b")
+	for _, nodes := range collectors {
+		d.waitForAllNodes(nodes...)
+	}
+	for _, nodes := range collectors {
+		d.destroyNode(nodes[0])
+	}
+	d.checkRound(collectors[0][1], findFirstUndescribedRound(), d.relays)
 }

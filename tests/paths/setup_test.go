@@ -86,3 +86,13 @@ func TestMonitoringShowsAStoppedKeeperInTimeToSaveTheRound(t *testing.T) {
 	d.waitForStatus(d.tally, true, "published")
 	expectText(t, d.fetchPage(d.tally, "/healthz"), "ok")
 }
+
+func TestRelayWithoutTheKeyExchangeIsToldTheCause(t *testing.T) {
+	d := newDeployment(t)
+	d.createSmallNetwork()
+	d.installFiles("network.toml", d.tally)
+	d.startNodes(d.tally)
+	relay := d.relays[0]
+	d.startProcess(relay.Name, append([]string{"env", "GODEBUG=tlsmlkem=0"}, d.getCommandLine(relay)...)...)
+	d.waitForStatus(relay, false, "Action: Remove tlsmlkem=0")
+}

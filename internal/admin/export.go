@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/status"
+)
+
+// ExportNetwork writes the collector's network file to path, which must not exist, with the addresses that its running
+// node knows in the latest generation.
+func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, path string) error {
+	chain, err := config.LoadNetwork(cfg.Network)
+	if err != nil {
+		return err
+	}
+	report, err := status.Fetch(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	if len(report.Nodes) == 0 {
+		return fmt.Errorf("only a running %s knows the current addresses: start it", cfg.Role)
+	}
+	updateAddresses(chain.Latest(), report.Nodes)
+	if err := createNetworkFile(path, chain); err != nil {
+		return err
+	}
+	DescribeChain(output, chain)
+	return nil
+}
+
+// updateAddresses gives each collector of generation the addresses that known has for its key.
+func updateAddresses(generation *network.Generation, known []node.CollectorNodes) {
+	update := func(collector *network.Collector) {
+		if index := slices.IndexFunc(known, func(nodes node.CollectorNodes) bool { return nodes.PublicKey == collector.PublicKey }); index >= 0 {
+			collector.Address, collector.OtherAddresses = known[index].Addresses[0], known[index].Addresses[1:]
+		}
+	}
+	update(&generation.Tally)
+	for index := range generation.Keepers {
+		update(&generation.Keepers[index])
+	}
+}
