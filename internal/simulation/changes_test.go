@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// planChanges plans what operators do apart from faults.
+func (s *simulator) planChanges(settings *node.Settings) {
+	if s.drawChance(0.1) {
+		s.planSuccessor(settings)
+	}
+	if s.drawChance(0.15) {
+		s.planApprovals()
+	}
+	for _, c := range s.collectors {
+		if len(c.nodes) == 1 && *tallyNodeCount+*keeperNodeCount == 0 && s.drawChance(0.08) {
+			s.runAt(s.drawDuration(s.now, s.schedule.RoundDuration), func() { s.growCollector(c) })
+		}
+	}
+}
+
+// install changes a copy of the host's settings.
+func (h *host) install(change func(*node.Settings)) {
+	settings := *h.settings
+	change(&settings)
+	h.settings = &settings
+	if h.process != nil {
+		h.process.Wake()
+	}
+}
+
+func (c *collector) install(change func(*node.Settings)) {
+	for _, h := range c.hosts {
+		h.install(change)
+	}
+}
+
+// installMembership signs the collector's current addresses, and installs the record on the given nodes only.
+func (c *collector) installMembership(nodes ...*host) {
+	c.membershipVersion++
+	membership := network.SignMembership(c.key, c.membershipVersion, c.listAddresses())
+	for _, h := range nodes {
+		h.install(func(settings *node.Settings) { settings.Membership = membership })
+	}
+}
+
+// growCollector adds two nodes to a collector that has one. The first node's disk may hold the only copy of its state.
+func (s *simulator) growCollector(c *collector) {
+	s.statistics["change: growth"]++
+	s.writeLog(c.name, "grows to %d nodes", network.ReplicaCount)
+	for slot := 1; slot < network.ReplicaCount; slot++ {
+		c.nodes = append(c.nodes, s.addNode(c, slot, c.nodes[0].settings))
+	}
+	c.replicatedAt = s.now + time.Second
+	c.installMembership(c.nodes[s.random.IntN(2):]...)
+	for _, h := range c.nodes[1:] {
+		s.runAfter(s.drawDuration(0, time.Second), h.start)
+	}
+}
+
+// planApprovals has each collector approve a new measurement or roster at a time of its own.
+func (s *simulator) planApprovals() {
+	s.statistics["change: approval"]++
+	schedule := s.schedule
+	s.hasRoundDurationChange = s.drawChance(0.3)
+	if s.hasRoundDurationChange {
+		schedule.RoundDuration = s.drawSeconds(8, 10, 12)
+	}
+	approvedMeasurement := node.ApproveMeasurement(s.buildMeasurement(schedule, 2))
+	approvedRoster := node.ApproveRoster(buildRoster(len(s.relays) - 1))
+	changes := []func(*node.Settings){
+		func(s *node.Settings) { s.Measurements = append(slices.Clip(s.Measurements), approvedMeasurement) },
+		func(s *node.Settings) { s.Rosters = append(slices.Clip(s.Rosters), approvedRoster) },
+	}
+	for _, change := range drawElement(s, [][]func(*node.Settings){changes[:1], changes[1:], changes}) {
+		for _, c := range s.collectors {
+			s.runAt(s.drawDuration(s.now, s.schedule.RoundDuration), func() {
+				s.writeLog(c.name, "approves a file")
+				c.install(change)
+			})
+		}
+	}
+}
+
+// planSuccessor replaces the tally, a keeper or both from the third round on, and relays learn of it from the tally. Every
+// collector installs the successor before that round is due to be described or, with every fourth seed, as late as its middle.
+func (s *simulator) planSuccessor(settings *node.Settings) {
+	s.statistics["change: successor"]++
+	previous := s.chain[0]
+	successor := &network.Generation{
+		Name: previous.Name, Start: firstStart.Add(2 * s.schedule.RoundDuration).Unix(), Previous: previous.Digest(),
+		Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
+	}
+	s.chain = network.Chain{previous, successor}
+	endorsers := s.collectors
+	successorSettings := &node.Settings{Chain: s.chain, Measurements: settings.Measurements, Rosters: settings.Rosters}
+	kind := s.random.IntN(3)
+	if kind != 0 {
+		successor.Tally = s.addCollector("new-tally", tallyRole, len(endorsers[0].nodes), successorSettings)
+	}
+	if kind != 1 {
+		index := s.random.IntN(len(successor.Keepers))
+		successor.Keepers[index] = s.addCollector("new-keeper", keeperRole, len(endorsers[1+index].nodes), successorSettings)
+	}
+	latestInstallation := time.Duration(0)
+	if s.seed%4 == 1 {
+		s.statistics["change: late successor"]++
+		latestInstallation = convertTick(successor.Start) + s.schedule.RoundDuration/2
+	}
+	for _, c := range endorsers {
+		successor.Endorsements = append(successor.Endorsements, successor.Endorse(c.key))
+		installedAt := s.drawDuration(s.now, latestInstallation)
+		s.runAt(installedAt, func() {
+			s.writeLog(c.name, "installs the successor")
+			c.install(func(settings *node.Settings) { settings.Chain = s.chain })
+		})
+		if c.role == tallyRole || successor.HasCollector(c.key.Public()) {
+			s.successorInstalledAt = max(s.successorInstalledAt, installedAt)
+		}
+	}
+	s.writeLog("simulator", "successor at %s: %v", convertTick(successor.Start), successor.ListCollectors())
+}

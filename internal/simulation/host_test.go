@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// unsyncedWriteCount is the number of writes that a crash loses on a disk that skips fsync.
+const unsyncedWriteCount = 4
+
+type role int
+
+const (
+	relayRole role = iota
+	keeperRole
+	tallyRole
+)
+
+// host is a machine. It outlives its processes.
+type host struct {
+	simulator *simulator
+	name      string
+	role      role
+	key       identity.PrivateKey
+	settings  *node.Settings
+	disk      *disk
+	// process is nil while the host is down.
+	process *process
+	// clockOffset is the error of the wall clock. revertedTime is the time that reverts have taken off both clocks.
+	clockOffset, revertedTime time.Duration
+	downUntil, pausedUntil    time.Duration
+	// silentUntil is the time until which the machine is off, and does not even refuse connections.
+	silentUntil time.Duration
+	// prefersDuplicate routes the host's calls to the duplicate of the tally, while there is one.
+	prefersDuplicate bool
+
+	// These fields are set on a collector's node.
+	collector   *collector
+	slot        int
+	address     string
+	isDuplicate bool
+
+	// These fields are set on a relay. An element of daemons is nil between two runs.
+	identity *relayIdentity
+	daemons  []*daemon
+	// areDaemonsRetired keeps daemons from starting again.
+	areDaemonsRetired bool
+	// revertedUntil is the time of the latest revert to a memory snapshot.
+	revertedUntil time.Duration
+}
+
+func (s *simulator) addHost(name string, role role, key identity.PrivateKey, settings *node.Settings) *host {
+	h := &host{
+		simulator: s, name: name, role: role, key: key, settings: settings, disk: newDisk(),
+		clockOffset: s.drawDuration(-maxClockSkew, maxClockSkew), pausedUntil: s.now, downUntil: s.now, silentUntil: s.now, revertedUntil: s.now,
+	}
+	s.hosts = append(s.hosts, h)
+	return h
+}
+
+func (h *host) readClock() time.Time { return firstStart.Add(h.simulator.now + h.clockOffset) }
+
+func (h *host) readMonotonicClock() time.Duration { return h.simulator.now - h.revertedTime }
+
+func (h *host) start() {
+	s := h.simulator
+	if h.process != nil || s.now < h.downUntil {
+		return
+	}
+	s.writeLog(h.name, "starts")
+	p := newProcess(h)
+	h.process, h.pausedUntil = p, s.now
+	p.execute(func() {
+		p.startRole()
+		p.step()
+	})
+}
+
+// stop ends the host's process, if it has one, and starts another after downtime.
+func (h *host) stop(downtime time.Duration, isClean bool) {
+	s, p := h.simulator, h.process
+	isClean = isClean && s.now >= h.pausedUntil
+	if isClean && p != nil && p.relay != nil {
+		p.execute(func() { isClean = p.relay.Shutdown() == nil })
+		for _, c := range p.connections {
+			c.flush()
+		}
+	}
+	if downtime < never {
+		h.downUntil = max(h.downUntil, s.now+downtime)
+	} else {
+		h.downUntil = never
+	}
+	s.writeLog(h.name, "stops, clean: %t", isClean)
+	h.addInterval(unavailable, s.now, h.downUntil)
+	s.runAt(h.downUntil, h.start)
+	if h.process == nil {
+		return
+	}
+	h.process = nil
+	for _, c := range p.served {
+		c.fail(h)
+	}
+	for _, c := range p.connections {
+		c.close()
+	}
+	if count := len(h.disk.history); !isClean && s.defects.skipsFsync && count > 0 {
+		h.disk.image = h.disk.history[max(count-unsyncedWriteCount, 0)]
+	}
+	if !isClean && h.role == relayRole {
+		h.addInterval(stateLost, s.now, s.now)
+	}
+}
+
+// powerOff is a crash that peers notice only by timeouts.
+func (h *host) powerOff(downtime time.Duration) {
+	h.silentUntil = max(h.silentUntil, h.simulator.now+downtime)
+	h.stop(downtime, false)
+}
+
+func (h *host) pause(duration time.Duration) {
+	s := h.simulator
+	s.writeLog(h.name, "is paused")
+	h.pausedUntil = max(h.pausedUntil, s.now+duration)
+	h.addInterval(unavailable, s.now, h.pausedUntil)
+}
+
+// stepClock adds step to the host's wall clock, and takes it back after duration.
+func (h *host) stepClock(step, duration time.Duration) {
+	s := h.simulator
+	apply := func(step time.Duration) {
+		s.writeLog(h.name, "clock steps by %s", step)
+		h.clockOffset += step
+	}
+	apply(step)
+	s.runAfter(duration, func() { apply(-step) })
+	h.addClockInterval(step, duration)
+}

@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// reportTime is how long a relay needs to be available in order to report, while one node of each collector is faulty.
+const reportTime = 4500 * time.Millisecond
+
+// canReport reports whether a relay had the descriptor in time, has lost nothing of the round, and was available before it expired.
+func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
+	start, end, expiry := round.getTimes()
+	intervals, enrollAt := r.listIntervals(), start-s.schedule.EnrollWindow
+	// A relay that was down has learned of an earlier loss only since.
+	lossFrom := start - time.Second
+	for _, interval := range slices.Backward(intervals.filter(unavailable, -never, start)) {
+		if interval.to >= lossFrom-time.Second {
+			lossFrom = min(lossFrom, interval.from-time.Second)
+		}
+	}
+	sealedBy := min(round.getCloseTime(), expiry)
+	if !round.roster.HasRelay(r.key.Public()) || intervals.overlaps(stateLost|stateReverted, enrollAt-time.Second, sealedBy) ||
+		intervals.overlaps(eventsLost|clockWrong, lossFrom, sealedBy) || !s.hasEnoughSources(r, start, end) ||
+		round.result == nil && intervals.overlaps(unavailable, expiry-2*s.schedule.ReportGrace, expiry) {
+		return false
+	}
+	deliveredAt, isDelivered := s.observations.deliveries[delivery{r.host, round.Digest}]
+	isKept := isDelivered && deliveredAt < start-2*maxClockSkew && !intervals.overlaps(stateLost|stateReverted|clockWrong, deliveredAt, start)
+	return isKept || s.isEnrollWindowFaultFree(start) && !intervals.overlaps(unavailable|clockWrong, enrollAt, start+maxClockSkew)
+}
+
+// hasEnoughSources reports whether the relay's daemons were away for less than max_source_gap or, in batch mode, one has run.
+func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration) bool {
+	if r.isBatch {
+		return slices.ContainsFunc(r.welcomeTimes, func(at time.Duration) bool { return start <= at && at < end-time.Second })
+	}
+	var downtime time.Duration
+	for _, interval := range r.listIntervals().filter(sourceAbsent, start-maxClockSkew, end+maxClockSkew) {
+		downtime += min(interval.to, end+maxClockSkew) - max(interval.from, start-maxClockSkew)
+	}
+	return downtime <= s.schedule.GetMaxSourceGap()
+}
+
+// hasHadTimeToReport reports whether the relay was available for reportTime at the beginning or the end of the grace period.
+// After an outage of the collectors, it must have been available until the result.
+func (s *simulator) hasHadTimeToReport(r *relayIdentity, round *observedRound) bool {
+	start, end, _ := round.getTimes()
+	intervals, deadline := r.listIntervals(), end+s.schedule.ReportGrace
+	isAvailable := func(from, to time.Duration) bool { return !intervals.overlaps(unavailable, from, to) }
+	if s.hasOutage(start, end-rejoinTime, round.publishedAt) {
+		return isAvailable(end, round.publishedAt)
+	}
+	return isAvailable(end, end+reportTime) || isAvailable(deadline-reportTime, deadline)
+}

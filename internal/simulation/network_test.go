@@ -1,0 +1,196 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// keepaliveLimit is the number of keepalive periods after which the transport gives up a silent connection.
+const keepaliveLimit = 8
+
+var (
+	errConnectionLost = errors.New("connection is lost")
+	errTimeout        = errors.New("call has timed out")
+)
+
+// networkConditions holds the faults of the network.
+type networkConditions struct {
+	partitions []partition
+	// The probabilities apply to each message before degradedUntil.
+	degradedUntil                                           time.Duration
+	lossProbability, delayProbability, duplicateProbability float64
+}
+
+// partition delays the requests and responses that blocks selects.
+type partition struct {
+	blocks func(caller, callee *host, isRequest bool) bool
+	until  time.Duration
+}
+
+// call is a request that has not completed yet.
+type call struct {
+	caller *process
+	// callee is nil if no host has the address.
+	callee     *host
+	request    protocol.Message
+	sentAt     time.Duration
+	done       func(protocol.Message, error)
+	isComplete bool
+}
+
+// getKeepalivePeriod has the ratio to the grace period that the transport has under the default schedule.
+func (s *simulator) getKeepalivePeriod() time.Duration { return s.schedule.ReportGrace / 10 }
+
+func (s *simulator) drawCondition(probability float64, name string) bool {
+	if probability == 0 || s.now >= s.conditions.degradedUntil || !s.drawChance(probability) {
+		return false
+	}
+	s.statistics["message: "+name]++
+	return true
+}
+
+func (s *simulator) drawLatency() time.Duration {
+	if s.drawCondition(s.conditions.delayProbability, "delayed") {
+		return s.drawDuration(0, s.conditions.degradedUntil-s.now)
+	}
+	return s.drawDuration(200*time.Microsecond, 15*time.Millisecond)
+}
+
+func (s *simulator) addPartition(duration time.Duration, blocks func(caller, callee *host, isRequest bool) bool) {
+	s.conditions.partitions = append(s.conditions.partitions, partition{blocks, s.now + duration})
+}
+
+func (c *call) isBlocked(isRequest bool) bool {
+	s := c.caller.simulator
+	return isRequest && s.now < c.callee.silentUntil || slices.ContainsFunc(s.conditions.partitions, func(p partition) bool {
+		return s.now < p.until && p.blocks(c.caller.host, c.callee, isRequest)
+	})
+}
+
+// transmit calls deliver after the latency. During a partition it retransmits, as TCP does, until the keepalive limit.
+func (c *call) transmit(isRequest bool, deliver func()) {
+	s := c.caller.simulator
+	if s.drawCondition(s.conditions.lossProbability, "lost") {
+		c.fail(nil)
+		return
+	}
+	deadline := s.now + keepaliveLimit*s.getKeepalivePeriod()
+	var attempt func()
+	attempt = func() {
+		switch {
+		case !c.isBlocked(isRequest):
+			deliver()
+		case s.now >= deadline:
+			c.complete(0, nil, errConnectionLost)
+		default:
+			s.runAfter(s.drawDuration(0, s.getKeepalivePeriod()), attempt)
+		}
+	}
+	s.runAfter(s.drawLatency(), attempt)
+}
+
+func (c *call) complete(delay time.Duration, encoded []byte, err error) {
+	p := c.caller
+	p.runAfter(delay, func() {
+		if c.isComplete {
+			return
+		}
+		c.isComplete = true
+		// No connection survives a revert to a memory snapshot.
+		if c.sentAt < p.revertedUntil {
+			err = errConnectionLost
+		}
+		var response protocol.Message
+		if err == nil {
+			response = p.decodeMessage(encoded)
+		}
+		c.observeOutcome(response, err)
+		if p.simulator.isLogged {
+			c.logExchange(response, err)
+		}
+		c.done(response, err)
+	})
+}
+
+// fail ends a call whose connection is reset, or whose loss a keepalive probe shows. failed is the host that is the cause, or nil.
+func (c *call) fail(failed *host) {
+	s := c.caller.simulator
+	delay := drawElement(s, []time.Duration{s.drawLatency(), s.drawDuration(0, s.getKeepalivePeriod())})
+	if failed != nil {
+		delay = max(delay, min(failed.silentUntil-s.now, keepaliveLimit*s.getKeepalivePeriod()))
+	}
+	c.complete(delay, nil, errConnectionLost)
+}
+
+func (p *process) decodeMessage(encoded []byte) protocol.Message {
+	message, err := protocol.DecodeMessage(encoded)
+	if err != nil {
+		p.Fail(err)
+	}
+	return message
+}
+
+// findCallee returns the host that answers at the address of peer, or nil.
+func (p *process) findCallee(peer network.Collector) (found *host) {
+	for _, h := range p.simulator.findCollector(peer.PublicKey).hosts {
+		if h.address == peer.Address && (!h.isDuplicate || p.prefersDuplicate && h.downUntil < never) {
+			found = h
+		}
+	}
+	return found
+}
+
+func (p *process) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	p.countActivity(&p.callCount, maxCallRate, "calls")
+	p.callHost(p.findCallee(peer), request, timeout, done)
+}
+
+func (p *process) callHost(callee *host, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	s := p.simulator
+	if callee == nil {
+		s.reportViolation("contract", "%s sends %T to an address that its collector has never had", p.name, request)
+		return
+	}
+	c := &call{caller: p, callee: callee, request: request, sentAt: s.now, done: done}
+	encoded := protocol.EncodeMessage(request)
+	c.observeRequest(encoded)
+	c.complete(timeout, nil, errTimeout)
+	c.transmit(true, func() { c.serve(encoded) })
+	if s.drawCondition(s.conditions.duplicateProbability, "duplicated") {
+		// Nobody waits for the answer to the duplicate, which arrives late.
+		duplicate := &call{caller: p, callee: callee, request: request, isComplete: true}
+		s.runAfter(s.drawDuration(0, s.conditions.degradedUntil-s.now), func() { duplicate.serve(encoded) })
+	}
+}
+
+func (c *call) serve(encoded []byte) {
+	server := c.callee.process
+	if server == nil {
+		c.fail(nil)
+		return
+	}
+	server.served = append(server.served, c)
+	isAnswered := false
+	respond := func(response protocol.Message) {
+		if isAnswered {
+			server.simulator.reportViolation("contract", "%s answers %T twice", server.name, c.request)
+		}
+		isAnswered = true
+		server.served = slices.DeleteFunc(server.served, func(other *call) bool { return other == c })
+		c.observeResponse(response)
+		encodedResponse := protocol.EncodeMessage(response)
+		c.transmit(false, func() { c.complete(0, encodedResponse, nil) })
+	}
+	server.runAfter(0, func() {
+		if peer := c.caller.key.Public(); len(encoded) > server.server.GetRequestLimit(peer) {
+			c.fail(nil)
+		} else {
+			c.fireTriggers()
+			server.server.Handle(peer, server.decodeMessage(encoded), respond)
+		}
+	})
+}

@@ -1,0 +1,300 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// writeFaultDuration is the time for which a fault waits for its write.
+const writeFaultDuration = 3 * time.Second
+
+var (
+	// availabilityFaults and diskFaults apply to one node.
+	availabilityFaults = map[string]func(*host){
+		"crash":            func(h *host) { h.stop(h.simulator.drawOutage(), false) },
+		"power loss":       func(h *host) { h.powerOff(h.simulator.drawOutage()) },
+		"pause":            func(h *host) { h.pause(h.simulator.drawOutage()) },
+		"partition":        func(h *host) { h.partition(h.simulator.drawOutage()) },
+		"crash at a write": func(h *host) { h.armDisk(&h.disk.crashCountdown, 8) },
+		"storage error":    func(h *host) { h.armDisk(&h.disk.errorCountdown, 3) },
+		"worker crash":     (*host).crashWorkers,
+		"long outage":      (*host).startLongOutage,
+	}
+	diskFaults = map[string]func(*host){
+		"wipe":         func(h *host) { h.wipeDisk(h.simulator.drawOutage()) },
+		"old state":    (*host).revertState,
+		"corrupt file": (*host).corruptFile,
+		"destruction":  (*host).destroy,
+		"replacement":  (*host).replace,
+	}
+
+	nodeFaults = slices.Concat(listNodeFaults(availabilityFaults, false), listNodeFaults(diskFaults, true), []fault{
+		{"collector clock step", (*simulator).stepCollectorClock},
+		{"loss of a relay and the node that confirmed its report", (*simulator).loseConfirmingNode},
+		{"wipe of a node and loss of the next", (*simulator).loseNodesInTurn},
+	})
+)
+
+func listNodeFaults(byName map[string]func(*host), losesState bool) (faults []fault) {
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		faults = append(faults, fault{"node " + name, func(s *simulator) bool {
+			nodes := s.selectNodes(losesState)
+			for _, h := range nodes {
+				byName[name](h)
+			}
+			return len(nodes) > 0
+		}})
+	}
+	return faults
+}
+
+// selectNodes returns nodes of one collector, or of all.
+func (s *simulator) selectNodes(losesState bool) (nodes []*host) {
+	collectors := []*collector{drawElement(s, []*collector{s.collectors[0], drawElement(s, s.collectors[1:])})}
+	if len(s.focus) > 0 && s.drawChance(0.8) {
+		collectors[0] = s.focus[0].collector
+	}
+	if s.drawChance(0.15) || s.profile.keepsMajorities && s.drawChance(0.5) {
+		collectors = s.collectors
+	}
+	for _, c := range collectors {
+		preferred := drawElement(s, c.nodes)
+		if len(s.focus) > 0 {
+			if h := drawElement(s, s.focus); h.collector == c {
+				preferred = c.nodes[h.slot]
+			}
+		}
+		switch {
+		case s.profile.keepsMajorities || losesState && !c.mayLoseState:
+			if h := s.selectMinority(preferred); h != nil {
+				nodes = append(nodes, h)
+			}
+		case s.drawChance(0.4):
+			nodes = append(nodes, slices.DeleteFunc(slices.Clone(c.nodes), func(h *host) bool { return h != preferred && s.drawChance(0.3) })...)
+		default:
+			nodes = append(nodes, preferred)
+		}
+	}
+	return nodes
+}
+
+// selectMinority returns preferred unless another node of its collector is faulty, then that node, and nil if a fault of
+// any node would cost the collector its majority.
+func (s *simulator) selectMinority(preferred *host) *host {
+	c := preferred.collector
+	faulty := s.listNodeIntervals(c).filter(anyEffect, s.now-rejoinTime-time.Millisecond, never)
+	for _, h := range c.nodes {
+		if s.now < h.disk.armedUntil {
+			faulty = append(faulty, &faultInterval{index: h.slot})
+		}
+	}
+	switch {
+	case len(c.nodes) == 1 || len(faulty) > 0 && faulty.findSecondSlot() != nil:
+		return nil
+	case len(faulty) > 0:
+		return c.nodes[faulty[0].index]
+	}
+	return preferred
+}
+
+func (h *host) armDisk(countdown *int, maxWriteCount int) {
+	s := h.simulator
+	*countdown, h.disk.armedUntil = 1+s.random.IntN(maxWriteCount), s.now+writeFaultDuration
+	s.runFaultStep(writeFaultDuration, func() {})
+}
+
+// crashWorkers leaves a node of a replicated keeper with its share alone.
+func (h *host) crashWorkers() {
+	if h.process != nil && h.process.keys != nil {
+		h.simulator.writeLog(h.name, "loses its workers")
+		h.process.keys.DropWorkers()
+		h.addInterval(unavailable, h.simulator.now, h.simulator.now)
+	}
+}
+
+func (h *host) startLongOutage() {
+	s := h.simulator
+	h.stop(s.computeNextExpiry()-s.now+s.drawDuration(-time.Second, 3*time.Second), false)
+}
+
+// partition blocks the host's packets or connections in one direction or both, to all hosts or to one side of its collector.
+func (h *host) partition(duration time.Duration) {
+	s := h.simulator
+	kinds := map[string]func(isCaller, isRequest bool, peer *host) bool{
+		"all packets":          func(_, _ bool, _ *host) bool { return true },
+		"outbound packets":     func(isCaller, isRequest bool, _ *host) bool { return isCaller == isRequest },
+		"inbound packets":      func(isCaller, isRequest bool, _ *host) bool { return isCaller != isRequest },
+		"outbound connections": func(isCaller, _ bool, _ *host) bool { return isCaller },
+		"inbound connections":  func(isCaller, _ bool, _ *host) bool { return !isCaller },
+		"its collector":        func(_, _ bool, peer *host) bool { return peer.collector == h.collector },
+		"other collectors":     func(_, _ bool, peer *host) bool { return peer.collector != h.collector && peer.role != relayRole },
+	}
+	name := drawElement(s, []string{"all packets", drawElement(s, slices.Sorted(maps.Keys(kinds)))})
+	// An only node that reaches keepers but no relays cannot tell that from the relays' absence.
+	if h.role == tallyRole && name == "inbound connections" && !s.profile.keepsMajorities {
+		s.addNetworkInterval(degraded, s.now+duration)
+	}
+	s.writeLog(h.name, "is partitioned: %s", name)
+	s.addPartition(duration, func(caller, callee *host, isRequest bool) bool {
+		return caller != callee && (caller == h && kinds[name](true, isRequest, callee) || callee == h && kinds[name](false, isRequest, caller))
+	})
+	h.addInterval(unavailable, s.now, s.now+duration)
+}
+
+func (h *host) isolate(duration time.Duration) {
+	s := h.simulator
+	s.writeLog(h.name, "is partitioned: all packets")
+	s.addPartition(duration, func(caller, callee *host, _ bool) bool { return (caller == h) != (callee == h) })
+	h.addInterval(unavailable, s.now, s.now+duration)
+}
+
+func (h *host) getWipeEffect() effect {
+	if h.role == keeperRole {
+		return stateLost | keysLost
+	}
+	return stateLost
+}
+
+func (h *host) wipeDisk(downtime time.Duration) {
+	h.stop(downtime, false)
+	h.replaceDisk(diskImage{}, h.getWipeEffect())
+}
+
+// replaceDisk changes the disk of a stopped host.
+func (h *host) replaceDisk(image diskImage, effect effect) {
+	h.simulator.writeLog(h.name, "disk is replaced by %v", image.listNames(""))
+	h.disk.image = image
+	h.addInterval(effect, h.simulator.now, h.downUntil)
+}
+
+// revertState restores an earlier or empty state directory. The round keys stay or are deleted, and never come back.
+func (h *host) revertState() {
+	s, d := h.simulator, h.disk
+	h.stop(s.drawOutage(), s.drawChance(0.5))
+	restored, effect := diskImage{}, stateReverted
+	if len(d.history) > 0 && s.drawChance(0.85) {
+		restored = maps.Clone(d.history[len(d.history)-1-s.random.IntN(min(len(d.history), drawElement(s, []int{3, 10, 100})))])
+	}
+	maps.DeleteFunc(restored, func(name string, _ file) bool { return strings.HasPrefix(name, keyDirectory) })
+	if h.role == keeperRole && s.drawChance(0.3) {
+		effect |= keysLost
+	} else {
+		for _, name := range d.image.listNames(keyDirectory) {
+			restored[name] = d.image[name]
+		}
+	}
+	h.replaceDisk(restored, effect)
+}
+
+// corruptFile restarts the host at once, or after the running process has had time to find the file.
+func (h *host) corruptFile() {
+	s, d := h.simulator, h.disk
+	if len(d.image) == 0 {
+		return
+	}
+	name, effect := drawElement(s, d.image.listNames("")), stateReverted
+	if content := slices.Clone(d.image[name]); len(content) > 0 {
+		content[s.random.IntN(len(content))] = nil
+		d.setFile(name, content)
+	}
+	if strings.HasPrefix(name, keyDirectory) {
+		effect |= keysLost
+	}
+	s.writeLog(h.name, "file %s is corrupt", name)
+	delay, downtime := drawElement(s, []time.Duration{0, s.drawOutage()}), s.drawOutage()
+	h.addInterval(effect, s.now, s.now+delay+downtime)
+	s.runFaultStep(delay, func() {
+		h.stop(downtime, false)
+		h.addInterval(effect, s.now, h.downUntil)
+	})
+}
+
+// destroy is final where the collector keeps its majority. Otherwise an empty machine takes the address later.
+func (h *host) destroy() {
+	s := h.simulator
+	downtime := s.drawDuration(time.Second, 2*s.schedule.RoundDuration)
+	if s.profile.keepsMajorities && h.collector.replicatedAt == -never {
+		downtime = never
+	}
+	h.powerOff(downtime)
+	h.replaceDisk(diskImage{}, h.getWipeEffect())
+}
+
+// replace gives the slot to an empty machine at a new address. The predecessor is destroyed, or keeps running. One of the
+// addresses in the network file always stays.
+func (h *host) replace() {
+	s, c := h.simulator, h.collector
+	if len(c.nodes) == 1 || c.nodes[h.slot] != h || c.membershipVersion > 0 && len(c.hosts) > len(c.nodes)+1 || h.slot == 0 && c.replicatedAt > -never {
+		h.wipeDisk(s.drawOutage())
+		return
+	}
+	successor := s.addNode(c, h.slot, h.settings)
+	c.nodes[h.slot] = successor
+	s.writeLog(h.name, "is replaced by %s", successor.name)
+	c.installMembership(successor)
+	successor.wipeDisk(s.drawDuration(0, 3*time.Second))
+	switch s.random.IntN(3) {
+	case 0:
+		h.powerOff(never)
+		h.disk.image = diskImage{}
+	case 1:
+		h.isolate(s.drawOutage())
+	}
+}
+
+// stepCollectorClock sets the clock of one node or of all nodes of a collector wrong, while all other clocks are right.
+func (s *simulator) stepCollectorClock() bool {
+	isOtherWrong := func(interval *faultInterval) bool { return interval.collector != nil }
+	if slices.ContainsFunc(s.intervals.filter(clockWrong, s.now-rejoinTime, never), isOtherWrong) {
+		return false
+	}
+	nodes := drawElement(s, []*collector{s.collectors[0], drawElement(s, s.collectors)}).nodes
+	if s.drawChance(0.5) {
+		nodes = []*host{drawElement(s, nodes)}
+	}
+	step, duration := s.drawClockStep(), s.drawDuration(0, 3*s.schedule.RoundDuration)
+	for _, h := range nodes {
+		h.stepClock(step, duration)
+	}
+	return true
+}
+
+// loseConfirmingNode kills the next relay whose report is confirmed, and one of the nodes that can hold the report.
+func (s *simulator) loseConfirmingNode() bool {
+	s.onConfirmation = func(relay, confirming *host) {
+		s.onConfirmation = nil
+		s.runFaultStep(s.drawDuration(0, 50*time.Millisecond), func() {
+			if r := relay.identity; r.host == relay && s.now >= r.reservedUntil {
+				relay.stop(s.schedule.ReportGrace+3*time.Second, false)
+			}
+			nodes := confirming.collector.nodes
+			h := drawElement(s, []*host{nodes[confirming.slot], drawElement(s, nodes)})
+			if s.profile.keepsMajorities {
+				h = s.selectMinority(h)
+			}
+			if h != nil {
+				diskFaults[drawElement(s, slices.Sorted(maps.Keys(diskFaults)))](h)
+			}
+		})
+	}
+	return true
+}
+
+// loseNodesInTurn wipes or replaces nodes, and destroys other nodes of their collectors as soon as they must have rejoined.
+func (s *simulator) loseNodesInTurn() bool {
+	nodes := s.selectNodes(true)
+	for _, first := range nodes {
+		c := first.collector
+		drawElement(s, []func(){first.replace, func() { first.wipeDisk(s.drawDuration(0, time.Second)) }})()
+		if delay := c.nodes[first.slot].downUntil + rejoinTime + 2*time.Millisecond - s.now; delay < s.faultHorizon-s.now {
+			s.runFaultStep(delay, func() {
+				if second := s.selectMinority(c.nodes[(first.slot+1+s.random.IntN(2))%len(c.nodes)]); second != nil {
+					second.destroy()
+				}
+			})
+		}
+	}
+	return len(nodes) > 0
+}

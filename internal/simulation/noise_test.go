@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+type layerOrigin struct {
+	process   *process
+	noiseSeed [32]byte
+	hasNoise  bool
+	// firstWord is that of the layer's masks and noise.
+	firstWord uint64
+}
+
+// masker implements node.Masker, and remembers each layer's origin.
+type masker struct{ *process }
+
+func (m masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	layer := layerOrigin{process: m.process, noiseSeed: drawSeed(), hasNoise: request.Slice != nil}
+	encapsulations, err := mask.CreateLayer(request, layer.noiseSeed, output)
+	if err == nil {
+		layer.firstWord = binary.LittleEndian.Uint64(output.Bytes())
+		m.simulator.observations.layers[protocol.NewLayer(encapsulations)[0]] = layer
+	}
+	return encapsulations, err
+}
+
+func drawSeed() (seed [32]byte) {
+	_, _ = rand.Read(seed[:])
+	return seed
+}
+
+func (p *process) drawTallyNoiseSeed(protocol.RoundID) [32]byte {
+	o := &p.simulator.observations
+	o.tallySeeds = append(o.tallySeeds, drawSeed())
+	return o.tallySeeds[len(o.tallySeeds)-1]
+}
+
+// subtractNoise returns the total of a published round without the included relays' slices and the collectors' top-ups.
+func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
+	proposal := round.result.Proposal
+	total, _ := vector.FromBytes(round.Shape, bytes.Clone(proposal.MaskedSum))
+	for _, release := range round.result.Releases {
+		maskSum, _ := vector.FromBytes(round.Shape, release.MaskSum)
+		total.Subtract(maskSum)
+	}
+	// The counters are the published ones.
+	counters := round.result.Totals.Counters
+	for index, firstCounter := range round.ComputeSumLayout().FirstCounters {
+		for bin := range round.Measurement.Statistics[index].BinCount() {
+			total.Counters()[firstCounter+bin], counters = uint64(counters[0]), counters[1:]
+		}
+	}
+	tallyNoise, _ := vector.FromBytes(round.Shape, bytes.Clone(proposal.MaskedSum))
+	for _, digest := range proposal.ListEnrollments() {
+		header := s.observations.enrollments[digest]
+		report, _ := vector.FromBytes(round.GetShape(header.Roles), s.observations.findReport(digest).Vector)
+		tallyNoise.Subtract(report)
+		total.Subtract(s.redrawSlice(round, &header))
+	}
+	s.checkTallyNoise(round, tallyNoise)
+	total.Subtract(tallyNoise)
+	if topUp := round.ComputeTopUp(round.roster.Roster, proposal); topUp != nil {
+		s.statistics["results with top-up noise"]++
+		for _, publicKey := range round.RoundKeys {
+			total.Subtract(topUp.DrawNoise(round.Shape, s.rebuildKey(publicKey).DeriveNoiseSeed(proposal.Digest())))
+		}
+	}
+	return total
+}
+
+func (s *simulator) redrawSlice(round *observedRound, header *protocol.EnrollmentHeader) vector.Vector {
+	for index, layer := range header.Layers {
+		if origin := s.observations.layers[layer[0]]; origin.hasNoise != (index == 0) {
+			s.reportViolation("enough noise", "layer %d of %s has noise: %t", index, origin.process.name, origin.hasNoise)
+		}
+	}
+	roles := round.roster.Relays[round.roster.Indexes[header.Relay]].Roles
+	return protocoltest.DrawSlice(round.Round, roles, s.observations.layers[header.Layers[0][0]].noiseSeed)
+}
+
+// checkTallyNoise requires that the masked sum exceeds the included reports by exactly one top-up from a seed of the tally.
+func (s *simulator) checkTallyNoise(round *observedRound, actual vector.Vector) {
+	isExpected := func(seed [32]byte) bool {
+		expected := vector.New(round.Shape)
+		round.AddTallyNoise(round.roster.Roster, round.result.Proposal.Inclusions, expected, func(protocol.RoundID) [32]byte { return seed })
+		return bytes.Equal(actual.Bytes(), expected.Bytes())
+	}
+	seeds := slices.Clone(s.observations.tallySeeds)
+	slices.Reverse(seeds)
+	if !slices.ContainsFunc(append(seeds, drawSeed()), isExpected) {
+		s.reportWrongTotal("the masked sum of %s is not the included reports plus the tally's top-up noise", round)
+	}
+}
+
+// rebuildKey returns a round key from the files that its keeper has ever written.
+func (s *simulator) rebuildKey(publicKey []byte) mask.RoundKey {
+	var secrets [][]byte
+	for _, content := range s.observations.keyFiles {
+		var stored struct {
+			Info   node.RoundKeyInfo
+			Secret []byte
+		}
+		if codec.Decode(content, &stored) == nil && bytes.Equal(stored.Info.PublicKey, publicKey) {
+			secrets = append(secrets, stored.Secret)
+		}
+	}
+	secret, rebuildErr := keyshare.Rebuild(secrets...)
+	key, err := mask.NewRoundKey(secret)
+	if err = errors.Join(rebuildErr, err); err != nil {
+		panic(err)
+	}
+	return key
+}

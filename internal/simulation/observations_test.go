@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// observations holds what has been seen on the network, on disks and in ledgers.
+type observations struct {
+	// rounds is ordered by start.
+	rounds []*observedRound
+	// layers is indexed by the digest of a layer's first encapsulation, and enrollments by their own.
+	layers      map[codec.Digest]layerOrigin
+	enrollments map[codec.Digest]protocol.EnrollmentHeader
+	// reports holds each report that a relay has sent, once.
+	reports []sentReport
+	// vectors holds each vector that has left a relay's memory, by its first word. liveMasks has those of enrolled vectors.
+	vectors   map[uint64]leftVector
+	liveMasks map[uint64]bool
+	// deliveries holds when each relay last received each descriptor.
+	deliveries map[delivery]time.Duration
+	// failedPolls holds when a collector's poll of a node has failed.
+	failedPolls map[poll][]time.Duration
+	// tallySeeds holds every seed that a tally has drawn, and keyFiles every file that a keeper has written for a round key.
+	tallySeeds [][32]byte
+	keyFiles   [][]byte
+}
+
+type sentReport struct {
+	*protocol.Report
+	relay *relayIdentity
+}
+
+type delivery struct {
+	relay      *host
+	descriptor codec.Digest
+}
+
+type poll struct {
+	caller *collector
+	callee *host
+}
+
+// observedRound is the union of what all collectors have held of a round.
+type observedRound struct {
+	// Round is the descriptor of the result or, without a result, the latest one.
+	*protocol.Round
+	roster *node.Roster
+	// isReplicated is set once a keeper has stored the descriptor.
+	isReplicated bool
+	// confirmed holds what the tally has confirmed to each relay, first.
+	confirmed map[*relayIdentity]protocol.Inclusion
+	// proposal is the first that has left the tally, and votes and releases hold those of each keeper.
+	proposal *protocol.Proposal
+	votes    map[int]codec.Digest
+	aborts   protocol.KeeperSet
+	releases map[int]*protocol.Release
+	summary  codec.Digest
+	// encoded and result are set once a collector serves the result.
+	encoded     []byte
+	result      *protocol.Result
+	publishedAt time.Duration
+	isAborted   bool
+	abortedAt   time.Duration
+}
+
+func newObservations() observations {
+	return observations{
+		layers: map[codec.Digest]layerOrigin{}, enrollments: map[codec.Digest]protocol.EnrollmentHeader{}, vectors: map[uint64]leftVector{},
+		liveMasks: map[uint64]bool{}, deliveries: map[delivery]time.Duration{}, failedPolls: map[poll][]time.Duration{},
+	}
+}
+
+func (r *observedRound) String() string { return fmt.Sprint("round ", convertTick(r.ID)) }
+
+func (r *observedRound) getTimes() (start, end, expiry time.Duration) {
+	return convertTick(r.ID), convertTick(r.Times.End), convertTick(r.Times.Expiry)
+}
+
+// getInclusion returns what the published result says of a relay.
+func (r *observedRound) getInclusion(relay *relayIdentity) protocol.Inclusion {
+	if index, isListed := r.roster.Indexes[relay.key.Public()]; isListed {
+		return r.result.Proposal.Inclusions[index]
+	}
+	return protocol.NotEnrolled
+}
+
+func (o *observations) findRound(id protocol.RoundID) *observedRound {
+	if index := slices.IndexFunc(o.rounds, func(r *observedRound) bool { return r.ID == id }); index >= 0 {
+		return o.rounds[index]
+	}
+	return nil
+}
+
+func (o *observations) addRound(described *protocol.Round) {
+	o.rounds = append(o.rounds, &observedRound{
+		Round: described, confirmed: map[*relayIdentity]protocol.Inclusion{}, votes: map[int]codec.Digest{}, releases: map[int]*protocol.Release{},
+	})
+	slices.SortFunc(o.rounds, func(a, b *observedRound) int { return int(a.ID - b.ID) })
+}
+
+func (o *observations) findReport(enrollment codec.Digest) *protocol.Report {
+	if index := slices.IndexFunc(o.reports, func(report sentReport) bool { return report.Enrollment == enrollment }); index >= 0 {
+		return o.reports[index].Report
+	}
+	return nil
+}
+
+// observeRequest runs when a request leaves its caller.
+func (c *call) observeRequest(encoded []byte) {
+	p, o := c.caller, &c.caller.simulator.observations
+	switch request := c.request.(type) {
+	case *protocol.SyncRequest:
+		return
+	case *protocol.EnrollRequest:
+		o.enrollments[request.Enrollment.Header.Digest()] = request.Enrollment.Header
+		p.checkEnrolledMasks(&request.Enrollment.Header)
+	case *protocol.Report:
+		if p.role == relayRole && o.findReport(request.Enrollment) == nil {
+			o.reports = append(o.reports, sentReport{p.decodeMessage(encoded).(*protocol.Report), p.identity})
+		}
+		p.checkVector(request.Vector, false)
+	case *protocol.AdvanceRequest:
+		if p.role == tallyRole && p.ledger != nil && request.Evidence.Proposal != nil {
+			p.checkProposal(request.Evidence.Round, request.Evidence.Proposal)
+		}
+	}
+	if p.role == relayRole {
+		p.recordEncoding("send", encoded[1:])
+	} else {
+		p.checkForwardedReports(encoded)
+	}
+}
+
+// observeResponse runs when a response leaves its callee.
+func (c *call) observeResponse(message protocol.Message) {
+	s := c.caller.simulator
+	switch response := message.(type) {
+	case *protocol.AdvanceResponse:
+		c.callee.process.checkAdvance(response)
+	case *protocol.Confirmation:
+		switch request := c.request.(type) {
+		case *protocol.Report:
+			s.recordConfirmation(request.Round, c.caller.identity, protocol.Included)
+			if s.onConfirmation != nil && s.now < s.faultHorizon {
+				s.onConfirmation(c.caller.host, c.callee)
+			}
+		case *protocol.ConflictNotice:
+			s.recordConfirmation(request.Round, c.caller.identity, protocol.Conflicted)
+		}
+	}
+}
+
+// observeOutcome runs when a call completes.
+func (c *call) observeOutcome(message protocol.Message, err error) {
+	s, o := c.caller.simulator, &c.caller.simulator.observations
+	if status, isStatus := message.(*protocol.Status); isStatus {
+		for _, signed := range status.Descriptors {
+			o.deliveries[delivery{c.caller.host, codec.HashBytes(signed.Body)}] = s.now
+		}
+	}
+	if _, isPoll := c.request.(*protocol.SyncRequest); isPoll && err != nil {
+		key := poll{c.caller.collector, c.callee}
+		o.failedPolls[key] = append(o.failedPolls[key], s.now)
+	}
+}
+
+// observeWrite runs after a change of the disk. content is nil for a removal.
+func (p *process) observeWrite(name string, content file) {
+	switch {
+	case len(content) == 0:
+		p.recordTrace("remove or create", name)
+	case p.role == relayRole:
+		p.recordEncoding(name, content[len(content)-1])
+		p.checkStoredVectors(content[len(content)-1])
+	case isKeyFile(name):
+		p.simulator.observations.keyFiles = append(p.simulator.observations.keyFiles, content[0])
+		p.checkWrittenKey(name)
+	default:
+		p.checkStoredReports(name, content)
+	}
+}

@@ -1,0 +1,258 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+)
+
+var relayFaults = []fault{
+	newRelayFault("relay crash", nil, func(h *host) { h.stop(h.simulator.drawOutage(), false) }),
+	newRelayFault("relay clean restart", nil, func(h *host) { h.stop(h.simulator.drawOutage(), true) }),
+	newRelayFault("relay crash at a write", nil, func(h *host) { h.armDisk(&h.disk.crashCountdown, 3) }),
+	newRelayFault("relay storage error", nil, func(h *host) { h.armDisk(&h.disk.errorCountdown, 3) }),
+	newRelayFault("relay pause", nil, func(h *host) { h.pause(h.simulator.drawOutage()) }),
+	newRelayFault("relay partition", nil, func(h *host) { h.isolate(h.simulator.drawOutage()) }),
+	newRelayFault("relay clock step", nil, func(h *host) { h.stepClock(h.simulator.drawClockStep(), h.simulator.drawClockFaultDuration()) }),
+	newRelayFault("relay reboot", isContinuous, func(h *host) { h.reboot(0) }),
+	newRelayFault("relay reboot with a clock step", isContinuous, func(h *host) { h.reboot(h.simulator.drawClockStep()) }),
+	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
+	newRelayFault("relay disk wipe", canLoseDisk, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
+	newRelayFault("relay old disk", canLoseDisk, (*host).revertState),
+	newRelayFault("relay corrupt disk", canLoseDisk, (*host).corruptFile),
+	newRelayFault("relay disk snapshot", canLoseDisk, (*host).revertToShutdown),
+	newRelayFault("relay old disk with a clock behind", canLoseDisk, (*host).revertAcrossStart),
+	newRelayFault("relay move", func(h *host) bool { return isContinuous(h) && canLoseDisk(h) }, (*host).moveDaemons),
+	newDaemonFault("daemon clean restart", isContinuous, func(d *daemon) { d.restart(d.stop, nil) }),
+	newDaemonFault("daemon crash", isContinuous, func(d *daemon) { d.restart(d.kill, nil) }),
+	newDaemonFault("daemon with a wrong socket", isContinuous, (*daemon).restartUnreachable),
+	newDaemonFault("daemon stall", nil, (*daemon).stall),
+	newDaemonFault("daemon replay", nil, (*daemon).replayTicks),
+	newDaemonFault("daemon buffer loss", isContinuous, (*daemon).discardTicks),
+	newDaemonFault("batch daemon crash", func(h *host) bool { return h.identity.isBatch && hasHadNoFault(h) }, func(d *daemon) {
+		d.host.identity.reservedUntil = never
+		d.kill()
+	}),
+}
+
+// copyFaults need a tally that both machines can reach, because the only evidence of the second is its notice.
+var copyFaults = []fault{newRelayFault("relay copy with traffic", canRunCopy, (*host).runCopy)}
+
+func isContinuous(h *host) bool { return !h.identity.isBatch }
+
+// canLoseDisk is false if only the disk knows how many daemons there are.
+func canLoseDisk(h *host) bool { return !h.identity.learnsSourceCount }
+
+func hasHadNoFault(h *host) bool {
+	return len(h.identity.listIntervals()) == 0 && h.disk.armedUntil == -never
+}
+
+// newRelayFault prefers the first relays, so that faults coincide on one. isEligible may be nil.
+func newRelayFault(name string, isEligible func(*host) bool, inject func(*host)) fault {
+	return fault{name, func(s *simulator) bool {
+		h := s.relays[min(s.random.IntN(3), s.random.IntN(3))].host
+		if len(s.focus) > 0 && s.focus[1].role == relayRole && s.drawChance(0.3) {
+			h = s.focus[1].identity.host
+		}
+		if s.now < h.identity.reservedUntil || isEligible != nil && !isEligible(h) {
+			return false
+		}
+		inject(h)
+		return true
+	}}
+}
+
+func newDaemonFault(name string, isEligible func(*host) bool, inject func(*daemon)) fault {
+	hasDaemons := func(h *host) bool {
+		for _, d := range h.daemons {
+			if d == nil || d.isStopping || h.simulator.now < d.stalledUntil {
+				return false
+			}
+		}
+		return isEligible == nil || isEligible(h)
+	}
+	return newRelayFault(name, hasDaemons, func(h *host) { inject(drawElement(h.simulator, h.daemons)) })
+}
+
+// drawClockFaultDuration sometimes outlasts the round's report.
+func (s *simulator) drawClockFaultDuration() time.Duration {
+	return drawElement(s, []time.Duration{s.drawOutage(), s.drawDuration(0, 2*s.schedule.RoundDuration)})
+}
+
+// reboot stops the daemons and then the relay. A step is invisible to both, and is corrected while they run.
+func (h *host) reboot(step time.Duration) {
+	s := h.simulator
+	var stopped []int
+	for index, d := range h.daemons {
+		if d != nil {
+			stopped = append(stopped, index)
+		}
+	}
+	if len(stopped) < len(h.daemons) {
+		return
+	}
+	h.identity.reservedUntil = never
+	h.stopDaemons(func() {
+		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
+		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
+		if step != 0 {
+			h.stepClock(step, downtime+s.drawClockFaultDuration())
+		}
+		for _, index := range stopped {
+			h.startDaemon(index, downtime, nil)
+		}
+		h.identity.reservedUntil = s.now
+	})
+	s.runFaultStep(goodbyeTimeout, func() {})
+}
+
+// revertMemory takes a snapshot of the running machine and reverts to it some seconds later. Nothing on the machine keeps a
+// trace of the time in between, which is therefore a pause in which both clocks stand still and the daemons' events are lost.
+// The wall clock is corrected at once or later.
+func (h *host) revertMemory() {
+	s := h.simulator
+	duration := time.Second + s.drawDuration(0, drawElement(s, []time.Duration{4 * time.Second, s.schedule.RoundDuration})).Truncate(time.Second)
+	h.pause(duration)
+	h.revertedUntil, h.revertedTime, h.identity.reservedUntil = s.now+duration, h.revertedTime+duration, s.now+duration
+	for _, d := range h.daemons {
+		if d != nil {
+			d.stalledUntil = max(d.stalledUntil, h.revertedUntil)
+		}
+	}
+	h.stepClock(-duration, duration+drawElement(s, []time.Duration{0, s.drawClockFaultDuration()}))
+}
+
+// revertToShutdown restores the disk of a clean stop after the relay has resumed from it, or has run without its files.
+func (h *host) revertToShutdown() {
+	s := h.simulator
+	h.stop(s.drawDuration(0, time.Second), true)
+	snapshot := h.disk.image
+	if s.drawChance(0.2) {
+		h.replaceDisk(diskImage{}, stateLost)
+	}
+	delay := s.drawDuration(time.Second, s.schedule.RoundDuration)
+	h.addInterval(0, s.now, s.now+delay)
+	if s.drawChance(0.3) {
+		h.isolate(delay)
+	}
+	s.runFaultStep(delay, func() {
+		h.stop(s.drawDuration(0, time.Second), s.drawChance(0.5))
+		h.replaceDisk(snapshot, stateReverted)
+	})
+}
+
+// revertAcrossStart restarts the relay after a round's start, with a disk and a clock from before the start.
+func (h *host) revertAcrossStart() {
+	s := h.simulator
+	snapshot, elapsed := h.disk.image, s.drawSeconds(1, 2, 3, 5)
+	delay := floorTime(s.now, s.schedule.RoundDuration) + s.schedule.RoundDuration + elapsed - s.now
+	h.addInterval(0, s.now, s.now+delay)
+	s.runFaultStep(delay, func() {
+		h.stop(s.drawDuration(0, time.Second/2), false)
+		h.replaceDisk(snapshot, stateReverted)
+		h.stepClock(-elapsed-2*time.Second, s.drawOutage())
+	})
+}
+
+// startCopy starts a second machine with the relay's key, and with an empty disk, a copy of the running one or a copy of
+// the same shutdown checkpoint.
+func (h *host) startCopy() *host {
+	s := h.simulator
+	copied := s.addRelayHost(h.identity, fmt.Sprint(h.identity.name, "-", len(s.hosts)), h.settings)
+	switch s.random.IntN(3) {
+	case 0:
+		h.stop(s.drawDuration(0, time.Second), true)
+		fallthrough
+	case 1:
+		copied.disk.image = h.disk.image
+	}
+	s.runAfter(s.drawDuration(0, time.Second), copied.start)
+	return copied
+}
+
+// moveDaemons moves the traffic to a copy. The old relay keeps running for a while, or for good.
+func (h *host) moveDaemons() {
+	s, r := h.simulator, h.identity
+	copied := h.startCopy()
+	r.reservedUntil, h.areDaemonsRetired = never, true
+	h.stopDaemons(func() {
+		r.host, r.reservedUntil = copied, s.now
+		copied.addInterval(stateLost, s.now-goodbyeTimeout, s.now+2*time.Second)
+		copied.startDaemons()
+		if s.drawChance(0.5) {
+			s.runAfter(s.drawOutage(), func() { h.stop(never, s.drawChance(0.5)) })
+		}
+	})
+	s.runFaultStep(goodbyeTimeout, func() {})
+}
+
+// noticeTime is how long a copy needs to start, to be refused and to tell the tally, while one node is faulty.
+const noticeTime = 7 * time.Second
+
+// canRunCopy requires that neither machine is kept from the tally before the other has reported.
+func canRunCopy(h *host) bool {
+	s := h.simulator
+	timeToEnd := s.schedule.RoundDuration - (s.now - floorTime(s.now, s.schedule.RoundDuration))
+	isTimely := timeToEnd >= noticeTime || timeToEnd <= time.Second
+	return isTimely && !s.hasRoundDurationChange && canLoseDisk(h) && hasHadNoFault(h) && s.collectors[0].replicatedAt.Abs() == never
+}
+
+// runCopy runs a second machine with daemons of its own.
+func (h *host) runCopy() {
+	s := h.simulator
+	h.identity.reservedUntil = never
+	copied, duration := h.startCopy(), noticeTime+s.drawDuration(0, s.schedule.RoundDuration)
+	copied.startDaemons()
+	h.addInterval(stateLost, s.now, s.now+duration+goodbyeTimeout)
+	s.runFaultStep(duration, func() {
+		copied.areDaemonsRetired = true
+		copied.stopDaemons(func() { copied.stop(never, s.drawChance(0.5)) })
+	})
+}
+
+// restart ends the daemon and starts its next run, which it passes to configure.
+func (d *daemon) restart(end func(), configure func(*daemon)) {
+	s := d.host.simulator
+	delay := drawElement(s, []time.Duration{0, s.drawDuration(0, 2*time.Second), s.drawDuration(0, 5*time.Second)})
+	d.onExit = func() { d.host.startDaemon(d.index, delay, configure) }
+	s.runFaultStep(delay+goodbyeTimeout+time.Second, func() {})
+	end()
+}
+
+// restartUnreachable starts a run that handles events without reaching the relay. The run is pointed at the socket
+// late, or is replaced by one that reaches it.
+func (d *daemon) restartUnreachable() {
+	s := d.host.simulator
+	d.restart(drawElement(s, []func(){d.stop, d.stop, d.kill}), func(next *daemon) {
+		duration := s.drawDuration(0, drawElement(s, []time.Duration{3 * time.Second, 2 * s.schedule.RoundDuration}))
+		next.reachableAt = drawElement(s, []time.Duration{never, never, s.now + duration})
+		s.runFaultStep(duration, func() {
+			if next.reachableAt == never && !next.isStopping {
+				next.restart(next.stop, nil)
+			}
+		})
+	})
+}
+
+// stall stops the daemon's process, which handles no events meanwhile.
+func (d *daemon) stall() {
+	s := d.host.simulator
+	d.stalledUntil = s.now + s.drawOutage()
+	d.host.addInterval(unavailable, s.now, d.stalledUntil+time.Second)
+}
+
+// replayTicks makes the source forget acknowledgments, and send those ticks again.
+func (d *daemon) replayTicks() {
+	src := d.getSource()
+	src.acknowledged = max(src.start-1, src.acknowledged-d.host.simulator.random.Int64N(30))
+	src.disconnect()
+}
+
+// discardTicks makes the source lose its buffer up to and including the open tick.
+func (d *daemon) discardTicks() {
+	src := d.getSource()
+	d.host.addInterval(eventsLost, d.host.simulator.now, d.host.simulator.now+2*time.Second)
+	src.recordLoss()
+	src.disconnect()
+	src.acknowledged = src.getOpenTick().first
+	src.advanceTo(src.acknowledged + 1)
+}

@@ -1,0 +1,36 @@
+package simulation
+
+import (
+	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/tally"
+)
+
+// startRole constructs the product's state machine from the host's disk.
+func (p *process) startRole() {
+	env := &node.Environment{
+		Runtime: p, Key: p.key, NodeIndex: p.slot, Store: store{p}, Logger: p.newLogger(), DrawNoiseSeed: p.drawTallyNoiseSeed,
+		GetSettings: func() *node.Settings { return p.settings },
+	}
+	switch p.role {
+	case relayRole:
+		options := relay.Options{Masker: masker{p}}
+		if p.identity.isBatch {
+			options.SourceMode = relay.BatchMode
+		}
+		if !p.identity.learnsSourceCount {
+			options.SourceCount = p.identity.daemonCount
+		}
+		p.relay = relay.New(env, options)
+		p.machine = p.relay
+	case keeperRole:
+		p.keys = nodetest.NewRoundKeys(store{p})
+		machine := keeper.New(env, p.keys)
+		p.machine, p.server, p.ledger = machine, machine, machine.Ledger()
+	case tallyRole:
+		machine := tally.New(env)
+		p.machine, p.server, p.ledger = machine, machine, machine.Ledger()
+	}
+}

@@ -1,0 +1,193 @@
+package simulation
+
+import (
+	"bytes"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// checkLedger checks the entries of a collector's node that have changed.
+func (p *process) checkLedger() {
+	o := &p.simulator.observations
+	for _, entry := range p.ledger.ListOpen() {
+		if entry.Round != nil && o.findRound(entry.ID) == nil {
+			o.addRound(entry.Round)
+		}
+	}
+	for _, round := range o.rounds {
+		entry := p.ledger.Get(round.ID)
+		if entry == nil || entry == p.entries[round.ID] {
+			continue
+		}
+		p.entries[round.ID] = entry
+		if outline := &entry.Outline; p.simulator.isLogged {
+			p.simulator.writeLog(p.name, "%s: descriptor %d/%.6s proposal %.6s votes %b aborts %b receipts %b result %t", round, outline.Revision,
+				outline.Descriptor, outline.Proposal, outline.Votes, outline.Aborts, outline.Receipts, outline.HasResult())
+		}
+		p.checkDescriptor(round, entry)
+		p.checkVotes(round, entry)
+		p.checkOutcome(round, entry)
+	}
+}
+
+func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
+	s := p.simulator
+	if entry.Round == nil {
+		return
+	}
+	for _, keeper := range entry.Network.Keepers {
+		settings := s.findCollector(keeper.PublicKey).nodes[0].settings
+		if node.FindApproved(settings.Measurements, entry.Round.MeasurementDigest) == nil || node.FindApproved(settings.Rosters, entry.Round.Roster) == nil {
+			s.reportViolation("approval", "%s uses a file that %s has not approved", round, keeper.Name)
+		}
+	}
+	switch isCurrent, wasCurrent := entry.BelongsTo(s.chain), round.BelongsTo(s.chain); {
+	case wasCurrent && !isCurrent:
+		return
+	case isCurrent && !wasCurrent && round.result == nil:
+		round.Round, round.isReplicated = entry.Round, false
+	}
+	round.isReplicated = round.isReplicated || p.role == keeperRole
+	if round.result == nil && (entry.Outline.Votes != 0 || len(round.votes) == 0 && !round.Supersedes(entry.Round)) {
+		round.Round = entry.Round
+	}
+	if entry.Roster != nil && entry.Round.Digest == round.Digest {
+		round.roster = entry.Roster
+	}
+}
+
+// checkVotes checks invariants 3, 5 and 8 on the signatures that a ledger has verified.
+func (p *process) checkVotes(round *observedRound, entry *ledger.Entry) {
+	s := p.simulator
+	if entry.Proposal != nil {
+		if includedCount := len(entry.Proposal.ListEnrollments()); 100*includedCount < minIncludedPercent*len(entry.Proposal.Inclusions) {
+			s.reportViolation("enough noise", "%s holds a proposal of %d of %d relays for %s", p.name, includedCount, len(entry.Proposal.Inclusions), round)
+		}
+	}
+	if !entry.BelongsTo(s.chain) && round.BelongsTo(s.chain) {
+		return
+	}
+	for index := range entry.Network.Keepers {
+		if entry.Outline.Votes.Has(index) {
+			s.recordVote(round, index, entry.Outline.Proposal)
+		}
+		if entry.Outline.Aborts.Has(index) && !round.aborts.Has(index) {
+			round.aborts.Add(index)
+			s.checkErasure(round, index)
+		}
+	}
+}
+
+func (s *simulator) recordVote(round *observedRound, keeperIndex int, proposal codec.Digest) {
+	earlier, hasVoted := round.votes[keeperIndex]
+	if !hasVoted {
+		round.votes[keeperIndex] = proposal
+		s.checkErasure(round, keeperIndex)
+	} else if earlier != proposal {
+		s.reportViolation("one set", "%s votes for a second proposal in %s", round.Network.Keepers[keeperIndex].Name, round)
+	}
+}
+
+// checkProposal requires that one proposal leaves a tally that has kept its state. The masked sums of two differ by single reports.
+func (p *process) checkProposal(id protocol.RoundID, proposal *protocol.Proposal) {
+	s := p.simulator
+	round := s.observations.findRound(id)
+	switch {
+	case round.proposal == nil:
+		round.proposal = proposal
+		if s.onProposal != nil && s.now < s.faultHorizon {
+			s.onProposal(round, proposal)
+		}
+	case !bytes.Equal(round.proposal.Signature, proposal.Signature) && s.hasKeptState(round):
+		s.reportViolation("one proposal", "%s sends a second proposal for %s", p.name, round)
+	}
+}
+
+// checkAdvance checks invariant 3 on a vote or release that leaves a keeper's node.
+func (p *process) checkAdvance(response *protocol.AdvanceResponse) {
+	s := p.simulator
+	if response.Release == nil && len(response.Evidence.Votes) == 0 {
+		return
+	}
+	round, proposal := s.observations.findRound(response.Evidence.Round), response.Outline.Proposal
+	index := round.Network.FindKeeper(p.key.Public())
+	if offered := response.Evidence.Proposal; offered != nil {
+		proposal = offered.Digest()
+	}
+	if (response.Outline.Votes | protocol.CollectSigners(response.Evidence.Votes)).Has(index) {
+		s.recordVote(round, index, proposal)
+	}
+	if response.Release == nil {
+		return
+	}
+	if earlier := round.releases[index]; earlier != nil && !(bytes.Equal(earlier.MaskSum, response.Release.MaskSum) && bytes.Equal(earlier.Signature, response.Release.Signature)) {
+		s.reportViolation("one set", "%s releases a second sum for %s", p.name, round)
+	}
+	round.releases[index] = response.Release
+	for voterIndex := range round.Network.Keepers {
+		if vote, hasVoted := round.votes[voterIndex]; !hasVoted || vote != proposal {
+			s.reportViolation("one set", "%s releases a sum for %s without the vote of keeper %d", p.name, round, voterIndex)
+		}
+	}
+}
+
+// checkOutcome checks invariant 4, and invariants 1 and 2 on the first copy of a result.
+func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
+	s := p.simulator
+	if entry.Outline.HasResult() {
+		if round.summary != (codec.Digest{}) && round.summary != entry.Outline.Summary {
+			s.reportViolation("one outcome", "%s stores a second result of %s", p.name, round)
+		}
+		round.summary = entry.Outline.Summary
+	}
+	if entry.IsAborted() && !round.isAborted {
+		round.isAborted, round.abortedAt = true, s.now
+	}
+	if round.isAborted && round.summary != (codec.Digest{}) {
+		s.reportViolation("one outcome", "%s is aborted and has a result", round)
+	}
+	if !entry.IsPublished() {
+		return
+	}
+	encoded, err := p.ledger.ReadResult(round.ID)
+	switch {
+	case err != nil:
+	case round.encoded == nil:
+		round.Round, round.result, err = protocol.VerifyResult(p.ledger.GetChain(), encoded)
+		if err != nil {
+			p.Fail(err)
+		}
+		round.encoded, round.publishedAt, round.roster = encoded, s.now, node.ApproveRoster(round.result.Roster).Content
+		s.checkTotals(round)
+		s.checkConfirmations(round)
+	case !bytes.Equal(encoded, round.encoded):
+		s.reportViolation("one outcome", "%s serves other bytes for %s", p.name, round)
+	}
+}
+
+func (s *simulator) recordConfirmation(id protocol.RoundID, relay *relayIdentity, inclusion protocol.Inclusion) {
+	round := s.observations.findRound(id)
+	if _, isRecorded := round.confirmed[relay]; relay != nil && !isRecorded {
+		round.confirmed[relay] = inclusion
+		if round.result != nil {
+			s.checkConfirmations(round)
+		}
+	}
+}
+
+// checkConfirmations requires that a tally which has kept its state includes each confirmed report, and no relay with a
+// confirmed conflict, whatever has happened to the relay since.
+func (s *simulator) checkConfirmations(round *observedRound) {
+	if !s.hasKeptState(round) {
+		return
+	}
+	for _, relay := range s.relays {
+		confirmed, isConfirmed := round.confirmed[relay]
+		if actual := round.getInclusion(relay); isConfirmed && (actual == protocol.Included) != (confirmed == protocol.Included) {
+			s.reportViolation("confirmation", "%s has %s as %s, but the tally has confirmed it as %s", round, relay.name, actual, confirmed)
+		}
+	}
+}
