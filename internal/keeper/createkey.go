@@ -151,7 +151,7 @@ func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []
 	for _, answer := range answers {
 		sealed, err := k.keys.SealShare(times, answer.Recipient)
 		if err != nil {
-			return k.recordKeyError(times, err)
+			return k.refuseAfterKeyError(times, err)
 		}
 		slot := answer.State.Placement.Slot
 		offer.Replaced[slot], offer.Sealed[slot] = answer.State.Key, sealed

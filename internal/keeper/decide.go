@@ -103,7 +103,7 @@ func (a *advance) decide() {
 			return
 		}
 	}
-	if r.hasSigned || !entry.Round.IsCurrentVersion() {
+	if r.hasSigned || a.hasOwnVote(entry) || !entry.Round.IsCurrentVersion() {
 		a.release()
 		return
 	}
@@ -126,7 +126,7 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	r, round, proposal, digest := a.replica, entry.Round, entry.Proposal, entry.Outline.Proposal
 	if hasKey := a.hasKey(round, a.keeperIndex); !hasKey && a.isSingle(r) {
 		return nil
-	} else if !hasKey || a.hasOwnVote(entry) {
+	} else if !hasKey {
 		return protocol.Refuse(protocol.Unavailable, "node %d cannot cast a ballot in round %s", a.env.NodeIndex, round.ID)
 	}
 	if offered := a.request.Evidence.Proposal; proposal == nil && a.keeperIndex == 0 && offered != nil {
@@ -157,7 +157,7 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	}
 	maskSum, err := a.sumMasks(log, round, a.keeperIndex, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
 	if err != nil {
-		return a.recordKeyError(round.Times, err)
+		return a.refuseAfterKeyError(round.Times, err)
 	}
 	evidence := protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}
 	a.updateRecord(r, func(updated *record) {

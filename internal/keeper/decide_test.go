@@ -44,6 +44,15 @@ func TestKeeperReleasesOneSetOnly(t *testing.T) {
 	for name, interrupt := range map[string]func(f *fixture, keysBeforeVote *nodetest.RoundKeys){
 		"same run": func(*fixture, *nodetest.RoundKeys) {},
 		"restart":  func(f *fixture, _ *nodetest.RoundKeys) { f.restartKeeper() },
+		"old disk with the key, and the vote from a peer": func(f *fixture, keysBeforeVote *nodetest.RoundKeys) {
+			vote := f.keeper.Ledger().SelectEvidence(f.keeper.Ledger().Get(roundID), protocol.Outline{})
+			f.store, f.RoundKeys[f.index] = nodetest.NewStore(), keysBeforeVote
+			f.restartKeeper()
+			assert.RequireNoError(f.t, f.keeper.Ledger().Merge(&vote))
+			for _, contribution := range f.contributions {
+				f.requireTag(contribution.Enrollment, "")
+			}
+		},
 		"crash between ballot and erasure": func(f *fixture, keysBeforeVote *nodetest.RoundKeys) {
 			f.RoundKeys[f.index] = keysBeforeVote
 			f.restartKeeper()

@@ -135,7 +135,7 @@ func (k *Keeper) listApprovalProblems() (problems []node.Problem) {
 	}
 	addProblem := func(fileKind string, digest fmt.Stringer) {
 		problems = append(problems, node.Problem{
-			Kind:        node.SettingsInvalid,
+			Kind:        node.ApprovalMissing,
 			Description: fmt.Sprintf("Round %s uses %s %.16s, which this node does not approve, so it signs no later round.", round.ID, fileKind, digest),
 			Action:      fmt.Sprintf("Approve the %s file with digest %.16s again: run kalcount approve FILE.", fileKind, digest),
 		})

@@ -27,17 +27,19 @@ type Keeper struct {
 	ledger *ledger.Ledger
 
 	// decisionMutex guards replicas, and so serializes the creation of keys, ballots, releases and aborts. It is taken
-	// before mutex. Neither Step, nor a status, nor the parts of a round on one node wait for it.
+	// before any other. Neither Step, nor a status, nor the parts of a round on one node wait for it.
 	decisionMutex sync.Mutex
 	// replicas is ordered by round.
 	replicas []*replica
 	// summaries is an immutable extract of replicas as of the latest Step.
 	summaries atomic.Pointer[map[protocol.RoundID]summary]
 
-	// mutex guards partLogs, and the replacement of heldKeys, which points to an immutable slice.
-	mutex    sync.Mutex
+	// keyMutex guards the replacement of heldKeys, which points to an immutable slice.
+	keyMutex sync.Mutex
 	heldKeys atomic.Pointer[[]heldKey]
-	partLogs []*partLog
+
+	partLogMutex sync.Mutex
+	partLogs     []*partLog
 
 	wasClockConfirmed atomic.Bool
 	// addressedUntil is the uptime up to which the latest request shows that this node has its slot's address.

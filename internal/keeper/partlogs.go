@@ -26,15 +26,15 @@ func (k *Keeper) searchPartLogs(id protocol.RoundID) *partLog {
 
 // findPartLog returns the log of a round if it is open, and otherwise nil.
 func (k *Keeper) findPartLog(id protocol.RoundID) *partLog {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+	k.partLogMutex.Lock()
+	defer k.partLogMutex.Unlock()
 	return k.searchPartLogs(id)
 }
 
 // openPartLog returns the log of a round, or nil if the round needs none.
 func (k *Keeper) openPartLog(id protocol.RoundID) *partLog {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+	k.partLogMutex.Lock()
+	defer k.partLogMutex.Unlock()
 	log := k.searchPartLogs(id)
 	if log == nil && k.needsPartLog(id) {
 		log = newPartLog(k.env, id)
@@ -45,8 +45,8 @@ func (k *Keeper) openPartLog(id protocol.RoundID) *partLog {
 
 // closeUnusedPartLogs deletes the logs that no round needs.
 func (k *Keeper) closeUnusedPartLogs() {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+	k.partLogMutex.Lock()
+	defer k.partLogMutex.Unlock()
 	count := len(k.partLogs)
 	k.partLogs = slices.DeleteFunc(k.partLogs, func(log *partLog) bool {
 		if k.needsPartLog(log.id) {

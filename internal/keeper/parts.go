@@ -44,7 +44,7 @@ func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsReq
 	}
 	var err error
 	if answer.tags, err = k.computeTags(entry.Round, keeperIndex, parts); err != nil {
-		answer.tagRefusal = k.recordKeyError(entry.Times, err)
+		answer.tagRefusal = k.refuseAfterKeyError(entry.Times, err)
 	}
 	answer.finishTask()
 	return nil

@@ -46,8 +46,8 @@ func (k *Keeper) isOwnPlacement(placement *protocol.Placement) bool {
 func (k *Keeper) listKeys() []heldKey { return *k.heldKeys.Load() }
 
 func (k *Keeper) updateKeys(update func([]heldKey) []heldKey) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+	k.keyMutex.Lock()
+	defer k.keyMutex.Unlock()
 	keys := update(slices.Clone(k.listKeys()))
 	k.heldKeys.Store(&keys)
 }
@@ -104,9 +104,12 @@ func (k *Keeper) eraseKeys(isSelected func(protocol.Times) bool) {
 	}
 }
 
+// eraseKey holds keyMutex throughout, so that a key that is stored meanwhile is listed afterwards.
 func (k *Keeper) eraseKey(times protocol.Times) {
-	k.env.Check(k.keys.Erase(times))
-	k.updateKeys(func(keys []heldKey) []heldKey { return removeKey(keys, times) })
+	k.updateKeys(func(keys []heldKey) []heldKey {
+		k.env.Check(k.keys.Erase(times))
+		return removeKey(keys, times)
+	})
 }
 
 func (k *Keeper) eraseRoundKeys(id protocol.RoundID) {
@@ -126,8 +129,8 @@ func (k *Keeper) getRecipient(times protocol.Times) []byte {
 }
 
 // recordKeyError stops listing a key that has turned out to be lost, so that the tally learns of the loss, and has
-// one that is incomplete rebuilt. It returns the refusal for the request that met err.
-func (k *Keeper) recordKeyError(times protocol.Times, err error) *protocol.Refusal {
+// one that is incomplete rebuilt.
+func (k *Keeper) recordKeyError(times protocol.Times, err error) {
 	switch {
 	case errors.Is(err, node.ErrRoundKeyLost):
 		k.eraseKeys(func(other protocol.Times) bool { return other == times })
@@ -139,5 +142,9 @@ func (k *Keeper) recordKeyError(times protocol.Times, err error) *protocol.Refus
 			return keys
 		})
 	}
+}
+
+func (k *Keeper) refuseAfterKeyError(times protocol.Times, err error) *protocol.Refusal {
+	k.recordKeyError(times, err)
 	return protocol.Refuse(protocol.Unavailable, "round %s: %v", times.ID, err)
 }

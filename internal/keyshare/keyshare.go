@@ -17,9 +17,10 @@ import (
 const (
 	// NodeCount is the number of shares of a split key.
 	NodeCount = 3
-	// SecretSize is the stored size of a key that is not split, and ShareSize that of a share.
+	// SecretSize is the stored size of a key that is not split.
 	SecretSize = 32
-	ShareSize  = NodeCount * SecretSize
+	// ShareSize is the stored size of a share.
+	ShareSize = NodeCount * SecretSize
 
 	secretLabel = "kalcount/v2/round key\x00"
 )

@@ -1,0 +1,75 @@
+package keeper_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+func TestHealthAfterVoteNamesAwaitedKeeper(t *testing.T) {
+	f := newEnrolledFixture(t, 0)
+	if progress := f.keeper.GetHealth().Rounds[0]; progress.EnrolledCount != nodetest.RelayCount {
+		t.Errorf("progress before the vote is %+v, expected %d enrolled relays", progress, nodetest.RelayCount)
+	}
+	f.sendProposal(f.buildProposal(), 0)
+	f.startKeeper(f.runtime.Now().Add(time.Second))
+	absent := f.Chain[0].Keepers[2]
+	f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
+		if peer.Equal(absent) {
+			return nil
+		}
+		return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli()}
+	})
+	progress := f.keeper.GetHealth().Rounds[0]
+	if !strings.HasSuffix(progress.Detail, "waiting for "+absent.Name) || progress.EnrolledCount != nodetest.RelayCount || progress.ReportedCount != nodetest.RelayCount {
+		t.Errorf("progress after the vote is %+v, expected all relays and only %s", progress, absent.Name)
+	}
+}
+
+// The keeper is as after the restoring of a backup that precedes the approval of the roster in use.
+func TestHealthAsksForMissingApproval(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	f.Roster = protocoltest.NewRoster(9)
+	later := f.SignRound(t, f.DraftDescriptor(t, roundID+60))
+	f.RoundKeys[f.index] = new(nodetest.RoundKeys)
+	f.restartKeeper()
+	f.sendEvidence(protocol.Evidence{Round: later.ID, Descriptor: &later.Signed})
+	f.synchronize()
+	health := f.keeper.GetHealth()
+	if !hasProblem(health, node.ApprovalMissing) || !hasProblem(health, node.RoundKeyLost) {
+		t.Fatalf("problems are %v, expected a missing approval and lost keys", health.Problems)
+	}
+	for _, problem := range health.Problems {
+		if !strings.Contains(problem.Action, "kalcount approve FILE") || !strings.Contains(problem.Action, later.Roster.String()[:16]) {
+			t.Errorf("the action for %s is %q, expected the approval of the roster", problem.Kind, problem.Action)
+		}
+	}
+	f.settings.Rosters = append(f.settings.Rosters, node.ApproveRoster(f.Roster))
+	if hasProblem(f.keeper.GetHealth(), node.ApprovalMissing) {
+		t.Error("the problem persists after the approval")
+	}
+}
+
+func TestHealthShowsNodeWithoutShare(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.isCut[0][2], c.isCut[2][0] = true, true
+	c.restartNode(2, newDisk())
+	c.runFor(recoveryTime)
+	// Node 1 reaches both others.
+	if health := c.nodes[1].GetHealth(); !hasProblem(health, node.RedundancyLost) || hasProblem(health, node.RoundKeyLost) {
+		t.Errorf("problems are %v, expected lost redundancy and no lost key", health.Problems)
+	}
+	c.setIsolated(2, false)
+	c.runFor(recoveryTime)
+	for slot, p := range c.nodes {
+		if problems := p.GetHealth().Problems; len(problems) > 0 {
+			t.Errorf("node %d has problems %v after the join", slot, problems)
+		}
+	}
+}
