@@ -37,9 +37,6 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if d.config.SourceMode == config.BatchSourceMode {
 		options.SourceMode = relay.BatchMode
 	}
-	if d.config.CheckpointInterval.Duration != 0 {
-		d.logger.Warn("checkpoint_interval has no effect, and a crash costs the round: remove it from config.toml")
-	}
 	machine := relay.New(d.environment, options)
 	// Closers run in reverse order: the listeners close, the relay writes its checkpoint, and then its tasks end.
 	d.addCloser(d.runtime.tasks.stop)
