@@ -146,7 +146,7 @@ func (d *daemon) handleEvents() {
 }
 
 // handleWelcome makes a batch daemon poll until the relay counts, and then handle events for a few seconds.
-func (d *daemon) handleWelcome(welcome tick.Welcome) {
+func (d *daemon) handleWelcome(c *connection, welcome tick.Welcome) {
 	s, r := d.host.simulator, d.host.identity
 	r.welcomeTimes = append(r.welcomeTimes, s.now)
 	switch {
@@ -155,7 +155,6 @@ func (d *daemon) handleWelcome(welcome tick.Welcome) {
 		d.isHandling = true
 		s.runAfter(s.drawDuration(0, 4*time.Second), d.stop)
 	default:
-		c := d.getSource().connection
 		s.runAfter(reconnectInterval, c.close)
 	}
 }

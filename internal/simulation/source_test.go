@@ -125,7 +125,7 @@ func (s *source) handleWelcome(welcome tick.Welcome) {
 	s.send(data)
 	s.daemon.advanceTick()
 	s.advanceTo(welcome.Next)
-	s.daemon.handleWelcome(welcome)
+	s.daemon.handleWelcome(s.connection, welcome)
 }
 
 func (s *source) acknowledge(last int64, isCounted bool, reason string) {
