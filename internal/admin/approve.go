@@ -30,13 +30,16 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 	if err != nil {
 		return err
 	}
-	before, err := loadLatestApproval(cfg)
+	kind, firstPath := config.RosterKind, cfg.Roster
+	if strings.EqualFold(filepath.Ext(path), ".toml") {
+		kind, firstPath = config.MeasurementKind, cfg.Measurement
+	}
+	before, err := loadLatestApproval(output, cfg, kind)
 	if err != nil {
 		return err
 	}
-	after, kind, firstPath := before, config.RosterKind, cfg.Roster
-	if strings.EqualFold(filepath.Ext(path), ".toml") {
-		kind, firstPath = config.MeasurementKind, cfg.Measurement
+	after := before
+	if kind == config.MeasurementKind {
 		after.measurement, err = measurement.Parse(path, text)
 	} else {
 		after.roster, err = roster.Parse(path, text)
@@ -107,8 +110,16 @@ func compareApprovals(output io.Writer, kind config.Kind, before, after approval
 	return true, nil
 }
 
-func loadLatestApproval(cfg *config.Config) (latest approval, err error) {
-	latest.measurement, err = loadLatest(cfg, config.MeasurementKind, measurement.Load)
+// loadLatestApproval omits an invalid measurement that a new one is about to supersede.
+func loadLatestApproval(output io.Writer, cfg *config.Config, changedKind config.Kind) (latest approval, err error) {
+	latest.measurement, err = loadLatest(cfg, config.MeasurementKind, func(path string) (*measurement.Measurement, error) {
+		loaded, err := measurement.Load(path)
+		if err != nil && changedKind == config.MeasurementKind {
+			fmt.Fprintf(output, "The previous approval cannot be compared: %v\n", err)
+			return nil, nil
+		}
+		return loaded, err
+	})
 	if err != nil {
 		return latest, err
 	}

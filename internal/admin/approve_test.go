@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -79,4 +80,29 @@ func TestApproveRefusesTotalThatCouldWrap(t *testing.T) {
 	assert.ExpectError(t, approve("user_bound = 86400e9\nexpected_total = 2e19"), "expected_total")
 	configtest.Check(t, approve("user_bound = 86400e9\nexpected_total = 1e18"))
 	configtest.Check(t, approve("user_bound = 86400e6"))
+}
+
+func TestCorrectedMeasurementSupersedesOneThatOnlyAnEarlierReleaseAccepted(t *testing.T) {
+	cfg, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	configtest.WriteFile(t, cfg.Measurement, measurement.DefaultTOML+`
+[[statistic]]
+name = "p2p"
+event = "exit_stream"
+user_bound = 1
+group_by = "port"
+classes = { p2p = ["6881:6999"] }
+`)
+	_, err := cfg.LoadSettings()
+	assert.ExpectError(t, err, "6881:6999")
+	var output strings.Builder
+	configtest.Check(t, Approve(&output, cfg, configtest.WriteFile(t, directory+"/corrected.toml", measurement.DefaultTOML), false))
+	assert.ExpectText(t, output.String(), "cannot be compared", "Approved as")
+	configtest.Check(t, backup.Create(cfg, directory+"/backup.tar.gz"))
+	restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
+	configtest.Check(t, err)
+	for _, cfg := range []*config.Config{cfg, restored} {
+		if settings, err := cfg.LoadSettings(); err != nil || len(settings.Measurements) != 1 {
+			t.Errorf("%s has the settings %+v (error %v), expected one measurement", cfg.Path, settings, err)
+		}
+	}
 }

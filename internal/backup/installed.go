@@ -46,7 +46,7 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 		return err
 	}
 	for _, kind := range []config.Kind{config.MeasurementKind, config.RosterKind} {
-		sources, err := cfg.ListApproved(kind)
+		sources, err := cfg.ListUsable(kind)
 		if err != nil {
 			return err
 		}

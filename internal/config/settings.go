@@ -70,7 +70,7 @@ func explainMissingFile(err error, kind Kind) error {
 }
 
 func loadApproved[File, Content any](c *Config, kind Kind, load func(string) (File, error), approve func(File) node.Approved[Content]) ([]node.Approved[Content], error) {
-	paths, err := c.ListApproved(kind)
+	paths, err := c.ListUsable(kind)
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +103,24 @@ func (c *Config) ListApproved(kind Kind) ([]string, error) {
 		paths = append(paths, filepath.Join(c.ApprovedDirectory, formatApprovedName(number, kind)))
 	}
 	return paths[max(len(paths)-MaxApprovedCount, 0):], nil
+}
+
+// ListUsable is ListApproved without the superseded measurements that are invalid. An earlier release may have accepted
+// them, and approving a corrected file must be enough.
+func (c *Config) ListUsable(kind Kind) ([]string, error) {
+	paths, err := c.ListApproved(kind)
+	if err != nil || kind != MeasurementKind {
+		return paths, err
+	}
+	latestPath := paths[len(paths)-1]
+	return slices.DeleteFunc(paths, func(path string) bool {
+		text, readErr := os.ReadFile(path)
+		if readErr != nil || path == latestPath {
+			return false
+		}
+		_, err := measurement.Parse(path, text)
+		return err != nil
+	}), nil
 }
 
 // AddApproved stores text, which the caller has validated, as the latest approval of its kind.
