@@ -62,13 +62,13 @@ func (r *Round) SignEnrollment(key identity.PrivateKey, enrollment *Enrollment) 
 	return digest
 }
 
-// VerifyEnrollment checks a whole enrollment, as the tally receives it, and returns its digest.
-func (r *Round) VerifyEnrollment(enrollment *Enrollment) (codec.Digest, error) {
+// CheckEnrollment checks a whole enrollment, as the tally receives it from the authenticated relay, and returns its digest.
+// It leaves the signature to the keepers, of which every one must hold the enrollment before its report counts.
+func (r *Round) CheckEnrollment(enrollment *Enrollment) (codec.Digest, error) {
 	if err := r.checkEncapsulations(enrollment, 0, len(r.RoundKeys)); err != nil {
 		return codec.Digest{}, err
 	}
-	digest := enrollment.Header.Digest()
-	return digest, r.verify("the relay", enrollment.Header.Relay, purposeEnrollment, digest, enrollment.Signature)
+	return enrollment.Header.Digest(), nil
 }
 
 // checkEncapsulations checks everything but the signature.

@@ -24,6 +24,7 @@ type collection struct {
 	roster      *node.Roster
 	name        string
 	incarnation uint64
+	buffers     *operationBuffers
 	// openedAt is an uptime.
 	openedAt time.Duration
 
@@ -73,6 +74,7 @@ func formatCollectionName(round *protocol.Round) string {
 func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *collection {
 	c := &collection{
 		env: t.env, round: round, roster: roster, name: formatCollectionName(round), incarnation: t.incarnation,
+		buffers:  &t.buffers,
 		openedAt: t.env.GetUptime(),
 		shards:   make([]*shard, round.ShardCount),
 		byDigest: map[codec.Digest]*enrollment{},

@@ -58,3 +58,24 @@ func TestReportNeedsEveryKeeperToHoldItsEnrollment(t *testing.T) {
 	f.sendReports(0xff)
 	f.requireTotal(0xff)
 }
+
+// The requests arrive together, so that one group commit has to choose between them.
+func TestFirstOfConcurrentRequestsDecidesTheRecord(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		for expected, order := range map[int64][]int{0xff: {0, 1, 2, 0}, 0x7f: {2, 0, 1}} {
+			c := newReportingCluster(t, nodeCount)
+			slot, other := c.listRunningSlots(7)[0], nodetest.BuildContribution(t, c.round, 7, 1)
+			c.sendToNode(slot, 7, &protocol.EnrollRequest{Round: roundID, Enrollment: other.Enrollment, WaitsForAll: true})
+			requests := []protocol.Message{c.contributions[7].Report, other.Report, &protocol.ConflictNotice{Round: roundID}}
+			for _, index := range order {
+				c.nodes[slot].tally.Handle(nodetest.GetRelayKey(7).Public(), nodetest.CopyMessage(requests[index]), func(answer protocol.Message) {
+					if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed != (index == order[0]) {
+						t.Errorf("%d nodes, order %v: request %d has the answer %v", nodeCount, order, index, answer)
+					}
+				})
+			}
+			c.sendReports(0x7f)
+			c.requireTotal(expected)
+		}
+	}
+}

@@ -53,7 +53,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	case header.Roles != listed.Roles:
 		return protocol.Refuse(protocol.Rejected, "enrollment has the roles %d, but the roster has %d", header.Roles, listed.Roles)
 	}
-	digest, err := c.round.VerifyEnrollment(&request.Enrollment)
+	digest, err := c.round.CheckEnrollment(&request.Enrollment)
 	if err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}

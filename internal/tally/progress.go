@@ -34,6 +34,10 @@ type progress struct {
 	siblings []siblingProgress
 	// lastKeeperOutage is the latest that any of the nodes has reported.
 	lastKeeperOutage time.Time
+	// shared is the latest answer to the others, and sharedAt its uptime.
+	shared       []relayFlags
+	sharedDigest codec.Digest
+	sharedAt     time.Duration
 	// countedAt is when the ledger was last given the round's participation.
 	countedAt time.Time
 }
@@ -101,18 +105,32 @@ func (p *progress) getSiblingFlags(relayIndex int) (flags relayFlags) {
 	return flags
 }
 
-func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
+// getSharedFlags returns what this node tells the others, with its hash. They poll at the same times, and share one list.
+func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 	t.mutex.Lock()
-	response := &protocol.ProgressResponse{Flags: t.listOwnFlags(c, t.ledger.GetTiming())}
-	if r := t.findRound(c.round.ID); r != nil && r.collection == c {
-		// Passed on, an enrollment stays known after the loss of the node that took it.
-		for index := range response.Flags {
-			response.Flags[index] |= r.progress.getSiblingFlags(index) & lastingFlags
-		}
+	defer t.mutex.Unlock()
+	r, timing, uptime := t.findRound(c.round.ID), t.ledger.GetTiming(), t.env.GetUptime()
+	if r == nil || r.collection != c {
+		return nil, codec.Digest{}
 	}
-	t.mutex.Unlock()
-	if codec.HashBytes(response.Flags) == request.Known {
-		response.Flags = nil
+	state := &r.progress
+	if state.shared == nil || uptime-state.sharedAt >= timing.SyncInterval/2 {
+		state.shared, state.sharedAt = t.listOwnFlags(c, timing), uptime
+		// Passed on, an enrollment stays known after the loss of the node that took it.
+		for _, sibling := range state.siblings {
+			for index, flags := range sibling.flags {
+				state.shared[index] |= flags & lastingFlags
+			}
+		}
+		state.sharedDigest = codec.HashBytes(state.shared)
+	}
+	return state.shared, state.sharedDigest
+}
+
+func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
+	response := new(protocol.ProgressResponse)
+	if flags, digest := t.getSharedFlags(c); digest != request.Known {
+		response.Flags = flags
 	}
 	// A node that is cut off from the keepers is itself the outage, and its relays turn to another.
 	if _, isConnected := t.findConnectedSince(c.round.Network); isConnected {

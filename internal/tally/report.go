@@ -2,57 +2,12 @@ package tally
 
 import (
 	"errors"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
-
-const (
-	// maxPendingSize bounds the bytes of the operations that wait for a commit. Each counts operationSize beside its vector.
-	maxPendingSize = 96 << 20
-	operationSize  = 1 << 10
-	// busyDelay is the RetryAfter of a refusal at that limit.
-	busyDelay = 250 * time.Millisecond
-)
-
-// reportBuffers holds the memory of the reports that wait for a commit.
-type reportBuffers struct {
-	pendingSize atomic.Int64
-	// pools holds a *sync.Pool of *vector.Vector for each vector.Shape.
-	pools sync.Map
-}
-
-// reserve returns a copy of report, which may be the zero value, and the function that releases it.
-// It returns no function if the memory is used up.
-func (b *reportBuffers) reserve(report vector.Vector, shape vector.Shape) (_ vector.Vector, release func()) {
-	size := int64(operationSize)
-	if report.IsAllocated() {
-		size += int64(shape.ByteCount())
-	}
-	if b.pendingSize.Add(size) > maxPendingSize {
-		b.pendingSize.Add(-size)
-		return vector.Vector{}, nil
-	}
-	if !report.IsAllocated() {
-		return report, func() { b.pendingSize.Add(-size) }
-	}
-	stored, found := b.pools.Load(shape)
-	if !found {
-		stored, _ = b.pools.LoadOrStore(shape, &sync.Pool{New: func() any { return new(vector.New(shape)) }})
-	}
-	pool := stored.(*sync.Pool)
-	buffer := pool.Get().(*vector.Vector)
-	copy(buffer.Bytes(), report.Bytes())
-	return *buffer, func() {
-		pool.Put(buffer)
-		b.pendingSize.Add(-size)
-	}
-}
 
 func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, respond func(protocol.Message)) {
 	s, relayIndex, refusal := t.findShard(peer, report.Round)
@@ -74,11 +29,11 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
 		respond(refusal)
 	} else if err != nil {
-		t.submitRecord(s, relayIndex, relayRecord{inclusion: protocol.InvalidReport}, vector.Vector{}, func(protocol.Message) {
+		s.submitRecord(relayIndex, relayRecord{inclusion: protocol.InvalidReport}, vector.Vector{}, func(protocol.Message) {
 			respond(protocol.Refuse(protocol.Rejected, "%v", err))
 		})
 	} else {
-		t.submitRecord(s, relayIndex, record, masked, respond)
+		s.submitRecord(relayIndex, record, masked, respond)
 	}
 }
 
@@ -117,7 +72,7 @@ func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.C
 		respond(answer)
 		return
 	}
-	t.submitRecord(s, relayIndex, record, vector.Vector{}, respond)
+	s.submitRecord(relayIndex, record, vector.Vector{}, respond)
 }
 
 // findEarlyAnswer returns the answer to a request for a relay's record if it needs no commit, and otherwise nil.
@@ -151,22 +106,20 @@ func findProposedRecord(entry *ledger.Entry, relayIndex int, requested relayReco
 	}
 }
 
-func (t *Tally) submitRecord(s *shard, relayIndex int, record relayRecord, masked vector.Vector, respond func(protocol.Message)) {
-	report, release := t.buffers.reserve(masked, s.c.round.GetShape(s.c.roster.Relays[relayIndex].Roles))
-	if release == nil {
-		refusal := protocol.Refuse(protocol.Unavailable, "too many reports are waiting for their commit")
-		refusal.RetryAfter = busyDelay
-		respond(refusal)
-		return
-	}
-	s.submit(&operation{relayIndex: relayIndex, record: record, report: report, done: func(err error) {
+// submitRecord has respond called once the relay has a committed record. It does not retain masked.
+func (s *shard) submitRecord(relayIndex int, record relayRecord, masked vector.Vector, respond func(protocol.Message)) {
+	o := &operation{relayIndex: relayIndex, record: record, report: masked, done: func(err error) {
 		if err != nil {
 			respond(refuseAfterCommitError(err))
 		} else {
 			respond(s.c.answerWithRecord(record, s.records[relayIndex]))
 		}
-		release()
-	}})
+	}}
+	if !s.submit(o) {
+		refusal := protocol.Refuse(protocol.Unavailable, "too many reports are waiting for their commit")
+		refusal.RetryAfter = busyDelay
+		respond(refusal)
+	}
 }
 
 // answerWithRecord answers a request for a relay's record, given the one that the relay has for good.

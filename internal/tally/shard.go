@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"bytes"
 	"maps"
 	"sync"
 	"time"
@@ -20,7 +19,9 @@ const (
 )
 
 // shard is this node's access to one shard's register, whose head is the masked sum and whose log holds the records.
-// Single reports stay in memory until a group commit has added them to the sum.
+//
+// Single reports stay in memory until a group commit has added them to the sum, because another node may include any of
+// them first. A register on one node has no other proposer, so there they are added to waitingSum on arrival.
 type shard struct {
 	c        *collection
 	register *register.Register
@@ -35,8 +36,11 @@ type shard struct {
 
 	// waiting holds the operations that no commit has taken, and group those of the commit that is running.
 	waiting, group []*operation
-	isCommitting   bool
-	lastCommit     time.Time
+	// claimed holds the relays for which one of those operations has a final record.
+	claimed      map[int]bool
+	waitingSum   vector.Vector
+	isCommitting bool
+	lastCommit   time.Time
 }
 
 // operation is a request to change or read a shard.
@@ -44,15 +48,16 @@ type operation struct {
 	// record is written for relayIndex unless it is zero, the relay's record is final, or the shard is closed.
 	relayIndex int
 	record     relayRecord
-	// report is the relay's vector if record includes it.
+	// report is the relay's vector if record includes it, unless that has gone into waitingSum.
 	report vector.Vector
 	closes bool
 	// done runs under the shard's mutex. Without an error, the shard's fields show the operation's outcome.
-	done func(error)
+	done    func(error)
+	release func()
 }
 
 func newShard(c *collection, replica *register.Register) *shard {
-	s := &shard{c: c, register: replica, records: map[int]relayRecord{}}
+	s := &shard{c: c, register: replica, records: map[int]relayRecord{}, claimed: map[int]bool{}}
 	if len(replica.Slots) == 1 {
 		s.adoptCommitted(replica.GetValue())
 	}
@@ -66,17 +71,38 @@ func (s *shard) getRecord(relayIndex int) (_ relayRecord, isClosed bool) {
 	return s.records[relayIndex], s.isClosed
 }
 
-func (s *shard) submit(o *operation) {
+// submit reports whether there is memory for o. It does not retain the memory of o.report.
+func (s *shard) submit(o *operation) bool {
+	var summand vector.Vector
+	if len(s.register.Slots) == 1 {
+		summand, o.report = o.report, summand
+	}
+	isRead := o.record == relayRecord{}
+	if !isRead {
+		if o.report, o.release = s.c.buffers.reserve(o.report); o.release == nil {
+			return false
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if summand.IsAllocated() && !s.claimed[o.relayIndex] && !s.records[o.relayIndex].isFinal() {
+		if !s.waitingSum.IsAllocated() {
+			s.waitingSum = vector.New(s.c.round.Shape)
+		}
+		s.waitingSum.Add(summand)
+	}
+	if o.record.isFinal() {
+		s.claimed[o.relayIndex] = true
+	}
 	s.waiting = append(s.waiting, o)
-	if o.record == (relayRecord{}) {
+	if isRead {
 		// The coordinator's requests wait for no group.
 		s.lastCommit = time.Time{}
 	}
 	if !s.beginCommit(node.NewAlarm(s.c.env.Now(), 0)) && !s.isCommitting && len(s.waiting) == 1 {
 		s.c.env.Wake()
 	}
+	return true
 }
 
 func (s *shard) step(alarm *node.Alarm) {
@@ -111,7 +137,8 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 	added, isClosed := s.readAddedRecords(current)
 	var log []byte
 	var reports []vector.Vector
-	closes := false
+	sum, closes := s.waitingSum, false
+	s.waitingSum = vector.Vector{}
 	for _, o := range s.group {
 		known, isAdded := added[o.relayIndex]
 		if !isAdded {
@@ -122,7 +149,7 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 			continue
 		}
 		added[o.relayIndex], log = o.record, appendRecord(log, o.relayIndex, o.record)
-		if o.record.inclusion == protocol.Included {
+		if o.report.IsAllocated() {
 			reports = append(reports, o.report)
 		}
 	}
@@ -131,9 +158,15 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 		log = append(log, closingRecord)
 	}
 	next := current.Append(log)
-	if len(reports) > 0 {
-		sum := vector.New(s.c.round.Shape)
-		copy(sum.Bytes(), current.Head)
+	if !isClosed && (sum.IsAllocated() || len(reports) > 0) {
+		if !sum.IsAllocated() {
+			sum = vector.New(s.c.round.Shape)
+		}
+		if len(current.Head) > 0 {
+			previous, err := vector.FromBytes(s.c.round.Shape, current.Head)
+			s.c.env.Check(err)
+			reports = append(reports, previous)
+		}
 		for _, report := range reports {
 			sum.Add(report)
 		}
@@ -171,10 +204,16 @@ func (s *shard) finishCommit(committed register.Value, err error) {
 	if err == nil {
 		s.adoptCommitted(committed)
 	} else {
-		s.group, s.waiting = append(s.group, s.waiting...), nil
+		s.group, s.waiting, s.waitingSum = append(s.group, s.waiting...), nil, vector.Vector{}
 	}
 	for _, o := range s.group {
 		o.done(err)
+		if o.record.isFinal() {
+			delete(s.claimed, o.relayIndex)
+		}
+		if o.release != nil {
+			o.release()
+		}
 	}
 	s.group, s.isCommitting = nil, false
 	s.beginCommit(node.NewAlarm(s.c.env.Now(), 0))
@@ -190,7 +229,7 @@ func (s *shard) read(closes bool, respond func(protocol.Message)) {
 		}
 		response := &protocol.ShardResponse{Records: s.committed.ReadLog()}
 		if s.isClosed {
-			response.Sum = bytes.Clone(s.committed.Head)
+			response.Sum = s.committed.Head
 		}
 		respond(response)
 	}})

@@ -32,7 +32,7 @@ type Tally struct {
 	key         identity.PublicKey
 	ledger      *ledger.Ledger
 	incarnation uint64
-	buffers     reportBuffers
+	buffers     operationBuffers
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64
 	// collections lists those of rounds. drafts is nil on a node that has never been one of the coordinators.

@@ -1,0 +1,53 @@
+package tally
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+const (
+	// maxPendingSize bounds the bytes of the relays' operations that wait for a commit. Each counts operationSize beside
+	// its vector.
+	maxPendingSize = 96 << 20
+	operationSize  = 1 << 10
+	// busyDelay is the RetryAfter of a refusal at that limit.
+	busyDelay = 250 * time.Millisecond
+)
+
+// operationBuffers accounts for the memory of one node's operations, and reuses that of their reports.
+type operationBuffers struct {
+	pendingSize atomic.Int64
+	// pools holds a *sync.Pool of *vector.Vector for each vector.Shape.
+	pools sync.Map
+}
+
+// reserve returns a copy of report, which may be the zero value, and the function that releases it.
+// It returns no function if the memory is used up.
+func (b *operationBuffers) reserve(report vector.Vector) (_ vector.Vector, release func()) {
+	size := int64(operationSize)
+	if report.IsAllocated() {
+		size += int64(len(report.Bytes()))
+	}
+	if b.pendingSize.Add(size) > maxPendingSize {
+		b.pendingSize.Add(-size)
+		return vector.Vector{}, nil
+	}
+	if !report.IsAllocated() {
+		return report, func() { b.pendingSize.Add(-size) }
+	}
+	shape := report.GetShape()
+	stored, found := b.pools.Load(shape)
+	if !found {
+		stored, _ = b.pools.LoadOrStore(shape, &sync.Pool{New: func() any { return new(vector.New(shape)) }})
+	}
+	pool := stored.(*sync.Pool)
+	buffer := pool.Get().(*vector.Vector)
+	copy(buffer.Bytes(), report.Bytes())
+	return *buffer, func() {
+		pool.Put(buffer)
+		b.pendingSize.Add(-size)
+	}
+}
