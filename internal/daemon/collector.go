@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/transport/peerserver"
@@ -30,7 +31,10 @@ type collector interface {
 // startCollector creates the state machine before it listens, because that is when a keeper erases expired keys.
 func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	var machine collector
+	var server *peerserver.Server
 	if d.config.Role == config.Tally {
+		// The tally announces only in answers to the requests that server has passed to it.
+		d.environment.AnnounceAdmission = func(relayCount int) *protocol.Admission { return server.AnnounceAdmission(relayCount) }
 		machine = tally.New(d.environment)
 	} else {
 		keys, err := worker.OpenRoundKeys(d.config.RoundKeyDirectory)
@@ -49,7 +53,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err
 	}
-	server := peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, sharedFileServer{machine, d.settings}), d.logger, peerserver.Options{
+	server = peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, sharedFileServer{machine, d.settings}), d.logger, peerserver.Options{
 		MaxHandshakes:      d.descriptors.handshakes,
 		MaxRelaySockets:    d.descriptors.relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),

@@ -32,6 +32,8 @@ type Selector struct {
 	Address string
 	// LastError is set from the failure of every address until the next answer.
 	LastError error
+	// Admission is the latest announcement of the node in use.
+	Admission protocol.Admission
 
 	// probes holds the start of the running probes, by address.
 	probes                  map[string]time.Time
@@ -119,7 +121,10 @@ func (s *Selector) delaySearch(cause error) {
 	if s.attemptCount < len(s.addresses) {
 		return
 	}
-	if s.LastError == nil {
+	if s.LastError != nil {
+		// The first delay has spread the relays evenly. Further random delays would crowd them at the start of the interval.
+		s.searchDelay = s.spread
+	} else {
 		s.failedAt = s.searchedAt
 		if errors.Is(cause, node.ErrKeyNotListed) {
 			s.Env.Logger.Info("waiting for a roster that lists this relay")

@@ -13,8 +13,6 @@ const (
 	// idleInterval bounds the intervals while the relay knows no schedule.
 	idleInterval         = time.Minute
 	maxHeartbeatInterval = 10 * time.Minute
-	// A handshake takes the tally about as long as a request of handshakeBytes does.
-	handshakeBytes = 60_000
 )
 
 // plan holds the order of the addresses and the intervals, which follow from the membership and a round.
@@ -40,7 +38,8 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	if round != nil {
 		s.heartbeatInterval = min(max(round.Measurement.Schedule.RoundDuration/4, time.Second), maxHeartbeatInterval)
 		s.retryLimit = min(s.retryLimit, ComputeRetryLimit(round))
-		s.spread, preferred = computeSpread(round, handshakeBytes, 4*ComputeRetryLimit(round)), s.listShardMembers(round)
+		// After a late outage, the tally leaves relays a quarter of the grace period.
+		s.spread, preferred = min(s.Admission.Reconnection, round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)
 	}
 	// The addresses of the network file stay in the list in case the stored membership is outdated.
 	for _, address := range slices.Concat(preferred, s.members, tally.ListAddresses()) {
@@ -72,23 +71,6 @@ func (s *Selector) ChooseAddress(round *protocol.Round, failureCount int) string
 // ComputeRetryLimit returns the longest delay that keeps retries well inside the enroll window and the grace period.
 func ComputeRetryLimit(round *protocol.Round) time.Duration {
 	return min(round.Measurement.Schedule.ReportGrace, round.Measurement.Schedule.EnrollWindow) / 8
-}
-
-// computeSpread returns the interval over which the relays of a large network spread requests of requestBytes each,
-// up to half of phaseDuration. A burst that overflows a tally node's link or accept queue loses packets, and the last
-// requests then wait for TCP's backoff. See journal/scale.md.
-//
-// A relay does not have the roster. The noise's HonestCount, two thirds of it by default, approximates its size.
-func computeSpread(round *protocol.Round, requestBytes int, phaseDuration time.Duration) time.Duration {
-	// Resuming a connection takes the tally's link as long as connectionBytes do.
-	const connectionBytes, burstBytes, bytesPerSecond = 80e3, 650e6, 320e6
-	seconds := (float64(round.Noise.HonestCount/round.TallyNodeCount)*(float64(requestBytes)+connectionBytes) - burstBytes) / bytesPerSecond
-	return min(time.Duration(max(seconds, 0)*float64(time.Second)), phaseDuration/2)
-}
-
-// DrawRequestDelay returns the random delay of a request that every relay sends at the start of a phase.
-func DrawRequestDelay(runtime node.Runtime, round *protocol.Round, requestBytes int, phaseDuration time.Duration) time.Duration {
-	return drawDelay(runtime, computeSpread(round, requestBytes, phaseDuration))
 }
 
 // drawDelay returns a uniformly random duration below limit, or zero if there is none.

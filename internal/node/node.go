@@ -64,6 +64,9 @@ type Environment struct {
 	Logger        *slog.Logger
 	// GetSettings returns the files that the operator has installed. Their contents are immutable.
 	GetSettings func() *Settings
+	// AnnounceAdmission returns the time that this node of the tally needs for relayCount relays, or nil if it needs none.
+	// It is nil itself where the network has no measured capacity.
+	AnnounceAdmission func(relayCount int) *protocol.Admission
 }
 
 // Request is Runtime.Call for an answer of type *Response. A refusal or an answer of another type is an error.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"reflect"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -54,6 +55,17 @@ type Status struct {
 	Rounds     []RoundStatus       `cbor:"rounds"`
 	// AwaitsApproval is set if the tally has open rounds, and the roster of none lists the relay.
 	AwaitsApproval bool `cbor:"awaits_approval,omitempty"`
+	// Admission is omitted while the node can take a request from all of its relays at once.
+	Admission *Admission `cbor:"admission,omitempty"`
+}
+
+// Admission holds the time that a node of the tally needs to take a request from each of its relays, by its own
+// measurement. A relay delays such a request by a uniformly random fraction of that time.
+type Admission struct {
+	Enrollment time.Duration `cbor:"enrollment"`
+	Report     time.Duration `cbor:"report"`
+	// Reconnection is for a handshake and a report, as after an outage.
+	Reconnection time.Duration `cbor:"reconnection"`
 }
 
 // RoundStatus is what the tally knows of one relay in one round.

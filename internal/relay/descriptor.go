@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kalvane/kalcount/internal/failover"
-	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -77,9 +75,7 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 }
 
 func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
-	round, schedule := &roundState{Round: verified, roundProgress: progress, timeRequestCount: maxTimeRequestCount}, verified.Measurement.Schedule
-	round.enrollDelay = failover.DrawRequestDelay(r.env, verified, len(round.RoundKeys)*mask.EncapsulationSize, schedule.EnrollWindow)
-	round.reportDelay = failover.DrawRequestDelay(r.env, verified, round.GetShape(round.Roles).ByteCount(), schedule.ReportGrace)
+	round := &roundState{Round: verified, roundProgress: progress, timeRequestCount: maxTimeRequestCount, delayFraction: r.drawDelayFraction()}
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)
 	return round

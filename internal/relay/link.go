@@ -159,6 +159,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	if r.adoptDescriptors(status.Descriptors, status.Roles) || isChanged {
 		r.saveSchedule()
 	}
+	r.applyAdmission(l, status.Admission)
 }
 
 // applyRoundStatus spares the relay what the tally has, and makes it repeat what a restarted or replaced node lacks.

@@ -29,7 +29,9 @@ type roundState struct {
 	*protocol.Round
 	roundProgress
 	// enrollDelay follows the opening of the enroll window, and reportDelay the round's end.
+	// Both are delayFraction of an interval that the tally announces.
 	enrollDelay, reportDelay time.Duration
+	delayFraction            float64
 
 	classifier *event.Classifier
 	// masked is the live vector. Once report is set, it is that report's vector and does not change.

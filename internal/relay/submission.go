@@ -60,7 +60,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 	case phase == refused && r.sources.hasSourceIn(round):
 		return conflictRequest
 	case round.enrollment == nil:
-	case phase.isCounting() && round.timeRequestCount > 0 && alarm.IsDue(round.Times.EndTime().Add(round.reportDelay)):
+	case phase.isCounting() && round.timeRequestCount > 0 && round.isTimeReadingDue(alarm):
 		return timeRequest
 	case phase == enrolling || phase == fencing || round.submission.needsEnrollment && !phase.isGivenUp():
 		return enrollRequest

@@ -23,10 +23,10 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 	if index := slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Previous == request.Network }); index > 0 {
 		status.Successors = chain[index:]
 	}
-	collections, isListedAnywhere := *t.collections.Load(), false
+	collections, isListedAnywhere, ownRelayCount := *t.collections.Load(), false, 0
 	for _, c := range collections {
 		relayIndex, isListed := c.roster.Indexes[peer]
-		isListedAnywhere = isListedAnywhere || isListed
+		isListedAnywhere, ownRelayCount = isListedAnywhere || isListed, max(ownRelayCount, len(c.roster.Relays)/c.round.TallyNodeCount)
 		isHeld := slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool {
 			return held.Round == c.round.ID && held.Descriptor == c.round.Digest
 		})
@@ -35,6 +35,9 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 		}
 	}
 	status.AwaitsApproval = len(collections) > 0 && !isListedAnywhere
+	if t.env.AnnounceAdmission != nil {
+		status.Admission = t.env.AnnounceAdmission(ownRelayCount)
+	}
 	for _, held := range request.Rounds {
 		entry := t.ledger.Get(held.Round)
 		// Every keeper holds the masked sum of a round with a result, so no relay needs to repeat its report.

@@ -2,6 +2,7 @@ package peerserver
 
 import (
 	"container/list"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
@@ -23,10 +24,11 @@ type serverConnection struct {
 	startTask func(task func())
 	// handlerSlots is nil for a relay, whose handlers run on the goroutine that reads.
 	handlerSlots chan struct{}
-	// nextRequestTime is when the next request of a relay is read at the earliest.
-	nextRequestTime time.Time
+	// share is that of a relay's key, and isBusy is set while its request is in progress.
+	share  *share
+	isBusy atomic.Bool
 
-	// releaseUploadSlot is set from a resumption until its first request has arrived.
+	// releaseUploadSlot is set from a resumption until a request other than one for the time has arrived.
 	releaseUploadSlot func()
 
 	// The server's mutex guards these fields. group is nil once the connection is closed.
@@ -42,6 +44,7 @@ type connectionHandle struct{ connection *serverConnection }
 
 func (c *serverConnection) close() {
 	c.endUpload()
+	c.setBusy(false)
 	c.server.mutex.Lock()
 	c.server.evictConnection(c)
 	c.server.mutex.Unlock()
@@ -50,9 +53,11 @@ func (c *serverConnection) close() {
 
 // waitForRequest does not block. It passes the connection to the poller or to a new goroutine.
 func (c *serverConnection) waitForRequest() {
+	c.setBusy(c.releaseUploadSlot != nil)
 	deadline, records := c.beginWaiting(), &c.stream.Records
 	_ = records.SetReadDeadline(time.Time{})
 	readOnWorker := func() {
+		c.setBusy(true)
 		c.startTask(func() {
 			if c.receiveRecordHeader() {
 				c.beginRequest()
@@ -76,9 +81,11 @@ func (c *serverConnection) readRequest(deadline time.Time) {
 func (c *serverConnection) receiveRecordHeader() bool {
 	if err := c.stream.Records.WaitForRecord(); err != nil {
 		c.endUpload()
+		c.setBusy(false)
 		c.handleIdleError(err)
 		return false
 	}
+	c.setBusy(true)
 	c.beginServing()
 	return true
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -110,7 +111,7 @@ func (l *flippingListener) exchangeMessages(t *testing.T, flipper *bitFlipper) e
 func TestFlippedBitStallsNoConnection(t *testing.T) {
 	const concurrency = 128
 	limits := computeLimits(testOptions)
-	limits.handshakeTimeout, limits.maxHandshakes = time.Hour, 4*concurrency
+	limits.handshakeTimeout, limits.maxHandshakes, limits.addressTokenRate = time.Hour, 4*concurrency, rate.Inf
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
 	listener, handler := &flippingListener{Listener: socket}, transporttest.HandlerFunc(transporttest.EchoUnlessStatus)

@@ -41,15 +41,25 @@ func startClient(t testing.TB, keyIndex int, dial transport.DialFunc) *transport
 func dialStream(t testing.TB, keyIndex int, peer network.Collector, changeConfig ...func(*tls.Config)) *wire.Stream {
 	socket, err := net.Dial("tcp", peer.Address)
 	assert.RequireNoError(t, err)
+	return createStream(t, keyIndex, socket, changeConfig...)
+}
+
+func createStream(t testing.TB, keyIndex int, socket net.Conn, changeConfig ...func(*tls.Config)) *wire.Stream {
 	t.Cleanup(func() { socket.Close() })
+	stream := newClientStream(keyIndex, socket, changeConfig...)
+	assert.RequireNoError(t, stream.Handshake(transporttest.Timeout))
+	assert.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(transporttest.Timeout)))
+	return stream
+}
+
+// newClientStream returns a stream whose handshake has not begun.
+func newClientStream(keyIndex int, socket net.Conn, changeConfig ...func(*tls.Config)) *wire.Stream {
 	stream := &wire.Stream{Records: wire.RecordConn{Conn: socket}}
 	config := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(keyIndex)), transporttest.AcceptAnyPeer)
 	for _, change := range changeConfig {
 		change(config)
 	}
 	stream.TLS = tls.Client(&stream.Records, config)
-	assert.RequireNoError(t, stream.Handshake(transporttest.Timeout))
-	assert.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(transporttest.Timeout)))
 	return stream
 }
 

@@ -69,7 +69,15 @@ func (c *serverConnection) identifyPeer() {
 
 // runHandshake authenticates the peer, and assigns the resources of its role.
 func (c *serverConnection) runHandshake() (err error) {
-	server := c.server
+	server, source := c.server, c.stream.Records.RemoteAddr()
+	if err := server.waitForAddress(source); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			server.chargeAddress(source)
+		}
+	}()
 	wire.SetKeepalive(c.stream.Records.Conn, keepalivePeriod)
 	c.stream.Records.GetStallTimeout = server.getStallTimeout
 	c.stream.TLS = tls.Server(&c.stream.Records, server.tlsConfig)
@@ -87,8 +95,10 @@ func (c *serverConnection) runHandshake() (err error) {
 	c.isRelay = !server.handler.IsCollector(c.peer)
 	if c.isRelay {
 		c.budget, c.startTask = server.relayBudget, server.relayWorkers.run
+		c.chargeHandshake()
+		server.meter.recordCompletion(handshakeWork, time.Now(), len(server.handshakeSlots) > server.limits.maxHandshakes/2)
 	} else {
-		c.budget, c.startTask, c.handlerSlots = newBudget(collectorBudgetSize), wire.StartTask, make(chan struct{}, maxCollectorHandlers)
+		c.budget, c.startTask, c.handlerSlots = newBudget(collectorBudgetSize, 1), wire.StartTask, make(chan struct{}, maxCollectorHandlers)
 	}
 	return nil
 }

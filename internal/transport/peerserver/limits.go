@@ -3,6 +3,8 @@ package peerserver
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -20,19 +22,21 @@ const (
 	// A connection with more unsent responses than this is closed: its peer is not reading.
 	maxQueuedResponseCount = 1024
 	maxQueuedResponseSize  = 4 * protocol.MaxCollectorMessageSize
-	// A relay's connection is read at one request per relayRequestInterval, after a burst of relayRequestBurst.
-	relayRequestInterval = 5 * time.Millisecond
-	relayRequestBurst    = 200
 
 	// keepalivePeriod only has to release the connections of unreachable peers: clients probe for themselves.
 	keepalivePeriod = 2 * time.Minute
 	// A frame may take baseStallCount stall intervals to arrive, and one more for each bytesPerStallInterval.
 	baseStallCount        = 20
 	bytesPerStallInterval = 16 << 10
+	// While others wait for its budget, a relay must deliver minBytesPerCheck between two checks: 16 KiB per second.
+	checksPerStallInterval = 3
+	minBytesPerCheck       = 16 << 10
 	// maxAwaitedSize bounds the bytes of a relay's frame that the kernel collects before the frame takes the budget.
 	maxAwaitedSize = 96 << 10
-	// discardTimeout bounds the time for which the payload of an oversized frame is read and discarded.
-	discardTimeout = time.Second
+	// The payload of an oversized frame is discarded if it has at most maxDiscardedSize bytes and arrives within
+	// discardTimeout. Otherwise the connection is closed after that time, in which the peer reads the refusal.
+	maxDiscardedSize = 1 << 20
+	discardTimeout   = time.Second
 
 	// DefaultMaxHeldConnections keeps the reports that arrive without pacing to about 1 GB.
 	DefaultMaxHeldConnections = 12000
@@ -58,10 +62,11 @@ type limits struct {
 	// sockets of relays, one that resumes in order to send is told to return later. With more than
 	// maxWaitingConnections, a connection is suspended after each request, answered or not.
 	maxHeldConnections, maxQueuedConnections, maxWaitingConnections int
-	// relayBudgetSize bounds the requests of all relays that are being read or handled.
-	relayBudgetSize int64
-	// A relay that holds part of the budget and sends nothing for stallInterval is disconnected if others wait.
-	// It also bounds each wait for a relay whose socket another may need.
+	// relayBudgetSize bounds the requests of all relays that are being read or handled, unless minRelayFrameCount
+	// of them are larger.
+	relayBudgetSize, minRelayFrameCount int64
+	keyTokenRate, addressTokenRate      rate.Limit
+	// stallInterval is the unit of a frame's timeouts, and bounds each wait for a relay whose socket another may need.
 	stallInterval time.Duration
 }
 
@@ -76,6 +81,9 @@ func computeLimits(options Options) limits {
 		maxWaitingConnections:  options.MaxRelaySockets * 7 / 8,
 		minRelayConnectionTime: 5 * time.Second,
 		relayBudgetSize:        16 << 20,
+		minRelayFrameCount:     32,
+		keyTokenRate:           keyTokenRate,
+		addressTokenRate:       addressTokenRate,
 		stallInterval:          3 * time.Second,
 	}
 }

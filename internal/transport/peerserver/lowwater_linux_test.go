@@ -10,7 +10,9 @@ import (
 )
 
 func TestRelayWithIncompletePayloadHoldsNoBudget(t *testing.T) {
-	server, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) { l.relayBudgetSize, l.stallInterval = transporttest.RelayRequestLimit, time.Hour })
+	server, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) {
+		l.relayBudgetSize, l.minRelayFrameCount, l.stallInterval = transporttest.RelayRequestLimit, 1, time.Hour
+	})
 	stalled := dialStream(t, transporttest.FirstRelayIndex, peer)
 	checkEcho(t, stalled)
 	_, err := stalled.TLS.Write(transporttest.EncodeHeader(transporttest.RelayRequestLimit, 1))

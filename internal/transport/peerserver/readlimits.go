@@ -7,15 +7,6 @@ import (
 
 var errSlowSender = errors.New("peer sends its request too slowly")
 
-func (c *serverConnection) limitRequestRate() {
-	now := time.Now()
-	if earliest := now.Add(-relayRequestBurst * relayRequestInterval); c.nextRequestTime.Before(earliest) {
-		c.nextRequestTime = earliest
-	}
-	c.nextRequestTime = c.nextRequestTime.Add(relayRequestInterval)
-	time.Sleep(c.nextRequestTime.Sub(now))
-}
-
 // getStallTimeout returns half a poll interval, which is at most a quarter of the grace period.
 func (s *Server) getStallTimeout() time.Duration { return s.getPollSchedule().Interval / 2 }
 
@@ -23,12 +14,15 @@ func (s *Server) getStallTimeout() time.Duration { return s.getPollSchedule().In
 // so that a pause of this process does not count against the peer.
 func (c *serverConnection) limitReadTime(payloadSize int64, holdsSharedBudget bool) {
 	records := &c.stream.Records
-	extendDeadline := func() error { return records.SetReadDeadline(time.Now().Add(c.server.limits.stallInterval)) }
-	remainingCount := baseStallCount + payloadSize/bytesPerStallInterval
-	records.OnTimeout = func(hasProgressed bool) error {
-		remainingCount--
-		isBlockingOthers := holdsSharedBudget && !hasProgressed && c.budget.waiterCount.Load() > 0
-		if remainingCount == 0 || isBlockingOthers {
+	extendDeadline := func() error {
+		return records.SetReadDeadline(time.Now().Add(c.server.limits.stallInterval / checksPerStallInterval))
+	}
+	remainingCount, progress := checksPerStallInterval*(baseStallCount+payloadSize/bytesPerStallInterval), records.GetProgressCount()
+	records.OnTimeout = func() error {
+		isSlow := records.GetProgressCount()-progress+uint64(countUnreadBytes(records.Conn)) < minBytesPerCheck
+		remainingCount, progress = remainingCount-1, records.GetProgressCount()
+		isBlockingOthers := holdsSharedBudget && (c.budget.waiterCount.Load() > 0 || c.share.waiterCount.Load() > 0)
+		if remainingCount == 0 || isSlow && isBlockingOthers {
 			return errSlowSender
 		}
 		return extendDeadline()

@@ -11,9 +11,6 @@ import (
 
 // beginRequest reads a frame header and reserves memory for the payload.
 func (c *serverConnection) beginRequest() {
-	if c.isRelay {
-		c.limitRequestRate()
-	}
 	c.limitReadTime(0, false)
 	header, err := c.stream.ReadHeader()
 	if err != nil {
@@ -25,6 +22,7 @@ func (c *serverConnection) beginRequest() {
 		c.close()
 		return
 	}
+	c.waitForTokens(1 + int(largestRequestCost*header.PayloadSize/int64(requestLimit)))
 	cost := c.budget.computeCost(header.PayloadSize)
 	switch {
 	case header.PayloadSize > int64(requestLimit):
@@ -41,7 +39,7 @@ func (c *serverConnection) beginRequest() {
 
 // serveWithinBudget runs on a worker. A request takes the budget only there, so that none holds it in the workers' queue.
 func (c *serverConnection) serveWithinBudget(header wire.FrameHeader, cost int64) {
-	if c.budget.semaphore.TryAcquire(cost) {
+	if c.tryAcquireBudget(cost) {
 		c.serveRequest(header, cost)
 	} else {
 		go c.waitForBudget(header, cost)
@@ -49,8 +47,10 @@ func (c *serverConnection) serveWithinBudget(header wire.FrameHeader, cost int64
 }
 
 // waitForPayload lets a relay's payload arrive before it takes the shared budget. Otherwise the few relays that wait
-// for a retransmission hold all of it. The wait ends after one stall interval. See journal/scale.md.
+// for a retransmission hold all of it. See journal/scale.md.
 func (c *serverConnection) waitForPayload(header wire.FrameHeader, cost int64) {
+	// This fails only on a closed socket, which the read reports.
+	_ = c.stream.Records.SetReadDeadline(time.Now().Add(baseStallCount * c.server.limits.stallInterval))
 	waitForBytes(c.stream.Records.Conn, computeAwaitedSize(header))
 	c.startTask(func() { c.serveWithinBudget(header, cost) })
 }
@@ -63,7 +63,7 @@ func computeAwaitedSize(header wire.FrameHeader) int {
 
 // waitForBudget leaves the payload in the kernel, where TCP flow control bounds it.
 func (c *serverConnection) waitForBudget(header wire.FrameHeader, cost int64) {
-	if c.budget.acquire(c.server.ctx, cost) != nil {
+	if c.acquireBudget(cost) != nil {
 		c.close()
 		return
 	}
@@ -80,25 +80,28 @@ func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
 		request, releaseRequest, err = decodeRequest(payload)
 		return err
 	})
-	c.endUpload()
+	// A relay reads the time just before it sends its report.
+	if _, precedesReport := request.(*protocol.TimeRequest); !precedesReport {
+		c.endUpload()
+	}
 	// The call is deferred because node.Runtime.Fail may end the handler's goroutine.
 	defer func() { c.endRequest(err) }()
-	_, isHeld := request.(*protocol.StatusRequest)
-	respond := c.createResponder(header.RequestID, isHeld)
+	respond := c.createResponder(header.RequestID, request)
 	handle := func() {
-		defer c.budget.semaphore.Release(cost)
+		defer c.releaseBudget(cost)
 		defer releaseRequest()
 		c.server.handler.Handle(c.peer, request, respond)
 	}
 	switch {
 	case err != nil:
-		c.budget.semaphore.Release(cost)
+		c.releaseBudget(cost)
 		if errors.Is(err, wire.ErrUndecodable) {
 			respond(protocol.Refuse(protocol.Rejected, "%.300v", err))
 			err = nil
 		}
 	case c.isRelay:
 		handle()
+		c.server.meter.recordRequest(request)
 	default:
 		c.handlerSlots <- struct{}{}
 		c.server.running.Go(func() {
@@ -123,12 +126,16 @@ func (c *serverConnection) endRequest(err error) {
 	c.waitForRequest()
 }
 
-// refuseOversized answers before the payload has arrived, and then discards the payload.
+// refuseOversized answers before the payload has arrived.
 func (c *serverConnection) refuseOversized(header wire.FrameHeader, requestLimit int) error {
 	c.server.logWarning("refused an oversized request", "peer", c.peer, "size", header.PayloadSize, "limit", requestLimit)
 	// The refusal is not final, because the limit rises when the collector learns of a larger measurement.
 	refusal := protocol.Refuse(protocol.Unavailable, "request of %d bytes exceeds the limit of %d", header.PayloadSize, requestLimit)
-	c.createResponder(header.RequestID, false)(refusal)
+	c.createResponder(header.RequestID, nil)(refusal)
+	if header.PayloadSize > maxDiscardedSize {
+		c.server.sleep(discardTimeout)
+		return refusal
+	}
 	c.stream.Records.OnTimeout = nil
 	if err := c.stream.Records.SetReadDeadline(time.Now().Add(discardTimeout)); err != nil {
 		return err
@@ -137,13 +144,17 @@ func (c *serverConnection) refuseOversized(header wire.FrameHeader, requestLimit
 	return err
 }
 
-// createResponder returns the respond function of a request. A handler may keep it for hours or drop it.
-func (c *serverConnection) createResponder(requestID uint64, isHeld bool) func(protocol.Message) {
+// createResponder returns the respond function of request, which may be nil. A handler may keep it for hours or drop it.
+func (c *serverConnection) createResponder(requestID uint64, request protocol.Message) func(protocol.Message) {
+	_, isHeld := request.(*protocol.StatusRequest)
 	server, isCollector := c.server, !c.isRelay
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	handle := c.handle
 	c.suspension.countUnanswered(isHeld, 1)
+	if !isHeld {
+		_, c.suspension.expectsReport = request.(*protocol.TimeRequest)
+	}
 	return func(response protocol.Message) {
 		frame := wire.OutgoingFrame{RequestID: requestID, Message: response}
 		// The tally answers all relays at once while it holds a lock, so those responses are encoded later.

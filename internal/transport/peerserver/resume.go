@@ -55,7 +55,10 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 		c.close()
 		return
 	}
+	c.waitForTokens(1)
+	c.setBusy(resumed.HasRequests)
 	isDeferred := resumed.HasRequests && !c.waitForUploadSlot()
+	c.setBusy(c.releaseUploadSlot != nil)
 	server.updatePollSchedule()
 
 	server.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -51,6 +52,8 @@ type Server struct {
 	// relayWorkers reads and answers the requests of relays.
 	relayWorkers workerPool
 	poller       *idlePoller
+	meter        capacityMeter
+	calibrate    func() time.Duration
 	// running counts connections that have a socket, and running handlers.
 	running sync.WaitGroup
 
@@ -64,7 +67,10 @@ type Server struct {
 	// uploadWait is the latest wait for an upload slot.
 	uploadWait       time.Duration
 	connectionsByKey map[identity.PublicKey][]*serverConnection
-	warnings         map[string]warningState
+	// keyShares has an entry for each relay that has ever connected, and addressShares for each address that was charged.
+	keyShares     map[identity.PublicKey]*share
+	addressShares map[netip.Prefix]*share
+	warnings      map[string]warningState
 }
 
 // New returns a server that authenticates with key.
@@ -81,13 +87,17 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		getPollSchedule:  getPollSchedule,
 		uploadSlots:      semaphore.NewWeighted(maxUploadCount),
 		offers:           map[wire.ResumptionToken]*serverConnection{},
-		relayBudget:      newBudget(limits.relayBudgetSize),
+		relayBudget:      newBudget(limits.relayBudgetSize, limits.minRelayFrameCount),
 		handshakeSlots:   make(chan struct{}, limits.maxHandshakes),
 		connectionsByKey: map[identity.PublicKey][]*serverConnection{},
+		keyShares:        map[identity.PublicKey]*share{},
+		addressShares:    map[netip.Prefix]*share{},
 		warnings:         map[string]warningState{},
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.tlsConfig = wire.NewServerConfig(wire.CreateCertificate(key), func(peer identity.PublicKey) error {
+	certificate := wire.CreateCertificate(key)
+	server.calibrate = sync.OnceValue(func() time.Duration { return measureHandshakeInterval(certificate) })
+	server.tlsConfig = wire.NewServerConfig(certificate, func(peer identity.PublicKey) error {
 		if handler.GetRequestLimit(peer) == 0 {
 			return fmt.Errorf("public key %s is not listed", peer)
 		}

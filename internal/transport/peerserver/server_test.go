@@ -116,7 +116,9 @@ func TestSilentSocketsDoNotBlockHandshakes(t *testing.T) {
 
 func TestExhaustedBudgetDelaysOnlyLargeRelayRequests(t *testing.T) {
 	for _, stallInterval := range []time.Duration{time.Hour, 250 * time.Millisecond} {
-		server, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) { l.relayBudgetSize, l.stallInterval = transporttest.RelayRequestLimit, stallInterval })
+		server, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) {
+			l.relayBudgetSize, l.minRelayFrameCount, l.stallInterval = transporttest.RelayRequestLimit, 1, stallInterval
+		})
 		stalled := dialStream(t, transporttest.FirstRelayIndex, peer)
 		_, err := stalled.TLS.Write(transporttest.EncodeHeader(transporttest.RelayRequestLimit, 1))
 		assert.RequireNoError(t, err)

@@ -147,6 +147,9 @@ func checkResourcesReleased(t *testing.T, server *Server, listener *trackingList
 	if !server.relayBudget.semaphore.TryAcquire(server.relayBudget.size) {
 		t.Error("part of relayBudget is still reserved")
 	}
+	if count := server.meter.busyCount.Load(); count != 0 {
+		t.Errorf("%d connections count as busy, expected 0", count)
+	}
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	if count := len(server.offers) + len(server.connectionsByKey) + server.suspended.Len() + server.relays.Len(); count != 0 {
@@ -161,6 +164,7 @@ func TestCallsEndAndResourcesAreReleasedUnderRandomFaults(t *testing.T) {
 		server, peer, listener := startTrackedServer(t, echoAfterDelay, func(l *limits) {
 			l.maxHeldConnections, l.maxQueuedConnections, l.maxWaitingConnections, l.maxRelayConnections = maxHeldCount, 6, 8, relayCount+2
 			l.stallInterval, l.minRelayConnectionTime, l.relayBudgetSize = 10*time.Millisecond, 20*time.Millisecond, transporttest.RelayRequestLimit
+			l.minRelayFrameCount = 1
 		})
 		answers := make(chan struct{})
 		var callers sync.WaitGroup

@@ -18,6 +18,8 @@ type suspension struct {
 	promptSince            time.Time
 	// isServing is set from the arrival of a request until its handler has returned.
 	isServing bool
+	// expectsReport is set from a request for the time until the next request or offer. The socket is kept meanwhile.
+	expectsReport bool
 	// offeredAt is zero unless an offer is open. Responses then wait in withheld.
 	offeredAt time.Time
 	token     wire.ResumptionToken
@@ -60,7 +62,7 @@ func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
 		return
 	}
 	isSocketNeeded := !state.isServing && state.requestCount > 0 && c.server.relays.Len() > c.server.limits.maxWaitingConnections
-	if (state.isIdle() || isSocketNeeded) && c.canOffer() {
+	if (state.isIdle() || isSocketNeeded) && !state.expectsReport && c.canOffer() {
 		frames = append(frames, c.createOffer(0))
 	}
 	if count, size := c.sender.Send(frames...); count > maxQueuedResponseCount || size > maxQueuedResponseSize {
@@ -71,7 +73,7 @@ func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
 // createOffer opens an offer. A relay that awaits an answer polls at doubling intervals.
 func (c *serverConnection) createOffer(minDelay time.Duration) wire.OutgoingFrame {
 	server, state := c.server, &c.suspension
-	state.offeredAt = time.Now()
+	state.offeredAt, state.expectsReport = time.Now(), false
 	_, _ = rand.Read(state.token[:])
 	server.offers[state.token] = c
 	maxDelay := drawPollDelay(server.pollSchedule, time.Since(server.pollScheduleTime), server.relays.Len()+server.suspended.Len())

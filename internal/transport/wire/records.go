@@ -39,9 +39,7 @@ type RecordConn struct {
 	input     *[]byte
 	unread    []byte
 	// OnTimeout, if set, runs when the read deadline passes. It moves the deadline or returns an error.
-	OnTimeout func(hasProgressed bool) error
-	// hasProgressed is set if a byte has arrived since the last timeout.
-	hasProgressed bool
+	OnTimeout     func() error
 	progressCount atomic.Uint64
 	// maxBodySize, unless 0, bounds the length in a record's header.
 	maxBodySize int
@@ -69,7 +67,7 @@ func (c *RecordConn) ReplaceSocket(socket net.Conn) {
 	c.progressCount.Add(1)
 }
 
-// GetProgressCount returns a number that grows with each new socket and whenever bytes arrive. Any goroutine may call it.
+// GetProgressCount returns the number of bytes received, plus one for each new socket. Any goroutine may call it.
 func (c *RecordConn) GetProgressCount() uint64 { return c.progressCount.Load() }
 
 // BeginWait lets the reader wait without a goroutine. Unless register returns nil, the next NotifyReader or Close calls
@@ -165,17 +163,16 @@ func (c *RecordConn) readSocket(target []byte) (int, error) {
 	for {
 		count, err := c.readWithStallTimeout(target)
 		if count > 0 {
-			c.readAhead, c.hasProgressed, c.hasRead = max(c.readAhead-count, 0), true, true
-			c.progressCount.Add(1)
+			c.readAhead, c.hasRead = max(c.readAhead-count, 0), true
+			c.progressCount.Add(uint64(count))
 			return count, nil // The next read repeats any error.
 		}
 		if c.OnTimeout == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return 0, err
 		}
-		if err := c.OnTimeout(c.hasProgressed); err != nil {
+		if err := c.OnTimeout(); err != nil {
 			return 0, err
 		}
-		c.hasProgressed = false
 	}
 }
 

@@ -1,0 +1,61 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+)
+
+// halfRuntime makes every random delay half of its limit.
+type halfRuntime struct{ *heldRuntime }
+
+func (halfRuntime) Random() uint64 { return 1 << 63 }
+
+func newAdmissionFixture(t *testing.T, admission *protocol.Admission) *fixture {
+	f := newFixture(t, relay.ContinuousMode)
+	env, _ := nodetest.NewEnvironment(nodetest.GetRelayKey(0), f.store, f.settings, f.readClock())
+	f.runtime.calls, env.Runtime = nil, halfRuntime{f.runtime}
+	f.relay, f.tally.news.Admission = relay.New(env, f.options), admission
+	f.announceRounds()
+	f.startDaemon()
+	return f
+}
+
+func TestReportIsDelayedAsAnnouncedUpToHalfOfTheGracePeriod(t *testing.T) {
+	for _, announced := range []time.Duration{-time.Hour, 0, 2 * time.Second, time.Hour} {
+		f := newAdmissionFixture(t, &protocol.Admission{Report: announced})
+		expected := min(max(announced, 0), f.rounds[0].Measurement.Schedule.ReportGrace/2) / 2
+		f.advanceTo(59.9 + expected.Seconds())
+		if count := countRequests[protocol.TimeRequest](f.tally.nodes...); count > 0 {
+			t.Errorf("announced %s: the relay read the time before its delay of %s", announced, expected)
+		}
+		f.requireCounts(60)
+		if delay := f.tally.confirmedAt[roundID].Sub(f.rounds[0].Times.EndTime()); delay < expected || delay > expected+4*timeStep {
+			t.Errorf("announced %s: the report came after %s, expected %s", announced, delay, expected)
+		}
+	}
+}
+
+func TestEnrollmentIsDelayedAsAnnounced(t *testing.T) {
+	f := newAdmissionFixture(t, &protocol.Admission{Enrollment: 2 * time.Second})
+	enrollSecond := f.rounds[1].EnrollTime().Sub(roundID.Time()).Seconds()
+	for index, second := range []float64{enrollSecond + 0.9, enrollSecond + 1.1} {
+		if f.advanceTo(second); len(f.tally.chains[f.rounds[1].ID]) != index {
+			t.Errorf("at second %g the relay has %d enrollments, expected %d", second, len(f.tally.chains[f.rounds[1].ID]), index)
+		}
+	}
+}
+
+func TestDialsInAnOutageAreOneReconnectionTimeApart(t *testing.T) {
+	f := newAdmissionFixture(t, &protocol.Admission{Reconnection: time.Hour})
+	f.advanceTo(20)
+	tallyNode, interval := f.tally.nodes[0], f.rounds[0].Measurement.Schedule.ReportGrace/4
+	tallyNode.err, tallyNode.requests = nodetest.ErrUnreachable, nil
+	f.advanceTo(20 + 8*interval.Seconds())
+	if count := len(tallyNode.requests); count < 7 || count > 8 {
+		t.Errorf("the relay dialed %d times in 8 intervals of %s", count, interval)
+	}
+}

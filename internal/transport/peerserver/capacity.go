@@ -1,0 +1,132 @@
+package peerserver
+
+import (
+	"crypto/tls"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+// workKind is a kind of work that all relays ask for at the same time.
+type workKind uint8
+
+const (
+	handshakeWork workKind = iota
+	enrollmentWork
+	reportWork
+	workKindCount
+)
+
+const (
+	// With saturationBacklog requests in progress, completions come at the server's rate and not at the relays'.
+	saturationBacklog = maxUploadCount
+	// maxCompletionGap keeps a pause or an outage from counting as work.
+	maxCompletionGap = 50 * time.Millisecond
+	// One completion from each relay moves an estimate by saturatedGain time constants towards the measured interval.
+	// Without a backlog it moves by probingGain time constants towards zero, which finds a capacity that has grown.
+	saturatedGain, probingGain = 4, 0.15
+	calibrationCount           = 8
+)
+
+// capacityMeter estimates the interval at which the server completes each kind of work when it is saturated, whether
+// processors, link or disk are the bottleneck. See journal/admission.md.
+type capacityMeter struct {
+	// busyCount is the number of relays' connections with a request in progress.
+	busyCount atomic.Int64
+
+	mutex sync.Mutex
+	// intervals are in nanoseconds.
+	intervals      [workKindCount]float64
+	lastCompletion time.Time
+	// isCalibrated is set for the kinds whose interval has been raised to that which the processors allow.
+	isCalibrated [workKindCount]bool
+	// relayCount is that of the latest announcement.
+	relayCount int
+}
+
+func (m *capacityMeter) recordCompletion(kind workKind, now time.Time, isSaturated bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	sample, gain := 0.0, probingGain
+	if isSaturated {
+		sample, gain = float64(min(now.Sub(m.lastCompletion), maxCompletionGap)), saturatedGain
+	}
+	m.lastCompletion = now
+	m.intervals[kind] += (sample - m.intervals[kind]) * gain / float64(max(m.relayCount, saturationBacklog))
+}
+
+func (m *capacityMeter) recordRequest(request protocol.Message) {
+	switch isSaturated := m.busyCount.Load() >= saturationBacklog; request.(type) {
+	case *protocol.EnrollRequest:
+		m.recordCompletion(enrollmentWork, time.Now(), isSaturated)
+	case *protocol.Report:
+		m.recordCompletion(reportWork, time.Now(), isSaturated)
+	}
+}
+
+// announce returns the time that relayCount relays need, less those that can wait in the backlog. Work that needs a new
+// socket cannot wait there, because the kernel drops connection attempts. Its estimate therefore starts at the result of
+// calibrate instead of zero.
+func (m *capacityMeter) announce(relayCount int, isSuspending bool, calibrate func() time.Duration) *protocol.Admission {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.relayCount = relayCount
+	if relayCount <= saturationBacklog {
+		return nil
+	}
+	var durations [workKindCount]time.Duration
+	for kind := range workKindCount {
+		if !m.isCalibrated[kind] && (isSuspending || kind == handshakeWork) {
+			m.intervals[kind], m.isCalibrated[kind] = max(m.intervals[kind], float64(calibrate())), true
+		}
+		durations[kind] = time.Duration(m.intervals[kind] * float64(relayCount-saturationBacklog))
+	}
+	return &protocol.Admission{Enrollment: durations[enrollmentWork], Report: durations[reportWork], Reconnection: durations[handshakeWork] + durations[reportWork]}
+}
+
+// AnnounceAdmission is node.Environment.AnnounceAdmission. Connected relays count if they exceed relayCount, as they do
+// while another node is down.
+func (s *Server) AnnounceAdmission(relayCount int) *protocol.Admission {
+	s.mutex.Lock()
+	relayCount = max(relayCount, s.relays.Len()+s.suspended.Len())
+	isSuspending := relayCount > s.limits.maxHeldConnections
+	s.mutex.Unlock()
+	return s.meter.announce(relayCount, isSuspending, s.calibrate)
+}
+
+// setBusy counts the connection in the backlog, or stops counting it.
+func (c *serverConnection) setBusy(isBusy bool) {
+	switch {
+	case !c.isRelay || c.isBusy.Swap(isBusy) == isBusy:
+	case isBusy:
+		c.server.meter.busyCount.Add(1)
+	default:
+		c.server.meter.busyCount.Add(-1)
+	}
+}
+
+// measureHandshakeInterval returns the interval at which this process's threads can compute both ends of a handshake.
+// That is about the work of one request on a new socket, with the kernel's part.
+func measureHandshakeInterval(certificate tls.Certificate) time.Duration {
+	config := wire.NewServerConfig(certificate, func(identity.PublicKey) error { return nil })
+	var shortest time.Duration
+	for index := range calibrationCount {
+		clientSocket, serverSocket := net.Pipe()
+		startTime := time.Now()
+		var ends sync.WaitGroup
+		// The duration is all that matters, and both ends have the same configuration.
+		ends.Go(func() { _ = tls.Client(clientSocket, config).Handshake() })
+		ends.Go(func() { _ = tls.Server(serverSocket, config).Handshake() })
+		ends.Wait()
+		if elapsed := time.Since(startTime); index == 0 || elapsed < shortest {
+			shortest = elapsed
+		}
+	}
+	return shortest / time.Duration(runtime.GOMAXPROCS(0))
+}
