@@ -1,0 +1,98 @@
+# Replicating the tally
+
+**Problem.** The tally was one machine. Its loss in a report burst cost the round or its late relays, and its link bounded the network. It now runs on 1, or 3 to 16
+nodes, of which any one may crash, stall, be cut off or lose its disk in any phase. Three rules constrain the design:
+
+- A confirmed report survives the node that confirmed it, also if its relay is gone.
+- No single report is stored or replicated. A log of successive sums would hold single reports as differences.
+- Only one masked sum leaves the tally, because colluding keepers could subtract two.
+
+## Designs
+
+A report averages 40 KB, a sum has 82 KB, and the record of an included relay 37 bytes. The table is for a group of 32 reports and a shard of 100,000 relays that is half full.
+
+| Design | Sent to siblings per group | Verdict |
+|---|---|---|
+| Relays send each report to three nodes, which add up alone | 0, but 2,560 KB more from relays (computed) | The nodes' sets differ, and two sums over different sets cannot be merged. |
+| A replicated log of reports | 2,560 KB (computed) | Stores single reports. |
+| Raft over sums (etcd's raft 3.7.0, tried at the design stage) | As the paged register | A wiped member let two different entries commit, a heartbeat to it panics, its election timeouts cannot be seeded, and its log keeps old sums. |
+| A register without log or leader (CASPaxos), full values | 3,867 KB | Grows with the roster. |
+| **The same with paged records** | **175 KB** | Chosen. |
+
+`go test ./internal/register -run '^$' -bench Commit -benchtime 200x -cpu 1` runs both registers. The time is the CPU time of all three nodes with stores and network in
+memory, on a shared AMD EPYC virtual machine.
+
+| Relays in the shard | Full: sent, written per node, time | Paged: sent, written per node, time |
+|---|---|---|
+| 2,000 | 241 KB, 120 KB, 0.36 ms | 175 KB, 86 KB, 0.25 ms |
+| 20,000 | 907 KB, 453 KB, 1.12 ms | 175 KB, 86 KB, 0.25 ms |
+| 100,000 | 3,867 KB, 1,933 KB, 6.25 ms | 175 KB, 86 KB, 0.33 ms |
+
+A value is a *head*, which is replaced atomically and holds the sum, and a log of records in hash-chained pages of 8 KiB. A commit carries the head and the last, partial
+page. A full page is sent and appended once, which adds one write per 221 reports. Many small shards would bound a full value too, but would divide the groups by as much,
+and each group pays for a whole sum.
+
+The floor for a group is two copies of the sum, 164 KB. A replicated shard therefore commits at most every 20 ms unless 64 operations wait. At 2,000 reports per second and
+node that is 40 reports per group, and replication adds 11% to the node's inbound bytes (computed). Without the interval, a fast disk would commit groups of one or two, and add
+200 to 400%.
+
+`ShardCount` is one shard per node up to 8,000 relays per node, and at most four beyond. More shards spread a failed node's relays over more replicas, and shrink the groups.
+
+## One rule for new, restarted, old and empty disks
+
+A new register must work with one node down. A node with an empty disk must not vote in a register in which it may have voted. To the node both look alike: no file.
+
+| Option | Finding |
+|---|---|
+| List the founding disks in the descriptor | A node that is down at that moment is never a founder, and the descriptor's own register has no such list. |
+| Trust a file that exists, and join only without one | A reverted disk and a lagging replica are a majority that has forgotten a confirmed report. The planted bug "old disk is trusted" loses one in the first schedule. |
+| Join through both peers after every start | A restart while another node is down for good would block the open rounds, and no new register would work. |
+| **Join after every start; give up the second peer only with a disk that is older than the round** | Chosen. |
+
+No node updates a round's registers before the round's start. Each disk records the agreed time of its first use. On opening a register, a node reads both peers under a new
+ballot. If one stays silent for two attempts and 2.5 s, the node goes on with the other, provided that its disk is older than the round or has joined before. Otherwise it waits.
+A node that is not yet a voter still answers joins, so after the loss of two or three disks a shard continues from the latest value that any node has, and relays send the rest again.
+
+What remains is two faults at once: a reverted disk while another node is unreachable can forget confirmed reports. Every value is still an exact sum over its own set, and
+running relays repeat what the status no longer shows. The price of the rule is that a conflict notice waits for the round's start, before which no tick can be lost.
+
+The drafts of descriptors count as older on every disk. A forgotten draft costs at most a second descriptor of one revision, and all nodes choose the same of two.
+
+## Two proposers
+
+Relays prefer one node of a shard, but turn to the next when it is slow, so two nodes can propose for a long time. A node that promises another's ballot waits four to eight
+phases before it prepares, and longer after each failure. Three proposers that never pause make 750 to 790 commits in the time of 1,000 undisturbed ones, each at least 230
+(`TestCompetingProposersAllMakeProgress`). The random schedules found two wrong guesses:
+
+- Each foreign ballot restarted the wait, so two nodes that alternated starved the third for a minute. An attempt now yields at most twice.
+- Ballots were the greater of the wall clock and the highest known counter plus one. A node whose clock was behind was then overtaken during each wait. Counters now advance with
+  the uptime from the highest known one.
+
+The schedules catch seven planted bugs, the slowest after 231 seeds. An eighth, a join that takes no promise from its peers, survived 5,000. We believe that it is harmless here,
+because a proposer accepts its own value before it sends it. The exhaustively searched model does not assume that order and fails without the promise, so the promise stays.
+
+## Coordination
+
+There is no election. Slots 0 to 2 store the drafts and each proposal. A node does a coordinator's task if every earlier slot is unreachable, or has had two poll intervals
+(2 to 30 s) for it. Two coordinators find the same draft and the same proposal in the registers. Placing those registers by hashing would gain nothing: a round needs every shard, so
+it is lost with any two nodes of one anyway.
+
+The thresholds are checked on a committed read, taken with the forecast. Included sets only grow, so it still allows the closing at the deadline. That read also takes the ballots.
+
+| At the deadline | Round trips between the tally's nodes | Writes in sequence |
+|---|---|---|
+| Close the shards | 1 on three nodes, or 2 if a report has followed the forecast; 2 on more | 1, or 3 |
+| Write the proposal | 1 | 1, and 1 in the ledger |
+
+A status shows only committed records, because a relay stops repeating what it is shown. Who has enrolled, who still polls and who has given up is not in a register: the nodes
+exchange one byte per relay in each poll interval, and no total depends on it.
+
+## CPU time per relay
+
+Profiles of `full-size.toml` cut to 2,000 relays, on four cores of a heavily loaded machine. Each change is judged by its own share of the profile.
+
+| Change | Before, microseconds per relay and round |
+|---|---|
+| One node adds a report to the next sum on arrival. Three keep a copy, because a rival may include it first. | 63, mostly page faults |
+| Only the keepers verify an enrollment's signature. The relay is authenticated, and its report needs all of them. | 90, with the hashes of the encapsulations, which remain |
+| The nodes that poll at one time share one list of flags. | 100 on three nodes, halved |
