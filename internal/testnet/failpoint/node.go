@@ -23,8 +23,14 @@ type Node struct {
 	relayIndex  int
 	connectOnce sync.Once
 	history     history
-	// reportAttemptCounts maps a round ID to an *atomic.Int64.
-	reportAttemptCounts sync.Map
+	// reports maps a round ID to a *reportProgress.
+	reports sync.Map
+}
+
+type reportProgress struct {
+	attemptCount atomic.Int64
+	// confirmedAttempt is attemptCount at the latest confirmation.
+	confirmedAttempt atomic.Int64
 }
 
 // NewNode returns the wrapper of the node with the given position in the process's NodeSpec.
@@ -51,10 +57,9 @@ func (n *Node) Now() time.Time { return n.Runtime.Now().Add(n.injector.condition
 // Call implements node.Runtime with holds, and observes the tally's answers to a relay.
 func (n *Node) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	report, isReport := request.(*protocol.Report)
-	attemptCount := 0
 	if isReport {
-		counter, _ := n.reportAttemptCounts.LoadOrStore(report.Round, new(atomic.Int64))
-		attemptCount = int(counter.(*atomic.Int64).Add(1))
+		progress, _ := n.reports.LoadOrStore(report.Round, new(reportProgress))
+		progress.(*reportProgress).attemptCount.Add(1)
 	}
 	if isReport && n.injector.conditions.Load().CorruptsMessages && rand.N(2) == 0 {
 		// TLS rejects the bits that Link flips. This one reaches the tally's own checks.
@@ -67,7 +72,7 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 			n.history.addSent(request, func() { n.Runtime.Call(peer, request, timeout, func(protocol.Message, error) {}) })
 		}
 		n.Runtime.Call(peer, request, timeout, func(response protocol.Message, err error) {
-			n.observeResponse(peer.PublicKey, request, response, attemptCount)
+			n.observeResponse(peer.PublicKey, request, response)
 			done(response, err)
 		})
 	}
@@ -86,7 +91,7 @@ func (n *Node) ObserveDial() {
 	}
 }
 
-func (n *Node) observeResponse(peer identity.PublicKey, request, response protocol.Message, attemptCount int) {
+func (n *Node) observeResponse(peer identity.PublicKey, request, response protocol.Message) {
 	i := n.injector
 	switch response := response.(type) {
 	case *protocol.Status:
@@ -95,16 +100,38 @@ func (n *Node) observeResponse(peer identity.PublicKey, request, response protoc
 				i.events.Send(control.Event{IsConnected: true})
 			}
 		})
+		// A relay that has turned to another node may learn from a status that its report is included.
+		for _, status := range response.Rounds {
+			if status.Reported {
+				n.observeConfirmedReport(status.Round)
+			}
+		}
 	case *protocol.PartsResponse:
 		i.observeTags(peer, request.(*protocol.PartsRequest), response)
 	case *protocol.Confirmation:
-		round, step := i.classifyRequest(request)
-		if n.relayIndex < 0 || i.spec.IsCopy || step == "" {
-			return
+		switch request := request.(type) {
+		case *protocol.EnrollRequest:
+			n.sendConfirmation(record.Confirmation{Round: request.Round})
+		case *protocol.Report:
+			n.observeConfirmedReport(request.Round)
 		}
-		i.events.Send(control.Event{Confirmations: []record.Confirmation{{
-			Relay: n.relayIndex, Round: round, IsReport: step == control.StepReport, Time: time.Now(), AttemptCount: attemptCount,
-		}}})
+	}
+}
+
+// observeConfirmedReport records a confirmation, unless the relay has had one since it last sent the report.
+func (n *Node) observeConfirmedReport(round protocol.RoundID) {
+	if value, wasSent := n.reports.Load(round); wasSent {
+		progress := value.(*reportProgress)
+		if attemptCount := progress.attemptCount.Load(); progress.confirmedAttempt.Swap(attemptCount) != attemptCount {
+			n.sendConfirmation(record.Confirmation{Round: round, IsReport: true, AttemptCount: int(attemptCount)})
+		}
+	}
+}
+
+func (n *Node) sendConfirmation(confirmation record.Confirmation) {
+	if !n.injector.spec.IsCopy {
+		confirmation.Relay, confirmation.Time = n.relayIndex, time.Now()
+		n.injector.events.Send(control.Event{Confirmations: []record.Confirmation{confirmation}})
 	}
 }
 
