@@ -8,8 +8,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 const (
@@ -52,13 +50,18 @@ func (d *daemon) listenTCP(ctx context.Context, listen listenFunc, configKey, ad
 	return listener, nil
 }
 
-// serveHTTP serves handler until the node stops.
-func (d *daemon) serveHTTP(configKey string, listener net.Listener, maxConnections int, handler http.Handler) {
-	server := &http.Server{
+func newHTTPServer(maxConnections int, handler http.Handler) *http.Server {
+	return &http.Server{
 		Handler:     handler,
 		ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, IdleTimeout: httpIdleTimeout,
 		MaxHeaderBytes: maxHTTPHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn),
+		ConnState:      newConnectionLimiter(maxConnections).trackState,
 	}
-	d.startService(configKey, func() error { return server.Serve(netutil.LimitListener(listener, maxConnections)) }, server.Close)
+}
+
+// serveHTTP serves handler until the node stops.
+func (d *daemon) serveHTTP(configKey string, listener net.Listener, maxConnections int, handler http.Handler) {
+	server := newHTTPServer(maxConnections, handler)
+	server.ErrorLog = slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn)
+	d.startService(configKey, func() error { return server.Serve(listener) }, server.Close)
 }

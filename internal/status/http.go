@@ -16,24 +16,20 @@ import (
 // RegisterHandlers adds /healthz and /metrics to mux. Both may be public, so they give the kind of each problem
 // but not its description, which can name local files.
 func RegisterHandlers(mux *http.ServeMux, getReport func() *Report) {
-	mux.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		response.Header().Set("Cache-Control", "no-store")
-		problems := getReport().Problems
-		if len(problems) == 0 {
+	limits := newThrottle(getReport)
+	mux.Handle("GET /healthz", limits.createHandler("text/plain; charset=utf-8", func(response http.ResponseWriter, report *Report) {
+		if len(report.Problems) == 0 {
 			fmt.Fprintln(response, "ok")
 			return
 		}
 		response.WriteHeader(http.StatusServiceUnavailable)
-		for _, problem := range problems {
+		for _, problem := range report.Problems {
 			fmt.Fprintln(response, problem.Kind)
 		}
-	})
-	mux.HandleFunc("GET /metrics", func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-		response.Header().Set("Cache-Control", "no-store")
-		getReport().WriteMetrics(response)
-	})
+	}))
+	mux.Handle("GET /metrics", limits.createHandler("text/plain; version=0.0.4; charset=utf-8", func(response http.ResponseWriter, report *Report) {
+		report.WriteMetrics(response)
+	}))
 }
 
 // labelEscaper quotes a label value that an operator has chosen. The others are ASCII identifiers, for which %q suffices.
