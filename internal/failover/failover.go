@@ -68,9 +68,8 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time) []string {
 		}
 	case len(addresses) == 1 || isProbing:
 	case !waitingSince.IsZero():
-		if alarm.HasElapsed(waitingSince, probeDelay+minProbeTimeout) {
-			s.Leave(errSilent)
-			return s.Step(alarm, time.Time{})
+		if alarm.HasElapsed(waitingSince, probeDelay) && alarm.HasElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
+			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
 	case alarm.HasElapsed(s.heartbeatAt, s.heartbeatInterval):
