@@ -80,7 +80,7 @@ A model that wrote none of these changes read them. Findings and verdicts are mo
 9. **The tally can make every source keep raw events. Documented, not fixed.** A relay acknowledges a round's ticks only after its start
    by the tally's clock, so a tally that reports an early time fills each source's buffer up to its retention, 15 minutes by default. It reads nothing
    by that, but a seizure of the source then finds more. Before, it could do so only after a relay's restart. A bound by the relay's own clock would reopen
-   the loss that [lost-acknowledgments.md](lost-acknowledgments.md) closes.
+   the loss that [fencing.md](fencing.md#rejected-options) closes.
 10. **The bound of 2 s on TCP's retransmission timeout is not tested here.** A path with a longer round trip would retransmit needlessly. It also
     shortens the kernel's own time to give up, which `TCP_USER_TIMEOUT` overrides on every socket that stays attached. This is from memory of the kernel's source.
 11. **`TestRelay` in `tests/erasure` raced with the checkpoint after a restarted relay's first status. The test is fixed.** It read memory while that

@@ -96,7 +96,7 @@ A wrong guess: a disk that loses only its last write gave no violation in 200 se
 - A total may lack events of a source that the included relay could not know of: it never connected during the round, it first connected after the
   report because the clock had stepped back, or the relay's disk is old. No such event may have been acknowledged as counted.
 - Of two copies of a relay, only the included one answers for its source. The other's acknowledged events are lost. This was too wide, and hid
-  wrong totals: see [release-check-simulation.md](release-check-simulation.md) and [lost-acknowledgments.md](lost-acknowledgments.md).
+  wrong totals: see [release-check-simulation.md](release-check-simulation.md) and [fencing.md](fencing.md#rejected-options).
 - A keeper whose round keys came back from a backup may hold a used key until expiry and vote again. It must still release only one sum.
 - A round need not publish if a collector's clock was wrong by more than the 200 ms skew between its enroll window and its expiry, or if two tallies ran during its enroll window.
 
@@ -113,6 +113,6 @@ A wrong guess: a disk that loses only its last write gave no violation in 200 se
 - A relay that is wiped while its clock is before the start goes unnoticed if the tally does not hold its earlier enrollment. We considered dating the relay's start by
   the tally's clock, as `Status.Time` minus the relay's uptime. That misses a clock that is set right before the first status, and any step within the tolerance that skew
   needs, and a tally whose clock is ahead would exclude sound relays. Refusing every first enrollment after the start would exclude relays that only reach the tally late.
-  [lost-acknowledgments.md](lost-acknowledgments.md) closes the case with a monotonic clock.
+  [fencing.md](fencing.md#rejected-options) closes the case with a monotonic clock.
 - A relay that withdraws a downtime also withdraws the evidence that it resumed that checkpoint. If the checkpoint is restored in the round with the clock before that
   resume, neither the epoch nor a downtime contradicts it. A scripted test showed the wrong count. A withdrawn downtime now keeps its epochs.

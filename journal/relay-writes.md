@@ -9,11 +9,12 @@ report burst: the phase took 3.15 s, and 0.34 to 0.40 s without the write.
 |---|---|---|
 | Save, then send (built first) | 3.15 s | Nothing |
 | Send, then save at once | Not built: the writes would still overlap the burst, or the keepers' writes at the deadline | The round, if it comes before both |
-| Save only when overdue, at a clean stop, or with periodic checkpoints (chosen) | 0.34 to 0.40 s | The relay's round, if the report is unconfirmed, or if the tally then loses its disk too |
+| Save only when overdue or at a clean stop (chosen) | 0.34 to 0.40 s | The relay's round, if the report is unconfirmed, or if the tally then loses its disk too |
 
 The write is not needed for safety: a process makes at most one report from a vector, and a crash destroys the vector. A crash at
 any other moment of the day already excludes the relay by name, so the exposure grows by the milliseconds until confirmation.
-The second case needs two faults within two grace periods. Longer trouble, such as a tally that is down, triggers the write.
+The second case needs two faults within two grace periods. Longer trouble triggers the write. A tally that is down at the round's end delays the seal itself,
+which needs [its time](coverage.md#clocks), so a crash in that outage costs the round.
 On a relay's own disk the write would cost about a millisecond, so this mostly matters where many relays share a machine.
 
 ## The schedule
@@ -26,7 +27,8 @@ searching for a free inode among recently deleted ones. No phase timing covered 
 |---|---|
 | Skip the write for a new descriptor, and let the next round's first tick save it | Halved the writes, but the file's size then showed when the first tick had come. The erasure test's comparison of a busy and an idle relay caught it. Reverted. |
 | Append the whole schedule to a log | With the shared collections of [layer-erasure.md](layer-erasure.md), relay CPU in a 20 s round fell from 23.3 to 14.2 ms. The same test caught the same dependence in the log's size. |
-| Descriptors in one log, chosen by the clock alone, and started rounds in another (chosen) | Two appends per round, and neither size depends on a source. |
+| Descriptors in one log, chosen by the clock alone, and started rounds in another | Two appends per round, and neither size depends on a source. |
+| Only the descriptors' log (chosen) | One append per round. [Fencing](fencing.md) needs no record of a round's start. |
 
 ## What is left
 

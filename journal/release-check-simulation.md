@@ -36,7 +36,7 @@ restarts before its vector has been checkpointed creates another (1039391, 10905
 | violations | 2, which pass with the corrected check | 1 wrong total |
 
 Seed 1109185 is a case that the threat model lists: a relay's clock was 12.8 s ahead, it counted in a round early, and it was wiped before the true
-start, with the clock set right. The check has no exemption for it, and the seed failed until the fix in [lost-acknowledgments.md](lost-acknowledgments.md).
+start, with the clock set right. The check has no exemption for it, and the seed failed until the fix in [fencing.md](fencing.md#rejected-options).
 
 ## The release candidate
 
@@ -247,7 +247,7 @@ The author ran these, once each.
 
 | Test | Commit | First seed | Schedules | Faults | Rounds | Published | Wrong totals | Violations |
 |---|---|---|---|---|---|---|---|---|
-| `TestSchedules` | c36c439 | 12,000,000 | 30,000 | 164,948 | 91,073 | 85,817 | 1 | 1, [fixed](lost-acknowledgments.md#ticks-before-their-descriptor) |
+| `TestSchedules` | c36c439 | 12,000,000 | 30,000 | 164,948 | 91,073 | 85,817 | 1 | 1, [fixed](coverage.md#rejected-options) |
 | `TestSchedules` | 49fa4aa | 12,100,000 | 30,000 | 165,689 | 91,303 | 85,848 | 0 | 0 |
 | `TestReasons` | 49fa4aa | 80,000 | 12,000 | 38,031 | 49,547 | 35,239 | 0 | 0 |
 

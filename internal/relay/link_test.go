@@ -185,3 +185,26 @@ func TestRelayAwaitsApprovalWithoutProblem(t *testing.T) {
 	f.advanceTo(-3)
 	f.requireHealth("roster", node.CollectorUnreachable)
 }
+
+func TestEnrollmentGoesToItsShardAfterNodesAreAdded(t *testing.T) {
+	f, _ := newClusterFixture(t, 16)
+	// The first round keeps the only node that the tally had when it was described.
+	descriptor := f.rounds[0].Descriptor
+	descriptor.TallyNodeCount, descriptor.ShardCount, descriptor.Revision = 1, 1, 2
+	f.rounds[0] = f.SignRound(t, descriptor)
+	f.announceRounds()
+	slots := f.rounds[1].ListShardNodes(f.rounds[1].FindShard(nodetest.GetRelayKey(0).Public()))
+	if slices.Contains(slots, 0) {
+		t.Fatalf("the second round's shard is %v, expected one without slot 0", slots)
+	}
+	f.advanceTo(20)
+	f.tally.nodes[slots[0]].err = nodetest.ErrUnreachable
+	f.advanceTo(65)
+	f.tally.closeRound(roundID)
+	f.requireCounts(60, 60)
+	for _, slot := range []int{0, slots[1]} {
+		if count := countRequests[protocol.Report](f.tally.nodes[slot]); count != 1 {
+			t.Errorf("slot %d got %d reports, expected 1", slot, count)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+# A round needs positive evidence that its sources ran
+
+## Problem
+
+v0.1.0 took time without a source for time without events, and judged completeness by clocks. Real binaries published totals that verified and lacked most of a relay's traffic:
+
+| Fault, in rounds of 15 s | Events | Published |
+|---|---|---|
+| The daemon restarts with a wrong socket path | 6,015 | 1,603 |
+| The daemon is first pointed at the socket late in a round | 5,613 | 1,203 |
+| After a reboot, the daemon restarts once before the relay is up | 5,613 | 2,406 |
+| A smoke test with `kalcount send`, and no daemon | 6,015 | 0 |
+| One of two daemons crashes, and returns without the socket | 12,030 | 6,015 |
+| Reboot with the clock 3 h behind, then a correction | 6,015 | 3,609 |
+| The clock steps 7 s ahead | 6,015 | 3,207 |
+| A revert to a memory snapshot | 8,100 | 4,000 |
+
+Each is now an exclusion in `internal/relay/coverage_test.go` or `clock_test.go`, beside the healthy cases that must still count.
+
+## Rule
+
+A round counts if its gaps and its clock error add up to at most `max_source_gap`. A gap is time in which fewer sources ran than the round needs. Known losses and crashes cost the round at any size.
+
+| Part | What only it catches |
+|---|---|
+| Gaps | The first four faults |
+| The remembered number of sources | The fifth |
+| Steps of the wall clock against the monotonic clock | The sixth, whose clock is right again at the seal |
+| A reading of the collectors' time after the round's end | The snapshot, and a clock that stays wrong |
+| A source's lead over the relay's clock, and taking back the cursor of one that has ended | A clock that jumps a day ahead and back, whose cursor covered later rounds with zeros |
+
+## Measuring a gap
+
+| Option | Outcome |
+|---|---|
+| Whole ticks that no source closed | A goodbye and a hello each claim up to a second that they did not run. Restarts of 1.8 s count as zero, however many. |
+| The same, without the goodbye's tick | Right on average, but three restarts of 0.5 s can count as 3 s. |
+| Arrival times, where a goodbye or hello arrives inside its own tick | Exact. But a workload of v0.1.0 stops a source for 2 s, which takes a few milliseconds more, and expects it to count. |
+| **Arrival times, less 250 ms once per round** | The error does not grow with the number of restarts. |
+
+While the relay is down it sees no arrival, and a reboot can still hide up to a second at each edge.
+
+A gap is not final, because a daemon that has buffered its ticks may yet connect. The relay gives up only once a connected source has waited for its answer for half a grace period (1 to 10 s),
+so that "not counted" is true when it is said. Sources count as simultaneous only while they are connected together: by ticks alone, the two IDs of one daemon after a backward step would raise the number for good.
+
+## Clocks
+
+The error is the largest of the steps' total, the offset at the seal, and that offset less the steps.
+
+| Option | Why not |
+|---|---|
+| Check the offset apart from the gaps | Twice the allowance could be missing. |
+| Add the offset to the steps | A step that stays is charged twice. |
+| Charge a round only with the part of a step that lies in it | A correction from its last second hides a shift of the whole round. So does one after its end, while the tally is down. |
+| Judge the offset at every status | It would exclude earlier, but a moment in which most collectors are wrong would exclude every relay. Statuses only feed `status`, the welcome and a clean stop, after which a correction leaves no trace. |
+| Accept any reading whose round trip allows a right clock | A pause of 4 s hides an offset of 3 s. |
+| Repeat until the round trip is short | A tally that is 2 s late in the burst would exclude everyone. One repetition was kept; a second made a report miss the deadline in a test with 2.5 s per request. |
+
+The reading is requested at the round's end, so it overlaps the wait for the sealing grid. A source that takes a new ID after a forward step leaves a gap too, so that step is charged twice.
+
+## Rejected options
+
+These were v0.1.0's, or were weighed for it.
+
+| Option | Outcome |
+|---|---|
+| A source that ran for 600 ticks is a daemon, and its goodbye covers only its round | It missed the round of the fault itself, short runs and a second daemon. `kalcount send` had to renew its ID to stay below the limit. |
+| Exclude every round without a source | It publishes one bit per round about a source that runs only when it has events. That is why batch mode exists, and why the operator declares it. |
+| A field in `hello` alone | Sources of event protocol 1 have none. `batch` exists only to make a mistake fail early. |
+| Record the start of rounds whose ticks came before their descriptor | It closed one simulated trace, took three corrections, and missed a change of `round_duration`. Such a round now has a gap, or the source was told that it is not counted. |
+| Ignore empty ticks in a gap, or limit the length of an `end` range | Inclusion would show load. |
+
+## What the tally learns
+
+A status request says whether the relay expects to report each round, so that operators can see a round fail while it can be saved. In continuous mode that adds the time of a failure to an exclusion
+that is published anyway. In batch mode the time would show when the relay had events, so the flag is never set. A batch relay's first enrollment after a crash does show when its first source came.
