@@ -54,7 +54,7 @@ The error is the largest of the steps' total, the offset at the seal, and that o
 | Charge a round only with the part of a step that lies in it | A correction from its last second hides a shift of the whole round. So does one after its end, while the tally is down. |
 | Judge the offset at every status | It would exclude earlier, but a moment in which most collectors are wrong would exclude every relay. Statuses only feed `status`, the welcome and a clean stop, after which a correction leaves no trace. |
 | Accept any reading whose round trip allows a right clock | A pause of 4 s hides an offset of 3 s. |
-| Repeat until the round trip is short | A tally that is 2 s late in the burst would exclude everyone. One repetition was kept; a second made a report miss the deadline in a test with 2.5 s per request. |
+| Repeat until the round trip is short | A tally that is 2 s late in the burst would exclude everyone. One repetition was kept: with two, and 2.5 s per request, a report took over 9 s. |
 
 The reading is requested at the round's end, so it overlaps the wait for the sealing grid. A source that takes a new ID after a forward step leaves a gap too, so that step is charged twice.
 

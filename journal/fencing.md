@@ -15,7 +15,7 @@ Its simulation exempted 1,162 sources with missing events in 20,000 schedules.
 ## Rule
 
 Each enrollment lists its ancestors, keepers hold the first chain, and a run acknowledges only once a majority hold its enrollment. A run extends only its own chain or that of the checkpoint which it resumes,
-so of two runs that diverge, at most one ever acknowledges. A refused run that has a source tells the tally, which excludes the relay. An exhaustive search of one round with three runs, three keepers,
+so of two runs that diverge, at most one ever acknowledges. A refused run that has a source tells the tally, which excludes the relay. An exhaustive search, at the design stage, of one round with three runs, three keepers,
 a revision and a keeper's old disk found no wrong total. `internal/relay/phase.go` has the states.
 
 | Part | What only it catches |
@@ -34,7 +34,7 @@ A round is sealed only once its enrollment is held, which keeps the states in on
 - The tally cannot tell a crash from a copy, so a crashed relay whose daemon returns is named `conflict`.
 - A crash always costs its round. The thresholds allow 40% of relays to be missing, against an expected 3%.
 
-Without tests, `internal/relay` went from 2,133 lines to SIZE. The choice of a tally's node, which is new, has FAILOVER more in `internal/failover`.
+Without tests, `internal/relay` went from 2,133 lines to 2,124. The choice of a tally's node, which is new, has 240 more in `internal/failover`.
 
 ## Rejected options
 

@@ -16,9 +16,6 @@ const (
 	reportDirectory = "reports"
 )
 
-// obsoleteNames are files of protocol 1.
-var obsoleteNames = []string{"started-rounds", "undescribed-round"}
-
 // checkpointRecord holds the unsealed rounds with the sources' cursors, in one atomic write.
 type checkpointRecord struct {
 	Relay identity.PublicKey `cbor:"relay"`
@@ -86,16 +83,14 @@ func (r *Relay) restore() {
 	r.updateChain()
 	r.overlap.isSaved = r.env.Load(SourceCountName, &r.overlap.sourceCount)
 	for _, name := range r.env.ListFiles(reportDirectory) {
-		if !r.restoreReport(reportDirectory + "/" + name) {
-			r.recordStorageOutcome(r.env.Store.Remove(reportDirectory + "/" + name))
-		}
+		r.restoreReport(reportDirectory + "/" + name)
 	}
 	r.resume()
 	r.adoptDescriptors(schedule.Descriptors, schedule.Roles)
 	r.descriptorError = nil
-	// Protocol 1 stored descriptors without roles.
+	// Protocol 1 stored descriptors without roles, and two files that have no successor.
 	if len(schedule.Roles) < len(schedule.Descriptors) {
-		for _, name := range obsoleteNames {
+		for _, name := range []string{"started-rounds", "undescribed-round"} {
 			r.recordStorageOutcome(r.env.Store.Remove(name))
 		}
 		r.saveSchedule()
@@ -115,16 +110,16 @@ func (r *Relay) restoreRound(record *roundRecord) *roundState {
 	return r.insertRound(verified, record.Progress)
 }
 
-func (r *Relay) restoreReport(name string) bool {
+// restoreReport deletes a file that it cannot use.
+func (r *Relay) restoreReport(name string) {
 	var record roundRecord
-	if !r.env.Load(name, &record) || record.Enrollment.Header.Relay != r.env.Key.Public() {
-		return false
+	if r.env.Load(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
+		if round := r.restoreRound(&record); round != nil {
+			round.Phase, round.enrollment, round.report, round.isReportSaved = sealed, &record.Enrollment, record.Report, true
+			return
+		}
 	}
-	round := r.restoreRound(&record)
-	if round != nil {
-		round.Phase, round.enrollment, round.report, round.isReportSaved = sealed, &record.Enrollment, record.Report, true
-	}
-	return round != nil
+	r.recordStorageOutcome(r.env.Store.Remove(name))
 }
 
 // resume continues from the checkpoint, if there is one, and removes it before any tick arrives.

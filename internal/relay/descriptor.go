@@ -61,10 +61,9 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 			return false
 		}
 		progress.Chain, progress.HasTicks, progress.ClockError = old.Chain, old.HasTicks, old.ClockError
-		r.dropRounds(func(round *roundState) bool { return round == old })
+		r.dropRound(old)
 	} else if len(r.rounds) >= protocol.MaxHeldRoundCount {
-		oldest := r.rounds[0]
-		r.dropRounds(func(round *roundState) bool { return round == oldest })
+		r.dropRound(r.rounds[0])
 	}
 	round := r.insertRound(verified, progress)
 	if round.HasTicks || r.sources.hasReached(round.ID) {
@@ -81,16 +80,11 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 	return round
 }
 
-func (r *Relay) dropRounds(isSelected func(*roundState) bool) {
-	r.rounds = slices.DeleteFunc(r.rounds, func(round *roundState) bool {
-		if !isSelected(round) {
-			return false
-		}
-		if round.report != nil {
-			r.recordStorageOutcome(r.env.Store.Remove(formatReportName(round.ID)))
-		}
-		// An open tick or a request may still refer to the round.
-		round.Phase = excluded
-		return true
-	})
+func (r *Relay) dropRound(round *roundState) {
+	if round.report != nil {
+		r.recordStorageOutcome(r.env.Store.Remove(formatReportName(round.ID)))
+	}
+	// An open tick or a request may still refer to the round.
+	round.Phase = excluded
+	r.rounds = slices.DeleteFunc(r.rounds, func(other *roundState) bool { return other == round })
 }

@@ -153,7 +153,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 		case l.answeredAt.Before(round.Times.EndTime()):
 			r.giveUp(round, roundRejected, "the collectors have closed it")
 		default:
-			r.dropRounds(func(other *roundState) bool { return other == round })
+			r.dropRound(round)
 		}
 	}
 	if r.adoptDescriptors(status.Descriptors, status.Roles) || isChanged {

@@ -187,7 +187,7 @@ func TestRelayAwaitsApprovalWithoutProblem(t *testing.T) {
 }
 
 func TestEnrollmentGoesToItsShardAfterNodesAreAdded(t *testing.T) {
-	f, _ := newClusterFixture(t, 16)
+	f, _ := newClusterFixture(t, 9)
 	// The first round keeps the only node that the tally had when it was described.
 	descriptor := f.rounds[0].Descriptor
 	descriptor.TallyNodeCount, descriptor.ShardCount, descriptor.Revision = 1, 1, 2

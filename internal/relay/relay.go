@@ -88,10 +88,11 @@ func (r *Relay) Step() time.Time {
 	}
 	r.updateChain()
 	// A wall clock that is ahead must not make the relay forget its chains.
-	r.dropRounds(func(round *roundState) bool {
-		expiry := round.Times.ExpiryTime()
-		return alarm.IsDue(expiry) && !expiry.After(alarm.Now.Add(-r.clock.computeMaxLead()))
-	})
+	for _, round := range slices.Clone(r.rounds) {
+		if alarm.IsDue(round.Times.ExpiryTime().Add(max(r.clock.computeMaxLead(), 0))) {
+			r.dropRound(round)
+		}
+	}
 	r.retractCursors(alarm.Now)
 	r.checkOverlapReset()
 	for _, round := range r.rounds {
