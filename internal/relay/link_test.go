@@ -208,3 +208,26 @@ func TestEnrollmentGoesToItsShardAfterNodesAreAdded(t *testing.T) {
 		}
 	}
 }
+
+// A call's timeout sets how soon the transport gives up a dead connection. Only the long poll may outlast the grace period.
+func TestRequestsAfterTheEndHaveTheTimeoutOfAReport(t *testing.T) {
+	f, shard := newClusterFixture(t, 1)
+	requireTimeouts := func(expected ...time.Duration) {
+		t.Helper()
+		var timeouts []time.Duration
+		for _, call := range f.runtime.calls {
+			timeouts = append(timeouts, call.timeout)
+		}
+		if !slices.Equal(timeouts, expected) {
+			t.Errorf("the open calls have the timeouts %v, expected %v", timeouts, expected)
+		}
+	}
+	f.advanceTo(59)
+	shard[0].tags, f.tally.areKeepersDown = nil, true
+	f.advanceTo(61)
+	requireTimeouts(2*time.Minute, 30*time.Second)
+	shard[0].restart()
+	shard[0].isSilent = true
+	f.advanceTo(63)
+	requireTimeouts(30 * time.Second)
+}
