@@ -47,7 +47,8 @@ The usual statement of the bound for sums of discrete Gaussians adds a constant 
 ## Measured
 
 [Declared and observed errors](../docs/privacy.md#declared-and-observed-errors) has the runs of the real binary. The first attempt published nothing at 30% missing: its 20 relays had 7 exits,
-of which c + 3 = 5 must report. In a small roster that rule, and not 0.6, is the limit.
+of which c + 3 = 5 must report. In a small roster that rule, and not 0.6, is the limit. With 3 of its 10 guards missing, the top-up also
+saturated one of 32 sketches of 131,072 bits, as the formula predicts for 8% of them, so the short run uses the default size.
 
 `examples/workloads/mass-outage.toml` runs 6,500 relays and 6 keepers with seeded noise. Every counter was exact in both rounds, top-up included.
 

@@ -16,8 +16,10 @@ import (
 )
 
 var (
-	relayCount      = flag.Int("relays", 20, "number of relays")
-	roundCount      = flag.Int("rounds", 2, "rounds for each share of missing relays")
+	relayCount = flag.Int("relays", 20, "number of relays")
+	roundCount = flag.Int("rounds", 2, "rounds for each share of missing relays")
+	// With 3 of 10 guards missing, the top-up brings a sketch of a quarter of this size within 1.4 sigma of saturation.
+	bitCount        = flag.Int("bits", 1<<19, "size of each sketch")
 	missingPercents = flag.String("missing", "0,30", "ascending percentages of missing relays")
 )
 
@@ -41,7 +43,7 @@ func buildMeasurement() string {
 			name, statisticRoles[name], binCount-1)
 	}
 	for index := range distinctCount {
-		text += fmt.Sprintf("[[distinct]]\nname = 'clients_%d'\nevent = 'visit'\nrole = 'guard'\nfield = 'client'\nepsilon = 0.5\nbits = 131072\nexpected_total = %d\n", index, clientCount)
+		text += fmt.Sprintf("[[distinct]]\nname = 'clients_%d'\nevent = 'visit'\nrole = 'guard'\nfield = 'client'\nepsilon = 0.5\nbits = %d\nexpected_total = %d\n", index, *bitCount, clientCount)
 	}
 	return text
 }
