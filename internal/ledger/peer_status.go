@@ -34,10 +34,11 @@ func (p *peer) getStatus(now time.Time, timing Timing) PeerStatus {
 }
 
 // ListNodes returns the status of each node of the collector with the given key in the order of slots, without this node.
-func (l *Ledger) ListNodes(key identity.PublicKey) (nodes []PeerStatus) {
+func (l *Ledger) ListNodes(key identity.PublicKey) []PeerStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, timing := l.env.Now(), l.computeTiming()
+	nodes := slices.Grow([]PeerStatus(nil), len(l.peersByCollector[key]))
 	for _, p := range l.peersByCollector[key] {
 		nodes = append(nodes, p.getStatus(now, timing))
 	}

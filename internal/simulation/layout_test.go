@@ -106,7 +106,7 @@ type relayIdentity struct {
 
 func (s *simulator) drawLayout() layout {
 	drawn := layout{relayCount: drawElement(s, []int{6, 6, 7, 7}), schedule: measurement.Schedule{
-		RoundDuration: s.drawSeconds(8, 10, 12, 16), EnrollWindow: 8 * time.Second, ReportGrace: s.drawSeconds(6, 8, 10), MaxSourceGap: s.drawSeconds(2, 2, 3),
+		RoundDuration: s.drawSeconds(8, 8, 10, 10, 12, 16), EnrollWindow: 8 * time.Second, ReportGrace: s.drawSeconds(6, 8, 8, 8), MaxSourceGap: s.drawSeconds(2, 2, 3),
 	}}
 	drawn.schedule.PublishTimeout = drawn.schedule.ReportGrace * time.Duration(2+s.random.IntN(2))
 	isReplicated := s.drawChance(s.profile.replicationProbability)
@@ -117,8 +117,8 @@ func (s *simulator) drawLayout() layout {
 		return cmp.Or(fixed, 1)
 	}
 	drawn.nodeCounts = []int{drawNodeCount(*tallyNodeCount, 1, 3, 3, 3, 3, 3, 4, 5), drawNodeCount(*keeperNodeCount, 1, 3, 3, 3, 3, 3)}
-	for range drawElement(s, []int{1, 1, 1, 2, 2, 2, 3}) {
-		drawn.nodeCounts = append(drawn.nodeCounts, drawNodeCount(*keeperNodeCount, 1, 3))
+	for range drawElement(s, []int{1, 1, 1, 1, 1, 1, 2, 2, 2, 3}) {
+		drawn.nodeCounts = append(drawn.nodeCounts, drawNodeCount(*keeperNodeCount, 1, 1, 3))
 	}
 	return drawn
 }

@@ -16,9 +16,9 @@ var (
 	digestPattern   = regexp.MustCompile(`\b([0-9a-f]{6})[0-9a-f]{58}\b`)
 )
 
-// logExchange logs every completed call but the ledgers' polls.
+// logExchange logs every completed call but the polls.
 func (c *call) logExchange(response protocol.Message, err error) {
-	if _, isPoll := c.request.(*protocol.SyncRequest); isPoll {
+	if isPoll(c.request) {
 		return
 	}
 	outcome := fmt.Sprint(err)
@@ -40,6 +40,9 @@ func formatMessage(message protocol.Message) string {
 		detail = []any{message.Round, header.Digest(), "ancestors", header.Ancestors, "all", message.WaitsForAll}
 	case *protocol.PartsRequest:
 		detail = []any{message.Round, len(message.Parts)}
+	case *protocol.ReplicaRequest:
+		detail = []any{message.Times.ID, "poll", message.Poll != nil, "probe", message.IsProbe, "offer", message.Offer != nil, "draft", message.Draft != nil,
+			"parts", message.Parts != nil, "ballot", message.Ballot != nil, "release", message.IsRelease, "abort", message.Abort != nil}
 	case *protocol.FetchRequest:
 		detail = message.Outline.Times.ID
 	case *protocol.Evidence:

@@ -9,8 +9,11 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// keepaliveLimit is the number of keepalive periods after which the transport gives up a silent connection.
-const keepaliveLimit = 8
+const (
+	minLatency, maxLatency = 200 * time.Microsecond, 15 * time.Millisecond
+	// keepaliveLimit is the number of keepalive periods after which the transport gives up a silent connection.
+	keepaliveLimit = 8
+)
 
 var (
 	errConnectionLost = errors.New("connection is lost")
@@ -35,11 +38,25 @@ type partition struct {
 type call struct {
 	caller *process
 	// callee is nil if no host has the address.
-	callee     *host
-	request    protocol.Message
+	callee  *host
+	request protocol.Message
+	// encoded is nil for a poll that is passed as a value.
+	encoded    []byte
 	sentAt     time.Duration
 	done       func(protocol.Message, error)
 	isComplete bool
+}
+
+// isPoll reports whether request is one that collectors' nodes repeat all the time, and that asks for no secret or part.
+func isPoll(request protocol.Message) bool {
+	switch request := request.(type) {
+	case *protocol.SyncRequest, *protocol.ProgressRequest:
+		return true
+	case *protocol.ReplicaRequest:
+		poll := request.Poll
+		return poll != nil && poll.Outline == nil && !poll.NeedsBallot && poll.Recipient == nil && len(poll.MissingParts) == 0
+	}
+	return false
 }
 
 // getKeepalivePeriod has the ratio to the grace period that the transport has under the default schedule.
@@ -57,7 +74,7 @@ func (s *simulator) drawLatency() time.Duration {
 	if s.drawCondition(s.conditions.delayProbability, "delayed") {
 		return s.drawDuration(0, s.conditions.degradedUntil-s.now)
 	}
-	return s.drawDuration(200*time.Microsecond, 15*time.Millisecond)
+	return s.drawDuration(minLatency, maxLatency)
 }
 
 func (s *simulator) addPartition(duration time.Duration, blocks func(caller, callee *host, isRequest bool) bool) {
@@ -90,10 +107,14 @@ func (c *call) transmit(isRequest bool, deliver func()) {
 			s.runAfter(s.drawDuration(0, s.getKeepalivePeriod()), attempt)
 		}
 	}
-	s.runAfter(s.drawLatency(), attempt)
+	latency := s.drawLatency()
+	if c.encoded == nil && latency <= maxLatency {
+		latency = minLatency
+	}
+	s.runAfter(latency, attempt)
 }
 
-func (c *call) complete(delay time.Duration, encoded []byte, err error) {
+func (c *call) complete(delay time.Duration, response protocol.Message, err error) {
 	p := c.caller
 	p.runAfter(delay, func() {
 		if c.isComplete {
@@ -102,11 +123,7 @@ func (c *call) complete(delay time.Duration, encoded []byte, err error) {
 		c.isComplete = true
 		// No connection survives a revert to a memory snapshot.
 		if c.sentAt < p.revertedUntil {
-			err = errConnectionLost
-		}
-		var response protocol.Message
-		if err == nil {
-			response = p.decodeMessage(encoded)
+			response, err = nil, errConnectionLost
 		}
 		c.observeOutcome(response, err)
 		if p.simulator.isLogged {
@@ -156,18 +173,20 @@ func (p *process) callHost(callee *host, request protocol.Message, timeout time.
 		return
 	}
 	c := &call{caller: p, callee: callee, request: request, sentAt: s.now, done: done}
-	encoded := protocol.EncodeMessage(request)
-	c.observeRequest(encoded)
+	if s.encodesPolls || !isPoll(request) {
+		c.encoded = protocol.EncodeMessage(request)
+		c.observeRequest()
+	}
 	c.complete(timeout, nil, errTimeout)
-	c.transmit(true, func() { c.serve(encoded) })
+	c.transmit(true, c.serve)
 	if s.drawCondition(s.conditions.duplicateProbability, "duplicated") {
 		// Nobody waits for the answer to the duplicate, which arrives late.
-		duplicate := &call{caller: p, callee: callee, request: request, isComplete: true}
-		s.runAfter(s.drawDuration(0, s.conditions.degradedUntil-s.now), func() { duplicate.serve(encoded) })
+		duplicate := &call{caller: p, callee: callee, request: request, encoded: c.encoded, isComplete: true}
+		s.runAfter(s.drawDuration(0, s.conditions.degradedUntil-s.now), duplicate.serve)
 	}
 }
 
-func (c *call) serve(encoded []byte) {
+func (c *call) serve() {
 	server := c.callee.process
 	if server == nil {
 		c.fail(nil)
@@ -182,15 +201,20 @@ func (c *call) serve(encoded []byte) {
 		isAnswered = true
 		server.served = slices.DeleteFunc(server.served, func(other *call) bool { return other == c })
 		c.observeResponse(response)
-		encodedResponse := protocol.EncodeMessage(response)
-		c.transmit(false, func() { c.complete(0, encodedResponse, nil) })
+		if c.encoded != nil {
+			response = server.decodeMessage(protocol.EncodeMessage(response))
+		}
+		c.transmit(false, func() { c.complete(0, response, nil) })
 	}
 	server.runAfter(0, func() {
-		if peer := c.caller.key.Public(); len(encoded) > server.server.GetRequestLimit(peer) {
+		switch peer := c.caller.key.Public(); {
+		case max(len(c.encoded), 1) > server.server.GetRequestLimit(peer):
 			c.fail(nil)
-		} else {
+		case c.encoded == nil:
+			server.server.Handle(peer, c.request, respond)
+		default:
 			c.fireTriggers()
-			server.server.Handle(peer, server.decodeMessage(encoded), respond)
+			server.server.Handle(peer, server.decodeMessage(c.encoded), respond)
 		}
 	})
 }

@@ -112,11 +112,9 @@ func (o *observations) findReport(enrollment codec.Digest) *protocol.Report {
 }
 
 // observeRequest runs when a request leaves its caller.
-func (c *call) observeRequest(encoded []byte) {
-	p, o := c.caller, &c.caller.simulator.observations
+func (c *call) observeRequest() {
+	p, o, encoded := c.caller, &c.caller.simulator.observations, c.encoded
 	switch request := c.request.(type) {
-	case *protocol.SyncRequest:
-		return
 	case *protocol.EnrollRequest:
 		o.enrollments[request.Enrollment.Header.Digest()] = request.Enrollment.Header
 		p.checkEnrolledMasks(&request.Enrollment.Header)
@@ -164,7 +162,7 @@ func (c *call) observeOutcome(message protocol.Message, err error) {
 			o.deliveries[delivery{c.caller.host, codec.HashBytes(signed.Body)}] = s.now
 		}
 	}
-	if _, isPoll := c.request.(*protocol.SyncRequest); isPoll && err != nil {
+	if _, isSync := c.request.(*protocol.SyncRequest); isSync && err != nil {
 		key := poll{c.caller.collector, c.callee}
 		o.failedPolls[key] = append(o.failedPolls[key], s.now)
 	}

@@ -130,7 +130,7 @@ func (p *process) Go(work func()) { p.runAfter(p.drawTaskDelay(), work) }
 func (p *process) Wake() {
 	if !p.isWakePending {
 		p.isWakePending = true
-		p.Go(func() {
+		p.runAfter(time.Millisecond+p.drawTaskDelay(), func() {
 			p.isWakePending = false
 			p.step()
 		})

@@ -126,11 +126,7 @@ func (s *simulator) injectFault(kind fault) {
 // fireTriggers starts a waiting fault, with some probability, just after the callee has handled the request.
 func (c *call) fireTriggers() {
 	s := c.caller.simulator
-	switch c.request.(type) {
-	case *protocol.SyncRequest, *protocol.StatusRequest:
-		return
-	}
-	if len(s.triggers) == 0 || s.now > s.faultHorizon || !s.drawChance(0.06) {
+	if _, isStatus := c.request.(*protocol.StatusRequest); isStatus || isPoll(c.request) || len(s.triggers) == 0 || s.now > s.faultHorizon || !s.drawChance(0.03) {
 		return
 	}
 	trigger := s.triggers[0]
