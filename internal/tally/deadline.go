@@ -9,8 +9,13 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// minVotingTime allows for round trips, fsyncs and clock skew, which do not shrink with a short report_grace.
-const minVotingTime = 10 * time.Second
+// These times do not shrink with a short report_grace.
+const (
+	// minVotingTime allows for round trips, fsyncs and clock skew.
+	minVotingTime = 10 * time.Second
+	// minFailoverTime lets a relay notice that its node is silent, and enroll and report at another.
+	minFailoverTime = 5 * time.Second
+)
 
 func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
@@ -47,7 +52,10 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		case sibling.IsReachable:
 			end = findLatest(end, sibling.ReachableSince)
 		default:
-			end, unreachable = findLatest(end, sibling.LastContact.Add(timing.SyncTimeout)), append(unreachable, slot)
+			// The node has failed by the poll that followed its last answer.
+			failure := sibling.LastContact.Add(timing.SyncInterval)
+			end = findLatest(end, failure.Add(max(minFailoverTime-c.round.Measurement.Schedule.ReportGrace, 0)))
+			unreachable = append(unreachable, slot)
 		}
 	}
 	for index := 0; index < c.round.ShardCount && len(unreachable) > 1 && isOver; index++ {

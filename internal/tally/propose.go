@@ -51,8 +51,9 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		deadline = c.round.ReportDeadline()
 	}
 	hasProposal := len(c.proposal.GetValue().Head) > 0
-	// An earlier coordinator that has seen no outage, or every report, acts at the scheduled deadline.
-	state.isActive = state.isActive || state.standby.mayAct(t, alarm.IsDue(c.round.ReportDeadline()), alarm, timing)
+	// Shortly before the expiry there is no time to wait for an earlier coordinator after the deadline.
+	lastWait := findLatest(c.round.Times.ExpiryTime().Add(-2*c.round.Measurement.Schedule.ReportGrace), c.round.ReportDeadline())
+	state.isActive = state.isActive || state.standby.mayAct(t, hasProposal || alarm.IsDue(findEarliest(deadline, lastWait)), alarm, timing)
 	if !state.isActive {
 		return
 	}

@@ -246,3 +246,19 @@ func TestNodeThatTakesOverSignsTheSameDraft(t *testing.T) {
 		t.Errorf("the tally has signed %d drafts, expected only the descriptor", len(drafts))
 	}
 }
+
+func TestFailureOfNodeMovesTheDeadlineByOneGracePeriod(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x7f)
+	c.advanceTo(c.round.ReportDeadline().Add(-3 * time.Second))
+	c.stopNode(0)
+	deadline := c.runtime.Now().Add(c.Measurement.Schedule.ReportGrace)
+	c.advanceTo(deadline.Add(-time.Second))
+	if len(c.proposals) > 0 {
+		t.Fatal("the tally has proposed less than a grace period after the failure")
+	}
+	c.advanceTo(deadline.Add(c.findRunningNode().Ledger().GetTiming().SyncInterval))
+	if len(c.proposals) != 1 {
+		t.Error("the tally has not proposed a grace period and a poll interval after the failure")
+	}
+}
