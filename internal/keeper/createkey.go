@@ -26,7 +26,9 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 		return protocol.Refuse(protocol.Rejected, "round %s does not start at a multiple of round_duration %s", request.Round, duration)
 	}
 	times := protocol.ComputeTimes(request.Round, approved.Schedule)
-	k.markAddressed()
+	if k.ledger.IsReplaced() {
+		return protocol.Refuse(protocol.Unavailable, "another node has replaced this one in slot %d", k.env.NodeIndex)
+	}
 	k.decisionMutex.Lock()
 	defer k.decisionMutex.Unlock()
 	if refusal := k.checkSchedulable(times); refusal != nil {

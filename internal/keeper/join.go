@@ -82,6 +82,12 @@ func (k *Keeper) reconcileReplica(r *replica, entry *ledger.Entry) {
 	k.updateMergedChains(r)
 }
 
+// mayJoin reports whether this process has had its slot's address since it learned of the round. One that has lost it
+// would supersede its successor, and make that discard its share.
+func (k *Keeper) mayJoin(r *replica) bool {
+	return k.pollCount.Load() > r.initialPollCount && !k.ledger.IsReplaced()
+}
+
 // joinRound makes the node a member once both siblings have recorded its incarnation. Whatever its predecessor has
 // helped to decide, one of them knows, and neither accepts anything more from the predecessor.
 func (k *Keeper) joinRound(r *replica, entry *ledger.Entry) {

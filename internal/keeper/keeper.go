@@ -42,8 +42,8 @@ type Keeper struct {
 	partLogs     []*partLog
 
 	wasClockConfirmed atomic.Bool
-	// addressedUntil is the uptime up to which the latest request shows that this node has its slot's address.
-	addressedUntil atomic.Int64
+	// pollCount is the number of SyncRequests that have reached this process.
+	pollCount atomic.Uint64
 }
 
 // New restores a node from its store. It erases every round key that has been used.
@@ -128,7 +128,7 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 	var refusal *protocol.Refusal
 	switch request := request.(type) {
 	case *protocol.SyncRequest:
-		k.markAddressed()
+		k.pollCount.Add(1)
 		response := k.ledger.HandleSync(request)
 		response.Keeper = k.getStatus()
 		respond(response)

@@ -38,7 +38,7 @@ func (r *replica) lacksBallot(s *sibling) bool {
 // pollSiblings keeps one poll per sibling going. Polls are how a node joins, rebuilds its key, and obtains the parts
 // and the ballot that it has missed. entry is nil until the round is described.
 func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm) {
-	if entry == nil && !k.findKey(r.times).isShare() || !r.isMember && !k.isAddressed() {
+	if entry == nil && !k.findKey(r.times).isShare() || r.isSuperseded || !r.isMember && !k.mayJoin(r) {
 		return
 	}
 	for _, status := range k.listSiblings() {
@@ -133,10 +133,5 @@ func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, respon
 		if response.Sealed, err = k.keys.SealShare(request.Times, poll.Recipient); err != nil {
 			k.recordKeyError(request.Times, err)
 		}
-	}
-	// The latest poll may have shown the predecessor of the sender.
-	if s := &r.siblings[request.Sender.Placement.Slot]; s.state != nil && !r.isCurrent(s.state) {
-		s.nextPoll = 0
-		k.env.Wake()
 	}
 }

@@ -25,6 +25,10 @@ type replica struct {
 	descriptor codec.Digest
 	placement  protocol.Placement
 	isMember   bool
+	// initialPollCount is Keeper.pollCount when the replica was created.
+	initialPollCount uint64
+	// isSuperseded is set while the node knows of a successor in its slot, and may not take a greater incarnation.
+	isSuperseded bool
 	// hasWholeKey stays set after the erasure of a key that was not split.
 	hasWholeKey bool
 	// record is nil while the node may hold or obtain a key for the round.
@@ -61,7 +65,7 @@ func (k *Keeper) findReplica(id protocol.RoundID) *replica {
 func (k *Keeper) getReplica(times protocol.Times) *replica {
 	index, found := k.searchReplicas(times.ID)
 	if !found {
-		r := &replica{times: times, placement: protocol.Placement{Slot: k.env.NodeIndex}}
+		r := &replica{times: times, placement: protocol.Placement{Slot: k.env.NodeIndex}, initialPollCount: k.pollCount.Load()}
 		k.chooseIncarnation(r, 0)
 		k.replicas = slices.Insert(k.replicas, index, r)
 	}

@@ -21,34 +21,26 @@ func (k *Keeper) listSiblings() []ledger.PeerStatus {
 	return slices.DeleteFunc(k.ledger.ListNodes(k.env.Key.Public()), func(status ledger.PeerStatus) bool { return status.Slot >= keyshare.NodeCount })
 }
 
-// markAddressed records that a request has reached this node. A process that another has replaced gets none, so it
-// starts no new incarnation, which would supersede its successor.
-func (k *Keeper) markAddressed() {
-	wasAddressed := k.isAddressed()
-	k.addressedUntil.Store(int64(k.env.GetUptime() + 2*k.ledger.GetTiming().SyncTimeout))
-	if !wasAddressed {
-		k.env.Wake()
-	}
-}
-
-func (k *Keeper) isAddressed() bool { return int64(k.env.GetUptime()) < k.addressedUntil.Load() }
-
 // mergePlacement durably adopts the incarnations that a sibling knows, and reports whether the sibling is current.
-// A node that learns of its own successor discards its share or ballot, and joins again.
-func (k *Keeper) mergePlacement(r *replica, remote protocol.Placement) (isCurrent bool) {
+//
+// A node that learns of its own successor discards its share or ballot. It takes a new incarnation only if it has
+// learned that from a request, which goes to its slot's address: a process that has been replaced gets responses too,
+// and the two would supersede each other for ever.
+func (k *Keeper) mergePlacement(r *replica, remote protocol.Placement, isRequest bool) (isCurrent bool) {
 	slot := k.env.NodeIndex
 	if remote.Slot == slot || remote.Slot < 0 || max(slot, remote.Slot) >= keyshare.NodeCount {
 		return false
 	}
 	isSingle := k.getState(r, r.times).IsSingle
 	if successor := remote.Incarnations[slot]; successor > r.placement.Incarnations[slot] {
-		if !k.isAddressed() {
-			return false
-		}
 		if !isSingle {
 			k.leaveRound(r)
 		}
+		if r.isSuperseded = !isRequest || k.ledger.IsReplaced(); r.isSuperseded {
+			return false
+		}
 		k.chooseIncarnation(r, successor)
+		r.pollNow()
 	}
 	previous := r.placement
 	for index, incarnation := range remote.Incarnations {
@@ -62,7 +54,7 @@ func (k *Keeper) mergePlacement(r *replica, remote protocol.Placement) (isCurren
 
 func (k *Keeper) leaveRound(r *replica) {
 	if r.isMember {
-		k.env.Logger.Warn("discarding the outdated state of a round, and joining it again", "round", r.times.ID)
+		k.env.Logger.Warn("discarding the state of a round, because another process has taken over this slot", "round", r.times.ID)
 	}
 	k.eraseRoundKeys(r.times.ID)
 	k.deleteRecord(r)
@@ -102,7 +94,7 @@ func (k *Keeper) acceptResponse(r *replica, slot int, state *protocol.ReplicaSta
 	if state.Placement.Slot != slot {
 		return fmt.Errorf("the node at the address of slot %d has node_index %d", slot, state.Placement.Slot)
 	}
-	if k.findReplica(r.times.ID) != r || !k.mergePlacement(r, state.Placement) || !r.isCurrent(state) {
+	if k.findReplica(r.times.ID) != r || r.isSuperseded || !k.mergePlacement(r, state.Placement, false) || !r.isCurrent(state) {
 		return errSuperseded
 	}
 	k.signIfMajority(r, state)
@@ -145,7 +137,6 @@ func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.Replic
 	if peer != k.env.Key.Public() {
 		return protocol.Refuse(protocol.Rejected, "key %s is not that of this keeper", peer)
 	}
-	k.markAddressed()
 	response := new(protocol.ReplicaResponse)
 	// Checks and parts take long, so they precede the lock. The state in the response is therefore the later one.
 	var draft *protocol.Round
@@ -177,10 +168,15 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	}
 	r := k.getReplica(request.Times)
 	k.refreshReplica(r)
-	isCurrent := k.mergePlacement(r, request.Sender.Placement)
+	isCurrent := k.mergePlacement(r, request.Sender.Placement, true) && !r.isSuperseded
 	if isCurrent {
 		k.signIfMajority(r, &request.Sender)
 		k.mergeEvidence(request.Evidence)
+	}
+	// The latest poll of the sender's slot has shown another process, or the sender waits to be told of one.
+	if slot := request.Sender.Placement.Slot; slot >= 0 && slot < keyshare.NodeCount && r.siblings[slot].state != nil && (!isCurrent || !r.isCurrent(r.siblings[slot].state)) {
+		r.siblings[slot].nextPoll = 0
+		k.env.Wake()
 	}
 	switch {
 	case !isCurrent && request.Poll == nil && !request.IsProbe:
