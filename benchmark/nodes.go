@@ -113,7 +113,7 @@ func (n *localNetwork) startNodes() (relays []*nodeProcess, err error) {
 		if err != nil {
 			return nil, err
 		}
-		source, err := client.Open(n.GetPath(relay.Name, layout.EventSocket), client.Options{})
+		source, err := client.Open(n.GetPath(relay.Name, layout.EventSocket), client.Options{OnUncounted: func(string) {}})
 		if err != nil {
 			return nil, err
 		}

@@ -24,7 +24,6 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/results"
-	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/tests/harness"
@@ -45,7 +44,7 @@ func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 type collectors struct {
 	layout.Layout
 	chain network.Chain
-	tally *tally.Tally
+	tally node.Server
 }
 
 func startCollectors(b *testing.B, relayCount int) *collectors {
@@ -62,6 +61,9 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 		// This gives the keys of protocoltest.NewKey.
 		DeriveKey: func(name string) [32]byte { return codec.HashBytes([]byte(name)) },
 	}}
+	for index := range c.Relays {
+		c.Relays[index].Roles = nodetest.GetRelayRoles(index)
+	}
 	c.chain = c.BuildChain()
 	assert.RequireNoError(b, c.Write(c.ListNodes(), nil))
 
@@ -83,20 +85,29 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 		}})
 	})
 	select {
-	case server := <-started:
-		c.tally = server.(*tally.Tally)
+	case c.tally = <-started:
 	case err := <-startErr:
 		b.Fatal(err)
 	}
 	return c
 }
 
+// call returns the tally's answer to a request of the relay with the given index.
+func (c *collectors) call(relayIndex int, request protocol.Message) protocol.Message {
+	answers := make(chan protocol.Message, 1)
+	c.tally.Handle(c.Relays[relayIndex].PublicKey, request, func(answer protocol.Message) { answers <- answer })
+	return <-answers
+}
+
 // waitForRound returns the next round to start.
 func (c *collectors) waitForRound(b *testing.B) (round *protocol.Round) {
 	assert.RequireNoError(b, harness.WaitUntil(2*c.Measurement.Schedule.RoundDuration, "a round is described", func() bool {
-		for _, entry := range c.tally.Ledger().ListOpen() {
-			if round == nil && entry.ID.Time().After(time.Now()) {
-				round = entry.Round
+		status, isStatus := c.call(0, new(protocol.StatusRequest)).(*protocol.Status)
+		for index := 0; isStatus && index < len(status.Descriptors) && round == nil; index++ {
+			described, err := protocol.VerifyDescriptor(c.chain, status.Descriptors[index])
+			assert.RequireNoError(b, err)
+			if described.ID.Time().After(time.Now()) {
+				round = described
 			}
 		}
 		return round != nil
@@ -110,10 +121,9 @@ func (c *collectors) sendRequests(b *testing.B, relayCount int, deadline time.Ti
 	group.SetLimit(maxRequestCount)
 	for index := range relayCount {
 		group.Go(func() error {
-			request, answers := buildRequest(index), make(chan protocol.Message, 1)
+			request := buildRequest(index)
 			for ; time.Now().Before(deadline); time.Sleep(pollInterval) {
-				c.tally.Handle(c.Relays[index].PublicKey, request, func(answer protocol.Message) { answers <- answer })
-				if refusal, isRefusal := (<-answers).(*protocol.Refusal); !isRefusal {
+				if refusal, isRefusal := c.call(index, request).(*protocol.Refusal); !isRefusal {
 					return nil
 				} else if refusal.Code != protocol.Unavailable {
 					return refusal
