@@ -42,6 +42,9 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 	regexp.MustCompile(`^no vote from (.+)$`): checkKeepers(func(s *simulator, round *observedRound, index int) bool {
 		return !hasVoted(s, round, index)
 	}),
+	regexp.MustCompile(`^no abort from (.+)$`): checkKeepers(func(_ *simulator, round *observedRound, index int) bool {
+		return !round.aborts.Has(index)
+	}),
 	regexp.MustCompile(`^no (?:result|receipt) from .+$`): func(_ *simulator, round *observedRound, _ []string) bool {
 		return len(round.votes) == len(round.Network.Keepers)
 	},
@@ -65,7 +68,8 @@ func (s *simulator) findCollectorByName(name string) *collector {
 	return s.collectors[slices.IndexFunc(s.collectors, func(c *collector) bool { return c.name == name })]
 }
 
-// hasFailedPolls reports whether polls by observer of a majority of the nodes of subject failed after the round's end.
+// hasFailedPolls reports whether polls by observer failed after the round's end for more nodes of subject than it tolerates.
+// A tally of any size tolerates one, because each register has three.
 func (s *simulator) hasFailedPolls(round *observedRound, observer, subject *collector) bool {
 	start, end, expiry := round.getTimes()
 	if s.isTimeUndecided(start, expiry) {
@@ -77,7 +81,7 @@ func (s *simulator) hasFailedPolls(round *observedRound, observer, subject *coll
 			failedCount++
 		}
 	}
-	return failedCount > len(subject.nodes)/2 || failedCount > 0 && subject.replicatedAt > -never
+	return failedCount >= min(len(subject.nodes), 2) || failedCount > 0 && subject.replicatedAt > -never
 }
 
 // checkReason requires that every clause of the reason is true, and that it names a collector which was away from the
