@@ -1,7 +1,6 @@
 package keeper_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +35,7 @@ func TestKeeperChecksPart(t *testing.T) {
 			e.Header.Descriptor = f.round.Digest
 		}, "key confirmation"},
 		"repeated layer": {func(_ *fixture, e *protocol.Enrollment) {
-			e.Header.Layers, e.Encapsulations = slices.Repeat(e.Header.Layers, 2), slices.Repeat(e.Encapsulations, 2)
+			e.AddLayer(e.Encapsulations)
 		}, "layer 1: key confirmation"},
 		"another descriptor":      {func(_ *fixture, e *protocol.Enrollment) { e.Header.Descriptor[0]++ }, "is for descriptor"},
 		"unsigned encapsulations": {func(_ *fixture, e *protocol.Enrollment) { clear(e.Encapsulations) }, "signed digests"},

@@ -17,22 +17,12 @@ const (
 	MaxEnrollmentCount = 64
 )
 
-// Layer lists the digest of each keeper's encapsulation, so that a keeper can verify its part alone.
-type Layer []codec.Digest
-
-// NewLayer returns the layer for the concatenated encapsulations that mask.CreateLayer returned.
-func NewLayer(encapsulations []byte) (layer Layer) {
-	for encapsulation := range slices.Chunk(encapsulations, mask.EncapsulationSize) {
-		layer = append(layer, codec.HashBytes(encapsulation))
-	}
-	return layer
-}
-
 // EnrollmentHeader is the signed part of an enrollment. Its digest identifies the enrollment.
 type EnrollmentHeader struct {
 	Descriptor codec.Digest       `cbor:"descriptor"`
 	Relay      identity.PublicKey `cbor:"relay"`
-	Layers     []Layer            `cbor:"layers"`
+	// Layers holds the HashLayer of each mask layer.
+	Layers []codec.Digest `cbor:"roots"`
 	// Roles are the relay's in the roster. They select the segments of its vector.
 	Roles roster.Role `cbor:"roles,omitempty"`
 	// Ancestors holds the digests of the relay's earlier enrollments in the chain of this round, oldest first.
@@ -53,6 +43,15 @@ type Enrollment struct {
 	Signature Signature        `cbor:"signature"`
 	// Encapsulations is ordered by layer and then by keeper. A keeper's part holds only that keeper's.
 	Encapsulations []byte `cbor:"encapsulations"`
+	// Digests holds the leaves of each layer's tree. In a part it holds the path to that keeper's leaf instead.
+	Digests []codec.Digest `cbor:"digests"`
+}
+
+// AddLayer adds the concatenated encapsulations that mask.CreateLayer returned. It does not change copies of e.
+func (e *Enrollment) AddLayer(encapsulations []byte) {
+	leaves := hashLeaves(encapsulations)
+	e.Header.Layers = append(slices.Clip(e.Header.Layers), computeRoot(leaves))
+	e.Encapsulations, e.Digests, e.Signature = slices.Concat(e.Encapsulations, encapsulations), slices.Concat(e.Digests, leaves), nil
 }
 
 // SignEnrollment sets the signature of enrollment and returns its digest.
@@ -65,14 +64,26 @@ func (r *Round) SignEnrollment(key identity.PrivateKey, enrollment *Enrollment) 
 // CheckEnrollment checks a whole enrollment, as the tally receives it from the authenticated relay, and returns its digest.
 // It leaves the signature to the keepers, of which every one must hold the enrollment before its report counts.
 func (r *Round) CheckEnrollment(enrollment *Enrollment) (codec.Digest, error) {
-	if err := r.checkEncapsulations(enrollment, 0, len(r.RoundKeys)); err != nil {
+	keeperCount := len(r.RoundKeys)
+	err := r.checkLayers(enrollment, keeperCount, keeperCount, func(root codec.Digest, encapsulations []byte, leaves []codec.Digest) bool {
+		return slices.Equal(hashLeaves(encapsulations), leaves) && computeRoot(leaves) == root
+	})
+	if err != nil {
 		return codec.Digest{}, err
 	}
 	return enrollment.Header.Digest(), nil
 }
 
-// checkEncapsulations checks everything but the signature.
-func (r *Round) checkEncapsulations(enrollment *Enrollment, firstKeeper, keeperCount int) error {
+// checkPart checks everything but the signature of the part of the keeper with the given index.
+func (r *Round) checkPart(part *Enrollment, keeperIndex int) error {
+	keeperCount := len(r.RoundKeys)
+	return r.checkLayers(part, 1, countPathDigests(keeperIndex, keeperCount), func(root codec.Digest, encapsulation []byte, path []codec.Digest) bool {
+		return followPath(codec.HashBytes(encapsulation), path, keeperIndex, keeperCount) == root
+	})
+}
+
+// checkLayers requires keeperCount encapsulations and digestCount digests per layer, for which matchesRoot holds.
+func (r *Round) checkLayers(enrollment *Enrollment, keeperCount, digestCount int, matchesRoot func(codec.Digest, []byte, []codec.Digest) bool) error {
 	header := &enrollment.Header
 	layerCount := len(header.Layers)
 	switch {
@@ -84,12 +95,13 @@ func (r *Round) checkEncapsulations(enrollment *Enrollment, firstKeeper, keeperC
 		return fmt.Errorf("enrollment has %d ancestors, limit %d", len(header.Ancestors), MaxEnrollmentCount-1)
 	case len(enrollment.Encapsulations) != layerCount*keeperCount*mask.EncapsulationSize:
 		return fmt.Errorf("enrollment has %d bytes of encapsulations for %d layers", len(enrollment.Encapsulations), layerCount)
+	case len(enrollment.Digests) != layerCount*digestCount:
+		return fmt.Errorf("enrollment has %d digests for %d layers", len(enrollment.Digests), layerCount)
 	}
-	const size = mask.EncapsulationSize
-	for layerIndex, layer := range header.Layers {
-		actual := NewLayer(enrollment.Encapsulations[layerIndex*keeperCount*size:][:keeperCount*size])
-		if len(layer) != len(r.RoundKeys) || !slices.Equal(actual, layer[firstKeeper:][:keeperCount]) {
-			return fmt.Errorf("encapsulations of layer %d do not match the signed digests", layerIndex)
+	size := keeperCount * mask.EncapsulationSize
+	for index, root := range header.Layers {
+		if !matchesRoot(root, enrollment.Encapsulations[index*size:][:size], enrollment.Digests[index*digestCount:][:digestCount]) {
+			return fmt.Errorf("encapsulations of layer %d do not match the signed digests", index)
 		}
 	}
 	return nil
@@ -98,11 +110,22 @@ func (r *Round) checkEncapsulations(enrollment *Enrollment, firstKeeper, keeperC
 // ExtractPart returns what the keeper with the given index needs of a verified whole enrollment.
 func (e *Enrollment) ExtractPart(keeperIndex int) Enrollment {
 	part := Enrollment{Header: e.Header, Signature: e.Signature}
-	for layerIndex, layer := range e.Header.Layers {
-		offset := (layerIndex*len(layer) + keeperIndex) * mask.EncapsulationSize
+	for layerIndex := range e.Header.Layers {
+		keeperCount := len(e.Digests) / len(e.Header.Layers)
+		offset := (layerIndex*keeperCount + keeperIndex) * mask.EncapsulationSize
 		part.Encapsulations = append(part.Encapsulations, e.Encapsulations[offset:][:mask.EncapsulationSize]...)
+		part.Digests = appendPath(part.Digests, e.Digests[layerIndex*keeperCount:][:keeperCount], keeperIndex)
 	}
 	return part
+}
+
+// SharePart is ExtractPart, except that the part may share the memory of e, which then must not change.
+func (e *Enrollment) SharePart(keeperIndex int) Enrollment {
+	if len(e.Header.Layers) > 1 {
+		return e.ExtractPart(keeperIndex)
+	}
+	encapsulation := e.Encapsulations[keeperIndex*mask.EncapsulationSize:][:mask.EncapsulationSize]
+	return Enrollment{Header: e.Header, Signature: e.Signature, Encapsulations: encapsulation, Digests: appendPath(nil, e.Digests, keeperIndex)}
 }
 
 // Report is a relay's sealed, masked vector.

@@ -11,7 +11,7 @@ func (r *Round) VerifyParts(parts []Enrollment, keeperIndex int) ([]codec.Digest
 	digests, errs := make([]codec.Digest, len(parts)), make([]error, len(parts))
 	messages, indexes := make([]identity.SignedMessage, 0, len(parts)), make([]int, 0, len(parts))
 	for index := range parts {
-		errs[index] = r.checkEncapsulations(&parts[index], keeperIndex, 1)
+		errs[index] = r.checkPart(&parts[index], keeperIndex)
 		if errs[index] == nil {
 			digests[index] = parts[index].Header.Digest()
 			message := r.encodeSignedMessage(purposeEnrollment, digests[index])

@@ -9,7 +9,8 @@ func (r *PartsRequest) appendTo(data []byte) []byte {
 	data = codec.AppendArrayHead(codec.AppendText(data, "parts"), len(r.Parts))
 	for index := range r.Parts {
 		part := &r.Parts[index]
-		data = part.Header.appendTo(codec.AppendText(codec.AppendMapHead(data, 3), "header"))
+		data = part.Header.appendTo(codec.AppendText(codec.AppendMapHead(data, 4), "header"))
+		data = appendDigests(codec.AppendText(data, "digests"), part.Digests)
 		data = codec.AppendBytes(codec.AppendText(data, "signature"), part.Signature)
 		data = codec.AppendBytes(codec.AppendText(data, "encapsulations"), part.Encapsulations)
 	}
@@ -23,15 +24,17 @@ func (h *EnrollmentHeader) appendTo(data []byte) []byte {
 	if h.Roles != 0 {
 		data = codec.AppendUint(codec.AppendText(data, "roles"), uint64(h.Roles))
 	}
-	data = codec.AppendArrayHead(codec.AppendText(data, "layers"), len(h.Layers))
-	for _, layer := range h.Layers {
-		data = codec.AppendArrayHead(data, len(layer))
-		for index := range layer {
-			data = codec.AppendBytes(data, layer[index][:])
-		}
-	}
+	data = appendDigests(codec.AppendText(data, "roots"), h.Layers)
 	if len(h.Ancestors) > 0 {
-		data = append(codec.AppendText(data, "ancestors"), codec.Encode(h.Ancestors)...)
+		data = appendDigests(codec.AppendText(data, "ancestors"), h.Ancestors)
 	}
 	return codec.AppendBytes(codec.AppendText(data, "descriptor"), h.Descriptor[:])
+}
+
+func appendDigests(data []byte, digests []codec.Digest) []byte {
+	data = codec.AppendArrayHead(data, len(digests))
+	for index := range digests {
+		data = codec.AppendBytes(data, digests[index][:])
+	}
+	return data
 }

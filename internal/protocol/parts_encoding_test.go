@@ -50,7 +50,7 @@ func TestPartsRequestEncodingEqualsCodec(t *testing.T) {
 
 func BenchmarkEncodePartsRequest(b *testing.B) {
 	part := protocol.Enrollment{Signature: make([]byte, 64), Encapsulations: make([]byte, 1136)}
-	part.Header.Layers = []protocol.Layer{make(protocol.Layer, 6)}
+	part.Header.Layers, part.Digests = make([]codec.Digest, 1), make([]codec.Digest, 3)
 	request := &protocol.PartsRequest{}
 	for range 256 {
 		request.Parts = append(request.Parts, part)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -19,7 +18,7 @@ type maskedVector struct {
 // The masks are overwritten in place by the sum. It reads only fields of round that never change.
 func (r *Relay) addLayer(round *roundState, base maskedVector) (maskedVector, error) {
 	layered := maskedVector{vector.New(round.GetShape(round.Roles)), base.enrollment}
-	enrollment, header := &layered.enrollment, &layered.enrollment.Header
+	header := &layered.enrollment.Header
 	header.Descriptor, header.Relay, header.Roles = round.Digest, r.env.Key.Public(), round.Roles
 	encapsulations, err := r.options.Masker.CreateLayer(round.NewLayerRequest(header, !base.vector.IsAllocated()), layered.vector)
 	if err != nil {
@@ -29,8 +28,7 @@ func (r *Relay) addLayer(round *roundState, base maskedVector) (maskedVector, er
 	if base.vector.IsAllocated() {
 		layered.vector.Add(base.vector)
 	}
-	header.Layers = append(slices.Clip(header.Layers), protocol.NewLayer(encapsulations))
-	enrollment.Encapsulations, enrollment.Signature = append(slices.Clip(enrollment.Encapsulations), encapsulations...), nil
+	layered.enrollment.AddLayer(encapsulations)
 	return layered, nil
 }
 

@@ -32,7 +32,7 @@ func (m masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([
 	encapsulations, err := mask.CreateLayer(request, layer.noiseSeed, output)
 	if err == nil {
 		layer.firstWord = binary.LittleEndian.Uint64(output.Bytes())
-		m.simulator.observations.layers[protocol.NewLayer(encapsulations)[0]] = layer
+		m.simulator.observations.layers[protocol.HashLayer(encapsulations)] = layer
 	}
 	return encapsulations, err
 }
@@ -83,12 +83,12 @@ func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
 
 func (s *simulator) redrawSlice(round *observedRound, header *protocol.EnrollmentHeader) vector.Vector {
 	for index, layer := range header.Layers {
-		if origin := s.observations.layers[layer[0]]; origin.hasNoise != (index == 0) {
+		if origin := s.observations.layers[layer]; origin.hasNoise != (index == 0) {
 			s.reportViolation("enough noise", "layer %d of %s has noise: %t", index, origin.process.name, origin.hasNoise)
 		}
 	}
 	roles := round.roster.Relays[round.roster.Indexes[header.Relay]].Roles
-	return protocoltest.DrawSlice(round.Round, roles, s.observations.layers[header.Layers[0][0]].noiseSeed)
+	return protocoltest.DrawSlice(round.Round, roles, s.observations.layers[header.Layers[0]].noiseSeed)
 }
 
 // checkTallyNoise requires that the masked sum exceeds the included reports by exactly one top-up from a seed of the tally.

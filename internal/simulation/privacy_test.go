@@ -20,7 +20,7 @@ type leftVector struct {
 func (p *process) checkEnrolledMasks(header *protocol.EnrollmentHeader) {
 	o, firstWord := &p.simulator.observations, uint64(0)
 	for _, layer := range header.Layers {
-		firstWord += o.layers[layer[0]].firstWord
+		firstWord += o.layers[layer].firstWord
 	}
 	o.liveMasks[firstWord] = true
 	if o.vectors[firstWord].isResumable {

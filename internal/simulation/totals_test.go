@@ -97,7 +97,7 @@ func (s *simulator) checkTotals(round *observedRound) {
 	}
 	for _, digest := range round.result.Proposal.ListEnrollments() {
 		layers := s.observations.enrollments[digest].Layers
-		s.checkRelayTotal(round, s.observations.layers[layers[len(layers)-1][0]].process)
+		s.checkRelayTotal(round, s.observations.layers[layers[len(layers)-1]].process)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -99,13 +98,7 @@ func (c *collection) takeCachedParts(keeperIndex int, batch []*enrollment) []pro
 		if whole == nil {
 			continue
 		}
-		if len(whole.Header.Layers) == 1 {
-			// Nothing modifies whole, so a contiguous part needs no copy.
-			parts[index] = *whole
-			parts[index].Encapsulations = whole.Encapsulations[keeperIndex*mask.EncapsulationSize:][:mask.EncapsulationSize]
-		} else {
-			parts[index] = whole.ExtractPart(keeperIndex)
-		}
+		parts[index] = whole.SharePart(keeperIndex)
 		if e.unsent.Remove(keeperIndex); e.unsent == 0 {
 			e.cached = nil
 			c.cachedSize -= len(whole.Encapsulations)

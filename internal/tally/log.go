@@ -33,7 +33,7 @@ type unwrittenRecord struct {
 // encodeEnrollment replaces the content of buffer with the encoding of r and the encapsulations of its enrollment.
 func (r logRecord) encodeEnrollment(buffer *bytes.Buffer) {
 	whole := r.Enrollment
-	r.Enrollment = &protocol.Enrollment{Header: whole.Header, Signature: whole.Signature}
+	r.Enrollment = &protocol.Enrollment{Header: whole.Header, Signature: whole.Signature, Digests: whole.Digests}
 	buffer.Reset()
 	codec.EncodeTo(buffer, &r)
 	buffer.Write(whole.Encapsulations)

@@ -139,8 +139,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 		encapsulations, err := mask.CreateLayer(g.round.NewLayerRequest(&enrollment.Header, false), [32]byte{}, layer)
 		assert.RequireNoError(g.t, err)
 		masked.Add(layer)
-		enrollment.Header.Layers = append(enrollment.Header.Layers, protocol.NewLayer(encapsulations))
-		enrollment.Encapsulations = append(enrollment.Encapsulations, encapsulations...)
+		enrollment.AddLayer(encapsulations)
 		for keeperIndex, encapsulation := range slices.Collect(slices.Chunk(encapsulations, mask.EncapsulationSize)) {
 			share, err := completeMask(&g.vectors, g.round, reference.Mask{
 				Comment: fmt.Sprintf("layer %d, keeper %d", layerIndex, keeperIndex), KeeperIndex: keeperIndex,

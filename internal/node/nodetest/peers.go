@@ -147,8 +147,7 @@ func BuildContribution(t testing.TB, round *protocol.Round, relayIndex, layerCou
 		encapsulations, err := Masker{}.CreateLayer(round.NewLayerRequest(&enrollment.Header, false), layer)
 		assert.RequireNoError(t, err)
 		masked.Add(layer)
-		enrollment.Header.Layers = append(enrollment.Header.Layers, protocol.NewLayer(encapsulations))
-		enrollment.Encapsulations = append(enrollment.Encapsulations, encapsulations...)
+		enrollment.AddLayer(encapsulations)
 	}
 	report := round.SignReport(key, round.SignEnrollment(key, &enrollment), masked.Bytes())
 	return &Contribution{enrollment, report}

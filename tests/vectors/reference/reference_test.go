@@ -67,12 +67,21 @@ func (f *fixture) checkMasks(t *testing.T) {
 		checkBytes(t, "round key", append(latticeKey.EncapsulationKey().Bytes(), curveKey.PublicKey().Bytes()...), getField[[]byte](r.descriptor, "round_keys", index))
 	}
 	enrollment, report := decodeObject(vectors.Enrollment), getField[[]byte](decodeObject(vectors.Report), "vector")
-	layers, roles := getField[[]any](enrollment, "header", "layers"), getField[int64](enrollment, "header", "roles")
+	layersKey, isFirstVersion := "roots", getField[int64](r.descriptor, "version") < 2
+	if isFirstVersion {
+		layersKey = "layers"
+	}
+	layers, roles := getField[[]any](enrollment, "header", layersKey), getField[int64](enrollment, "header", "roles")
 	unmasked := r.parseVector(report, roles)
 	encapsulations := slices.Collect(slices.Chunk(getField[[]byte](enrollment, "encapsulations"), 1120+16))
 	for index, encapsulation := range encapsulations {
 		layerIndex, keeperIndex, expected := index/len(vectors.RoundKeys), index%len(vectors.RoundKeys), vectors.Masks[index]
-		checkBytes(t, "encapsulation digest", hashBytes(encapsulation), getField[[]byte](layers, layerIndex, keeperIndex))
+		if isFirstVersion {
+			checkBytes(t, "encapsulation digest", hashBytes(encapsulation), getField[[]byte](layers, layerIndex, keeperIndex))
+		} else {
+			checkBytes(t, "encapsulation digest", hashBytes(encapsulation), getField[[]byte](enrollment, "digests", index))
+			checkBytes(t, "layer root", hashTree(encapsulations[index-keeperIndex:][:len(vectors.RoundKeys)]), getField[[]byte](layers, layerIndex))
+		}
 		seed := r.recoverSeed(vectors.RoundKeys[keeperIndex], Mask{
 			KeeperIndex: keeperIndex, Descriptor: r.digest, Relay: getField[[]byte](enrollment, "header", "relay"),
 			Roles: byte(roles), Preceding: hashArray(layers[:layerIndex]...), Encapsulation: encapsulation,
@@ -149,4 +158,12 @@ func (f *fixture) checkFiles(t *testing.T) {
 			}
 		}
 	}
+}
+
+func hashTree(leaves [][]byte) []byte {
+	if len(leaves) == 1 {
+		return hashBytes(leaves[0])
+	}
+	half := len(leaves) - len(leaves)/2
+	return hashBytes(slices.Concat(hashTree(leaves[:half]), hashTree(leaves[half:])))
 }

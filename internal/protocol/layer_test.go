@@ -1,0 +1,44 @@
+package protocol
+
+import (
+	"crypto/rand"
+	"math/bits"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+func TestPartIsLogarithmicAndVerifiesOnlyUnchangedAtItsKeeper(t *testing.T) {
+	for keeperCount := 2; keeperCount <= network.MaxKeeperCount; keeperCount++ {
+		round, whole := new(Round), new(Enrollment)
+		round.RoundKeys = make([][]byte, keeperCount)
+		for layerCount := 1; layerCount <= 2; layerCount++ {
+			encapsulations := make([]byte, keeperCount*mask.EncapsulationSize)
+			_, _ = rand.Read(encapsulations)
+			whole.AddLayer(encapsulations)
+			for index := range keeperCount {
+				part := whole.ExtractPart(index)
+				assert.RequireNoError(t, round.checkPart(&part, index))
+				if len(part.Digests) > layerCount*bits.Len(uint(keeperCount-1)) || !reflect.DeepEqual(part, whole.SharePart(index)) {
+					t.Fatalf("part %d of %d has %d digests for %d layers, or differs from the shared one", index, keeperCount, len(part.Digests), layerCount)
+				}
+				for name, change := range map[string]func(*Enrollment){
+					"part of another keeper": func(e *Enrollment) { *e = whole.ExtractPart((index + 1) % keeperCount) },
+					"changed encapsulation":  func(e *Enrollment) { e.Encapsulations[len(e.Encapsulations)-1]++ },
+					"changed path":           func(e *Enrollment) { e.Digests[index%len(e.Digests)][0]++ },
+					"short path":             func(e *Enrollment) { e.Digests = e.Digests[1:] },
+					"long path":              func(e *Enrollment) { e.Digests = slices.Repeat(e.Digests, 2) },
+				} {
+					changed := whole.ExtractPart(index)
+					if change(&changed); round.checkPart(&changed, index) == nil {
+						t.Errorf("keeper %d of %d accepts a %s", index, keeperCount, name)
+					}
+				}
+			}
+		}
+	}
+}
