@@ -89,10 +89,8 @@ func formatReason(entry *Entry) string {
 		addSigners("no receipt from %s", entry.AllKeepers()&^entry.Outline.Receipts)
 	case entry.IsCertified():
 		facts = append(facts, "no result from "+entry.Network.Tally.Name)
-	case entry.IsAborted():
-		// An aborted entry has dropped its votes.
-		addSigners("no abort from %s", entry.AllKeepers()&^entry.Outline.Aborts)
-	default:
+	case !entry.IsAborted():
+		// An aborted entry has dropped its votes, and need not have every abort.
 		addSigners("no vote from %s", entry.AllKeepers()&^(entry.Outline.Votes|entry.Outline.Aborts))
 	}
 	return strings.Join(facts, "; ")

@@ -61,7 +61,7 @@ func TestAbortedRoundStatesParticipationAndSigners(t *testing.T) {
 	c.runFor(3 * time.Second)
 	assert.RequireNoError(t, c.nodes[1].Merge(&protocol.Evidence{Round: roundID, Aborts: c.peers.SignAborts(round.Scope, 0b011)}))
 	c.runFor(2 * time.Second)
-	c.requireReason("expired; relays: 84 reported, 102 needed; aborted at the expiry by keeper-0, keeper-1; no abort from keeper-2")
+	c.requireReason("expired; relays: 84 reported, 102 needed; aborted at the expiry by keeper-0, keeper-1")
 }
 
 func TestObservationNeedsItsCollectorsSignature(t *testing.T) {

@@ -42,9 +42,6 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 	regexp.MustCompile(`^no vote from (.+)$`): checkKeepers(func(s *simulator, round *observedRound, index int) bool {
 		return !hasVoted(s, round, index)
 	}),
-	regexp.MustCompile(`^no abort from (.+)$`): checkKeepers(func(_ *simulator, round *observedRound, index int) bool {
-		return !round.aborts.Has(index)
-	}),
 	regexp.MustCompile(`^no (?:result|receipt) from .+$`): func(_ *simulator, round *observedRound, _ []string) bool {
 		return len(round.votes) == len(round.Network.Keepers)
 	},
