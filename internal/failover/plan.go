@@ -39,7 +39,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 		s.heartbeatInterval = min(max(round.Measurement.Schedule.RoundDuration/4, time.Second), maxHeartbeatInterval)
 		s.retryLimit = min(s.retryLimit, ComputeRetryLimit(round))
 		// After a late outage, the tally leaves relays a quarter of the grace period.
-		s.spread, preferred = min(s.Admission.Reconnection, round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)
+		s.spread, preferred = min(max(s.Admission.Reconnection, 0), round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)
 	}
 	// The addresses of the network file stay in the list in case the stored membership is outdated.
 	for _, address := range slices.Concat(preferred, s.members, tally.ListAddresses()) {

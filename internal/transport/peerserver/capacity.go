@@ -24,8 +24,6 @@ const (
 )
 
 const (
-	// With saturationBacklog requests in progress, completions come at the server's rate and not at the relays'.
-	saturationBacklog = maxUploadCount
 	// maxCompletionGap keeps a pause or an outage from counting as work.
 	maxCompletionGap = 50 * time.Millisecond
 	// One completion from each relay moves an estimate by saturatedGain time constants towards the measured interval.
@@ -37,6 +35,8 @@ const (
 // capacityMeter estimates the interval at which the server completes each kind of work when it is saturated, whether
 // processors, link or disk are the bottleneck. See journal/admission.md.
 type capacityMeter struct {
+	// With saturationBacklog requests in progress, completions come at the server's rate and not at the relays'.
+	saturationBacklog int
 	// busyCount is the number of relays' connections with a request in progress.
 	busyCount atomic.Int64
 
@@ -58,11 +58,11 @@ func (m *capacityMeter) recordCompletion(kind workKind, now time.Time, isSaturat
 		sample, gain = float64(min(now.Sub(m.lastCompletion), maxCompletionGap)), saturatedGain
 	}
 	m.lastCompletion = now
-	m.intervals[kind] += (sample - m.intervals[kind]) * gain / float64(max(m.relayCount, saturationBacklog))
+	m.intervals[kind] += (sample - m.intervals[kind]) * gain / float64(max(m.relayCount, m.saturationBacklog))
 }
 
 func (m *capacityMeter) recordRequest(request protocol.Message) {
-	switch isSaturated := m.busyCount.Load() >= saturationBacklog; request.(type) {
+	switch isSaturated := m.busyCount.Load() >= int64(m.saturationBacklog); request.(type) {
 	case *protocol.EnrollRequest:
 		m.recordCompletion(enrollmentWork, time.Now(), isSaturated)
 	case *protocol.Report:
@@ -77,7 +77,7 @@ func (m *capacityMeter) announce(relayCount int, isSuspending bool, calibrate fu
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.relayCount = relayCount
-	if relayCount <= saturationBacklog {
+	if relayCount <= m.saturationBacklog {
 		return nil
 	}
 	var durations [workKindCount]time.Duration
@@ -85,7 +85,7 @@ func (m *capacityMeter) announce(relayCount int, isSuspending bool, calibrate fu
 		if !m.isCalibrated[kind] && (isSuspending || kind == handshakeWork) {
 			m.intervals[kind], m.isCalibrated[kind] = max(m.intervals[kind], float64(calibrate())), true
 		}
-		durations[kind] = time.Duration(m.intervals[kind] * float64(relayCount-saturationBacklog))
+		durations[kind] = time.Duration(m.intervals[kind] * float64(relayCount-m.saturationBacklog))
 	}
 	return &protocol.Admission{Enrollment: durations[enrollmentWork], Report: durations[reportWork], Reconnection: durations[handshakeWork] + durations[reportWork]}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/transporttest"
 )
 
-const meteredRelayCount = 100_000 + saturationBacklog
+const meteredRelayCount = 100_000 + maxUploadCount
 
 // runReportBurst completes one report per relay, with a pause of an hour in the middle, and returns the next announcement.
 func runReportBurst(meter *capacityMeter, interval time.Duration, isSaturated bool) *protocol.Admission {
@@ -24,7 +24,7 @@ func runReportBurst(meter *capacityMeter, interval time.Duration, isSaturated bo
 }
 
 func TestAnnouncementFollowsTheMeasuredCapacity(t *testing.T) {
-	var meter capacityMeter
+	meter := capacityMeter{saturationBacklog: maxUploadCount}
 	initial := meter.announce(meteredRelayCount, true, func() time.Duration { return 100 * time.Microsecond })
 	if expected := (protocol.Admission{Enrollment: 10 * time.Second, Report: 10 * time.Second, Reconnection: 20 * time.Second}); *initial != expected {
 		t.Errorf("the first announcement is %+v, expected %+v", initial, expected)
@@ -47,7 +47,7 @@ func TestAnnouncementFollowsTheMeasuredCapacity(t *testing.T) {
 
 func TestHeldConnectionsAreNotSpreadWithoutMeasurement(t *testing.T) {
 	server, _ := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) { l.maxHeldConnections = 6500 })
-	if admission := server.AnnounceAdmission(saturationBacklog); admission != nil {
+	if admission := server.AnnounceAdmission(server.meter.saturationBacklog); admission != nil {
 		t.Errorf("a small network gets the announcement %+v", admission)
 	}
 	if admission := server.AnnounceAdmission(6500); admission.Enrollment+admission.Report != 0 || admission.Reconnection <= 0 {

@@ -59,8 +59,8 @@ type limits struct {
 	maxRelayConnections    int
 	minRelayConnectionTime time.Duration
 	// With more than maxHeldConnections relays, idle connections are suspended. With more than maxQueuedConnections
-	// sockets of relays, one that resumes in order to send is told to return later. With more than
-	// maxWaitingConnections, a connection is suspended after each request, answered or not.
+	// requests in progress, one that resumes in order to send is told to return later. With more than
+	// maxWaitingConnections sockets of relays, a connection is suspended after each request, answered or not.
 	maxHeldConnections, maxQueuedConnections, maxWaitingConnections int
 	// relayBudgetSize bounds the requests of all relays that are being read or handled, unless minRelayFrameCount
 	// of them are larger.

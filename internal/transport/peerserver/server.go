@@ -83,6 +83,7 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		handler:          handler,
 		logger:           logger,
 		poller:           openIdlePoller(),
+		meter:            capacityMeter{saturationBacklog: min(maxUploadCount, max(limits.maxQueuedConnections/2, saturatedGain))},
 		limits:           limits,
 		getPollSchedule:  getPollSchedule,
 		uploadSlots:      semaphore.NewWeighted(maxUploadCount),

@@ -175,6 +175,20 @@ func TestFullQueueDefersRequestsAndStillDeliversResponses(t *testing.T) {
 	assert.RequireNoError(t, (<-answer).Err)
 }
 
+// A deferred probe would make the relay leave a node that is only waiting for the keepers.
+func TestRelaysThatAwaitAnswersDeferNoRequest(t *testing.T) {
+	server := startHoldingServer(t, func(l *limits) { l.maxQueuedConnections, l.stallInterval = 1, time.Hour })
+	client, _, prefaces := server.startRelay(t, 0, false)
+	<-server.responders
+	<-prefaces
+	for index := range 3 {
+		transporttest.BeginCall(startClient(t, transporttest.FirstRelayIndex+1+index, nil), server.peer, &protocol.SyncRequest{}, transporttest.Timeout)
+		<-server.responders
+	}
+	waitUntil(t, "no request is in progress", func() bool { return server.meter.busyCount.Load() == 0 })
+	checkReportEcho(t, client, server.peer, 10)
+}
+
 func TestUsedTokenIsRefusedAndHarmsNoConnection(t *testing.T) {
 	server := startHoldingServer(t)
 	client, _, prefaces := server.startRelay(t, 0, false)

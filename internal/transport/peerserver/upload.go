@@ -10,7 +10,9 @@ import (
 func (c *serverConnection) waitForUploadSlot() bool {
 	server, startTime := c.server, time.Now()
 	server.mutex.Lock()
-	isFull := server.relays.Len() > server.limits.maxQueuedConnections
+	// Relays that only wait for an answer give up their sockets above maxWaitingConnections, and must not fill the queue.
+	isFull := server.meter.busyCount.Load() > int64(server.limits.maxQueuedConnections) ||
+		2*server.relays.Len() > server.limits.maxWaitingConnections+server.limits.maxRelayConnections
 	server.mutex.Unlock()
 	if isFull || server.uploadSlots.Acquire(server.ctx, 1) != nil {
 		return false
