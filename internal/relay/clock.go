@@ -10,6 +10,8 @@ const (
 	// minClockStep is the least change of the wall clock against the monotonic clock that counts as a step. Smaller
 	// changes add up until they reach it.
 	minClockStep = 100 * time.Millisecond
+	// minLostTime is the most by which the collectors' time differs from their clocks before they adjust it.
+	minLostTime = 500 * time.Millisecond
 	// maxTimeRequestCount limits the readings of the collectors' time for one round. A reading is repeated if its
 	// round trip leaves open whether the clock is within the allowance.
 	maxTimeRequestCount = 2
@@ -29,16 +31,21 @@ type clockError struct {
 	StepNet   time.Duration `cbor:"step_net"`
 	// Offset is the largest proven distance from the collectors' time, or lead of a source over the wall clock.
 	Offset time.Duration `cbor:"offset"`
+	// Lost is the collectors' time that the monotonic clock has missed, as in a revert to a memory snapshot.
+	Lost time.Duration `cbor:"lost"`
 }
 
-func (e clockError) computeSize() time.Duration { return max(e.StepTotal, e.Offset) }
+func (e clockError) computeSize() time.Duration { return max(e.StepTotal, e.Offset) + e.Lost }
 
-// recordCollectorTime takes a time in Unix milliseconds that the tally has read between two uptimes.
-func (c *clock) recordCollectorTime(milliseconds int64, sentAt, receivedAt time.Duration) {
-	reading := time.UnixMilli(milliseconds)
-	c.earliest = reading.Add(-receivedAt)
-	// The upper bound from a long poll is wide, so an earlier one stays unless the reading contradicts it.
-	if latest := reading.Add(time.Millisecond - sentAt); latest.Before(c.latest) || c.latest.Before(c.earliest) {
+// recordCollectorTime takes a time in Unix milliseconds that the tally has read since the uptime sentAt. Its upper bound
+// is wide after a long poll, so an earlier one stays unless isFresh is set or the reading contradicts it.
+func (r *Relay) recordCollectorTime(milliseconds int64, sentAt time.Duration, isFresh bool) {
+	c, now, reading := &r.clock, r.observeClock(), time.UnixMilli(milliseconds)
+	c.earliest = reading.Add(-r.env.GetUptime())
+	if lost := c.earliest.Sub(c.latest); lost > minLostTime && !c.latest.IsZero() {
+		r.chargeRounds(now, lost, func(e *clockError, size time.Duration) { e.Lost += size })
+	}
+	if latest := reading.Add(time.Millisecond - sentAt); isFresh || latest.Before(c.latest) || c.latest.Before(c.earliest) {
 		c.latest = latest
 	}
 }
@@ -73,19 +80,22 @@ func (r *Relay) observeClock() time.Time {
 	return now
 }
 
-// chargeStep charges every unsealed round that has started by the clock before or after a step to now. An ended
-// round is among them, because the step hides from the reading at its seal how wrong the clock was.
+// chargeStep charges the rounds that have started by the clock before or after a step to now.
 func (r *Relay) chargeStep(now time.Time, step time.Duration) {
 	r.env.Logger.Warn("the wall clock has stepped", "step", step)
 	r.interruptedAt = now
+	r.chargeRounds(now.Add(max(-step, 0)), step.Abs(), func(e *clockError, size time.Duration) { e.StepTotal, e.StepNet = e.StepTotal+size, e.StepNet+step })
+}
+
+// chargeRounds charges every unsealed round that starts by latestStart. An ended round is among them, because the reading
+// at its seal no longer shows how wrong the clock was. A new status then repeats the descriptors that seemed to have ended.
+func (r *Relay) chargeRounds(latestStart time.Time, size time.Duration, charge func(*clockError, time.Duration)) {
 	for _, round := range r.rounds {
-		if !now.Add(max(-step, 0)).Before(round.ID.Time()) {
-			round.ClockError.StepTotal += min(step.Abs(), round.Measurement.Schedule.RoundDuration+round.getAllowance())
-			round.ClockError.StepNet += step
+		if !latestStart.Before(round.ID.Time()) {
+			charge(&round.ClockError, min(size, 2*round.getAllowance()))
 			r.checkClockError(round)
 		}
 	}
-	// The relay may have skipped a descriptor whose round seemed to have ended.
 	r.refreshStatuses()
 }
 
@@ -102,19 +112,16 @@ func (r *Relay) chargeOffset(round *roundState) time.Duration {
 // applyTimeReading decides on a reading that was requested after the round's end. It uses no earlier one: after a
 // revert to a memory snapshot those agree with the wall clock.
 func (r *Relay) applyTimeReading(round *roundState, milliseconds int64, sentAt time.Duration) {
-	now := r.observeClock()
-	r.clock.latest = time.Time{}
-	r.clock.recordCollectorTime(milliseconds, sentAt, r.env.GetUptime())
+	r.recordCollectorTime(milliseconds, sentAt, true)
 	round.timeRequestCount = max(round.timeRequestCount-1, 0)
-	if r.chargeOffset(round) <= round.getAllowance()-r.computeGap(round, now) {
+	if r.chargeOffset(round) <= round.getAllowance()-r.computeGap(round, r.env.Now()) {
 		round.timeRequestCount = 0
 	}
 }
 
 func (r *Relay) checkClockError(round *roundState) {
-	if size := round.ClockError.computeSize(); size > round.getAllowance() {
-		r.giveUp(round, countsIncomplete, "this machine's clock was wrong by at least %s, and max_source_gap is %s; keep it synchronized",
-			size.Round(time.Millisecond), round.getAllowance())
+	if round.ClockError.computeSize() > round.getAllowance() {
+		r.giveUp(round, countsIncomplete, "this machine's clock was wrong by more than max_source_gap (%s); keep it synchronized", round.getAllowance())
 	}
 }
 

@@ -78,6 +78,13 @@ func TestWrongClockOnlyExcludes(t *testing.T) {
 			f.isFrozen = false
 			f.stepClock(5 * time.Second)
 		}, []int64{noReport, 60}},
+		"revert that a clock which was ahead hides": {func(f *fixture, _ *daemon) {
+			f.stepClockAt(-9, 1500*time.Millisecond)
+			f.advanceTo(20)
+			f.isFrozen = true
+			f.advanceTo(23)
+			f.isFrozen = false
+		}, []int64{noReport}},
 		"round trips beyond the allowance": {func(f *fixture, _ *daemon) { f.tally.nodes[0].latency = 2100 * time.Millisecond }, []int64{60}},
 	})
 }

@@ -65,6 +65,15 @@ func TestRoundNeedsCoverage(t *testing.T) {
 			f.advanceTo(40)
 			f.startRelay()
 		}, []int64{59, 60}},
+		"reboot whose hello waits for the relay": {func(f *fixture, d *daemon) {
+			f.advanceTo(20.4)
+			d.stop()
+			f.stopRelay()
+			f.advanceTo(22.2)
+			f.startDaemon()
+			f.advanceTo(22.9)
+			f.startRelay()
+		}, []int64{58, 60}},
 		"reboot, and a restart before the relay is up": {func(f *fixture, d *daemon) {
 			f.advanceTo(20)
 			d.stop()

@@ -127,7 +127,7 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 		if address == l.Address && err != nil {
 			l.Leave(err)
 		} else if address == l.Address {
-			r.clock.recordCollectorTime(status.Time, sentAt, r.env.GetUptime())
+			r.recordCollectorTime(status.Time, sentAt, false)
 			r.applyStatus(l, status)
 		}
 	})
@@ -138,7 +138,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	if status.Incarnation != l.incarnation {
 		l.poll = nil
 	}
-	l.token, l.incarnation, l.answeredAt, l.awaitsApproval = status.Token, status.Incarnation, r.observeClock(), status.AwaitsApproval
+	l.token, l.incarnation, l.answeredAt, l.awaitsApproval = status.Token, status.Incarnation, r.env.Now(), status.AwaitsApproval
 	isChanged := r.adoptSuccessors(status.Successors)
 	if status.Membership.Supersedes(r.memberships[l.tally.PublicKey]) && status.Membership.Verify(l.tally.PublicKey) == nil {
 		r.memberships[l.tally.PublicKey], isChanged = status.Membership, true

@@ -23,7 +23,7 @@ type sourceState struct {
 	HasSaidGoodbye bool  `cbor:"has_said_goodbye"`
 	// IsBatch is set for a source that feeds a relay in continuous mode by hand. It covers no time.
 	IsBatch bool `cbor:"is_batch"`
-	// StartedAt is the time of the first hello if that arrived in tick Start, and otherwise the start of that tick.
+	// StartedAt is the time of the first hello if that came in tick Start and did not wait for the relay, or else the tick's start.
 	// EndedAt is that of the goodbye or, without one, of the latest disconnection. Both are Unix milliseconds.
 	StartedAt int64 `cbor:"started_at"`
 	EndedAt   int64 `cbor:"ended_at"`
@@ -103,7 +103,7 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 	}
 	admitted := &sourceState{ID: hello.Source, Start: hello.Start, Cursor: hello.Start - 1, StartedAt: hello.Start * 1000}
 	admitted.IsBatch = hello.Batch && r.options.SourceMode == ContinuousMode
-	if now.Unix() == hello.Start {
+	if now.Unix() == hello.Start && r.interruptedAt.Unix() < hello.Start {
 		admitted.StartedAt = now.UnixMilli()
 	}
 	t.Known, t.HasHadSource = append(t.Known, admitted), true
