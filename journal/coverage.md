@@ -38,14 +38,16 @@ A round counts if its gaps and its clock error add up to at most `max_source_gap
 | Arrival times, where a goodbye or hello arrives inside its own tick | Exact. But a workload of v0.1.0 stops a source for 2 s, which takes a few milliseconds more, and expects it to count. |
 | **Arrival times, less 250 ms once per round** | The error does not grow with the number of restarts. |
 
-While the relay is down it sees no arrival, and a reboot can still hide up to a second at each edge.
+While the relay is down or starting it takes no arrival time (doing so excluded a reboot of 1.85 s), and a reboot can still hide up to a second at each edge.
 
 A gap is not final, because a daemon that has buffered its ticks may yet connect. The relay gives up only once a connected source has waited for its answer for half a grace period (1 to 10 s),
 so that "not counted" is true when it is said. Sources count as simultaneous only while they are connected together: by ticks alone, the two IDs of one daemon after a backward step would raise the number for good.
 
 ## Clocks
 
-The error is the largest of the steps' total, the offset at the seal, and that offset less the steps.
+The error is the largest of the steps' total, the offset at the seal, and that offset less the steps. Time that the monotonic clock has missed against the collectors' is added, like a gap.
+The first version lacked that term, and 1 of 2,000 simulated schedules of clock, disk and daemon faults had a wrong total: a clock that was 3 s ahead made up for a revert of 4 s.
+The term also excludes relays from a round in which the collectors' agreed time jumps ahead by more than the allowance, which takes a majority of wrong clocks.
 
 | Option | Why not |
 |---|---|

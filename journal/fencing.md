@@ -34,7 +34,7 @@ A round is sealed only once its enrollment is held, which keeps the states in on
 - The tally cannot tell a crash from a copy, so a crashed relay whose daemon returns is named `conflict`.
 - A crash always costs its round. The thresholds allow 40% of relays to be missing, against an expected 3%.
 
-Without tests, `internal/relay` went from 2,133 lines to 2,124. The choice of a tally's node, which is new, has 240 more in `internal/failover`.
+Without tests, `internal/relay` went from 2,133 lines to 2,131. The choice of a tally's node and the pacing of requests, mostly new, have 245 more in `internal/failover`.
 
 ## Rejected options
 

@@ -137,10 +137,7 @@ func (r *Relay) resume() {
 		}
 	}
 	for index := range record.Rounds {
-		if round := r.restoreRound(&record.Rounds[index]); round != nil && round.Phase.isCounting() {
-			round.Phase = described
-			r.resumeVector(round, &record.Rounds[index])
-		}
+		r.resumeRound(&record.Rounds[index])
 	}
 	if step := now.Sub(time.UnixMilli(record.Time)); step < 0 {
 		r.chargeStep(now, step)
@@ -149,9 +146,10 @@ func (r *Relay) resume() {
 	r.env.Logger.Info("resumed from the checkpoint")
 }
 
-// resumeVector adds a fresh layer, because the checkpoint may still be readable from the disk.
-func (r *Relay) resumeVector(round *roundState, record *roundRecord) {
-	if len(record.Vector) == 0 {
+// resumeRound adds a fresh layer to a saved vector, because the checkpoint may still be readable from the disk.
+func (r *Relay) resumeRound(record *roundRecord) {
+	round := r.restoreRound(record)
+	if round == nil || !round.applyTransition(runResumed) || len(record.Vector) == 0 {
 		return
 	}
 	base, err := vector.FromBytes(round.GetShape(round.Roles), record.Vector)

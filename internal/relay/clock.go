@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 )
@@ -58,11 +57,6 @@ func (c *clock) computeOffset(stepNet time.Duration) (least, greatest time.Durat
 	}
 	wall := c.wall.Add(-stepNet)
 	return max(wall.Sub(c.latest), c.earliest.Sub(wall), 0), max(wall.Sub(c.earliest), c.latest.Sub(wall))
-}
-
-// computeMaxLead returns by how much the wall clock can be ahead of the collectors' time, or zero if that is unknown.
-func (c *clock) computeMaxLead() time.Duration {
-	return c.wall.Sub(cmp.Or(c.earliest, c.wall))
 }
 
 // observeClock returns the wall clock, after it has charged the rounds with any step since the previous call.

@@ -74,7 +74,7 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 }
 
 func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
-	round := &roundState{Round: verified, roundProgress: progress, timeRequestCount: maxTimeRequestCount, delayFraction: r.drawDelayFraction()}
+	round := &roundState{Round: verified, roundProgress: progress, timeRequestCount: maxTimeRequestCount, delayFraction: float64(r.env.Random()) / (1 << 64)}
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)
 	return round

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,8 +46,9 @@ func (r *Relay) updateLinks(now time.Time) {
 		l.tally = generation.Tally
 		l.rounds = slices.DeleteFunc(append(l.rounds[:0], r.rounds...), func(round *roundState) bool { return round.Network.Tally.PublicKey != l.tally.PublicKey })
 		var next *protocol.Round
-		if len(l.rounds) > 0 {
-			next = l.rounds[0].Round
+		for _, round := range l.rounds {
+			next = cmp.Or(next, round.Round)
+			round.enrollDelay, round.reportDelay = l.ComputeDelays(round.Round, round.delayFraction)
 		}
 		l.UpdatePlan(l.tally, r.memberships[l.tally.PublicKey], next)
 	}
@@ -159,7 +161,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	if r.adoptDescriptors(status.Descriptors, status.Roles) || isChanged {
 		r.saveSchedule()
 	}
-	r.applyAdmission(l, status.Admission)
+	l.Admission = *cmp.Or(status.Admission, &protocol.Admission{})
 }
 
 // applyRoundStatus spares the relay what the tally has, and makes it repeat what a restarted or replaced node lacks.

@@ -30,11 +30,11 @@ const (
 	conflicted phase = "conflicted"
 )
 
-// transition maps each phase in which an event has an effect to the next phase. A new descriptor and the resume
-// from a checkpoint begin anew, with the chain that the round had.
+// transition maps each phase in which an event has an effect to the next phase. A new descriptor begins anew.
 type transition map[phase]phase
 
 var (
+	runResumed        = transition{described: described, enrolling: described, counting: described}
 	vectorCreated     = transition{described: enrolling}
 	enrollmentHeld    = transition{enrolling: counting, fencing: excluded}
 	vectorSealed      = transition{counting: sealed}

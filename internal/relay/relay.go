@@ -7,6 +7,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -87,18 +88,19 @@ func (r *Relay) Step() time.Time {
 		r.interruptedAt = alarm.Now
 	}
 	r.updateChain()
-	// A wall clock that is ahead must not make the relay forget its chains.
+	// A wall clock that may be ahead of the collectors' time must not make the relay forget its chains.
+	lead := max(r.clock.wall.Sub(cmp.Or(r.clock.earliest, r.clock.wall)), 0)
 	for _, round := range slices.Clone(r.rounds) {
-		if alarm.IsDue(round.Times.ExpiryTime().Add(max(r.clock.computeMaxLead(), 0))) {
+		if alarm.IsDue(round.Times.ExpiryTime().Add(lead)) {
 			r.dropRound(round)
 		}
 	}
 	r.retractCursors(alarm.Now)
 	r.checkOverlapReset()
+	r.updateLinks(alarm.Now)
 	for _, round := range r.rounds {
 		r.stepRound(round, alarm)
 	}
-	r.updateLinks(alarm.Now)
 	for _, l := range r.links {
 		r.stepLink(l, alarm)
 	}

@@ -126,3 +126,12 @@ func (round *roundState) isReportSaveDue(alarm *node.Alarm) bool {
 	grace := round.Measurement.Schedule.ReportGrace
 	return round.Phase == sealed && alarm.IsDue(round.sealAt.Add(grace/2)) || alarm.IsDue(round.ReportDeadline().Add(grace))
 }
+
+// isTimeReadingDue reports whether to read the collectors' time for the seal. A relay whose report is delayed reads it
+// just before the seal, so that both requests use one socket and one of the node's upload slots.
+func (round *roundState) isTimeReadingDue(alarm *node.Alarm) bool {
+	if round.reportDelay == 0 {
+		return alarm.IsDue(round.Times.EndTime())
+	}
+	return !round.sealAt.IsZero() && alarm.IsDue(round.sealAt)
+}

@@ -68,11 +68,10 @@ func (r *Relay) saveSchedule() {
 	r.recordStorageOutcome(r.schedule.write(r.env.Store, codec.Encode(record)))
 }
 
-func (w *scheduleWriter) write(store node.Store, data []byte) (err error) {
+func (w *scheduleWriter) write(store node.Store, data []byte) error {
 	if w.log != nil && w.appendCount < maxScheduleAppendCount {
 		w.appendCount++
-		_, err = w.log.Append([][]byte{data})
-		if err == nil {
+		if _, err := w.log.Append([][]byte{data}); err == nil {
 			return nil
 		}
 	}

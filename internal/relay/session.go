@@ -202,15 +202,14 @@ func (s *Session) beginTick(first int64) {
 
 // endTick applies the open tick unless it is a replay. It does the same work for an empty tick as for a full one.
 func (s *Session) endTick(last int64) {
-	source := s.source
-	if round := s.round; round != nil && s.openTick > source.Cursor && round.Phase.isCounting() {
+	if round := s.round; round != nil && s.openTick > s.source.Cursor && round.Phase.isCounting() {
 		sketch.Randomize(s.stage.Sketch())
 		s.stage.SetChecksums()
 		round.masked.Add(s.stage)
 	}
 	s.discardTick()
-	if last > source.Cursor {
-		s.relay.advanceCursor(source, last)
+	if last > s.source.Cursor {
+		s.relay.advanceCursor(s.source, last)
 	}
 }
 
