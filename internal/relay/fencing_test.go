@@ -206,3 +206,23 @@ func TestRevisionCountsOnlyBeforeTheFirstTick(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayedTicksAreNotReportedForARevision(t *testing.T) {
+	for _, second := range []float64{30, 62} {
+		f := newDescribedFixture(t, relay.BatchMode)
+		f.advanceTo(30)
+		f.connectSource(prologue + formatTicks(0, 29, 1) + goodbye)
+		if f.advanceTo(second); second > 60 {
+			f.tally.closeRound(roundID)
+			f.advanceBy(2 * timeStep)
+			clear(f.tally.reports)
+			f.tally.closed = nil
+		}
+		revised := f.rounds[0].Descriptor
+		revised.Revision++
+		f.rounds[0] = f.SignRound(t, revised)
+		f.announceRounds()
+		f.connectSource(formatHello("b", -11) + formatTicks(-10, -1, 0) + formatTicks(0, 29, 1) + goodbye)
+		f.requireCounts(noReport, 0)
+	}
+}

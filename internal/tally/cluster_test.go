@@ -18,6 +18,8 @@ type cluster struct {
 	nodes []*clusterNode
 	// messageCount counts the requests and answers between the nodes.
 	messageCount int
+	// noiseSeedCount counts the seeds that the nodes have drawn. Each seed is its own number.
+	noiseSeedCount byte
 }
 
 // clusterNode is the runtime of one run. tally is nil once the run has ended.
@@ -44,6 +46,10 @@ func (c *cluster) startNode(slot int, store *nodetest.Store) {
 	env, runtime := nodetest.NewEnvironment(c.GetTallyKey(), store, c.settings, c.runtime.Now())
 	n := &clusterNode{Runtime: runtime, cluster: c, store: store}
 	env.Runtime, env.NodeIndex = n, slot
+	env.DrawNoiseSeed = func(protocol.RoundID) [32]byte {
+		c.noiseSeedCount++
+		return [32]byte{c.noiseSeedCount}
+	}
 	n.tally, c.nodes[slot] = tally.New(env), n
 }
 

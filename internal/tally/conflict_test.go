@@ -79,3 +79,12 @@ func TestFirstOfConcurrentRequestsDecidesTheRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestConflictOutlivesRestart(t *testing.T) {
+	f := newEnrolledFixture(t)
+	nodetest.RequireAnswer[protocol.Confirmation](t, f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID}))
+	f.restartTally()
+	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Conflict)
+	f.sendReports(0x7f)
+	f.requireTotal(0x7f)
+}

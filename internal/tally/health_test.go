@@ -104,3 +104,10 @@ func TestUnconfirmedRoundKeepsNoFilesAndStatesItsCounts(t *testing.T) {
 	}
 	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "6 reported, 7 needed")
 }
+
+func TestHealthShowsTooFewReportsAfterTheDeadline(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x3f)
+	f.advanceTo(f.round.ReportDeadline().Add(time.Second))
+	requireProblem(t, f.tally.GetHealth(), node.TooFewRelays, "Too few relays have reported for round "+roundID.String())
+}

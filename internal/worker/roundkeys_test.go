@@ -209,6 +209,12 @@ func FuzzLoadKey(f *testing.F) {
 			t.Errorf("loadKey returned %v, but the holder has error %v", err, holderErr)
 		} else if err != nil && !errors.Is(err, node.ErrRoundKeyLost) && !errors.Is(err, storage.ErrUnknownVersion) {
 			t.Errorf("unexpected error %v", err)
+		} else if holderErr == nil {
+			accumulator, _ := holder.GetAccumulator()
+			parts, _ := createParts(t, content[publicRecordSize-mask.PublicKeySize:publicRecordSize], 1)
+			if refusal := accumulator.Add(smallScope, parts)[0].Refusal; refusal != "" {
+				t.Errorf("the loaded key is not the file's: %s", refusal)
+			}
 		}
 	})
 }

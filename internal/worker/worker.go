@@ -23,7 +23,7 @@ import (
 // an executable that does not call RunIfRequested exits with a usage error.
 const (
 	argumentPrefix   = "--kalcount-worker="
-	layerArgument    = argumentPrefix + "layer/1"
+	layerArgument    = argumentPrefix + "layer/2"
 	roundKeyArgument = argumentPrefix + "round-key/3"
 )
 
