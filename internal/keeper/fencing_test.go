@@ -40,11 +40,14 @@ func TestSuccessorOfAbortingNodeSupportsNoRelease(t *testing.T) {
 	abort.Evidence.Aborts = c.SignAborts(c.round.Scope, 0b100)
 	c.startRequest(c.nodes[2], abort, func(protocol.Message) {})
 	for c.getAbortCause(2) == "" {
+		// Node 0 learns of the other keeper's abort from the request for its consent, and takes no step of its own.
+		c.nodes[0].isPaused = c.nodes[0].Ledger().Get(roundID).Outline.Aborts != 0
 		if c.runTasks(1) {
 			t.Fatal("node 2 has not aborted")
 		}
 	}
 	c.restartNode(2, newDisk())
+	c.restartNode(0, c.nodes[0].disk)
 	c.setIsolated(1, false)
 	c.sendRequest(0, c.buildAdvance(proposal, allKeepers))
 	c.runFor(recoveryTime)

@@ -39,13 +39,12 @@ type partLog struct {
 
 type storedPart struct {
 	position   int64
-	relay      *relayChain
+	relay      identity.PublicKey
 	descriptor unique.Handle[codec.Digest]
 }
 
 // relayChain is the first chain of a relay.
 type relayChain struct {
-	key   identity.PublicKey
 	chain protocol.Chain
 	// isForked is set once the log also has a part of another chain, as when two runs have raced at different nodes.
 	// The node may then have held either before it lost its disk, and holds neither.
@@ -79,12 +78,12 @@ func newPartLog(env *node.Environment, id protocol.RoundID) *partLog {
 func (p *partLog) indexPart(header *protocol.EnrollmentHeader, digest codec.Digest, position int64) {
 	relay := p.relays[header.Relay]
 	if relay == nil {
-		relay = &relayChain{key: header.Relay}
+		relay = new(relayChain)
 		p.relays[header.Relay] = relay
 	}
 	merged, isHeld := relay.chain.Merge(protocol.NewChain(header, digest))
 	relay.chain, relay.isForked = merged, relay.isForked || !isHeld
-	p.parts[digest], p.order = storedPart{position, relay, unique.Make(header.Descriptor)}, append(p.order, digest)
+	p.parts[digest], p.order = storedPart{position, header.Relay, unique.Make(header.Descriptor)}, append(p.order, digest)
 }
 
 // admitsChain reports whether the chain of part extends, or is a prefix of, all that the log has of its relay.
@@ -179,8 +178,8 @@ func (p *partLog) requireParts(proposal *protocol.Proposal, relays *node.Roster)
 		}
 		if part := p.parts[enrollments[0]]; part.descriptor != descriptor {
 			missing, p.required[enrollments[0]] = append(missing, enrollments[0]), true
-		} else if part.relay.key != relays.Relays[relayIndex].PublicKey {
-			return nil, fmt.Errorf("proposal lists an enrollment of relay %d for relay %d", relays.Indexes[part.relay.key], relayIndex)
+		} else if part.relay != relays.Relays[relayIndex].PublicKey {
+			return nil, fmt.Errorf("proposal lists an enrollment of relay %d for relay %d", relays.Indexes[part.relay], relayIndex)
 		}
 		enrollments = enrollments[1:]
 	}

@@ -135,7 +135,10 @@ func (p *partLog) selectMissing(digests []codec.Digest) []codec.Digest {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(digests), func(digest codec.Digest) bool { return p.parts[digest].relay != nil })
+	return slices.DeleteFunc(slices.Clone(digests), func(digest codec.Digest) bool {
+		_, isStored := p.parts[digest]
+		return isStored
+	})
 }
 
 // markComplete durably records that the log lacks nothing that its slot has held: the node has merged the logs of both
