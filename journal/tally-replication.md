@@ -34,7 +34,8 @@ and each group pays for a whole sum.
 
 The floor for a group is two copies of the sum, 164 KB. A replicated shard therefore commits at most every 20 ms unless 64 operations wait. At 2,000 reports per second and
 node that is 40 reports per group, and replication adds 11% to the node's inbound bytes (computed). Without the interval, a fast disk would commit groups of one or two, and add
-200 to 400%.
+200 to 400% (computed). One run of each on four saturated cores did not show that: with 2,000 relays a node sent 9.24 kB per relay with the interval and 9.30 kB without, because
+the load made the groups large by itself. Idle machines have not been measured.
 
 `ShardCount` is one shard per node up to 8,000 relays per node, and at most four beyond. More shards spread a failed node's relays over more replicas, and shrink the groups.
 
@@ -100,3 +101,15 @@ Profiles of `full-size.toml` cut to 2,000 relays, on four cores of a heavily loa
 | One node adds a report to the next sum on arrival. Three keep a copy, because a rival may include it first. | 63, mostly page faults |
 | Only the keepers verify an enrollment's signature. The relay is authenticated, and its report needs all of them. | 90, with the hashes of the encapsulations, which remain |
 | The nodes that poll at one time share one list of flags. | 100 on three nodes, halved |
+
+One run each of that workload, without a profiler:
+
+| Build | Tally's CPU per relay and round | Report phase | Finalize |
+|---|---|---|---|
+| v0.1.0 | 0.98 ms | 0.44, 0.45 s | 0.15, 0.13 s |
+| One node | 0.82 ms | 0.35, 0.41 s | 0.16, 0.16 s |
+| Three nodes | 0.85 ms on each, per relay of the whole roster; 1.1 to 1.2 ms in three other runs | 0.42, 0.37 s | 0.18, 0.15 s |
+
+The target of 0.6 ms is missed here. Most of a profile is sockets, TLS and the scheduler; the handlers and the steps of package tally are 15 to 25%. Three nodes spend far more in total
+than one, and the register is not the cause (under 2%). A relay of a replicated tally asks for its status once per `report_grace` to detect a silent node, which is four times per round in this
+workload, and status requests were 78% of the relays' requests. That work is spread over the round and does not lengthen the burst.
