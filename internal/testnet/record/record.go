@@ -73,7 +73,8 @@ type Segment struct {
 }
 
 // Displacement is the duration of the traffic that a relay's source handled in the round Actual, by the true time, but
-// that its client filed under the round Filed. Filed is 0 for traffic that no client received.
+// that its client filed under the round Filed. Filed is 0 for traffic that no client received, or that one filed
+// under a round that it had finished.
 type Displacement struct {
 	Relay         int
 	Actual, Filed protocol.RoundID

@@ -36,6 +36,8 @@ type source struct {
 	mutex    sync.Mutex
 	client   *client.Client // nil while the source is down
 	isPaused bool
+	// latestRound is the latest round that had begun before a step, by the clock and in truth. The source has finished the earlier ones.
+	latestRound protocol.RoundID
 	// downSince is the time from which a daemon without a client has had unseen traffic, or zero.
 	downSince     time.Time
 	replayer      *replayer // nil unless a replay fault selects the source
@@ -95,7 +97,9 @@ func (s *source) sendEvents(round int, start, end uint64) {
 		if s.replayer != nil {
 			s.replayer.addEvent(tick, s.line)
 		}
-		filed = s.findRound(tick)
+		if filed = s.findRound(tick); filed < s.latestRound {
+			filed = 0 // The event is no part of a finished round, and is missing from its own.
+		}
 		if last := len(s.segments) - 1; last >= 0 && s.segments[last].Round == round && s.segments[last].End == index && s.segments[last].Filed == filed {
 			s.segments[last].End++
 		} else {
@@ -165,13 +169,14 @@ func (s *source) applyFaults() {
 		isActive[fault.Action] = true
 		clockOffset += fault.Amount.Duration
 	}
-	s.clockOffset.Store(int64(clockOffset))
+	shownRound := s.findRound(time.Now().Add(time.Duration(s.clockOffset.Swap(int64(clockOffset)))).Unix())
 	// A killed source gets no goodbye through, because its link is down before it closes.
 	s.link.SetPartitioned(isActive[workload.Kill] || isActive[workload.Pause] || isActive[workload.Partition])
 	isDown := isActive[workload.Kill] || isActive[workload.Stop]
 
 	s.mutex.Lock()
 	running := s.client
+	s.latestRound = max(s.latestRound, min(shownRound, s.findRound(time.Now().Unix())))
 	s.isPaused = isActive[workload.Pause]
 	if isDown && running != nil {
 		s.client, s.downSince = nil, time.Now()
