@@ -35,6 +35,10 @@ type announcer struct {
 	// newsCount is the sum over the collections, and retiredNewsCount the part of those that are discarded.
 	newsCount, retiredNewsCount uint64
 
+	// isIsolated is set while the tally has other nodes, and this one reaches neither them nor a majority of the keepers.
+	// Relays may still reach it, and would return to it for as long as it answered their probes.
+	isIsolated bool
+
 	pollers map[identity.PublicKey]*poller
 	// waiting lists the pollers with a pending request in order of arrival. The first dueCount of them predate token.
 	waiting                  []*poller
@@ -81,6 +85,9 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 		p.lastChange = now
 	}
 	switch {
+	case a.isIsolated && isConfirmed:
+		respond(protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the tally, and no majority of the keepers"))
+		return
 	case request.Token != a.token && isConfirmed:
 		respond(t.buildStatus(peer, request, now))
 		return
@@ -103,6 +110,9 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
 	if !isConfirmed {
 		return
 	}
+	_, isConnected := t.findConnectedSince(t.ledger.GetChain().At(now.Unix()))
+	siblings := t.listSiblings()
+	a.isIsolated = !isConnected && len(siblings) > 0 && !slices.ContainsFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.LastError == nil })
 	t.updateToken(clockVersion)
 	length := 0
 	if a.dueCount > 0 && alarm.HasElapsed(a.lastBatch, announceInterval) {

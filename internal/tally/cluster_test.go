@@ -28,6 +28,8 @@ type clusterNode struct {
 	cluster *cluster
 	store   *nodetest.Store
 	tally   *tally.Tally
+	// cannotDial fails the calls of this node, and none to it.
+	cannotDial bool
 }
 
 // newCluster returns nodes that are about to describe roundID.
@@ -57,6 +59,10 @@ func (c *cluster) stopNode(slot int) { c.nodes[slot].tally = nil }
 
 // Call implements node.Runtime.
 func (n *clusterNode) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	if n.cannotDial {
+		n.Go(func() { done(nil, nodetest.ErrUnreachable) })
+		return
+	}
 	c := n.cluster
 	slot := slices.Index(c.Chain[0].Tally.ListAddresses(), peer.Address)
 	if slot < 0 {

@@ -142,6 +142,17 @@ func TestNodeWithoutMajorityShowsAndConfirmsNoReport(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
+func TestNodeThatCannotDialSendsRelaysAway(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.nodes[0].cannotDial = true
+	c.advanceBy(15 * time.Second)
+	nodetest.RequireRefusal(t, c.sendToNode(0, 0, new(protocol.StatusRequest)), "reaches no other node")
+	c.getRoundStatus(1, 0)
+	c.nodes[0].cannotDial = false
+	c.advanceBy(15 * time.Second)
+	c.getRoundStatus(0, 0)
+}
+
 func TestReportSentToEveryNodeCountsOnce(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	confirmationCount := 0
