@@ -3,6 +3,7 @@ package status
 import (
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -12,6 +13,9 @@ const (
 	responseRate, responseBurst = 500, 100
 	buildRate, buildBurst       = 10, 50
 )
+
+// batchInterval makes waiting requests wake together. Waking an idle process costs several times as much as a response.
+const batchInterval = 25 * time.Millisecond
 
 // throttle bounds the processor time of public status requests. Requests above responseRate wait in order of arrival,
 // and those above buildRate get the latest report, which is then at most 1/buildRate seconds old.
@@ -29,9 +33,10 @@ func newThrottle(getReport func() *Report) *throttle {
 
 // createHandler returns a handler that passes a report to write, which must not modify it.
 func (t *throttle) createHandler(contentType string, write func(http.ResponseWriter, *Report)) http.HandlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) {
-		// This fails once the client has closed at least its sending side. It may still read the response.
-		_ = t.responses.Wait(request.Context())
+	return func(response http.ResponseWriter, _ *http.Request) {
+		if now := time.Now(); !t.responses.AllowN(now, 1) {
+			time.Sleep(time.Until(now.Add(t.responses.ReserveN(now, 1).DelayFrom(now)).Truncate(batchInterval).Add(batchInterval)))
+		}
 		response.Header().Set("Content-Type", contentType)
 		response.Header().Set("Cache-Control", "no-store")
 		write(response, t.getRecentReport())
