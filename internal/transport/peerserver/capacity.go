@@ -13,12 +13,11 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-// workKind is a kind of work that all relays ask for at the same time.
+// workKind is a kind of request that all relays send at the same time.
 type workKind uint8
 
 const (
-	handshakeWork workKind = iota
-	enrollmentWork
+	enrollmentWork workKind = iota
 	reportWork
 	workKindCount
 )
@@ -44,8 +43,8 @@ type capacityMeter struct {
 	// intervals are in nanoseconds.
 	intervals      [workKindCount]float64
 	lastCompletion time.Time
-	// isCalibrated is set for the kinds whose interval has been raised to that which the processors allow.
-	isCalibrated [workKindCount]bool
+	// isCalibrated is set once the intervals have been raised to that which the processors allow.
+	isCalibrated bool
 	// relayCount is that of the latest announcement.
 	relayCount int
 }
@@ -70,9 +69,9 @@ func (m *capacityMeter) recordRequest(request protocol.Message) {
 	}
 }
 
-// announce returns the time that relayCount relays need, less those that can wait in the backlog. Work that needs a new
-// socket cannot wait there, because the kernel drops connection attempts. Its estimate therefore starts at the result of
-// calibrate instead of zero.
+// announce returns the time that relayCount relays need, less those that can wait in the backlog. Requests that need a new
+// socket cannot wait there, because the kernel drops connection attempts. Their estimates therefore start at the result of
+// calibrate instead of zero. Handshakes are not measured, since anyone can make them slow.
 func (m *capacityMeter) announce(relayCount int, isSuspending bool, calibrate func() time.Duration) *protocol.Admission {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -80,14 +79,19 @@ func (m *capacityMeter) announce(relayCount int, isSuspending bool, calibrate fu
 	if relayCount <= m.saturationBacklog {
 		return nil
 	}
-	var durations [workKindCount]time.Duration
-	for kind := range workKindCount {
-		if !m.isCalibrated[kind] && (isSuspending || kind == handshakeWork) {
-			m.intervals[kind], m.isCalibrated[kind] = max(m.intervals[kind], float64(calibrate())), true
+	handshakeInterval := float64(calibrate())
+	if isSuspending && !m.isCalibrated {
+		for kind := range m.intervals {
+			m.intervals[kind] = max(m.intervals[kind], handshakeInterval)
 		}
-		durations[kind] = time.Duration(m.intervals[kind] * float64(relayCount-m.saturationBacklog))
+		m.isCalibrated = true
 	}
-	return &protocol.Admission{Enrollment: durations[enrollmentWork], Report: durations[reportWork], Reconnection: durations[handshakeWork] + durations[reportWork]}
+	scale := func(interval float64) time.Duration {
+		return time.Duration(interval * float64(relayCount-m.saturationBacklog))
+	}
+	return &protocol.Admission{
+		Enrollment: scale(m.intervals[enrollmentWork]), Report: scale(m.intervals[reportWork]), Reconnection: scale(handshakeInterval + m.intervals[reportWork]),
+	}
 }
 
 // AnnounceAdmission is node.Environment.AnnounceAdmission. Connected relays count if they exceed relayCount, as they do

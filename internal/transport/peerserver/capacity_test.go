@@ -11,6 +11,8 @@ import (
 
 const meteredRelayCount = 100_000 + maxUploadCount
 
+func getHandshakeInterval() time.Duration { return 100 * time.Microsecond }
+
 // runReportBurst completes one report per relay, with a pause of an hour in the middle, and returns the next announcement.
 func runReportBurst(meter *capacityMeter, interval time.Duration, isSaturated bool) *protocol.Admission {
 	now := meter.lastCompletion
@@ -20,12 +22,12 @@ func runReportBurst(meter *capacityMeter, interval time.Duration, isSaturated bo
 		}
 		meter.recordCompletion(reportWork, now, isSaturated)
 	}
-	return meter.announce(meteredRelayCount, true, nil)
+	return meter.announce(meteredRelayCount, true, getHandshakeInterval)
 }
 
 func TestAnnouncementFollowsTheMeasuredCapacity(t *testing.T) {
 	meter := capacityMeter{saturationBacklog: maxUploadCount}
-	initial := meter.announce(meteredRelayCount, true, func() time.Duration { return 100 * time.Microsecond })
+	initial := meter.announce(meteredRelayCount, true, getHandshakeInterval)
 	if expected := (protocol.Admission{Enrollment: 10 * time.Second, Report: 10 * time.Second, Reconnection: 20 * time.Second}); *initial != expected {
 		t.Errorf("the first announcement is %+v, expected %+v", initial, expected)
 	}

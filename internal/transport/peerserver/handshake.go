@@ -96,7 +96,6 @@ func (c *serverConnection) runHandshake() (err error) {
 	if c.isRelay {
 		c.budget, c.startTask = server.relayBudget, server.relayWorkers.run
 		c.chargeHandshake()
-		server.meter.recordCompletion(handshakeWork, time.Now(), len(server.handshakeSlots) > server.limits.maxHandshakes/2)
 	} else {
 		c.budget, c.startTask, c.handlerSlots = newBudget(collectorBudgetSize, 1), wire.StartTask, make(chan struct{}, maxCollectorHandlers)
 	}
