@@ -45,7 +45,7 @@ Up to 18,000 relays, CPU, memory, enroll and finalize grow linearly or less. The
 In run 3 the tally's machine was nearly idle for 2 s while its kernel held about 500 MB of received data. The 16 MiB budget admits about 100 reports, and a
 report took its share once its header had arrived. After packet loss, the shares collected at relays that waited for a retransmission.
 
-A relay's frame now waits, with `SO_RCVLOWAT` and for at most 3 s, until the kernel holds its payload or 96 KiB of it. At 18,000 relays the median report
+A relay's frame now waits, with `SO_RCVLOWAT` for at most 3 s in these runs and now a minute, until the kernel holds its payload or 96 KiB of it. At 18,000 relays the median report
 time fell from 3.9 to 6.5 s (runs 3 and 6) to 2.5 to 2.7 s (runs 5 and 7). The maximum did not change. On loopback, three alternating runs of
 `BenchmarkReportBurst` gave 133 to 162 us per report before and 142 to 163 us after. A larger budget was not tried: it would spend the memory that the budget saves.
 
@@ -56,7 +56,7 @@ In run 5 no confirmed report took a second attempt, and the tally was almost idl
 which fits TCP's exponential backoff; no packet trace was taken. As a test, run 8 delayed each report by a uniform random time below 4 s in a scratch copy.
 The last report then came after 6.8 and 4.2 s. A fixed delay would add to the turnaround of every small network.
 
-A relay now delays its report by a uniform random time below a spread, which at that commit was the vector bytes of the noise's honest count of relays, less 350 MB, at 170 MB/s,
+A relay then delayed its report by a uniform random time below a spread, which at that commit was the vector bytes of the noise's honest count of relays, less 350 MB, at 170 MB/s,
 and at most half the grace period. That is zero in a small network and about 3 s at 18,000 relays. The 350 MB and 170 MB/s are constants, and do not follow the tally's actual link.
 In run 10 the last report came after 6.3 and 6.1 s, against 14.5 and 6.6 s in run 7. The median was 2.4 and 2.0 s, the 99th percentile 4.9 and 4.3 s,
 and no confirmed report took a second attempt. Both rounds would have fitted a 10 s grace period, but none was run with it.
@@ -116,7 +116,7 @@ Runs 12, 13, 15 and 16 failed their checks. Every published total was exact. In 
 **Overload costs more than it saves.** When enrollments arrive faster than the tally takes them, its accept queue overflows, and repeated SYN segments then use a third of the packets that the
 tunnel carries. The median stays near 11 s, but single connections back off for up to 112 s. In run 18 the tally took 6,700 enrollments per second with 2.7 cores in user space and 2.7 in the
 kernel and the tunnel, dropped no SYN, and the last enrollment followed the 99th percentile by 0.1 to 0.4 s. Reports ran at 365 MB/s. The limit on these machines is thus about 12 s for enrollment and 19 s for reports.
-The delays are constants that fit this link. A tally that announced its own rate would suit a faster one; that was not built.
+The delays are constants that fit this link. The tally's nodes now [announce their own](admission.md).
 
 **Were runs 15 and 16 a regression?** Run 9 had taken 1.95 s, from 20 relay machines. Six variants ran in turn on the machines of run 15, two rounds each, with a grace period of 7 s:
 

@@ -12,7 +12,7 @@ missed the deadline ([scale.md](scale.md)). Even with enough sockets, all report
 | The same with TLS session tickets | 650 to 880 us | `crypto/tls` resumes only with a new key exchange, so a ticket saves just the two signatures. It would need no memory. |
 | **Keep the TLS state, and replace only the socket** | 77 to 79 us, and 9.4 KB per relay | Chosen. |
 | An own record layer, keyed from the TLS exporter | About 100 bytes per relay (derived) | Not built: it replaces reviewed cryptography, and the memory target is met without it. |
-| QUIC | | Not built. It needs one socket, but does per-packet work in user space, and UDP that relays' firewalls may drop. |
+| QUIC | 46 KB per relay | It needs one socket, but [misses the memory target](transport-libraries.md). |
 
 The costs are from `BenchmarkReconnection`, three runs on one core of a loaded machine. With `BenchmarkReportBurst` (8 threads), a report cost the server
 146 us on a held connection and 324 us on a suspended one, and 100,000 suspended connections peaked at 1,345 MiB. Small networks therefore keep their sockets.
@@ -27,10 +27,35 @@ all of its sockets are free for the queue of uploads.
 A token is not a credential. Whoever presents it first gets a socket on which every byte must still pass TLS, so an observer on the path can end
 that connection, as it could with a reset, and nothing else.
 
+## Do shards and connections on demand suffice?
+
+Suspension is the least conventional part of the transport, so it was measured again once the tally had shards. Both alternatives were built in `tests/transports`, whose method is in
+[transport-libraries.md](transport-libraries.md). They open a TLS connection for each request and keep nothing.
+
+| | CPU for a report of 39 KB, server / relay, us | Server's memory per idle relay, KB |
+|---|---|---|
+| Held | 76 / 83 | 10.1 |
+| Suspended | 187 / 232 | 10.4 |
+| On demand | 842 / 955 | 0.2 |
+| On demand with session tickets | 753 / 868 | 0.2 |
+
+The rest is derived, for nodes of 8 cores and 20,000 open files. An earlier run took 6,700 suspended enrollments per second with 5.4 busy cores, or 0.8 ms each with the tunnel and the handler ([scale.md](scale.md)).
+A ticket adds 0.57 ms to that, before the packets of its handshake.
+
+| Target | Suspended | On demand with tickets |
+|---|---|---|
+| 100,000 relays on one node in 25 s | 2 requests x 0.8 ms: 20 s | 2 x 1.37 ms: 34 s |
+| Their polls, one per 22 s | 0.8 cores | 3.4 cores |
+| Recovery in 30 s after an outage | One handshake and one report each: 18 s | The same |
+| 250,000 relays on 12 nodes in 2 GiB each | 20,833 per node exceed the 17,839 sockets; 207 MiB of TLS state | Fits |
+| A relay's 5 ms per round, with the default schedule's 288 polls | Held below 12,000 per node; above, at most 67 ms | About 250 ms |
+
+Connections on demand would meet the rows with 12 nodes and the recovery, and miss that with one node. Suspension stays. A network that runs one node per 12,000 relays never uses it.
+
 ## Pacing
 
-A resumed relay sends only when the server lets it, and the server lets 1,024 do so at once. That follows the link's real rate, which the relays' random delay
-can only guess. When the queue would use up the sockets, a relay is told to return after about the queue's waiting time. Letting the kernel drop its SYN would need no code,
+A resumed relay sends only when the server lets it, and the server lets 1,024 do so at once. That follows the link's real rate within a burst, and the
+[announced delays](admission.md) follow it from one burst to the next. A relay reads the time just before it seals, and keeps its socket and its slot from that request to its report. When the requests in progress would use up the sockets, a relay is told to return after about the queue's waiting time. Letting the kernel drop its SYN would need no code,
 but a connection whose final ACK is dropped waits for exponential backoff.
 
 ## What each step gained

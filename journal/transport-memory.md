@@ -34,8 +34,8 @@ connection. That extrapolates to 2.2 GiB at 100,000, of which 1.2 GB is live, so
 server 1.0 to 1.3 ms, so connections must outlive rounds.
 
 **Slow peers.** A report that waits for the budget stays in the kernel, whose default receive buffer took 123 KB here, so
-a waiting relay normally needs no further round trip. A relay that holds budget is disconnected after a 3 s interval
-without a byte while others wait. A fixed deadline per frame was rejected on paper: when the tally's link is the
+a waiting relay normally needs no further round trip. A relay that holds budget while others wait must keep a
+[minimum rate](admission.md). A fixed deadline per frame was rejected on paper: when the tally's link is the
 bottleneck, all frames are slow together, and closing them would only repeat their bytes.
 
 **A failure: evicting handshakes by age.** The first version closed the oldest pending handshake after 2 s whenever all
