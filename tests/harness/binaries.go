@@ -20,6 +20,7 @@ type Binaries struct {
 }
 
 var (
+	moduleDirectory string
 	binaryDirectory string
 	buildOnce       = sync.OnceValues(buildBinaries)
 )
@@ -45,18 +46,16 @@ func buildBinaries() (Binaries, error) {
 	if err != nil {
 		return Binaries{}, fmt.Errorf("find the module directory: %w", err)
 	}
-	moduleDirectory := strings.TrimSpace(string(output))
-	if err := trackSources(moduleDirectory); err != nil {
+	moduleDirectory = strings.TrimSpace(string(output))
+	if err := trackSources(); err != nil {
 		return Binaries{}, err
 	}
 	binaryDirectory, err = os.MkdirTemp("", "kalcount-bin-")
 	if err != nil {
 		return Binaries{}, err
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", binaryDirectory, "./cmd/kalcount", "./cmd/kalcount-testnet")
-	build.Dir = moduleDirectory
-	if output, err := build.CombinedOutput(); err != nil {
-		return Binaries{}, fmt.Errorf("go build: %w\n%s", err, output)
+	if err := runBuild("-o", binaryDirectory, "./cmd/kalcount", "./cmd/kalcount-testnet"); err != nil {
+		return Binaries{}, err
 	}
 	return Binaries{
 		Kalcount: filepath.Join(binaryDirectory, "kalcount"),
@@ -64,9 +63,18 @@ func buildBinaries() (Binaries, error) {
 	}, nil
 }
 
+func runBuild(arguments ...string) error {
+	build := exec.Command("go", append([]string{"build", "-buildvcs=false"}, arguments...)...)
+	build.Dir = moduleDirectory
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return nil
+}
+
 // trackSources lists the product's directories. The go command then invalidates a cached test
 // result when a file in them changes, although the test imports none of them.
-func trackSources(moduleDirectory string) error {
+func trackSources() error {
 	for _, name := range []string{"client", "cmd", "internal"} {
 		err := filepath.WalkDir(filepath.Join(moduleDirectory, name), func(_ string, _ fs.DirEntry, err error) error {
 			return err

@@ -65,6 +65,18 @@ func (n *Node) RestoreSnapshot() error {
 	return copyWritableDirectories(n.getSnapshotDirectory(), n.Directory)
 }
 
+// RestoreState replaces the state of a node that is not running with that of its snapshot, and keeps
+// its round keys.
+func (n *Node) RestoreState() error {
+	if _, err := os.Stat(n.getSnapshotDirectory()); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(filepath.Join(n.Directory, "state")); err != nil {
+		return err
+	}
+	return copyDirectory(n.getSnapshotDirectory(), n.Directory, "state")
+}
+
 func (n *Node) getSnapshotDirectory() string { return n.Directory + ".snapshot" }
 
 func copyWritableDirectories(source, destination string) error {

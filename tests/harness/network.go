@@ -3,8 +3,6 @@ package harness
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,7 +33,8 @@ type Network struct {
 	Keepers []*Node
 	Relays  []*Node
 
-	basePort int
+	// clonePort is the HTTP port of a cloned tally node.
+	clonePort int
 }
 
 // NewNetwork writes a network on free ports and starts nothing. When the test ends, its processes
@@ -56,8 +55,9 @@ func NewNetwork(t testing.TB, options Options) *Network {
 			t.Error(err)
 		}
 	})
-	basePort := reservePorts(t)
-	network.basePort = basePort
+	nodeCount := max(options.TallyNodeCount, 1) + options.KeeperCount*max(options.KeeperNodeCount, 1)
+	basePort := reservePorts(t, nodeCount+1)
+	network.clonePort = basePort + nodeCount
 	arguments := []string{
 		"init", "--dir", network.Directory, "--base-port", strconv.Itoa(basePort),
 		"--relays", strconv.Itoa(options.RelayCount), "--keepers", strconv.Itoa(options.KeeperCount),
@@ -152,40 +152,4 @@ func (n *Network) KillAll() {
 	for _, node := range n.ListNodes() {
 		node.Kill()
 	}
-}
-
-// reservePorts returns the first of 100 free ports. They lie below the ephemeral range, so that no
-// outbound connection takes the port of a node that is down. A listener on the next port reserves
-// the block against other test processes until the test ends.
-func reservePorts(t testing.TB) int {
-	const firstPort, blockSize, blockCount = 10000, 101, 200
-	for _, block := range rand.Perm(blockCount) {
-		basePort := firstPort + block*blockSize
-		lock, err := listenOnLoopback(basePort + blockSize - 1)
-		if err != nil {
-			continue
-		}
-		if arePortsFree(basePort, blockSize-1) {
-			t.Cleanup(func() { _ = lock.Close() })
-			return basePort
-		}
-		_ = lock.Close()
-	}
-	t.Fatalf("no block of %d free ports from port %d", blockSize, firstPort)
-	return 0
-}
-
-func arePortsFree(basePort, portCount int) bool {
-	for port := basePort; port < basePort+portCount; port++ {
-		listener, err := listenOnLoopback(port)
-		if err != nil {
-			return false
-		}
-		_ = listener.Close()
-	}
-	return true
-}
-
-func listenOnLoopback(port int) (net.Listener, error) {
-	return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 }

@@ -36,6 +36,7 @@ type Node struct {
 	proxies         []*proxy
 	resumptionCount atomic.Int64
 	flippedBitCount atomic.Int64
+	clockOffset     atomic.Int64
 
 	mutex           sync.Mutex
 	openFileLimit   int // 0 keeps the limit of the test process
@@ -84,6 +85,7 @@ func (n *Node) Start() error {
 		command = exec.Command("sh", append([]string{"-c", script, "sh"}, command.Args...)...)
 	}
 	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(os.Environ(), clockFileVariable+"="+n.getClockFile())
 	// Pdeathsig ends the node if the test process dies without running its cleanups.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {

@@ -21,6 +21,8 @@ const (
 	// LinkOutboundOnly delivers what the node sends and discards what is sent to it, so that the
 	// node repeats requests that its peer has already applied.
 	LinkOutboundOnly
+	// LinkInboundOnly delivers what is sent to the node and discards what it sends.
+	LinkInboundOnly
 	// LinkCorruptLengths adds 8 KiB to the length of each shorter record that the node sends, so that
 	// its peer waits for bytes that do not follow. Such a connection stays open after the mode has ended.
 	LinkCorruptLengths
@@ -200,5 +202,6 @@ func (p *proxy) closeDamagedConnections() {
 }
 
 func isForwarding(sender, receiver *Node) bool {
-	return sender.getLinkMode() != LinkDown && receiver.getLinkMode() != LinkDown && receiver.getLinkMode() != LinkOutboundOnly
+	return sender.getLinkMode() != LinkDown && sender.getLinkMode() != LinkInboundOnly &&
+		receiver.getLinkMode() != LinkDown && receiver.getLinkMode() != LinkOutboundOnly
 }

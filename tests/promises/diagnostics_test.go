@@ -17,7 +17,7 @@ var diagnosticScenarios = []scenario{
 		// The tally holds each report of round 0, and each relay returns before or after the deadline.
 		fault{24, "relay-1", record.Kill, 1}, fault{24, "relay-2", record.Wipe, 1}, fault{24, "relay-3", record.Kill, 8},
 		fault{8, "relay-4", saveSnapshot, 0}, fault{24, "relay-4", record.Rollback, 1},
-		fault{24, "relay-5", record.Stop, 1}, fault{27, "relay-6", record.Kill, 1},
+		fault{24, "relay-5", record.Stop, 1}, fault{27, "relay-6", record.Stop, 5},
 	),
 	newScenario("relay_misses_its_confirmation", []expectation{published, expectExcluded(3)},
 		// Each report of round 0 can reach the tally, and no answer returns before the result.
@@ -27,7 +27,7 @@ var diagnosticScenarios = []scenario{
 	newScenario("relay_repeats_its_report_after_the_vote", []expectation{published, published},
 		// The relays reach a tally that has lost their reports only after the set is fixed.
 		fault{30.02, "tally", record.Wipe, 1}, fault{26, "relay-1", record.Partition, 8}, fault{26, "relay-2", record.Pause, 8},
-		fault{26, "relay-3", record.Stop, 8}, fault{26, "relay-6", record.Kill, 8},
+		fault{26, "relay-3", record.Stop, 8}, fault{26, "relay-6", record.DropOutbound, 8},
 	),
 	newScenario("tally_restarts_during_the_vote", []expectation{published, published},
 		// A keeper's outage keeps each round open with its set fixed, while the relays meet a new run of the tally.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/tests/harness"
-	"github.com/kalvane/kalcount/tests/promises/probe"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -19,7 +18,7 @@ const permanent = -1
 const saveSnapshot record.Action = "snapshot"
 
 // corruptAll and corruptSome stop the node cleanly and corrupt every state file, or each with
-// probability 0.3. The checker assumes record.Rollback, after which any part of the state may be missing.
+// probability 0.3. The checker assumes record.OldState, after which any part of the state may be missing.
 const corruptAll, corruptSome record.Action = "corrupt_all", "corrupt_some"
 
 // resubmit is a record.Duplicate with resubmissionCount processes in all.
@@ -31,14 +30,27 @@ const resubmissionCount = 50
 // the events of both, so a result that includes the relay is a wrong total.
 const duplicateWithSource record.Action = "duplicate_with_source"
 
+// replace destroys a collector's node, and starts the output of `kalcount node replace` in its place.
+const replace record.Action = "replace"
+
+// move restores a backup of a running relay on another machine, and moves the daemon there. With
+// moveWithTraffic both machines have a daemon. The checker assumes record.Duplicate.
+const move, moveWithTraffic record.Action = "move", "move_with_traffic"
+
+// crashToWrongSocket kills the daemon, and restarts it with a wrong socket path.
+const crashToWrongSocket record.Action = "crash_to_wrong_socket"
+
+// clockOffsets holds the actions that the checker takes as record.WrongClock.
+var clockOffsets = map[record.Action]time.Duration{
+	"clock_1s_ahead": time.Second, "clock_1s_behind": -time.Second, "clock_7s_ahead": 7 * time.Second, "clock_7s_behind": -7 * time.Second,
+	"clock_3h_behind": -3 * time.Hour, "clock_1d_ahead": 24 * time.Hour, "clock_34d_ahead": 34 * 24 * time.Hour,
+}
+
 var linkModes = map[record.Action]harness.LinkMode{
-	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.SlowLink: harness.LinkSlow,
+	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.DropOutbound: harness.LinkInboundOnly, record.SlowLink: harness.LinkSlow,
 	record.CorruptLengths: harness.LinkCorruptLengths, record.CorruptPayloads: harness.LinkCorruptPayloads,
 	record.CorruptInboundLengths: harness.LinkCorruptInboundLengths, record.CorruptResponseLengths: harness.LinkCorruptResponseLengths,
 }
-
-// goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
-const goodbyeTimeout = time.Minute
 
 // fault is a planned record.Fault. offset is in seconds from the start of the first round, and
 // duration in seconds. record.Stop also saves a snapshot, which thus holds the shutdown checkpoint.
@@ -52,11 +64,14 @@ type fault struct {
 // getTarget returns what the fault acts on. The faults of one target run one after another.
 func (f fault) getTarget() string {
 	switch f.action {
-	case record.SourceStop, record.SourceCrash, record.Replay:
+	case record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, move, moveWithTraffic:
 		return f.node + " source"
 	}
 	if _, isLinkFault := linkModes[f.action]; isLinkFault {
 		return f.node + " link"
+	}
+	if _, isClockFault := clockOffsets[f.action]; isClockFault {
+		return f.node + " clock"
 	}
 	return f.node
 }
@@ -108,9 +123,10 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		}
 		return node.WaitUntilListening(startupTimeout)
 	}
-	relayIndex := slices.Index(r.network.Relays, node)
-	restartSource := func() error { r.startSource(relayIndex); return nil }
-
+	if offset, isClockFault := clockOffsets[entry.Action]; isClockFault {
+		entry.Action = record.WrongClock
+		return func() error { return node.SetClockOffset(0) }, node.SetClockOffset(offset)
+	}
 	if mode, isLinkFault := linkModes[entry.Action]; isLinkFault {
 		node.SetLinkMode(mode)
 		return func() error { node.SetLinkMode(harness.LinkUp); return nil }, nil
@@ -124,6 +140,13 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	case record.Wipe:
 		node.Kill()
 		return restartNode, node.Wipe()
+	case replace:
+		entry.Action = record.Wipe
+		node.Kill()
+		return func() error { return errors.Join(r.network.ReplaceNode(node), restartNode()) }, node.Wipe()
+	case record.OldState:
+		node.Kill()
+		return restartNode, node.RestoreState()
 	case record.Rollback:
 		node.Kill()
 		return restartNode, node.RestoreSnapshot()
@@ -137,28 +160,15 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		return r.duplicateNode(node, resubmissionCount-1, false)
 	case corruptAll, corruptSome:
 		probability := map[record.Action]float64{corruptAll: 1, corruptSome: 0.3}[entry.Action]
-		entry.Action = record.Rollback
+		entry.Action = record.OldState
 		return restartNode, errors.Join(node.Stop(), node.CorruptState(probability))
 	case record.Pause:
 		return node.Resume, node.Pause()
 	case saveSnapshot:
 		entry.Action = record.Pause
 		return node.Resume, errors.Join(node.Pause(), node.SaveSnapshot())
-	case record.SourceStop:
-		if !r.sources[relayIndex].Stop(goodbyeTimeout) {
-			entry.Action = record.SourceCrash
-		}
-		return restartSource, nil
-	case record.SourceCrash:
-		// No relay can know of a source that dies before its first hello; see docs/threat-model.md.
-		err := harness.WaitUntil(startupTimeout, "the source has connected", r.sources[relayIndex].WasWelcomed)
-		r.sources[relayIndex].Crash()
-		return restartSource, err
-	case record.Replay:
-		r.sources[relayIndex].Replay()
-		return func() error { return nil }, nil
 	}
-	panic("unknown action " + entry.Action)
+	return r.applySourceAction(slices.Index(r.network.Relays, node), entry)
 }
 
 // duplicateNode restarts node cleanly just after its clones. A clone of the tally serves the relays
@@ -181,9 +191,7 @@ func (r *run) duplicateNode(node *harness.Node, cloneCount int, hasSource bool) 
 	routeRelays(clones[0])
 	stopSource := func() {}
 	if hasSource {
-		relay := r.describeRelay(slices.Index(r.network.Relays, node))
-		relay.Socket = clones[0].GetEventSocket()
-		stopSource = probe.StartSource(relay, r.scenario.getTickBinsPerRelay(), r.writer).Crash
+		stopSource = r.startSource(slices.Index(r.network.Relays, node), clones[0].GetEventSocket()).Crash
 	}
 	undo = func() error {
 		stopSource()

@@ -21,21 +21,17 @@ func newHistoryScenario(name string, expected []expectation, faults ...fault) sc
 }
 
 // listHistoryScenarios returns scenarios in which a collector fetches published and aborted rounds while another round closes.
-func listHistoryScenarios() (scenarios []scenario) {
-	allPublished := []expectation{published, published, published}
-	for _, s := range []scenario{
-		newHistoryScenario("tally_wiped_in_the_reports", allPublished, fault{160.3, "tally", record.Wipe, 1}, fault{180.3, "tally", record.Wipe, 8}),
-		newHistoryScenario("tally_wiped_at_the_vote", allPublished, fault{169.5, "tally", record.Wipe, 0.4}, fault{190.02, "tally", record.Wipe, 0}),
-		newHistoryScenario("tally_wiped_until_the_last_grace_period", allPublished, fault{158, "tally", record.Wipe, 16}, fault{181, "tally", record.Wipe, 8.4}),
-		newHistoryScenario("tally_killed_in_its_catch_up", allPublished,
+func listHistoryScenarios() []scenario {
+	return []scenario{
+		newHistoryScenario("tally_wiped_in_the_reports", threePublished, fault{160.3, "tally", record.Wipe, 1}, fault{180.3, "tally", record.Wipe, 8}),
+		newHistoryScenario("tally_wiped_at_the_vote", threePublished, fault{169.5, "tally", record.Wipe, 0.4}, fault{190.02, "tally", record.Wipe, 0}),
+		newHistoryScenario("tally_wiped_until_the_last_grace_period", threePublished, fault{158, "tally", record.Wipe, 16}, fault{181, "tally", record.Wipe, 8.4}),
+		newHistoryScenario("tally_killed_in_its_catch_up", threePublished,
 			fault{162, "tally", record.Wipe, 1}, fault{163.1, "tally", record.Kill, 0}, fault{163.3, "tally", record.Kill, 0}, fault{163.6, "tally", record.Kill, 0}),
-		newHistoryScenario("tally_wiped_without_one_keeper", allPublished, fault{161, "keeper-0", record.Partition, 8}, fault{162, "tally", record.Wipe, 1}),
-		newHistoryScenario("tally_rolled_back", allPublished, fault{5, "tally", saveSnapshot, 0}, fault{168, "tally", record.Rollback, 1}),
+		newHistoryScenario("tally_wiped_without_one_keeper", threePublished, fault{161, "keeper-0", record.Partition, 8}, fault{162, "tally", record.Wipe, 1}),
+		newHistoryScenario("tally_rolled_back", threePublished, fault{5, "tally", saveSnapshot, 0}, fault{168, "tally", record.Rollback, 1}),
 		newHistoryScenario("keeper_wiped_in_the_reports", []expectation{noResult, noResult, published}, fault{163, "keeper-0", record.Wipe, 1}),
 		newHistoryScenario("keeper_wiped_at_the_vote", []expectation{either, noResult, published}, fault{170.03, "keeper-1", record.Wipe, 1}),
 		newHistoryScenario("keeper_and_tally_wiped", []expectation{published, noResult, published}, fault{172, "keeper-2", record.Wipe, 1}, fault{172, "tally", record.Wipe, 1}),
-	} {
-		scenarios = append(scenarios, s, s.suspendConnections())
 	}
-	return scenarios
 }

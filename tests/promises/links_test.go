@@ -22,23 +22,16 @@ var stalledConnectionScenario = newScenario("link_stalled_connections", []expect
 	fault{14, "relay-0", record.CorruptInboundLengths, 7}, fault{59, "relay-6", record.CorruptInboundLengths, 4}, fault{59, "relay-5", record.CorruptLengths, 2.2},
 )
 
-// listLinkScenarios returns scenarios with corrupt or slow links, each with held and with suspended
-// connections: the first, or if isComplete is set, all. No fault in them may cost a relay a round.
-func listLinkScenarios(isComplete bool) (scenarios []scenario) {
-	held := slices.Concat([]scenario{stalledConnectionScenario}, listCorruptionScenarios(record.CorruptLengths), listCorruptionScenarios(record.CorruptPayloads))
-	held = append(held, newScenario("link_slow", []expectation{published, published, published},
-		// A report takes longer than the stall timeout, which must not cut it off.
-		fault{2, "relay-1", record.SlowLink, 70}, fault{2, "relay-7", record.SlowLink, 70}, fault{19, "relay-2", record.SlowLink, 12},
-	))
-	// The timeouts follow the schedule.
-	held = append(held, stalledConnectionScenario.doubleTimes())
-	if !isComplete {
-		held = held[:1]
-	}
-	for _, s := range held {
-		scenarios = append(scenarios, s, s.suspendConnections())
-	}
-	return scenarios
+// listLinkScenarios returns scenarios with corrupt or slow links. No fault in them may cost a relay a round.
+func listLinkScenarios() []scenario {
+	return slices.Concat(listCorruptionScenarios(record.CorruptLengths), listCorruptionScenarios(record.CorruptPayloads), []scenario{
+		// The timeouts follow the schedule.
+		stalledConnectionScenario, stalledConnectionScenario.doubleTimes(),
+		newScenario("link_slow", []expectation{published, published, published},
+			// A report takes longer than the stall timeout, which must not cut it off.
+			fault{2, "relay-1", record.SlowLink, 70}, fault{2, "relay-7", record.SlowLink, 70}, fault{19, "relay-2", record.SlowLink, 12},
+		),
+	})
 }
 
 // listCorruptionScenarios applies action to enrollments (at 10, 30 and 50), descriptors (15, 35 and 55), reports and votes.

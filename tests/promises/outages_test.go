@@ -10,8 +10,7 @@ import (
 
 // Offsets in seconds around the only round of an outage scenario.
 const (
-	// beforeEndOffset precedes the round's end. A keeper that fails then blocks checkpointRelay's report,
-	// so the tally proposes only after its return, or half a grace period before the expiry.
+	// beforeEndOffset precedes the round's end, and so every report.
 	beforeEndOffset = 17
 	// beforeVoteOffset follows every report, so a keeper that fails then does not delay the proposal.
 	beforeVoteOffset = 28.5

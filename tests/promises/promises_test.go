@@ -2,12 +2,16 @@
 package promises
 
 import (
+	"cmp"
 	"flag"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/promises/check"
@@ -16,14 +20,18 @@ import (
 
 var (
 	firstSeed        = flag.Uint64("first-seed", 1, "seed of the first random scenario")
-	seedCount        = flag.Uint64("seeds", 2, "number of random scenarios")
-	randomRoundCount = flag.Int("rounds", 3, "rounds in each random scenario")
+	seedCount        = flag.Uint64("seeds", 0, "number of random scenarios")
+	randomRoundCount = flag.Int("rounds", 8, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
-	corruptsFiles    = flag.Bool("corrupt-files", false, "add corrupt state files to the random faults; off so that a seed keeps the faults recorded in journal/promise-check.md")
-	corruptsLinks    = flag.Bool("corrupt-links", false, "add corrupt TLS records to the random faults; off for the same reason as -corrupt-files")
-	isExtended       = flag.Bool("extended", false, "add the open file limit, daemon, diagnostic, link, late return, outage and history scenarios, and more with suspended connections; off because they take minutes on 2 cores")
-	concurrency      = flag.Int("concurrency", min(35, 5*runtime.NumCPU()), "scenarios that run at once; each has 12 node processes")
+	isExtended       = flag.Bool("extended", false, "run every scripted scenario; off because they take an hour on 2 cores")
+	concurrency      = flag.Int64("concurrency", int64(max(12, 5*runtime.NumCPU())), "scenarios that run at once; one with three nodes per collector counts three times")
 )
+
+// defaultScenarioNames selects scenarios that 2 cores can run at once.
+var defaultScenarioNames = []string{
+	"clean_restarts_and_replays", "relay_crashes", "daemons_miss_the_socket", "relays_move", "tally_wiped_suspended", "keeper_wiped",
+	"nodes_fail_in_turn", "nodes_replaced_before_others_are_lost",
+}
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 
@@ -31,71 +39,78 @@ func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 // one core carries several.
 func TestPromises(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs real rounds for over two minutes")
+		t.Skip("runs real rounds for about two minutes")
 	}
 	harness.GetBinaries(t)
 	scenarios := listScenarios()
+	if slices.ContainsFunc(scenarios, scenario.hasClockFault) {
+		_, err := harness.BuildClockBinary()
+		requireNoError(t, err)
+	}
 	reports := make([]check.Report, len(scenarios))
-	semaphore := make(chan struct{}, *concurrency)
+	capacity := semaphore.NewWeighted(*concurrency)
 	var group sync.WaitGroup
 	for index, s := range scenarios {
-		semaphore <- struct{}{}
+		cost := min(s.computeCost(), *concurrency)
+		requireNoError(t, capacity.Acquire(t.Context(), cost))
 		group.Go(func() {
-			defer func() { <-semaphore }()
+			defer capacity.Release(cost)
 			t.Run(s.name, func(t *testing.T) {
-				reports[index] = runScenario(t, s)
-				t.Log(reports[index])
-				if len(reports[index].Violations) > 0 {
+				report := runScenario(t, s)
+				for _, detail := range listUnmetExpectations(s, report) {
+					report.Violations = append(report.Violations, record.Failure{Promise: "expected", Detail: detail})
+				}
+				reports[index] = report
+				t.Log(report)
+				if len(report.Violations) > 0 {
 					t.Fail()
 				}
-				checkExpectations(t, s, reports[index])
 			})
 		})
 	}
 	group.Wait()
 
-	total := check.Report{StatusCounts: map[bool]int{}}
+	var total check.Report
 	for _, report := range reports {
 		total.Rounds = append(total.Rounds, report.Rounds...)
+		total.Violations = append(total.Violations, report.Violations...)
 		total.FaultCount += report.FaultCount
 		total.WrongTotalCount += report.WrongTotalCount
-		total.UnavailableCount += report.UnavailableCount
-		for willCount, statusCount := range report.StatusCounts {
-			total.StatusCounts[willCount] += statusCount
-		}
 	}
-	t.Logf("total: rounds=%d published=%d faults=%d wrong_totals=%d unavailable=%d statuses=%v",
-		len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount, total.UnavailableCount, total.StatusCounts)
+	t.Logf("total: rounds=%d published=%d faults=%d wrong_totals=%d violations=%d failed=%t",
+		len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount, len(total.Violations), t.Failed())
 }
 
-// listScenarios returns the scenarios that the flags select. Each even seed runs a second time with
-// suspended connections.
+// listScenarios returns the scenarios that the flags select, the longest first.
 func listScenarios() []scenario {
-	scenarios := slices.Concat(scriptedScenarios, listSuspendedScenarios(*isExtended), listLinkScenarios(*isExtended))
-	if *isExtended {
-		scenarios = append(scenarios, newOpenFileLimitScenario(64), newOpenFileLimitScenario(160), daemonScenario)
-		scenarios = slices.Concat(scenarios, listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(), listHistoryScenarios())
+	scenarios := slices.Concat(
+		addSuspendedVariants(slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listLinkScenarios(), listHistoryScenarios())),
+		replicaScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
+		[]scenario{newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
+	)
+	if !*isExtended {
+		scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !slices.Contains(defaultScenarioNames, s.name) })
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		s := generateScenario(seed, *randomRoundCount, *faultRate, *corruptsFiles, *corruptsLinks)
-		scenarios = append(scenarios, s)
-		if seed%2 == 0 {
-			scenarios = append(scenarios, s.suspendConnections())
-		}
+		scenarios = append(scenarios, generateScenario(seed, *randomRoundCount, *faultRate))
 	}
+	slices.SortStableFunc(scenarios, func(a, b scenario) int {
+		return cmp.Compare((b.roundCount+2)*b.getTimeScale(), (a.roundCount+2)*a.getTimeScale())
+	})
 	return scenarios
 }
 
-func checkExpectations(t *testing.T, s scenario, report check.Report) {
+func listUnmetExpectations(s scenario, report check.Report) (details []string) {
+	addDetail := func(format string, arguments ...any) { details = append(details, fmt.Sprintf(format, arguments...)) }
 	// A reworded status would otherwise match nothing and disable its check.
 	if s.comparesStatuses && (report.StatusCounts[true] == 0 || report.StatusCounts[false] == 0) {
-		t.Errorf("the numbers of statuses compared with a result are %v, expected some of each prediction", report.StatusCounts)
+		addDetail("the numbers of statuses compared with a result are %v, expected some of each prediction", report.StatusCounts)
 	}
 	if s.comparesStatuses && (report.StatementCounts[true] == 0 || report.StatementCounts[false] == 0) {
-		t.Errorf("the numbers of statements compared with a result are %v, expected some of each kind", report.StatementCounts)
+		addDetail("the numbers of statements compared with a result are %v, expected some of each kind", report.StatementCounts)
 	}
 	if report.UnavailableCount < s.minUnavailableCount {
-		t.Errorf("readers got status 503 %d times, expected at least %d", report.UnavailableCount, s.minUnavailableCount)
+		addDetail("readers got status 503 %d times, expected at least %d", report.UnavailableCount, s.minUnavailableCount)
 	}
 	for roundIndex, expected := range s.expected {
 		round := report.Rounds[roundIndex]
@@ -103,7 +118,7 @@ func checkExpectations(t *testing.T, s scenario, report check.Report) {
 			continue
 		}
 		if isPublished := round.Totals != nil; isPublished != (expected.outcome == check.MustPublish) {
-			t.Errorf("round %d (%s): published is %t, expected outcome %s", roundIndex, round.ID, isPublished, expected.outcome)
+			addDetail("round %d (%s): published is %t, expected outcome %s", roundIndex, round.ID, isPublished, expected.outcome)
 		}
 		for relayIndex := range s.getRelayCount() {
 			if round.Totals == nil || slices.Contains(expected.undecided, relayIndex) {
@@ -111,8 +126,12 @@ func checkExpectations(t *testing.T, s scenario, report check.Report) {
 			}
 			relay := record.FormatRelayName(relayIndex)
 			if isIncluded := slices.Contains(round.Totals.Included, relay); isIncluded == slices.Contains(expected.excluded, relayIndex) {
-				t.Errorf("round %d (%s): included is %t for %s, expected %t", roundIndex, round.ID, isIncluded, relay, !isIncluded)
+				addDetail("round %d (%s): included is %t for %s, expected %t", roundIndex, round.ID, isIncluded, relay, !isIncluded)
 			}
 		}
 	}
+	if s.keeperNodeCount > 1 && slices.ContainsFunc(s.faults, func(f fault) bool { return f.duration == permanent }) && report.RedundancyCheckCount == 0 {
+		addDetail("no answer of /healthz had to show a lost node")
+	}
+	return details
 }

@@ -21,18 +21,13 @@ import (
 
 // The network and schedule of every scenario. Times are in seconds.
 const (
-	defaultRelayCount = 8
-	keeperCount       = 3
-	roundSeconds      = 20
-	graceSeconds      = 10
-	timeoutSeconds    = 30
-	settleSeconds     = 5
-
-	// mixedRelay has a tick protocol source and `kalcount send`; sendOnlyRelay has only the latter.
-	mixedRelay    = 0
-	sendOnlyRelay = 7
-	// checkpointRelay has checkpoint_interval set.
-	checkpointRelay = 6
+	defaultRelayCount   = 8
+	keeperCount         = 3
+	roundSeconds        = 20
+	graceSeconds        = 10
+	timeoutSeconds      = 30
+	settleSeconds       = 5
+	maxSourceGapSeconds = 4
 
 	startupTimeout = 2 * time.Minute
 	recordFileName = "record.jsonl"
@@ -47,7 +42,10 @@ type run struct {
 	network  *harness.Network
 	writer   *record.Writer
 	setup    record.Setup
-	// sources is indexed by relay. Only that relay's source faults access an element during the run.
+	// cleanups end the sources and relays that the scenario has started.
+	cleanupMutex sync.Mutex
+	cleanups     []func()
+	// sources holds each relay's first daemon. Only that relay's source faults access an element during the run.
 	sources []*probe.Source
 }
 
@@ -55,9 +53,9 @@ func runScenario(t *testing.T, s scenario) check.Report {
 	relayCount := s.getRelayCount()
 	r := &run{t: t, scenario: s, sources: make([]*probe.Source, relayCount)}
 	r.network = harness.NewNetwork(t, harness.Options{
-		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: true,
+		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: true, TallyNodeCount: s.tallyNodeCount, KeeperNodeCount: s.keeperNodeCount,
 		RoundDuration: s.scaleSeconds(roundSeconds), ReportGrace: s.scaleSeconds(graceSeconds), PublishTimeout: s.scaleSeconds(timeoutSeconds),
-		Measurement: record.FormatMeasurement(relayCount, s.getTickBinsPerRelay()),
+		Measurement: record.FormatMeasurement(relayCount, s.getTickBinsPerRelay(), s.scaleSeconds(maxSourceGapSeconds)),
 	})
 	recordFile := filepath.Join(r.network.Directory, recordFileName)
 	var err error
@@ -84,7 +82,6 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func (r *run) recordRun() {
-	requireNoError(r.t, r.network.Relays[checkpointRelay].SetConfigValue("checkpoint_interval", "2s"))
 	r.configureNodes()
 	requireNoError(r.t, r.network.StartAll())
 	for _, node := range r.network.ListNodes() {
@@ -101,15 +98,37 @@ func (r *run) recordRun() {
 	timeScale := r.scenario.getTimeScale()
 	r.setup = record.Setup{
 		RelayCount: len(r.sources), KeeperCount: keeperCount, MinIncludedCount: len(r.sources) / 2,
-		DaemonRelays:     r.scenario.daemonRelays,
-		CheckpointRelays: []string{record.FormatRelayName(checkpointRelay)},
-		RoundSeconds:     timeScale * roundSeconds, GraceSeconds: timeScale * graceSeconds,
+		TallyNodeCount: r.scenario.tallyNodeCount, KeeperNodeCount: r.scenario.keeperNodeCount, MaxSourceGapSeconds: timeScale * maxSourceGapSeconds,
+		RoundSeconds: timeScale * roundSeconds, GraceSeconds: timeScale * graceSeconds,
 		PublishTimeoutSeconds: timeScale * timeoutSeconds, SettleSeconds: timeScale * settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
 	r.writer.Append(record.Record{Setup: &r.setup})
 	r.injectFaults()
 	r.waitForOutcomes()
+}
+
+func (r *run) configureNodes() {
+	for _, node := range r.network.Tally.Siblings {
+		node.SetOpenFileLimit(r.scenario.tallyOpenFileLimit)
+		if r.scenario.isSuspended {
+			requireNoError(r.t, node.SetConfigValue(heldConnectionsKey, 1))
+		}
+	}
+	for index, relay := range r.network.Relays {
+		plan := r.scenario.getDaemonPlan(index)
+		if plan.count > 0 {
+			requireNoError(r.t, relay.SetConfigValue("source_mode", "continuous"))
+		}
+		if plan.configuredCount > 0 {
+			requireNoError(r.t, relay.SetConfigValue("source_count", plan.configuredCount))
+		}
+	}
+	for _, planned := range r.scenario.faults {
+		if _, isClockFault := clockOffsets[planned.action]; isClockFault {
+			requireNoError(r.t, r.network.FindNode(planned.node).EnableClockOffset())
+		}
+	}
 }
 
 // startProbes returns a function that makes the final read and then ends the load.
@@ -119,18 +138,16 @@ func (r *run) startProbes() func() {
 	var readers, senders sync.WaitGroup
 	for _, collector := range r.network.ListCollectors() {
 		reader := &probe.Reader{
-			Collector: collector.Name, URL: collector.URL, KeyDirectory: collector.GetRoundKeyDirectory(),
+			Node: collector.Name, URL: collector.URL, KeyDirectory: collector.GetRoundKeyDirectory(),
 			Kalcount: r.network.Binaries.Kalcount, NetworkFile: r.network.GetNetworkFile(), Writer: r.writer,
 		}
 		readers.Go(func() { reader.Run(readerContext) })
 	}
 	for index, relay := range r.network.Relays {
-		if index != sendOnlyRelay {
-			r.startSource(index)
-		}
-		if index == mixedRelay || index == sendOnlyRelay {
+		r.startDaemons(index)
+		if r.scenario.getDaemonPlan(index).sendsBatches {
 			senders.Go(func() {
-				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index), nil, r.writer)
+				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index, relay.GetEventSocket()), nil, r.writer)
 			})
 		}
 		readers.Go(func() {
@@ -142,24 +159,16 @@ func (r *run) startProbes() func() {
 		readers.Wait()
 		stopSenders()
 		senders.Wait()
-		for _, source := range r.sources {
-			if source != nil {
-				source.Crash()
-			}
+		for _, cleanup := range r.cleanups {
+			cleanup()
 		}
 	}
 }
 
-func (r *run) describeRelay(index int) probe.Relay {
-	return probe.Relay{Index: index, RelayCount: len(r.sources), Socket: r.network.Relays[index].GetEventSocket()}
-}
-
-func (r *run) startSource(index int) {
-	relay := r.describeRelay(index)
-	if r.sources[index] == nil && slices.Contains(r.scenario.daemonRelays, record.FormatRelayName(index)) {
-		relay.EmptyTickCount = daemonSeconds
-	}
-	r.sources[index] = probe.StartSource(relay, r.scenario.getTickBinsPerRelay(), r.writer)
+func (r *run) addCleanup(cleanup func()) {
+	r.cleanupMutex.Lock()
+	defer r.cleanupMutex.Unlock()
+	r.cleanups = append(r.cleanups, cleanup)
 }
 
 // waitForOutcomes returns once every running collector has closed the scenario's rounds, or a grace

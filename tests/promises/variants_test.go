@@ -20,34 +20,23 @@ func (s scenario) doubleTimes() scenario {
 	return s
 }
 
-// listSuspendedScenarios returns one scenario with a lost tally and one with partitioned relays, or if
-// isComplete is set, every scripted scenario.
-func listSuspendedScenarios(isComplete bool) []scenario {
-	var scenarios []scenario
-	for _, s := range scriptedScenarios {
-		if isComplete || s.name == "tally_wiped" || s.name == "clean_restarts_and_replays" {
-			scenarios = append(scenarios, s.suspendConnections())
-		}
+// addSuspendedVariants returns each of scenarios with held and with suspended connections.
+func addSuspendedVariants(scenarios []scenario) (variants []scenario) {
+	for _, s := range scenarios {
+		variants = append(variants, s, s.suspendConnections())
 	}
-	return scenarios
+	return variants
 }
 
 // newOpenFileLimitScenario gives the tally fewer file descriptors than it has relays. After each of
 // its faults, all relays connect at once.
 func newOpenFileLimitScenario(openFileLimit int) scenario {
 	s := newScenario(fmt.Sprint("tally_open_file_limit_", openFileLimit), []expectation{published, expectExcluded(3), published},
-		fault{5, "relay-1", record.Stop, 1}, fault{19, "relay-2", record.Partition, 4}, fault{33, "relay-3", record.Kill, 1},
+		fault{5, "relay-1", record.Stop, 1}, fault{19, "relay-2", record.Partition, 4}, fault{28, "relay-3", record.Kill, 1},
 		fault{43, "tally", record.Wipe, 1}, fault{59, "tally", record.Kill, 3},
 	)
 	s.relayCount, s.tallyOpenFileLimit = openFileLimit*5/4, openFileLimit
 	return s
-}
-
-func (r *run) configureNodes() {
-	r.network.Tally.SetOpenFileLimit(r.scenario.tallyOpenFileLimit)
-	if r.scenario.isSuspended {
-		requireNoError(r.t, r.network.Tally.SetConfigValue(heldConnectionsKey, 1))
-	}
 }
 
 // checkResumptions checks that exactly the relays that should be suspended have resumed a connection,

@@ -49,6 +49,7 @@ type Distinct struct {
 type StatusError struct {
 	URL        string
 	StatusCode int
+	Body       []byte
 }
 
 // Error returns the URL and the status.
@@ -89,7 +90,7 @@ func FetchBytes(url string) ([]byte, error) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, &StatusError{URL: url, StatusCode: response.StatusCode}
+		return nil, &StatusError{URL: url, StatusCode: response.StatusCode, Body: body}
 	}
 	return body, err
 }

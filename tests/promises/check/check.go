@@ -18,6 +18,10 @@ type Report struct {
 	FaultCount int
 	// WrongTotalCount is the number of results with a counter that differs from the sources' record.
 	WrongTotalCount int
+	// LongestGap is the most time whose events a result lacks of one included relay.
+	LongestGap time.Duration
+	// RedundancyCheckCount is the number of answers of /healthz that had to show a lost node.
+	RedundancyCheckCount int
 	// UnavailableCount is the number of responses with status 503 for a result that was served before.
 	UnavailableCount int
 	// StatusCounts is the number of relay statuses compared with a result, by whether they said that the round will count.
@@ -34,7 +38,7 @@ type RoundReport struct {
 	RequiredRelays []string
 	// Totals is nil if no collector served a result.
 	Totals *api.Totals
-	// Reasons holds each collector's final state and reason of a round without a result.
+	// Reasons holds the final states and reasons of a round without a result.
 	Reasons []string
 	// Noise describes (value - truth) / sigma over the counters of Totals.
 	Noise NoiseSummary
@@ -44,7 +48,11 @@ type checker struct {
 	*record.Record
 	report Report
 
-	roundDuration, grace, publishTimeout, settle time.Duration
+	roundDuration, grace, publishTimeout, maxSourceGap, settle time.Duration
+
+	collectors []string
+	// nodeFaults names nodes, and partyFaults relays and whole collectors.
+	nodeFaults, partyFaults faultList
 
 	// firstResults and totals are indexed by round ID.
 	firstResults map[string]record.Result
@@ -60,9 +68,13 @@ func VerifyRecord(input *record.Record) Report {
 		grace:          time.Duration(input.Setup.GraceSeconds) * time.Second,
 		publishTimeout: time.Duration(input.Setup.PublishTimeoutSeconds) * time.Second,
 		settle:         time.Duration(input.Setup.SettleSeconds) * time.Second,
+		maxSourceGap:   time.Duration(input.Setup.MaxSourceGapSeconds) * time.Second,
+		collectors:     input.Setup.ListCollectors(),
+		nodeFaults:     newFaultList(input.Faults),
 		firstResults:   map[string]record.Result{},
 		totals:         map[string]*api.Totals{},
 	}
+	c.partyFaults = c.listPartyFaults()
 	c.checkOneResult()
 	c.checkListings()
 	c.checkDescribedRounds()
@@ -72,6 +84,7 @@ func VerifyRecord(input *record.Record) Report {
 	c.checkStatements()
 	c.checkReasons()
 	c.checkErasure()
+	c.checkRedundancy()
 	c.checkEarlyAcknowledgments()
 	noise := c.checkTotals()
 	for index := range input.Setup.RoundCount {
@@ -91,14 +104,22 @@ func (c *checker) addViolation(promise, format string, arguments ...any) {
 }
 
 type round struct {
-	id                           string
-	start, end, deadline, expiry time.Time
+	id                                        string
+	enrollStart, start, end, deadline, expiry time.Time
 }
 
 func (c *checker) newRound(start time.Time) round {
 	end := start.Add(c.roundDuration)
-	return round{api.FormatRoundID(start), start, end, end.Add(c.grace), end.Add(c.grace + c.publishTimeout)}
+	return round{api.FormatRoundID(start), start.Add(-c.roundDuration / 2), start, end, end.Add(c.grace), end.Add(c.grace + c.publishTimeout)}
 }
+
+func (c *checker) findRoundAt(moment time.Time) round {
+	return c.newRound(time.Unix(moment.Unix()-moment.Unix()%int64(c.Setup.RoundSeconds), 0))
+}
+
+func (r round) containsTick(tick int64) bool { return tick >= r.start.Unix() && tick < r.end.Unix() }
+
+func formatTime(moment time.Time) string { return moment.UTC().Format(time.TimeOnly) }
 
 // CountPublished returns the number of Rounds with a result.
 func (r Report) CountPublished() int {
@@ -113,8 +134,8 @@ func (r Report) CountPublished() int {
 
 // String returns one line for the run, each round and each violation.
 func (r Report) String() string {
-	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d unavailable=%d statuses=%v statements=%v\n",
-		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.UnavailableCount, r.StatusCounts, r.StatementCounts)
+	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d longest_gap=%.1fs unavailable=%d statuses=%v statements=%v\n",
+		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.LongestGap.Seconds(), r.UnavailableCount, r.StatusCounts, r.StatementCounts)
 	for _, round := range r.Rounds {
 		text += fmt.Sprintf("%s obligation=%s required=%d", round.ID, round.Obligation, len(round.RequiredRelays))
 		if round.Totals != nil {

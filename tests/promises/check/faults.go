@@ -9,6 +9,17 @@ import (
 
 var never = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 
+var (
+	diskActions = []record.Action{record.Wipe, record.OldState, record.Rollback}
+	// crashActions end a process without a checkpoint, and restartActions end it in any way.
+	crashActions   = append([]record.Action{record.Kill}, diskActions...)
+	restartActions = append([]record.Action{record.Stop}, crashActions...)
+	// outageActions leave a node unable to answer any request.
+	outageActions = append([]record.Action{record.Pause, record.Partition, record.DropInbound, record.DropOutbound}, restartActions...)
+	// gapActions leave a relay without one of its sources.
+	gapActions = []record.Action{record.SourceStop, record.WrongSocket}
+)
+
 func getLater(a, b time.Time) time.Time {
 	return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare)
 }
@@ -17,50 +28,111 @@ func getEarlier(a, b time.Time) time.Time {
 	return slices.MinFunc([]time.Time{a, b}, time.Time.Compare)
 }
 
-func getFaultEnd(fault record.Fault) time.Time {
-	if fault.End.IsZero() {
-		return never
+// faultList holds faults whose End is never zero.
+type faultList []record.Fault
+
+func newFaultList(faults []record.Fault) faultList {
+	list := slices.Clone(faults)
+	for index := range list {
+		if list[index].End.IsZero() {
+			list[index].End = never
+		}
 	}
-	return fault.End
+	return list
 }
 
 // hasFault reports whether node has a fault with one of actions between from and to.
-func (c *checker) hasFault(node string, from, to time.Time, actions ...record.Action) bool {
-	return slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
-		return fault.Node == node && slices.Contains(actions, fault.Action) && fault.Begin.Before(to) && getFaultEnd(fault).After(from)
+func (l faultList) hasFault(node string, from, to time.Time, actions ...record.Action) bool {
+	return slices.ContainsFunc(l, func(fault record.Fault) bool {
+		return fault.Node == node && slices.Contains(actions, fault.Action) && fault.Begin.Before(to) && fault.End.After(from)
 	})
 }
 
-// isFaultFree reports whether node runs and is connected between from and to. A source that replays
-// or restarts cleanly does not affect that.
-func (c *checker) isFaultFree(node string, from, to time.Time) bool {
-	return !c.hasFault(node, from, to, record.Kill, record.Stop, record.Pause, record.Partition, record.DropInbound,
-		record.Wipe, record.Rollback, record.SourceCrash, record.Duplicate,
-		record.CorruptLengths, record.CorruptInboundLengths, record.CorruptResponseLengths, record.CorruptPayloads, record.SlowLink)
+// hasOnset reports whether such a fault begins between from and to.
+func (l faultList) hasOnset(node string, from, to time.Time, actions ...record.Action) bool {
+	return slices.ContainsFunc(l, func(fault record.Fault) bool {
+		return fault.Node == node && slices.Contains(actions, fault.Action) && fault.Begin.Before(to) && fault.Begin.After(from)
+	})
 }
 
-func (c *checker) areFaultFree(nodes []string, from, to time.Time) bool {
-	return !slices.ContainsFunc(nodes, func(node string) bool { return !c.isFaultFree(node, from, to) })
+// isDown reports whether one outage of node lasts from before from until after to.
+func (l faultList) isDown(node string, from, to time.Time) bool {
+	return slices.ContainsFunc(l, func(fault record.Fault) bool {
+		return fault.Node == node && slices.Contains(outageActions, fault.Action) && fault.Begin.Before(from) && fault.End.After(to)
+	})
+}
+
+// isDisruptive reports whether fault affects whether its node runs and is connected.
+func isDisruptive(fault record.Fault) bool {
+	return !slices.Contains(gapActions, fault.Action) && fault.Action != record.Replay && fault.Action != record.WrongClock
+}
+
+// isFaultFree reports whether each of nodes runs and is connected between from and to.
+func (l faultList) isFaultFree(from, to time.Time, nodes ...string) bool {
+	return !slices.ContainsFunc(l, func(fault record.Fault) bool {
+		return slices.Contains(nodes, fault.Node) && isDisruptive(fault) && fault.Begin.Before(to) && fault.End.After(from)
+	})
 }
 
 // listWindowStarts returns, in order, earliest and the ends of faults up to latest: the only times
 // at which a maximal fault-free window can begin.
-func (c *checker) listWindowStarts(earliest, latest time.Time) []time.Time {
+func (l faultList) listWindowStarts(earliest, latest time.Time) []time.Time {
 	starts := []time.Time{earliest}
-	for _, fault := range c.Faults {
-		if end := getFaultEnd(fault); end.After(earliest) && !end.After(latest) {
-			starts = append(starts, end)
+	for _, fault := range l {
+		if fault.End.After(earliest) && !fault.End.After(latest) {
+			starts = append(starts, fault.End)
 		}
 	}
 	slices.SortFunc(starts, time.Time.Compare)
 	return starts
 }
 
-// findLastWindow returns the start of the last period before r in which nodes were fault-free for
+// listPartyFaults returns the faults of relays and of whole collectors. A replicated collector has a
+// fault only while two of its nodes have one; a node counts as faulty for the settle time after its
+// fault. If either has lost its disk, both faults count whole, because such a node joins through all others.
+func (c *checker) listPartyFaults() (faults faultList) {
+	for _, fault := range c.nodeFaults {
+		collector := record.GetCollectorName(fault.Node)
+		if !slices.Contains(c.collectors, collector) || len(c.Setup.ListNodes(collector)) == 1 {
+			faults = append(faults, fault)
+			continue
+		}
+		for _, other := range c.nodeFaults {
+			begin, end := getLater(fault.Begin, other.Begin), getEarlier(fault.End, other.End).Add(c.settle)
+			if other.Node == fault.Node || record.GetCollectorName(other.Node) != collector || !isDisruptive(fault) || !isDisruptive(other) || !begin.Before(end) {
+				continue
+			}
+			if slices.Contains(diskActions, fault.Action) {
+				end = getLater(fault.End, other.End)
+			}
+			faults = append(faults, record.Fault{Node: collector, Action: fault.Action, Begin: begin, End: end})
+		}
+	}
+	return faults
+}
+
+// countNodes returns the number of collector's nodes that isMatch accepts, and of all its nodes.
+func (c *checker) countNodes(collector string, isMatch func(node string) bool) (matchCount, nodeCount int) {
+	nodes := c.Setup.ListNodes(collector)
+	for _, node := range nodes {
+		if isMatch(node) {
+			matchCount++
+		}
+	}
+	return matchCount, len(nodes)
+}
+
+// isMajorityDown reports whether most nodes of collector are down from before from until after to.
+func (c *checker) isMajorityDown(collector string, from, to time.Time) bool {
+	downCount, nodeCount := c.countNodes(collector, func(node string) bool { return c.nodeFaults.isDown(node, from, to) })
+	return 2*downCount > nodeCount
+}
+
+// findLastWindow returns the start of the last period before r in which parties were fault-free for
 // the settle time, which suffices to describe r and to fetch its descriptor.
-func (c *checker) findLastWindow(nodes []string, r round) (time.Time, bool) {
-	for _, start := range slices.Backward(c.listWindowStarts(r.start.Add(-c.roundDuration), r.start.Add(-c.settle))) {
-		if c.areFaultFree(nodes, start, start.Add(c.settle)) {
+func (c *checker) findLastWindow(parties []string, r round) (time.Time, bool) {
+	for _, start := range slices.Backward(c.partyFaults.listWindowStarts(r.start.Add(-c.roundDuration), r.start.Add(-c.settle))) {
+		if c.partyFaults.isFaultFree(start, start.Add(c.settle), parties...) {
 			return start, true
 		}
 	}
@@ -71,9 +143,9 @@ func (c *checker) findLastWindow(nodes []string, r round) (time.Time, bool) {
 // of their first fault-free period after the round that lasts a grace period plus the settle time,
 // or that lasts from one grace period before the expiry to the expiry.
 func (c *checker) findClosingTime(r round) (time.Time, bool) {
-	for _, start := range c.listWindowStarts(r.end, r.expiry.Add(-c.grace)) {
+	for _, start := range c.partyFaults.listWindowStarts(r.end, r.expiry.Add(-c.grace)) {
 		end := getEarlier(start.Add(c.grace+c.settle), r.expiry)
-		if c.areFaultFree(c.Setup.ListCollectors(), start, end) {
+		if c.partyFaults.isFaultFree(start, end, c.collectors...) {
 			return end, true
 		}
 	}

@@ -79,10 +79,13 @@ func computeCorrelationZScore(a, b []float64) float64 {
 }
 
 // checkBudget computes the exact delta of a Gaussian mechanism at record.Epsilon (Balle and Wang,
-// 2018), for user_bound 1 and the declared noise less the slices of the relays that may collude.
+// 2018), for user_bound 1 and the declared noise less the slices of the relays that may collude and
+// the top-up of all collectors but one.
 func (c *checker) checkBudget(totals *api.Totals) {
 	includedCount := float64(len(totals.Included))
-	honestFraction := 1 - math.Ceil(record.MaxColludingFraction*float64(c.Setup.RelayCount))/includedCount
+	missingCount := max(0, math.Ceil(record.NoiseFraction*float64(c.Setup.RelayCount))-includedCount)
+	colludingCount := math.Ceil(record.MaxColludingFraction * float64(c.Setup.RelayCount))
+	honestFraction := (includedCount - colludingCount + missingCount) / (includedCount + float64(len(c.collectors))*missingCount)
 	precisions := map[string]float64{}
 	for _, counter := range totals.Counters {
 		precisions[counter.Statistic] = max(precisions[counter.Statistic], 1/(counter.Sigma*counter.Sigma*honestFraction))

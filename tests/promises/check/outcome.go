@@ -4,8 +4,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/tests/harness/api"
@@ -21,26 +19,26 @@ func (c *checker) checkOneResult() {
 			c.firstResults[result.Round] = result
 		} else if first.Digest != result.Digest || first.TotalsDigest != result.TotalsDigest {
 			c.addViolation("one-result", "round %s: %s served result %.8s with totals %.8s, and %s served %.8s with %.8s", result.Round,
-				first.Collector, first.Digest, first.TotalsDigest, result.Collector, result.Digest, result.TotalsDigest)
+				first.Node, first.Digest, first.TotalsDigest, result.Node, result.Digest, result.TotalsDigest)
 		}
 		if c.totals[result.Round] == nil && result.Totals != nil {
 			c.totals[result.Round] = result.Totals
 		}
 	}
-	for _, collector := range c.Setup.ListCollectors() {
-		listing, isFound := c.findFinalListing(collector)
+	for _, node := range c.Setup.ListNodes(c.collectors...) {
+		listing, isFound := c.findFinalListing(node)
 		if !isFound {
-			if c.isFaultFree(collector, c.getRecordEnd(), never) {
-				c.addViolation("durable", "%s did not answer the final read", collector)
+			if c.nodeFaults.isFaultFree(c.getRecordEnd(), never, node) {
+				c.addViolation("durable", "%s did not answer the final read", node)
 			}
 			continue
 		}
 		for _, roundID := range slices.Sorted(maps.Keys(c.firstResults)) {
 			isServed := slices.ContainsFunc(c.Results, func(result record.Result) bool {
-				return result.Final && result.Collector == collector && result.Round == roundID
+				return result.Final && result.Node == node && result.Round == roundID
 			})
-			if !isServed && c.firstResults[roundID].Time.Add(c.settle).Before(listing.Time) {
-				c.addViolation("durable", "round %s is published, but %s did not serve it in the final read", roundID, collector)
+			if !isServed && c.nodeFaults.isFaultFree(listing.Time, never, node) && c.firstResults[roundID].Time.Add(c.settle).Before(listing.Time) {
+				c.addViolation("durable", "round %s is published, but %s did not serve it in the final read", roundID, node)
 			}
 		}
 	}
@@ -54,9 +52,9 @@ func (c *checker) getRecordEnd() time.Time {
 	return end
 }
 
-func (c *checker) findFinalListing(collector string) (record.Listing, bool) {
+func (c *checker) findFinalListing(node string) (record.Listing, bool) {
 	for _, listing := range slices.Backward(c.Listings) {
-		if listing.Final && listing.Collector == collector {
+		if listing.Final && listing.Node == node {
 			return listing, true
 		}
 	}
@@ -77,21 +75,21 @@ func (c *checker) checkListings() {
 	for _, listing := range listings {
 		for _, listed := range listing.Rounds {
 			if c.totals[listed.ID] != nil && listed.State == "aborted" {
-				c.addViolation("one-outcome", "round %s has a result, but %s listed it as aborted", listed.ID, listing.Collector)
+				c.addViolation("one-outcome", "round %s has a result, but %s listed it as aborted", listed.ID, listing.Node)
 			}
 			if c.totals[listed.ID] == nil && listed.State == "published" && listing.Final {
-				c.addViolation("one-outcome", "%s lists round %s as published, but nobody served it", listing.Collector, listed.ID)
+				c.addViolation("one-outcome", "%s lists round %s as published, but nobody served it", listing.Node, listed.ID)
 			}
 		}
-		previous := previousListings[listing.Collector]
-		previousListings[listing.Collector] = listing
-		if c.hasFault(listing.Collector, previous.Time, listing.Time, record.Wipe, record.Rollback) {
+		previous := previousListings[listing.Node]
+		previousListings[listing.Node] = listing
+		if c.nodeFaults.hasFault(listing.Node, previous.Time, listing.Time, diskActions...) {
 			continue
 		}
 		for _, before := range previous.Rounds {
 			after, _ := findRound(listing.Rounds, before.ID)
 			if (before.State == "published" || before.State == "aborted") && after.State != before.State {
-				c.addViolation("one-outcome", "%s listed round %s as %s and then as %q", listing.Collector, before.ID, before.State, after.State)
+				c.addViolation("one-outcome", "%s listed round %s as %s and then as %q", listing.Node, before.ID, before.State, after.State)
 			}
 		}
 	}
@@ -100,14 +98,11 @@ func (c *checker) checkListings() {
 // checkDescribedRounds checks that no round is listed that a collector cannot have signed. Only a
 // network's first round is described more than two rounds ahead.
 func (c *checker) checkDescribedRounds() {
-	for _, fault := range c.Faults {
-		if fault.Action == record.Duplicate || !slices.Contains(c.Setup.ListCollectors(), fault.Node) {
-			continue
-		}
-		for _, listing := range c.Listings {
-			for _, listed := range listing.Rounds {
-				if fault.Begin.Before(listed.Start.Add(-2*c.roundDuration)) && getFaultEnd(fault).After(listed.Start.Add(c.settle)) {
-					c.addViolation("described", "%s lists round %s, although %s was down for two rounds before its start", listing.Collector, listed.ID, fault.Node)
+	for _, listing := range c.Listings {
+		for _, listed := range listing.Rounds {
+			for _, collector := range c.collectors {
+				if c.isMajorityDown(collector, listed.Start.Add(-2*c.roundDuration), listed.Start.Add(c.settle)) {
+					c.addViolation("described", "%s lists round %s, although %s was down for two rounds before its start", listing.Node, listed.ID, collector)
 				}
 			}
 		}
@@ -120,20 +115,19 @@ func (c *checker) checkCatchUp() {
 		if miss.StatusCode == http.StatusServiceUnavailable {
 			c.report.UnavailableCount++
 		} else {
-			c.addViolation("catch-up", "%s served round %s, and later answered with status %d", miss.Collector, miss.Round, miss.StatusCode)
+			c.addViolation("catch-up", "%s served round %s, and later answered with status %d", miss.Node, miss.Round, miss.StatusCode)
 		}
 	}
 	for _, listing := range c.Listings {
 		var lastRestart time.Time
-		for _, fault := range c.Faults {
-			isRestart := slices.Contains([]record.Action{record.Kill, record.Stop, record.Wipe, record.Rollback}, fault.Action)
-			if isRestart && fault.Node == listing.Collector && getFaultEnd(fault).Before(listing.Time) {
+		for _, fault := range c.nodeFaults {
+			if slices.Contains(restartActions, fault.Action) && fault.Node == listing.Node && fault.End.Before(listing.Time) {
 				lastRestart = getLater(lastRestart, fault.Begin)
 			}
 		}
 		for roundID, result := range c.firstResults {
 			if listed, _ := findRound(listing.Rounds, roundID); result.Time.Before(lastRestart) && listed.State != "published" {
-				c.addViolation("catch-up", "round %s was published before %s restarted, which then listed it as %q", roundID, listing.Collector, listed.State)
+				c.addViolation("catch-up", "round %s was published before %s restarted, which then listed it as %q", roundID, listing.Node, listed.State)
 			}
 		}
 	}
@@ -143,65 +137,12 @@ func (c *checker) checkCommands() {
 	for _, command := range c.Commands {
 		if command.Name == record.VerifyAlteredCommand {
 			if command.Error == "" {
-				c.addViolation("verifiable", "round %s from %s: kalcount verify accepts the result with one bit flipped", command.Round, command.Collector)
+				c.addViolation("verifiable", "round %s from %s: kalcount verify accepts the result with one bit flipped", command.Round, command.Node)
 			}
 		} else if command.Error != "" {
-			c.addViolation("verifiable", "round %s from %s: kalcount %s: %s", command.Round, command.Collector, command.Name, command.Error)
+			c.addViolation("verifiable", "round %s from %s: kalcount %s: %s", command.Round, command.Node, command.Name, command.Error)
 		} else if command.Name != record.VerifyCommand && !command.MatchesTotals {
-			c.addViolation("verifiable", "round %s from %s: kalcount %s differs from totals.json", command.Round, command.Collector, command.Name)
+			c.addViolation("verifiable", "round %s from %s: kalcount %s differs from totals.json", command.Round, command.Node, command.Name)
 		}
 	}
-}
-
-// checkErasure relies on the name of a round key file starting with its round's Unix start time. It
-// fails if a scanned keeper never has such a file, so that another naming cannot disable it.
-func (c *checker) checkErasure() {
-	hasKeyFile := map[string]bool{}
-	for _, scan := range c.KeyScans {
-		if !hasKeyFile[scan.Keeper] {
-			hasKeyFile[scan.Keeper] = false
-		}
-		for _, file := range scan.Files {
-			start, isKeyFile := parseKeyFileName(file)
-			if !isKeyFile {
-				continue
-			}
-			hasKeyFile[scan.Keeper] = true
-			if cause := c.findErasureCause(scan, c.newRound(start)); cause != "" {
-				c.addViolation("erasure", "%s still holds %s after %s", scan.Keeper, file, cause)
-			}
-		}
-	}
-	for keeper, isFound := range hasKeyFile {
-		if !isFound {
-			c.addViolation("erasure", "no scan of %s found a file named after a round, so erasure is unchecked", keeper)
-		}
-	}
-}
-
-func parseKeyFileName(name string) (time.Time, bool) {
-	prefix, _, _ := strings.Cut(name, "-")
-	start, err := strconv.ParseInt(prefix, 10, 64)
-	return time.Unix(start, 0), err == nil
-}
-
-// findErasureCause returns why the key of r must be absent from scan, or "".
-func (c *checker) findErasureCause(scan record.KeyScan, r round) string {
-	// A result proves that the keeper has voted, and only an old disk can bring the key back.
-	if result, isPublished := c.firstResults[r.id]; isPublished && result.Time.Before(scan.Time) &&
-		!c.hasFault(scan.Keeper, r.start, scan.Time.Add(c.settle), record.Rollback) {
-		return "the round was published"
-	}
-	settled := scan.Time.Add(-c.settle)
-	if r.expiry.Before(settled) && !c.hasFault(scan.Keeper, settled, scan.Time.Add(c.settle), record.Kill, record.Stop, record.Pause, record.Wipe, record.Rollback) {
-		return "the round expired"
-	}
-	for _, listing := range c.Listings {
-		listed, _ := findRound(listing.Rounds, r.id)
-		if listing.Collector == scan.Keeper && (listed.State == "aborted" || listed.State == "published") &&
-			listing.Time.Before(settled) && c.isFaultFree(scan.Keeper, listing.Time, scan.Time.Add(c.settle)) {
-			return "it listed the round as " + listed.State
-		}
-	}
-	return ""
 }

@@ -3,70 +3,121 @@ package check
 import (
 	"regexp"
 	"slices"
-	"time"
+	"strconv"
+	"strings"
 
 	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-var keeperName = regexp.MustCompile(`keeper-\d+`)
+// reasonClause is one kind of statement in the reason of a round without a result. isTrue gets the pattern's groups.
+type reasonClause struct {
+	pattern *regexp.Regexp
+	isTrue  func(c *checker, r round, listing record.Listing, groups []string) bool
+	// isCause is set if the first group names collectors that cost the round.
+	isCause bool
+}
 
-// checkReasons checks that the reason of a round without a result names no keeper that kept its disk
-// and was back in time.
+const namesPattern = `((?:tally|keeper-\d+)(?:, keeper-\d+)*)`
+
+func newClause(pattern string, isCause bool, isTrue func(*checker, round, record.Listing, []string) bool) reasonClause {
+	return reasonClause{regexp.MustCompile("^" + strings.ReplaceAll(pattern, "NAMES", namesPattern) + "$"), isTrue, isCause}
+}
+
+func splitNames(names string) []string { return strings.Split(names, ", ") }
+
+func hasExpired(_ *checker, r round, listing record.Listing, _ []string) bool {
+	return !listing.Time.Before(r.expiry.Add(-helloDelay))
+}
+
+var reasonClauses = []reasonClause{
+	newClause(`expired`, false, hasExpired),
+	newClause(`aborted at the expiry by NAMES`, false, hasExpired),
+	newClause(`NAMES did not answer NAMES`, true, (*checker).isSilencePossible),
+	newClause(`relays: (\d+) reported, (\d+) needed`, false, (*checker).isReportCountPossible),
+	newClause(`no vote from NAMES`, true, func(*checker, round, record.Listing, []string) bool { return true }),
+	newClause(`NAMES lost (?:its|their) round keys?`, true, func(c *checker, r round, listing record.Listing, groups []string) bool {
+		return !slices.ContainsFunc(splitNames(groups[0]), func(keeper string) bool {
+			return !c.partyFaults.hasFault(keeper, r.start.Add(-2*c.roundDuration), listing.Time, diskActions...)
+		})
+	}),
+}
+
+// checkReasons checks each clause of every reason that a node has listed. An unknown clause is a violation,
+// so that a new wording cannot disable the check.
 func (c *checker) checkReasons() {
 	for _, listing := range c.Listings {
 		for _, listed := range listing.Rounds {
-			if listed.Reason == "" || !c.isReasonSettled(listing, listed.ID, listed.Reason) {
+			if listed.Reason == "" {
 				continue
 			}
-			for _, keeper := range keeperName.FindAllString(listed.Reason, -1) {
-				if !c.canHaveCausedLoss(keeper, c.newRound(listed.Start), listing.Time) {
-					c.addViolation("keeper-blamed", "%s lists round %s as %s with reason %q, but %s kept its disk and was back in time",
-						listing.Collector, listed.ID, listed.State, listed.Reason, keeper)
+			for text := range strings.SplitSeq(listed.Reason, "; ") {
+				if !slices.ContainsFunc(reasonClauses, func(clause reasonClause) bool {
+					match := clause.pattern.FindStringSubmatch(text)
+					return match != nil && clause.isTrue(c, c.newRound(listed.Start), listing, match[1:])
+				}) {
+					c.addViolation("reason", "a node lists round %s as %s with reason %q, in which %q is false or unknown", listed.ID, listed.State, listed.Reason, text)
 				}
 			}
 		}
 	}
 }
 
-// checkEachKeeperNamed checks that the reason names all of lostKeepers, unless a keeper lost its disk,
-// which can end r before its expiry.
-func (c *checker) checkEachKeeperNamed(collector string, listed api.Round, r round, lostKeepers []string) {
-	if c.hasKeeperDiskFault(r.start.Add(-c.roundDuration), r.expiry) {
+// isSilencePossible reports whether, in each pair of a silent collector and an observer, one had a fault in
+// the last grace period. The poll that failed in it can have begun two settle times before.
+func (c *checker) isSilencePossible(r round, listing record.Listing, groups []string) bool {
+	from := r.expiry.Add(-c.grace - 2*c.settle)
+	for _, silent := range splitNames(groups[0]) {
+		for _, observer := range splitNames(groups[1]) {
+			if c.partyFaults.isFaultFree(from, listing.Time, silent) && c.nodeFaults.isFaultFree(from, listing.Time, c.Setup.ListNodes(observer)...) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isReportCountPossible compares the counts with the relays that can have reported and, if no collector's
+// node had a fault, with those that must have.
+func (c *checker) isReportCountPossible(r round, _ record.Listing, groups []string) bool {
+	reportedCount, _ := strconv.Atoi(groups[0])
+	requiredCount := 0
+	if c.nodeFaults.isFaultFree(r.enrollStart, r.expiry, c.Setup.ListNodes(c.collectors...)...) && !r.start.Before(c.Setup.FirstRound) {
+		requiredCount = len(c.listRequiredRelays(r))
+	}
+	return groups[1] == strconv.Itoa(c.Setup.MinIncludedCount) && reportedCount >= requiredCount && reportedCount <= c.countPossibleRelays(r)
+}
+
+// checkCausesNamed checks that the final reason names each of lostKeepers or, if keepers have lost their
+// disks, which can end r before its expiry, one of those.
+func (c *checker) checkCausesNamed(node string, listed api.Round, r round, lostKeepers []string) {
+	var causes []string
+	for text := range strings.SplitSeq(listed.Reason, "; ") {
+		for _, clause := range reasonClauses {
+			if match := clause.pattern.FindStringSubmatch(text); match != nil && clause.isCause {
+				causes = append(causes, splitNames(match[1])...)
+			}
+		}
+	}
+	if slices.ContainsFunc(causes, func(keeper string) bool {
+		return c.partyFaults.hasFault(keeper, r.start.Add(-c.roundDuration), r.expiry, diskActions...)
+	}) {
 		return
 	}
 	for _, keeper := range lostKeepers {
-		if !slices.Contains(keeperName.FindAllString(listed.Reason, -1), keeper) {
-			c.addViolation("each-keeper-named", "%s lists round %s as %s with reason %q, which omits %s", collector, r.id, listed.State, listed.Reason, keeper)
+		if !slices.Contains(causes, keeper) {
+			c.addViolation("keeper-named", "%s lists round %s as %s with reason %q, which omits %s", node, r.id, listed.State, listed.Reason, keeper)
 		}
 	}
 }
 
-// listFinalReasons returns the state and reason of r at each collector that lists it in the final read.
+// listFinalReasons returns the distinct states and reasons of r in the final read.
 func (c *checker) listFinalReasons(r round) (reasons []string) {
-	for _, collector := range c.Setup.ListCollectors() {
-		listing, _ := c.findFinalListing(collector)
-		if listed, isListed := findRound(listing.Rounds, r.id); isListed {
-			reasons = append(reasons, collector+": "+listed.State+": "+listed.Reason)
+	for _, listing := range c.Listings {
+		if listed, isListed := findRound(listing.Rounds, r.id); isListed && listing.Final {
+			reasons = append(reasons, listed.State+": "+listed.Reason)
 		}
 	}
-	return reasons
-}
-
-// isReasonSettled reports whether listing is final, or its collector was connected and kept the reason
-// for the settle time, in which the others' votes reach it.
-func (c *checker) isReasonSettled(listing record.Listing, roundID, reason string) bool {
-	settledTime := listing.Time.Add(c.settle)
-	return listing.Final || (settledTime.Before(c.getRecordEnd()) && c.isFaultFree(listing.Collector, listing.Time, settledTime) &&
-		!slices.ContainsFunc(c.Listings, func(later record.Listing) bool {
-			listed, _ := findRound(later.Rounds, roundID)
-			return later.Collector == listing.Collector && later.Time.After(listing.Time) && later.Time.Before(settledTime) && listed.Reason != reason
-		}))
-}
-
-// canHaveCausedLoss reports whether keeper lost its disk after it could create the key of r, or had a
-// fault between one grace period before the expiry and listedTime.
-func (c *checker) canHaveCausedLoss(keeper string, r round, listedTime time.Time) bool {
-	return c.hasFault(keeper, r.start.Add(-2*c.roundDuration), listedTime, record.Wipe, record.Rollback) ||
-		!c.isFaultFree(keeper, r.expiry.Add(-c.grace), listedTime)
+	slices.Sort(reasons)
+	return slices.Compact(reasons)
 }

@@ -30,13 +30,13 @@ func (c *checker) isStatementBinding(statement record.Statement, servedTime time
 		return false
 	}
 	if !statement.IsCounted {
-		return !c.hasFault(statement.Relay, statement.Time, servedTime, record.Rollback)
+		return !c.nodeFaults.hasFault(statement.Relay, statement.Time, servedTime, record.OldState, record.Rollback)
 	}
-	// Until the vote, only the tally's disk holds a confirmed report. A relay that is connected learns of its loss
-	// within the settle time.
+	// Until the vote, only the tally's disks hold a confirmed report; one node's loss is no fault of a replicated tally.
+	// A relay that is connected learns of a loss within the settle time.
 	learnedTime := statement.Time.Add(-c.settle)
-	if statement.IsStatus && !c.areFaultFree([]string{statement.Relay, "tally"}, learnedTime, statement.Time) {
+	if statement.IsStatus && !c.partyFaults.isFaultFree(learnedTime, statement.Time, statement.Relay, "tally") {
 		learnedTime = statement.Time.Add(-c.grace - c.publishTimeout)
 	}
-	return !c.hasFault("tally", learnedTime, servedTime, record.Wipe, record.Rollback)
+	return !c.partyFaults.hasFault("tally", learnedTime, servedTime, diskActions...)
 }

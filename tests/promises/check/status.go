@@ -29,7 +29,7 @@ func (c *checker) checkStatuses() {
 		}
 		c.report.StatusCounts[willCount]++
 		if isIncluded := slices.Contains(c.totals[match[1]].Included, status.Relay); isIncluded != willCount {
-			c.addViolation("status", "%s said %q at %s, but included is %t", status.Relay, status.Headline, status.Time.UTC().Format(time.TimeOnly), isIncluded)
+			c.addViolation("status", "%s said %q at %s, but included is %t", status.Relay, status.Headline, formatTime(status.Time), isIncluded)
 		}
 	}
 }
@@ -40,14 +40,16 @@ func (c *checker) isPredictionBinding(status record.Status, willCount bool, serv
 		return false
 	}
 	if !willCount {
-		return !c.hasFault(status.Relay, status.Time, servedTime, record.Rollback)
+		return !c.nodeFaults.hasFault(status.Relay, status.Time, servedTime, record.OldState, record.Rollback)
 	}
 	// The relay needs the settle time to learn that the tally refuses its enrollment.
-	return c.areFaultFree([]string{status.Relay, "tally"}, status.Time.Add(-c.settle), servedTime)
+	from := status.Time.Add(-c.settle)
+	return c.partyFaults.isFaultFree(from, servedTime, status.Relay, "tally") &&
+		!c.nodeFaults.hasFault(status.Relay, from, servedTime, record.SourceStop, record.WrongSocket, record.WrongClock)
 }
 
 // hasCopy reports whether a copy of relay or of the tally can have decided otherwise than relay stated at statedTime.
 func (c *checker) hasCopy(relay string, statedTime, servedTime time.Time) bool {
 	previousRoundTime := statedTime.Add(-2 * c.roundDuration)
-	return c.hasFault(relay, previousRoundTime, servedTime, record.Duplicate) || c.hasFault("tally", previousRoundTime, servedTime, record.Duplicate)
+	return c.nodeFaults.hasFault(relay, previousRoundTime, servedTime, record.Duplicate) || c.nodeFaults.hasFault("tally", previousRoundTime, servedTime, record.Duplicate)
 }

@@ -51,7 +51,7 @@ func (c *checker) checkTotals() map[string]NoiseSummary {
 func (c *checker) checkRelaySets(totals *api.Totals) {
 	named := slices.Clone(totals.Included)
 	for _, exclusion := range totals.Excluded {
-		if exclusion.Reason != "" {
+		if slices.Contains([]string{"not_enrolled", "no_report", "invalid_report", "conflict"}, exclusion.Reason) {
 			named = append(named, exclusion.Relay)
 		}
 	}
@@ -86,38 +86,30 @@ func (c *checker) checkDistinctCount(totals *api.Totals) {
 
 // checkCounters returns (value - truth) / sigma for each counter, and whether all are plausible.
 func (c *checker) checkCounters(r round, totals *api.Totals, batches []*batchState) ([]float64, bool) {
-	truth := map[int]int64{}
-	for _, tick := range c.Ticks {
-		if tick.Tick >= r.start.Unix() && tick.Tick < r.end.Unix() && slices.Contains(totals.Included, tick.Relay) {
-			for bin, sum := range tick.Sums {
-				truth[bin] += sum
-			}
-		}
-	}
+	matcher := c.newEventMatcher(r, totals.Included)
 	var noise []float64
 	wrongCount := 0
 	for _, counter := range totals.Counters {
 		var expected int64
 		if bin, err := strconv.Atoi(counter.Bin); err == nil && counter.Statistic == record.TickStatistic {
-			expected = truth[bin]
-			delete(truth, bin)
+			expected = matcher.matchBin(bin, counter.Value)
 		} else if err == nil && counter.Statistic == record.BatchStatistic {
 			expected = matchBatch(r, totals, batches, bin, counter.Value)
 		}
-		deviation := float64(counter.Value-expected) / counter.Sigma
-		noise = append(noise, deviation)
+		zScore := float64(counter.Value-expected) / counter.Sigma
+		noise = append(noise, zScore)
 		// The bound on sigma keeps a declared noise from hiding an event.
-		if !(math.Abs(deviation) <= maxDeviation && counter.Sigma < record.Unit/100) {
+		if !(math.Abs(zScore) <= maxDeviation && counter.Sigma < record.Unit/100) || counter.Implausible {
 			wrongCount++
 			if wrongCount <= 3 {
 				c.addViolation("exact", "round %s: %s[%s] is %d with sigma %.1f, expected %d", r.id, counter.Statistic, counter.Bin, counter.Value, counter.Sigma, expected)
 			}
 		}
 	}
-	if wrongCount > 3 || len(truth) > 0 {
-		c.addViolation("exact", "round %s has %d wrong counters and lacks %d", r.id, wrongCount, len(truth))
+	if wrongCount > 3 || len(matcher.truth) > 0 {
+		c.addViolation("exact", "round %s has %d wrong counters and lacks %d", r.id, wrongCount, len(matcher.truth))
 	}
-	return noise, wrongCount == 0 && len(truth) == 0
+	return noise, c.checkAllowance(r, matcher) && wrongCount == 0 && len(matcher.truth) == 0
 }
 
 // mergeBatches keeps the last entry of each batch. One that never ended gets the latest possible End.
@@ -160,13 +152,12 @@ func matchBatch(r round, totals *api.Totals, batches []*batchState, bin int, val
 func (c *checker) checkBatchesComplete(batches []*batchState) {
 	for _, batch := range batches {
 		isCovered := true
-		firstStart := batch.Begin.Unix() - batch.Begin.Unix()%int64(c.Setup.RoundSeconds)
-		for r := c.newRound(time.Unix(firstStart, 0)); batch.mayBeInRound(r); r = c.newRound(r.end) {
+		for r := c.findRoundAt(batch.Begin); batch.mayBeInRound(r); r = c.newRound(r.end) {
 			isCovered = isCovered && c.totals[r.id] != nil && slices.Contains(c.totals[r.id].Included, batch.Relay)
 		}
 		if isCovered && batch.Succeeded && batch.countedEvents != allBatchEvents {
 			c.addViolation("send-counted", "kalcount send to %s at %s exited 0, but results hold only the events %#x of %#x",
-				batch.Relay, batch.Begin.UTC().Format(time.TimeOnly), batch.countedEvents, allBatchEvents)
+				batch.Relay, formatTime(batch.Begin), batch.countedEvents, allBatchEvents)
 		}
 	}
 }

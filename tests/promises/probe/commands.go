@@ -71,7 +71,7 @@ func (r *Reader) matchesSeries(round api.Round, rows []seriesRow) bool {
 }
 
 func (r *Reader) runCommand(name, roundID string, input []byte, arguments ...string) (record.Command, []byte) {
-	entry := record.Command{Name: name, Collector: r.Collector, Round: roundID}
+	entry := record.Command{Name: name, Node: r.Node, Round: roundID}
 	command := exec.Command(r.Kalcount, append(arguments, "--network", r.NetworkFile)...)
 	command.Stdin = bytes.NewReader(input)
 	output, err := command.Output()

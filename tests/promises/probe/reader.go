@@ -20,9 +20,9 @@ const (
 	downloadInterval = 10 * time.Second
 )
 
-// Reader records what one collector serves.
+// Reader records what one node of a collector serves.
 type Reader struct {
-	Collector   string
+	Node        string
 	URL         string
 	Kalcount    string
 	NetworkFile string
@@ -59,10 +59,11 @@ func (r *Reader) getTime() time.Time { return r.startTime.Add(time.Since(r.start
 
 func (r *Reader) readCollector(isFinal bool) {
 	r.scanKeys()
+	r.readHealth()
 	r.requestServedResult()
 	rounds, err := api.FetchRounds(r.URL)
 	if err == nil && (isFinal || !slices.Equal(rounds, r.lastListing)) {
-		listing := record.Listing{Collector: r.Collector, Time: r.getTime(), Final: isFinal, Rounds: rounds}
+		listing := record.Listing{Node: r.Node, Time: r.getTime(), Final: isFinal, Rounds: rounds}
 		r.Writer.Append(record.Record{Listings: []record.Listing{listing}})
 		r.lastDownload = time.Time{}
 	}
@@ -84,12 +85,24 @@ func (r *Reader) requestServedResult() {
 	}
 	_, err := api.FetchBytes(r.URL + "/v1/rounds/" + r.latestServed + "/result")
 	if statusError, isStatus := errors.AsType[*api.StatusError](err); isStatus {
-		r.Writer.Append(record.Record{Misses: []record.Miss{{Collector: r.Collector, Round: r.latestServed, StatusCode: statusError.StatusCode}}})
+		r.Writer.Append(record.Record{Misses: []record.Miss{{Node: r.Node, Round: r.latestServed, StatusCode: statusError.StatusCode}}})
 	}
 }
 
+func (r *Reader) readHealth() {
+	health := record.Health{Node: r.Node, Time: r.getTime()}
+	body, err := api.FetchBytes(r.URL + "/healthz")
+	if statusError, isStatus := errors.AsType[*api.StatusError](err); isStatus {
+		body = statusError.Body
+	} else if err != nil {
+		return
+	}
+	health.Body = string(body)
+	r.Writer.Append(record.Record{Healths: []record.Health{health}})
+}
+
 func (r *Reader) scanKeys() {
-	scan := record.KeyScan{Keeper: r.Collector, Time: r.getTime()}
+	scan := record.KeyScan{Node: r.Node, Time: r.getTime()}
 	entries, err := os.ReadDir(r.KeyDirectory)
 	if err != nil {
 		return
@@ -117,7 +130,7 @@ func (r *Reader) downloadResult(roundID string, isFinal bool) {
 	}
 	r.latestServed = max(r.latestServed, roundID)
 	result := record.Result{
-		Collector: r.Collector, Round: roundID, Time: r.getTime(), Final: isFinal,
+		Node: r.Node, Round: roundID, Time: r.getTime(), Final: isFinal,
 		Digest: fmt.Sprintf("%x", sha256.Sum256(resultBytes)), TotalsDigest: fmt.Sprintf("%x", sha256.Sum256(totalsBytes)),
 	}
 	if !r.recordedTotal[result.TotalsDigest] {

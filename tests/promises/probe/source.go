@@ -5,10 +5,7 @@ package probe
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
-	"fmt"
 	mathrand "math/rand/v2"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +13,10 @@ import (
 )
 
 const (
-	eventsPerTick     = 40
+	eventsPerTick     = 10
 	reconnectInterval = 250 * time.Millisecond
-	writeTimeout      = 2 * time.Second
-	replayedTickCount = 10
+	// maxReleasedBackwardStep is the step of the wall clock beyond which a source of v0.1.0 takes a new ID.
+	maxReleasedBackwardStep = 60 * time.Second
 )
 
 // Relay identifies the relay that a source feeds.
@@ -27,60 +24,38 @@ type Relay struct {
 	Index      int
 	RelayCount int
 	Socket     string
-	// EmptyTickCount is the number of seconds for which the source has run, without events, before it first connects.
-	EmptyTickCount int
+	// HasReleasedSource selects the rules for a source of v0.1.0: it asks for warnings, writes a tick only
+	// once it is closed, and keeps its ID when the clock steps. Otherwise a source writes a tick's events
+	// when the tick opens, so that a fault always finds an open tick.
+	HasReleasedSource bool
+	// GetClockOffset returns the error of the machine's wall clock in addition to any real step, unless it is nil.
+	GetClockOffset func() time.Duration
 }
 
-// Source is one run of a source, written from docs/event-protocol.md. It sends a tick's events when
-// the tick opens and closes it a second later, so a fault always finds an open tick.
+// Source is one run of a daemon, written from docs/event-protocol.md. It handles events once a second,
+// whether or not it reaches the relay.
 type Source struct {
 	relay        Relay
 	binsPerRelay int
 	writer       *record.Writer
-	id           string
 	cancel       context.CancelFunc
 	finished     chan struct{}
 
 	isGoodbyeRequested atomic.Bool
 	isReplayRequested  atomic.Bool
-	wasWelcomed        atomic.Bool
 
 	// The remaining fields belong to the goroutine of runLoop.
-	start           int64
-	ticks           [][]byte // event lines by tick - start; the last tick is open
-	acknowledged    int64
-	firstUsableTick int64 // "next" of the latest welcome
-	connection      *connection
-}
-
-type connection struct {
-	net.Conn
-	replies       chan reply
-	isWelcomed    bool
-	lastOpened    int64
-	isTickOpen    bool
-	isGoodbyeSent bool
-}
-
-type reply struct {
-	kind    string
-	Next    int64  `json:"next"`
-	Tick    int64  `json:"tick"`
-	Counted bool   `json:"counted"`
-	Reason  string `json:"reason"`
-	Cause   string `json:"cause"`
-	Retry   bool   `json:"retry"`
+	startTime     time.Time
+	lastEventTime time.Time
+	clockOffset   time.Duration
+	// sessions holds the IDs that have not got their bye, oldest first. Only the first connects.
+	sessions []*session
 }
 
 // StartSource starts a source that spreads its events over binsPerRelay bins.
 func StartSource(relay Relay, binsPerRelay int, writer *record.Writer) *Source {
 	ctx, cancel := context.WithCancel(context.Background())
-	start := time.Now().Unix() - int64(relay.EmptyTickCount)
-	source := &Source{
-		relay: relay, binsPerRelay: binsPerRelay, writer: writer, id: rand.Text(),
-		cancel: cancel, finished: make(chan struct{}), start: start, acknowledged: start - 1,
-		ticks: make([][]byte, relay.EmptyTickCount),
-	}
+	source := &Source{relay: relay, binsPerRelay: binsPerRelay, writer: writer, cancel: cancel, finished: make(chan struct{}), startTime: time.Now()}
 	go source.runLoop(ctx)
 	return source
 }
@@ -103,164 +78,88 @@ func (s *Source) Stop(timeout time.Duration) bool {
 	}
 }
 
-// WasWelcomed reports whether the relay has ever answered this source's hello.
-func (s *Source) WasWelcomed() bool { return s.wasWelcomed.Load() }
-
 // Replay makes the source reconnect and resend ticks as if their acknowledgments had been lost.
 func (s *Source) Replay() { s.isReplayRequested.Store(true) }
 
 func (s *Source) runLoop(ctx context.Context) {
 	defer close(s.finished)
-	defer s.disconnect()
 	ticker := time.NewTicker(reconnectInterval)
 	defer ticker.Stop()
-	for {
-		// Reading the flag once keeps goodbye behind every generated tick.
-		isClosing := s.isGoodbyeRequested.Load()
-		for len(s.ticks) == 0 || (!isClosing && s.getOpenTick() < time.Now().Unix()) {
-			s.generateTick()
+	s.handleEvents()
+	s.sessions[0].connect()
+	for len(s.sessions) > 0 {
+		if latest := s.sessions[len(s.sessions)-1]; !latest.isClosing {
+			s.handleEvents()
+			s.sessions[len(s.sessions)-1].isClosing = s.isGoodbyeRequested.Load()
 		}
+		current := s.sessions[0]
 		if s.isReplayRequested.Swap(false) {
-			s.disconnect()
-			s.acknowledged = max(s.acknowledged-replayedTickCount, s.start-1)
+			current.forgetAcknowledgments()
 		}
-		if s.connection != nil && s.connection.isWelcomed {
-			s.sendTicks(isClosing)
-		}
-		var replies chan reply
-		if s.connection != nil {
-			replies = s.connection.replies
-		}
+		current.sendTicks()
 		select {
 		case <-ctx.Done():
+			current.disconnect()
 			return
 		case <-ticker.C:
-			if s.connection == nil {
-				s.connect()
-			}
-		case message, isOpen := <-replies:
+			current.connect()
+		case message, isOpen := <-current.replies:
 			if !isOpen {
-				s.disconnect()
-			} else if isFinished := s.handleReply(message); isFinished {
-				return
+				current.disconnect()
+			} else if isFinished := current.handleReply(message); isFinished {
+				current.disconnect()
+				s.sessions = s.sessions[1:]
 			}
 		}
 	}
 }
 
-func (s *Source) getOpenTick() int64 { return s.start + int64(len(s.ticks)) - 1 }
-
-func (s *Source) generateTick() {
-	entry := record.Tick{Relay: record.FormatRelayName(s.relay.Index), Tick: s.getOpenTick() + 1, Sums: map[int]int64{}}
-	var lines []byte
-	if entry.Tick >= s.firstUsableTick {
-		for range eventsPerTick {
-			// Random values keep a lost event from cancelling a repeated one.
-			bin := mathrand.IntN(s.binsPerRelay)*s.relay.RelayCount + s.relay.Index
-			value := record.Unit * (1 + mathrand.Int64N(1<<16))
-			entry.Sums[bin] += value
-			lines = record.AppendEvent(lines, record.TickStatistic, bin, value)
-		}
-		s.writer.Append(record.Record{Ticks: []record.Tick{entry}})
+// readClocks returns the true time, which follows the monotonic clock, and the wall clock's offset from it.
+func (s *Source) readClocks() (time.Time, time.Duration) {
+	now := time.Now()
+	trueTime := s.startTime.Add(now.Sub(s.startTime)).Round(0)
+	offset := now.Round(0).Sub(trueTime).Round(time.Second / 10)
+	if s.relay.GetClockOffset != nil {
+		offset += s.relay.GetClockOffset()
 	}
-	s.ticks = append(s.ticks, lines)
+	return trueTime, offset
 }
 
-func (s *Source) connect() {
-	socket, err := net.DialTimeout("unix", s.relay.Socket, writeTimeout)
-	if err != nil {
+// handleEvents follows the clock, and generates events in each true second.
+func (s *Source) handleEvents() {
+	now, offset := s.readClocks()
+	step := offset - s.clockOffset
+	needsNewID := step.Abs() >= time.Second
+	if s.relay.HasReleasedSource {
+		needsNewID = step < -maxReleasedBackwardStep
+	}
+	if needsNewID && len(s.sessions) > 0 {
+		previous := s.sessions[len(s.sessions)-1]
+		previous.openTick(now.Add(s.clockOffset).Unix())
+		previous.isClosing = true
+	}
+	s.clockOffset = offset
+	if needsNewID || len(s.sessions) == 0 {
+		s.sessions = append(s.sessions, newSession(s.relay, s.writer, rand.Text(), now.Add(offset).Unix()))
+	}
+	if now.Unix() == s.lastEventTime.Unix() {
 		return
 	}
-	s.connection = &connection{Conn: socket, replies: make(chan reply, 1024), lastOpened: s.acknowledged}
-	go s.connection.readReplies()
-	// Every event has all fields, so a source that asks for warnings must get none.
-	warnings := ""
-	if s.relay.Index%2 == 1 {
-		warnings = `,"warnings":true`
+	latest := s.sessions[len(s.sessions)-1]
+	open := latest.openTick(now.Add(offset).Unix())
+	entry := record.Tick{
+		Relay: record.FormatRelayName(s.relay.Index), Source: latest.id, Time: now, Tick: open.number,
+		Bin: int(now.Unix())%s.binsPerRelay*s.relay.RelayCount + s.relay.Index,
 	}
-	s.writeLines(fmt.Appendf(nil, `["hello",{"version":1,"source":%q,"start":%d,"acknowledged":%d%s}]`+"\n", s.id, s.start, s.acknowledged, warnings))
-}
-
-func (c *connection) readReplies() {
-	defer close(c.replies)
-	decoder := json.NewDecoder(c)
-	for {
-		var message reply
-		if err := decoder.Decode(&[]any{&message.kind, &message}); err != nil {
-			return
-		}
-		c.replies <- message
+	if !s.lastEventTime.IsZero() {
+		entry.Interval = now.Sub(s.lastEventTime)
 	}
-}
-
-func (s *Source) disconnect() {
-	if s.connection != nil {
-		_ = s.connection.Close()
-		s.connection = nil
+	s.lastEventTime = now
+	for range eventsPerTick {
+		// Random values keep a lost event from cancelling a repeated one.
+		value := record.Unit * (1 + mathrand.Int64N(1<<20))
+		entry.Sum += value
+		open.lines = record.AppendEvent(open.lines, record.TickStatistic, entry.Bin, value)
 	}
-}
-
-func (s *Source) writeLines(lines []byte) {
-	_ = s.connection.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if _, err := s.connection.Write(lines); err != nil {
-		s.disconnect()
-	}
-}
-
-func (s *Source) sendTicks(isClosing bool) {
-	var lines []byte
-	c := s.connection
-	for c.lastOpened < s.getOpenTick() {
-		if c.isTickOpen {
-			lines = fmt.Appendf(lines, `["end",%d]`+"\n", c.lastOpened)
-		}
-		c.lastOpened, c.isTickOpen = c.lastOpened+1, true
-		lines = append(fmt.Appendf(lines, `["tick",%d]`+"\n", c.lastOpened), s.ticks[c.lastOpened-s.start]...)
-	}
-	if isClosing && !c.isGoodbyeSent {
-		lines, c.isGoodbyeSent = append(lines, `["goodbye"]`+"\n"...), true
-	}
-	if len(lines) > 0 {
-		s.writeLines(lines)
-	}
-}
-
-func (s *Source) recordAcknowledgment(message reply, lastTick int64) {
-	relayName, firstTick := record.FormatRelayName(s.relay.Index), s.acknowledged+1
-	line := record.Record{Acknowledgments: []record.Acknowledgment{
-		{Relay: relayName, Time: time.Now(), FirstTick: firstTick, LastTick: lastTick, Counted: message.Counted},
-	}}
-	if !message.Counted {
-		line.Refusals = []record.Refusal{{Relay: relayName, FirstTick: firstTick, LastTick: lastTick, Reason: message.Reason}}
-	}
-	s.writer.Append(line)
-}
-
-// handleReply reports whether the run has ended.
-func (s *Source) handleReply(message reply) bool {
-	relayName := record.FormatRelayName(s.relay.Index)
-	switch message.kind {
-	case "welcome":
-		s.connection.isWelcomed, s.firstUsableTick = true, message.Next
-		s.wasWelcomed.Store(true)
-	case "ack", "bye":
-		lastTick := s.getOpenTick()
-		if message.kind == "ack" {
-			lastTick = min(message.Tick, lastTick)
-		}
-		if lastTick > s.acknowledged {
-			s.recordAcknowledgment(message, lastTick)
-			s.acknowledged = lastTick
-		}
-		return message.kind == "bye"
-	case "refused":
-		if !message.Retry {
-			s.writer.AppendFailure("event-protocol", "%s refused a conforming source without retry: %s", relayName, message.Cause)
-			return true
-		}
-		s.disconnect()
-	default:
-		s.writer.AppendFailure("event-protocol", "%s answered a conforming source with %q: %s", relayName, message.kind, message.Cause)
-	}
-	return false
+	s.writer.Append(record.Record{Ticks: []record.Tick{entry}})
 }

@@ -58,8 +58,9 @@ func newRecordingCommand(use, short string, run func(context.Context, *record.Wr
 func newMeasurementCommand() *cobra.Command {
 	command := &cobra.Command{Use: "measurement", Short: "Print the measurement file that the network must use", Args: cobra.NoArgs}
 	relayCount := command.Flags().Int("relays", 0, "number of relays, at least 8")
+	maxSourceGap := command.Flags().Duration("max-source-gap", 4*time.Second, "the measurement's max_source_gap")
 	command.RunE = func(*cobra.Command, []string) error {
-		_, err := fmt.Print(record.FormatMeasurement(*relayCount, tickBinsPerRelay))
+		_, err := fmt.Print(record.FormatMeasurement(*relayCount, tickBinsPerRelay, *maxSourceGap))
 		return err
 	}
 	return requireFlags(command, "relays")
@@ -86,18 +87,19 @@ func newSourceCommand() *cobra.Command {
 	command.Flags().StringVar(&relay.Socket, "socket", "", "`PATH` of the relay's event socket")
 	command.Flags().IntVar(&relay.Index, "index", 0, "I in the relay's name, relay-I")
 	command.Flags().IntVar(&relay.RelayCount, "relays", 0, "number of relays")
+	command.Flags().BoolVar(&relay.HasReleasedSource, "released-source", false, "follow the rules for a source of v0.1.0")
 	command.Flags().StringVar(&kalcount, "kalcount", "", "`PATH` of the kalcount binary; if set, also run its send command")
 	return requireFlags(command, "socket", "index", "relays")
 }
 
 func newReadCommand() *cobra.Command {
 	var reader probe.Reader
-	command := newRecordingCommand("read", "Poll one collector until SIGTERM, and then make the final read", func(ctx context.Context, writer *record.Writer) error {
+	command := newRecordingCommand("read", "Poll one collector's node until SIGTERM, and then make the final read", func(ctx context.Context, writer *record.Writer) error {
 		reader.Writer = writer
 		reader.Run(ctx)
 		return nil
 	})
-	command.Flags().StringVar(&reader.Collector, "collector", "", "tally or keeper-I")
+	command.Flags().StringVar(&reader.Node, "collector", "", "tally, keeper-I, tally-node-J or keeper-I-node-J")
 	command.Flags().StringVar(&reader.URL, "url", "", "`URL` of its public HTTP API")
 	command.Flags().StringVar(&reader.NetworkFile, "network", "", "network `FILE`")
 	command.Flags().StringVar(&reader.Kalcount, "kalcount", "", "`PATH` of the kalcount binary")

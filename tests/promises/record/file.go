@@ -88,7 +88,8 @@ func (r *Record) readFile(path string) error {
 		}
 		r.Ticks = append(r.Ticks, line.Ticks...)
 		r.Acknowledgments = append(r.Acknowledgments, line.Acknowledgments...)
-		r.Refusals = append(r.Refusals, line.Refusals...)
+		r.Welcomes = append(r.Welcomes, line.Welcomes...)
+		r.Healths = append(r.Healths, line.Healths...)
 		r.Batches = append(r.Batches, line.Batches...)
 		r.Faults = append(r.Faults, line.Faults...)
 		r.Listings = append(r.Listings, line.Listings...)

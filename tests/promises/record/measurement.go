@@ -6,7 +6,7 @@ import (
 )
 
 // The layout of the measurement. Every value is a multiple of Unit and user_bound is 1, so sigma is
-// about 50 and one lost or repeated event moves a counter by some 20,000 sigma.
+// below 100 and one lost or repeated event moves a counter by over 10,000 sigma.
 const (
 	Unit = 1 << 20
 	// TickStatistic sums the events of the tick protocol sources. Bin B belongs to relay B mod RelayCount.
@@ -31,12 +31,17 @@ const (
 	Delta = 1e-11
 	// MaxColludingFraction leaves room for many dropouts in a small network.
 	MaxColludingFraction = 0.125
+	// NoiseFraction is the default of noise_fraction.
+	NoiseFraction = 0.93
 )
 
 // FormatMeasurement returns the measurement file. Its thresholds admit any half of the relays, and
 // it names no role, so that no other threshold applies.
-func FormatMeasurement(relayCount, tickBinsPerRelay int) string {
-	text := fmt.Sprintf(`[privacy]
+func FormatMeasurement(relayCount, tickBinsPerRelay int, maxSourceGap time.Duration) string {
+	text := fmt.Sprintf(`[schedule]
+max_source_gap = %q
+
+[privacy]
 epsilon = %v
 delta = %v
 min_included_fraction = 0.5
@@ -49,7 +54,7 @@ field = "client"
 epsilon = 1
 bits = 4096
 expected_total = 1000
-`, Epsilon, Delta, MaxColludingFraction, TickStatistic)
+`, maxSourceGap, Epsilon, Delta, MaxColludingFraction, TickStatistic)
 	const statistic = `
 [[statistic]]
 name = %[1]q
@@ -66,16 +71,4 @@ value_ranges = ["0-%[2]d"]
 // AppendEvent appends the line of an event that adds value to one bin of statistic.
 func AppendEvent(lines []byte, statistic string, bin int, value int64) []byte {
 	return fmt.Appendf(lines, `{"type":%q,"bin":%d,"value":%d,"client":%q}`+"\n", statistic, bin, value, ClientAddress)
-}
-
-// FormatRelayName returns the name of the relay with the given index.
-func FormatRelayName(index int) string { return fmt.Sprint("relay-", index) }
-
-// ListCollectors returns the names of the tally and the keepers.
-func (s *Setup) ListCollectors() []string {
-	names := []string{"tally"}
-	for index := range s.KeeperCount {
-		names = append(names, fmt.Sprint("keeper-", index))
-	}
-	return names
 }

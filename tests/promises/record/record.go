@@ -13,13 +13,14 @@ import (
 type Record struct {
 	Setup           *Setup           `json:"setup,omitempty"`
 	Ticks           []Tick           `json:"ticks,omitempty"`
+	Welcomes        []string         `json:"welcomes,omitempty"` // IDs of the sources that a relay has welcomed
 	Acknowledgments []Acknowledgment `json:"acknowledgments,omitempty"`
-	Refusals        []Refusal        `json:"refusals,omitempty"`
 	Batches         []Batch          `json:"batches,omitempty"`
 	Faults          []Fault          `json:"faults,omitempty"`
 	Listings        []Listing        `json:"listings,omitempty"`
 	Results         []Result         `json:"results,omitempty"`
 	Misses          []Miss           `json:"misses,omitempty"`
+	Healths         []Health         `json:"healths,omitempty"`
 	Statuses        []Status         `json:"statuses,omitempty"`
 	Statements      []Statement      `json:"statements,omitempty"`
 	Commands        []Command        `json:"commands,omitempty"`
@@ -27,20 +28,22 @@ type Record struct {
 	Failures        []Failure        `json:"failures,omitempty"`
 }
 
-// Setup describes the network. Its nodes are "tally", "keeper-I" and "relay-I", with I from 0.
+// Setup describes the network. Its nodes are "tally", "keeper-I" and "relay-I", with I from 0, and
+// "tally-node-J" and "keeper-I-node-J", with J from 1.
 type Setup struct {
 	RelayCount  int `json:"relay_count"`
 	KeeperCount int `json:"keeper_count"`
+	// TallyNodeCount and KeeperNodeCount are 1 if they are 0.
+	TallyNodeCount  int `json:"tally_node_count,omitempty"`
+	KeeperNodeCount int `json:"keeper_node_count,omitempty"`
 	// MinIncludedCount is the least number of relays in a result.
 	MinIncludedCount int `json:"min_included_count"`
-	// CheckpointRelays have checkpoint_interval set, to less than SettleSeconds.
-	CheckpointRelays []string `json:"checkpoint_relays,omitempty"`
-	// DaemonRelays have a source that has run for 10 minutes, so they need not report a round without a source.
-	DaemonRelays []string `json:"daemon_relays,omitempty"`
 
+	// The enroll window is half a round.
 	RoundSeconds          int `json:"round_seconds"`
 	GraceSeconds          int `json:"grace_seconds"`
 	PublishTimeoutSeconds int `json:"publish_timeout_seconds"`
+	MaxSourceGapSeconds   int `json:"max_source_gap_seconds"`
 	// SettleSeconds is the time that the checker allows for a start, a reconnection or a poll.
 	SettleSeconds int `json:"settle_seconds"`
 	// FirstRound and RoundCount select the rounds whose outcome is checked. Every node and source
@@ -49,28 +52,29 @@ type Setup struct {
 	RoundCount int       `json:"round_count"`
 }
 
-// Tick is the sum per bin of the events that a source filed under one tick, written before they are sent.
+// Tick is the sum of the events that a daemon handled at Time, by the true clock. It is written before
+// they are sent, and also if they never are.
 type Tick struct {
-	Relay string        `json:"relay"`
-	Tick  int64         `json:"tick"`
-	Sums  map[int]int64 `json:"sums"`
+	Relay  string    `json:"relay"`
+	Source string    `json:"source"`
+	Time   time.Time `json:"time"`
+	// Interval is the time since the daemon's previous events, and zero for its first.
+	Interval time.Duration `json:"interval"`
+	// Tick is the second under which the source filed the events.
+	Tick int64 `json:"tick"`
+	Bin  int   `json:"bin"`
+	Sum  int64 `json:"sum"`
 }
 
 // Acknowledgment is an ack or bye that newly covers FirstTick to LastTick. Time is after its receipt.
 type Acknowledgment struct {
 	Relay     string    `json:"relay"`
+	Source    string    `json:"source"`
 	Time      time.Time `json:"time"`
 	FirstTick int64     `json:"first_tick"`
 	LastTick  int64     `json:"last_tick"`
 	Counted   bool      `json:"counted"`
-}
-
-// Refusal is an ack or bye with "counted":false that covers FirstTick to LastTick.
-type Refusal struct {
-	Relay     string `json:"relay"`
-	FirstTick int64  `json:"first_tick"`
-	LastTick  int64  `json:"last_tick"`
-	Reason    string `json:"reason"`
+	Reason    string    `json:"reason,omitempty"`
 }
 
 // Batch is one run of `kalcount send`. It is written before the run with a zero End, and again after it.
@@ -88,16 +92,23 @@ type Action string
 
 // The actions. Power loss is Kill, and also SourceCrash if a source runs on the machine.
 const (
-	Kill        Action = "kill"
-	Stop        Action = "stop"
-	Pause       Action = "pause"
-	Partition   Action = "partition"
-	DropInbound Action = "drop_inbound"
-	Wipe        Action = "wipe"
+	Kill         Action = "kill"
+	Stop         Action = "stop"
+	Pause        Action = "pause"
+	Partition    Action = "partition"
+	DropInbound  Action = "drop_inbound"
+	DropOutbound Action = "drop_outbound"
+	Wipe         Action = "wipe"
+	// OldState restores an earlier state/, and Rollback also the round-keys/ of that time.
+	OldState    Action = "old_state"
 	Rollback    Action = "rollback"
 	SourceStop  Action = "source_stop"
 	SourceCrash Action = "source_crash"
+	// WrongSocket is a SourceStop during which the daemon carries traffic without reaching the relay.
+	WrongSocket Action = "wrong_socket"
 	Replay      Action = "replay"
+	// WrongClock steps the wall clock of the node's machine, and steps it back at the end.
+	WrongClock Action = "wrong_clock"
 	// Duplicate runs a second copy of a relay or of the tally, from the same disk.
 	Duplicate Action = "duplicate"
 	// CorruptLengths and CorruptPayloads flip a bit in that part of the TLS records that the node sends.
@@ -118,18 +129,18 @@ type Fault struct {
 	End    time.Time `json:"end,omitzero"`
 }
 
-// Listing is a collector's /v1/rounds, written when it changes and in the final read.
+// Listing is a node's /v1/rounds, written when it changes and in the final read.
 type Listing struct {
-	Collector string      `json:"collector"`
-	Time      time.Time   `json:"time"`
-	Final     bool        `json:"final,omitempty"`
-	Rounds    []api.Round `json:"rounds"`
+	Node   string      `json:"node"`
+	Time   time.Time   `json:"time"`
+	Final  bool        `json:"final,omitempty"`
+	Rounds []api.Round `json:"rounds"`
 }
 
 // Result is one download of a round's result and totals.json. Totals is set the first time that a
 // reader sees a TotalsDigest.
 type Result struct {
-	Collector    string      `json:"collector"`
+	Node         string      `json:"node"`
 	Round        string      `json:"round"`
 	Time         time.Time   `json:"time"`
 	Final        bool        `json:"final,omitempty"`
@@ -138,11 +149,18 @@ type Result struct {
 	Totals       *api.Totals `json:"totals,omitempty"`
 }
 
-// Miss is an HTTP status other than 200 for a result that the same collector has served before.
+// Miss is an HTTP status other than 200 for a result that the same node has served before.
 type Miss struct {
-	Collector  string `json:"collector"`
+	Node       string `json:"node"`
 	Round      string `json:"round"`
 	StatusCode int    `json:"status_code"`
+}
+
+// Health is one answer of a collector node's /healthz. Time is before the request.
+type Health struct {
+	Node string    `json:"node"`
+	Time time.Time `json:"time"`
+	Body string    `json:"body"`
 }
 
 // Status is the first line of one run of `kalcount status` on a relay. Time is before the run.
@@ -175,19 +193,19 @@ const (
 
 // Command is one run of `kalcount verify` or `kalcount results` on published rounds.
 type Command struct {
-	Name      string `json:"name"`
-	Collector string `json:"collector"`
-	Round     string `json:"round"`
-	Error     string `json:"error,omitempty"`
+	Name  string `json:"name"`
+	Node  string `json:"node"`
+	Round string `json:"round"`
+	Error string `json:"error,omitempty"`
 	// MatchesTotals is whether `results` printed the content of totals.json.
 	MatchesTotals bool `json:"matches_totals,omitempty"`
 }
 
-// KeyScan lists the files in a keeper's round key directory. Time is before the scan.
+// KeyScan lists the files in a keeper node's round key directory. Time is before the scan.
 type KeyScan struct {
-	Keeper string    `json:"keeper"`
-	Time   time.Time `json:"time"`
-	Files  []string  `json:"files"`
+	Node  string    `json:"node"`
+	Time  time.Time `json:"time"`
+	Files []string  `json:"files"`
 }
 
 // Failure is a broken promise that needs no other entry to be judged, such as a node that exited.

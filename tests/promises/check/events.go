@@ -1,0 +1,80 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// eventMatcher compares the tick bins of one result with the events that the daemons handled.
+type eventMatcher struct {
+	// truth holds, by bin, the sum of the included relays' events of the round, by the true clock.
+	truth map[int]int64
+	// deviations holds, by bin, the ways in which a counter can differ from truth at the cost of the allowance.
+	deviations map[int][]deviation
+	// missingTime and foreignTime hold, by relay, the time of the events that the result lacks, and of
+	// those of other rounds that it has.
+	missingTime, foreignTime map[string]time.Duration
+}
+
+type deviation struct {
+	record.Tick
+	isForeign bool
+}
+
+// newEventMatcher lets events deviate only if no relay has heard of their source, a copy of the relay
+// was running, or a wrong clock filed them under another round. All others must count exactly once.
+func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
+	matcher := &eventMatcher{map[int]int64{}, map[int][]deviation{}, map[string]time.Duration{}, map[string]time.Duration{}}
+	for _, tick := range c.Ticks {
+		isTrue, isFiled := r.containsTick(tick.Time.Unix()), r.containsTick(tick.Tick)
+		if !slices.Contains(included, tick.Relay) || (!isTrue && !isFiled) {
+			continue
+		}
+		if isTrue {
+			matcher.truth[tick.Bin] += tick.Sum
+		}
+		if isTrue != isFiled || !slices.Contains(c.Welcomes, tick.Source) || c.nodeFaults.hasFault(tick.Relay, tick.Time, tick.Time, record.Duplicate) {
+			matcher.deviations[tick.Bin] = append(matcher.deviations[tick.Bin], deviation{tick, !isTrue})
+		}
+	}
+	return matcher
+}
+
+// matchBin returns the sum of the events that value shows, or the truth if no set of deviations explains it.
+func (m *eventMatcher) matchBin(bin int, value int64) int64 {
+	truth := m.truth[bin]
+	delete(m.truth, bin)
+	for subset := range 1 << len(m.deviations[bin]) {
+		sum := truth
+		var selected []deviation
+		for index, candidate := range m.deviations[bin] {
+			if subset>>index&1 == 1 {
+				selected = append(selected, candidate)
+				sum += map[bool]int64{true: candidate.Sum, false: -candidate.Sum}[candidate.isForeign]
+			}
+		}
+		if max(value-sum, sum-value) < record.Unit/2 {
+			for _, entry := range selected {
+				map[bool]map[string]time.Duration{true: m.foreignTime, false: m.missingTime}[entry.isForeign][entry.Relay] += entry.Interval
+			}
+			return sum
+		}
+	}
+	return truth
+}
+
+// checkAllowance reports whether each relay's deviations fit within max_source_gap.
+func (c *checker) checkAllowance(r round, matcher *eventMatcher) bool {
+	isCovered := true
+	for index := range c.Setup.RelayCount {
+		relay := record.FormatRelayName(index)
+		if missing, foreign := matcher.missingTime[relay], matcher.foreignTime[relay]; max(missing, foreign) > c.maxSourceGap {
+			c.addViolation("exact", "round %s includes %s, but lacks %s of its events and has %s of other rounds; max_source_gap is %s", r.id, relay, missing, foreign, c.maxSourceGap)
+			isCovered = false
+		}
+		c.report.LongestGap = max(c.report.LongestGap, matcher.missingTime[relay])
+	}
+	return isCovered
+}

@@ -1,0 +1,81 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// helloDelay bounds the time from the recorded end of a source's fault to its hello.
+const helloDelay = 500 * time.Millisecond
+
+// isRelayRequired reports whether relay could learn of r, count all of it and report in time.
+func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) bool {
+	faults := c.partyFaults
+	preparedTime, isPrepared := c.findLastWindow(append(c.Setup.ListCollectors(), relay), r)
+	// A keeper's new round key needs a new descriptor.
+	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.computeGap(relay, r) > c.maxSourceGap {
+		return false
+	}
+	// If no collector failed, the deadline was not extended and later faults are irrelevant.
+	if c.nodeFaults.isFaultFree(r.end, closingTime, c.Setup.ListNodes(c.collectors...)...) {
+		closingTime = r.deadline
+	}
+	// A crash costs each round in which the relay has enrolled, and a clock step each round that is described.
+	return !faults.hasOnset(relay, getEarlier(preparedTime, r.enrollStart.Add(-time.Second)), closingTime, crashActions...) &&
+		!faults.hasFault(relay, r.enrollStart, closingTime, record.Duplicate) &&
+		!faults.hasFault(relay, preparedTime, closingTime, record.SourceCrash) &&
+		!faults.hasFault(relay, r.start.Add(-2*c.roundDuration), closingTime, record.WrongClock) &&
+		// Either of two tallies can close the round with the reports that it received.
+		!faults.hasFault("tally", r.end, closingTime, record.Duplicate) &&
+		faults.isFaultFree(r.deadline.Add(-c.settle), closingTime, relay)
+}
+
+// computeGap returns an upper bound on the time of r in which relay lacked a source.
+func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
+	for _, fault := range c.nodeFaults {
+		if fault.Node == relay && slices.Contains(gapActions, fault.Action) {
+			gap += max(0, getEarlier(fault.End.Add(helloDelay), r.end).Sub(getLater(fault.Begin, r.start)))
+		}
+	}
+	return gap
+}
+
+// isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector
+// that the report needs lasted from its time, and ended in the last grace period, before the result was served,
+// and less than the settle time before the tally stops waiting.
+func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
+	// A report needs the keepers too, unless all of them have confirmed the relay's enrollment to this run of the tally.
+	neededCollectors := []string{"tally"}
+	if !c.partyFaults.isFaultFree(r.enrollStart, r.start, c.collectors...) || !c.nodeFaults.isFaultFree(r.enrollStart, r.expiry, append(c.Setup.ListNodes("tally"), relay)...) {
+		neededCollectors = c.collectors
+	}
+	reportTime := getEarlier(r.end.Add(c.settle), r.deadline)
+	return slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: "no_report"}) &&
+		slices.ContainsFunc(c.partyFaults, func(fault record.Fault) bool {
+			return slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) &&
+				fault.End.After(r.expiry.Add(-c.grace)) && fault.End.Before(r.expiry) && !fault.End.After(c.firstResults[r.id].Time) &&
+				fault.End.Add(c.settle).After(c.computeReportLimit(r, fault.End))
+		})
+}
+
+// computeReportLimit returns the time until which the tally waits for reports after an outage that ends at
+// returnTime, in the last grace period of r.
+func (c *checker) computeReportLimit(r round, returnTime time.Time) time.Time {
+	const minVotingTime = 10 * time.Second
+	limit := r.expiry.Add(-c.grace / 2)
+	return getLater(limit, getEarlier(returnTime.Add(c.grace/4), r.expiry.Add(-max(c.grace/20, minVotingTime))))
+}
+
+// countPossibleRelays omits the relays that crashed while r counted.
+func (c *checker) countPossibleRelays(r round) int {
+	relayCount := 0
+	for index := range c.Setup.RelayCount {
+		if !c.nodeFaults.hasFault(record.FormatRelayName(index), r.start.Add(time.Second), r.end.Add(-time.Second), record.Kill, record.Wipe) {
+			relayCount++
+		}
+	}
+	return relayCount
+}

@@ -1,0 +1,102 @@
+package promises
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// generator draws the faults of one random scenario.
+type generator struct {
+	scenario
+	random    *rand.Rand
+	faultRate float64
+}
+
+// generateScenario draws faults for every node. The seed also selects the network and the rarer faults:
+//
+//	seed mod 2 = 1  three nodes per collector, which fail one at a time, or at seed mod 6 = 5 independently
+//	seed mod 4 = 2  suspended connections
+//	seed mod 5 = 3  corrupt files
+//	seed mod 5 = 4  corrupt links
+//	seed mod 7 > 4  wrong clocks at the relays and at one collector's node
+func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
+	g := generator{scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount, isSuspended: seed%4 == 2}, rand.New(rand.NewPCG(seed, 0)), faultRate}
+	setup := record.Setup{KeeperCount: keeperCount}
+	if seed%2 == 1 {
+		g.tallyNodeCount, g.keeperNodeCount, setup.TallyNodeCount, setup.KeeperNodeCount = replicaCount, replicaCount, replicaCount, replicaCount
+	}
+	recoverable := []record.Action{record.Kill, record.Stop, record.Pause, record.Partition, record.DropInbound, record.DropOutbound}
+	diskLoss := []record.Action{record.Wipe, record.OldState}
+	switch seed % 5 {
+	case 3:
+		diskLoss = append(diskLoss, corruptSome, corruptSome)
+	case 4:
+		recoverable = append(recoverable, linkCorruptions...)
+	}
+	g.addCollectorFaults(setup, seed%6 == 5, recoverable, diskLoss)
+
+	clockActions := slices.Sorted(maps.Keys(clockOffsets))
+	if nodes := setup.ListNodes(collectorNames...); seed%7 > 4 {
+		g.addFaults([]string{nodes[g.random.IntN(len(nodes))]}, 40, 8, 1, clockActions)
+	}
+	for index := range g.getRelayCount() {
+		relay := []string{record.FormatRelayName(index)}
+		g.faults = append(g.faults, fault{-1, relay[0], saveSnapshot, 0})
+		g.addFaults(relay, 60, 5, 1, slices.Concat(recoverable, diskLoss, []record.Action{record.Stop, record.Stop, record.Stop}))
+		plan := g.getDaemonPlan(index)
+		// A source fails independently of its relay, so it can also start and die while that is down.
+		if plan.count > 0 {
+			g.addFaults(relay, 70, 6, 1, []record.Action{record.SourceStop, record.SourceStop, record.WrongSocket, record.WrongSocket, record.SourceCrash, record.Replay, record.Replay})
+		}
+		// `kalcount send` does not share the relay's wrong clock.
+		if seed%7 > 4 && !plan.sendsBatches {
+			g.addFaults(relay, 200, 8, 1, clockActions)
+		}
+	}
+	return g.scenario
+}
+
+func (g *generator) addCollectorFaults(setup record.Setup, areNodesIndependent bool, recoverable, diskLoss []record.Action) {
+	// Disk loss at a majority of keepers is outside the threat model, and any costs a round.
+	diskLossKeeper := 1 + g.random.IntN(2*keeperCount)
+	for collectorIndex, collector := range collectorNames {
+		nodes := setup.ListNodes(collector)
+		for _, node := range nodes {
+			g.faults = append(g.faults, fault{-1, node, saveSnapshot, 0})
+		}
+		if len(nodes) > 1 && !areNodesIndependent {
+			g.addFaults(nodes, 8, 12, settleSeconds+1, slices.Concat(recoverable, diskLoss))
+			continue
+		}
+		meanGap, actions := 50.0, recoverable
+		if collector == "tally" {
+			meanGap, actions = 25, slices.Concat(recoverable, diskLoss)
+		} else if collectorIndex == diskLossKeeper {
+			actions = slices.Concat(recoverable, diskLoss, []record.Action{record.Rollback})
+		}
+		for _, node := range nodes {
+			g.addFaults([]string{node}, meanGap, 5, 1, actions)
+		}
+	}
+}
+
+// addFaults adds a sequence of faults, each on one of nodes and at least minGap after the previous. Their
+// times are uniform, or just after the opening of an enroll window, a round boundary or a report deadline.
+func (g *generator) addFaults(nodes []string, meanGap, maxDuration, minGap float64, actions []record.Action) {
+	for offset := 0.0; ; {
+		offset += g.random.ExpFloat64() * meanGap / g.faultRate
+		if g.random.IntN(3) == 0 {
+			offset = float64(int(offset)/graceSeconds+1)*graceSeconds + g.random.Float64()*0.15
+		}
+		if offset > float64(g.roundCount*roundSeconds+graceSeconds+1) {
+			return
+		}
+		planned := fault{offset, nodes[g.random.IntN(len(nodes))], actions[g.random.IntN(len(actions))], g.random.Float64() * maxDuration}
+		g.faults = append(g.faults, planned)
+		offset += planned.duration + minGap
+	}
+}

@@ -1,0 +1,105 @@
+package promises
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/promises/probe"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
+const goodbyeTimeout = time.Minute
+
+// describeRelay gives the relays with an odd index the source of v0.1.0. A source shares its relay's clock.
+func (r *run) describeRelay(index int, socket string) probe.Relay {
+	return probe.Relay{
+		Index: index, RelayCount: len(r.sources), Socket: socket,
+		HasReleasedSource: index%2 == 1, GetClockOffset: r.network.Relays[index].GetClockOffset,
+	}
+}
+
+func (r *run) startSource(index int, socket string) *probe.Source {
+	source := probe.StartSource(r.describeRelay(index, socket), r.scenario.getTickBinsPerRelay(), r.writer)
+	r.addCleanup(source.Crash)
+	return source
+}
+
+func (r *run) getWrongSocket(index int) string {
+	return r.network.Relays[index].GetEventSocket() + ".misspelled"
+}
+
+func (r *run) startDaemons(index int) {
+	plan, socket := r.scenario.getDaemonPlan(index), r.network.Relays[index].GetEventSocket()
+	for range plan.count - 1 {
+		r.startSource(index, socket)
+	}
+	if plan.isMisconfigured {
+		socket = r.getWrongSocket(index)
+	}
+	if plan.count > 0 {
+		r.sources[index] = r.startSource(index, socket)
+	}
+}
+
+// applySourceAction is applyAction for the faults of a relay's first daemon.
+func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() error, err error) {
+	restartSource := func() error {
+		r.sources[index].Crash()
+		r.sources[index] = r.startSource(index, r.network.Relays[index].GetEventSocket())
+		return nil
+	}
+	stopSource := func() {
+		if !r.sources[index].Stop(goodbyeTimeout) {
+			entry.Action = record.SourceCrash
+		}
+	}
+	switch entry.Action {
+	case record.SourceStop:
+		stopSource()
+	case record.SourceCrash:
+		r.sources[index].Crash()
+	case record.WrongSocket:
+		// A misconfigured daemon gets no bye, and only goes on.
+		if entry.Begin.Before(r.setup.FirstRound) && r.scenario.getDaemonPlan(index).isMisconfigured {
+			break
+		}
+		stopSource()
+		r.sources[index] = r.startSource(index, r.getWrongSocket(index))
+	case crashToWrongSocket:
+		entry.Action = record.SourceCrash
+		r.sources[index].Crash()
+		r.sources[index] = r.startSource(index, r.getWrongSocket(index))
+	case record.Replay:
+		r.sources[index].Replay()
+		return func() error { return nil }, nil
+	case move, moveWithTraffic:
+		hasOldDaemon := entry.Action == moveWithTraffic
+		entry.Action = record.Duplicate
+		return r.moveRelay(index, hasOldDaemon, restartSource)
+	default:
+		panic("unknown action " + entry.Action)
+	}
+	return restartSource, nil
+}
+
+// moveRelay leaves the old relay running. Its undo shuts the new machine down, and returns the daemon.
+func (r *run) moveRelay(index int, hasOldDaemon bool, restartSource func() error) (undo func() error, err error) {
+	restored, err := r.network.RestoreBackup(r.network.Relays[index])
+	if err != nil {
+		return restartSource, err
+	}
+	r.addCleanup(restored.Kill)
+	err = errors.Join(restored.Start(), restored.WaitUntilListening(startupTimeout))
+	if !hasOldDaemon {
+		r.sources[index].Stop(goodbyeTimeout)
+	}
+	moved := r.startSource(index, restored.GetEventSocket())
+	return func() error {
+		moved.Stop(goodbyeTimeout)
+		if hasOldDaemon {
+			return restored.Stop()
+		}
+		return errors.Join(restartSource(), restored.Stop())
+	}, err
+}
