@@ -35,11 +35,11 @@ func excludeAfterLog(isCounted bool, faults ...record.Fault) func(*record.Record
 	}
 }
 
-// excludeAfterOutage excludes relay-7, which has no fault, from round 0 and serves that result after the outage.
-func excludeAfterOutage(collector string, hasCheckpoints bool, beginSeconds, endSeconds int) func(*record.Record) {
+// excludeAfterOutage excludes relay-7, which has at most restarted cleanly, from round 0 and serves that result after the outage.
+func excludeAfterOutage(collector string, hasRestarted bool, beginSeconds, endSeconds int) func(*record.Record) {
 	return func(r *record.Record) {
-		if hasCheckpoints {
-			r.Setup.CheckpointRelays = []string{"relay-7"}
+		if hasRestarted {
+			r.Faults = append(r.Faults, newFault("relay-7", record.Stop, 15, 16))
 		}
 		r.Results[0].Time, r.Results[1].Time = getTime(endSeconds+1), getTime(endSeconds+1)
 		excludeAfterFault(newFault(collector, record.Kill, beginSeconds, endSeconds))(r)
@@ -68,6 +68,53 @@ func restartDuringOutage(firstAcknowledgmentSeconds int, collectors ...string) f
 	}
 }
 
+// addUnseenDaemon adds seconds of events at relay-1 that no relay has heard of.
+func addUnseenDaemon(seconds int) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("relay-1", record.WrongSocket, 0, seconds))
+		for _, tick := range r.Ticks[20 : 20+seconds] {
+			tick.Source, tick.Sum = "unseen", 8*record.Unit
+			r.Ticks = append(r.Ticks, tick)
+		}
+	}
+}
+
+// fileUnderNextRound moves the last seconds of relay-0's events of round 0 to round 1.
+func fileUnderNextRound(seconds int) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("relay-0", record.WrongClock, 10, 21))
+		for index := 20 - seconds; index < 20; index++ {
+			r.Ticks[index].Tick += int64(seconds)
+			getCounter(r, 0, r.Ticks[index].Bin).Value -= record.Unit
+			getCounter(r, 1, r.Ticks[index].Bin).Value += record.Unit
+		}
+	}
+}
+
+// editReplicated applies edit to a record with three nodes per collector, and with faults.
+func editReplicated(edit func(*record.Record), faults ...record.Fault) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Faults = append(r.Faults, faults...)
+		replicateCollectors(r)
+		edit(r)
+	}
+}
+
+func abortSecondRound(r *record.Record) { withdrawSecondRound(r, "aborted", "expired") }
+
+func addHealth(body string) func(*record.Record) {
+	return func(r *record.Record) { r.Healths = []record.Health{{Node: "tally", Time: getTime(50), Body: body}} }
+}
+
+// keepShares leaves the share of round 0 on nodes after its result.
+func keepShares(nodes ...string) func(*record.Record) {
+	return func(r *record.Record) {
+		for _, node := range nodes {
+			r.KeyScans = append(r.KeyScans, record.KeyScan{Node: node, Time: getTime(35), Files: []string{getKeyFileName(0)}})
+		}
+	}
+}
+
 // Each case edits a valid record. promise is the only one that the edit breaks, or "" if it is legal.
 var editedRecords = []struct {
 	name, promise string
@@ -82,13 +129,25 @@ var editedRecords = []struct {
 	{"missing acknowledgment", "ack-delay", func(r *record.Record) { r.Acknowledgments = r.Acknowledgments[1:] }},
 	{"lost event", "exact", func(r *record.Record) { getCounter(r, 0, 3).Value -= record.Unit }},
 	{"repeated event", "exact", func(r *record.Record) { getCounter(r, 0, 3).Value += record.Unit }},
-	{"event in the next round", "exact", func(r *record.Record) { r.Ticks[19].Tick++ }},
+	{"event in the next round", "exact", func(r *record.Record) {
+		getCounter(r, 0, 19*fixtureRelayCount).Value -= record.Unit
+		getCounter(r, 1, 19*fixtureRelayCount).Value += record.Unit
+	}},
+	{"unseen daemon within the allowance", "", addUnseenDaemon(4)},
+	{"unseen daemon beyond the allowance", "exact", addUnseenDaemon(5)},
+	{"events of a welcomed daemon lost within the allowance", "exact", func(r *record.Record) {
+		addUnseenDaemon(1)(r)
+		r.Welcomes = append(r.Welcomes, "unseen")
+	}},
+	{"wrong clock within the allowance", "", fileUnderNextRound(4)},
+	{"wrong clock beyond the allowance", "exact", fileUnderNextRound(5)},
+	{"implausible flag", "exact", func(r *record.Record) { getCounter(r, 0, 3).Implausible = true }},
 	{"mask left in the total", "exact", func(r *record.Record) { getCounter(r, 1, 100).Value = 1 << 62 }},
 	{"missing counter", "exact", func(r *record.Record) { r.Results[0].Totals.Counters = r.Results[0].Totals.Counters[1:] }},
 	{"error hidden by a large sigma", "exact", func(r *record.Record) { getCounter(r, 0, 3).Sigma = record.Unit }},
 	{"excluded relay in the total", "exact", func(r *record.Record) {
 		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
-		getCounter(r, 0, 7).Value += 20 * record.Unit
+		getCounter(r, 0, 7).Value += record.Unit
 	}},
 	{"mask left in the sketch", "exact", func(r *record.Record) { r.Results[0].Totals.Distinct[0].Saturated = true }},
 	{"client counted many times", "exact", func(r *record.Record) { r.Results[0].Totals.Distinct[0].Estimate = 6400 }},
@@ -127,23 +186,23 @@ var editedRecords = []struct {
 	{"late relay excluded", "", excludeAfterFault(newFault("relay-7", record.Pause, 19, 31))},
 	{"untouched relay excluded", "included", excludeAfterFault(newFault("relay-6", record.Kill, 3, 4))},
 	{"restarted relay excluded", "included", excludeAfterFault(newFault("relay-7", record.Stop, 3, 9))},
-	{"restarted source excluded", "included", excludeAfterFault(newFault("relay-7", record.SourceStop, 3, 9))},
-	{"checkpointed relay excluded", "included", func(r *record.Record) {
-		r.Setup.CheckpointRelays = []string{"relay-7"}
-		excludeAfterFault(newFault("relay-7", record.Kill, 8, 9))(r)
-	}},
-	{"checkpointed relay excluded after a late keeper", "", excludeAfterOutage("keeper-1", true, 17, 55)},
-	{"checkpointed relay excluded after a keeper in time", "included", excludeAfterOutage("keeper-1", true, 17, 50)},
-	{"checkpointed relay excluded although it could report", "included", excludeAfterOutage("keeper-1", true, 26, 55)},
-	{"checkpointed relay's report invalid after a late keeper", "included", func(r *record.Record) {
+	{"restarted source excluded", "included", excludeAfterFault(newFault("relay-7", record.SourceStop, 3, 6))},
+	{"relay restarted over the start excluded", "included", excludeAfterFault(newFault("relay-7", record.Stop, -2, 3))},
+	{"relay killed in the enroll window excluded", "", excludeAfterFault(newFault("relay-7", record.Kill, -9, -8))},
+	{"relay killed before the enroll window excluded", "included", excludeAfterFault(newFault("relay-7", record.Kill, -14, -8))},
+	{"relay with a gap beyond the allowance excluded", "", excludeAfterFault(newFault("relay-7", record.SourceStop, 3, 9))},
+	{"restarted relay excluded after a late keeper", "", excludeAfterOutage("keeper-1", true, 17, 55)},
+	{"restarted relay excluded after a keeper in time", "included", excludeAfterOutage("keeper-1", true, 17, 50)},
+	{"restarted relay excluded although it could report", "included", excludeAfterOutage("keeper-1", true, 26, 55)},
+	{"restarted relay's report invalid after a late keeper", "included", func(r *record.Record) {
 		excludeAfterOutage("keeper-1", true, 17, 55)(r)
 		r.Results[0].Totals.Excluded[0].Reason = "invalid_report"
 	}},
-	{"checkpointed relay refuses an event before a late keeper", "acknowledged", func(r *record.Record) {
+	{"restarted relay refuses an event before a late keeper", "acknowledged", func(r *record.Record) {
 		excludeAfterOutage("keeper-1", true, 17, 55)(r)
-		r.Refusals = []record.Refusal{{Relay: "relay-7", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
+		r.Acknowledgments[20*7].Counted = false
 	}},
-	{"checkpointed relay excluded before a keeper fails after the deadline", "included", func(r *record.Record) {
+	{"restarted relay excluded before a keeper fails after the deadline", "included", func(r *record.Record) {
 		r.Setup.SettleSeconds = 12
 		excludeAfterOutage("keeper-1", true, 31, 55)(r)
 	}},
@@ -157,23 +216,36 @@ var editedRecords = []struct {
 	}},
 	{"other relay excluded after a late keeper", "included", excludeAfterOutage("keeper-1", false, 17, 55)},
 	{"counted event refused", "acknowledged", func(r *record.Record) {
-		r.Refusals = []record.Refusal{{Relay: "relay-1", FirstTick: firstStart.Unix(), LastTick: firstStart.Unix()}}
+		r.Acknowledgments[20*1].Counted = false
 	}},
 
 	{"round lost to a keeper back in time", "published", abortAfterFault("", newFault("keeper-1", record.Kill, 30, 70))},
 	{"round lost to a wiped tally", "published", abortAfterFault("", newFault("tally", record.Wipe, 41, 42))},
-	{"round lost to a late keeper", "", abortAfterFault("keeper-1", newFault("keeper-1", record.Kill, 30, 71))},
-	{"wiped keeper named", "", abortAfterFault("keeper-1 lost its key", newFault("keeper-1", record.Wipe, 35, 36))},
-	{"wrong keeper named", "keeper-named", func(r *record.Record) {
-		r.Faults = append(r.Faults, newFault("keeper-0", record.Kill, 75, 76))
-		abortAfterFault("keeper-0 lost its key", newFault("keeper-1", record.Wipe, 35, 36))(r)
-	}},
-	{"one of two absent keepers named", "each-keeper-named", func(r *record.Record) {
+	{"round lost to a late keeper", "", abortAfterFault("expired; keeper-1 did not answer tally", newFault("keeper-1", record.Kill, 30, 71))},
+	{"wiped keeper named", "", abortAfterFault("round key lost by keeper-1", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"wiped keeper not named", "keeper-named", abortAfterFault("expired", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"keeper with its disk named too", "reason", abortAfterFault("round key lost by keeper-1; round key lost by keeper-0", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"one of two absent keepers named", "keeper-named", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-0", record.Kill, 30, 85))
-		abortAfterFault("no answer from keeper-1", newFault("keeper-1", record.Kill, 30, 85))(r)
+		abortAfterFault("keeper-1 did not answer tally", newFault("keeper-1", record.Kill, 30, 85))(r)
 	}},
-	{"fault-free keeper named too", "keeper-blamed", abortAfterFault("no answer from keeper-0, keeper-1", newFault("keeper-1", record.Partition, 30, 85))},
-	{"keeper named for the tally's outage", "keeper-blamed", abortAfterFault("no vote of keeper-0", newFault("tally", record.Kill, 39, 85))},
+	{"both sides of a partition stated", "", abortAfterFault("keeper-1 did not answer tally, keeper-0; keeper-0 did not answer keeper-1", newFault("keeper-1", record.Partition, 30, 85))},
+	{"silence between fault-free collectors", "reason", abortAfterFault("keeper-0, keeper-1 did not answer tally", newFault("keeper-1", record.Partition, 30, 85))},
+	{"wrong number of needed relays", "reason", abortAfterFault("relays: 0 reported, 5 needed", newFault("tally", record.Kill, 39, 85))},
+	{"unknown clause", "reason", abortAfterFault("something failed", newFault("tally", record.Kill, 39, 85))},
+
+	{"round lost to one node", "published", editReplicated(abortSecondRound, newFault("keeper-1", record.Wipe, 35, 90))},
+	{"round lost to two nodes in turn", "published", editReplicated(abortSecondRound, newFault("keeper-1", record.Wipe, 25, 26), newFault("keeper-1-node-2", record.Wipe, 35, 36))},
+	{"round lost to two nodes at once", "", editReplicated(abortSecondRound, newFault("keeper-1", record.Wipe, 35, 36), newFault("keeper-1-node-2", record.Kill, 35, 36))},
+	{"result without a majority", "unconfirmed-set", editReplicated(func(*record.Record) {}, newFault("keeper-1", record.Kill, 35, 90), newFault("keeper-1-node-2", record.Kill, 35, 90))},
+	{"relay lost with one node", "included", editReplicated(excludeLastRelay, newFault("tally", record.Wipe, 21, 90))},
+	{"confirmed report lost with one node", "statement", editReplicated(excludeAfterLog(true, newFault("tally", record.Wipe, 22, 23)))},
+	{"one share left", "", editReplicated(keepShares("keeper-1"))},
+	{"two shares left", "erasure", editReplicated(keepShares("keeper-1", "keeper-1-node-2"))},
+	{"other bytes at one node", "one-result", editReplicated(func(r *record.Record) { r.Results[len(r.Results)-1].Digest = "other" })},
+	{"lost node reported", "", editReplicated(addHealth("redundancy_lost"), newFault("tally-node-1", record.Kill, 35, 90))},
+	{"lost node not reported", "redundancy", editReplicated(addHealth("ok"), newFault("tally-node-1", record.Kill, 35, 90))},
+	{"returned node reported", "redundancy", editReplicated(addHealth("redundancy_lost"), newFault("tally-node-1", record.Kill, 25, 35))},
 	{"result without a keeper", "unconfirmed-set", func(r *record.Record) { r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36)) }},
 	{"round never closed", "bounded-wait", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36))
@@ -181,7 +253,7 @@ var editedRecords = []struct {
 	}},
 	{"round unconfirmed after the keeper's return", "aborted", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Kill, 30, 85))
-		withdrawSecondRound(r, "unconfirmed", "no answer from keeper-1")
+		withdrawSecondRound(r, "unconfirmed", "keeper-1 did not answer tally")
 	}},
 	{"round described without a keeper", "described", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Pause, 55, 110))
@@ -193,7 +265,7 @@ var editedRecords = []struct {
 	{"different totals", "one-result", func(r *record.Record) { r.Results[5].TotalsDigest = "other" }},
 	{"result of an aborted round", "one-outcome", func(r *record.Record) { r.Listings[1].Rounds[0].State = "aborted" }},
 	{"published round reopened", "one-outcome", func(r *record.Record) {
-		r.Listings = append(r.Listings, record.Listing{Collector: "tally", Time: getTime(101)})
+		r.Listings = append(r.Listings, record.Listing{Node: "tally", Time: getTime(101)})
 	}},
 	{"result lost", "durable", func(r *record.Record) { r.Results = r.Results[:len(r.Results)-1] }},
 	{"collector silent", "durable", func(r *record.Record) { r.Listings = r.Listings[1:] }},
@@ -204,7 +276,7 @@ var editedRecords = []struct {
 	{"served result not found", "catch-up", func(r *record.Record) { r.Misses[0].StatusCode = 404 }},
 	{"empty listing after a wipe", "catch-up", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("tally", record.Wipe, 90, 91))
-		r.Listings = append(r.Listings, record.Listing{Collector: "tally", Time: getTime(92)})
+		r.Listings = append(r.Listings, record.Listing{Node: "tally", Time: getTime(92)})
 	}},
 	{"status predicts inclusion after a crash", "status", excludeAfterStatus(newStatus("relay-7", 10, "will count."))},
 	{"status predicts inclusion before a late keeper", "", func(r *record.Record) {

@@ -14,7 +14,7 @@ import (
 const (
 	fixtureRelayCount = 8
 	fixtureBinCount   = 512
-	fixtureSigma      = 60
+	fixtureSigma      = 70
 	// fixtureBatchCounter is the index in Counters of the only batch, which relay-0 sent in round 0.
 	fixtureBatchCounter = fixtureBinCount
 )
@@ -49,7 +49,7 @@ func newValidRecord() *record.Record {
 	random := rand.New(rand.NewPCG(1, 2))
 	r := &record.Record{Setup: &record.Setup{
 		RelayCount: fixtureRelayCount, KeeperCount: 2, MinIncludedCount: 4, FirstRound: firstStart, RoundCount: 2,
-		RoundSeconds: 20, GraceSeconds: 10, PublishTimeoutSeconds: 30, SettleSeconds: 5,
+		RoundSeconds: 20, GraceSeconds: 10, PublishTimeoutSeconds: 30, SettleSeconds: 5, MaxSourceGapSeconds: 4,
 	}}
 	for roundIndex := range 2 {
 		totals := &api.Totals{
@@ -66,28 +66,31 @@ func newValidRecord() *record.Record {
 			relay := record.FormatRelayName(relayIndex)
 			totals.Included = append(totals.Included, relay)
 			for second := range 20 {
-				tick := getTime(20*roundIndex + second).Unix()
-				r.Ticks = append(r.Ticks, record.Tick{Relay: relay, Tick: tick, Sums: map[int]int64{relayIndex: record.Unit}})
-				r.Acknowledgments = append(r.Acknowledgments, record.Acknowledgment{Relay: relay, Time: time.Unix(tick+1, 0), FirstTick: tick, LastTick: tick, Counted: true})
-				totals.Counters[relayIndex].Value += record.Unit
+				moment, bin := getTime(20*roundIndex+second), second*fixtureRelayCount+relayIndex
+				r.Ticks = append(r.Ticks, record.Tick{Relay: relay, Source: relay, Time: moment, Interval: time.Second, Tick: moment.Unix(), Bin: bin, Sum: record.Unit << roundIndex})
+				r.Acknowledgments = append(r.Acknowledgments, record.Acknowledgment{
+					Relay: relay, Source: relay, Time: moment.Add(time.Second), FirstTick: moment.Unix(), LastTick: moment.Unix(), Counted: true,
+				})
+				totals.Counters[bin].Value += record.Unit << roundIndex
 			}
+			r.Welcomes = append(r.Welcomes, relay)
 		}
-		r.Results = append(r.Results, record.Result{Collector: "tally", Round: totals.Round, Time: getTime(20*roundIndex + 31), Digest: fmt.Sprint(roundIndex), Totals: totals})
+		r.Results = append(r.Results, record.Result{Node: "tally", Round: totals.Round, Time: getTime(20*roundIndex + 31), Digest: fmt.Sprint(roundIndex), Totals: totals})
 	}
 	r.Batches = []record.Batch{{Relay: "relay-0", Begin: getTime(18), End: getTime(20), Succeeded: true}}
 	r.Results[0].Totals.Counters[fixtureBatchCounter].Value += allBatchEvents * record.Unit
 	for _, collector := range r.Setup.ListCollectors() {
-		listing := record.Listing{Collector: collector, Time: getTime(100), Final: true}
+		listing := record.Listing{Node: collector, Time: getTime(100), Final: true}
 		for roundIndex := range 2 {
 			listing.Rounds = append(listing.Rounds, api.Round{ID: getRoundID(roundIndex), Start: getTime(20 * roundIndex), State: "published"})
-			r.Results = append(r.Results, record.Result{Collector: collector, Round: getRoundID(roundIndex), Time: getTime(100), Final: true, Digest: fmt.Sprint(roundIndex)})
+			r.Results = append(r.Results, record.Result{Node: collector, Round: getRoundID(roundIndex), Time: getTime(100), Final: true, Digest: fmt.Sprint(roundIndex)})
 		}
 		r.Listings = append(r.Listings, listing)
 	}
 	r.Commands = []record.Command{{Name: "verify"}, {Name: "results", MatchesTotals: true}, {Name: "series", MatchesTotals: true}, {Name: "verify-altered", Error: "exit status 1"}}
-	r.Misses = []record.Miss{{Collector: "tally", Round: getRoundID(0), StatusCode: 503}}
+	r.Misses = []record.Miss{{Node: "tally", Round: getRoundID(0), StatusCode: 503}}
 	r.Statuses = []record.Status{newStatus("relay-1", 10, "will count.")}
-	r.KeyScans = []record.KeyScan{{Keeper: "keeper-0", Time: getTime(5), Files: []string{getKeyFileName(0)}}, {Keeper: "keeper-0", Time: getTime(35)}}
+	r.KeyScans = []record.KeyScan{{Node: "keeper-0", Time: getTime(5), Files: []string{getKeyFileName(0)}}, {Node: "keeper-0", Time: getTime(35)}}
 	return r
 }
 
@@ -112,7 +115,9 @@ func excludeLastRelay(r *record.Record) {
 	totals.Excluded = append(totals.Excluded, api.Exclusion{Relay: totals.Included[index], Reason: "no_report"})
 	totals.Included = totals.Included[:index]
 	totals.Coverage = map[string]float64{"guard": 0.875, "exit": 0.875}
-	totals.Counters[index].Value -= 20 * record.Unit
+	for second := range 20 {
+		totals.Counters[second*fixtureRelayCount+index].Value -= record.Unit
+	}
 }
 
 // replaceNoise maps the noise of each counter of round 0.
@@ -125,4 +130,22 @@ func replaceNoise(r *record.Record, compute func(index int, noise int64) int64) 
 
 func getNoise(counter api.Counter) int64 {
 	return (counter.Value+record.Unit/2)%record.Unit - record.Unit/2
+}
+
+// replicateCollectors gives each collector three nodes, which make the same final read.
+func replicateCollectors(r *record.Record) {
+	r.Setup.TallyNodeCount, r.Setup.KeeperNodeCount = 3, 3
+	listings, results := r.Listings, r.Results
+	for nodeIndex := 1; nodeIndex < 3; nodeIndex++ {
+		for _, listing := range listings {
+			listing.Node = record.FormatNodeName(listing.Node, nodeIndex)
+			r.Listings = append(r.Listings, listing)
+		}
+		for _, result := range results {
+			if result.Final {
+				result.Node = record.FormatNodeName(result.Node, nodeIndex)
+				r.Results = append(r.Results, result)
+			}
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
@@ -27,7 +28,7 @@ func newClause(pattern string, isCause bool, isTrue func(*checker, round, record
 func splitNames(names string) []string { return strings.Split(names, ", ") }
 
 func hasExpired(_ *checker, r round, listing record.Listing, _ []string) bool {
-	return !listing.Time.Before(r.expiry.Add(-helloDelay))
+	return !listing.Time.Before(r.expiry)
 }
 
 var reasonClauses = []reasonClause{
@@ -35,8 +36,19 @@ var reasonClauses = []reasonClause{
 	newClause(`aborted at the expiry by NAMES`, false, hasExpired),
 	newClause(`NAMES did not answer NAMES`, true, (*checker).isSilencePossible),
 	newClause(`relays: (\d+) reported, (\d+) needed`, false, (*checker).isReportCountPossible),
-	newClause(`no vote from NAMES`, true, func(*checker, round, record.Listing, []string) bool { return true }),
-	newClause(`NAMES lost (?:its|their) round keys?`, true, func(c *checker, r round, listing record.Listing, groups []string) bool {
+	newClause(`proposal signed by NAMES`, false, func(c *checker, r round, listing record.Listing, groups []string) bool {
+		return !slices.ContainsFunc(splitNames(groups[0]), func(keeper string) bool {
+			return c.isMajorityDown(keeper, r.deadline.Add(-time.Second), listing.Time.Add(c.settle))
+		})
+	}),
+	// A keeper that is up signs or aborts, unless the fault of another collector keeps it from that.
+	newClause(`no vote from NAMES`, true, func(c *checker, r round, listing record.Listing, _ []string) bool {
+		return listing.Time.Before(r.expiry.Add(c.settle)) || !c.nodeFaults.isFaultFree(r.start, listing.Time, c.Setup.ListNodes(c.collectors...)...)
+	}),
+	newClause(`abort followed by NAMES`, false, func(c *checker, r round, listing record.Listing, groups []string) bool {
+		return hasExpired(c, r, listing, groups) || c.hasKeeperDiskFault(r.start.Add(-2*c.roundDuration), listing.Time)
+	}),
+	newClause(`round key lost by NAMES`, true, func(c *checker, r round, listing record.Listing, groups []string) bool {
 		return !slices.ContainsFunc(splitNames(groups[0]), func(keeper string) bool {
 			return !c.partyFaults.hasFault(keeper, r.start.Add(-2*c.roundDuration), listing.Time, diskActions...)
 		})

@@ -20,11 +20,9 @@ func TestLateCollectorExemptsRelayOnlyIfTallyWaitsLessThanSettleTime(t *testing.
 	} {
 		r := round{id: getRoundID(0), end: getTime(20), deadline: getTime(20 + test.graceSeconds), expiry: getTime(expirySeconds)}
 		c := &checker{
-			Record: &record.Record{
-				Setup:  &record.Setup{},
-				Faults: []record.Fault{newFault("tally", record.Kill, 17, expirySeconds-test.secondsBeforeExpiry)},
-			},
-			grace: time.Duration(test.graceSeconds) * time.Second, settle: 5 * time.Second,
+			Record: &record.Record{Setup: &record.Setup{}}, collectors: []string{"tally"},
+			partyFaults: faultList{newFault("tally", record.Kill, 17, expirySeconds-test.secondsBeforeExpiry)},
+			grace:       time.Duration(test.graceSeconds) * time.Second, settle: 5 * time.Second,
 			totals:       map[string]*api.Totals{r.id: {Excluded: []api.Exclusion{{Relay: "relay-7", Reason: "no_report"}}}},
 			firstResults: map[string]record.Result{r.id: {Time: r.expiry}},
 		}
