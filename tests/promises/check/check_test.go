@@ -222,17 +222,19 @@ var editedRecords = []struct {
 	{"round lost to a keeper back in time", "published", abortAfterFault("", newFault("keeper-1", record.Kill, 30, 70))},
 	{"round lost to a wiped tally", "published", abortAfterFault("", newFault("tally", record.Wipe, 41, 42))},
 	{"round lost to a late keeper", "", abortAfterFault("expired; keeper-1 did not answer tally", newFault("keeper-1", record.Kill, 30, 71))},
+	{"observer omitted", "observer-named", abortAfterFault("keeper-1 did not answer keeper-0", newFault("keeper-1", record.Kill, 30, 85))},
+	{"dead tally not named", "observer-named", abortAfterFault("expired", newFault("tally", record.Kill, 39, 85))},
 	{"wiped keeper named", "", abortAfterFault("round key lost by keeper-1", newFault("keeper-1", record.Wipe, 35, 36))},
 	{"wiped keeper not named", "keeper-named", abortAfterFault("expired", newFault("keeper-1", record.Wipe, 35, 36))},
 	{"keeper with its disk named too", "reason", abortAfterFault("round key lost by keeper-1; round key lost by keeper-0", newFault("keeper-1", record.Wipe, 35, 36))},
 	{"one of two absent keepers named", "keeper-named", func(r *record.Record) {
-		r.Faults = append(r.Faults, newFault("keeper-0", record.Kill, 30, 85))
+		r.Faults = append(r.Faults, newFault("keeper-0", record.Kill, 30, 85), newFault("tally", record.Kill, 90, 91))
 		abortAfterFault("keeper-1 did not answer tally", newFault("keeper-1", record.Kill, 30, 85))(r)
 	}},
 	{"both sides of a partition stated", "", abortAfterFault("keeper-1 did not answer tally, keeper-0; keeper-0 did not answer keeper-1", newFault("keeper-1", record.Partition, 30, 85))},
-	{"silence between fault-free collectors", "reason", abortAfterFault("keeper-0, keeper-1 did not answer tally", newFault("keeper-1", record.Partition, 30, 85))},
-	{"wrong number of needed relays", "reason", abortAfterFault("relays: 0 reported, 5 needed", newFault("tally", record.Kill, 39, 85))},
-	{"unknown clause", "reason", abortAfterFault("something failed", newFault("tally", record.Kill, 39, 85))},
+	{"silence between fault-free collectors", "reason", abortAfterFault("keeper-0, keeper-1 did not answer tally; keeper-1 did not answer keeper-0", newFault("keeper-1", record.Partition, 30, 85))},
+	{"wrong number of needed relays", "reason", abortAfterFault("tally did not answer keeper-0, keeper-1; relays: 0 reported, 5 needed", newFault("tally", record.Kill, 39, 85))},
+	{"unknown clause", "reason", abortAfterFault("tally did not answer keeper-0, keeper-1; something failed", newFault("tally", record.Kill, 39, 85))},
 
 	{"round lost to one node", "published", editReplicated(abortSecondRound, newFault("keeper-1", record.Wipe, 35, 90))},
 	{"round lost to two nodes in turn", "published", editReplicated(abortSecondRound, newFault("keeper-1", record.Wipe, 25, 26), newFault("keeper-1-node-2", record.Wipe, 35, 36))},
@@ -253,7 +255,7 @@ var editedRecords = []struct {
 	}},
 	{"round unconfirmed after the keeper's return", "aborted", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Kill, 30, 85))
-		withdrawSecondRound(r, "unconfirmed", "keeper-1 did not answer tally")
+		withdrawSecondRound(r, "unconfirmed", "keeper-1 did not answer tally, keeper-0")
 	}},
 	{"round described without a keeper", "described", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Pause, 55, 110))

@@ -106,6 +106,7 @@ func (c *checker) checkRoundWithoutResult(r round, lostKeepers []string) {
 			c.addViolation("bounded-wait", "%s lists round %s as %s in the final read, %s after its expiry", node, r.id, listed.State, listing.Time.Sub(r.expiry))
 		} else {
 			c.checkCausesNamed(node, listed, r, lostKeepers)
+			c.checkObserversNamed(listing, listed, r)
 		}
 	}
 }

@@ -45,6 +45,9 @@ var reasonClauses = []reasonClause{
 	newClause(`no vote from NAMES`, true, func(c *checker, r round, listing record.Listing, _ []string) bool {
 		return listing.Time.Before(r.expiry.Add(c.settle)) || !c.nodeFaults.isFaultFree(r.start, listing.Time, c.Setup.ListNodes(c.collectors...)...)
 	}),
+	newClause(`no (?:result|receipt) from NAMES`, true, func(c *checker, r round, listing record.Listing, _ []string) bool {
+		return !c.partyFaults.isFaultFree(r.deadline, listing.Time, c.collectors...)
+	}),
 	newClause(`abort followed by NAMES`, false, func(c *checker, r round, listing record.Listing, groups []string) bool {
 		return hasExpired(c, r, listing, groups) || c.hasKeeperDiskFault(r.start.Add(-2*c.roundDuration), listing.Time)
 	}),
@@ -119,6 +122,28 @@ func (c *checker) checkCausesNamed(node string, listed api.Round, r round, lostK
 	for _, keeper := range lostKeepers {
 		if !slices.Contains(causes, keeper) {
 			c.addViolation("keeper-named", "%s lists round %s as %s with reason %q, which omits %s", node, r.id, listed.State, listed.Reason, keeper)
+		}
+	}
+}
+
+// checkObserversNamed checks that the final reason of an expired round states, for each collector that was down
+// throughout the last grace period, that it did not answer each collector that was up.
+func (c *checker) checkObserversNamed(listing record.Listing, listed api.Round, r round) {
+	if c.hasKeeperDiskFault(r.start.Add(-c.roundDuration), r.expiry) {
+		return
+	}
+	from := r.expiry.Add(-c.grace)
+	for _, silent := range c.collectors {
+		for _, observer := range c.collectors {
+			if !c.isMajorityDown(silent, from, r.expiry) || !c.nodeFaults.isFaultFree(from, listing.Time, c.Setup.ListNodes(observer)...) {
+				continue
+			}
+			if !slices.ContainsFunc(strings.Split(listed.Reason, "; "), func(text string) bool {
+				subjects, observers, _ := strings.Cut(text, " did not answer ")
+				return slices.Contains(splitNames(subjects), silent) && slices.Contains(splitNames(observers), observer)
+			}) {
+				c.addViolation("observer-named", "a node lists round %s with reason %q, which omits that %s did not answer %s", r.id, listed.Reason, silent, observer)
+			}
 		}
 	}
 }
