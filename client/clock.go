@@ -35,8 +35,9 @@ func newClock(readWallClock func() time.Time) clock {
 
 func (c *clock) getUptime() time.Duration { return time.Since(c.openedAt) }
 
-// update takes a reading. steadyTick is the tick that the wall clock would show had it not stepped since the last one.
-func (c *clock) update() (steadyTick int64, hasStepped bool) {
+// update takes a reading. steadyTick is the tick that the wall clock would show had it not stepped since the last one,
+// and stepSize is zero if it has not.
+func (c *clock) update() (steadyTick int64, stepSize time.Duration) {
 	var now time.Time
 	for isAtomic := false; !isAtomic; {
 		before := c.getUptime()
@@ -46,10 +47,10 @@ func (c *clock) update() (steadyTick int64, hasStepped bool) {
 	c.tick, c.tickUptime = toTick(now), c.uptime-time.Duration(now.Nanosecond())
 	steady := c.origin.Add(c.uptime)
 	if now.Sub(steady).Abs() < minClockStep {
-		return c.tick, false
+		return c.tick, 0
 	}
 	c.origin = now.Add(-c.uptime)
-	return toTick(steady), true
+	return toTick(steady), now.Sub(steady).Abs()
 }
 
 // toTick returns the tick of now, limited so that its neighbors are valid ticks too.
@@ -60,10 +61,10 @@ func toTick(now time.Time) int64 {
 // advanceClock closes the ticks that have passed, in a stall too. After a clock step it replaces the stream, so that
 // skipped time is a gap and no tick stays ahead of the clock. The caller holds c.mutex.
 func (c *Client) advanceClock() {
-	steadyTick, hasStepped := c.clock.update()
+	steadyTick, stepSize := c.clock.update()
 	c.openTick(steadyTick)
-	if hasStepped {
-		c.replaceStream(c.options.Batch)
+	if stepSize > 0 {
+		c.replaceStream(c.options.Batch, stepSize)
 	}
 }
 

@@ -70,7 +70,9 @@ func TestClockStepExpiresNoTick(t *testing.T) {
 		s.clockOffset.Add(int64(2 * DefaultRetention))
 		time.Sleep(time.Second)
 		s.startRelay()
+		s.stepMilliseconds = (2 * DefaultRetention).Milliseconds()
 		s.acceptHello(100, 99)
+		s.stepMilliseconds = 0
 		s.acceptGoodbye(1901, `["tick",100]`, "a", `["end",100]`, `["tick",101]`)
 		s.writeReply(tick.Ack{Tick: 1900, Counted: true})
 		s.expectCounts(0, 1, 0, 0)

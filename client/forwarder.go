@@ -14,7 +14,7 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 		return false
 	}
 	s, previousUptime := c.getRecordingStream(), c.clock.uptime
-	steadyTick, hasStepped := c.clock.update()
+	steadyTick, stepSize := c.clock.update()
 	hasLagged = c.clock.uptime-previousUptime > c.options.MaxLag
 	if hasLagged {
 		c.loseTicks(steadyTick)
@@ -22,10 +22,10 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	} else if s.isBatch {
 		c.openTick(steadyTick)
 	}
-	if isBatch := s.isBatch || c.clock.uptime-c.lastHeartbeat > c.options.MaxLag; hasStepped || isBatch != s.isBatch {
-		c.replaceStream(isBatch)
+	if isBatch := s.isBatch || c.clock.uptime-c.lastHeartbeat > c.options.MaxLag; stepSize > 0 || isBatch != s.isBatch {
+		c.replaceStream(isBatch, stepSize)
 	}
-	if hasLagged && hasStepped {
+	if hasLagged && stepSize > 0 {
 		c.loseTicks(c.clock.tick) // The backlog goes in this tick.
 	}
 	return hasLagged
@@ -43,7 +43,7 @@ func (c *Client) RecordHeartbeat() {
 	c.lastHeartbeat = c.clock.uptime
 	c.openTick(c.clock.tick)
 	if c.getRecordingStream().isBatch {
-		c.replaceStream(false)
+		c.replaceStream(false, 0)
 	}
 }
 

@@ -21,11 +21,13 @@ type script struct {
 	*testing.T
 	client *Client
 	// isBatch is the expected Hello.Batch.
-	isBatch     bool
-	isDown      atomic.Bool
-	clockOffset atomic.Int64
-	dialCount   atomic.Int64
-	writeCount  atomic.Int64
+	isBatch bool
+	// stepMilliseconds is that of the expected hello.
+	stepMilliseconds int64
+	isDown           atomic.Bool
+	clockOffset      atomic.Int64
+	dialCount        atomic.Int64
+	writeCount       atomic.Int64
 
 	mutex      sync.Mutex
 	connection net.Conn
@@ -125,7 +127,7 @@ func (s *script) expectHello(start, acknowledged int64) string {
 	lines := append([]string{""}, s.takeLines()...)
 	m, _ := tick.Parse([]byte(lines[len(lines)-1]))
 	hello, _ := m.(tick.Hello)
-	if hello != (tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true, Batch: s.isBatch}) {
+	if hello != (tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true, Batch: s.isBatch, StepMilliseconds: s.stepMilliseconds}) {
 		s.Fatalf("last line is %#v, expected a hello with start %d and acknowledged %d", m, start, acknowledged)
 	}
 	return hello.Source

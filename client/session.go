@@ -103,6 +103,7 @@ func (c *Client) runSession(ctx context.Context) error {
 	current := &session{stream: s, cancel: cancel, next: s.released + 1}
 	c.session = current
 	hello := tick.Hello{Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch}
+	hello.StepMilliseconds = s.stepMilliseconds
 	c.mutex.Unlock()
 
 	writerDone := make(chan struct{})

@@ -25,6 +25,8 @@ type stream struct {
 	announced    bool     // a hello may have reached the relay
 	finished     bool     // goodbye follows the open tick
 	lastRejected tick.EventError
+	// stepMilliseconds is tick.Hello.StepMilliseconds.
+	stepMilliseconds int64
 }
 
 func newStream(start int64, isBatch bool) *stream {
@@ -65,7 +67,10 @@ func (c *Client) openTick(current int64) {
 }
 
 // replaceStream says goodbye after the open tick, and continues under a new source ID at the clock's last reading.
-func (c *Client) replaceStream(isBatch bool) {
+func (c *Client) replaceStream(isBatch bool, stepSize time.Duration) {
+	for _, s := range c.streams {
+		s.stepMilliseconds += stepSize.Milliseconds()
+	}
 	c.getRecordingStream().finished = true
 	c.streams = append(c.streams, newStream(c.clock.tick, isBatch))
 	c.wakeWriter()

@@ -58,6 +58,9 @@ The term also excludes relays from a round in which the collectors' agreed time 
 | Accept any reading whose round trip allows a right clock | A pause of 4 s hides an offset of 3 s. |
 | Repeat until the round trip is short | A tally that is 2 s late in the burst would exclude everyone. One repetition was kept: with two, and 2.5 s per request, a report took over 9 s. |
 
+A relay that is stopped sees no step. In 2 of another 2,000 schedules a wrong clock was corrected in that time, after the round's end, and the round passed. A source's hello now carries the size of the steps that ended its ID.
+Taking any goodbye from the downtime for a step would have excluded a `kalcount send` that waits for its relay, and the system's monotonic clock shows only the net step within one boot.
+
 The reading is requested at the round's end, so it overlaps the wait for the sealing grid. A source that takes a new ID after a forward step leaves a gap too, so that step is charged twice.
 
 ## Rejected options

@@ -22,6 +22,7 @@ a revision and a keeper's old disk found no wrong total. `internal/relay/phase.g
 |---|---|
 | The chain | A restored disk in batch mode, where no gap shows the lost run |
 | Acknowledging only once held | A run that no keeper has heard of. Its sources keep their ticks, and the next run counts them. |
+| The same for ticks that are not counted | A run that gave up before it enrolled, and a restored disk that reports without its events (1 of 2,000 simulated schedules) |
 | The conflict notice | Traffic on two machines, where the first chain's round is covered |
 | Enrolling after the round is given up | The same copy: it starts mid-round, so it has a gap before it has a chain. The search had no such state. |
 | Beginning a chain only with a source | Nothing unsafe, but a forgotten copy would win every round |
@@ -34,7 +35,7 @@ A round is sealed only once its enrollment is held, which keeps the states in on
 - The tally cannot tell a crash from a copy, so a crashed relay whose daemon returns is named `conflict`.
 - A crash always costs its round. The thresholds allow 40% of relays to be missing, against an expected 3%.
 
-Without tests, `internal/relay` went from 2,133 lines to 2,131. The choice of a tally's node and the pacing of requests, mostly new, have 245 more in `internal/failover`.
+Without tests, `internal/relay` went from 2,133 lines to 2,132. The choice of a tally's node and the pacing of requests, mostly new, have 245 more in `internal/failover`.
 
 ## Rejected options
 

@@ -54,6 +54,7 @@ class Stream:
         self.released = self.start - 1  # The last acknowledged or discarded tick.
         self.ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
         self.is_finished = False  # A goodbye follows the open tick.
+        self.step_seconds = 0.0  # The total size of the steps that have ended this stream and later ones.
 
     def compute_tick(self) -> int:
         """Return the current tick, had the clock not stepped since the stream began."""
@@ -121,11 +122,14 @@ class Source:
         stream = self._streams[-1]
         if not stream.is_finished:
             now = time.time()
-            if abs(read_clock_origin() - stream.clock_origin) < MIN_STEP_SECONDS:
+            step_seconds = abs(read_clock_origin() - stream.clock_origin)
+            if step_seconds < MIN_STEP_SECONDS:
                 stream.open = max(stream.open, int(now))
             else:
                 stream.open = max(stream.open, stream.compute_tick())
                 stream.is_finished = True
+                for ended in self._streams:
+                    ended.step_seconds += step_seconds
                 self._streams.append(Stream())
         for stream in self._streams:
             # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
@@ -163,6 +167,7 @@ class Source:
             "acknowledged": stream.released,
             "warnings": True,
             "batch": self._is_batch,
+            "step_ms": int(stream.step_seconds * 1000),
         }
         writer.write(encode_line(["hello", hello]))
         writing: asyncio.Task[None] | None = None

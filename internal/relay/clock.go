@@ -28,7 +28,7 @@ type clockError struct {
 	// StepTotal and StepNet are the sums of the sizes and of the signed values of the steps that touched the round.
 	StepTotal time.Duration `cbor:"step_total"`
 	StepNet   time.Duration `cbor:"step_net"`
-	// Offset is the largest proven distance from the collectors' time, or lead of a source over the wall clock.
+	// Offset is the largest proven distance from the collectors' time, or lead or step that a source has shown.
 	Offset time.Duration `cbor:"offset"`
 	// Lost is the collectors' time that the monotonic clock has missed, as in a revert to a memory snapshot.
 	Lost time.Duration `cbor:"lost"`

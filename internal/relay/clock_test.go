@@ -48,6 +48,14 @@ func TestWrongClockOnlyExcludes(t *testing.T) {
 			f.stepClock(7 * time.Second)
 			f.startRelay()
 		}, []int64{noReport, 60}},
+		"steps while the relay is stopped, which the source reports": {func(f *fixture, d *daemon) {
+			f.advanceTo(50)
+			f.stopRelay()
+			f.advanceTo(65)
+			d.hello.StepMilliseconds = 7000
+			f.startRelay()
+			f.replaceDaemon(d, 66, 66)
+		}, []int64{noReport, noReport, 60}},
 		"reboot three hours behind": {func(f *fixture, d *daemon) {
 			f.advanceTo(10)
 			d.stop()

@@ -135,12 +135,8 @@ func (r *Relay) adviseOnSources() string {
 // source needs that answer, the absent one may still return.
 func (r *Relay) checkBlockedSources(round *roundState, alarm *node.Alarm) {
 	isWaiting := func(s *Session) bool { return s.source != nil && round.overlaps(s.acknowledged+1, s.source.Cursor) }
-	reason := ""
-	if slices.ContainsFunc(r.sessions, isWaiting) {
-		reason = r.explainMissingTicks(round, alarm.Now)
-	}
-	switch {
-	case reason == "":
+	switch reason := r.explainMissingTicks(round, alarm.Now); {
+	case reason == "" || !slices.ContainsFunc(r.sessions, isWaiting):
 		round.blockedAt = time.Time{}
 	case round.blockedAt.Before(r.interruptedAt) || round.blockedAt.After(alarm.Now):
 		round.blockedAt = alarm.Now

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -224,5 +225,21 @@ func TestReplayedTicksAreNotReportedForARevision(t *testing.T) {
 		f.announceRounds()
 		f.connectSource(formatHello("b", -11) + formatTicks(-10, -1, 0) + formatTicks(0, 29, 1) + goodbye)
 		f.requireCounts(noReport, 0)
+	}
+}
+
+func TestUncountedTicksWaitForTheKeepersToo(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.tally.areKeepersDown = true
+	f.stepClockAt(10, 5*time.Second)
+	d := f.sendBatch(1)
+	f.advanceTo(20)
+	if len(d.replies) != 1 {
+		t.Fatalf("replies are %+v, expected only the welcome", d.replies)
+	}
+	f.tally.areKeepersDown = false
+	f.advanceTo(21)
+	if ack := findReply[tick.Ack](d); ack.Counted || ack.Reason == "" {
+		t.Errorf("replies are %+v, expected an uncounted tick", d.replies)
 	}
 }

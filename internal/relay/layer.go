@@ -33,7 +33,7 @@ func (r *Relay) addLayer(round *roundState, base maskedVector) (maskedVector, er
 }
 
 func (round *roundState) needsVector() bool {
-	return round.enrollment == nil && (round.Phase == described || round.Phase == fencing)
+	return round.enrollment == nil && round.Phase.awaitsKeepers()
 }
 
 // createVector is for a tick that cannot wait for createVectorAhead, and for a resume.

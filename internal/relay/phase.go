@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kalvane/kalcount/internal/vector"
@@ -49,16 +50,17 @@ var (
 // isCounting reports whether ticks are still added to the round.
 func (p phase) isCounting() bool { return p == described || p == enrolling || p == counting }
 
+// awaitsKeepers withholds acknowledgments, also of uncounted ticks: a restored disk could still report the round without them.
+func (p phase) awaitsKeepers() bool { return p == described || p == enrolling || p == fencing }
+
 func (p phase) isSealed() bool { return p == sealed || p == reported }
 
 func (p phase) isGivenUp() bool { return !p.isCounting() && !p.isSealed() }
 
-// applyTransition reports whether event has changed the phase.
+// applyTransition reports whether event is defined in the round's phase.
 func (round *roundState) applyTransition(event transition) bool {
 	next, isDefined := event[round.Phase]
-	if isDefined {
-		round.Phase = next
-	}
+	round.Phase = cmp.Or(next, round.Phase)
 	return isDefined
 }
 

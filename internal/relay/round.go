@@ -91,7 +91,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 // isEnrollmentDue requires a source, because a forgotten copy of the relay would otherwise win every round.
 func (r *Relay) isEnrollmentDue(round *roundState, alarm *node.Alarm) bool {
 	hasSource := r.sources.countCovering() > 0 || r.options.SourceMode == BatchMode && r.sources.HasHadSource
-	return alarm.IsDue(round.EnrollTime().Add(round.enrollDelay)) && (round.HasTicks || hasSource && alarm.Now.Unix() < round.Times.End)
+	return round.HasTicks || alarm.IsDue(round.EnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
 }
 
 // isSealDue reports whether the round has ended, is covered, and has passed a reading of the collectors' time.

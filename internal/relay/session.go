@@ -169,6 +169,9 @@ func (s *Session) handleHello(hello tick.Hello) {
 	if !source.HasSaidGoodbye {
 		source.EndedAt = 0
 	}
+	if size := time.Duration(min(hello.StepMilliseconds, tick.MaxTick)) * time.Millisecond; size > 0 {
+		r.chargeRounds(now, size, func(e *clockError, size time.Duration) { e.Offset = max(e.Offset, size) })
+	}
 	r.skipTicks(source, hello.Acknowledged)
 	s.reply(r.buildWelcome(source, now))
 	r.env.Wake()

@@ -62,7 +62,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 	case round.enrollment == nil:
 	case phase.isCounting() && round.timeRequestCount > 0 && round.isTimeReadingDue(alarm):
 		return timeRequest
-	case phase == enrolling || phase == fencing || round.submission.needsEnrollment && !phase.isGivenUp():
+	case phase.awaitsKeepers() || round.submission.needsEnrollment && !phase.isGivenUp():
 		return enrollRequest
 	case phase == sealed:
 		return reportRequest

@@ -108,6 +108,9 @@ func (d *daemon) advanceTick() {
 		if d.isGoClient {
 			current.advanceTo(h.readClock().Add(-step).Unix())
 		}
+		for _, ended := range d.sources {
+			ended.stepSize += step.Abs()
+		}
 		current.sayGoodbye()
 		d.startSource()
 	} else {

@@ -29,6 +29,7 @@ type source struct {
 	ticks                  []*recordedTick
 	connection             *connection
 	isStopping, hasStopped bool
+	stepSize               time.Duration
 	// reads lists each second in which a relay has read from the welcomed source.
 	reads []sourceRead
 }
@@ -99,7 +100,9 @@ func (s *source) connect() {
 	default:
 		s.connection = &connection{source: s, process: p}
 		p.connections = append(p.connections, s.connection)
-		s.connection.write(tick.Append(nil, tick.Hello{Version: tick.Version, Source: s.name, Start: s.start, Acknowledged: s.acknowledged, Batch: d.host.identity.isBatch}))
+		hello := tick.Hello{Version: tick.Version, Source: s.name, Start: s.start, Acknowledged: s.acknowledged, Batch: d.host.identity.isBatch}
+		hello.StepMilliseconds = s.stepSize.Milliseconds()
+		s.connection.write(tick.Append(nil, hello))
 	}
 }
 

@@ -40,6 +40,9 @@ type Hello struct {
 	// Batch marks a source that does not observe events as they happen, such as a file. Its events count and its lost
 	// ticks cost the round, but its ticks cover no time, and it is not one of the relay's source_count daemons.
 	Batch bool `json:"batch,omitempty"`
+	// StepMilliseconds is the total size of the clock steps that have ended this ID and its successors. It tells a relay
+	// of the steps in its downtime.
+	StepMilliseconds int64 `json:"step_ms,omitempty"`
 }
 
 // Welcome is the relay's answer to Hello.
