@@ -7,10 +7,11 @@ import (
 )
 
 var encodings = map[string]Message{
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9}]`:                 Hello{Version, "a", 10, 9, false, false},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"warnings":true}]`: Hello{Version, "a", 10, 9, true, false},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9}]`:                 Hello{Version, "a", 10, 9, false, false, 0},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"warnings":true}]`: Hello{Version, "a", 10, 9, true, false, 0},
 	`["welcome",{"next":10,"counting":true,"reason":""}]`:                              Welcome{10, true, "", false},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"batch":true}]`:    Hello{Version, "a", 10, 9, false, true},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"batch":true}]`:    Hello{Version, "a", 10, 9, false, true, 0},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"step_ms":7000}]`:  Hello{Version, "a", 10, 9, false, false, 7000},
 	`["welcome",{"next":10,"counting":false,"reason":"r","needs_source":true}]`:        Welcome{10, false, "r", true},
 	`["tick",0]`:            Begin(0),
 	`["tick",1800000000]`:   Begin(1800000000),
