@@ -9,10 +9,14 @@ import (
 )
 
 // SetParticipation records how many relays have reported for a round, for the tally's observation if the round expires.
+// It ignores an expired round, because a second observation would lack the failed polls and supersede the first.
 func (l *Ledger) SetParticipation(id protocol.RoundID, participation protocol.Participation) {
+	now := l.env.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.getDraftObservation(id).Participation = participation
+	if entry := l.findEntry(id); entry != nil && now.Before(entry.Times.ExpiryTime()) {
+		l.getDraftObservation(id).Participation = participation
+	}
 }
 
 func (l *Ledger) getDraftObservation(id protocol.RoundID) *protocol.Observation {

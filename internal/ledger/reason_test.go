@@ -64,6 +64,18 @@ func TestAbortedRoundStatesParticipationAndSigners(t *testing.T) {
 	c.requireReason("expired; relays: 84 reported, 102 needed; aborted at the expiry by keeper-0, keeper-1")
 }
 
+func TestParticipationAfterTheExpiryKeepsTheObservation(t *testing.T) {
+	c, _ := newExpiringCluster(t, 1)
+	c.findNode("keeper-1/0").isDown = true
+	for range 4 {
+		c.nodes[0].SetParticipation(roundID, protocol.Participation{ReportedCount: 84, RequiredCount: 102})
+		c.runFor(time.Second)
+	}
+	c.findNode("keeper-1/0").isDown = false
+	c.runFor(3 * time.Second)
+	c.requireReason("expired; keeper-1 did not answer tally, keeper-0, keeper-2; relays: 84 reported, 102 needed; no vote from keeper-0, keeper-1, keeper-2")
+}
+
 func TestObservationNeedsItsCollectorsSignature(t *testing.T) {
 	c, round := newExpiringCluster(t, 1)
 	observation := protocol.Observation{Unanswered: 0b10}
