@@ -20,9 +20,11 @@ const (
 type checkpointRecord struct {
 	Relay identity.PublicKey `cbor:"relay"`
 	// Time is the wall clock in Unix milliseconds.
-	Time    int64         `cbor:"time"`
-	Rounds  []roundRecord `cbor:"rounds"`
-	Sources sourceTable   `cbor:"source_table"`
+	Time int64 `cbor:"time"`
+	// UncheckedTime is the total uptime of the latest runs that never heard the collectors' time.
+	UncheckedTime time.Duration `cbor:"unchecked_time,omitempty"`
+	Rounds        []roundRecord `cbor:"rounds"`
+	Sources       sourceTable   `cbor:"source_table"`
 }
 
 // roundRecord is a round in a checkpoint or, with Report, in a file of its own.
@@ -49,6 +51,9 @@ func (r *Relay) saveReport(round *roundState) {
 func (r *Relay) writeCheckpoint() error {
 	now := r.observeClock()
 	record := checkpointRecord{Relay: r.env.Key.Public(), Time: now.UnixMilli(), Sources: r.sources}
+	if r.clock.earliest.IsZero() {
+		record.UncheckedTime = r.clock.uncheckedTime + r.env.GetUptime()
+	}
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() {
 			r.saveReport(round)
@@ -129,7 +134,7 @@ func (r *Relay) resume() {
 		return
 	}
 	now := r.env.Now()
-	r.sources = record.Sources
+	r.sources, r.clock.uncheckedTime = record.Sources, record.UncheckedTime
 	for _, source := range r.sources.Known {
 		// The source was connected, and can have run until now.
 		if source.EndedAt == 0 {
@@ -141,6 +146,10 @@ func (r *Relay) resume() {
 	}
 	if step := now.Sub(time.UnixMilli(record.Time)); step < 0 {
 		r.chargeStep(now, step)
+	} else {
+		// The apparent downtime may be the correction of an offset that no reading will show. Only the ticks of the
+		// unchecked runs had that offset.
+		r.chargeRounds(time.UnixMilli(record.Time), min(step, record.UncheckedTime), func(e *clockError, size time.Duration) { e.Offset = max(e.Offset, size) })
 	}
 	r.env.Delete(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")

@@ -16,11 +16,13 @@ const (
 	maxTimeRequestCount = 2
 )
 
-// clock relates the wall clock and the collectors' time to the monotonic clock. Each field is a time at uptime zero.
+// clock relates the wall clock and the collectors' time to the monotonic clock. Each time is that at uptime zero.
 type clock struct {
 	wall time.Time
 	// earliest and latest bound the collectors' time. Both are zero before the first answer of a tally.
 	earliest, latest time.Time
+	// uncheckedTime is the UncheckedTime of the resumed checkpoint.
+	uncheckedTime time.Duration
 }
 
 // clockError bounds the time whose events the clock has assigned to a wrong round.

@@ -48,6 +48,31 @@ func TestWrongClockOnlyExcludes(t *testing.T) {
 			f.stepClock(7 * time.Second)
 			f.startRelay()
 		}, []int64{noReport, 60}},
+		"offset that only a run without the tally has, corrected after the end": {func(f *fixture, d *daemon) {
+			f.advanceTo(30)
+			f.isCutOff = true
+			d.stop()
+			f.stopRelay()
+			f.advanceTo(37)
+			f.stepClock(-7 * time.Second)
+			f.startRelay()
+			d = f.startDaemon()
+			f.advanceTo(68)
+			f.stopRelay()
+			d.kill()
+			f.stepClock(7 * time.Second)
+			f.isCutOff = false
+			f.startRelay()
+			f.advanceTo(80)
+		}, []int64{noReport}},
+		"two quick restarts without the tally": {func(f *fixture, _ *daemon) {
+			f.advanceTo(30)
+			f.isCutOff = true
+			f.restartCleanly()
+			f.advanceTo(40)
+			f.restartCleanly()
+			f.isCutOff = false
+		}, []int64{60}},
 		"steps while the relay is stopped, which the source reports": {func(f *fixture, d *daemon) {
 			f.advanceTo(50)
 			f.stopRelay()
