@@ -144,11 +144,11 @@ func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []
 	if refusal := k.checkReplaceable(r, times, probe.Sender.Key); refusal != nil {
 		return refusal
 	}
+	k.beginPartLog(times)
 	placement := r.placement
 	if refusal := k.createKey(r, times, &placement); refusal != nil {
 		return refusal
 	}
-	k.openPartLog(times.ID).markComplete()
 	offer := &protocol.KeyOffer{PublicKey: k.findKey(times).PublicKey}
 	for _, answer := range answers {
 		sealed, err := k.keys.SealShare(times, answer.Recipient)
@@ -164,6 +164,13 @@ func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []
 		respondUnlessRefused(respond, refusal, &protocol.RoundKeyResponse{PublicKey: offer.PublicKey})
 	})
 	return nil
+}
+
+// beginPartLog precedes the storing of a new key's share. A crash after the share would otherwise leave a node that
+// needs both siblings before it holds a part.
+func (k *Keeper) beginPartLog(times protocol.Times) {
+	k.reserveKey(times)
+	k.openPartLog(times.ID).markComplete()
 }
 
 func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refusal, response protocol.Message) {
@@ -197,9 +204,9 @@ func (k *Keeper) acceptOffer(r *replica, times protocol.Times, offer *protocol.K
 	if refusal := k.checkReplaceable(r, times, offer.Replaced[slot]); refusal != nil {
 		return refusal
 	}
+	k.beginPartLog(times)
 	if err := k.storeShare(r, times, offer.PublicKey, offer.Sealed[slot:slot+1]); err != nil {
 		return protocol.Refuse(protocol.Unavailable, "store a share for round %s: %v", times.ID, err)
 	}
-	k.openPartLog(times.ID).markComplete()
 	return nil
 }

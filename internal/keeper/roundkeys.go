@@ -116,11 +116,16 @@ func (k *Keeper) eraseRoundKeys(id protocol.RoundID) {
 	k.eraseKeys(func(times protocol.Times) bool { return times.ID == id })
 }
 
-// getRecipient returns the key to which the other nodes seal their shares. The caller holds decisionMutex.
-func (k *Keeper) getRecipient(times protocol.Times) []byte {
+// reserveKey lists a key that the node is about to obtain. The caller holds decisionMutex.
+func (k *Keeper) reserveKey(times protocol.Times) {
 	if k.findKey(times).Times != times {
 		k.putKey(node.RoundKeyInfo{Times: times}, false)
 	}
+}
+
+// getRecipient returns the key to which the other nodes seal their shares. The caller holds decisionMutex.
+func (k *Keeper) getRecipient(times protocol.Times) []byte {
+	k.reserveKey(times)
 	recipient, err := k.keys.GetRecipient(times)
 	if err != nil {
 		k.recordKeyError(times, err)

@@ -1,0 +1,122 @@
+# A keeper on three nodes
+
+**Problem.** A round needs every keeper, so six keepers on one machine each lose about 21 days a year at 99% availability. A keeper
+must survive the loss of any one machine, and still never vote twice, release two sums, or leave a usable key on a disk after its vote.
+
+Figures are from a shared 32-vCPU AMD EPYC VM under other load, Go 1.26.8. "Computed" marks those that follow from sizes and
+measured primitives, for designs that were not built.
+
+## Where the key is
+
+| Design | One lost machine | Disks after the vote, one node offline | Cost per relay with 6 keepers |
+|---|---|---|---|
+| One node | Costs the open rounds | Not applicable | 6 encapsulations: 6.8 KB, 1.5 ms |
+| The whole key on three disks | Survived | The offline disk holds the key until its node returns | The same |
+| A key per pair of nodes, and three masks per keeper (computed) | Survived | Two of three keys remain | 18 encapsulations: 20.4 KB, about 3 times the masking; each node decapsulates twice |
+| Threshold decapsulation | Survived | One share | Go has no threshold ML-KEM, and each part would need a round trip |
+| **2-of-3 shares on disk, the whole key in workers' memory** | Survived | One share, which is useless | The same as one node |
+
+The last design leaves relays, the tally and the result format unchanged. Its price is that a running node's worker has the whole key, as
+a single node's always had, and that a node which is cut off keeps it in memory until it learns of the ballot or the round expires.
+
+The secret is the hash of three pieces, and each node stores two. Shamir's scheme would store 32 bytes in place of 64, but needs field
+arithmetic, and a way to reproduce a lost share. With pieces, a replacement gets exactly the share that its predecessor had, so any number of old disks of one
+slot are still one share.
+
+## How the nodes agree
+
+| Design | Finding |
+|---|---|
+| A replicated log, or the tally's compare-and-swap register | The value that a majority stores is tied to no erasure: the register lets any node accept, and overwrite. A keeper decides once per round, and needs each acceptance to cost a share. |
+| **Write-once ballots, each of which erases a share** | One round trip per vote. Two proposals can split the nodes three ways, which costs the round, but only a tally that equivocates can cause that. |
+| A node without state joins through one peer | Votes twice in the model. |
+| Through both peers, without incarnations | Votes twice in the model: a replaced process that still runs forms a second majority. |
+
+A ballot does not settle whether the keeper releases or aborts: a keeper that has voted follows another's abort. Making the abort a
+third ballot value would forbid that, and would let one node that expires while cut off block the release for good. So release and abort
+each need the consent of two members, and a member consents to only one. Consent to a release is the certificate, which the ledger saves
+anyway. The node that asks for an abort commits last.
+
+### Searches
+
+Exhaustive breadth-first searches of a model with one keeper and one round. Replaced processes keep running, and any acknowledgment can arrive at any time.
+
+| Rules | Checked | Result |
+|---|---|---|
+| Ballots with abstention and copies of the chosen ballot; 2 proposals, 2 replacements | One vote | Holds, 48.0 million states |
+| The same with 1 replacement, and an old state directory that brings an abstention back | One vote | Holds, 253,000 states |
+| ... if a member without a share may store a ballot | | Two votes |
+| Ballots and both consents; 1 proposal, 1 replacement | No release beside an abort | Holds, 13.5 million states |
+| Consents alone; 2 replacements | | Holds, 28.0 million states |
+| ... if a joiner takes over neither certificate nor consent, or a node that has not joined consents | | Release and abort |
+
+## Chains of enrollments
+
+An enrollment is held when two nodes have stored it. The model has two conflicting chains and up to 4 restarts, wipes or old logs, of one node at a time.
+
+| After a start, a node merges the logs of | Wipes | Old logs too |
+|---|---|---|
+| No sibling, or one even without its disk | Two chains held | |
+| Both, and keeps the first chain that it reads | Two chains held | |
+| One, or both without its disk; holds neither of two chains | Holds, 66,000 states | Two chains held |
+| Both; holds neither of two chains | Holds, 142,000 states | Holds, 166,000 states |
+
+The first plan was a majority, the third row. An old log defeats it: the node forgets its acknowledgment, and merges the sibling that never saw the chain.
+Requiring both always would stop a keeper whenever one node restarts while another is down. So a node waits for both, and settles for one only when the other's poll has
+failed. The remaining case needs an old log and a second fault at once, and equals the rollback of a single keeper, which the other keepers cover.
+
+A node that finds two chains cannot know which it has held, and holds neither. Two chains reach one log only if two runs of the relay
+have enrolled, and the one that is refused has the relay excluded anyway.
+
+## Creating the key
+
+Key creation needs no consensus for safety, because the descriptor names the key and its signature needs two holders. It must only converge, and not
+replace a key that is in use. Each node accepts a new share only in place of the key that it showed in the creator's probe. With simultaneous requests at all nodes:
+
+| Rule | Random schedules with more than one key answered |
+|---|---|
+| Replace whatever one probe finds on no majority | 5 of 100 |
+| Replace only if two probes find the same keys, and no node is offering one | 1 of 2,000 |
+| The same, and an offer during the first probe counts as a difference | 0 of 8,000 |
+
+If only one reachable node has a share before the start, the keeper reports the key as lost, and the tally revises the descriptor. Keeping both keys would also save the round in which the
+revision then fails and the absent node returns. That takes two nodes and a second collector down at once, and would put several keys of one round in every interface.
+
+## A wrong guess: replaced processes
+
+At first a node that learned of a greater incarnation of its slot joined again if any request had reached it within two poll timeouts. A replaced
+process passes that test for a while, so it and its successor evicted each other about once a second, and a second loss then cost the round in 4 of 300 simulated schedules. Now
+only a request can give a node a new incarnation, since requests go to the slot's address, and a node joins a round only after a poll has reached it. The same 300 schedules and 400 others lose no such round.
+
+## Time
+
+Erasure by the agreed time protects a round from this keeper's wrong clock, but hands the other collectors the clock. So a key also ends by uptime, one round's duration after
+the predicted expiry. At boot there is no agreed time. Erasing at once by the wall clock would cost both open rounds whenever a machine boots with a clock that is ahead; waiting for
+confirmation would keep the key for as long as no one answers. The node waits two poll timeouts. A node that cannot open its state directory never runs that long, and erases by its own clock before it stops.
+
+## Cost
+
+`go test ./internal/keeper -run '^$' -bench .` on one core: 2,048 relays, without disk, pipe or network. Medians of 5 runs with `GOGC=off` for one node, and of 3 with the default for three.
+
+| | Per part | Vote and release |
+|---|---|---|
+| One node, before replication | 178 us | 2.7 ms |
+| One node | 170 us | 2.8 ms |
+| Three nodes, the sum of all | 560 us | 8.0 ms |
+
+With the default `GOGC`, the vote on one node took 3.7 ms against 2.9 ms; the benchmark builds its enrollments in the same heap.
+
+Every node recovers the seeds as parts arrive, which triples the decapsulations. Recovering them only on failover would add 6,500 x 238 us = 1.5 s of one core to that vote (computed). Only the node that
+receives a part verifies its signature.
+
+`kalcount-testnet` with 400 relays and 3 keepers, all on 3 cores, 3 rounds:
+
+| Nodes per keeper | CPU per node, relay and round | Sent per node, relay and round | Finalize |
+|---|---|---|---|
+| 1 | 0.72 ms | 0.35 kB | 79 to 115 ms |
+| 3 | 1.33 ms | 2.9 kB | 119 to 167 ms |
+
+## Planted bugs
+
+The package's tests fail for each of 11 bugs: no fence; a fence that is not saved; a join through one peer; a joiner that drops the consent to an abort; a release despite that consent; a release, an
+abort or a descriptor signature by one node alone; no merge of chains; a merge of one log without a disk; the first of two chains. Random schedules alone missed four of them, which got scripted tests.
