@@ -59,6 +59,25 @@ saturated one of 32 sketches of 131,072 bits, as the formula predicts for 8% of 
 
 That workload scales the user bounds down. Its statistics with bounds of 3 and 1 had 1.199, 1.31 and 1.75 at 3% missing, because a slice's variance is an integer of at least 4. No shipped bound is that small.
 
+## Second reading
+
+A second model, which had written none of the code, derived the requirement from the design before it read the proof, and then followed the calls in relay, keeper, worker and tally. It found no set that gets too little noise.
+
+| Check | Result |
+|---|---|
+| The calibrated parameters of 11 rosters, from 4 to 250,000 relays and with operators of up to 94%, in a separate 60-digit calculation at the worst included count | epsilon 0.298 to 0.29999997 of 0.3, and 0.499999999 of 0.5 for the sketch |
+| Every accepted set of 1,000 random rosters of up to 12 relays (`TestEveryAcceptedSetOfASmallRosterMeetsTheBudget`) | all 88,884 within the budget; 61,642 have a top-up |
+| Exact convolution of variances 4, 4, 4 and 8 against one of 20 | probabilities agree within a factor of 1 + 3e-27; the penalty allows 7e-17 |
+| 4 million samples of that sum | chi-square 34.9 over 39 cells |
+| The real samplers at 6,500 relays with 30% missing, less the colluding slices and all top-ups but one | exit variance 0.999 ± 0.005 of the required one; sketch epsilon 0.4999 ± 0.0003 |
+| A sketch's exact Renyi divergence over the order, at epsilon 0.5 | 0.0847, under the bound of 0.0865; 30 and 365 days give 16.74 and 87.44 |
+
+No test of a keeper or the tally had a top-up. They now show that a forecast, a retry, a restart, a padded list of inclusions and a change of coordinator give no other sum, and that a keeper stores none without its noise.
+The released binary links no test code. `mask.TopUp.Seed` is in it, but nothing there sets it.
+
+Three gaps in the statement of the guarantee are now on the privacy page: a tally that forgets its proposal, a minority ballot on a keeper's disk, and the bound of `rejected_events`. The last is the weakest point,
+because role filtering lets a stale roster feed that counter. A safe derived bound would change the digests of approved files, and for a type that only a distinct count reads there is none.
+
 ## Weak points
 
 - At 40% missing the default sketch saturates, and the next round's sample rate falls to a quarter although the count has not grown. It recovers in two rounds.
