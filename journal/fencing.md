@@ -54,6 +54,12 @@ All but the first three were in v0.1.0.
 
 Making the ordinary enrollment the claim was rejected for v0.1.0 because of the first price above. It is what is built now.
 
+## Uncounted ticks in batch mode
+
+A relay without a descriptor acknowledges ticks as uncounted, and cannot enroll. After a crash, the next run began the round's first chain and reported 4 of 5 events. In continuous mode
+the gap excludes that run. In batch mode the relay now stores the tick before it acknowledges it, and a later run gives up every round that starts by then. That costs one write per acknowledgment
+outside a held round. Withholding the acknowledgment would need no file, but would keep raw events at the source for as long as the relay has no descriptor.
+
 ## What remains
 
 Two runs from one memory snapshot share a chain, so only [the clock](coverage.md#clocks) tells them apart. A copy that never reaches the tally before the other's report is unknown to every collector.

@@ -91,6 +91,7 @@ func (r *Relay) restore() {
 		r.restoreReport(reportDirectory + "/" + name)
 	}
 	r.resume()
+	r.restoreUncountedTick()
 	r.adoptDescriptors(schedule.Descriptors, schedule.Roles)
 	r.descriptorError = nil
 	// Protocol 1 stored descriptors without roles, and two files that have no successor.

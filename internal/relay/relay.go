@@ -60,6 +60,8 @@ type Relay struct {
 	sources  sourceTable
 	sessions []*Session
 	overlap  overlapRecord
+	// uncountedTick is the tick that saveUncountedTick has stored.
+	uncountedTick int64
 
 	clock clock
 	// interruptedAt is the end of the relay's latest downtime or pause.

@@ -1,0 +1,41 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+func TestUncountedBatchCostsItsRoundAfterACrash(t *testing.T) {
+	for name, test := range map[string]struct {
+		second                 float64
+		clockStep              time.Duration
+		isDescribedBeforeCrash bool
+		expected               int64
+	}{
+		"batch before the round":      {second: -2, expected: 4},
+		"descriptor after the crash":  {second: 5, expected: noReport},
+		"descriptor before the crash": {second: 5, isDescribedBeforeCrash: true, expected: noReport},
+		"clock that was a day ahead":  {second: -5, clockStep: day, expected: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, relay.BatchMode)
+			f.tally.areKeepersDown = true
+			f.stepClockAt(test.second, test.clockStep)
+			if ack := findReply[tick.Ack](f.sendBatch(1)); ack.Counted || ack.Reason == "" {
+				t.Fatalf("ack is %+v, expected an uncounted tick", ack)
+			}
+			if f.stepClock(-test.clockStep); test.isDescribedBeforeCrash {
+				f.announceRounds()
+			}
+			f.startRelay()
+			f.tally.areKeepersDown = false
+			f.advanceTo(10)
+			f.announceRounds()
+			f.sendBatch(4)
+			f.requireCounts(test.expected, 0)
+		})
+	}
+}
