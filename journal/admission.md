@@ -27,6 +27,7 @@ a node deferred the probes that tell it from a dead one; the queue now counts re
 
 **A small model of one node without enough sockets.** 3,000 relays and 3 keepers ran on two cores, and the tally on a third with 944 sockets. It was killed for 8 s in the second report burst. Both rounds were exact and included
 every relay. The last report came 3.3 s after the round's end without the outage, and 7.3 s after the tally's return with it, with 1.01 attempts per report. The machine was loaded, and no run had the former constants, which give no delay at this size.
+With three tally nodes on that core, each with fewer sockets than relays, one was killed in the burst. The last report came after 5.5 s instead of 4.3, with 1.07 attempts per report and nobody excluded.
 
 **Limits.** The estimate is lost at a restart. It ends at the tally's handler, so slow keepers do not lengthen it. A node below 1,024 relays announces nothing, however slow its link.
 

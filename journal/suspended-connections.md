@@ -50,6 +50,8 @@ A ticket adds 0.57 ms to that, before the packets of its handshake.
 | 250,000 relays on 12 nodes in 2 GiB each | 20,833 per node exceed the 17,839 sockets; 207 MiB of TLS state | Fits |
 | A relay's 5 ms per round, with the default schedule's 288 polls | Held below 12,000 per node; above, at most 67 ms | About 250 ms |
 
+`BenchmarkReportBurst -relays 100000` ran the server alone at that size, once, on three cores with 20,000 open files: 862 us per handshake, 220 us per report of 82 KB, 9.8 KB per connection, and a peak of 1,708 MiB with the default `GOGC`.
+
 Connections on demand would meet the rows with 12 nodes and the recovery, and miss that with one node. Suspension stays. A network that runs one node per 12,000 relays never uses it.
 
 ## Pacing

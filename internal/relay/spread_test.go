@@ -59,3 +59,13 @@ func TestDialsInAnOutageAreOneReconnectionTimeApart(t *testing.T) {
 		t.Errorf("the relay dialed %d times in 8 intervals of %s", count, interval)
 	}
 }
+
+func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.advanceTo(5)
+	f.tally.news.Admission = &protocol.Admission{Reconnection: 2 * time.Second}
+	f.tally.announce()
+	f.advanceTo(59)
+	shard[0].latency = 2 * time.Second
+	f.requireConfirmation(64.3, shard, 1, 0, 0)
+}
