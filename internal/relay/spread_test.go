@@ -67,5 +67,9 @@ func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
 	f.tally.announce()
 	f.advanceTo(59)
 	shard[0].latency = 2 * time.Second
-	f.requireConfirmation(64.3, shard, 1, 0, 0)
+	// A round trip of 2 s leaves the clock's offset open, so two readings of the time precede the report.
+	f.requireConfirmation(66.1, shard, 1, 0, 0)
+	if count := countRequests[protocol.TimeRequest](shard[0]); count != 2 {
+		t.Errorf("the relay read the time %d times, expected 2", count)
+	}
 }
