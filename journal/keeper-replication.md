@@ -44,7 +44,8 @@ Exhaustive breadth-first searches of a model with one keeper and one round. Repl
 | Rules | Checked | Result |
 |---|---|---|
 | Ballots with abstention and copies of the chosen ballot; 2 proposals, 2 replacements | One vote | Holds, 48.0 million states |
-| The same with 1 replacement, and an old state directory that brings an abstention back | One vote | Holds, 253,000 states |
+| The same, and a join may go through a node that has lost its disk too | One vote | Holds, 50.7 million states |
+| 1 replacement, and an old state directory that brings an abstention back | One vote | Holds, 253,000 states |
 | ... if a member without a share may store a ballot | | Two votes |
 | Ballots and both consents; 1 proposal, 1 replacement | No release beside an abort | Holds, 13.5 million states |
 | Consents alone; 2 replacements | | Holds, 28.0 million states |
