@@ -87,7 +87,7 @@ The thresholds are checked on a committed read, taken with the forecast. Include
 
 A node that fails in the grace period moves the deadline to one grace period later, and at least 5 s, so that its relays can turn to another. A first version counted from the
 poll's timeout, and started every standby at the scheduled deadline. With a grace period of 20 s and a silent node, the deadline moved by 10 s although the last report came after
-6.9 s, and both survivors then proposed.
+6.9 s, and both survivors then proposed. Every return of a node also moved the deadline, so one node in a crash loop delayed the result until the expiry, by default 20 hours. The return of a single node now moves it once.
 
 A status shows only committed records, because a relay stops repeating what it is shown. Who has enrolled, who still polls and who has given up is not in a register: the nodes
 exchange one byte per relay in each poll interval, and no total depends on it.

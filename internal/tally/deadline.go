@@ -46,17 +46,28 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	end = findLatest(end, c.getLastKeeperOutage(), r.progress.lastKeeperOutage)
 	siblings := t.listSiblings()
 	var unreachable []int
+	var nodeEvents []time.Time
 	for slot := range c.round.TallyNodeCount {
 		switch sibling := findSibling(siblings, slot); {
 		case slot == t.env.NodeIndex:
 		case sibling.IsReachable:
-			end = findLatest(end, sibling.ReachableSince)
+			nodeEvents = append(nodeEvents, sibling.ReachableSince)
 		default:
 			// The node has failed by the poll that followed its last answer.
 			failure := sibling.LastContact.Add(timing.SyncInterval)
-			end = findLatest(end, failure.Add(max(minFailoverTime-c.round.Measurement.Schedule.ReportGrace, 0)))
+			nodeEvents = append(nodeEvents, failure.Add(max(minFailoverTime-c.round.Measurement.Schedule.ReportGrace, 0)))
 			unreachable = append(unreachable, slot)
 		}
+	}
+	if count := len(nodeEvents); count > 1 {
+		slices.SortFunc(nodeEvents, time.Time.Compare)
+		end = findLatest(end, nodeEvents[count-2])
+		latest := nodeEvents[count-1]
+		// Relays do without one node, so a single node that keeps restarting moves the deadline only once.
+		if len(unreachable) == 0 {
+			latest = findEarliest(latest, findLatest(c.round.ReportDeadline(), end.Add(c.round.Measurement.Schedule.ReportGrace)))
+		}
+		end = findLatest(end, latest)
 	}
 	for index := 0; index < c.round.ShardCount && len(unreachable) > 1 && isOver; index++ {
 		isOver = len(slices.DeleteFunc(c.round.ListShardNodes(index), func(slot int) bool { return slices.Contains(unreachable, slot) })) > 1

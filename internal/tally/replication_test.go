@@ -97,6 +97,21 @@ func TestReplacedNodesCarryTheRound(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
+func TestNodeThatKeepsRestartingDelaysTheRoundOnce(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x7f)
+	for limit := c.round.ReportDeadline().Add(2 * c.round.Measurement.Schedule.ReportGrace); len(c.proposals) == 0; {
+		if c.runtime.Now().After(limit) {
+			t.Fatalf("no proposal by %s", limit)
+		}
+		c.stopNode(2)
+		c.advanceBy(2 * time.Second)
+		c.startNode(2, c.nodes[2].store)
+		c.advanceBy(2 * time.Second)
+	}
+	c.requireTotal(0x7f)
+}
+
 func TestShardsAreRebuiltAfterTheLossOfAMajority(t *testing.T) {
 	for _, wipedCount := range []int{2, 3} {
 		c := newReportingCluster(t, 3)
