@@ -48,9 +48,13 @@ func (s *simulator) planEquivocation() {
 
 func (e *equivocator) begin() {
 	s, first := e.simulator, e.simulator.collectors[1]
-	if len(first.nodes) > 1 && s.drawChance(0.5) {
+	switch variant := s.random.IntN(3); {
+	case len(first.nodes) > 1 && variant == 0:
 		e.planSecondMajority(first)
-	} else {
+	case len(first.nodes) > 1 && variant == 1:
+		e.planPredecessorVote(first)
+		return
+	default:
 		if s.drawChance(0.5) {
 			for _, h := range first.nodes {
 				e.offerProposal(h)
@@ -97,6 +101,32 @@ func (e *equivocator) planSecondMajority(keeper *collector) {
 			blocked = blocked[:1]
 		}
 	}
+}
+
+// planPredecessorVote replaces a node of keeper 0 that keeps running without learning of it. Once the successor has had time
+// to join, each of the two can reach another sibling, and is offered another proposal.
+func (e *equivocator) planPredecessorVote(keeper *collector) {
+	s := e.simulator
+	order := s.random.Perm(len(keeper.nodes))
+	predecessor, itsSibling, splitAt := keeper.nodes[order[0]], keeper.nodes[order[1]], s.now+rejoinTime
+	s.addPartition(equivocationDuration, func(caller, callee *host, _ bool) bool {
+		isSplitOff := func(h *host) bool { return h == predecessor || h == itsSibling && s.now >= splitAt }
+		isTallyCall := caller.role == tallyRole && callee.collector == keeper || callee.role == tallyRole && caller.collector == keeper
+		return caller != e.host && (isSplitOff(caller) != isSplitOff(callee) || isTallyCall || s.now < splitAt+2*maxLatency && isSplitOff(caller))
+	})
+	for _, h := range keeper.nodes {
+		h.addInterval(unavailable, s.now, e.until)
+	}
+	predecessor.addSuccessor()
+	s.runFaultStep(rejoinTime, func() {
+		s.statistics["votes of predecessors attempted"]++
+		for index, h := range []*host{predecessor, keeper.nodes[predecessor.slot]} {
+			e.chooseProposal = func() int { return index }
+			e.offerProposal(h)
+		}
+		e.chooseProposal = func() int { return s.random.IntN(2) }
+		s.runAfter(time.Second, e.offerRepeatedly)
+	})
 }
 
 func (e *equivocator) offerRepeatedly() {

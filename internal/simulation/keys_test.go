@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,7 +38,15 @@ func (s *simulator) checkErasure(round *observedRound, keeperIndex int) {
 	keeper := s.findCollector(round.Network.Keepers[keeperIndex].PublicKey)
 	var contents [][]byte
 	for _, h := range keeper.hosts {
-		if own := h.listKeyFiles(round.ID); keeper.nodes[h.slot] == h {
+		// Only a key in a descriptor masks anything. A node that is away cannot know that a revision has replaced its key.
+		publicKeys := round.describedKeys
+		if slices.ContainsFunc(s.listNodeIntervals(keeper).filter(unavailable, s.now-rejoinTime, s.now), func(interval *faultInterval) bool { return interval.index == h.slot }) {
+			publicKeys = round.RoundKeys
+		}
+		own := slices.DeleteFunc(h.listKeyFiles(round.ID), func(content []byte) bool {
+			return !slices.ContainsFunc(publicKeys, func(publicKey []byte) bool { return bytes.Contains(content, publicKey) })
+		})
+		if keeper.nodes[h.slot] == h {
 			contents = append(contents, own...)
 		} else if nodetest.CanRebuildKey(own...) {
 			s.reportViolation("erasure", "the disk of %s gives the key of %s after the vote", h.name, round)

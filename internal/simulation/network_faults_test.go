@@ -9,6 +9,7 @@ var networkFaults = []fault{
 	{"crash of all collectors", (*simulator).crashAllCollectors},
 	{"partition of many hosts", (*simulator).splitNetwork},
 	{"degraded network", (*simulator).degradeNetwork},
+	{"wipe of a tally node whose informed peer is away", (*simulator).hideTallyWrites},
 	{"duplicated tally", (*simulator).planDuplicateTally},
 }
 

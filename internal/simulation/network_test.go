@@ -177,6 +177,10 @@ func (p *process) callHost(callee *host, request protocol.Message, timeout time.
 		c.encoded = protocol.EncodeMessage(request)
 		c.observeRequest()
 	}
+	if c.isNeedlessReport() {
+		c.fail(nil)
+		return
+	}
 	c.complete(timeout, nil, errTimeout)
 	c.transmit(true, c.serve)
 	if s.drawCondition(s.conditions.duplicateProbability, "duplicated") {

@@ -3,7 +3,6 @@ package simulation
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -150,100 +149,6 @@ func (h *host) isolate(duration time.Duration) {
 	h.addInterval(unavailable, s.now, s.now+duration)
 }
 
-func (h *host) getWipeEffect() effect {
-	if h.role == keeperRole {
-		return stateLost | keysLost
-	}
-	return stateLost
-}
-
-func (h *host) wipeDisk(downtime time.Duration) {
-	h.stop(downtime, false)
-	h.replaceDisk(diskImage{}, h.getWipeEffect())
-}
-
-// replaceDisk changes the disk of a stopped host.
-func (h *host) replaceDisk(image diskImage, effect effect) {
-	h.simulator.writeLog(h.name, "disk is replaced by %v", image.listNames(""))
-	h.disk.image = image
-	h.addInterval(effect, h.simulator.now, h.downUntil)
-}
-
-// revertState restores an earlier or empty state directory. The round keys stay or are deleted, and never come back.
-func (h *host) revertState() {
-	s, d := h.simulator, h.disk
-	h.stop(s.drawOutage(), s.drawChance(0.5))
-	restored, effect := diskImage{}, stateReverted
-	if len(d.history) > 0 && s.drawChance(0.85) {
-		restored = maps.Clone(d.history[len(d.history)-1-s.random.IntN(min(len(d.history), drawElement(s, []int{3, 10, 100})))])
-	}
-	maps.DeleteFunc(restored, func(name string, _ file) bool { return strings.HasPrefix(name, keyDirectory) })
-	if h.role == keeperRole && s.drawChance(0.3) {
-		effect |= keysLost
-	} else {
-		for _, name := range d.image.listNames(keyDirectory) {
-			restored[name] = d.image[name]
-		}
-	}
-	h.replaceDisk(restored, effect)
-}
-
-// corruptFile restarts the host at once, or after the running process has had time to find the file.
-func (h *host) corruptFile() {
-	s, d := h.simulator, h.disk
-	if len(d.image) == 0 {
-		return
-	}
-	name, effect := drawElement(s, d.image.listNames("")), stateReverted
-	if content := slices.Clone(d.image[name]); len(content) > 0 {
-		content[s.random.IntN(len(content))] = nil
-		d.setFile(name, content)
-	}
-	if strings.HasPrefix(name, keyDirectory) {
-		effect |= keysLost
-	}
-	s.writeLog(h.name, "file %s is corrupt", name)
-	delay, downtime := drawElement(s, []time.Duration{0, s.drawOutage()}), s.drawOutage()
-	h.addInterval(effect, s.now, s.now+delay+downtime)
-	s.runFaultStep(delay, func() {
-		h.stop(downtime, false)
-		h.addInterval(effect, s.now, h.downUntil)
-	})
-}
-
-// destroy is final where the collector keeps its majority. Otherwise an empty machine takes the address later.
-func (h *host) destroy() {
-	s := h.simulator
-	downtime := s.drawDuration(time.Second, 2*s.schedule.RoundDuration)
-	if s.profile.keepsMajorities && h.collector.replicatedAt == -never {
-		downtime = never
-	}
-	h.powerOff(downtime)
-	h.replaceDisk(diskImage{}, h.getWipeEffect())
-}
-
-// replace gives the slot to an empty machine at a new address. The predecessor is destroyed, or keeps running. One of the
-// addresses in the network file always stays.
-func (h *host) replace() {
-	s, c := h.simulator, h.collector
-	if len(c.nodes) == 1 || c.nodes[h.slot] != h || c.membershipVersion > 0 && len(c.hosts) > len(c.nodes)+1 || h.slot == 0 && c.replicatedAt > -never {
-		h.wipeDisk(s.drawOutage())
-		return
-	}
-	successor := s.addNode(c, h.slot, h.settings)
-	c.nodes[h.slot] = successor
-	s.writeLog(h.name, "is replaced by %s", successor.name)
-	c.installMembership(successor)
-	successor.wipeDisk(s.drawDuration(0, 3*time.Second))
-	switch s.random.IntN(3) {
-	case 0:
-		h.powerOff(never)
-		h.disk.image = diskImage{}
-	case 1:
-		h.isolate(s.drawOutage())
-	}
-}
-
 // stepCollectorClock sets the clock of one node or of all nodes of a collector wrong, while all other clocks are right.
 func (s *simulator) stepCollectorClock() bool {
 	isOtherWrong := func(interval *faultInterval) bool { return interval.collector != nil }
@@ -259,42 +164,4 @@ func (s *simulator) stepCollectorClock() bool {
 		h.stepClock(step, duration)
 	}
 	return true
-}
-
-// loseConfirmingNode kills the next relay whose report is confirmed, and one of the nodes that can hold the report.
-func (s *simulator) loseConfirmingNode() bool {
-	s.onConfirmation = func(relay, confirming *host) {
-		s.onConfirmation = nil
-		s.runFaultStep(s.drawDuration(0, 50*time.Millisecond), func() {
-			if r := relay.identity; r.host == relay && s.now >= r.reservedUntil {
-				relay.stop(s.schedule.ReportGrace+3*time.Second, false)
-			}
-			nodes := confirming.collector.nodes
-			h := drawElement(s, []*host{nodes[confirming.slot], drawElement(s, nodes)})
-			if s.profile.keepsMajorities {
-				h = s.selectMinority(h)
-			}
-			if h != nil {
-				diskFaults[drawElement(s, slices.Sorted(maps.Keys(diskFaults)))](h)
-			}
-		})
-	}
-	return true
-}
-
-// loseNodesInTurn wipes or replaces nodes, and destroys other nodes of their collectors as soon as they must have rejoined.
-func (s *simulator) loseNodesInTurn() bool {
-	nodes := s.selectNodes(true)
-	for _, first := range nodes {
-		c := first.collector
-		drawElement(s, []func(){first.replace, func() { first.wipeDisk(s.drawDuration(0, time.Second)) }})()
-		if delay := c.nodes[first.slot].downUntil + rejoinTime + 2*time.Millisecond - s.now; delay < s.faultHorizon-s.now {
-			s.runFaultStep(delay, func() {
-				if second := s.selectMinority(c.nodes[(first.slot+1+s.random.IntN(2))%len(c.nodes)]); second != nil {
-					second.destroy()
-				}
-			})
-		}
-	}
-	return len(nodes) > 0
 }

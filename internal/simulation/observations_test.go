@@ -51,6 +51,8 @@ type observedRound struct {
 	// Round is the descriptor of the result or, without a result, the latest one.
 	*protocol.Round
 	roster *node.Roster
+	// describedKeys holds the public round keys of every revision, with repetitions.
+	describedKeys [][]byte
 	// isReplicated is set once a keeper has stored the descriptor.
 	isReplicated bool
 	// confirmed holds what the tally has confirmed to each relay, first.
@@ -114,6 +116,7 @@ func (o *observations) findReport(enrollment codec.Digest) *protocol.Report {
 // observeRequest runs when a request leaves its caller.
 func (c *call) observeRequest() {
 	p, o, encoded := c.caller, &c.caller.simulator.observations, c.encoded
+	c.runHooks(nil)
 	switch request := c.request.(type) {
 	case *protocol.EnrollRequest:
 		o.enrollments[request.Enrollment.Header.Digest()] = request.Enrollment.Header
@@ -138,6 +141,7 @@ func (c *call) observeRequest() {
 // observeResponse runs when a response leaves its callee.
 func (c *call) observeResponse(message protocol.Message) {
 	s := c.caller.simulator
+	c.runHooks(message)
 	switch response := message.(type) {
 	case *protocol.AdvanceResponse:
 		c.callee.process.checkAdvance(response)
@@ -145,9 +149,6 @@ func (c *call) observeResponse(message protocol.Message) {
 		switch request := c.request.(type) {
 		case *protocol.Report:
 			s.recordConfirmation(request.Round, c.caller.identity, protocol.Included)
-			if s.onConfirmation != nil && s.now < s.faultHorizon {
-				s.onConfirmation(c.caller.host, c.callee)
-			}
 		case *protocol.ConflictNotice:
 			s.recordConfirmation(request.Round, c.caller.identity, protocol.Conflicted)
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// seedsPerProcess is small, so that all processes finish at about the same time.
-	seedsPerProcess = 25
+	seedsPerProcess = 10
 	processTimeout  = 2 * time.Minute
 )
 
@@ -28,8 +29,8 @@ var (
 )
 
 // runInParallel runs the seeds from first to end in processes of the test binary at path, and returns their statistics and
-// violations. With stopsAtFirst it starts no process after a violation.
-func runInParallel(t *testing.T, path string, first, end uint64, stopsAtFirst bool, arguments ...string) (total statistics, violations []string) {
+// violations. It starts no process after a violation for which isFinal holds.
+func runInParallel(t *testing.T, path string, first, end uint64, isFinal func(violation string) bool, arguments ...string) (total statistics, violations []string) {
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	var next atomic.Uint64
@@ -58,7 +59,7 @@ func runInParallel(t *testing.T, path string, first, end uint64, stopsAtFirst bo
 			total["violations"]++
 			violations = append(violations, fmt.Sprintf("seeds %s: process ends with %v:\n%.4000s", seeds, err, output))
 		}
-		return stopsAtFirst && len(violations) > 0
+		return slices.ContainsFunc(violations, isFinal)
 	}
 	for range *processCount {
 		group.Go(func() {

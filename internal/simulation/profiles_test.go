@@ -51,9 +51,10 @@ type faultPlan struct {
 	// triggers holds the faults that wait for a request other than a poll, and focus the two hosts of that request.
 	triggers []func()
 	focus    []*host
-	// onConfirmation and onProposal, unless nil, run when a tally's node confirms a report or sends a proposal.
-	onConfirmation func(relay, confirming *host)
-	onProposal     func(*observedRound, *protocol.Proposal)
+	// callHooks run for each request other than a poll, with a nil response, and for each response, until they are done.
+	callHooks []func(c *call, response protocol.Message) (isDone bool)
+	// onProposal, unless nil, runs when a tally's node sends a round's first proposal.
+	onProposal func(*observedRound, *protocol.Proposal)
 	// verifiesRecovery extends the schedule by a round that is described and enrolled after every fault.
 	verifiesRecovery bool
 }
@@ -136,6 +137,12 @@ func (c *call) fireTriggers() {
 		trigger()
 		s.focus = nil
 	})
+}
+
+func (c *call) runHooks(response protocol.Message) {
+	if s := c.caller.simulator; s.now < s.faultHorizon {
+		s.callHooks = slices.DeleteFunc(s.callHooks, func(hook func(*call, protocol.Message) bool) bool { return hook(c, response) })
+	}
 }
 
 // runFaultStep schedules a later step of a fault.

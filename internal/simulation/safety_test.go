@@ -50,6 +50,7 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 	case isCurrent && !wasCurrent && round.result == nil:
 		round.Round, round.isReplicated = entry.Round, false
 	}
+	round.describedKeys = append(round.describedKeys, entry.Round.RoundKeys...)
 	round.isReplicated = round.isReplicated || p.role == keeperRole
 	if round.result == nil && (entry.Outline.Votes != 0 || len(round.votes) == 0 && !round.Supersedes(entry.Round)) {
 		round.Round = entry.Round
@@ -123,7 +124,7 @@ func (p *process) checkAdvance(response *protocol.AdvanceResponse) {
 	if response.Release == nil {
 		return
 	}
-	if earlier := round.releases[index]; earlier != nil && !(bytes.Equal(earlier.MaskSum, response.Release.MaskSum) && bytes.Equal(earlier.Signature, response.Release.Signature)) {
+	if earlier := round.releases[index]; earlier != nil && (!bytes.Equal(earlier.MaskSum, response.Release.MaskSum) || !bytes.Equal(earlier.Signature, response.Release.Signature)) {
 		s.reportViolation("one set", "%s releases a second sum for %s", p.name, round)
 	}
 	round.releases[index] = response.Release
@@ -176,6 +177,17 @@ func (s *simulator) recordConfirmation(id protocol.RoundID, relay *relayIdentity
 			s.checkConfirmations(round)
 		}
 	}
+}
+
+// isNeedlessReport reports whether the schedule drops the call, because it repeats a report that the tally must still have.
+func (c *call) isNeedlessReport() bool {
+	s := c.caller.simulator
+	report, isReport := c.request.(*protocol.Report)
+	if !isReport || !s.dropsNeedlessReports {
+		return false
+	}
+	round := s.observations.findRound(report.Round)
+	return round.confirmed[c.caller.identity] == protocol.Included && round.proposal == nil && s.hasKeptState(round)
 }
 
 // checkConfirmations requires that a tally which has kept its state includes each confirmed report, and no relay with a

@@ -50,7 +50,7 @@ func parseSeedRange(t *testing.T, text string) (first, end uint64) {
 func TestSchedules(t *testing.T) {
 	first, end := parseSeedRange(t, *seedRange)
 	if *processCount > 1 {
-		total, violations := runInParallel(t, os.Args[0], first, end, *stopsEarly, listScheduleFlags()...)
+		total, violations := runInParallel(t, os.Args[0], first, end, func(string) bool { return *stopsEarly }, listScheduleFlags()...)
 		for _, violation := range violations {
 			t.Error(violation)
 		}

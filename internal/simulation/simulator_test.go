@@ -86,6 +86,8 @@ type simulator struct {
 	// encodesPolls is false in most schedules, whose polls then skip the codec and have the least latency, so that one
 	// Step follows all their responses. That halves the run time. See journal/deterministic-simulation.md.
 	encodesPolls bool
+	// dropsNeedlessReports keeps relays from repairing the loss of a confirmed report, as if each had died after its confirmation.
+	dropsNeedlessReports bool
 	faultPlan
 	intervals    intervalList
 	observations observations
@@ -104,7 +106,7 @@ func runSchedule(t *testing.T, options runOptions) *simulator {
 		runOptions: options, t: t, statistics: statistics{"schedules": 1}, observations: newObservations(),
 		random: rand.New(rand.NewPCG(options.seed, 1)), eventRandom: rand.New(rand.NewPCG(options.seed, 2+options.eventSeed)),
 	}
-	s.profile, s.encodesPolls = s.selectProfile(), s.drawChance(0.06)
+	s.profile, s.encodesPolls, s.dropsNeedlessReports = s.selectProfile(), s.drawChance(0.06), s.drawChance(0.5)
 	s.buildNetwork()
 	s.profile.plan(s)
 	for nextCheck := s.faultHorizon; s.violation == ""; {

@@ -1,0 +1,104 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+)
+
+const mutationSeedCount = 400
+
+// Mutations are off by default because each compiles the package again. Run them after a change to the checks
+// or to a state machine. See journal/deterministic-simulation.md.
+var runsMutations = flag.Bool("mutations", false, "compile in each planted bug, and expect a violation")
+
+// mutation is a planted bug, which the schedules of profile with the faults that match faults must show as a violation of rule.
+type mutation struct {
+	name, profile, faults, rule string
+	// The bug replaces the one occurrence of original in the file at path, below internal.
+	path, original, replacement string
+}
+
+var mutations = []mutation{
+	{"coverage ignores gaps", "relays", "", "exact", "relay/coverage.go", "return max(gap-gapResolution, 0)", "return 0"},
+	{"coverage forgets the number of sources", "relays", "daemon", "exact", "relay/coverage.go", "r.options.SourceCount, r.overlap.sourceCount, 1", "r.options.SourceCount, 1"},
+	{"coverage ignores clock steps", "relays", "clock", "exact", "relay/clock.go", "max(e.StepTotal, e.Offset)", "e.Offset"},
+	{"coverage ignores the collectors' time", "relays", "clock|snapshot", "exact", "relay/clock.go", "max(e.StepTotal, e.Offset)", "e.StepTotal"},
+	{"relay counts a replayed tick", "relays", "", "exact", "relay/session.go", "s.openTick > s.source.Cursor &&", ""},
+
+	{"fencing lets the last chain win", "relays", "", "exact", "protocol/chain.go", "return c, false", "return offered, true"},
+	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/reply.go", "round.Phase.awaitsKeepers() ||", ""},
+	{"fencing sends no conflict notice", "relays", "", "exact", "relay/submission.go", "case phase == refused &&", "case false &&"},
+	{"checkpoint has the live masks", "relays", "", "fresh masks", "relay/checkpoint.go",
+		"r.addLayer(round, maskedVector{round.masked, *round.enrollment})", "(maskedVector{round.masked, *round.enrollment}), error(nil)"},
+
+	{"register commits on one node", "minority", "", "confirmation", "register/proposer.go", "next, node.ComputeMajority(len(r.Slots))", "next, 1"},
+	{"register prepares with its own value", "minority", "", "confirmation", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
+	{"register joins through one peer", "majority", "informed peer", "liveness", "register/join.go", "case !r.hasEnoughAnswers(answerCount, start):", "case !r.hasEnoughAnswers(answerCount, start) && answerCount == 0:"},
+
+	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},
+	{"ballot is not saved", "majority", "node (crash|power)", "liveness", "keeper/ballot.go", "k.env.Save(formatRecordName(r.times.ID), &updated)", ""},
+	{"ballot is overwritten", "equivocation", "", "one set", "keeper/ballot.go", "k.isChosen(ballot) ||", "r.hasBallot() || k.isChosen(ballot) ||"},
+	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
+		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},
+	{"keeper joins through one peer", "equivocation", "", "one set", "keeper/join.go", "len(siblings) < keyshare.NodeCount-1 ||", "len(siblings) == 0 ||"},
+	{"keeper accepts a replaced sibling", "equivocation", "", "one set", "keeper/sibling.go", "return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]", "return true"},
+	{"keeper holds a chain on one node", "minority", "late enrollment", "exact", "keeper/parts.go", "k.replicateParts(entry, answer)", ""},
+}
+
+// editSource returns the absolute path of the file and its text with the bug.
+func (m mutation) editSource(t *testing.T) (path string, edited []byte) {
+	path, err := filepath.Abs(filepath.Join("..", m.path))
+	assert.RequireNoError(t, err)
+	text, err := os.ReadFile(path)
+	if count := strings.Count(string(text), m.original); err != nil || count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1 (read error: %v)", m.path, count, m.original, err)
+	}
+	return path, []byte(strings.Replace(string(text), m.original, m.replacement, 1))
+}
+
+// buildTestBinary returns the path of this package's test binary with the bug.
+func (m mutation) buildTestBinary(t *testing.T) string {
+	directory := t.TempDir()
+	editedPath, overlayPath, binaryPath := filepath.Join(directory, "edited.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "test")
+	path, edited := m.editSource(t)
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: editedPath}})
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, os.WriteFile(editedPath, edited, 0o600))
+	assert.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath, ".").CombinedOutput(); err != nil {
+		t.Fatalf("the build fails with %v:\n%s", err, output)
+	}
+	return binaryPath
+}
+
+// A change to the edited code must not leave a mutation unusable until the next run with -mutations.
+func TestMutationsMatchTheCode(t *testing.T) {
+	for _, m := range mutations {
+		m.editSource(t)
+	}
+}
+
+func TestMutations(t *testing.T) {
+	if !*runsMutations {
+		t.Skip("needs -mutations")
+	}
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			isExpected := func(violation string) bool { return strings.Contains(violation, ": "+m.rule+": ") }
+			total, violations := runInParallel(t, m.buildTestBinary(t), 0, mutationSeedCount, isExpected, "-profile="+m.profile, "-faults="+m.faults)
+			index := slices.IndexFunc(violations, isExpected)
+			if index < 0 {
+				t.Fatalf("%d schedules show no violation of %q, and %d others: %.1000s", total["schedules"], m.rule, len(violations), strings.Join(violations, "\n"))
+			}
+			t.Logf("%d violations in %d schedules, such as %s", len(violations), total["schedules"], violations[index])
+		})
+	}
+}
