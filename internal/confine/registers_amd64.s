@@ -1,7 +1,12 @@
 #include "textflag.h"
 
-// The runtime clears the upper halves of the Y registers after each use. X15 is always zero.
+// CIRCL's ML-KEM leaves data in the upper halves of the Y registers. X15 is always zero.
 TEXT ·eraseRegisters(SB), NOSPLIT, $0-0
+	CMPB ·hasAVX(SB), $0
+	JEQ  lowerHalves
+	VZEROUPPER
+
+lowerHalves:
 	XORL AX, AX
 	XORL BX, BX
 	XORL CX, CX

@@ -8,11 +8,15 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
-	"crypto/hpke"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/cloudflare/circl/hpke"
+	"github.com/cloudflare/circl/kem"
+	"github.com/cloudflare/circl/kem/xwing"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -53,20 +57,28 @@ func (c Context) encodeInfo(keeperIndex int) []byte {
 	return binary.BigEndian.AppendUint16(info, uint16(keeperIndex))
 }
 
+// layerSuite is HPKE with MLKEM768-X25519 (X-Wing), HKDF-SHA256 and AES-256-GCM. CIRCL gives the same bytes as
+// crypto/hpke in a third of the time. See journal/layer-cryptography.md.
+var layerSuite = hpke.NewSuite(hpke.KEM_XWING, hpke.KDF_HKDF_SHA256, hpke.AEAD_AES256GCM)
+
 // RoundKey is a keeper's private key for one round.
 type RoundKey struct {
-	key    hpke.PrivateKey
+	key    kem.PrivateKey
 	secret [32]byte
 }
 
 // NewRoundKey expands a uniformly random secret into a round key.
 func NewRoundKey(secret [32]byte) (RoundKey, error) {
-	key, err := hpke.MLKEM768X25519().NewPrivateKey(secret[:])
+	key, err := xwing.Scheme().UnmarshalBinaryPrivateKey(secret[:])
 	return RoundKey{key, secret}, err
 }
 
 // Public returns the public key, of PublicKeySize bytes.
-func (k RoundKey) Public() []byte { return k.key.PublicKey().Bytes() }
+func (k RoundKey) Public() []byte {
+	encoded := make([]byte, PublicKeySize)
+	k.key.Public().(*xwing.PublicKey).Pack(encoded)
+	return encoded
+}
 
 // DeriveNoiseSeed returns the seed of the keeper's top-up noise for a proposal. The keeper's nodes and retries thus agree
 // on one sum, two proposals never share noise, and the seed is erased with the key.
@@ -78,23 +90,27 @@ func (k RoundKey) DeriveNoiseSeed(proposal codec.Digest) [32]byte {
 
 // Encapsulate draws a seed that only the holder of the round key with the given public half can recover.
 func Encapsulate(publicKey []byte, context Context, keeperIndex int) ([]byte, Seed, error) {
-	recipient, err := hpke.MLKEM768X25519().NewPublicKey(publicKey)
+	recipient, err := xwing.Scheme().UnmarshalBinaryPublicKey(publicKey)
 	if err != nil {
 		return nil, Seed{}, fmt.Errorf("round key of keeper %d: %w", keeperIndex, err)
 	}
-	encapsulatedKey, sender, err := hpke.NewSender(recipient, hpke.HKDFSHA256(), hpke.AES256GCM(), context.encodeInfo(keeperIndex))
+	sender, err := layerSuite.NewSender(recipient, context.encodeInfo(keeperIndex))
+	if err != nil {
+		return nil, Seed{}, err
+	}
+	encapsulatedKey, sealer, err := sender.Setup(rand.Reader)
 	if err != nil {
 		return nil, Seed{}, fmt.Errorf("encapsulate to keeper %d: %w", keeperIndex, err)
 	}
-	confirmation, err := sender.Seal(nil, nil)
+	confirmation, err := sealer.Seal(nil, nil)
 	if err != nil {
 		return nil, Seed{}, err
 	}
-	seed, err := sender.Export(exporterContext, len(Seed{}))
-	if err != nil {
-		return nil, Seed{}, err
-	}
-	return append(encapsulatedKey, confirmation...), Seed(seed), nil
+	return append(encapsulatedKey, confirmation...), exportSeed(sealer), nil
+}
+
+func exportSeed(context hpke.Context) Seed {
+	return Seed(context.Export([]byte(exporterContext), uint(len(Seed{}))))
 }
 
 // Decapsulate recovers the seed of an encapsulation that was made for this key, context and keeperIndex.
@@ -102,18 +118,18 @@ func (k RoundKey) Decapsulate(encapsulation []byte, context Context, keeperIndex
 	if len(encapsulation) != EncapsulationSize {
 		return Seed{}, fmt.Errorf("encapsulation has %d bytes, expected %d", len(encapsulation), EncapsulationSize)
 	}
-	recipient, err := hpke.NewRecipient(encapsulation[:encapsulatedKeySize], k.key, hpke.HKDFSHA256(), hpke.AES256GCM(), context.encodeInfo(keeperIndex))
-	if err != nil {
-		return Seed{}, fmt.Errorf("decapsulate: %w", err)
-	}
-	if _, err := recipient.Open(nil, encapsulation[encapsulatedKeySize:]); err != nil {
-		return Seed{}, fmt.Errorf("key confirmation failed: %w", err)
-	}
-	seed, err := recipient.Export(exporterContext, len(Seed{}))
+	receiver, err := layerSuite.NewReceiver(k.key, context.encodeInfo(keeperIndex))
 	if err != nil {
 		return Seed{}, err
 	}
-	return Seed(seed), nil
+	opener, err := receiver.Setup(encapsulation[:encapsulatedKeySize])
+	if err != nil {
+		return Seed{}, fmt.Errorf("decapsulate: %w", err)
+	}
+	if _, err := opener.Open(encapsulation[encapsulatedKeySize:], nil); err != nil {
+		return Seed{}, fmt.Errorf("key confirmation failed: %w", err)
+	}
+	return exportSeed(opener), nil
 }
 
 // Expand overwrites output with the AES-256-CTR key stream of the seed, from counter block zero.
