@@ -36,7 +36,8 @@ type Selector struct {
 	Admission protocol.Admission
 
 	// probes holds the start of the running probes, by address.
-	probes                  map[string]time.Time
+	probes map[string]time.Time
+	// answeredAt is the time of the latest answer of any kind from the node in use.
 	answeredAt, heartbeatAt time.Time
 	roundTrip               time.Duration
 	// The search probes the address with index searchIndex once searchDelay has passed since searchedAt.
@@ -73,7 +74,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time) []string {
 			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
-	case alarm.HasElapsed(s.heartbeatAt, s.heartbeatInterval):
+	case alarm.HasElapsed(s.answeredAt, s.heartbeatInterval) || s.Address != addresses[0] && alarm.HasElapsed(s.heartbeatAt, s.heartbeatInterval):
 		s.heartbeatAt = alarm.Now
 		return []string{s.Address, addresses[0]}
 	}
@@ -106,6 +107,13 @@ func (s *Selector) EndProbe(address string, err error, isWaiting bool) {
 		s.Leave(err)
 	case err == nil && (s.Address == "" || s.Address == address || isBetter):
 		s.Address, s.answeredAt, s.roundTrip, s.LastError = address, now, roundTrip, nil
+	}
+}
+
+// RecordAnswer postpones the probes of the node in use if address is its, because any answer shows that a node is running.
+func (s *Selector) RecordAnswer(address string) {
+	if address == s.Address {
+		s.answeredAt = s.Env.Now()
 	}
 }
 

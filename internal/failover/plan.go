@@ -19,7 +19,8 @@ const (
 type plan struct {
 	// members is indexed by slot, and addresses is in order of preference.
 	members, addresses []string
-	// heartbeatInterval separates the probes while no request is waiting.
+	// heartbeatInterval is how long the node in use may be silent while no request is waiting. A round's descriptor is
+	// due a round before its start, so half a round leaves time to get it from another node.
 	heartbeatInterval time.Duration
 	// retryLimit bounds the interval between dials in a long outage. In a short one the bound is twice as much.
 	retryLimit time.Duration
@@ -36,7 +37,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	}
 	preferred := s.members[protocol.HashRelay(s.Env.Key.Public())%network.CountUsableNodes(len(s.members)):]
 	if round != nil {
-		s.heartbeatInterval = min(max(round.Measurement.Schedule.RoundDuration/4, time.Second), maxHeartbeatInterval)
+		s.heartbeatInterval = min(max(round.Measurement.Schedule.RoundDuration/2, time.Second), maxHeartbeatInterval)
 		s.retryLimit = min(s.retryLimit, ComputeRetryLimit(round))
 		// After a late outage, the tally leaves relays a quarter of the grace period.
 		s.spread, preferred = min(max(s.Admission.Reconnection, 0), round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)

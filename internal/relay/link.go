@@ -129,6 +129,7 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 		if address == l.Address && err != nil {
 			l.Leave(err)
 		} else if address == l.Address {
+			l.RecordAnswer(address)
 			r.recordCollectorTime(status.Time, sentAt, false)
 			r.applyStatus(l, status)
 		}

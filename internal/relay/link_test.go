@@ -102,7 +102,7 @@ func TestPollLeavesSilentNodeAndReturnsOnce(t *testing.T) {
 	f.announceRounds()
 	f.advanceTo(37)
 	if roundCount := len(f.relay.GetHealth().Rounds); roundCount != len(f.rounds) {
-		t.Fatalf("the relay holds %d rounds a quarter of a round after its node fell silent, expected %d", roundCount, len(f.rounds))
+		t.Fatalf("the relay holds %d rounds more than half a round after the latest answer of its node, expected %d", roundCount, len(f.rounds))
 	}
 	f.requireHealth("will count")
 	f.advanceTo(70)
@@ -230,4 +230,20 @@ func TestRequestsAfterTheEndHaveTheTimeoutOfAReport(t *testing.T) {
 	shard[0].isSilent = true
 	f.advanceTo(63)
 	requireTimeouts(30 * time.Second)
+}
+
+func TestAnswersPostponeTheHeartbeat(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.advanceTo(5)
+	shard[0].requests = nil
+	for second := 20.0; second < 60; second += 15 {
+		f.advanceTo(second)
+		f.tally.announce()
+	}
+	f.requireConfirmation(60.1, shard, 1, 0, 0)
+	for _, request := range shard[0].requests {
+		if status, isStatus := request.(*protocol.StatusRequest); isStatus && status.Token == 0 {
+			t.Fatal("the relay probed a node that has answered every 15 s in a round of 60 s")
+		}
+	}
 }

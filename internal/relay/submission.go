@@ -139,11 +139,12 @@ func (r *Relay) confirmReport(round *roundState) {
 // callTally sends request to the target of the round's submission, and calls accept with the mutex held.
 func callTally[Response any](r *Relay, l *link, round *roundState, request protocol.Message, timeout time.Duration, accept func(*Response)) {
 	s := &round.submission
-	attemptCount := s.attemptCount
-	node.Request(r.env, l.tally.At(s.target.address), request, timeout, func(response *Response, err error) {
+	attemptCount, address := s.attemptCount, s.target.address
+	node.Request(r.env, l.tally.At(address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if err == nil && !r.isStopped {
+			l.RecordAnswer(address)
 			accept(response)
 		}
 		if attemptCount != s.attemptCount || r.isStopped {
