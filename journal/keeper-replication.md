@@ -80,7 +80,9 @@ replace a key that is in use. Each node accepts a new share only in place of the
 | Replace only if two probes find the same keys, and no node is offering one | 1 of 2,000 |
 | The same, and an offer during the first probe counts as a difference | 0 of 8,000 |
 
-If only one reachable node has a share before the start, the keeper reports the key as lost, and the tally revises the descriptor. Keeping both keys would also save the round in which the
+If only one reachable node has a share before the start, the keeper reports the key as lost, and the tally revises the descriptor. At first one failed poll
+sufficed for that, and message loss alone then cost a round in 5 of 400 simulated schedules with a degraded network, because the revision came too late. A node now keeps its share of a
+described key until the sibling that may hold the other has been silent for two poll timeouts: 0 of 400. Keeping both keys would also save the round in which the
 revision then fails and the absent node returns. That takes two nodes and a second collector down at once, and would put several keys of one round in every interface.
 
 ## A wrong guess: replaced processes

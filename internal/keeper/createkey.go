@@ -186,7 +186,26 @@ func (k *Keeper) checkReplaceable(r *replica, times protocol.Times, expected cod
 	if k.findKey(times).digest != expected || k.env.GetUptime() < r.offerDeadline {
 		return protocol.Refuse(protocol.Unavailable, "another node is creating the key for round %s", times.ID)
 	}
+	if k.isShareNeeded(r, times) {
+		return protocol.Refuse(protocol.Unavailable, "another node may still hold the described key for round %s", times.ID)
+	}
 	return k.checkSchedulable(times)
+}
+
+// isShareNeeded reports whether the node has a share of a key that may be described, and whose second share a sibling
+// may hold. Giving that up costs the round unless a revision follows in time, so one lost message is no reason.
+func (k *Keeper) isShareNeeded(r *replica, times protocol.Times) bool {
+	key := k.findKey(times)
+	if !key.isShare() || key.digest != r.describedKey && key.digest != r.draftKey {
+		return false
+	}
+	return slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool {
+		s := &r.siblings[status.Slot]
+		if r.isAnswering(s) {
+			return s.state.Key == key.digest
+		}
+		return s.poll.LastError == nil || k.env.GetUptime()-s.lastAnswer < 2*k.ledger.GetTiming().SyncTimeout
+	})
 }
 
 func (k *Keeper) answerProbe(r *replica, times protocol.Times, response *protocol.ReplicaResponse) {

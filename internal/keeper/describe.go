@@ -104,13 +104,18 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	return nil
 }
 
-// checkDraftKey refuses a draft unless it is schedulable and lists this node's key. The caller holds decisionMutex.
+// checkDraftKey refuses a draft unless it is schedulable and lists this node's key, which the node then keeps for it.
+// The caller holds decisionMutex.
 func (k *Keeper) checkDraftKey(round *protocol.Round) *protocol.Refusal {
 	if refusal := k.checkSchedulable(round.Times); refusal != nil {
 		return refusal
 	}
 	keeperIndex := round.Network.FindKeeper(k.env.Key.Public())
 	if keeperIndex >= 0 && k.hasKey(round, keeperIndex) {
+		if r := k.getReplica(round.Times); r.draftKey != round.RoundKeyDigests[keeperIndex] {
+			r.draftKey = round.RoundKeyDigests[keeperIndex]
+			r.forgetAnswers()
+		}
 		return nil
 	}
 	code := protocol.Rejected

@@ -13,8 +13,8 @@ import (
 // sibling is what polls have told a replica of another node.
 type sibling struct {
 	poll node.Retry
-	// nextPoll is an uptime.
-	nextPoll time.Duration
+	// nextPoll and lastAnswer are uptimes. lastAnswer starts as that of the replica's creation.
+	nextPoll, lastAnswer time.Duration
 	// state is the latest answer since the descriptor changed, or nil. ballot and sealed are set once they were needed.
 	state  *protocol.ReplicaState
 	ballot *protocol.Ballot
@@ -83,7 +83,9 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		if err == nil {
 			err = k.acceptResponse(r, status.Slot, &response.State)
 		}
-		s.poll.End(k.env, err, timing.SyncInterval)
+		if s.poll.End(k.env, err, timing.SyncInterval); err == nil {
+			s.lastAnswer = k.env.GetUptime()
+		}
 		// An answer about an earlier descriptor may precede the present key.
 		if entry := k.refreshReplica(r); err == nil && r.descriptor == descriptor && (entry == nil || k.isUndecided(entry)) {
 			k.recordPollResponse(r, entry, s, poll, response)
@@ -109,6 +111,13 @@ func (k *Keeper) recordPollResponse(r *replica, entry *ledger.Entry, s *sibling,
 	}
 	if !neededShare && k.needsShare(r, entry) {
 		r.pollNow()
+	}
+}
+
+// forgetAnswers discards what the siblings have answered, which may precede the key of a new draft or descriptor.
+func (r *replica) forgetAnswers() {
+	for slot := range r.siblings {
+		r.siblings[slot].state, r.siblings[slot].nextPoll = nil, 0
 	}
 }
 

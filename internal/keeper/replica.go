@@ -23,8 +23,10 @@ type replica struct {
 	// times are those of the descriptor, or of the latest key while there is none.
 	times      protocol.Times
 	descriptor codec.Digest
-	placement  protocol.Placement
-	isMember   bool
+	// describedKey is the digest of the descriptor's key, and draftKey that of the latest draft that the node has accepted.
+	describedKey, draftKey codec.Digest
+	placement              protocol.Placement
+	isMember               bool
 	// initialPollCount is Keeper.pollCount when the replica was created.
 	initialPollCount uint64
 	// isSuperseded is set while the node knows of a successor in its slot, and may not take a greater incarnation.
@@ -66,6 +68,9 @@ func (k *Keeper) getReplica(times protocol.Times) *replica {
 	index, found := k.searchReplicas(times.ID)
 	if !found {
 		r := &replica{times: times, placement: protocol.Placement{Slot: k.env.NodeIndex}, initialPollCount: k.pollCount.Load()}
+		for slot := range r.siblings {
+			r.siblings[slot].lastAnswer = k.env.GetUptime()
+		}
 		k.chooseIncarnation(r, 0)
 		k.replicas = slices.Insert(k.replicas, index, r)
 	}
@@ -85,25 +90,24 @@ func (k *Keeper) chooseIncarnation(r *replica, previous uint64) {
 func (k *Keeper) refreshReplica(r *replica) *ledger.Entry {
 	entry := k.ledger.Get(r.times.ID)
 	if entry != nil && k.isUndecided(entry) && entry.Round.Digest != r.descriptor {
-		r.times, r.descriptor = entry.Times, entry.Round.Digest
+		r.times, r.descriptor, r.describedKey = entry.Times, entry.Round.Digest, k.getDescribedKey(entry)
 		key := k.findKey(r.times)
-		r.hasWholeKey = !key.isShare() && key.digest == k.getDescribedKey(entry)
-		// What the siblings have answered may precede the descriptor's key.
-		for slot := range r.siblings {
-			r.siblings[slot].state, r.siblings[slot].nextPoll = nil, 0
-		}
+		r.hasWholeKey, r.isMember = !key.isShare() && key.digest == r.describedKey, r.record != nil || key.digest == r.describedKey
+		r.forgetAnswers()
 		k.findPartLog(r.times.ID).requeueParts()
 	}
 	return entry
 }
 
-// adoptKey records a key or share that the node has stored.
+// adoptKey records a key or share that the node has stored. A key for a revision makes no member until it is described:
+// the node has not asked both siblings about the present one.
 func (k *Keeper) adoptKey(r *replica, info node.RoundKeyInfo) {
 	k.putKey(info, false)
-	r.isMember, r.hasWholeKey = true, info.Placement == nil
+	r.hasWholeKey = info.Placement == nil
 	if r.descriptor == (codec.Digest{}) {
 		r.times = info.Times
 	}
+	r.isMember = r.descriptor == codec.Digest{} || k.findKey(r.times).digest == r.describedKey
 	k.findPartLog(r.times.ID).requeueParts()
 	k.env.Wake()
 }

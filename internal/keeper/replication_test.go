@@ -163,6 +163,46 @@ func TestKeyOnOneReachableNodeIsReplacedBeforeTheStart(t *testing.T) {
 	c.requireRelease(0, c.buildProposal())
 }
 
+func TestDescribedKeySurvivesShortOutageOfItsSecondHolder(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.nodes[2].isStopped = true
+	c.describeRound(0)
+	c.nodes[0].isStopped = true
+	c.startNode(2, c.nodes[2].disk)
+	c.runFor(3 * clockTick)
+	for slot := 1; slot < nodeCount; slot++ {
+		nodetest.RequireRefusal(t, c.sendRequest(slot, c.buildKeyRequest()), "round")
+	}
+	if c.isKeyReportedLost(1, 2) {
+		t.Error("the key is reported lost after 3 s")
+	}
+	c.startNode(0, c.nodes[0].disk)
+	c.runFor(recoveryTime)
+	c.enrollRelays(2)
+	c.requireRelease(1, c.buildProposal())
+}
+
+// A stale request makes the new nodes create a split key that no descriptor lists.
+func TestUndescribedKeyMakesNoMember(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.describeRound(0)
+	c.enrollRelays(0)
+	c.setAddressCount(nodeCount)
+	c.startNode(1, newDisk())
+	c.startNode(2, newDisk())
+	c.runFor(recoveryTime)
+	c.nodes[0].isStopped = true
+	c.restartNode(1, c.nodes[1].disk)
+	c.restartNode(2, c.nodes[2].disk)
+	c.runFor(recoveryTime)
+	nodetest.RequireRefusal(t, c.sendRequest(1, c.buildKeyRequest()), "")
+	c.runFor(c.round.Times.EndTime().Sub(c.now))
+	nodetest.RequireRefusal(t, c.sendRequest(1, c.buildAdvance(nil, 0)), "has not joined")
+	c.startNode(0, c.nodes[0].disk)
+	c.runFor(recoveryTime)
+	c.requireRelease(0, c.buildProposal())
+}
+
 func TestCrashedWorkerGetsKeyAgain(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.nodes[2].isStopped = true

@@ -53,7 +53,7 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 	// Before the start, a key that needs a node which is down is worth replacing. After it, the node may return.
 	majority := node.ComputeMajority(keyshare.NodeCount)
 	isUnusable := len(states) >= majority && len(states)+failingCount == keyshare.NodeCount && len(states)-len(result.emptySlots) < majority
-	result.needsNewKey = k.isKeyLost(r, entry) || isUnusable && k.env.Now().Before(entry.ID.Time())
+	result.needsNewKey = k.isKeyLost(r, entry) || isUnusable && !k.isShareNeeded(r, r.times) && k.env.Now().Before(entry.ID.Time())
 	return result
 }
 
