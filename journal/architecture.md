@@ -26,4 +26,4 @@ writes. A relay is different: its vector is only in memory, so it keeps counting
 
 A relay needs a long poll, an enrollment and a report in flight on one connection. HTTP/1.1 would need up to three connections,
 each with a handshake that the starting design measured at 916 us for both ends, against a budget of 1 ms per relay at the tally.
-HTTP/2 keeps several goroutines and buffers per connection. The transport's own entry has the measurements of what was built.
+HTTP/2 keeps several goroutines and buffers per connection. [transport-libraries.md](transport-libraries.md) has the measurements.

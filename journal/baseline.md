@@ -1,5 +1,7 @@
 # The baseline and the road from it
 
+> These are the figures of protocol 1. [Performance](../docs/performance.md) has the current ones.
+
 The tag `baseline` is commit `56d0c9c`, the first that ran the full-size workload exactly with no known wrong total. On a quiet
 32-core virtual machine its two rounds took **6.48 s and 6.20 s** of turnaround. Earlier commits had passed at 1,000 processes,
 but at 6,500 relays they were only tried on a busy machine, where reports missed the 5 s grace period. The baseline is close to
@@ -7,7 +9,7 @@ that limit too: on a second machine it failed the workload's inclusion check in 
 
 Each row is one run of `examples/workloads/full-size.toml` (two rounds) after the change, on the development machine. Other jobs
 used 3 to 8 of its cores, and the same binary varied by up to 1.5 times between runs, so the profiles in the linked entries are
-the better evidence for each change by itself. [docs/performance.md](../docs/performance.md) has the final, alternated runs.
+the better evidence for each change by itself.
 
 | Commit | Change | Enroll, s | Report, s | Finalize, s | Tally CPU, ms | Tally peak, MiB |
 |---|---|---|---|---|---|---|

@@ -30,7 +30,7 @@ an fsync.
 
 The slowest, catch-up, has no single cause. `Ledger.Merge` of a 582 KB result took 8.9 ms on a disk. Of its CPU time,
 33% were three durable writes, 27% Ed25519 and 17% SHA-256. The writes hold the ledger's lock, so they do not run in
-parallel. It happens once per lost disk, newest round first, and was left alone.
+parallel. It happens once per lost disk, newest round first. [finalize.md](finalize.md#catch-up-of-ten-years) has the later changes.
 
 `send` spends 30% of the profile of `BenchmarkSendCommand` copying lines into its buffer, and 13% reading the clock that
 assigns each event to a tick. It exceeds 2 million events per second, and was left alone.

@@ -1,6 +1,6 @@
 # A closing round comes before the history
 
-**Problem.** On [separate machines](several-machines.md#the-same-plan-at-e8a8c12), a tally that was replaced with an empty disk published 21.3 s after its start, against the checker's limit of 20 s.
+**Problem.** On [separate machines](several-machines.md), a tally that was replaced with an empty disk published 21.3 s after its start, against the checker's limit of 20 s.
 Its log showed 21 earlier outcomes being stored meanwhile. From enrollments to the result, the tally makes about 25 fsyncs in sequence, and each queued behind those of up to nine fetches.
 
 **Method.** One machine ran five networks with the schedules of that plan and 20 relays each. The five tallies shared one ext4 file system, and so did the five of each keeper. Each lay on a throttled block device on

@@ -1,5 +1,7 @@
 # Design review of the changes for speed and scale
 
+> This review covers v0.1.0.
+
 A model that wrote none of the code read the product's changes from 17c7b31 to 221e38c, and the whole of `transport` and `daemon`. It did
 not read the added tests outside `transport`. All findings are model-labelled.
 

@@ -1,5 +1,7 @@
 # Distinct counts
 
+> **Partly replaced.** With [segments](segments.md), only the relays of a sketch's role carry it, and [top-up noise](top-up-noise.md) lowers its error.
+
 ## Problem
 
 Count 2 to 8 million client addresses over all guards to within 2%. A client uses about three guards, and no

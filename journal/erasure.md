@@ -60,57 +60,21 @@ Outside the counters with wide noise, the search for mask sums now needs two adj
 
 ## A race in the test
 
-At 4d5e467, `TestRelay` sometimes found a seed or a sum of masks in a relay with `checkpoint_interval`, mostly after its restart. One suspect was
-the shared collection and the kept stack in `internal/confine`. The other was the test: it took a checkpoint's secrets from the disk after the
-memory capture, and a restarted relay now checkpoints at its first status. The second is the cause.
-
-| Relay | Old test fails | New test fails |
-|---|---|---|
-| As it is | 0 of 8, but 5 of the new test's 24 runs had a capture that would have failed it | 0 of 84 |
-| `internal/confine` from before both changes | 2 of 12 | not run |
-| No checkpoint at the first status | 0 of 12 | not run |
-| `CreateLayer` takes 50 ms longer, and erases before it returns | 6 of 6, with either `internal/confine` | 0 of 6 |
-| No collection | 6 of 6 | 6 of 6 |
-| The collection follows the return by 50 ms; by 500 ms | 6 of 6 each | 6 of 6 each |
-
-In the first and fourth rows, 14 captures held a secret. Each belonged to the layer of a checkpoint that reached the disk after the capture had begun,
-and none was in the next capture. A periodic checkpoint can overlap a capture in the same way.
-
-Memory is now searched for the secrets of every checkpoint that the test had seen before the capture. A checkpoint that appears meanwhile gets a second
-capture, and the first is still searched for everything else. Without the second, that checkpoint's layer would not be searched for at all.
+`TestRelay` sometimes found a seed in a relay that wrote periodic checkpoints, as v0.1.0 could. The suspect was the shared collection in `internal/confine`, but the code from before it failed too (2 of 12 runs).
+The cause was the test: it took a checkpoint's secrets from the disk after the capture, which had overlapped that layer's creation. With a layer that takes 50 ms longer, the old test failed 6 of 6 runs and the corrected one none.
+Without the erasing collection, both fail 6 of 6.
 
 ## A busy and an idle relay on a slow machine
 
-In one [emulated run](systemd-and-arm64.md#arm64), `TestRelay` found that a busy and an idle relay differ, and the differing line was lost. The test compares
-the log, metrics and status, the sizes of the state files, the set of message types, and the sizes of enrollments and reports. It omits lines
-about other rounds, and fails only if no sample in 20 s is equal. By reading, these can differ:
-
-| Output | Cause | Persists | Depends on events |
-|---|---|---|---|
-| Size of `schedule-log` or `schedule` | A record holds the descriptors of the rounds that have not ended when the relay handles a status. One status can also bring two descriptors. | Until the log is replaced | Only through latency |
-| Size of `checkpoint`; a report file; a round's state; a problem; a status timeout | One relay has sealed, saved, dropped or received a round, or answered, and the other has not yet | No | The same |
-| "the tally is unreachable" | A poll timed out, or its connection broke | Yes | The same |
-| An exclusion | The first status or a descriptor came late, or the tally rejected a late report | Yes | The same |
-| An exclusion, "a source has lost its ticks" | The client's buffer overflowed. The test's source has no buffer, so it cannot cause this. | Yes | **Yes** |
-
-No log statement or metric is reached from an event line; rejections and warnings go to the source alone. At the expiry both relays drop the round by the clock.
-
-The test then ran at 723b663 on amd64, on one core with `GODEBUG=cpu.all=off`. The control is a network in which no relay gets an event. It compares three
-pairs of relays in the same way, from 45 s after the round's start, which is later than `TestRelay` does.
+In one [emulated run](systemd-and-arm64.md#arm64), `TestRelay` found that the outputs of a busy and an idle relay differ. The control was a network in which no relay gets an event.
 
 | Slowdown | `TestRelay`: runs with a difference | Control: pairs that differ |
 |---|---|---|
-| Competing processes, or SIGSTOP of all processes at once for up to 2 s | 0 of 5, two of them at 221e38c; 3 ran into the expiry | 0 of 9 |
-| SIGSTOP of each node by itself, for up to 1 s, with up to 0.5 s in between | 5 of 10 | 15 of 30 |
+| Competing processes, or SIGSTOP of all processes at once | 0 of 5 | 0 of 9 |
+| SIGSTOP of each node by itself, for up to 1 s | 5 of 10 | 15 of 30 |
 
-Each of the 20 differences was the size of `schedule-log`. The busy relay's was larger twice, and smaller three times. In one the checkpoints also
-differed, by one unsealed round. A descriptor is signed `enroll_window / 2` before a round ends: 1.5 s in the test, and 30 minutes with rounds of a day.
-A relay that handles it after that end writes two descriptors, not three, of 3,407 bytes each. Decoding the control's logs showed exactly that.
-
-Uniform slowness was the wrong guess: it delays all relays alike. Independent delays fit the guest, whose four virtual CPUs shared a loaded host, and
-whose run on one core showed no difference. That the lost line was this one is likely, and cannot be proved.
-
-The product and the comparison are unchanged. The failure message now starts with the differing lines.
+Each difference was the size of `schedule-log`, in either direction: a relay that handles a descriptor after a round's end stores one fewer. Uniform slowness was the wrong guess, because it delays all relays alike.
+That the emulated run had this cause is likely, but its differing line was lost.
 
 ### What does depend on events
 

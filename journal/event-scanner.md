@@ -1,5 +1,7 @@
 # Reading events: a purpose-written JSON scanner
 
+> **Partly replaced.** An event that lacks a field now also counts in `rejected_events`, and a total that has wrapped below zero is published as [implausible](implausible-totals.md).
+
 ## Problem
 
 A relay should take 2 million events per second through its socket on one core, which is 500 ns each; the aim for parsing and counting

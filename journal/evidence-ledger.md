@@ -1,5 +1,7 @@
 # One ledger of evidence for closing and for catch-up
 
+> **Partly replaced.** Abort votes no longer name unreachable keepers: [observations](reasons-of-lost-rounds.md) do.
+
 ## Problem
 
 A round closes in five steps (propose, vote, release, store, learn of the majority), may abort instead, and any collector may

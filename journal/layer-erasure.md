@@ -21,7 +21,7 @@ a dead process's pages and pipe buffers without clearing them.
 
 The documented runtime setting `clobberfree=1` makes the collector overwrite every object that it frees. The relay creates the
 layer on a pre-grown stack with signals blocked, zeroes registers and stack, and forces a collection. The runtime reads the
-setting only from the environment, so the relay executes itself once more at start-up.
+setting only from the environment, so the relay executes itself once more at start-up, with `GODEBUG=gcshrinkstackoff=1,clobberfree=1`.
 
 ## Why it can be trusted
 

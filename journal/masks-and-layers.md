@@ -1,5 +1,6 @@
 # Masks from encapsulated seeds, released only unanimously
 
+A keeper's own nodes [do share its key](keeper-replication.md) by a threshold; keepers never do.
 The figures here are those of the starting design and of the peers' measurements, not new ones.
 
 ## Problem

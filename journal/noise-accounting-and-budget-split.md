@@ -1,5 +1,7 @@
 # Noise accounting and budget split
 
+> **Partly replaced.** [Top-up noise](top-up-noise.md) and [segments](segments.md) replace the sizing of slices and the bound over many rounds. The accounting and the budget split are current.
+
 ## Problem
 
 One (epsilon, delta) must cover many statistics, and the noise must come from thousands of relays, of

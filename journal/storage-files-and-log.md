@@ -25,6 +25,8 @@ The cost is about 450 lines of our own and no transactions across files, which t
 
 - The checksum covers the version byte. A flipped version is therefore corruption, which the roles treat as a missing
   file, and an intact record of a later release is a different error, which stops the node and truncates nothing.
+- A corrupt record in the middle of a log was at first taken for a torn tail, which deleted 99 of 100 synced records without a message. It is now reported. Later
+  records are still dropped, because a prefix is an old disk, which the roles handle.
 - `Open` and `OpenLog` sync what they find. A process that crashed before its own sync leaves data that is visible but
   not durable, and the next process would acknowledge it.
 - A failed append truncates the log to its durable size. Linux marks pages clean after a failed sync, so a second sync

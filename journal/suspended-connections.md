@@ -73,6 +73,8 @@ connections per second, 12,000 with an enrollment and 4,500 with a report. Packe
 | Delayed first acknowledgments at both ends | 15.8 to 13.5 segments per resumed report on loopback. I had expected 4 fewer. |
 | Spread reconnections | In run 12 some relays needed over 85 s for their first handshake, which made the run fail. A first start is still not spread, since a relay then knows no descriptor. |
 
+A last poll is left out above 2,500 polls per second, and a poll is skipped if a burst comes first.
+
 The second and third step were made together, so their gains on the turnaround are not separate.
 
 ## What the checks found

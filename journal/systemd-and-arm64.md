@@ -1,5 +1,7 @@
 # The package under systemd, and the arm64 build
 
+> These runs were made with v0.1.0, and have not been repeated with protocol 2.
+
 The units had only been read by `systemd-analyze`, and the arm64 build had only been compiled. Both have now run in QEMU 7.2 system
 emulation (TCG, `-nic none`), with Debian's kernels. qemu-user was not used: it passes signals, `/proc/PID/mem` and seccomp to the
 host's kernel, and those are what erasure and the sandbox depend on. The times below say nothing about real hardware.

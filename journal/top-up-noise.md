@@ -46,7 +46,7 @@ The usual statement of the bound for sums of discrete Gaussians adds a constant 
 
 ## Measured
 
-[Declared and observed errors](../docs/privacy.md#declared-and-observed-errors) has the runs of the real binary. The first attempt published nothing at 30% missing: its 20 relays had 7 exits,
+[Performance](../docs/performance.md#accuracy) has the runs of the real binary. The first attempt published nothing at 30% missing: its 20 relays had 7 exits,
 of which c + 3 = 5 must report. In a small roster that rule, and not 0.6, is the limit. With 3 of its 10 guards missing, the top-up also
 saturated one of 32 sketches of 131,072 bits, as the formula predicts for 8% of them, so the short run uses the default size.
 
@@ -75,7 +75,7 @@ A second model, which had written none of the code, derived the requirement from
 No test of a keeper or the tally had a top-up. They now show that a forecast, a retry, a restart, a padded list of inclusions and a change of coordinator give no other sum, and that a keeper stores none without its noise.
 The released binary links no test code. `mask.TopUp.Seed` is in it, but nothing there sets it.
 
-Three gaps in the statement of the guarantee are now on the privacy page: a tally that forgets its proposal, a minority ballot on a keeper's disk, and the bound of `rejected_events`. The last is the weakest point,
+Three gaps in the statement of the guarantee are now in the manual: a tally that forgets its proposal, a minority ballot on a keeper's disk, and the bound of `rejected_events`. The last is the weakest point,
 because role filtering lets a stale roster feed that counter. A safe derived bound would change the digests of approved files, and for a type that only a distinct count reads there is none.
 
 ## Weak points

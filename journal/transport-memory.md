@@ -1,5 +1,7 @@
 # Memory and CPU of the tally's connections
 
+> **Partly replaced.** At the descriptor limit, connections are now [suspended](suspended-connections.md), and [admission](admission.md) divides the budget between relays.
+
 **Problem.** The tally holds one idle TLS connection per relay, and then every relay sends 82 KB at once. It has
 256 MiB at 6,500 relays, 2 GiB at 100,000, and 1 ms of CPU per relay and round. Reading `crypto/tls` showed that a
 connection keeps its input buffer for life, sized for the largest record, and doubles it when a read spans two records.

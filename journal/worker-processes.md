@@ -1,5 +1,7 @@
 # Secrets live in child processes
 
+> **Partly replaced.** On Linux a relay now [creates its layers in process](layer-erasure.md). The key worker and the key files are current, and a [replicated keeper](keeper-replication.md) stores shares in them.
+
 **Problem.** Seeds, masks, noise and round keys must be gone from memory at a known moment, and Go's heap keeps copies.
 A relay creates each layer in a child that lives for milliseconds, and a keeper holds each round key in one worker. The
 budgets per round are 6 ms for a whole relay and 0.35 ms per relay for a keeper.

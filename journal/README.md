@@ -1,0 +1,99 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, the failures, and the choice. Figures are those of the time; [Performance](../docs/performance.md) has the current ones.
+The *starting design* is the plan from which the first release was built. An entry whose mechanism has been replaced says so at the top.
+
+## Masks, noise and privacy
+
+| Entry | Decision |
+|---|---|
+| [Masks and layers](masks-and-layers.md) | Masks come from encapsulated seeds, and are released only unanimously |
+| [Segments](segments.md) | A relay sends only its roles' counters |
+| [Noise accounting](noise-accounting-and-budget-split.md) | zCDP, and a budget that is split by weight |
+| [Top-up noise](top-up-noise.md) | Collectors add the noise of missing relays |
+| [Exact noise sampler](exact-noise-sampler.md) | Discrete Gaussians and bit flips in integer arithmetic |
+| [Distinct counts](distinct-counts.md) | A parity sketch with an adaptive sample rate |
+| [Implausible totals](implausible-totals.md) | An absurd total is flagged, and does not cancel the round |
+| [Worker processes](worker-processes.md) | Round keys live in child processes |
+| [Layer erasure](layer-erasure.md) | A relay overwrites its heap instead of starting a child |
+| [Erasure](erasure.md) | Tests search the real processes for secrets |
+| [Load side channels](load-side-channels.md) | What inclusion and timing show of a relay's load |
+| [Cryptography review](cryptography-review.md) | A second reading of the masks and the noise |
+
+## Relays and sources
+
+| Entry | Decision |
+|---|---|
+| [Event ticks](event-ticks.md) | Sources group events by the second |
+| [Event scanner](event-scanner.md) | An own JSON scanner, and what a missing field means |
+| [Coverage](coverage.md) | A round needs evidence that its sources ran |
+| [Fencing](fencing.md) | One chain of enrollments per relay and round |
+| [Log files](log-files.md) | A log is followed by heartbeats, without a stored position |
+| [Relay writes](relay-writes.md) | A report is saved only when it is overdue |
+| [Relay footprint](relay-footprint.md) | Keeping an idle relay small |
+
+## Collectors
+
+| Entry | Decision |
+|---|---|
+| [Architecture](architecture.md) | Roles are state machines over one environment |
+| [Evidence ledger](evidence-ledger.md) | One mechanism for closing and for catch-up |
+| [Keeper replication](keeper-replication.md) | A key split 2-of-3, and write-once ballots |
+| [Tally replication](tally-replication.md) | Shards in registers without a log or leader |
+| [Calls to a replicated collector](calls-to-a-replicated-collector.md) | Hedged requests, and signed lists of addresses |
+| [Tally failover](tally-failover.md) | A relay tells a busy node from a dead one by a probe |
+| [Agreed clock](agreed-clock.md) | Collectors follow the median of their clocks |
+| [Reasons of lost rounds](reasons-of-lost-rounds.md) | Signed observations instead of inference, and the deadline after an outage |
+| [Catch-up priority](catch-up-priority.md) | A closing round comes before the history |
+| [Storage](storage-files-and-log.md) | Checksummed files and logs, not a database |
+| [Start-up reads](start-up-reads.md) | One cache file for published rounds |
+
+## Transport
+
+| Entry | Decision |
+|---|---|
+| [Transport libraries](transport-libraries.md) | Own frames, measured against HTTP/2 and QUIC |
+| [Transport memory](transport-memory.md) | Small TLS records and pooled buffers |
+| [Suspended connections](suspended-connections.md) | More relays than sockets |
+| [Admission](admission.md) | Announced delays, and a fair share per peer |
+| [Call timeouts](call-timeouts.md) | When a timeout closes a connection |
+| [Stalled connections](stalled-connections.md) | A corrupt length inside a TLS record |
+
+## Operators and readers
+
+| Entry | Decision |
+|---|---|
+| [Canonical files](canonical-measurement-and-roster.md) | One digest for equivalent measurements and rosters |
+| [Approving files](approving-files.md) | Numbered approvals, reloaded by polling |
+| [Adding nodes](adding-nodes.md) | One command, and files that follow between nodes |
+| [Changing collectors](changing-collectors.md) | Endorsed successors |
+| [Backups](backup-allowlist.md) | An allowlist that cannot hold a round key |
+| [Results from summaries](results-from-summaries.md) | Time series verify receipts, not whole results |
+| [Site without scripts](site-without-scripts.md) | Charts in plain SVG |
+| [Public request limits](public-request-limits.md) | Fixed resources for the site and the API |
+
+## Speed
+
+| Entry | Subject |
+|---|---|
+| [Baseline](baseline.md) | The first full-size run, and the steps from it |
+| [Benchmark and interfaces](benchmark-and-interfaces.md) | The benchmark's method, and the other commands' times |
+| [Collector speed](collector-speed.md) | The first profiles of the tally and the keepers |
+| [Tally CPU](tally-cpu.md) | The tally's profile, change by change |
+| [Keeper CPU](keeper-cpu.md) | A keeper's profile and roofline |
+| [Relay CPU](relay-cpu.md) | A relay's profile and runtime settings |
+| [Finalize](finalize.md) | From the report deadline to a verified result |
+| [Scale](scale.md) | Growth to 100,000 relays |
+
+## Checks
+
+| Entry | Subject |
+|---|---|
+| [Deterministic simulation](deterministic-simulation.md) | The real roles on one goroutine, with seeded faults |
+| [Test network](testnet-design.md) | Its truth, failpoints and threads |
+| [Promise check](promise-check.md) | A black-box check of the binary |
+| [Several machines](several-machines.md) | Faults and latency on separate machines |
+| [Release check: simulation](release-check-simulation.md) | What the simulation found before v0.1.0 |
+| [Release check: promises](release-check-promises.md) | What the promise check found before v0.1.0 |
+| [systemd and arm64](systemd-and-arm64.md) | The package and the arm64 build in emulation |
+| [Design review](design-review.md) | A second reading of the transport and the daemon |
