@@ -1,8 +1,10 @@
 package finalize
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -18,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/daemon"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -38,13 +41,20 @@ const (
 	pollInterval    = 2 * time.Millisecond
 )
 
+var (
+	host          = flag.String("host", layout.Loopback, "address of all collectors, which may be behind an emulated link")
+	hasFullVector = flag.Bool("full-vector", false, "use the default measurement, which needs 66 KB of memory per relay")
+	roundDuration = flag.Duration("round-duration", 0, "round_duration (default: by the number of relays)")
+)
+
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 
 // collectors is a tally in this process, and a process for each keeper.
 type collectors struct {
 	layout.Layout
-	chain network.Chain
-	tally node.Server
+	chain  network.Chain
+	tally  node.Server
+	stages stageRecorder
 }
 
 func startCollectors(b *testing.B, relayCount int) *collectors {
@@ -53,10 +63,15 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 	assert.RequireNoError(b, err)
 	b.Cleanup(releasePorts)
 	m := nodetest.NewPeers(b).Measurement
-	m.Schedule.RoundDuration = time.Duration(max(relayCount/relaysPerSecond, 6)) * time.Second
+	if *hasFullVector {
+		schedule := m.Schedule
+		m = measurement.Default()
+		m.Schedule = schedule
+	}
+	m.Schedule.RoundDuration = cmp.Or(*roundDuration, time.Duration(max(relayCount/relaysPerSecond, 6))*time.Second)
 	m.Schedule.EnrollWindow, m.Schedule.ReportGrace = m.Schedule.RoundDuration/4, m.Schedule.RoundDuration/4
 	c := &collectors{Layout: layout.Layout{
-		Directory: b.TempDir(), BasePort: basePort, Topology: topology, Hosts: []string{layout.Loopback},
+		Directory: b.TempDir(), BasePort: basePort, Topology: topology, Hosts: []string{*host},
 		Measurement: m, Relays: protocoltest.NewRoster(relayCount).Relays,
 		// This gives the keys of protocoltest.NewKey.
 		DeriveKey: func(name string) [32]byte { return codec.HashBytes([]byte(name)) },
@@ -79,7 +94,7 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 	daemon.TuneProcess(config.Tally)
 	started, startErr := make(chan node.Server), make(chan error, 1)
 	running.Go(func() {
-		startErr <- daemon.Run(b.Context(), cfg, daemon.Options{Logger: slog.New(slog.DiscardHandler), WrapServer: func(server node.Server) node.Server {
+		startErr <- daemon.Run(b.Context(), cfg, daemon.Options{Logger: slog.New(slog.DiscardHandler), WrapRuntime: c.stages.wrapRuntime, WrapServer: func(server node.Server) node.Server {
 			started <- server
 			return server
 		}})
@@ -158,6 +173,7 @@ func (c *collectors) runRound(b *testing.B) time.Duration {
 		time.Sleep(pollInterval)
 	}
 	duration := time.Since(round.ReportDeadline())
+	fmt.Printf("%sverified %d ms\n", c.stages.formatTimes(round), duration.Milliseconds())
 	assert.RequireNoError(b, err)
 	if view.Totals.IncludedCount != reportCount {
 		b.Fatalf("the result includes %d relays, expected %d", view.Totals.IncludedCount, reportCount)
@@ -166,7 +182,7 @@ func (c *collectors) runRound(b *testing.B) time.Duration {
 }
 
 func BenchmarkFinalize(b *testing.B) {
-	for _, relayCount := range []int{6500, 18_000, 100_000} {
+	for _, relayCount := range []int{1000, 6500, 18_000, 100_000} {
 		b.Run(fmt.Sprint(relayCount), func(b *testing.B) {
 			c := startCollectors(b, relayCount)
 			var durations []time.Duration
