@@ -71,6 +71,7 @@ func (p *keeperProbe) listSecrets() []secret {
 // expectConfined checks that a worker holds inWorker, the main process no secret, and the disk only the key file.
 func (p *keeperProbe) expectConfined(t *testing.T, moment string, inWorker []secret) {
 	t.Helper()
+	inWorker = slices.DeleteFunc(slices.Clone(inWorker), func(value secret) bool { return value.name == transientFormName })
 	var workers snapshot
 	_ = harness.WaitUntil(waitTimeout/6, "a worker holds the secrets", func() bool {
 		workers = captureChildren(t, p.GetProcessID())

@@ -4,12 +4,13 @@ import (
 	"crypto/sha3"
 	"encoding/binary"
 	"fmt"
-	"math/big"
-	"math/bits"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/cloudflare/circl/kem/mlkem/mlkem768"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/keyshare"
@@ -63,41 +64,27 @@ func (f *fixture) describePieces(t *testing.T, keeper *harness.Node) (pieces []s
 	return pieces
 }
 
+// transientFormName names the form that a key does not retain. A worker may hold it, and nothing else may.
+const transientFormName = "the ML-KEM seed d"
+
 // listForms returns the secret and what key generation derives from it.
 func (k roundKeySecret) listForms() []secret {
 	expanded := sha3.SumSHAKE256(k[:], 96)
 	return []secret{
 		newRandomSecret("the round key", k[:]),
-		newRandomSecret("the ML-KEM seed d", expanded[:32]),
+		newRandomSecret(transientFormName, expanded[:32]),
 		newRandomSecret("the ML-KEM seed z", expanded[32:64]),
 		newRandomSecret("the X25519 key", expanded[64:]),
-		newSecret("the ML-KEM secret polynomial", 2*wordSize, wordSize, computeSecretPolynomial(expanded[:32])),
+		newSecret("the ML-KEM secret polynomial", 2*wordSize, wordSize, computeSecretPolynomial(expanded[:64])),
 	}
 }
 
-// computeSecretPolynomial returns the first polynomial of an ML-KEM-768 decryption key in the NTT domain
-// (FIPS 203, algorithms 8, 9 and 13), as little-endian 16-bit coefficients.
+// computeSecretPolynomial returns the first polynomial of an ML-KEM-768 decryption key in the NTT domain, as little-endian
+// 16-bit coefficients. It reads them from a key of the library, whose order depends on the processor.
 func computeSecretPolynomial(seed []byte) (encoding []byte) {
-	const modulus, rank, root = 3329, 3, 17
-	hash := sha3.Sum512(slices.Concat(seed, []byte{rank}))
-	stream := sha3.SumSHAKE256(slices.Concat(hash[32:], []byte{0}), 128)
-	var coefficients [256]int
-	for index := range coefficients {
-		nibble := stream[index/2] >> (index % 2 * 4)
-		coefficients[index] = bits.OnesCount8(nibble&3) - bits.OnesCount8(nibble&12) + modulus
-	}
-	blockIndex := uint8(1)
-	for length := 128; length >= 2; length /= 2 {
-		for start := 0; start < len(coefficients); start, blockIndex = start+2*length, blockIndex+1 {
-			factor := new(big.Int).Exp(big.NewInt(root), big.NewInt(int64(bits.Reverse8(blockIndex)>>1)), big.NewInt(modulus))
-			for index := start; index < start+length; index++ {
-				low, product := coefficients[index], int(factor.Int64())*coefficients[index+length]%modulus
-				coefficients[index], coefficients[index+length] = (low+product)%modulus, (low+modulus-product)%modulus
-			}
-		}
-	}
-	for _, coefficient := range coefficients {
-		encoding = binary.LittleEndian.AppendUint16(encoding, uint16(coefficient))
+	_, key := mlkem768.NewKeyFromSeed(seed)
+	for _, coefficient := range reflect.ValueOf(key).Elem().FieldByName("sk").Elem().FieldByName("sh").Index(0).Seq2() {
+		encoding = binary.LittleEndian.AppendUint16(encoding, uint16(coefficient.Int()))
 	}
 	return encoding
 }
