@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -16,8 +17,9 @@ import (
 )
 
 func newRosterCommand() *cobra.Command {
-	return newParentCommand("roster", "Add, compare and prune the relays of a roster",
-		newRosterAddCommand(), newRosterCompareCommand(), newRosterPruneCommand())
+	return newParentCommand("roster", "Create, change, compare and sign a roster",
+		newRosterAddCommand(), newRosterRemoveCommand(), newRosterPruneCommand(), newRosterImportCommand(), newRosterWeightsCommand(),
+		newRosterCompareCommand(), newRosterSignCommand())
 }
 
 func newRosterAddCommand() *cobra.Command {
@@ -58,7 +60,7 @@ func readRosterLines(name string, stdin io.Reader) ([]roster.Relay, error) {
 		if err != nil {
 			return nil, err
 		}
-		return admin.ParseRosterLines(name, text)
+		return roster.ParseLines(name, text)
 	}
 	data, err := io.ReadAll(io.LimitReader(stdin, admin.MaxInputBytes+1))
 	if len(data) > admin.MaxInputBytes {
@@ -68,7 +70,7 @@ func readRosterLines(name string, stdin io.Reader) ([]roster.Relay, error) {
 	if err := cmp.Or(err, decodeErr); err != nil {
 		return nil, err
 	}
-	return admin.ParseRosterLines("stdin", text)
+	return roster.ParseLines("stdin", text)
 }
 
 func replaceRoster(output io.Writer, path string, before, after *roster.Roster) error {
@@ -77,6 +79,40 @@ func replaceRoster(output io.Writer, path string, before, after *roster.Roster) 
 	}
 	admin.CompareRosters(output, before, after)
 	return nil
+}
+
+func newRosterRemoveCommand() *cobra.Command {
+	var path string
+	var operators []string
+	command := &cobra.Command{
+		Use:   "remove --roster FILE [--operator OPERATOR]... [NAME_OR_PUBLIC_KEY]...",
+		Short: "Remove relays by name, public key or operator",
+		Example: `  kalcount roster remove --roster roster.csv relay-7 relay-12
+  kalcount roster remove --roster roster.csv --operator alice`,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments)+len(operators) == 0 {
+				return errors.New("expected a relay's name or public key, or --operator")
+			}
+			return editRoster(command.OutOrStdout(), path, func(before *roster.Roster) (*roster.Roster, error) {
+				return admin.RemoveRelays(before, arguments, operators)
+			})
+		},
+	}
+	addRequiredFlag(command, &path, "roster", "roster `FILE` to change")
+	command.Flags().StringArrayVar(&operators, "operator", nil, "remove every relay of `OPERATOR`; may be repeated")
+	return command
+}
+
+func editRoster(output io.Writer, path string, edit func(*roster.Roster) (*roster.Roster, error)) error {
+	before, err := roster.Load(path)
+	if err != nil {
+		return err
+	}
+	after, err := edit(before)
+	if err != nil {
+		return err
+	}
+	return replaceRoster(output, path, before, after)
 }
 
 func newRosterCompareCommand() *cobra.Command {
@@ -88,7 +124,7 @@ func newRosterCompareCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			before, beforeErr := roster.Load(arguments[0])
 			after, afterErr := roster.Load(arguments[1])
-			if err := cmp.Or(beforeErr, afterErr); err != nil {
+			if err := errors.Join(beforeErr, afterErr); err != nil {
 				return err
 			}
 			admin.CompareRosters(command.OutOrStdout(), before, after)

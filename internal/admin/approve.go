@@ -14,7 +14,7 @@ import (
 )
 
 // MaxInputBytes bounds a file that an operator command reads whole. It admits the largest roster.
-const MaxInputBytes = 120 << 20
+const MaxInputBytes = roster.MaxFileBytes
 
 // approval is a collector's latest approved file of each kind. Either is nil until its first approval.
 type approval struct {
@@ -43,6 +43,7 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 		after.measurement, err = measurement.Parse(path, text)
 	} else {
 		after.roster, err = roster.Parse(path, text)
+		text = roster.RemoveFollowRecord(text)
 	}
 	if err != nil {
 		return err
@@ -50,11 +51,18 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 	if err := after.check(kind); err != nil {
 		return fmt.Errorf("%s is not approved: %w", path, err)
 	}
+	isFollowed := false
+	if kind == config.RosterKind && before.roster != nil {
+		// A person's approval becomes the baseline, so it covers every change that no person has seen.
+		if before.roster, isFollowed, err = findReviewedRoster(output, cfg); err != nil {
+			return err
+		}
+	}
 	isChanged, err := compareApprovals(output, kind, before, after)
 	switch {
 	case err != nil:
 		return err
-	case !isChanged:
+	case !isChanged && !isFollowed:
 		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
 		if isDryRun {
 			return nil

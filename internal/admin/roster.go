@@ -14,9 +14,8 @@ import (
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/textfile"
 )
-
-const rosterHeader = "name,public_key,operator,roles"
 
 func encodeRoster(r *roster.Roster) ([]byte, error) {
 	if err := r.Validate(); err != nil {
@@ -44,50 +43,15 @@ func WriteRoster(path string, r *roster.Roster) error {
 	return config.ReplaceFile(path, text)
 }
 
-// ParseRosterLines parses lines as CreateRelays returns them. It skips blank rows. A header row sets the
-// delimiter and column order of the lines after it. Errors cite name.
-func ParseRosterLines(name string, text []byte) (relays []roster.Relay, err error) {
-	header := rosterHeader
-	for index, line := range strings.Split(string(text), "\n") {
-		if strings.Trim(line, ",; \t\r") == "" {
-			continue
-		}
-		single, err := roster.Parse("", []byte(header+"\n"+line))
-		switch {
-		case err == nil:
-			relays = append(relays, single.Relays...)
-		case !isRosterHeader(line):
-			_, cause, _ := strings.Cut(err.Error(), " ")
-			return nil, fmt.Errorf("%s:%d: %s", name, index+1, cause)
-		case strings.Contains(strings.ToLower(line), "weight"):
-			return nil, fmt.Errorf("%s:%d: added relays get the median weight: remove the column weight, and set weights in the roster afterwards", name, index+1)
-		default:
-			header = line
-		}
-	}
-	return relays, nil
-}
-
-// isRosterHeader reports whether line names a column and holds no digit, as a public key would.
-func isRosterHeader(line string) bool {
-	return strings.Contains(strings.ToLower(line), "public_key") && !strings.ContainsAny(line, "0123456789")
-}
-
 // AddRelays returns r with the additions that it does not list already. Each gets the median weight of r.
 // A conflicting name or key is left for Validate to refuse.
 func AddRelays(r *roster.Roster, additions []roster.Relay) *roster.Roster {
 	isListed := map[roster.Relay]bool{}
-	var weights []uint64
 	for _, relay := range r.Relays {
-		weights = append(weights, relay.Weight)
 		relay.Weight = 0
 		isListed[relay] = true
 	}
-	medianWeight := uint64(1)
-	slices.Sort(weights)
-	if len(weights) > 0 {
-		medianWeight = max(weights[len(weights)/2], 1)
-	}
+	medianWeight := roster.ComputeMedianWeight(r.Relays)
 	extended := &roster.Roster{Relays: slices.Clone(r.Relays)}
 	for _, relay := range additions {
 		relay.Weight = 0
@@ -99,6 +63,85 @@ func AddRelays(r *roster.Roster, additions []roster.Relay) *roster.Roster {
 	}
 	extended.Sort()
 	return extended
+}
+
+// RemoveRelays returns r without the relays that have one of the given names or public keys, or one of the given
+// operators. It refuses those that match no relay.
+func RemoveRelays(r *roster.Roster, namesAndKeys, operators []string) (*roster.Roster, error) {
+	indexes := r.IndexByKey()
+	isRemoved := map[identity.PublicKey]bool{}
+	var unmatched []string
+	for _, text := range namesAndKeys {
+		key, err := identity.ParsePublicKey(text)
+		index, isListed := indexes[key]
+		if err != nil || !isListed {
+			index, isListed = r.FindName(text)
+		}
+		if isListed {
+			isRemoved[r.Relays[index].PublicKey] = true
+		} else {
+			unmatched = append(unmatched, text)
+		}
+	}
+	for _, operator := range operators {
+		relays := r.ListRelaysOf(operator)
+		if len(relays) == 0 {
+			unmatched = append(unmatched, operator)
+		}
+		for _, relay := range relays {
+			isRemoved[relay.PublicKey] = true
+		}
+	}
+	if len(unmatched) > 0 {
+		return nil, fmt.Errorf("nothing is removed, because no relay matches %s", formatSample(unmatched))
+	}
+	return removeRelays(r, func(key identity.PublicKey) bool { return isRemoved[key] }), nil
+}
+
+// formatSample quotes the first names, and counts the others.
+func formatSample(names []string) string {
+	const maxCount = 20
+	text := strings.Trim(fmt.Sprintf("%.128q", names[:min(len(names), maxCount)]), "[]")
+	if len(names) > maxCount {
+		text += fmt.Sprintf(" and %d more", len(names)-maxCount)
+	}
+	return text
+}
+
+// ImportWeights returns r with the weights of the file at path, and writes which relays only one of the two lists.
+func ImportWeights(output io.Writer, r *roster.Roster, path string, headings roster.Headings) (*roster.Roster, error) {
+	text, err := textfile.Read(path, MaxInputBytes)
+	if err != nil {
+		return nil, err
+	}
+	imported, err := r.ImportWeights(path, text, headings)
+	if err != nil {
+		return nil, err
+	}
+	if len(imported.Unlisted) > 0 {
+		fmt.Fprintf(output, "! Skipped, because the roster does not list them: %s.\n", formatSample(imported.Unlisted))
+	}
+	if len(imported.Unweighted) > 0 {
+		fmt.Fprintf(output, "! Given the median weight, because %s does not list them: %s.\n", path, formatSample(imported.Unweighted))
+	}
+	return imported.Roster, nil
+}
+
+// ImportRoster returns a roster of the relays in the directory listing at path, and writes what it has repaired.
+func ImportRoster(output io.Writer, path string, headings roster.Headings) (*roster.Roster, error) {
+	text, err := textfile.Read(path, MaxInputBytes)
+	if err != nil {
+		return nil, err
+	}
+	imported, repairs, err := roster.Import(path, text, headings)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(output, "Shared or invalid names, which now end in the start of the public key: %d\n", repairs.RenamedCount)
+	fmt.Fprintf(output, "Missing operators, which count as the one operator %q: %d\n", roster.UnknownOperator, repairs.MissingOperatorCount)
+	fmt.Fprintf(output, "Operators that were shortened, or merged with another spelling: %d\n", repairs.ChangedOperatorCount)
+	fmt.Fprintf(output, "Roster: %s\n", summarizeRoster(imported))
+	return imported, nil
 }
 
 // ResultSource is the part of results.Client that PruneRoster uses.

@@ -25,7 +25,7 @@ func parseTestRoster(t *testing.T, relayCount int) *roster.Roster {
 func TestAddRelaysSkipsRepeatsAndRefusesConflicts(t *testing.T) {
 	before := parseTestRoster(t, 3)
 	before.Relays[0].Weight, before.Relays[1].Weight, before.Relays[2].Weight = 900, 10, 40
-	additions, err := ParseRosterLines("lines", []byte(strings.ReplaceAll(configtest.FormatRoster(4), "\n", "\r\n\r\n")))
+	additions, err := roster.ParseLines("lines", []byte(strings.ReplaceAll(configtest.FormatRoster(4), "\n", "\r\n\r\n")))
 	configtest.Check(t, err)
 	after := AddRelays(before, append(additions, additions...))
 	if len(after.Relays) != 4 || !slices.Equal(after.Relays[:3], before.Relays) || after.Relays[3].Weight != 40 {
@@ -34,18 +34,18 @@ func TestAddRelaysSkipsRepeatsAndRefusesConflicts(t *testing.T) {
 
 	additions[3].Name = "relay-1"
 	assert.ExpectError(t, WriteRoster(filepath.Join(t.TempDir(), "roster.csv"), AddRelays(before, additions)), "duplicate name")
-	_, err = ParseRosterLines("lines", []byte("\n\nrelay-9,abc,alice,guard\n"))
+	_, err = roster.ParseLines("lines", []byte("\n\nrelay-9,abc,alice,guard\n"))
 	assert.ExpectError(t, err, "lines:3: public key")
 }
 
 func TestRosterLinesFollowTheirHeader(t *testing.T) {
 	expected := parseTestRoster(t, 1).Relays[0]
 	text := "Public_Key;Name;Roles;Operator\r\n;;;\r\n" + strings.Join([]string{expected.PublicKey.String(), expected.Name, expected.Roles.String(), expected.Operator}, ";")
-	relays, err := ParseRosterLines("lines", []byte(text))
+	relays, err := roster.ParseLines("lines", []byte(text))
 	if err != nil || !slices.Equal(relays, []roster.Relay{expected}) {
 		t.Errorf("relays are %v with error %v, expected %v", relays, err, expected)
 	}
-	_, err = ParseRosterLines("lines", []byte("\nname,public_key,operator,roles,weight\n"))
+	_, err = roster.ParseLines("lines", []byte("\nname,public_key,operator,roles,weight\n"))
 	assert.ExpectError(t, err, "lines:2: added relays get the median weight")
 }
 
@@ -100,4 +100,14 @@ func TestPruneRemovesOnlyRelaysAbsentFromEveryLatestResult(t *testing.T) {
 func TestRosterSummaryUsesSingularForOne(t *testing.T) {
 	assert.ExpectText(t, summarizeRoster(parseTestRoster(t, 1)), "1 relay, 1 guard, 1 exit, 1 operator,")
 	assert.ExpectText(t, summarizeRoster(parseTestRoster(t, 2)), "2 relays, 2 guards, 2 exits, 2 operators,")
+}
+
+func TestRemoveRelaysByNameKeyOrOperator(t *testing.T) {
+	before := parseTestRoster(t, 5)
+	after, err := RemoveRelays(before, []string{"Relay-0", before.Relays[2].PublicKey.String()}, []string{"Operator-4"})
+	if err != nil || !slices.Equal(after.Relays, []roster.Relay{before.Relays[1], before.Relays[3]}) {
+		t.Errorf("roster is %v with error %v, expected relay-1 and relay-3", after, err)
+	}
+	_, err = RemoveRelays(before, []string{"relay-1", "relay-7"}, []string{"alice"})
+	assert.ExpectError(t, err, `no relay matches "relay-7" "alice"`)
 }

@@ -42,8 +42,12 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	if err != nil || cfg.Role == config.Relay {
 		return err
 	}
-	if err := visitFile(config.MembershipFileName, cfg.Membership, visit); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, optional := range []struct{ name, source string }{
+		{config.MembershipFileName, cfg.Membership}, {path.Join(approvedDirectory, config.BaselineFileName), cfg.GetBaselinePath()},
+	} {
+		if err := visitFile(optional.name, optional.source, visit); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	for _, kind := range []config.Kind{config.MeasurementKind, config.RosterKind} {
 		sources, err := cfg.ListUsable(kind)

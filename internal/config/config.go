@@ -81,6 +81,11 @@ type Config struct {
 	SourceCount int    `toml:"source_count,omitempty"`
 	// CheckpointInterval has no effect. It is accepted so that a configuration of v0.1.0 loads.
 	CheckpointInterval textfile.Duration `toml:"checkpoint_interval,omitempty"`
+
+	// FollowRoster spares a collector's operator the daily approval of rosters. It is off by default because it lets
+	// the holder of one key make bounded changes that no person has checked; set it where relays join and leave more
+	// often than the operator can review. See journal/followed-rosters.md.
+	FollowRoster *FollowRoster `toml:"follow_roster,omitempty"`
 }
 
 // stringKey describes a key of Config that has a string value.
@@ -181,6 +186,14 @@ func (c *Config) resolve() (key string, err error) {
 		}
 		if err != nil {
 			return key.name, err
+		}
+	}
+	if c.FollowRoster != nil {
+		if c.Role == Relay {
+			return "follow_roster", fmt.Errorf("does not apply to a %s", c.Role)
+		}
+		if key, err := c.FollowRoster.resolve(); err != nil {
+			return "follow_roster." + key, err
 		}
 	}
 	return c.checkLayout()

@@ -123,7 +123,8 @@ func (c *Config) ListUsable(kind Kind) ([]string, error) {
 	}), nil
 }
 
-// AddApproved stores text, which the caller has validated, as the latest approval of its kind.
+// AddApproved stores text, which the caller has validated, as the latest approval of its kind. It deletes a followed
+// roster that ListApproved thereby stops listing, so that a signer cannot fill the disk.
 func (c *Config) AddApproved(kind Kind, text []byte) (path string, err error) {
 	numbers, err := c.listSequenceNumbers(kind)
 	if err != nil {
@@ -133,7 +134,10 @@ func (c *Config) AddApproved(kind Kind, text []byte) (path string, err error) {
 		return "", err
 	}
 	path = filepath.Join(c.ApprovedDirectory, formatApprovedName(slices.Max(append(numbers, 0))+1, kind))
-	return path, ReplaceFile(path, text)
+	if err := ReplaceFile(path, text); err != nil || kind != RosterKind || len(numbers) < MaxApprovedCount {
+		return path, err
+	}
+	return path, removeIfFollowed(filepath.Join(c.ApprovedDirectory, formatApprovedName(numbers[len(numbers)-MaxApprovedCount], kind)))
 }
 
 func formatApprovedName(number int, kind Kind) string { return fmt.Sprintf("%06d-%s", number, kind) }

@@ -61,10 +61,13 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	})
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	follower := &siblingFollower{daemon: d, ledger: machine.Ledger()}
-	d.services.Go(func() { follower.run(ctx) })
+	siblings, rosters := &siblingFollower{daemon: d, ledger: machine.Ledger()}, &rosterFollower{daemon: d}
+	d.services.Go(func() { siblings.run(ctx) })
+	if d.config.FollowRoster != nil {
+		d.services.Go(func() { rosters.run(ctx) })
+	}
 
-	getReport := func() *status.Report { return d.buildCollectorReport(machine, follower) }
+	getReport := func() *status.Report { return d.buildCollectorReport(machine, siblings, rosters) }
 	d.serveStatus(listeners, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
@@ -73,9 +76,9 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	return machine, nil
 }
 
-func (d *daemon) buildCollectorReport(machine collector, follower *siblingFollower) *status.Report {
+func (d *daemon) buildCollectorReport(machine collector, siblings *siblingFollower, rosters *rosterFollower) *status.Report {
 	report := d.buildReport(machine.GetHealth())
-	report.NodeIndex, report.Problems = d.config.NodeIndex, append(report.Problems, follower.listProblems()...)
+	report.NodeIndex, report.Problems = d.config.NodeIndex, slices.Concat(report.Problems, siblings.listProblems(), rosters.listProblems())
 	approvals := machine.Ledger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())

@@ -72,6 +72,9 @@ func readSharedFile(cfg *config.Config, kind config.Kind, digest codec.Digest) (
 			return nil, err
 		}
 	}
+	if kind == config.RosterKind {
+		paths = slices.Insert(paths, 0, cfg.GetBaselinePath())
+	}
 	for _, path := range slices.Backward(paths) {
 		if text, err = os.ReadFile(path); err != nil {
 			return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const (
@@ -141,6 +142,10 @@ func (f *siblingFollower) copyFiles(ctx context.Context, sibling network.Collect
 	if kind != config.NetworkKind {
 		missing = listMissingApprovals(own.Digests, other.Digests)
 	}
+	// So is the origin of a roster, which changes when a person approves one that the collector has followed.
+	if kind == config.RosterKind && len(missing) == 0 {
+		missing = other.Digests[len(other.Digests)-1:]
+	}
 	texts := make([][]byte, len(missing))
 	for index, digest := range missing {
 		var err error
@@ -148,9 +153,18 @@ func (f *siblingFollower) copyFiles(ctx context.Context, sibling network.Collect
 			return err
 		}
 	}
+	baselineText, err := f.fetchBaseline(ctx, sibling, texts)
+	if err != nil {
+		return err
+	}
 	return f.daemon.config.Revise(kind, func(revision int64) (int64, error) {
 		if revision != own.Revision {
 			return 0, errRevised
+		}
+		if baselineText != nil {
+			if err := config.ReplaceFile(f.daemon.config.GetBaselinePath(), baselineText); err != nil {
+				return 0, err
+			}
 		}
 		for index, text := range texts {
 			if err := installSharedFile(f.daemon.config, kind, text); err != nil {
@@ -160,6 +174,21 @@ func (f *siblingFollower) copyFiles(ctx context.Context, sibling network.Collect
 		}
 		return other.Revision, nil
 	})
+}
+
+// fetchBaseline returns nil unless the last of texts is a followed roster whose baseline this node lacks.
+func (f *siblingFollower) fetchBaseline(ctx context.Context, sibling network.Collector, texts [][]byte) ([]byte, error) {
+	if len(texts) == 0 {
+		return nil, nil
+	}
+	record := roster.ParseFollowRecord(texts[len(texts)-1])
+	if record == nil {
+		return nil, nil
+	}
+	if _, err := f.daemon.config.LoadBaseline(record); err == nil {
+		return nil, nil
+	}
+	return f.fetchFile(ctx, sibling, config.RosterKind, record.Baseline)
 }
 
 func (f *siblingFollower) fetchFile(ctx context.Context, sibling network.Collector, kind config.Kind, digest codec.Digest) ([]byte, error) {

@@ -30,12 +30,14 @@ const (
 	SettingsInvalid      ProblemKind = "settings_invalid"
 	ApprovalMissing      ProblemKind = "approval_missing"
 	NodesDiffer          ProblemKind = "nodes_differ"
+	RosterSourceFailing  ProblemKind = "roster_source_failing"
 )
 
 // ProblemKinds lists every kind, so that metrics can report zero for those that are absent.
 var ProblemKinds = []ProblemKind{
 	CollectorUnreachable, RedundancyLost, CatchingUp, ClockSkew, NoDescriptor, RoundKeyLost,
 	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing, SettingsInvalid, ApprovalMissing, NodesDiffer,
+	RosterSourceFailing,
 }
 
 // Health is the state that a node reports to its operator.

@@ -11,6 +11,11 @@ func (r *Roster) Sort() {
 	slices.SortFunc(r.Relays, func(a, b Relay) int { return CompareNames(a.Name, b.Name) })
 }
 
+// FindName returns the index of the relay with the given name, in any spelling that a file may use.
+func (r *Roster) FindName(name string) (index int, isListed bool) {
+	return slices.BinarySearchFunc(r.Relays, normalizeName(name), func(relay Relay, name string) int { return CompareNames(relay.Name, name) })
+}
+
 // CompareNames orders relay names bytewise, except that it ignores ASCII letter case and compares
 // runs of digits as numbers: relay-2 precedes relay-10, and relay-2 precedes relay-02.
 func CompareNames(a, b string) int {

@@ -27,3 +27,14 @@ func (r *Roster) IndexByKey() map[identity.PublicKey]int {
 	}
 	return indexes
 }
+
+// ListRelaysOf returns the relays of an operator, whose letter case and spaces it ignores.
+func (r *Roster) ListRelaysOf(operator string) (relays []Relay) {
+	operator = foldOperator(normalizeName(operator))
+	for _, relay := range r.Relays {
+		if foldOperator(relay.Operator) == operator {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}

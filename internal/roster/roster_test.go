@@ -55,6 +55,7 @@ func TestEquivalentFilesGiveEqualRosters(t *testing.T) {
 		"\n \n" + strings.ReplaceAll(cleanText, "\n", ",\n,,,,\n\n"),
 		strings.NewReplacer(",", ";", ".", ",").Replace(cleanText),
 		strings.ReplaceAll(cleanText, ",", "\t"),
+		"country,name,public_key,operator,roles,weight,exit weight\nde,relay-2,KEY1,Zoë Ltd,guard exit,0.5,1\n,relay-10,KEY2,b,,1.25,x\n",
 		"Weight, ROLES,,Public Key,Name,operator\n125e-2,,,KEY2, \"relay-10\",b\n.50,Exit  GUARD,,KEY1 ,relay-2,Zoe\u0308\u00a0 Ltd",
 	} {
 		if roster, err := parseText(text); err != nil || roster.Digest() != expected.Digest() {

@@ -20,36 +20,52 @@ const (
 	MaxTotalWeight = 1_000_000_000_000_000
 )
 
-// relayError is a defect of Relays[index]. If it conflicts with another relay, otherIndex differs from index.
-type relayError struct {
+// defect is an error of Relays[index]. If that conflicts with another relay, otherIndex differs from index.
+type defect struct {
+	kind              errorKind
 	index, otherIndex int
 	cause             error
 }
 
-func (e *relayError) Error() string { return fmt.Sprintf("relay at index %d: %v", e.index, e.cause) }
-
 // Validate checks the limits and the canonical form. It is safe on any decoded value.
 func (r *Roster) Validate() error {
+	if err := r.validateLength(); err != nil {
+		return err
+	}
+	for first := range r.findDefects {
+		return fmt.Errorf("relay at index %d: %w", first.index, first.cause)
+	}
+	return r.validateWeights()
+}
+
+func (r *Roster) validateLength() error {
 	if r == nil || len(r.Relays) == 0 {
 		return errors.New("roster lists no relay")
 	}
 	if len(r.Relays) > MaxRelayCount {
 		return fmt.Errorf("roster lists %d relays, more than the limit of %d", len(r.Relays), MaxRelayCount)
 	}
+	return nil
+}
+
+// findDefects yields the defects of the relays in their order.
+func (r *Roster) findDefects(yield func(defect) bool) {
 	indexByKey := make(map[identity.PublicKey]int32, len(r.Relays))
 	indexByOperator := make(map[string]int32, len(r.Relays)/2)
-	for index := range r.Relays {
+	isStopped := false
+	for index := 0; index < len(r.Relays) && !isStopped; index++ {
 		relay := &r.Relays[index]
-		if err := relay.validate(); err != nil {
-			return &relayError{index, index, err}
+		report := func(kind errorKind, otherIndex int, cause error) {
+			isStopped = isStopped || !yield(defect{kind, index, otherIndex, cause})
 		}
-		if index > 0 {
+		relay.visitDefects(func(kind errorKind, cause error) { report(kind, index, cause) })
+		if index > 0 && relay.Name != "" {
 			if err := validateOrder(r.Relays[index-1].Name, relay.Name); err != nil {
-				return &relayError{index, index - 1, err}
+				report(duplicateNames, index-1, err)
 			}
 		}
 		if other, isListed := indexByKey[relay.PublicKey]; isListed {
-			return &relayError{index, int(other), fmt.Errorf("duplicate public_key: %q has the key of %q", relay.Name, r.Relays[other].Name)}
+			report(duplicateKeys, int(other), fmt.Errorf("duplicate public_key: %.128q has the key of %.128q", relay.Name, r.Relays[other].Name))
 		}
 		indexByKey[relay.PublicKey] = int32(index)
 
@@ -58,24 +74,26 @@ func (r *Roster) Validate() error {
 		if other, isListed := indexByOperator[operator]; !isListed {
 			indexByOperator[operator] = int32(index)
 		} else if spelling := r.Relays[other].Operator; spelling != relay.Operator {
-			return &relayError{index, int(other), fmt.Errorf(
-				"operator %q differs from %q only by letter case or spaces: use one spelling", relay.Operator, spelling)}
+			report(respelledOperators, int(other), fmt.Errorf(
+				"operator %.128q differs from %.128q only by letter case or spaces: use one spelling", relay.Operator, spelling))
 		}
 	}
-	return r.validateWeights()
 }
 
-func (r *Relay) validate() error {
+func (r *Relay) visitDefects(visit func(errorKind, error)) {
 	if err := validateName(r.Name); err != nil {
-		return fmt.Errorf("name %w", err)
+		visit(invalidNames, fmt.Errorf("name %w", err))
 	}
 	if err := validateName(r.Operator); err != nil {
-		return fmt.Errorf("operator %w", err)
+		kind := invalidOperators
+		if r.Operator == "" {
+			kind = missingOperators
+		}
+		visit(kind, fmt.Errorf("operator %w", err))
 	}
 	if r.Roles&^(Guard|Exit) != 0 {
-		return fmt.Errorf("roles has unknown bits: %#x", uint8(r.Roles))
+		visit(invalidRoles, fmt.Errorf("roles has unknown bits: %#x", uint8(r.Roles)))
 	}
-	return nil
 }
 
 // isPlainName reports whether name is visible ASCII without capitals, which needs no further check or folding.
@@ -112,9 +130,9 @@ func validateName(name string) error {
 func validateOrder(previousName, name string) error {
 	switch order := CompareNames(previousName, name); {
 	case order == 0:
-		return fmt.Errorf("duplicate name %q", name)
+		return fmt.Errorf("duplicate name %.128q", name)
 	case order > 0:
-		return fmt.Errorf("name %q must precede %q", name, previousName)
+		return fmt.Errorf("name %.128q must precede %.128q", name, previousName)
 	}
 	return nil
 }

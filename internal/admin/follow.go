@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// waitingPrefix starts the name of the file, in the approved directory, of a signed roster that waits for a person. The
+// digest follows, so that the file cannot change between a dry run and the approval.
+const waitingPrefix = ".waiting-"
+
+// SignRoster writes the roster at path to outputPath, signed by the key at keyPath.
+func SignRoster(output io.Writer, path, keyPath, outputPath string, now time.Time) error {
+	relays, rosterErr := roster.Load(path)
+	key, keyErr := config.LoadKey(keyPath)
+	if err := cmp.Or(rosterErr, keyErr); err != nil {
+		return err
+	}
+	text, err := relays.Sign(key, now)
+	if err != nil {
+		return err
+	}
+	if err := config.ReplaceFile(outputPath, text); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Signed with the public key %s: %s\n", key.Public(), summarizeRoster(relays))
+	return nil
+}
+
+// WaitingError reports a signed roster that only a person can approve.
+type WaitingError struct {
+	// Path is where the roster is stored.
+	Path   string
+	Reason string
+}
+
+func (e *WaitingError) Error() string { return e.Reason }
+
+// errFollowedAlready keeps Config.Revise from raising the revision.
+var errFollowedAlready = errors.New("the signed roster is the latest approval")
+
+// FollowRoster approves the signed roster with the given text if it is newer than the latest approval, and within the
+// collector's limits of change from the last roster that a person approved. See journal/followed-rosters.md.
+func FollowRoster(cfg *config.Config, text []byte, now time.Time) (isApproved bool, err error) {
+	signedAt, err := roster.VerifySignature(text, cfg.FollowRoster.PublicKey)
+	if err != nil {
+		return false, err
+	}
+	// Following it would block every roster that is signed before that time.
+	if signedAt.After(now) {
+		return false, fmt.Errorf("the roster is dated %s, which is ahead of this node's clock", formatTime(signedAt))
+	}
+	signed, err := roster.Parse("signed roster", text)
+	if err != nil {
+		return false, err
+	}
+	// The revision grows by 1, so that a person's approval at another node, whose revision is a time, prevails.
+	err = cfg.Revise(config.RosterKind, func(revision int64) (int64, error) {
+		return revision + 1, installSignedRoster(cfg, signed, text, signedAt)
+	})
+	if err == nil || errors.Is(err, errFollowedAlready) {
+		return err == nil, removeWaitingRosters(cfg, "")
+	}
+	return false, err
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
+
+func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt time.Time) error {
+	latest, err := cfg.LoadLatestRoster()
+	switch {
+	case err != nil:
+		return err
+	case signedAt.After(latest.Time):
+	case signed.Digest() == latest.Digest():
+		return errFollowedAlready
+	default:
+		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", signed.Digest(), formatTime(signedAt), formatTime(latest.Time))
+	}
+	baseline := latest.Roster
+	if latest.Record != nil {
+		if baseline, err = cfg.LoadBaseline(latest.Record); err != nil {
+			return storeWaitingRoster(cfg, signed, text, err.Error())
+		}
+	}
+	if excesses := cfg.FollowRoster.GetLimits().ListExcesses(baseline, signed); len(excesses) > 0 {
+		return storeWaitingRoster(cfg, signed, text, "it differs too much from the last roster that a person approved ("+strings.Join(excesses, "; ")+")")
+	}
+	approvedMeasurement, err := loadLatest(cfg, config.MeasurementKind, measurement.Load)
+	if err != nil {
+		return err
+	}
+	if err := (approval{approvedMeasurement, signed}).check(config.RosterKind); err != nil {
+		return err
+	}
+	if latest.Record == nil {
+		if err := config.ReplaceFile(cfg.GetBaselinePath(), latest.Text); err != nil {
+			return err
+		}
+	}
+	_, err = cfg.AddApproved(config.RosterKind, roster.FollowRecord{SignedAt: signedAt, Baseline: baseline.Digest()}.Annotate(text))
+	return err
+}
+
+// storeWaitingRoster returns a *WaitingError once it has stored text.
+func storeWaitingRoster(cfg *config.Config, signed *roster.Roster, text []byte, reason string) error {
+	path := filepath.Join(cfg.ApprovedDirectory, fmt.Sprintf("%s%.32s.csv", waitingPrefix, signed.Digest()))
+	if err := errors.Join(config.ReplaceFile(path, text), removeWaitingRosters(cfg, path)); err != nil {
+		return err
+	}
+	return &WaitingError{path, fmt.Sprintf("the signed roster %.12s waits for a person, because %s", signed.Digest(), reason)}
+}
+
+func removeWaitingRosters(cfg *config.Config, keptPath string) error {
+	entries, err := os.ReadDir(cfg.ApprovedDirectory)
+	for _, entry := range entries {
+		if path := filepath.Join(cfg.ApprovedDirectory, entry.Name()); strings.HasPrefix(entry.Name(), waitingPrefix) && path != keptPath {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
+// findReviewedRoster returns the last roster that a person approved, or an empty one if that is lost, and whether the
+// collector has followed others since.
+func findReviewedRoster(output io.Writer, cfg *config.Config) (reviewed *roster.Roster, isFollowed bool, err error) {
+	latest, err := cfg.LoadLatestRoster()
+	if err != nil {
+		return nil, false, err
+	}
+	if latest.Record == nil {
+		return latest.Roster, false, nil
+	}
+	reviewed, err = cfg.LoadBaseline(latest.Record)
+	if err != nil {
+		fmt.Fprintf(output, "Every relay is listed, because %v.\n", err)
+		return &roster.Roster{}, true, nil
+	}
+	fmt.Fprintln(output, "Changes since the last roster that a person approved, including those that this collector has followed:")
+	return reviewed, true, nil
+}

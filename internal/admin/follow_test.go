@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+// follower is a keeper whose operator has approved 12 relays, and whose clock advances an hour with each signature.
+type follower struct {
+	t   *testing.T
+	cfg *config.Config
+	now time.Time
+}
+
+func newFollower(t *testing.T, maxFraction float64) *follower {
+	return &follower{t, configtest.EnableFollowing(t, configtest.NewNode(t, config.Keeper, 1), "signed.csv", maxFraction), time.Now()}
+}
+
+func (f *follower) sign(relayCount int) string {
+	f.now = f.now.Add(time.Hour)
+	return configtest.SignRoster(f.t, relayCount, f.now)
+}
+
+// offer returns the error of FollowRoster, and checks the size of the latest approval afterwards.
+func (f *follower) offer(text string, expectedCount int) error {
+	f.t.Helper()
+	_, followErr := FollowRoster(f.cfg, []byte(text), f.now)
+	settings, err := f.cfg.LoadSettings()
+	configtest.Check(f.t, err)
+	if count := len(settings.Rosters[len(settings.Rosters)-1].Content.Relays); count != expectedCount {
+		f.t.Fatalf("latest approval has %d relays, expected %d; error %v", count, expectedCount, followErr)
+	}
+	return followErr
+}
+
+func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
+	f := newFollower(t, 0.25)
+	for range config.MaxApprovedCount {
+		for relayCount := 13; relayCount <= 15; relayCount++ {
+			configtest.Check(t, f.offer(f.sign(relayCount), relayCount))
+		}
+	}
+	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/0*"); len(paths) != config.MaxApprovedCount {
+		t.Errorf("%d followed rosters are stored, expected %d", len(paths), config.MaxApprovedCount)
+	}
+	// A copy of the installed files, as in a backup or a new node, has the same baseline.
+	var err error
+	f.cfg, err = backup.CopyInstalledFiles(f.cfg, t.TempDir())
+	configtest.Check(t, err)
+	configtest.Check(t, f.offer(f.sign(14), 14))
+	waiting, isWaiting := errors.AsType[*WaitingError](f.offer(f.sign(16), 14))
+	if !isWaiting {
+		t.Fatal("a roster beyond the limits does not wait")
+	}
+	assert.ExpectError(t, waiting, "added relays: 4, but max_added_fraction allows 3")
+	var output strings.Builder
+	configtest.Check(t, Approve(&output, f.cfg, waiting.Path, false))
+	assert.ExpectText(t, output.String(), "Relays: 4 added")
+	configtest.Check(t, f.offer(f.sign(20), 20))
+	if !isMissing(waiting.Path) {
+		t.Errorf("%s remains after its approval", waiting.Path)
+	}
+
+	// Approving the stored file of a followed roster makes it the baseline too.
+	paths, err := f.cfg.ListApproved(config.RosterKind)
+	configtest.Check(t, err)
+	configtest.Check(t, Approve(io.Discard, f.cfg, paths[len(paths)-1], false))
+	configtest.Check(t, f.offer(f.sign(25), 25))
+
+	configtest.Check(t, os.Remove(f.cfg.GetBaselinePath()))
+	assert.ExpectError(t, f.offer(f.sign(24), 25), "waits for a person, because the last roster that a person approved is unknown")
+}
+
+func TestReplayedAndForgedRostersAreRefused(t *testing.T) {
+	f := newFollower(t, 1)
+	assert.ExpectError(t, f.offer(configtest.SignRoster(t, 13, f.now.Add(-time.Hour)), 12), "not after the latest approval")
+	first, skipped, repeated := f.sign(13), f.sign(14), f.sign(13)
+	for _, text := range []string{first, repeated, repeated, first} {
+		configtest.Check(t, f.offer(text, 13))
+	}
+	assert.ExpectError(t, f.offer(skipped, 13), "not after the latest approval")
+
+	valid := f.sign(15)
+	otherSigner, err := parseTestRoster(t, 15).Sign(configtest.NewKey(1), f.now)
+	configtest.Check(t, err)
+	signatureLine, _, _ := strings.Cut(valid, " key ")
+	_, oldSignature, _ := strings.Cut(skipped, " key ")
+	for text, expected := range map[string]string{
+		configtest.FormatRoster(15):                          "does not start with",
+		string(otherSigner):                                  "signed by the public key",
+		valid[:strings.Index(valid, "relay-14,")]:            "signature is invalid",
+		signatureLine + " key " + oldSignature:               "signature is invalid",
+		configtest.SignRoster(t, 15, f.now.Add(time.Minute)): "ahead of this node's clock",
+		configtest.SignRoster(t, 1, f.now):                   "it lists 1 relay",
+	} {
+		assert.ExpectError(t, f.offer(text, 13), expected)
+	}
+	configtest.Check(t, f.offer(valid, 15))
+}
+
+func TestFollowingDoesNotUndoAPersonsApproval(t *testing.T) {
+	f := newFollower(t, 1)
+	f.now = f.now.Add(-2 * time.Hour)
+	configtest.Check(t, os.Chtimes(f.cfg.Roster, f.now, f.now))
+	signed := f.sign(14)
+	configtest.Check(t, f.offer(signed, 14))
+	configtest.Check(t, Approve(io.Discard, f.cfg, configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13)), false))
+	assert.ExpectError(t, f.offer(signed, 13), "not after the latest approval")
+}

@@ -1,0 +1,143 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// BaselineFileName is the file in the approved directory that keeps the last roster that a person approved, while the
+// latest approval is a followed one.
+const BaselineFileName = ".baseline-roster.csv"
+
+const (
+	defaultFollowInterval = 10 * time.Minute
+	minFollowInterval     = time.Second
+)
+
+// FollowRoster is the table [follow_roster]. The limits are those of roster.ChangeLimits, and have no defaults.
+type FollowRoster struct {
+	// Source is an HTTP or HTTPS URL, or a path, which stays relative so that the node's directory can move.
+	Source       string             `toml:"source"`
+	PublicKey    identity.PublicKey `toml:"public_key"`
+	PollInterval textfile.Duration  `toml:"poll_interval,omitempty"`
+
+	MaxAddedFraction       *float64 `toml:"max_added_fraction"`
+	MaxRemovedFraction     *float64 `toml:"max_removed_fraction"`
+	MaxChangedFraction     *float64 `toml:"max_changed_fraction"`
+	MaxNewOperatorFraction *float64 `toml:"max_new_operator_fraction"`
+	MaxMovedWeightFraction *float64 `toml:"max_moved_weight_fraction"`
+}
+
+// resolve is Config.resolve for the table.
+func (f *FollowRoster) resolve() (key string, err error) {
+	errMissing := errors.New("is missing")
+	f.PollInterval.Duration = cmp.Or(f.PollInterval.Duration, defaultFollowInterval)
+	switch parsed, err := url.Parse(f.Source); {
+	case f.Source == "":
+		return "source", errMissing
+	case f.HasURL() && (err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == ""):
+		return "source", errors.New("is neither a path nor an http or https URL")
+	case f.PublicKey == identity.PublicKey{}:
+		return "public_key", errMissing
+	case f.PollInterval.Duration < minFollowInterval:
+		return "poll_interval", fmt.Errorf("is %s, expected at least %s", f.PollInterval, minFollowInterval)
+	}
+	for _, limit := range []struct {
+		key   string
+		value *float64
+	}{
+		{"max_added_fraction", f.MaxAddedFraction}, {"max_removed_fraction", f.MaxRemovedFraction}, {"max_changed_fraction", f.MaxChangedFraction},
+		{"max_new_operator_fraction", f.MaxNewOperatorFraction}, {"max_moved_weight_fraction", f.MaxMovedWeightFraction},
+	} {
+		if limit.value == nil {
+			return limit.key, errMissing
+		}
+		if isInRange := *limit.value >= 0 && *limit.value <= 1; !isInRange {
+			return limit.key, fmt.Errorf("is %g, expected a fraction from 0 to 1", *limit.value)
+		}
+	}
+	return "", nil
+}
+
+// HasURL reports whether Source is a URL.
+func (f *FollowRoster) HasURL() bool { return strings.Contains(f.Source, "://") }
+
+// GetLimits returns the limits of a table that Load has validated.
+func (f *FollowRoster) GetLimits() roster.ChangeLimits {
+	return roster.ChangeLimits{
+		Added: *f.MaxAddedFraction, Removed: *f.MaxRemovedFraction, Changed: *f.MaxChangedFraction,
+		NewOperators: *f.MaxNewOperatorFraction, MovedWeight: *f.MaxMovedWeightFraction,
+	}
+}
+
+// GetRosterSourcePath returns the absolute path of a FollowRoster.Source that is no URL.
+func (c *Config) GetRosterSourcePath() string {
+	path, _ := c.resolvePath(c.FollowRoster.Source)
+	return path
+}
+
+// GetBaselinePath returns the path of BaselineFileName.
+func (c *Config) GetBaselinePath() string {
+	return filepath.Join(c.ApprovedDirectory, BaselineFileName)
+}
+
+// LatestRoster is a collector's latest approved roster, with its origin.
+type LatestRoster struct {
+	*roster.Roster
+	Text []byte
+	// Record is nil if a person approved the roster.
+	Record *roster.FollowRecord
+	// Time is when a followed roster was signed, or when the file of a person's approval was written. No roster that
+	// was signed by then is followed.
+	Time time.Time
+}
+
+// LoadLatestRoster reads the latest approved roster.
+func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
+	paths, err := c.ListApproved(RosterKind)
+	if err != nil {
+		return nil, err
+	}
+	path := paths[len(paths)-1]
+	text, readErr := textfile.Read(path, roster.MaxFileBytes)
+	info, statErr := os.Stat(path)
+	if err := cmp.Or(readErr, statErr); err != nil {
+		return nil, err
+	}
+	latest := &LatestRoster{Text: text, Record: roster.ParseFollowRecord(text), Time: info.ModTime()}
+	if latest.Record != nil {
+		latest.Time = latest.Record.SignedAt
+	}
+	latest.Roster, err = roster.Parse(path, text)
+	return latest, err
+}
+
+// LoadBaseline returns the roster that record names as its baseline.
+func (c *Config) LoadBaseline(record *roster.FollowRecord) (*roster.Roster, error) {
+	baseline, err := roster.Load(c.GetBaselinePath())
+	if err == nil && baseline.Digest() != record.Baseline {
+		err = fmt.Errorf("%s has the digest %.12s, expected %.12s", c.GetBaselinePath(), baseline.Digest(), record.Baseline)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the last roster that a person approved is unknown: %w", err)
+	}
+	return baseline, nil
+}
+
+func removeIfFollowed(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil || roster.ParseFollowRecord(text) == nil {
+		return err
+	}
+	return os.Remove(path)
+}

@@ -1,0 +1,115 @@
+package roster
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// UnknownOperator is the operator that Import gives to every relay without one.
+const UnknownOperator = "unknown"
+
+// keySuffixLength is the number of digits of a public key that Import appends to a name.
+const keySuffixLength = 16
+
+// Repairs counts the relays that Import has changed.
+type Repairs struct{ RenamedCount, MissingOperatorCount, ChangedOperatorCount int }
+
+// Import is Parse for a network's directory, whose names and operators nobody has checked. It only ever merges
+// operators, because splitting one would understate the relays that can collude. The order of rows has no effect.
+func Import(name string, data []byte, headings Headings) (*Roster, Repairs, error) {
+	t := &table{layout: newRosterLayout(headings), parseRoles: parseFlags}
+	if !t.readFile(name, data) {
+		return nil, Repairs{}, t.errs.join()
+	}
+	repairs := Repairs{RenamedCount: repairNames(t.rows)}
+	repairs.MissingOperatorCount, repairs.ChangedOperatorCount = repairOperators(t.rows)
+	imported, err := t.buildRoster()
+	return imported, repairs, err
+}
+
+// parseFlags returns the roles among a directory's flags, such as "Exit,Fast,Running".
+func parseFlags(cell string) (roles Role, _ error) {
+	for flag := range strings.FieldsFuncSeq(cell, func(character rune) bool { return strings.ContainsRune(" \t\r\n,;|[]'\"", character) }) {
+		if role, err := ParseRole(flag); err == nil {
+			roles |= role
+		}
+	}
+	return roles, nil
+}
+
+// removeUnprintable keeps the characters that a name may have.
+func removeUnprintable(text string) string {
+	return normalizeName(strings.Map(func(character rune) rune {
+		if character == utf8.RuneError || !unicode.IsPrint(character) {
+			return -1
+		}
+		return character
+	}, text))
+}
+
+// truncateName returns the first characters of a normalized name that fit maxBytes.
+func truncateName(name string, maxBytes int) string {
+	return strings.TrimSpace(strings.ToValidUTF8(name[:min(len(name), maxBytes)], ""))
+}
+
+// repairNames renames every relay of a shared name, so that none passes for the name's owner.
+func repairNames(rows []row) (renamedCount int) {
+	nameCounts := map[string]int{}
+	for _, row := range rows {
+		nameCounts[strings.ToLower(row.relay.Name)]++
+	}
+	for index := range rows {
+		relay := &rows[index].relay
+		if nameCounts[strings.ToLower(relay.Name)] > 1 || validateName(relay.Name) != nil || hasKeySuffix(relay) {
+			prefix := truncateName(removeUnprintable(relay.Name), MaxNameBytes-keySuffixLength-1)
+			relay.Name = strings.TrimPrefix(prefix+"-"+relay.PublicKey.String()[:keySuffixLength], "-")
+			renamedCount++
+		}
+	}
+	return renamedCount
+}
+
+// hasKeySuffix reports whether the relay's name could be that of another relay after repairNames.
+func hasKeySuffix(relay *Relay) bool {
+	suffix := strings.ToLower(relay.Name[strings.LastIndex(relay.Name, "-")+1:])
+	return len(suffix) == keySuffixLength && strings.Trim(suffix, "0123456789abcdef") == "" && !strings.HasPrefix(relay.PublicKey.String(), suffix)
+}
+
+func repairOperators(rows []row) (missingCount, changedCount int) {
+	operators := make([]string, len(rows))
+	for index, row := range rows {
+		operators[index] = removeUnprintable(row.relay.Operator)
+	}
+	// Spellings that differ by spaces would be truncated at different characters.
+	mergeSpellings(operators)
+	isMissing := make([]bool, len(rows))
+	for index, operator := range operators {
+		operators[index] = truncateName(operator, MaxNameBytes)
+		if isMissing[index] = operator == ""; isMissing[index] {
+			operators[index] = UnknownOperator
+		}
+	}
+	mergeSpellings(operators)
+	for index, operator := range operators {
+		if isMissing[index] {
+			missingCount++
+		} else if operator != rows[index].relay.Operator {
+			changedCount++
+		}
+		rows[index].relay.Operator = operator
+	}
+	return missingCount, changedCount
+}
+
+// mergeSpellings replaces each operator by its greatest spelling, which prefers lowercase letters.
+func mergeSpellings(operators []string) {
+	spellings := map[string]string{}
+	for _, operator := range slices.Sorted(slices.Values(operators)) {
+		spellings[foldOperator(operator)] = operator
+	}
+	for index, operator := range operators {
+		operators[index] = spellings[foldOperator(operator)]
+	}
+}

@@ -1,0 +1,106 @@
+package roster
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+)
+
+// A roster file may start with annotations, which are outside its digest. The maintainers put a signature line before
+// the CSV text, and a collector that follows the result puts a FollowRecord before that.
+const (
+	annotationPrefix = "# kalcount "
+	signatureFormat  = annotationPrefix + "signature: time %s key %x signature %x\n"
+	followPrefix     = annotationPrefix + "followed: "
+	followFormat     = followPrefix + "time %s baseline %x\n"
+	// maxAnnotationBytes exceeds the length of either line.
+	maxAnnotationBytes = 512
+)
+
+// skipAnnotations returns the CSV text of a file, and the number of lines before it.
+func skipAnnotations(text []byte) (rest []byte, lineCount int) {
+	for ; lineCount < 2 && bytes.HasPrefix(text, []byte(annotationPrefix)); lineCount++ {
+		_, text, _ = bytes.Cut(text, []byte("\n"))
+	}
+	return text, lineCount
+}
+
+// scanAnnotation parses the first line of text, whose format has a time and then fields, and reports whether it could.
+func scanAnnotation(text []byte, format string, fields ...any) (instant time.Time, isValid bool) {
+	var timeText string
+	if _, err := fmt.Sscanf(string(text[:min(len(text), maxAnnotationBytes)]), format, append([]any{&timeText}, fields...)...); err != nil {
+		return instant, false
+	}
+	instant, err := time.Parse(time.RFC3339, timeText)
+	return instant, err == nil
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
+
+func encodeSignedMessage(signedAt time.Time, csvText []byte) []byte {
+	return fmt.Appendf(nil, "kalcount/v2/roster\x00%s\x00%s", formatTime(signedAt), codec.HashBytes(csvText))
+}
+
+// Sign returns the file of a valid roster with a signature line. signedAt orders the files of one key.
+func (r *Roster) Sign(key identity.PrivateKey, signedAt time.Time) ([]byte, error) {
+	var csvText bytes.Buffer
+	if err := r.WriteCSV(&csvText); err != nil {
+		return nil, err
+	}
+	signature, publicKey := ed25519.Sign(key.Ed25519(), encodeSignedMessage(signedAt, csvText.Bytes())), key.Public()
+	return append(fmt.Appendf(nil, signatureFormat, formatTime(signedAt), publicKey[:], signature), csvText.Bytes()...), nil
+}
+
+// VerifySignature returns the time at which key signed the file that has the given text. It does not parse the roster.
+func VerifySignature(text []byte, key identity.PublicKey) (signedAt time.Time, err error) {
+	var signer, signature []byte
+	signedAt, isValid := scanAnnotation(text, signatureFormat, &signer, &signature)
+	_, csvText, _ := bytes.Cut(text, []byte("\n"))
+	switch {
+	case !isValid:
+		return time.Time{}, errors.New("the file does not start with the line that kalcount roster sign writes")
+	case !bytes.Equal(signer, key[:]):
+		return time.Time{}, fmt.Errorf("the file is signed by the public key %.32x, expected %s", signer, key)
+	case !ed25519.Verify(key[:], encodeSignedMessage(signedAt, csvText), signature):
+		return time.Time{}, errors.New("the signature is invalid: the file was truncated or changed, if only in its line ends, after it was signed")
+	}
+	return signedAt, nil
+}
+
+// FollowRecord marks an approval that no person has made.
+type FollowRecord struct {
+	SignedAt time.Time
+	// Baseline is the digest of the last roster that a person had approved.
+	Baseline codec.Digest
+}
+
+// Annotate returns the text of a signed roster with the record before it.
+func (record FollowRecord) Annotate(signedText []byte) []byte {
+	return append(fmt.Appendf(nil, followFormat, formatTime(record.SignedAt), record.Baseline[:]), signedText...)
+}
+
+// ParseFollowRecord returns nil if text has no record. A damaged record has zero fields, and so matches no baseline.
+func ParseFollowRecord(text []byte) *FollowRecord {
+	if !bytes.HasPrefix(text, []byte(followPrefix)) {
+		return nil
+	}
+	var baseline []byte
+	signedAt, isValid := scanAnnotation(text, followFormat, &baseline)
+	if !isValid || len(baseline) != len(codec.Digest{}) {
+		return &FollowRecord{}
+	}
+	return &FollowRecord{signedAt, codec.Digest(baseline)}
+}
+
+// RemoveFollowRecord returns text without the line of a FollowRecord.
+func RemoveFollowRecord(text []byte) []byte {
+	for ParseFollowRecord(text) != nil {
+		_, text, _ = bytes.Cut(text, []byte("\n"))
+	}
+	return text
+}

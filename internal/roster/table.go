@@ -1,0 +1,194 @@
+package roster
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+const (
+	// maxRowBytes bounds the memory of the CSV reader, which needs 40 bytes for each cell of a row.
+	maxRowBytes = 1 << 20
+	// maxBlankRowCount admits a whole sheet of a spreadsheet.
+	maxBlankRowCount = 1 << 20
+)
+
+var errRowTooLong = fmt.Errorf("row is longer than the limit of %d bytes", maxRowBytes)
+
+// row is a parsed line whose weight is not scaled yet.
+type row struct {
+	relay  Relay
+	weight float64
+	line   int
+	// hasKey is false if the cell is absent or invalid.
+	hasKey bool
+}
+
+// table reads the rows of a CSV file of relays, and collects the errors of their cells.
+type table struct {
+	layout
+	// parseRoles replaces ParseRole if it is not nil.
+	parseRoles func(cell string) (Role, error)
+
+	// columns is the result of layout.parseHeader, or nil before the header.
+	columns []int
+	weightParser
+	rows []row
+	errs errorList
+	// recordCount includes malformed rows, and blankCount counts rows without text.
+	recordCount, blankCount int
+}
+
+// rowLimiter ends the input of a CSV reader with errRowTooLong at the offset limit.
+type rowLimiter struct {
+	text          []byte
+	offset, limit int
+}
+
+func (l *rowLimiter) Read(buffer []byte) (int, error) {
+	switch l.offset {
+	case len(l.text):
+		return 0, io.EOF
+	case l.limit:
+		return 0, errRowTooLong
+	}
+	count := copy(buffer, l.text[l.offset:min(l.limit, len(l.text))])
+	l.offset += count
+	return count, nil
+}
+
+// readFile reads the contents of a file, and reports whether it reached their end.
+func (t *table) readFile(name string, data []byte) (isComplete bool) {
+	t.errs.fileName = name
+	text, err := textfile.DecodeText(name, data)
+	if err != nil {
+		t.errs.add(malformedRows, 1, errors.Unwrap(err))
+		return false
+	}
+	text, skippedCount := skipAnnotations(text)
+	return t.readRows(text, findDelimiter(text), skippedCount)
+}
+
+// findDelimiter returns the first delimiter in text, which is the header's.
+func findDelimiter(text []byte) rune {
+	text = bytes.TrimSpace(text)
+	if index := bytes.IndexAny(text, ",;\t"); index >= 0 {
+		return rune(text[index])
+	}
+	return ','
+}
+
+// readRows reads text, which follows lineOffset lines of its file, and reports whether it reached the end.
+func (t *table) readRows(text []byte, delimiter rune, lineOffset int) (isComplete bool) {
+	input := &rowLimiter{text: text}
+	reader := csv.NewReader(input)
+	reader.FieldsPerRecord, reader.ReuseRecord = -1, true
+	reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
+	t.isSemicolonDelimited = delimiter == ';'
+	for {
+		start := int(reader.InputOffset())
+		input.limit = start + maxRowBytes
+		record, err := reader.Read()
+		var line int
+		switch parseErr, isMalformed := errors.AsType[*csv.ParseError](err); {
+		case errors.Is(err, io.EOF):
+			return true
+		case isMalformed:
+			line, err = parseErr.StartLine+lineOffset, parseErr.Err
+		case err != nil:
+			t.errs.listed = append(t.errs.listed, lineError{lineOffset + 1 + bytes.Count(text[:start], []byte("\n")), err})
+			return false
+		default:
+			line, _ = reader.FieldPos(0)
+			line += lineOffset
+		}
+		if err := t.addRecord(record, line, err); err != nil {
+			t.errs.listed = append(t.errs.listed, lineError{line, err})
+			return false
+		}
+	}
+}
+
+// addRecord returns an error after which no further row can be read.
+func (t *table) addRecord(record []string, line int, syntaxErr error) (err error) {
+	switch {
+	case syntaxErr == nil && !slices.ContainsFunc(record, hasText):
+		if t.blankCount++; t.blankCount > maxBlankRowCount {
+			return fmt.Errorf("file has more than the limit of %d blank rows", maxBlankRowCount)
+		}
+		return nil
+	case t.columns == nil && syntaxErr != nil:
+		return syntaxErr
+	case t.columns == nil:
+		t.columns, err = t.parseHeader(record)
+		return err
+	}
+	switch t.recordCount++; {
+	case t.recordCount > MaxRelayCount:
+		return fmt.Errorf("file lists more than the limit of %d relays", MaxRelayCount)
+	case syntaxErr != nil:
+		t.errs.add(malformedRows, line, syntaxErr)
+	case len(record) < len(t.columns):
+		t.errs.add(malformedRows, line, fmt.Errorf("row has %d cells, but the header has %d", len(record), len(t.columns)))
+	default:
+		t.rows = append(t.rows, t.parseRow(record, line))
+	}
+	return nil
+}
+
+func hasText(cell string) bool { return cell != "" && strings.TrimSpace(cell) != "" }
+
+func (t *table) parseRow(record []string, line int) row {
+	parsed := row{weight: 1, line: line}
+	for index, cell := range record {
+		cell = strings.TrimSpace(cell)
+		column := unnamedColumn
+		if index < len(t.columns) {
+			column = t.columns[index]
+		}
+		if column == unnamedColumn && cell != "" {
+			t.errs.add(malformedRows, line, fmt.Errorf("cell %d, %.40q, is under no column name", index+1, cell))
+			break
+		}
+		if kind, err := t.parseCell(column, cell, &parsed); err != nil {
+			t.errs.add(kind, line, err)
+		}
+	}
+	return parsed
+}
+
+func (t *table) parseCell(column int, cell string, target *row) (kind errorKind, err error) {
+	switch column {
+	case nameColumn:
+		target.relay.Name = normalizeName(textfile.UnescapeCSVCell(cell))
+	case publicKeyColumn:
+		target.relay.PublicKey, err = identity.ParsePublicKey(cell)
+		kind, target.hasKey = invalidKeys, err == nil
+	case operatorColumn:
+		target.relay.Operator = normalizeName(textfile.UnescapeCSVCell(cell))
+	case rolesColumn:
+		parseRoles := ParseRole
+		if t.parseRoles != nil {
+			parseRoles = t.parseRoles
+		}
+		kind = invalidRoles
+		target.relay.Roles, err = parseRoles(cell)
+	case weightColumn:
+		kind = invalidWeights
+		target.weight, err = t.parseWeight(cell)
+	}
+	return kind, err
+}
+
+func normalizeName(name string) string {
+	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+}
