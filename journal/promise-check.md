@@ -1,51 +1,49 @@
 # The black-box promise check
 
-**Problem.** Tests that share code or an author with the roles share their assumptions. `tests/promises` was written from the
-requirements and the docs by a model that did not read the implementation, and drives only the binaries.
+**Problem.** Tests that share code or an author with the roles share their assumptions. `tests/promises` was written from the requirements and the docs by
+models that did not read the roles' source, and drives only the binaries. They read the product only to find the cause of a violation.
+
+With v0.1.0 the check passed thousands of rounds while ordinary mistakes gave wrong totals. Its truth was what sources had sent, and its scenarios avoided what the
+threat model exempted: it crashed a source only after its first welcome, and never failed a source together with its relay.
 
 ## Decisions
 
 | Question | Options | Choice and reason |
 |---|---|---|
-| Exactness under real noise | seeded noise; a statistical bound; huge values | Huge values. Seeded noise needs another binary. With `user_bound` 1, sigma is about 50 and an event at least 2^20, so a 9 sigma limit misses no event. |
-| Event values | equal; random | Random multiples of 2^20, so that a lost event and a repeated one do not cancel. |
+| The truth | what a relay acknowledged; what a source sent; what a daemon handled | The last. A daemon goes on handling events with a wrong socket path or clock. |
+| Exactness under real noise | seeded noise; a statistical bound; huge values | Huge random values. Seeded noise needs another binary. Sigma is below 100 and an event at least 2^20, so a limit of 9 sigma misses none, and a lost event cannot cancel a repeated one. |
+| The tolerance | a share of the total; a number of seconds | Seconds, with a bin per relay and second, so that the checker sees which are missing. A share would also hide a short loss of events that the relay did receive, which must cost the round. |
 | `kalcount send` chooses its own ticks | avoid round boundaries; encode each event | Each event of a batch has its own base-4 digit. Batches cross boundaries freely, and an event in two rounds shows. |
-| Liveness | expected outcomes per scenario; derived from the faults | Both. Random scenarios and other machines need the derivation. It is conservative: it demanded 193 of 480 random rounds, of which 440 were published. Scripted scenarios therefore pin their outcomes too. |
+| Liveness | expected outcomes per scenario; derived from the faults | Both. Random scenarios and other machines need the derivation. It is conservative, so scripted scenarios pin their outcomes too. |
+| Replicated collectors | separate rules; reduce to the rules of one node | A collector has a fault only while two of its nodes have one. One node's fault then permits nothing, and no rule is written twice. |
+| Wrong clocks | `libfaketime`; a time namespace; the test network's launcher; a build overlay | An overlay that adds an offset to `time.Now`. Go reads the vDSO directly, a namespace shifts only the monotonic clocks, and the launcher is not the shipped command. It recompiles the standard library, so no default scenario uses it. |
+| Reasons | look for a name; judge each clause | Each clause against the faults. An unknown clause is a violation, so that a new wording cannot disable the check. |
 | Partitions | firewall rules; proxies | A proxy per link, through each node's own network file. It needs no privileges and can drop one direction. |
+| The default set | all scenarios, in waves; one wave | One wave of 8. A network of single nodes takes 0.1 cores, and one with three nodes per collector 0.3. The 35 scenarios of v0.1.0 took 379 s on 2 cores. |
 
-The checker's own tests judge 46 variants of a valid record and require exactly the expected promise to fail, or none.
+Two controls show that the check can fail. Its own tests edit a valid record in about 100 ways, and require exactly the expected promise to fail, or none. With real processes,
+`TestCheckFindsWrongTotal` hides a gap of 6 s behind `source_mode = "batch"`.
 
-## Runs
+## Findings with protocol 2
 
-Loopback, 8 relays, 3 keepers, rounds of 20 s, on a shared 32-core machine with a load average between 140 and 980.
+FINDINGS
 
-| Run | Rounds | Published | Faults | Wrong totals |
-|---|---|---|---|---|
-| First 16 scenarios, on 2 cores beside 4 busy loops (145 s) | 44 | 39 | 144 | 0 |
-| Seeds 100 to 147, 10 rounds | 480 | 440 | 3,295 | 0 |
-| Seeds 300 to 323, 12 rounds, `-fault-rate 0.5` | 288 | 280 | 1,138 | 1 |
-| Seeds 200 to 215, 6 rounds, `-fault-rate 2` | 96 | 78 | 1,141 | 0 |
-| All 22 default scenarios at 73d4bd0 (128 s) | 59 | 54 | 190 | 2 |
+## Findings with v0.1.0 that still shape the scenarios
 
-In `real_noise`, (total - truth) / sigma over 1,987 counters had mean -0.012 and variance 0.965 with all 8 relays, and mean
--0.018 and variance 0.987 with 4.
-
-## What it found, at 73d4bd0
-
-1. **A copy of a relay gives a wrong total** (`relay_copies_after_goodbye`). Two processes resume a checkpoint whose source had
-   said goodbye. The idle one enrolls first; the tally refuses the one with traffic, and then includes the idle one's report.
-2. **A source that starts in a round's last second gives a wrong total** (seed 311, reduced to `source_starts_at_round_end`).
-   After the previous source's goodbye the relay seals 0.1 s after the end. The new source says hello 50 ms later with a tick
-   of that round. It is told `counted: false`, but the result includes the relay.
-3. **An old disk costs the next round too** (`relay_old_disks`, `relay_old_disks_after_goodbye`). A relay restored to a shutdown
-   checkpoint inside the enroll window is refused for a round that starts 6 to 7 s later. `relay_old_disks` passed before bf9ba81.
+| Finding | Scenario |
+|---|---|
+| Two processes resumed one checkpoint, and the idle one's report was included | `relay_copies_after_goodbye` |
+| A source that started in a round's last second was missing from an included relay | `source_starts_at_round_end` |
+| `status` predicted inclusion for a vector that the tally would refuse | `relay_enrolls_again_after_start` |
+| A relay logged its exclusion from a round that included it | `relay_repeats_its_report_after_the_vote`, `relay_resumes_old_checkpoint_after_its_report` |
+| A tally with 64 file descriptors and 80 relays exited | `tally_open_file_limit_64` |
+| A relay with a suspended connection missed a late revision | `late_revision_suspended` |
+| A flipped bit in a TLS record's length stalled a relay for 50 s | `link_*` |
+| Reasons named healthy keepers, and a collector's late return [excluded healthy relays](reasons-of-lost-rounds.md) | `outage_*`, `late_return_*` |
 
 ## Wrong guesses
 
-- Round key files were assumed to be named by round ID. They are named by Unix times, and the erasure check's positive control
-  failed until it parsed those.
-- After a stall, a delayed fault crashed a source 0.1 ms after its start, before its hello, and the checker reported its events
-  as lost. No relay can know of such a source, so a source is now crashed only after its first welcome.
-- While the machine had no process IDs left, 6 of seeds 300 to 323 failed: nodes could not start, or could not write a checkpoint
-  at SIGTERM, and one relay reported late. None of those published a wrong total. A further run of 40 seeds was stopped for that
-  reason and has no result. Each scenario has 12 nodes, so limit `-concurrency` on a shared machine.
+- Round key files were assumed to be named by round ID. The erasure check's positive control failed until it parsed Unix times.
+- The probe chose a batch's bin by the wall clock, and reused one after a backward step on [separate machines](several-machines.md). It now takes bins in sequence, and readers and daemons keep time by the monotonic clock.
+- Overload proves nothing. With 104 networks on one disk, 107 of 150 scenarios failed, by lost rounds and late erasures, and none by a wrong total. Another run exhausted the process IDs.
+- Expectations for outages assumed votes that the protocol does not allow: no keeper votes before keeper 0, and a restarted one only after it has reached the others.

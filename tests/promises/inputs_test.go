@@ -62,6 +62,7 @@ func TestInputsThatAreAmbiguousAreRefused(t *testing.T) {
 }
 
 func TestInputsThatAreMisspelledShowOrCountOnce(t *testing.T) {
+	t.Parallel()
 	if !*isExtended {
 		t.Skip("runs a real round, with -extended")
 	}

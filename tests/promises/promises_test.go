@@ -38,6 +38,7 @@ func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 // TestPromises starts its subtests from goroutines instead of with t.Parallel: they mostly wait, so
 // one core carries several.
 func TestPromises(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("runs real rounds for about two minutes")
 	}

@@ -46,15 +46,19 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 	for index := range g.getRelayCount() {
 		relay := []string{record.FormatRelayName(index)}
 		g.faults = append(g.faults, fault{-1, relay[0], saveSnapshot, 0})
-		g.addFaults(relay, 60, 5, 1, slices.Concat(recoverable, diskLoss, []record.Action{record.Stop, record.Stop, record.Stop}))
 		plan := g.getDaemonPlan(index)
+		actions := slices.Concat(recoverable, diskLoss, []record.Action{record.Stop, record.Stop, record.Stop})
+		// `kalcount send` does not share its relay's wrong clock. A source of v0.1.0 does not state its clock's steps, so
+		// no relay can know of two that both fall in its downtime; its clock is wrong only between the relay's faults.
+		if hasWrongClocks := seed%7 > 4 && !plan.sendsBatches; hasWrongClocks && hasReleasedSource(index) {
+			actions = append(actions, clockActions...)
+		} else if hasWrongClocks {
+			g.addFaults(relay, 100, 8, 1, clockActions)
+		}
+		g.addFaults(relay, 60, 5, 1, actions)
 		// A source fails independently of its relay, so it can also start and die while that is down.
 		if plan.count > 0 {
 			g.addFaults(relay, 70, 6, 1, []record.Action{record.SourceStop, record.SourceStop, record.WrongSocket, record.WrongSocket, record.SourceCrash, record.Replay, record.Replay})
-		}
-		// `kalcount send` does not share the relay's wrong clock.
-		if seed%7 > 4 && !plan.sendsBatches {
-			g.addFaults(relay, 200, 8, 1, clockActions)
 		}
 	}
 	return g.scenario

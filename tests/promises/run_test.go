@@ -117,7 +117,7 @@ func (r *run) configureNodes() {
 	}
 	for index, relay := range r.network.Relays {
 		plan := r.scenario.getDaemonPlan(index)
-		if plan.count > 0 {
+		if !plan.isBatchMode {
 			requireNoError(r.t, relay.SetConfigValue("source_mode", "continuous"))
 		}
 		if plan.configuredCount > 0 {

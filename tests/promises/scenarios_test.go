@@ -45,12 +45,13 @@ type daemonPlan struct {
 	configuredCount int
 	// isMisconfigured gives the first daemon a wrong socket path until its first fault.
 	isMisconfigured bool
-	// sendsBatches adds a loop of `kalcount send`. A relay without a daemon has source_mode = "batch".
+	// sendsBatches adds a loop of `kalcount send`.
 	sendsBatches bool
+	isBatchMode  bool
 }
 
 // defaultDaemons lists the relays that do not have just one daemon.
-var defaultDaemons = map[int]daemonPlan{0: {count: 1, sendsBatches: true}, 6: {count: 2, configuredCount: 2}, 7: {sendsBatches: true}}
+var defaultDaemons = map[int]daemonPlan{0: {count: 1, sendsBatches: true}, 6: {count: 2, configuredCount: 2}, 7: {sendsBatches: true, isBatchMode: true}}
 
 func (s scenario) getDaemonPlan(relayIndex int) daemonPlan {
 	for _, plans := range []map[int]daemonPlan{s.daemons, defaultDaemons} {
@@ -83,7 +84,7 @@ func expectUndecided(relays ...int) expectation {
 
 // computeCost returns the scenario's CPU load, in units of a network of single nodes.
 func (s scenario) computeCost() int64 {
-	return int64((max(s.tallyNodeCount, 1)+keeperCount*max(s.keeperNodeCount, 1)+3)/4 + s.getRelayCount()/40)
+	return int64((max(s.tallyNodeCount, 1)+keeperCount*max(s.keeperNodeCount, 1)+3)/4 + (s.getRelayCount()-defaultRelayCount)/8)
 }
 
 func (s scenario) getTickBinsPerRelay() int { return max(s.tickBinsPerRelay, 16) }

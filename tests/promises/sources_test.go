@@ -11,11 +11,14 @@ import (
 // goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
 const goodbyeTimeout = time.Minute
 
-// describeRelay gives the relays with an odd index the source of v0.1.0. A source shares its relay's clock.
+// hasReleasedSource selects the relays whose daemons follow the rules of v0.1.0.
+func hasReleasedSource(relayIndex int) bool { return relayIndex%2 == 1 }
+
+// describeRelay gives a source its relay's clock.
 func (r *run) describeRelay(index int, socket string) probe.Relay {
 	return probe.Relay{
 		Index: index, RelayCount: len(r.sources), Socket: socket,
-		HasReleasedSource: index%2 == 1, GetClockOffset: r.network.Relays[index].GetClockOffset,
+		HasReleasedSource: hasReleasedSource(index), GetClockOffset: r.network.Relays[index].GetClockOffset,
 	}
 }
 

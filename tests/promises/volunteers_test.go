@@ -1,6 +1,8 @@
 package promises
 
 import (
+	"testing"
+
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -70,13 +72,16 @@ func listClockScenarios() (scenarios []scenario) {
 	newClockScenario("stays_ahead", []expectation{excluded, excluded, excluded}, fault{5, "", "clock_7s_ahead", permanent})
 	newClockScenario("stays_behind", []expectation{excluded, excluded, excluded}, fault{5, "", "clock_7s_behind", permanent})
 	newClockScenario("ahead_over_the_end", []expectation{excluded, excluded, published}, fault{11, "", "clock_7s_ahead", 11})
-	newClockScenario("ahead_while_stopped", []expectation{excluded, excluded, published},
-		fault{9, "", record.Stop, 14}, fault{10, "", "clock_7s_ahead", 12})
+	newClockScenario("corrected_while_stopped", []expectation{excluded, excluded, published},
+		fault{5, "", "clock_7s_ahead", 17}, fault{9, "", record.Stop, 14})
 	newClockScenario("a_day_ahead_and_back", []expectation{excluded, undecided, undecided, published, published}, fault{5, "", "clock_1d_ahead", 2})
 	newClockScenario("a_day_ahead_and_daemon_ends", []expectation{excluded, excluded, excluded, excluded, excluded},
 		fault{5, "", "clock_1d_ahead", 2}, fault{12, "", record.WrongSocket, permanent})
 	newClockScenario("within_the_allowance", []expectation{published, published, published}, fault{5, "", "clock_1s_ahead", 20}, fault{48, "", "clock_1s_behind", permanent})
 
+	// Only a current source can tell a relay of two steps that both fall in its downtime.
+	scenarios = append(scenarios, newScenario("clock_ahead_only_while_down", []expectation{expectExcluded(2, 4), expectExcluded(2, 4), published},
+		fault{9, "relay-2", record.Stop, 14}, fault{10, "relay-2", "clock_7s_ahead", 12}, fault{9, "relay-4", record.Pause, 14}, fault{10, "relay-4", "clock_7s_ahead", 12}))
 	for _, node := range []string{"tally", "keeper-0", "keeper-2"} {
 		scenarios = append(scenarios,
 			newScenario("clock_of_"+node+"_jumps", threePublished, fault{5, node, "clock_34d_ahead", 1}, fault{29.5, node, "clock_34d_ahead", 1}, fault{39, node, "clock_3h_behind", 3}),
@@ -85,4 +90,18 @@ func listClockScenarios() (scenarios []scenario) {
 		)
 	}
 	return scenarios
+}
+
+// TestCheckFindsWrongTotal is the control. A relay in batch mode takes a daemon's absence for zero traffic, as its
+// operator has declared, so one that has a daemon after all gives a wrong total.
+func TestCheckFindsWrongTotal(t *testing.T) {
+	t.Parallel()
+	if !*isExtended {
+		t.Skip("runs a real round, with -extended")
+	}
+	s := newScenario("control", []expectation{published}, fault{4.5, "relay-1", record.WrongSocket, 6})
+	s.daemons = map[int]daemonPlan{1: {count: 1, isBatchMode: true}}
+	if report := runScenario(t, s); report.WrongTotalCount != 1 || len(report.Violations) != 1 {
+		t.Errorf("expected one wrong total and no other violation, got:\n%s", report)
+	}
 }

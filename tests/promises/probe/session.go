@@ -24,6 +24,8 @@ type session struct {
 	acknowledged    int64
 	firstUsableTick int64 // "next" of the latest welcome
 	isClosing       bool
+	// stepTotal is the size of the clock steps that have ended this ID and its successors.
+	stepTotal time.Duration
 
 	connectionState
 }
@@ -84,11 +86,13 @@ func (s *session) connect() {
 	s.connectionState = connectionState{socket: socket, replies: make(chan reply, 1024), lastClosed: s.acknowledged}
 	go readReplies(socket, s.replies)
 	// Every event has all fields, so a source that asks for warnings must get none.
-	warnings := ""
+	option := ""
 	if s.relay.HasReleasedSource {
-		warnings = `,"warnings":true`
+		option = `,"warnings":true`
+	} else if s.stepTotal > 0 {
+		option = fmt.Sprint(`,"step_ms":`, s.stepTotal.Milliseconds())
 	}
-	s.writeLines(fmt.Appendf(nil, `["hello",{"version":1,"source":%q,"start":%d,"acknowledged":%d%s}]`+"\n", s.id, s.ticks[0].number, s.acknowledged, warnings))
+	s.writeLines(fmt.Appendf(nil, `["hello",{"version":1,"source":%q,"start":%d,"acknowledged":%d%s}]`+"\n", s.id, s.ticks[0].number, s.acknowledged, option))
 }
 
 func readReplies(socket net.Conn, replies chan<- reply) {

@@ -137,6 +137,9 @@ func (s *Source) handleEvents() {
 		previous := s.sessions[len(s.sessions)-1]
 		previous.openTick(now.Add(s.clockOffset).Unix())
 		previous.isClosing = true
+		for _, ended := range s.sessions {
+			ended.stepTotal += step.Abs()
+		}
 	}
 	s.clockOffset = offset
 	if needsNewID || len(s.sessions) == 0 {
