@@ -59,8 +59,8 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 
 // getStatus lists the keys of the keeper as a whole, so one node without a share does not make a key look lost.
 func (k *Keeper) getStatus() protocol.KeeperStatus {
-	approvals := k.ledger.GetApprovals()
-	status := protocol.KeeperStatus{IsSettled: k.env.NodeIndex == 0, Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
+	status := k.ledger.DescribeApprovals()
+	status.IsSettled = k.env.NodeIndex == 0
 	if k.splitsKeys() {
 		status.IsSettled = slices.ContainsFunc(k.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.IsReachable })
 	}

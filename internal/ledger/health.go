@@ -14,6 +14,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 	now := l.env.Now()
 	health := node.Health{Headline: "No round is counting.", Problems: append(l.listChainProblems(), l.listOwnProblems(now)...)}
 	l.describeNodes(now, &health)
+	health.Problems = append(health.Problems, l.listMissingApprovals(now)...)
 	for _, entry := range l.ListOpen() {
 		info := l.DescribeEntry(entry)
 		progress := node.RoundProgress{ID: entry.ID.String(), State: string(info.State), Detail: info.Reason}

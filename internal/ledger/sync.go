@@ -120,7 +120,7 @@ func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
 	})
 }
 
-// HandleSync answers a SyncRequest. The caller adds its keeper status, if it has one.
+// HandleSync answers a SyncRequest. The caller adds its approvals, and a keeper its round keys.
 func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

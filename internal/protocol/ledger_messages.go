@@ -48,6 +48,7 @@ type SyncResponse struct {
 }
 
 // KeeperStatus lists the digests of the files that a keeper approves and of the public round keys that it holds.
+// The tally sends its approvals too, so that the others can name a collector that lacks one.
 type KeeperStatus struct {
 	Measurements []codec.Digest `cbor:"measurements"`
 	Rosters      []codec.Digest `cbor:"rosters"`

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/register"
@@ -30,7 +29,7 @@ func (t *Tally) GetHealth() node.Health {
 			problems = append(problems, r.collection.checkReplicas(timing)...)
 		}
 	})
-	health.Problems = slices.Concat(health.Problems, problems, t.checkNewestFiles())
+	health.Problems = slices.Concat(health.Problems, problems)
 	if err := t.describer.retry.LastError; err != nil {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,
@@ -157,33 +156,4 @@ func (c *collection) checkReplicas(timing ledger.Timing) []node.Problem {
 		Description: fmt.Sprintf("This node has not read its part of round %s from the tally's other nodes, so it cannot replace one of them.", c.round.ID),
 		Action:      "Have every node of the tally running. A node with an empty disk needs both other replicas of each shard.",
 	}}
-}
-
-// checkNewestFiles names the keepers that lack the newest measurement or roster that this node approves.
-func (t *Tally) checkNewestFiles() (problems []node.Problem) {
-	approvals := t.ledger.GetApprovals()
-	generation := approvals.Chain.At(t.env.Now().Unix())
-	check := func(fileKind string, digests []codec.Digest) {
-		if len(digests) < 2 || generation.Tally.PublicKey != t.key {
-			// Without an older file the next round cannot be described, which is a problem of its own.
-			return
-		}
-		newest := digests[len(digests)-1]
-		var names []string
-		for _, keeper := range generation.Keepers {
-			if status := t.ledger.GetPeerStatus(keeper.PublicKey); !status.LastContact.IsZero() && !isApproved(status, newest) {
-				names = append(names, keeper.Name)
-			}
-		}
-		if len(names) > 0 {
-			problems = append(problems, node.Problem{
-				Kind:        node.ApprovalMissing,
-				Description: fmt.Sprintf("The newest %s, %.16s, lacks the approval of %s.", fileKind, newest, strings.Join(names, ", ")),
-				Action:      fmt.Sprintf("Ask their operators to approve it. Until then, rounds use the previous %s.", fileKind),
-			})
-		}
-	}
-	check("measurement", node.ListDigests(approvals.Measurements))
-	check("roster", node.ListDigests(approvals.Rosters))
-	return problems
 }

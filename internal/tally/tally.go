@@ -153,7 +153,9 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 		}
 	case *protocol.SyncRequest:
 		if t.ledger.IsCollector(peer) {
-			respond(t.ledger.HandleSync(request))
+			response := t.ledger.HandleSync(request)
+			response.Keeper = t.ledger.DescribeApprovals()
+			respond(response)
 			return
 		}
 	case *protocol.FetchRequest:
