@@ -28,7 +28,9 @@ type clusterNode struct {
 	settings *node.Settings
 	// A node that is down fails its calls. One that is silent never answers those that are not polls or fetches.
 	isDown, isSilent bool
-	keeperStatus     protocol.KeeperStatus
+	// A node with hangsAtFetch answers nothing from its first FetchRequest on.
+	hangsAtFetch, hasHung bool
+	keeperStatus          protocol.KeeperStatus
 	// answer replaces the confirmation of a TimeRequest, and requestCount counts those requests.
 	answer       protocol.Message
 	requestCount int
@@ -41,7 +43,11 @@ type silentRuntime struct {
 }
 
 func (r silentRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	if _, isTimeRequest := request.(*protocol.TimeRequest); !isTimeRequest || !r.cluster.findNode(peer.Address).isSilent {
+	target := r.cluster.findNode(peer.Address)
+	_, isFetch := request.(*protocol.FetchRequest)
+	_, isTimeRequest := request.(*protocol.TimeRequest)
+	target.hasHung = target.hasHung || isFetch && target.hangsAtFetch
+	if !target.hasHung && (!isTimeRequest || !target.isSilent) {
 		r.Runtime.Call(peer, request, timeout, done)
 	}
 }

@@ -50,10 +50,14 @@ func (l *Ledger) lacksEvidence(remote protocol.Outline) bool {
 
 // choosePending returns the latest round to fetch from p that is not being fetched from any peer.
 func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
+	now := l.env.Now()
 	for index := len(p.pending) - 1; index >= 0; index-- {
 		id := p.pending[index]
-		// A peer that has stopped answering must not delay a round that others can supply.
-		isFetching := func(other *peer) bool { return other.isFetching(id) && (other == p || other.isResponsive()) }
+		// A peer that has stopped answering must not delay a round that others can supply. If the poll of p is overdue
+		// too, this node's link may be full, and a second fetch would only slow the first.
+		isFetching := func(other *peer) bool {
+			return other.isFetching(id) && (other == p || other.isResponsive() && (!other.isPollOverdue(now) || p.isPollOverdue(now)))
+		}
 		if !l.lacksEvidence(p.outlines[id]) {
 			p.removePending(id)
 		} else if !slices.ContainsFunc(l.peers, isFetching) {

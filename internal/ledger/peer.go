@@ -52,6 +52,10 @@ func (p *peer) isResponsive() bool {
 	return p.sync.LastError == nil && p.fetches[0].LastError == nil
 }
 
+func (p *peer) isPollOverdue(now time.Time) bool {
+	return p.sync.IsRunning() && now.Sub(p.nextSync) >= hedgeDelay
+}
+
 func (p *peer) restartSync() {
 	p.cursor, p.isSyncRequested, p.isSynced = protocol.SyncCursor{}, true, false
 }

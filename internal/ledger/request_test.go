@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -58,5 +59,18 @@ func TestSilentNodeDoesNotHideARefusal(t *testing.T) {
 	c.findNode("keeper-0/2").isSilent = true
 	if _, err := c.requestFromKeeper(); !protocol.HasRefusalCode(err, protocol.Unavailable) {
 		t.Errorf("error is %v, expected the refusal that allows a retry", err)
+	}
+}
+
+func TestFetchDoesNotWaitForThePollTimeoutOfASilentNode(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(time.Second)
+	for _, n := range c.nodes[1:] {
+		assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.peers.BuildRound(t, roundID).Signed}))
+	}
+	c.findNode("keeper-0/0").hangsAtFetch = true
+	c.runFor(3 * time.Second)
+	if !c.findNode("keeper-0/0").hasHung || c.nodes[0].Get(roundID) == nil {
+		t.Error("expected the tally to ask keeper-0, and then to fetch the descriptor elsewhere")
 	}
 }
