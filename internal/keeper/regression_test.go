@@ -10,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// Each test here scripts a fixed bug. TestRevertedFixes in internal/simulation shows that it fails without the fix.
+// Each test here scripts a fixed bug.
 
 // No relay could create a layer for such a descriptor.
 func TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper(t *testing.T) {

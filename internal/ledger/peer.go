@@ -30,6 +30,7 @@ type peer struct {
 	// clockSample is that of the latest answer, or nil. failedSample has only the localOrigin of the latest failed poll.
 	clockSample  *clockSample
 	failedSample clockSample
+	failedAt     time.Time
 	// avoidedUntil is the uptime until which Request prefers the collector's other nodes.
 	avoidedUntil time.Duration
 }

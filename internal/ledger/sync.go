@@ -67,7 +67,7 @@ func (l *Ledger) requestOutlines(p *peer, timing Timing) {
 		}
 		p.sync.End(l.env, err, timing.SyncInterval)
 		if err != nil {
-			p.failedSample, p.nextSync = sample, time.Time{}
+			p.failedSample, p.failedAt, p.nextSync = sample, l.env.Now(), time.Time{}
 			l.updateClock()
 			return
 		}
