@@ -20,7 +20,7 @@ func (s *simulator) hasRecovered() bool {
 		s.reportViolation("bounded wait", "no round is published after the last fault, which ended at %s", recoveredAt)
 		return true
 	}
-	if s.now <= recoveredAt {
+	if s.now <= max(recoveredAt, s.intervals.findEnd(-never)+propagationDelay) {
 		return false
 	}
 	for _, round := range s.observations.rounds {
@@ -66,7 +66,7 @@ func (s *simulator) checkLiveness() {
 		}
 		start, end, _ := round.getTimes()
 		for missing := max(previousEnd, s.schedule.RoundDuration); missing < start && !s.hasRoundDurationChange; missing += s.schedule.RoundDuration {
-			if s.isEnrollWindowFaultFree(missing) {
+			if s.isDescribable(missing) {
 				s.reportViolation("liveness", "no round starts at %s", missing)
 			}
 		}
@@ -90,7 +90,7 @@ func (s *simulator) checkLiveness() {
 		return
 	}
 	// The round after the latest described one is due when its enroll window opens.
-	if s.now > previousEnd-s.schedule.EnrollWindow && s.isEnrollWindowFaultFree(previousEnd) {
+	if s.now > previousEnd-s.schedule.EnrollWindow && s.isDescribable(previousEnd) {
 		s.reportViolation("liveness", "no round starts at %s", previousEnd)
 	}
 }
@@ -105,6 +105,13 @@ func (s *simulator) hasOutage(start, from, to time.Duration) bool {
 func (s *simulator) isEnrollWindowFaultFree(start time.Duration) bool {
 	lacksFile := len(s.chain) > 1 && start >= convertTick(s.chain[1].Start) && s.successorInstalledAt > start-s.schedule.EnrollWindow
 	return !lacksFile && !s.hasOutage(start, start-s.schedule.EnrollWindow, start+maxClockSkew) && !s.isTimeUndecided(start, start)
+}
+
+// isDescribable reports whether a round must have the given start. A tally without a described round begins with one whose
+// whole enroll window lies ahead, once it has heard from every keeper.
+func (s *simulator) isDescribable(start time.Duration) bool {
+	hasPredecessor := slices.ContainsFunc(s.observations.rounds, func(round *observedRound) bool { return convertTick(round.Times.End) == start })
+	return s.isEnrollWindowFaultFree(start) && (hasPredecessor || !s.hasOutage(start, start-s.schedule.EnrollWindow-propagationDelay, start))
 }
 
 // isTimeUndecided reports whether a wrong clock has met an outage, up to the given time, so that a collector may have had no

@@ -40,7 +40,7 @@ var mutations = []mutation{
 		"r.addLayer(round, maskedVector{round.masked, *round.enrollment})", "(maskedVector{round.masked, *round.enrollment}), error(nil)"},
 
 	{"register commits on one node", "minority", "", "confirmation", "register/proposer.go", "next, node.ComputeMajority(len(r.Slots))", "next, 1"},
-	{"register prepares with its own value", "minority", "", "confirmation", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
+	{"register prepares with its own value", "minority", "", "liveness", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
 	{"register joins through one peer", "majority", "informed peer", "liveness", "register/join.go", "case !r.hasEnoughAnswers(answerCount, start):", "case !r.hasEnoughAnswers(answerCount, start) && answerCount == 0:"},
 
 	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},

@@ -10,6 +10,7 @@ var networkFaults = []fault{
 	{"partition of many hosts", (*simulator).splitNetwork},
 	{"degraded network", (*simulator).degradeNetwork},
 	{"wipe of a tally node whose informed peer is away", (*simulator).hideTallyWrites},
+	{"predecessor and successor of a tally node with one peer each", (*simulator).splitTallySlot},
 	{"duplicated tally", (*simulator).planDuplicateTally},
 }
 

@@ -128,3 +128,31 @@ func (s *simulator) hideTallyWrites() bool {
 	})
 	return true
 }
+
+// splitTallySlot replaces a node of the tally that keeps running without learning of it. Across the next report deadline,
+// it and its successor each reach another part of the tally. An absent relay keeps the tally from proposing earlier.
+func (s *simulator) splitTallySlot() bool {
+	tally := s.collectors[0]
+	delay := s.computeNextExpiry() - s.schedule.PublishTimeout - s.drawDuration(0, 2*time.Second) - s.now
+	if tally.replicatedAt > -never || tally.membershipVersion > 0 || delay < rejoinTime || s.now+delay > s.faultHorizon {
+		return false
+	}
+	order, splitAt, duration := s.random.Perm(len(tally.nodes)), s.now+delay, delay+s.schedule.ReportGrace
+	predecessor, itsPeer := tally.nodes[order[0]], tally.nodes[order[1]]
+	s.relays[len(s.relays)-1].host.stop(delay, false)
+	s.runFaultStep(delay-rejoinTime, func() {
+		if tally.membershipVersion > 0 {
+			return
+		}
+		predecessor.isolate(rejoinTime)
+		predecessor.addSuccessor()
+	})
+	s.addPartition(duration, func(caller, callee *host, _ bool) bool {
+		isSplitOff := func(h *host) bool { return h == predecessor || h == itsPeer }
+		return s.now >= splitAt && caller.collector == tally && callee.collector == tally && isSplitOff(caller) != isSplitOff(callee)
+	})
+	for _, h := range tally.nodes {
+		h.addInterval(unavailable, splitAt, splitAt+s.schedule.ReportGrace)
+	}
+	return true
+}
