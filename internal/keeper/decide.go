@@ -19,6 +19,9 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	if request.Outline.Times.ID != id {
 		return protocol.Refuse(protocol.Rejected, "outline is for round %s, but evidence for round %s", request.Outline.Times.ID, id)
 	}
+	if log := k.findPartLog(id); log != nil {
+		request = log.offers.CompleteRequest(*request)
+	}
 	var releasesErr error
 	if len(request.Releases) > 0 {
 		releasesErr = k.ledger.MergeReleases(request.Outline, request.Releases)

@@ -22,6 +22,8 @@ type partLog struct {
 	id  protocol.RoundID
 	// incarnation identifies order, which may differ after a restart.
 	incarnation uint64
+	// offers is not part of the log, but is of use for the same time.
+	offers protocol.OfferCache
 
 	mutex sync.Mutex
 	// log is nil once the partLog is closed.

@@ -80,3 +80,19 @@ func TestForecastChangesNoVoteOrRelease(t *testing.T) {
 		}
 	})
 }
+
+func TestOfferedProposalNeedsTheFirstVote(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	proposal, forecast := f.buildProposal(7), f.buildProposal(0, 7).Enrollments
+	request := buildAdvanceRequest(protocol.Evidence{Round: roundID})
+	request.Forecast = forecast
+	f.sendRequest(request)
+	request.Forecast, request.ProposalDelta, request.Outline.Proposal = nil, protocol.NewProposalDelta(proposal, forecast), proposal.Digest()
+	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Outline.HasProposal() || f.hasVoted() {
+		t.Fatal("keeper 1 has adopted a proposal without the vote of keeper 0")
+	}
+	request.ProposalDelta, request.Evidence.Votes = nil, f.SignVotes(f.round.Scope, proposal.Digest(), 1)
+	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Outline.Proposal != proposal.Digest() || !f.hasVoted() {
+		t.Fatal("keeper 1 has not voted for the offered proposal")
+	}
+}

@@ -66,6 +66,9 @@ type AdvanceRequest struct {
 	// Forecast is the Proposal.Enrollments that the tally expects to propose. It binds nobody, and lets the keeper
 	// prepare its sum before the deadline.
 	Forecast []byte `cbor:"forecast,omitempty"`
+	// ProposalDelta replaces Evidence.Proposal for a keeper that has answered a Forecast. A keeper keeps the latest
+	// proposal that it was sent in memory, so a later request whose Outline names that proposal may omit both.
+	ProposalDelta *ProposalDelta `cbor:"proposal_delta,omitempty"`
 	// Releases replaces Evidence.Result for a keeper that holds the result's other parts and has set AcceptsReleases.
 	Releases []*Release `cbor:"releases,omitempty"`
 }

@@ -127,6 +127,8 @@ func (c *call) observeRequest() {
 		}
 		p.checkVector(request.Vector, false)
 	case *protocol.AdvanceRequest:
+		offers, _ := p.offers.LoadOrStore(request.Evidence.Round, new(protocol.OfferCache))
+		request = offers.(*protocol.OfferCache).CompleteRequest(*request)
 		if p.role == tallyRole && p.ledger != nil && request.Evidence.Proposal != nil {
 			p.checkProposal(request.Evidence.Round, request.Evidence.Proposal)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -37,6 +38,8 @@ type process struct {
 	connections []*connection
 	// entries holds the ledger entries that have been checked.
 	entries map[protocol.RoundID]*ledger.Entry
+	// offers follows the AdvanceRequests that the process has sent, to expand the proposals in them.
+	offers sync.Map
 	// earliestKeyExpiry is no later than the expiry of any round key that the process holds.
 	earliestKeyExpiry time.Duration
 

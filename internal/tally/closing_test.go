@@ -68,3 +68,34 @@ func TestTallyIncludesReportThatFollowsItsForecast(t *testing.T) {
 	f.sendReports(0x80)
 	f.requireTotal(0xff)
 }
+
+// Keeper 2 loses its memory before each request.
+func TestKeeperGetsTheProposalOnceUnlessItLosesIt(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x7f)
+	var received [nodetest.KeeperCount][]string
+	f.onRequest = func(keeperIndex int, message protocol.Message) protocol.Message {
+		request, isAdvance := message.(*protocol.AdvanceRequest)
+		if !isAdvance || !request.Outline.HasProposal() || request.Outline.Votes.Has(keeperIndex) {
+			return nil
+		}
+		form := "digest"
+		if request.ProposalDelta != nil {
+			form = "delta"
+		} else if request.Evidence.Proposal != nil {
+			form = "whole"
+		}
+		received[keeperIndex] = append(received[keeperIndex], form)
+		if keeperIndex == 2 && form != "whole" {
+			return &protocol.AdvanceResponse{Outline: f.tally.Ledger().GetPeerOutline(f.Chain[0].Keepers[2].PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
+		}
+		return nil
+	}
+	f.advanceTo(f.round.ReportDeadline().Add(-time.Second))
+	f.requireTotal(0x7f)
+	for keeperIndex, expected := range [][]string{{"delta"}, {"delta", "digest"}, {"delta", "digest", "whole"}} {
+		if !slices.Equal(received[keeperIndex], expected) {
+			t.Errorf("keeper %d received %q, expected %q", keeperIndex, received[keeperIndex], expected)
+		}
+	}
+}

@@ -37,12 +37,13 @@ type fixture struct {
 	contributions []*nodetest.Contribution
 	// proposals holds every proposal that the tally has sent, by digest.
 	proposals map[codec.Digest]*protocol.Proposal
+	offers *[nodetest.KeeperCount]protocol.OfferCache
 }
 
 // newFixture returns a tally that is about to describe roundID.
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{Peers: nodetest.NewPeers(t), t: t, store: nodetest.NewStore(), proposals: map[codec.Digest]*protocol.Proposal{}}
-	f.settings = f.BuildSettings()
+	f.settings, f.offers = f.BuildSettings(), new([nodetest.KeeperCount]protocol.OfferCache)
 	f.startTally(roundID.Time().Add(-time.Minute))
 	return f
 }
@@ -127,7 +128,7 @@ func (f *fixture) answerAdvance(keeperIndex int, request *protocol.AdvanceReques
 	outline, key := request.Outline, f.GetKeeperKey(keeperIndex)
 	scope := protocol.NewScope(f.Chain, outline.Times.ID)
 	response := &protocol.AdvanceResponse{Outline: outline, Evidence: protocol.Evidence{Round: scope.ID}}
-	if proposal := request.Evidence.Proposal; proposal != nil {
+	if proposal := f.offers[keeperIndex].CompleteRequest(*request).Evidence.Proposal; proposal != nil {
 		f.proposals[proposal.Digest()] = proposal
 	}
 	switch {
@@ -136,7 +137,7 @@ func (f *fixture) answerAdvance(keeperIndex int, request *protocol.AdvanceReques
 		response.Evidence.Receipts[keeperIndex] = scope.SignReceipt(key, outline.Summary)
 	case outline.Votes == allKeepers:
 		response.Release = scope.SignRelease(key, outline.Proposal, f.SumMasks(f.t, f.round, keeperIndex, f.proposals[outline.Proposal].ListEnrollments()))
-	case outline.HasProposal():
+	case outline.HasProposal() && request.NeedsRelease:
 		response.Evidence.Votes = f.SignVotes(scope, outline.Proposal, 1<<keeperIndex)
 	}
 	return response

@@ -121,15 +121,24 @@ func (t *Tally) finishSurvey(c *collection, state *coordinator, s *survey, timin
 }
 
 // sendForecast tells the keepers which set is included shortly before the deadline. They then subtract the masks of the
-// other relays in advance. Nothing depends on the answers.
+// other relays in advance, and a keeper that answers gets the proposal without those enrollments.
 func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timing) {
-	entry := t.ledger.Get(c.round.ID)
-	if entry == nil {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	r, entry := t.findRound(c.round.ID), t.ledger.Get(c.round.ID)
+	if r == nil || entry == nil {
 		return
 	}
+	r.closing.forecast, r.closing.forecastHolders = latest.enrollments, 0
 	request := &protocol.AdvanceRequest{Outline: entry.Outline, Evidence: protocol.Evidence{Round: entry.ID}, Forecast: latest.enrollments}
-	for _, keeper := range entry.Network.Keepers {
-		ledger.Request(t.ledger, keeper.PublicKey, request, timing.RequestTimeout, func(*protocol.AdvanceResponse, error) {})
+	for keeperIndex, keeper := range entry.Network.Keepers {
+		ledger.Request(t.ledger, keeper.PublicKey, request, timing.RequestTimeout, func(_ *protocol.AdvanceResponse, err error) {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			if err == nil {
+				r.closing.forecastHolders.Add(keeperIndex)
+			}
+		})
 	}
 }
 

@@ -1,0 +1,35 @@
+package protocol
+
+import (
+	"sync"
+
+	"github.com/kalvane/kalcount/internal/codec"
+)
+
+// OfferCache holds the forecast and the proposal that the tally has last sent a keeper in a round, so that its later requests
+// need not repeat them. Neither is verified, stored, or shown to anyone. See journal/finalize.md.
+type OfferCache struct {
+	mutex    sync.Mutex
+	forecast []byte
+	proposal *Proposal
+	digest   codec.Digest
+}
+
+// CompleteRequest returns a copy of request with the proposal that it refers to, if the cache has what that takes.
+// Otherwise the keeper answers without a step, and the tally sends the whole proposal.
+func (c *OfferCache) CompleteRequest(request AdvanceRequest) *AdvanceRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(request.Forecast) > 0 {
+		c.forecast = request.Forecast
+	}
+	if request.ProposalDelta != nil {
+		request.Evidence.Proposal = request.ProposalDelta.Apply(c.forecast)
+	}
+	if request.Evidence.Proposal != nil {
+		c.proposal, c.digest = request.Evidence.Proposal, request.Outline.Proposal
+	} else if request.Outline.Proposal == c.digest {
+		request.Evidence.Proposal = c.proposal
+	}
+	return &request
+}

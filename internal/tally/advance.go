@@ -1,0 +1,113 @@
+package tally
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+var errNoProgress = errors.New("keeper answered without taking its next step")
+
+// advanceCall is one AdvanceRequest to one keeper, whose outline is remote.
+type advanceCall struct {
+	entry       *ledger.Entry
+	keeperIndex int
+	remote      protocol.Outline
+	// isOffer is set if the request only delivers the proposal, and asks for no step.
+	isOffer, needsRelease bool
+	// releases replaces the result, and forecast most of the proposal, unless they are nil.
+	releases      []*protocol.Release
+	forecast      []byte
+	holdsProposal bool
+}
+
+// takeHoldings lets call omit what its keeper holds in memory. A repeated request omits nothing.
+func (c *closing) takeHoldings(call *advanceCall) {
+	take := func(holders *protocol.KeeperSet) bool {
+		defer holders.Remove(call.keeperIndex)
+		return holders.Has(call.keeperIndex)
+	}
+	if call.entry.Outline.HasResult() && !call.remote.HasResult() && c.isAssembled && take(&c.assemblers) {
+		call.releases = c.releases
+	}
+	if call.entry.Proposal != nil && take(&c.forecastHolders) {
+		call.forecast = c.forecast
+	}
+	call.holdsProposal = take(&c.proposalHolders)
+	if call.isOffer {
+		c.offered.Add(call.keeperIndex)
+	}
+}
+
+// buildAdvanceRequest returns the request with the evidence that the keeper lacks.
+func (t *Tally) buildAdvanceRequest(call *advanceCall) *protocol.AdvanceRequest {
+	entry, assumed := call.entry, call.remote
+	if call.releases != nil {
+		assumed.Summary = entry.Outline.Summary
+	}
+	request := &protocol.AdvanceRequest{Outline: entry.Outline, Evidence: t.ledger.SelectEvidence(entry, assumed), NeedsRelease: call.needsRelease, Releases: call.releases}
+	if call.isOffer || call.keeperIndex == 0 && entry.Outline.Votes == 0 {
+		request.Evidence.Proposal = entry.Proposal
+	}
+	if request.Evidence.Proposal != nil && call.forecast != nil {
+		request.ProposalDelta = protocol.NewProposalDelta(request.Evidence.Proposal, call.forecast)
+	}
+	if call.holdsProposal || request.ProposalDelta != nil {
+		request.Evidence.Proposal = nil
+	}
+	return request
+}
+
+func (t *Tally) requestAdvance(r *round, call *advanceCall, timing ledger.Timing) {
+	entry, keeperIndex := call.entry, call.keeperIndex
+	keeper := entry.Network.Keepers[keeperIndex]
+	ledger.Request(t.ledger, keeper.PublicKey, t.buildAdvanceRequest(call), timing.RequestTimeout, func(response *protocol.AdvanceResponse, err error) {
+		var release *protocol.Release
+		if err == nil {
+			release, err = t.mergeAdvance(call, response)
+		}
+		if response != nil && len(response.Missing) > 0 && entry.Proposal != nil {
+			t.requestParts(entry, keeperIndex, response.Missing, timing)
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if release != nil && r.closing.proposal == entry.Outline.Proposal && r.closing.releases[keeperIndex] == nil {
+			r.closing.releases[keeperIndex] = release
+			if response.AcceptsReleases {
+				r.closing.assemblers.Add(keeperIndex)
+			}
+		}
+		if call.isOffer && err == nil && r.closing.proposal == entry.Outline.Proposal {
+			r.closing.proposalHolders.Add(keeperIndex)
+		}
+		retry := &r.closing.retries[keeperIndex]
+		if protocol.HasRefusalCode(err, protocol.Rejected) && !protocol.HasRefusalCode(retry.LastError, protocol.Rejected) {
+			t.env.Logger.Error("keeper rejects the round's next step", "round", r.id, "keeper", keeper.Name, "error", err)
+		}
+		retry.End(t.env, err, timing.SyncInterval)
+	})
+}
+
+// mergeAdvance adopts a keeper's answer.
+func (t *Tally) mergeAdvance(call *advanceCall, response *protocol.AdvanceResponse) (*protocol.Release, error) {
+	entry, keeperIndex := call.entry, call.keeperIndex
+	if response.Outline.Times.ID != entry.ID || response.Evidence.Round != entry.ID {
+		return nil, fmt.Errorf("keeper answered for round %s, expected %s", response.Evidence.Round, entry.ID)
+	}
+	t.ledger.SetPeerOutline(entry.Network.Keepers[keeperIndex].PublicKey, response.Outline)
+	if err := t.ledger.Merge(&response.Evidence); err != nil {
+		return nil, err
+	}
+	if response.Release != nil && response.Outline.Proposal == entry.Outline.Proposal {
+		if err := entry.VerifyRelease(keeperIndex, entry.Outline.Proposal, response.Release); err != nil {
+			return nil, err
+		}
+		return response.Release, nil
+	}
+	if merged := t.ledger.Get(entry.ID); !call.isOffer && response.Outline == call.remote && merged != nil && merged.Outline == entry.Outline {
+		return nil, errNoProgress
+	}
+	return nil, nil
+}
