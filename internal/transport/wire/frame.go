@@ -72,6 +72,9 @@ func (s *Stream) ReadResponse(header FrameHeader, decode func(payload []byte) (p
 
 // WriteFrame writes a frame, with one system call per record unless a Sender has opened a batch.
 func (s *Stream) WriteFrame(requestID uint64, payload []byte) error {
+	if len(payload) >= minBulkFrameSize {
+		s.Records.prepareBulkWrite(len(payload))
+	}
 	firstSize := min(len(payload), RecordPayloadSize-FrameHeaderSize)
 	pooled := AcquireBuffer(RecordPayloadSize)
 	defer ReleaseBuffer(pooled)

@@ -28,3 +28,16 @@ func CloseWithReset(connection net.Conn) {
 	}
 	connection.Close()
 }
+
+// minBulkFrameSize exceeds TCP's initial window.
+const minBulkFrameSize = 16 << 10
+
+// prepareBulkWrite precedes the write of size bytes.
+func (c *RecordConn) prepareBulkWrite(size int) {
+	c.socketMutex.Lock()
+	socket, isTCP := c.Conn.(syscall.Conn)
+	c.socketMutex.Unlock()
+	if isTCP {
+		restartCongestionControl(socket, size)
+	}
+}

@@ -28,3 +28,31 @@ func setUserTimeout(socket syscall.Conn, timeout time.Duration) {
 		})
 	}
 }
+
+// minRestartRoundTrip excludes the paths on which BBR corrects its estimate within a fraction of a second.
+const minRestartRoundTrip = 10 * time.Millisecond
+
+// restartCongestionControl makes BBR probe the path as for a new connection, if the socket has no backlog and would pace
+// size bytes over more than a round trip. On a mostly idle connection, one retransmission can replace BBR's estimate of
+// the bandwidth by a few segments per round trip, which it then raises by a quarter in eight. See journal/finalize.md.
+func restartCongestionControl(socket syscall.Conn, size int) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		roundTrip := time.Duration(info.Min_rtt) * time.Microsecond
+		if info.Notsent_bytes > 0 || roundTrip < minRestartRoundTrip || float64(info.Pacing_rate)*roundTrip.Seconds() > float64(size) {
+			return
+		}
+		// Only a change of the algorithm resets its state. Every process may select Reno and the system's default.
+		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+		}
+	})
+}

@@ -12,3 +12,6 @@ func TuneSocket(syscall.RawConn) {}
 
 // setUserTimeout does nothing: only Linux has TCP_USER_TIMEOUT.
 func setUserTimeout(syscall.Conn, time.Duration) {}
+
+// restartCongestionControl does nothing: only Linux has the options.
+func restartCongestionControl(syscall.Conn, int) {}
