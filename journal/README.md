@@ -65,6 +65,7 @@ The *starting design* is the plan from which the first release was built. An ent
 |---|---|
 | [Canonical files](canonical-measurement-and-roster.md) | One digest for equivalent measurements and rosters |
 | [Approving files](approving-files.md) | Numbered approvals, reloaded by polling |
+| [Followed rosters](followed-rosters.md) | Signed rosters within limits, and rosters from a directory |
 | [Adding nodes](adding-nodes.md) | One command, and files that follow between nodes |
 | [Changing collectors](changing-collectors.md) | Endorsed successors |
 | [Backups](backup-allowlist.md) | An allowlist that cannot hold a round key |

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -24,6 +25,9 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 		if info.State != Unconfirmed {
 			countRelays(entry, &progress)
 			describe(entry, &progress)
+		}
+		if names := l.ListDownCollectors(entry.Network); info.State == Closing && len(names) > 0 {
+			progress.Detail += "; no answer from " + strings.Join(names, ", ")
 		}
 		if info.State == Closing && isOverdue(entry, now) {
 			actionDeadline := entry.Times.ExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace)

@@ -112,6 +112,18 @@ func (l *Ledger) listFailingNodes(key identity.PublicKey) (failing []*peer, isDo
 	return failing, failingUsableCount >= min(usableCount, 2)
 }
 
+// ListDownCollectors returns the names of the other collectors of generation that have too few nodes that answer.
+func (l *Ledger) ListDownCollectors(generation *network.Generation) (names []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, collector := range generation.ListCollectors() {
+		if failing, isDown := l.listFailingNodes(collector.PublicKey); isDown && len(failing) > 0 && collector.PublicKey != l.env.Key.Public() {
+			names = append(names, collector.Name)
+		}
+	}
+	return names
+}
+
 // GetPeerOutline returns the latest outline of a round from the node of a collector that Request would ask first.
 func (l *Ledger) GetPeerOutline(key identity.PublicKey, id protocol.RoundID) protocol.Outline {
 	l.mutex.Lock()

@@ -46,7 +46,7 @@ func (t *table) buildRoster() (*Roster, error) {
 	for defect := range roster.findDefects {
 		row, other := rows[defect.index], rows[defect.otherIndex]
 		switch {
-		case defect.kind == duplicateKeys && !(row.hasKey && other.hasKey):
+		case defect.kind == duplicateKeys && (!row.hasKey || !other.hasKey):
 		case defect.otherIndex != defect.index:
 			t.errs.add(defect.kind, row.line, fmt.Errorf("%w (see line %d)", defect.cause, other.line))
 		default:

@@ -25,7 +25,11 @@ func (t *Tally) GetHealth() node.Health {
 		progress.Detail = describeClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
-			problems = append(problems, r.collection.checkParticipation(entry, t.mergeProgress(r, timing), progress)...)
+			flags := t.mergeProgress(r, timing)
+			if len(t.ledger.ListDownCollectors(entry.Network)) > 0 {
+				flags = assumeEnrollmentsHeld(flags)
+			}
+			problems = append(problems, r.collection.checkParticipation(entry, flags, progress)...)
 			problems = append(problems, r.collection.checkReplicas(timing)...)
 		}
 	})
@@ -108,6 +112,18 @@ func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 		}
 	}
 	return problems
+}
+
+// assumeEnrollmentsHeld returns the flags as they will be once every keeper answers again. The parts that a keeper lacks
+// meanwhile are no fault of the relays, and no reason to prune them.
+func assumeEnrollmentsHeld(flags []relayFlags) []relayFlags {
+	flags = slices.Clone(flags)
+	for index := range flags {
+		if flags[index]&flagEnrolling != 0 {
+			flags[index] |= flagEnrolled
+		}
+	}
+	return flags
 }
 
 func isEnrolled(flags relayFlags) bool { return flags&flagEnrolled != 0 }

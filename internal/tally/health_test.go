@@ -111,3 +111,27 @@ func TestHealthShowsTooFewReportsAfterTheDeadline(t *testing.T) {
 	f.advanceTo(f.round.ReportDeadline().Add(time.Second))
 	requireProblem(t, f.tally.GetHealth(), node.TooFewRelays, "Too few relays have reported for round "+roundID.String())
 }
+
+func TestHealthNamesAbsentKeeperAndCountsTheRelaysThatWaitForIt(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilIdle()
+	f.round = f.tally.Ledger().Get(roundID).Round
+	f.onRequest = func(keeperIndex int, _ protocol.Message) protocol.Message {
+		if keeperIndex == 1 {
+			return protocol.Refuse(protocol.Unavailable, "keeper is down")
+		}
+		return nil
+	}
+	f.advanceTo(f.round.EnrollTime())
+	for index, contribution := range nodetest.BuildContributions(t, f.round) {
+		f.sendEnrollment(index, contribution.Enrollment)
+	}
+	f.advanceTo(roundID.Time())
+	health := f.tally.GetHealth()
+	requireProblem(t, health, node.CollectorUnreachable, "keeper-1")
+	if count := health.Rounds[0].EnrolledCount; count != nodetest.RelayCount {
+		t.Errorf("%d relays count as enrolled, expected %d", count, nodetest.RelayCount)
+	}
+	f.advanceTo(f.round.ReportDeadline().Add(2 * f.round.Measurement.Schedule.ReportGrace))
+	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "no answer from keeper-1")
+}

@@ -23,7 +23,6 @@ func TestCollectorsWithDifferentLimitsPublishOnTheNewestCommonRoster(t *testing.
 	d.waitForFirstRound()
 	addRelay := func(operator string) {
 		relay := d.createRelays(operator)[0]
-		d.relays = append(d.relays, relay)
 		d.run("roster", "sign", "--roster", "roster.csv", "--key", "maintainers.key", "--output", "signed.csv")
 		d.startRelays(relay)
 	}

@@ -1,0 +1,48 @@
+# Followed rosters
+
+Relays join and leave daily, and each change needed a person at every collector. An approval is also a privacy check: relays
+that collude subtract their own noise. Following a signed roster must therefore bound what a thief of the signing key can do.
+
+## What the limits are measured against
+
+The figures are computed, for a limit of 5% on additions and a signer who adds only its own relays.
+
+| Reference | The signer's share of the roster | Cost |
+|---|---|---|
+| The previous roster | 25% after 6 signatures, which take an hour at one poll in 10 minutes | None |
+| A budget per month | 25% after 6 months, and it keeps growing | A history of changes, shared among nodes |
+| The sum of all steps since a person's approval | 4.8% | A relay that leaves and returns is charged each time, and so is the daily noise of weights |
+| The last roster that a person approved (built) | 4.8% | One more stored roster; a person is needed whenever the network has drifted by a limit |
+
+Only the last was built. Each limit holds for all relays, the guards and the exits separately: in a roster with a fifth of exits, 5% of all relays
+is 25% of the exits. A relay that gains a role is added to it, and a new key under an old name is a new relay. `kalcount approve` lists the changes since the baseline
+rather than since the latest approval, or a person who accepts the last small step would accept all earlier ones unseen.
+
+The limits have no defaults, because the safe values depend on how far the operator believes the roster to be below `max_colluding_fraction`.
+
+## State
+
+A followed roster is stored as an ordinary approval, whose first line has the time of its signature and the digest of its baseline. The baseline is a
+copy beside it. Restarts, backups and the copying between nodes thus need no second record that could disagree with the files. If the baseline is missing, the roster waits for a person.
+
+- **Replay.** A roster must be signed after the latest approval. For a person's approval that time is the file's, so a source that still serves a roster cannot undo
+  its withdrawal. A restored file is younger than the approval, which delays following until the next signature. A time in the future is refused, or it would block every correct roster.
+- **Several nodes.** A followed approval raises the revision by 1, and a person's sets it to the time. With a time for both, a node that had missed a person's approval
+  would follow from its old baseline and overrule that person.
+- **Different limits.** Nothing new is needed: rounds use the newest roster that all approve. A collector keeps 8 approvals and the one in use, so a roster that 8 others follow
+  before any round uses it is skipped.
+- **The signature** covers the bytes rather than the digest, so a node parses nothing from a server that lacks the key. It names no network: use one key for each.
+
+## Rosters from a directory
+
+A real directory of 8,850 relays had 1,164 shared nicknames, 1,061 missing contacts and 1,587 contacts over 128 bytes. Relaxing the roster's rules would change
+what results and verifiers accept, so `kalcount roster import` repairs the file once instead.
+
+| Relays without a contact | Largest operator | Effect |
+|---|---|---|
+| Each is its own operator | As declared | Omitting the contact hides any number of relays |
+| Dropped | As declared | 12% of the relays are not measured |
+| One operator (built) | At least 1,061, or 12% | None while that is below `max_colluding_fraction` in each role; more noise beyond |
+
+Truncation and case folding can only merge operators. An operator that gives different contacts is still split, which `max_colluding_fraction` must cover.
+A synthetic listing with those counts imports in 0.1 s. A file of 79 MiB of commas is refused in 1.2 s with 330 MB, for reading and decoding it; one row of it used to exceed 2 GiB.
