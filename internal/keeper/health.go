@@ -140,10 +140,12 @@ func (k *Keeper) listApprovalProblems() (problems []node.Problem) {
 			Action:      fmt.Sprintf("Approve the %s file with digest %.16s again: run kalcount approve FILE.", fileKind, digest),
 		})
 	}
-	if node.FindApproved(approvals.Measurements, round.MeasurementDigest) == nil {
+	// A descriptor retires the earlier files just before its round becomes the latest.
+	installed := k.env.GetSettings()
+	if node.FindApproved(slices.Concat(approvals.Measurements, installed.Measurements), round.MeasurementDigest) == nil {
 		addProblem("measurement", round.MeasurementDigest)
 	}
-	if node.FindApproved(approvals.Rosters, round.Roster) == nil {
+	if node.FindApproved(slices.Concat(approvals.Rosters, installed.Rosters), round.Roster) == nil {
 		addProblem("roster", round.Roster)
 	}
 	return problems

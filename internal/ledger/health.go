@@ -26,7 +26,8 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 			countRelays(entry, &progress)
 			describe(entry, &progress)
 		}
-		if names := l.ListDownCollectors(entry.Network); info.State == Closing && len(names) > 0 {
+		// After the proposal, the role names the collectors whose signatures it awaits.
+		if names := l.ListDownCollectors(entry.Network); info.State == Closing && entry.Proposal == nil && len(names) > 0 {
 			progress.Detail += "; no answer from " + strings.Join(names, ", ")
 		}
 		if info.State == Closing && isOverdue(entry, now) {

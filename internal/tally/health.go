@@ -25,11 +25,8 @@ func (t *Tally) GetHealth() node.Health {
 		progress.Detail = describeClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
-			flags := t.mergeProgress(r, timing)
-			if len(t.ledger.ListDownCollectors(entry.Network)) > 0 {
-				flags = assumeEnrollmentsHeld(flags)
-			}
-			problems = append(problems, r.collection.checkParticipation(entry, flags, progress)...)
+			flags, isReportDue := t.assessRelays(r, entry)
+			problems = append(problems, r.collection.checkParticipation(entry, flags, isReportDue, progress)...)
 			problems = append(problems, r.collection.checkReplicas(timing)...)
 		}
 	})
@@ -52,7 +49,7 @@ func (t *Tally) GetAbsence() *node.Absence {
 	now := t.env.Now()
 	for _, entry := range t.ledger.ListOpen() {
 		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
-			return r.collection.listAbsent(t.mergeProgress(r, t.ledger.GetTiming()), now.After(r.collection.round.ReportDeadline()))
+			return r.collection.listAbsent(t.assessRelays(r, entry))
 		}
 	}
 	return nil
@@ -114,16 +111,20 @@ func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 	return problems
 }
 
-// assumeEnrollmentsHeld returns the flags as they will be once every keeper answers again. The parts that a keeper lacks
-// meanwhile are no fault of the relays, and no reason to prune them.
-func assumeEnrollmentsHeld(flags []relayFlags) []relayFlags {
+// assessRelays returns the relays' flags, and whether their reports are due. While a keeper is down, no enrollment is
+// held by all and no report is confirmed. That is no fault of the relays, and no reason to prune them.
+func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags, isReportDue bool) {
+	flags = t.mergeProgress(r, t.ledger.GetTiming())
+	if len(t.ledger.ListDownCollectors(entry.Network)) == 0 {
+		return flags, t.env.Now().After(r.collection.round.ReportDeadline())
+	}
 	flags = slices.Clone(flags)
 	for index := range flags {
 		if flags[index]&flagEnrolling != 0 {
 			flags[index] |= flagEnrolled
 		}
 	}
-	return flags
+	return flags, false
 }
 
 func isEnrolled(flags relayFlags) bool { return flags&flagEnrolled != 0 }
@@ -135,7 +136,7 @@ func canBeIncluded(flags relayFlags) bool {
 
 // checkParticipation fills in the counts of progress. From the middle of the enroll window on, it reports a problem
 // if the relays that can still report could not carry the round.
-func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags, progress *node.RoundProgress) []node.Problem {
+func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags, isReportDue bool, progress *node.RoundProgress) []node.Problem {
 	enrolled, enrolledCount := selectRelays(flags, isEnrolled)
 	reported, reportedCount := selectRelays(flags, isIncluded)
 	remaining, remainingCount := selectRelays(flags, canBeIncluded)
@@ -146,7 +147,7 @@ func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags,
 	}
 	progress.Detail += fmt.Sprintf("; %d relays have reported or still can", remainingCount)
 	subject, shortfall := "have enrolled", c.round.CheckInclusions(c.roster.Roster, enrolled)
-	if shortfall == nil && now.After(c.round.ReportDeadline()) {
+	if shortfall == nil && isReportDue {
 		subject, shortfall = "have reported", c.round.CheckInclusions(c.roster.Roster, reported)
 	} else if shortfall == nil {
 		subject, shortfall = "can still report", c.round.CheckInclusions(c.roster.Roster, remaining)

@@ -134,4 +134,12 @@ func TestHealthNamesAbsentKeeperAndCountsTheRelaysThatWaitForIt(t *testing.T) {
 	}
 	f.advanceTo(f.round.ReportDeadline().Add(2 * f.round.Measurement.Schedule.ReportGrace))
 	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "no answer from keeper-1")
+	for _, problem := range f.tally.GetHealth().Problems {
+		if strings.Contains(problem.Description, "Too few relays have") {
+			t.Errorf("the relays are blamed: %s", problem.Description)
+		}
+	}
+	if absence := f.tally.GetAbsence(); absence.Message == "report" {
+		t.Errorf("absence is %+v, expected no report to be due", absence)
+	}
 }
