@@ -60,6 +60,7 @@ The term also excludes relays from a round in which the collectors' agreed time 
 
 A relay that is stopped sees no step. In 2 of another 2,000 schedules a wrong clock was corrected in that time, after the round's end, and the round passed. A source's hello now carries the size of the steps that ended its ID.
 Taking any goodbye from the downtime for a step would have excluded a `kalcount send` that waits for its relay, and the system's monotonic clock shows only the net step within one boot.
+A source of v0.1.0 has no such field, so the checkpoint holds the offset at the stop, and the resume charges it to the rounds that started in the downtime; the [promise check](promise-check.md) found that case.
 A reboot has no source to tell. A run that never heard the collectors' time therefore passes its uptime on, and the next run charges the lesser of that and its apparent downtime. Charging the whole downtime excluded a relay that restarted twice within 3 s while cut off.
 
 The reading is requested at the round's end, so it overlaps the wait for the sealing grid. A source that takes a new ID after a forward step leaves a gap too, so that step is charged twice.

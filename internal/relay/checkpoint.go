@@ -21,6 +21,8 @@ type checkpointRecord struct {
 	Relay identity.PublicKey `cbor:"relay"`
 	// Time is the wall clock in Unix milliseconds.
 	Time int64 `cbor:"time"`
+	// Offset is the proven lead of Time over the collectors' time, and negative for a clock that is behind.
+	Offset time.Duration `cbor:"offset,omitempty"`
 	// UncheckedTime is the total uptime of the latest runs that never heard the collectors' time.
 	UncheckedTime time.Duration `cbor:"unchecked_time,omitempty"`
 	Rounds        []roundRecord `cbor:"rounds"`
@@ -51,6 +53,9 @@ func (r *Relay) saveReport(round *roundState) {
 func (r *Relay) writeCheckpoint() error {
 	now := r.observeClock()
 	record := checkpointRecord{Relay: r.env.Key.Public(), Time: now.UnixMilli(), Sources: r.sources}
+	if record.Offset, _ = r.clock.computeOffset(0); r.clock.wall.Before(r.clock.earliest) {
+		record.Offset = -record.Offset
+	}
 	if r.clock.earliest.IsZero() {
 		record.UncheckedTime = r.clock.uncheckedTime + r.env.GetUptime()
 	}
@@ -152,6 +157,8 @@ func (r *Relay) resume() {
 		// unchecked runs had that offset.
 		r.chargeRounds(time.UnixMilli(record.Time), min(step, record.UncheckedTime), func(e *clockError, size time.Duration) { e.Offset = max(e.Offset, size) })
 	}
+	// The sources filed their ticks by a clock with that offset until an unknown moment of the downtime.
+	r.chargeRounds(now.Add(max(record.Offset, 0)), record.Offset.Abs(), func(e *clockError, size time.Duration) { e.Offset = max(e.Offset, size) })
 	r.env.Delete(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")
 }

@@ -48,6 +48,14 @@ func TestWrongClockOnlyExcludes(t *testing.T) {
 			f.stepClock(7 * time.Second)
 			f.startRelay()
 		}, []int64{noReport, 60}},
+		"correction while the relay is stopped, in the next round": {func(f *fixture, _ *daemon) {
+			f.stepClockAt(20, 7*time.Second)
+			f.advanceTo(45)
+			f.stopRelay()
+			f.stepClockAt(62, -7*time.Second)
+			f.advanceTo(70)
+			f.startRelay()
+		}, []int64{noReport, noReport, 60}},
 		"offset that only a run without the tally has, corrected after the end": {func(f *fixture, d *daemon) {
 			f.advanceTo(30)
 			f.isCutOff = true
