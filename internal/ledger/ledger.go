@@ -73,6 +73,7 @@ type Ledger struct {
 	arePeersCurrent   bool
 	hedgedCalls       []*hedgedCall
 	draftObservations map[protocol.RoundID]*protocol.Observation
+	gaps              []gap
 }
 
 // Open loads the ledger from the store of env.
@@ -87,6 +88,7 @@ func Open(env *node.Environment) *Ledger {
 	}
 	l.restoreFilesInUse()
 	env.Load(membershipsName, &l.memberships)
+	env.Load(gapsName, &l.gaps)
 	l.updatePeers(clock.Now())
 	return l
 }

@@ -35,6 +35,8 @@ type RoundInfo struct {
 	State State
 	// Reason lists the signed facts about a round that is aborted or unconfirmed.
 	Reason string
+	// GapReason names the collectors that did not answer while the rounds after this one got no descriptor.
+	GapReason string
 }
 
 // ListRounds returns every round that has a descriptor, oldest first. With an error, which wraps ErrCatchingUp, it
@@ -47,6 +49,7 @@ func (l *Ledger) ListRounds() ([]RoundInfo, error) {
 	for index, entry := range l.entries {
 		rounds[index] = describeEntry(entry, now)
 	}
+	l.addGapReasons(rounds)
 	if l.isReadable() {
 		return rounds, nil
 	}

@@ -58,6 +58,8 @@ type CollectorNodes struct {
 	// Addresses is by slot, and Unreachable is the part of it that does not answer.
 	Addresses   []string `json:"addresses"`
 	Unreachable []string `json:"unreachable"`
+	// IsDown is set if the collector cannot work without those nodes.
+	IsDown bool `json:"down"`
 }
 
 // RoundProgress describes a round that has no outcome yet.
