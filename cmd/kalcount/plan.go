@@ -19,7 +19,7 @@ func newPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan --measurement FILE --roster FILE",
 		Short: "Predict the noise, error and privacy loss of a measurement",
-		Long: `Predict the noise and error of each statistic, explain their sources, suggest budget weights,
+		Long: `Predict each statistic's error from dropouts and from noise, say which dominates, suggest budget weights,
 and state the privacy loss over 30 and 365 days. A roster that is too small to publish is refused.`,
 		Example: `  kalcount plan --measurement measurement.toml --roster roster.csv
   kalcount plan --measurement measurement.toml --roster roster.csv --compare proposed.toml

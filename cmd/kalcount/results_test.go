@@ -24,6 +24,7 @@ func publishSampleRounds(t *testing.T) (collector *webtest.Collector, networkPat
 	if err := config.WriteNetwork(networkPath, collector.Chain); err != nil {
 		t.Fatal(err)
 	}
+	collector.Roster.Relays[0].Weight = 2
 	collector.Publish(t, firstRound, protocoltest.Outcome{Counts: map[string][]int64{"exit_circuits": {1_111_111}}})
 	collector.SetRound(firstRound+webtest.Day, ledger.Aborted, "round key lost by keeper-1")
 	publication := collector.Publish(t, firstRound+2*webtest.Day, protocoltest.Outcome{
@@ -56,11 +57,12 @@ func TestResultsCommand(t *testing.T) {
 	collector, networkPath, _ := publishSampleRounds(t)
 	commonArguments := []string{"--url", collector.StartServer(t) + "/", "--network", networkPath}
 	for arguments, expectedParts := range map[string][]string{
-		"":                                         {"20250108T000000Z", "9,000,000", "10.0 million", "relay-7 (no_report)", "guard_clients", "smaller bins"},
+		"":                                         {"20250108T000000Z", "9,000,000", "9.9 million", "relay-7 (no_report)", "guard_clients", "smaller bins"},
 		"--round 20250106T000000Z --format json":   {`"round":"20250106T000000Z"`, `"value":1111111`},
 		"--statistic exit_bytes_by_port":           {"exit_bytes_by_port 51413"},
 		"--from 2025-01-06 --to 2025-01-09":        {"1,111,111", "(aborted): round key lost by keeper-1", "9,000,000", "(closing)"},
 		"--round 20250107T000000Z":                 {"error: round 20250107T000000Z: not published (aborted): round key lost by keeper-1"},
+		"--round 20250111T000000Z":                 {"error: round 20250111T000000Z: not published (not_run): no descriptor"},
 		"--round 20240107T000000Z":                 {"error: ", "lists no such round"},
 		"--round 2025":                             {"error: round ID"},
 		"--statistic exit_byte":                    {"error: ", "expected one of exit_circuits,"},

@@ -12,7 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/sketch"
 )
 
-// Plan describes a round in which every relay reports.
+// Plan describes a round in which every relay reports, apart from NetworkError and Outages.
 // A nil field is a figure that needs an expected_total which the measurement omits.
 type Plan struct {
 	RelayCount  int `json:"relay_count"`
@@ -56,8 +56,9 @@ type Statistic struct {
 	// RelativeError is SigmaExpected divided by expected_total.
 	RelativeError *float64 `json:"relative_error"`
 	// SuggestedWeight is the budget_weight that equalizes the relative errors.
-	SuggestedWeight        *float64 `json:"suggested_weight"`
-	SuggestedRelativeError *float64 `json:"suggested_relative_error"`
+	SuggestedWeight        *float64     `json:"suggested_weight"`
+	SuggestedRelativeError *float64     `json:"suggested_relative_error"`
+	NetworkError           NetworkError `json:"network_error"`
 }
 
 // Distinct is the predicted error of one distinct count at its expected_total.
@@ -102,6 +103,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 		return nil, err
 	}
 	p.addSuggestions(m, r, listedCounts)
+	p.addNetworkErrors(m, r)
 	for _, t := range thresholds {
 		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
 	}

@@ -18,7 +18,7 @@ import (
 func newRoster(relayCount int) *roster.Roster {
 	r := &roster.Roster{}
 	for index := range relayCount {
-		r.Relays = append(r.Relays, roster.Relay{Operator: strconv.Itoa(index), Roles: roster.Guard | roster.Exit})
+		r.Relays = append(r.Relays, roster.Relay{Operator: strconv.Itoa(index), Roles: roster.Guard | roster.Exit, Weight: 1})
 	}
 	return r
 }
@@ -123,6 +123,31 @@ func TestComparisonMatchesByName(t *testing.T) {
 		t.Errorf("rows are %+v and %+v, expected a removed and an added statistic of equal sigma", first, last)
 	}
 	assert.ExpectText(t, renderTable(t, p), formatNumber(rows[1].OtherSigma)+" 2 sigma of", "sigma of renamed -", "epsilon of 1 round 0.8 0.8 1")
+}
+
+func TestNetworkErrorFollowsTheWeights(t *testing.T) {
+	m := measurement.Default()
+	m.Statistics[1].ExpectedTotal = "1000"
+	unweighted, table := computePlan(t, m, 6500)
+	if e := unweighted.Statistics[0].NetworkError; e.DropoutAbove != nil || e.Dominant != "unknown" {
+		t.Errorf("error without weights is %+v, expected none", e)
+	}
+	assert.ExpectText(t, table, "exit_circuits no weights", "Warning: without unequal weights")
+	previous := 0.0
+	for _, skew := range []float64{0.8, 1, 1.3} {
+		r := newRoster(6500)
+		for index := range r.Relays {
+			r.Relays[index].Weight = uint64(1e9 * math.Pow(float64(index+1), -skew))
+		}
+		p, err := Compute(m, r, 6)
+		assert.RequireNoError(t, err)
+		e := p.Statistics[0].NetworkError
+		if *e.DropoutAbove <= previous || *e.DropoutBelow != 0.03 || e.Dominant != "dropouts" || p.Statistics[1].NetworkError.Dominant != "noise" {
+			t.Errorf("skew %g: the upper error is %g after %g, and %s dominates", skew, *e.DropoutAbove, previous, e.Dominant)
+		}
+		previous = *e.DropoutAbove
+		assert.ExpectText(t, renderTable(t, p), "exit_circuits -3% +")
+	}
 }
 
 func BenchmarkCompute100000Relays(b *testing.B) {

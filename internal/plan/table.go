@@ -14,7 +14,7 @@ func (p *Plan) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, writeSection := range []func(io.Writer){
-		p.writeStatistics, p.writeDistincts, p.writeExplanations, p.writeSuggestions,
+		p.writeNetworkErrors, p.writeStatistics, p.writeDistincts, p.writeExplanations, p.writeSuggestions,
 		p.writeThresholds, p.writeOutages, p.writePrivacyLoss, p.writeComparison,
 	} {
 		writeSection(table)

@@ -78,7 +78,7 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 	}
 	operatorIndexes := privacy.IndexOperators(relays)
 	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
-		coverage := computeCoverage(relays, operatorIndexes, inclusions, role)
+		coverage := ComputeCoverage(relays, operatorIndexes, inclusions, role)
 		if role == 0 {
 			totals.RelayCount, totals.IncludedCount = coverage.ListedCount, coverage.IncludedCount
 		}
@@ -90,7 +90,8 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 	return totals
 }
 
-func computeCoverage(relays *roster.Roster, operatorIndexes []int, inclusions []Inclusion, role roster.Role) (c Coverage) {
+// ComputeCoverage returns the coverage of role under inclusions. operatorIndexes is privacy.IndexOperators(relays).
+func ComputeCoverage(relays *roster.Roster, operatorIndexes []int, inclusions []Inclusion, role roster.Role) (c Coverage) {
 	operatorWeights := make([]struct{ included, excluded uint64 }, len(relays.Relays))
 	for index := range relays.Relays {
 		relay, operator := &relays.Relays[index], &operatorWeights[operatorIndexes[index]]

@@ -93,7 +93,7 @@ func (c *Client) fetchOnce(ctx context.Context, address *url.URL, maxSize int64)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		explanation, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		explanation, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
 		if response.StatusCode == http.StatusNotFound {
 			return nil, 0, ErrNotPublished
 		}
@@ -137,6 +137,7 @@ func (c *Client) ListRounds(ctx context.Context) ([]RoundEntry, error) {
 			return nil, fmt.Errorf("list of rounds: element %d (%.40q) is out of order or has inconsistent times", index, entry.ID)
 		}
 		entries[index] = NewRoundEntry(protocol.Times{ID: id, End: entry.End.Unix()}, replaceUnprintable(entry.State), replaceUnprintable(entry.Reason))
+		entries[index].GapReason = replaceUnprintable(entry.GapReason)
 	}
 	return entries, nil
 }
@@ -219,8 +220,10 @@ func (c *Client) ExplainError(ctx context.Context, id protocol.RoundID, err erro
 	if listErr != nil {
 		return errors.Join(err, listErr)
 	}
-	if index := slices.IndexFunc(entries, func(entry RoundEntry) bool { return entry.RoundID() == id }); index >= 0 {
-		return fmt.Errorf("%w (%s): %s", err, entries[index].State, entries[index].ExplainAbsence())
+	for entry := range FillTimeline(entries, id.Time(), id.Time().Add(time.Second), time.Now()) {
+		if entry.Reason != reasonBeforeFirst {
+			return fmt.Errorf("%w (%s): %s", err, entry.State, entry.ExplainAbsence())
+		}
 	}
 	return fmt.Errorf("%w: the collector lists no such round", err)
 }

@@ -50,6 +50,7 @@ func TestSeriesFormatsAgree(t *testing.T) {
 		Excluded:       map[int]protocol.Inclusion{3: protocol.NoReport},
 	})
 	collector.SetRound(firstRound+webtest.Day, ledger.Aborted, "=key \"lost\",\x1b[2J")
+	collector.SetGapReason(firstRound+webtest.Day, "keeper-2 did not answer\x1b")
 	collector.Publish(t, firstRound+3*webtest.Day, collector.DrawOutcome(firstRound))
 	collector.SetRound(firstRound+4*webtest.Day, ledger.Scheduled, "")
 	client := newClient(t, collector.StartServer(t), collector)
@@ -63,10 +64,10 @@ func TestSeriesFormatsAgree(t *testing.T) {
 		outputs[format] = output
 	}
 	for _, expected := range []string{
-		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false\n", publication.Round.Noise.Sigma(0, 9+4*1)),
-		",0.9,-10,counter,", ",0,0.9,,lower_bound,published,,false\n", ",1,,distinct,published,,false\n",
-		"\n20250107T000000Z,2025-01-07T00:00:00Z,,,,,,,missing,aborted,\"'=key \"\"lost\"\", [2J\",\n",
-		"\n20250108T000000Z,2025-01-08T00:00:00Z,,,,,,,missing,not_run,",
+		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false,,,\n", publication.Round.Noise.Sigma(0, 9+4*1)),
+		",0.9,-10,counter,", ",0,0.9,,lower_bound,published,,false,,,\n", ",1,,distinct,published,,false,,,\n",
+		"\n20250107T000000Z,2025-01-07T00:00:00Z,,,,,,,missing,aborted,\"'=key \"\"lost\"\", [2J\",,,,\n",
+		"\n20250108T000000Z,2025-01-08T00:00:00Z,,,,,,,missing,not_run,", "never started; keeper-2 did not answer",
 	} {
 		if !strings.Contains(outputs[results.FormatCSV], expected) {
 			t.Errorf("CSV lacks %q", expected)

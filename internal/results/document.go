@@ -36,6 +36,10 @@ type DocumentCounter struct {
 	Sigma     float64 `json:"sigma"`
 	// Implausible is the same for all bins of a statistic.
 	Implausible bool `json:"implausible"`
+	// The whole network's total with its 95% interval. All three are nil if no honest figure exists.
+	NetworkEstimate *int64 `json:"network_estimate"`
+	NetworkLow      *int64 `json:"network_low"`
+	NetworkHigh     *int64 `json:"network_high"`
 }
 
 // DocumentDistinct is a distinct count. If Saturated is set, Estimate is a lower bound.
@@ -64,7 +68,11 @@ func (v *View) BuildDocument() *Document {
 			continue
 		}
 		for index, bin := range statistic.ListBins() {
-			document.Counters = append(document.Counters, DocumentCounter{statistic.Name, bin, statistic.Values[index], statistic.Sigma, statistic.IsImplausible})
+			counter := DocumentCounter{Statistic: statistic.Name, Bin: bin, Value: statistic.Values[index], Sigma: statistic.Sigma, Implausible: statistic.IsImplausible}
+			if network, ok := statistic.EstimateNetwork(counter.Value); ok {
+				counter.NetworkEstimate, counter.NetworkLow, counter.NetworkHigh = &network.Value, &network.Low, &network.High
+			}
+			document.Counters = append(document.Counters, counter)
 		}
 	}
 	return document

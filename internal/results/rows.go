@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/estimate"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -56,8 +58,7 @@ func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
 	case FormatJSON:
 		return json.NewEncoder(output).Encode(v.BuildDocument())
 	case FormatCSV:
-		header, _, _ := csvEncoder.getFraming()
-		_, err := output.Write(csvEncoder.appendRound([]byte(header), v))
+		_, err := output.Write(csvEncoder.appendRound([]byte(CSVHeader), v))
 		return err
 	}
 	return v.writeTable(output, showsAllBins)
@@ -67,23 +68,27 @@ func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
 // cells that a statistic's rows share once, and appends only bin and values per row.
 type tidyEncoder struct {
 	header, separator, footer string
-	// labels has the text before each of the 12 cells, and then the end of the row.
-	labels [13]string
+	// labels has the text before each of the 15 cells, and then the end of the row.
+	labels [16]string
 	// null is the cell of an absent number or flag.
 	null         string
 	appendQuoted func(text []byte, cell string) []byte
 }
 
+// CSVHeader is the first line of every CSV file. New columns go last, because programs may read by position.
+const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible,network_estimate,network_low,network_high\n"
+
 var csvEncoder = &tidyEncoder{
-	header:       "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible\n",
-	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
+	header:       CSVHeader,
+	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
 	appendQuoted: appendCSVCell,
 }
 
 var jsonEncoder = &tidyEncoder{
 	header: "[", separator: ",", footer: "\n]\n", null: "null",
 	labels: [...]string{",\n" + `{"round":`, `,"start":`, `,"statistic":`, `,"bin":`, `,"value":`, `,"sigma":`,
-		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, `,"implausible":`, "}"},
+		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, `,"implausible":`,
+		`,"network_estimate":`, `,"network_low":`, `,"network_high":`, "}"},
 	appendQuoted: appendJSONString,
 }
 
@@ -100,23 +105,29 @@ func (e *tidyEncoder) appendCells(text []byte, firstColumn int, cells ...string)
 }
 
 func (e *tidyEncoder) appendRound(text []byte, view *View) []byte {
-	id, start := view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339)
-	for _, statistic := range view.Statistics {
-		beforeBin := e.appendCells(nil, 0, id, start, statistic.Name)
-		afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
-		afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, "")
-		afterEstimate = append(strconv.AppendBool(afterEstimate, statistic.IsImplausible), e.labels[12]...)
-		for index, bin := range statistic.ListBins() {
-			value := statistic.Values[index]
-			text = append(e.appendQuoted(append(text, beforeBin...), bin), e.labels[4]...)
-			text = append(strconv.AppendInt(text, value, 10), afterValue...)
-			if estimate, ok := statistic.Scale(value); ok {
-				text = strconv.AppendInt(text, estimate, 10)
-			} else {
-				text = append(text, e.null...)
-			}
-			text = append(text, afterEstimate...)
+	for index := range view.Statistics {
+		text = e.appendStatistic(text, view, &view.Statistics[index], "")
+	}
+	return text
+}
+
+// appendStatistic appends the row of selectedBin, or of every bin if it is empty.
+func (e *tidyEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBin string) []byte {
+	beforeBin := e.appendCells(nil, 0, view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339), statistic.Name)
+	afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
+	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, "")
+	afterEstimate = append(strconv.AppendBool(afterEstimate, statistic.IsImplausible), e.labels[12]...)
+	for index, bin := range statistic.ListBins() {
+		if selectedBin != "" && bin != selectedBin {
+			continue
 		}
+		value := statistic.Values[index]
+		text = append(e.appendQuoted(append(text, beforeBin...), bin), e.labels[4]...)
+		text = append(strconv.AppendInt(text, value, 10), afterValue...)
+		scaled, isScaled := statistic.Scale(value)
+		text = append(e.appendInteger(text, scaled, isScaled), afterEstimate...)
+		network, isEstimated := statistic.EstimateNetwork(value)
+		text = e.appendNetworkCells(text, network, isEstimated)
 	}
 	return text
 }
@@ -127,7 +138,34 @@ func (e *tidyEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
 		text = append(append(text, label...), e.null...)
 	}
 	text = e.appendCells(text, 8, string(KindMissing), entry.State, entry.ExplainAbsence())
-	return append(append(text, e.null...), e.labels[12]...)
+	return e.appendNetworkCells(append(append(text, e.null...), e.labels[12]...), estimate.Interval{}, false)
+}
+
+func (e *tidyEncoder) appendInteger(text []byte, value int64, isPresent bool) []byte {
+	if !isPresent {
+		return append(text, e.null...)
+	}
+	return strconv.AppendInt(text, value, 10)
+}
+
+// appendNetworkCells appends the last three cells and the end of the row.
+func (e *tidyEncoder) appendNetworkCells(text []byte, network estimate.Interval, isPresent bool) []byte {
+	for index, value := range [...]int64{network.Value, network.Low, network.High} {
+		text = append(e.appendInteger(text, value, isPresent), e.labels[13+index]...)
+	}
+	return text
+}
+
+// EncodeCSVRows returns one round's rows of the statistic name, without CSVHeader: that of bin, or all if bin is empty.
+// view is nil unless the round is published.
+func EncodeCSVRows(entry RoundEntry, view *View, name, bin string) []byte {
+	if view != nil {
+		if statistic := view.FindStatistic(name); statistic != nil && statistic.HasBin(bin) {
+			return csvEncoder.appendStatistic(nil, view, statistic, bin)
+		}
+		entry.Reason = strings.TrimSpace(name+" "+bin) + reasonNotMeasured
+	}
+	return csvEncoder.appendMissing(nil, entry)
 }
 
 func formatFloat(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

@@ -103,7 +103,7 @@ func (c *Client) encodeRound(ctx context.Context, entry RoundEntry, options Seri
 	*chunk = seriesChunk{encoder.appendRound(chunk.text[:0], view), view.Statistics}
 	for _, name := range options.Statistics {
 		if view.FindStatistic(name) == nil {
-			entry.Reason = name + " is not in this round's measurement"
+			entry.Reason = name + reasonNotMeasured
 			chunk.text = encoder.appendMissing(chunk.text, entry)
 		}
 	}

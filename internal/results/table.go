@@ -15,10 +15,10 @@ const (
 	maxTableBinCount   = 12
 	maxTableRelayCount = 10
 	// Columns have fixed widths, because a series is written before its last row is known.
-	tableRowLayout = "%-50s %20s %14s %9s | %15s  %s"
+	tableRowLayout = "%-44s %18s %32s | %20s %14s %9s  %s"
 	tableLegend    = `
+NETWORK ESTIMATE is the whole network's total. Its interval covers the noise, the excluded relays and errors of their weights.
 TOTAL is the exact sum over the included relays, with noise of standard deviation SIGMA; a distinct count is an estimate.
-SCALED ESTIMATE is TOTAL / COVERAGE: an extrapolation to the excluded relays, not a measurement.
 `
 )
 
@@ -36,7 +36,7 @@ func (e tableEncoder) appendRow(text []byte, round string, cells ...any) []byte 
 }
 
 func (e tableEncoder) getFraming() (header, separator, footer string) {
-	return string(e.appendRow(nil, "ROUND", "STATISTIC", "TOTAL", "SIGMA", "COVERAGE", "SCALED ESTIMATE", "")), "", tableLegend
+	return string(e.appendRow(nil, "ROUND", "STATISTIC", "NETWORK ESTIMATE", "95% INTERVAL", "TOTAL", "SIGMA", "COVERAGE", "")), "", tableLegend
 }
 
 func (e tableEncoder) appendRound(text []byte, view *View) []byte {
@@ -48,14 +48,14 @@ func (e tableEncoder) appendRound(text []byte, view *View) []byte {
 		}
 		sigma, coverage := FormatInteger(int64(math.Ceil(statistic.Sigma))), FormatPercent(statistic.Coverage)
 		for _, index := range statistic.SelectLargestBins(limit) {
-			value, scaled := statistic.Values[index], ""
-			if estimate, ok := statistic.Scale(value); ok {
-				scaled = FormatQuantity(float64(estimate), statistic.SumsBytes())
+			value, quantity, interval := statistic.Values[index], "-", "-"
+			if network, ok := statistic.EstimateNetwork(value); ok {
+				quantity, interval = FormatInterval(network, statistic.SumsBytes())
 			}
-			text = e.appendRow(text, id, statistic.Name+" "+bins[index], FormatInteger(value), sigma, coverage, scaled, statistic.annotateValue(value))
+			text = e.appendRow(text, id, statistic.Name+" "+bins[index], quantity, interval, FormatInteger(value), sigma, coverage, statistic.annotateValue(value))
 		}
 		if omittedCount := len(bins) - limit; omittedCount > 0 {
-			text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", statistic.Name, omittedCount), "", "", "", "", "select with --statistic")
+			text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", statistic.Name, omittedCount), "", "", "", "", "", "select with --statistic")
 		}
 	}
 	return text
@@ -93,8 +93,8 @@ func (v *View) DescribeRound() string {
 		v.Round.ID.Time().Format(time.RFC3339), v.Round.Times.EndTime().Format(time.RFC3339))
 	fmt.Fprintf(&text, "Privacy   epsilon %g and delta %g for the counters; epsilon %g with the distinct counts\n",
 		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
-	fmt.Fprintf(&text, "Included  %d of %d relays: %s of the guard weight, %s of the exit weight\n", v.Totals.IncludedCount,
-		v.Totals.RelayCount, FormatPercent(v.ComputeCoverage(roster.Guard)), FormatPercent(v.ComputeCoverage(roster.Exit)))
+	fmt.Fprintf(&text, "Included  %d of %d relays: %s, %s\n", v.Totals.IncludedCount,
+		v.Totals.RelayCount, v.DescribeCoverage(roster.Guard), v.DescribeCoverage(roster.Exit))
 	var excluded []Exclusion
 	if v.Result != nil {
 		_, excluded = v.ListRelays()
@@ -112,10 +112,8 @@ func (v *View) DescribeRound() string {
 	if topUp := v.DescribeTopUp(); topUp != "" {
 		fmt.Fprintf(&text, "Noise     %s\n", topUp)
 	}
-	for _, warning := range []string{v.DescribeImplausible(), v.DescribeRejections()} {
-		if warning != "" {
-			fmt.Fprintf(&text, "Warning   %s\n", warning)
-		}
+	for _, warning := range v.ListWarnings() {
+		fmt.Fprintf(&text, "Warning   %s\n", warning)
 	}
 	return text.String()
 }

@@ -19,8 +19,10 @@ const (
 )
 
 const (
-	reasonNoDescriptor = "the collectors did not agree on a descriptor, so the round never started"
+	reasonNoDescriptor = "no descriptor has the signatures of all collectors, so the round never started"
 	reasonBeforeFirst  = "before the first round that this collector lists"
+	// reasonNotMeasured follows the name of a statistic.
+	reasonNotMeasured = " is not in this round's measurement"
 )
 
 // RoundEntry is one element of /v1/rounds.
@@ -30,11 +32,13 @@ type RoundEntry struct {
 	End    time.Time `json:"end"`
 	State  string    `json:"state"`
 	Reason string    `json:"reason"`
+	// GapReason is what the collector knows about the rounds after this one that got no descriptor.
+	GapReason string `json:"gap_reason,omitempty"`
 }
 
 // NewRoundEntry returns the entry of the round with the given times.
 func NewRoundEntry(times protocol.Times, state, reason string) RoundEntry {
-	return RoundEntry{times.ID.String(), times.ID.Time(), times.EndTime(), state, reason}
+	return RoundEntry{ID: times.ID.String(), Start: times.ID.Time(), End: times.EndTime(), State: state, Reason: reason}
 }
 
 // RoundID returns the ID that follows from Start.
@@ -94,7 +98,11 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 			if index+1 < len(entries) {
 				nextStart = entries[index+1].Start
 			}
-			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), reasonNoDescriptor) {
+			reason := reasonNoDescriptor
+			if entry.GapReason != "" {
+				reason += "; " + entry.GapReason
+			}
+			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), reason) {
 				return
 			}
 		}

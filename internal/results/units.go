@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+
+	"github.com/kalvane/kalcount/internal/estimate"
 )
 
 var (
@@ -48,4 +50,34 @@ func FormatQuantity(value float64, isBytes bool) string {
 		decimalCount++
 	}
 	return strconv.FormatFloat(value, 'f', decimalCount, 64) + units[unitIndex]
+}
+
+// FormatInterval returns a value and its interval, such as "19.661 GB" and "19.641 to 19.681 GB". The digits give
+// half of the interval's width two significant ones, and the ends are rounded outward.
+func FormatInterval(interval estimate.Interval, isBytes bool) (quantity, ends string) {
+	magnitude, units := max(-float64(interval.Low), float64(interval.High)), countUnits
+	if isBytes {
+		units = byteUnits
+	}
+	unitIndex := 0
+	if isBytes || magnitude >= 1e6 {
+		unitIndex = int(math.Log10(max(magnitude, 1))) / 3
+	}
+	stepExponent := int(math.Log10(max((float64(interval.High)-float64(interval.Low))/20, 1)))
+	step, unit := int64(math.Pow10(stepExponent)), int64(math.Pow10(3*unitIndex))
+	// formatFloor rounds value + offset down to a multiple of step.
+	formatFloor := func(value, offset int64) string {
+		value += offset
+		value -= (value%step + step) % step
+		sign := ""
+		if value < 0 {
+			sign, value = "-", -value
+		}
+		text := sign + FormatInteger(value/unit)
+		if decimalCount := 3*unitIndex - stepExponent; decimalCount > 0 {
+			text += fmt.Sprintf(".%0*d", decimalCount, value%unit/step)
+		}
+		return text
+	}
+	return formatFloor(interval.Value, step/2) + units[unitIndex], formatFloor(interval.Low, 0) + " to " + formatFloor(interval.High, step-1) + units[unitIndex]
 }

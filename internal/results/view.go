@@ -3,7 +3,6 @@
 package results
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,104 +10,11 @@ import (
 	"strings"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
-
-const (
-	// ConfidenceSigmas is the half-width of a 95% confidence interval, in standard deviations.
-	ConfidenceSigmas = 1.96
-	// NoiseSigmas is the threshold below which a value is lost in the noise. Of 2,000 empty bins about 3 exceed it
-	// by chance, whereas 50 would exceed ConfidenceSigmas.
-	NoiseSigmas = 3
-)
-
-// Kind says how a value was obtained.
-type Kind string
-
-// The values of Kind.
-const (
-	// KindCounter is the exact sum of the included relays' counts and noise.
-	KindCounter Kind = "counter"
-	// KindDistinct is an estimate of a distinct count.
-	KindDistinct Kind = "distinct"
-	// KindLowerBound is the lower bound that a saturated sketch gives.
-	KindLowerBound Kind = "lower_bound"
-	// KindMissing marks the row of a round without a result.
-	KindMissing Kind = "missing"
-)
-
-// Statistic holds the values of one statistic or distinct count in one round.
-type Statistic struct {
-	Name string
-	Kind Kind
-	// Values has one element per bin. A distinct count has one, rounded to an integer.
-	Values []int64
-	// Sigma is the standard deviation of the error of each value, and 0 for KindLowerBound.
-	Sigma float64
-	// Coverage is the included share of the weight of the relays that see the statistic's events.
-	Coverage float64
-	// IsImplausible marks values that no honest traffic and noise explain. It applies to all bins.
-	IsImplausible bool
-	// Exactly one of Counter and Distinct is set.
-	Counter  *measurement.Statistic
-	Distinct *measurement.Distinct
-}
-
-// ListBins returns the name of each value.
-func (s *Statistic) ListBins() []string {
-	if s.Counter == nil {
-		return []string{""}
-	}
-	return s.Counter.BinNames()
-}
-
-// SumsBytes reports whether the names of the summed fields indicate that the values are in bytes.
-func (s *Statistic) SumsBytes() bool {
-	return s.Counter != nil && len(s.Counter.Sum) > 0 &&
-		!slices.ContainsFunc(s.Counter.Sum, func(field string) bool { return !strings.Contains(field, "bytes") })
-}
-
-// IsLostInNoise reports whether value cannot be distinguished from zero. An implausible value is not.
-func (s *Statistic) IsLostInNoise(value int64) bool {
-	return !s.IsImplausible && float64(value) < NoiseSigmas*s.Sigma
-}
-
-// Scale extrapolates value to the excluded relays, on the assumption that their traffic is proportional to their
-// weight. ok is false for a distinct count, which is not linear in the set of relays, and if Coverage is
-// so small that the estimate is undefined or overflows.
-func (s *Statistic) Scale(value int64) (estimate int64, ok bool) {
-	scaled := math.Round(float64(value) / s.Coverage)
-	return int64(scaled), s.Kind == KindCounter && math.Abs(scaled) < math.MaxInt64
-}
-
-// SelectLargestBins returns the indexes of the limit largest values, largest first. If there are no more than
-// limit bins, it returns all in their own order.
-func (s *Statistic) SelectLargestBins(limit int) []int {
-	indexes := make([]int, min(len(s.Values), limit))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	if len(s.Values) <= limit {
-		return indexes
-	}
-	s.SortBins(indexes)
-	for index := limit; index < len(s.Values); index++ {
-		if s.Values[index] > s.Values[indexes[limit-1]] {
-			indexes[limit-1] = index
-			s.SortBins(indexes)
-		}
-	}
-	return indexes
-}
-
-// SortBins sorts the indexes of bins by descending value.
-func (s *Statistic) SortBins(indexes []int) {
-	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(s.Values[b], s.Values[a]), a-b) })
-}
 
 // View is the readable form of a published round.
 type View struct {
@@ -120,8 +26,13 @@ type View struct {
 	Statistics []Statistic
 }
 
-// DescribeRejections returns a sentence on the rejected events if their count exceeds its noise, and else "".
-func (v *View) DescribeRejections() string {
+// ListWarnings returns the sentences that a reader of the round's figures must see.
+func (v *View) ListWarnings() []string {
+	return slices.DeleteFunc([]string{v.describeImplausible(), v.describeMissingEstimates(), v.describeRejections()}, func(text string) bool { return text == "" })
+}
+
+// describeRejections returns a sentence on the rejected events if their count exceeds its noise, and else "".
+func (v *View) describeRejections() string {
 	// v.Statistics may be a selection, so the statistic comes from a complete view.
 	rejected := &NewView(v.Round, v.Totals).Statistics[len(v.Round.Measurement.Statistics)-1]
 	if rejected.IsImplausible || rejected.IsLostInNoise(rejected.Values[0]) {
@@ -144,8 +55,8 @@ func (v *View) DescribeTopUp() string {
 	return "The total has the noise of only " + strings.Join(shortfalls, ", ") + ", so each collector added the rest. The stated errors include it."
 }
 
-// DescribeImplausible returns a sentence on the implausible statistics and distinct counts, or "" if there is none.
-func (v *View) DescribeImplausible() string {
+// describeImplausible returns a sentence on the implausible statistics and distinct counts, or "" if there is none.
+func (v *View) describeImplausible() string {
 	var names []string
 	for _, statistic := range v.Statistics {
 		if statistic.IsImplausible {
@@ -164,10 +75,14 @@ func NewView(round *protocol.Round, totals *protocol.Totals) *View {
 	view := &View{Round: round, Totals: totals}
 	for index, values := range round.SplitCounters(totals) {
 		counter, sigma := &round.Measurement.Statistics[index], round.ComputeSigma(totals, index)
-		view.Statistics = append(view.Statistics, Statistic{
+		statistic := Statistic{
 			Name: counter.Name, Kind: KindCounter, Values: values, Counter: counter, Sigma: sigma, Coverage: view.ComputeCoverage(counter.Role),
 			IsImplausible: protocol.IsImplausible(values, sigma, counter.ExpectedTotal.Float()),
-		})
+		}
+		if extrapolation, err := view.extrapolate(counter.Role); err == nil && !statistic.IsImplausible {
+			statistic.extrapolation = &extrapolation
+		}
+		view.Statistics = append(view.Statistics, statistic)
 	}
 	for index := range round.Measurement.Distincts {
 		distinct, estimate := &round.Measurement.Distincts[index], round.EstimateDistinct(totals, index)
@@ -212,16 +127,6 @@ func ParseStoredResult(chain network.Chain, data []byte) (*View, error) {
 		return nil, errors.New("stored result lacks its roster or proposal")
 	}
 	return newResultView(round, result), nil
-}
-
-// ComputeCoverage returns the included share of the weight of role, or of all relays if role is 0. It is 1 if the
-// roster lists no weight for role.
-func (v *View) ComputeCoverage(role roster.Role) float64 {
-	coverage := v.Totals.GetCoverage(role)
-	if coverage.ListedWeight == 0 {
-		return 1
-	}
-	return float64(coverage.IncludedWeight) / float64(coverage.ListedWeight)
 }
 
 // ComputeTotalEpsilon returns the sum of the counters' epsilon and that of each distinct count.

@@ -22,13 +22,9 @@ const (
 var hashSeed = maphash.MakeSeed()
 
 func (h *handler) addAPIRoutes() {
-	writeError := func(writer http.ResponseWriter, status int, message string) { http.Error(writer, message, status) }
-	h.addRoute("/v1/rounds", h.resolveRoundList, writeError)
-	h.addRoute("/v1/rounds/{id}/{file}", h.resolveRoundFile, writeError)
-	h.addRoute("/v1/", resolveNothing, writeError)
+	h.addRoute("/v1/rounds", h.resolveRoundList)
+	h.addRoute("/v1/rounds/{id}/{file}", h.resolveRoundFile)
 }
-
-func resolveNothing(*http.Request) (resource, error) { return resource{}, errNotFound }
 
 // hashValues returns a part of a cache key that changes whenever values do.
 func hashValues[Value comparable](values []Value) string {
@@ -44,6 +40,7 @@ func convertRounds(rounds []ledger.RoundInfo) []results.RoundEntry {
 	entries := make([]results.RoundEntry, len(rounds))
 	for index, round := range rounds {
 		entries[index] = results.NewRoundEntry(round.Times, string(round.State), round.Reason)
+		entries[index].GapReason = round.GapReason
 	}
 	return entries
 }
@@ -59,7 +56,7 @@ func (h *handler) resolveRoundList(*http.Request) (resource, error) {
 func parseRoundID(text string) (protocol.RoundID, error) {
 	id, err := protocol.ParseRoundID(text)
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", errNotFound, err)
+		return 0, notFoundError(err.Error())
 	}
 	return id, nil
 }
@@ -89,7 +86,7 @@ func (h *handler) resolveRoundFile(request *http.Request) (resource, error) {
 		target.contentType, target.cacheControl, target.isRendered = typeCSV, cacheOneHour, true
 		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatCSV) }
 	default:
-		return resource{}, errNotFound
+		return resolveNothing(request)
 	}
 	return target, nil
 }

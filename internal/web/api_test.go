@@ -96,7 +96,7 @@ func TestTotalsDocument(t *testing.T) {
 	body := getBody(t, web.NewHandler(collector.GetSource()), "/v1/rounds/20250106T000000Z/totals.json")
 	requireText(t, body, `"round":"20250106T000000Z"`, `"epsilon":0.3,"delta":1e-11,"total_epsilon":0.8`,
 		`"excluded":[{"relay":"relay-2","reason":"no_report"}]`, `"coverage":{"guard":1,"exit":0.75}`,
-		fmt.Sprintf(`{"statistic":"exit_circuits","bin":"","value":-7,"sigma":%v,"implausible":false}`, publication.Round.ComputeSigma(&publication.Result.Totals, 0)),
+		fmt.Sprintf(`{"statistic":"exit_circuits","bin":"","value":-7,"sigma":%v,"implausible":false,"network_estimate":-9,`, publication.Round.ComputeSigma(&publication.Result.Totals, 0)),
 		`{"statistic":"exit_bytes_by_port_class","bin":"web","value":9007199254740993,`, `"saturated":false`)
 	var document struct {
 		Included []string
@@ -121,7 +121,7 @@ func TestLedgerErrors(t *testing.T) {
 	collector := webtest.NewCollector(2, 10)
 	handler := web.NewHandler(collector.GetSource())
 	collector.SetFailure(fmt.Errorf("read: %w", ledger.ErrCatchingUp))
-	for _, path := range []string{"/", "/v1/rounds", "/v1/rounds/20250106T000000Z/result", "/v1/rounds/20250106T000000Z/summary", "/v1/rounds/20250106T000000Z/totals.csv"} {
+	for _, path := range []string{"/rounds/20250106T000000Z", "/v1/rounds", "/v1/rounds/20250106T000000Z/result", "/v1/rounds/20250106T000000Z/summary", "/v1/rounds/20250106T000000Z/totals.csv"} {
 		if header := getResponse(t, handler, path, http.StatusServiceUnavailable).Header(); header.Get("Retry-After") == "" || header.Get("Cache-Control") != "no-store" {
 			t.Errorf("503 for %s has the headers %v", path, header)
 		}

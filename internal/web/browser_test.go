@@ -3,7 +3,6 @@ package web_test
 import (
 	"context"
 	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,11 +15,6 @@ import (
 	cdplog "github.com/chromedp/cdproto/log"
 	cdpnetwork "github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
-
-	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/web/webtest"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "write screenshots of the site to this directory")
@@ -97,6 +91,49 @@ func (b *browser) evaluateText(expression string) string {
 	return text
 }
 
+// readPage opens address and returns the text that is visible.
+func (b *browser) readPage(address string) string {
+	b.t.Helper()
+	b.runSteps(chromedp.Navigate(address))
+	return b.evaluateText("document.body.innerText")
+}
+
+// waitUntil polls expression, because a page without scripts runs no timer.
+func (b *browser) waitUntil(expression string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); b.evaluateText(expression) != "true"; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("%s is still false", expression)
+		}
+	}
+}
+
+// listBrokenWords is an expression for the words of up to 16 letters and digits that span two lines.
+const listBrokenWords = `(() => {
+	const broken = [], walker = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT), range = document.createRange();
+	while (walker.nextNode()) {
+		if (walker.currentNode.parentElement.closest("code, pre, svg")) continue;
+		for (const word of walker.currentNode.data.matchAll(/[A-Za-z]+|[0-9][0-9,.]*/g)) {
+			range.setStart(walker.currentNode, word.index);
+			range.setEnd(walker.currentNode, word.index + word[0].length);
+			if (word[0].length <= 16 && range.getClientRects().length > 1) broken.push(word[0]);
+		}
+	}
+	return broken;
+})()`
+
+// checkLayout requires that the page fits the window's width without breaking a word.
+func (b *browser) checkLayout() {
+	b.t.Helper()
+	address := b.evaluateText("location.href + ' at ' + innerWidth")
+	if overflow := b.evaluateText("document.documentElement.scrollWidth - document.documentElement.clientWidth"); overflow != "0" {
+		b.t.Errorf("%s is %s pixels too wide", address, overflow)
+	}
+	if words := b.evaluateText(listBrokenWords); words != "" {
+		b.t.Errorf("%s breaks the words %.200s", address, words)
+	}
+}
+
 // clickThrough clicks an element, waits for the next page and requires that it shows expected.
 func (b *browser) clickThrough(selector, expected string) {
 	b.t.Helper()
@@ -111,85 +148,4 @@ func (b *browser) saveScreenshot(name string, capture chromedp.Action[[]byte]) {
 		b.requireSuccess(err)
 		b.requireSuccess(os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o644))
 	}
-}
-
-// newSampleCollector returns 40 days of synthetic rounds, of which one is aborted and two never started.
-func newSampleCollector(t *testing.T, relayCount int) *webtest.Collector {
-	collector, today := webtest.NewCollector(6, relayCount), webtest.GetToday()
-	for age := protocol.RoundID(1); age <= 40; age++ {
-		if id := today - age*webtest.Day; age == 9 {
-			collector.SetRound(id, ledger.Aborted, "round key lost by keeper-3")
-		} else if age != 21 && age != 22 {
-			collector.Publish(t, id, collector.DrawOutcome(id))
-		}
-	}
-	collector.SetRound(today, ledger.Counting, "")
-	collector.SetProgress(node.RoundProgress{
-		ID: today.String(), State: "counting", Detail: "waiting for the round to end",
-		ListedCount: relayCount, RequiredCount: relayCount * 85 / 100, EnrolledCount: relayCount * 98 / 100,
-	})
-	return collector
-}
-
-func TestBrowserLayout(t *testing.T) {
-	relayCount := 300
-	if *screenshotDirectory != "" {
-		relayCount = 6500
-	}
-	baseURL, today := newSampleCollector(t, relayCount).StartServer(t), webtest.GetToday()
-	b := startBrowser(t, baseURL)
-	paths := map[string]string{
-		"overview": "/", "statistics": "/statistics", "rounds": "/rounds", "about": "/about",
-		"statistic": "/statistic?name=guard_clients", "classes": "/statistic?name=exit_bytes_by_port_class&rounds=90",
-		"ports": "/statistic?name=exit_streams_by_port", "noise": "/statistic?name=exit_bytes_by_port&bin=7",
-		"round": fmt.Sprint("/rounds/", today-webtest.Day), "open": fmt.Sprint("/rounds/", today),
-		"relays": fmt.Sprint("/rounds/", today-webtest.Day, "/relays"),
-	}
-	backgrounds := map[string]bool{}
-	for colorScheme, width := range map[string]int64{"light": 1200, "dark": 360} {
-		b.setDisplay(width, 800, colorScheme)
-		for name, path := range paths {
-			b.runSteps(chromedp.Navigate(baseURL + path))
-			if overflow := b.evaluateText("document.documentElement.scrollWidth - document.documentElement.clientWidth"); overflow != "0" {
-				t.Errorf("%s is %s pixels wider than a window of %d", path, overflow, width)
-			}
-			backgrounds[b.evaluateText("getComputedStyle(document.body).backgroundColor")] = true
-			b.saveScreenshot(name+"-"+colorScheme, chromedp.FullScreenshot(100))
-		}
-	}
-	if len(backgrounds) != 2 {
-		t.Errorf("pages have the backgrounds %v, expected one per color scheme", backgrounds)
-	}
-	b.setDisplay(1200, 950, "light")
-	b.runSteps(chromedp.Navigate(baseURL))
-	if drawnCount := b.evaluateText(`[...document.querySelectorAll("path.band")].filter(band => band.getBoundingClientRect().width > 300).length`); drawnCount != "6" {
-		t.Errorf("overview draws %s confidence bands, expected 6", drawnCount)
-	}
-	b.saveScreenshot("results-site", chromedp.CaptureScreenshot())
-}
-
-func TestBrowserNavigation(t *testing.T) {
-	collector := newSampleCollector(t, 300)
-	baseURL := collector.StartServer(t)
-	b := startBrowser(t, baseURL)
-	b.runSteps(chromedp.Navigate(baseURL))
-	b.clickThrough(`//a[text()="Bytes by port class"]`, "All 4 bins")
-	b.clickThrough(`//a[text()="p2p"]`, "round key lost by keeper-3")
-	b.clickThrough(`(//tbody//a)[1]`, "Epsilon, counters")
-	b.runSteps(chromedp.SendKeys(`//input[@name="search"]`, "RELAY-123"))
-	b.clickThrough(`//button`, "operator-123")
-}
-
-func TestBrowserFollowsOpenRound(t *testing.T) {
-	collector := webtest.NewCollector(2, 10)
-	collector.Measurement.Schedule.RoundDuration, collector.Measurement.Schedule.EnrollWindow = time.Minute, time.Second
-	id := protocol.RoundID(time.Now().Truncate(time.Minute).Unix())
-	collector.SetRound(id, ledger.Counting, "")
-	baseURL := collector.StartServer(t)
-	b := startBrowser(t, baseURL)
-	b.runSteps(chromedp.Navigate(fmt.Sprint(baseURL, "/rounds/", id)))
-	collector.SetProgress(node.RoundProgress{ID: id.String(), ListedCount: 10, RequiredCount: 9, EnrolledCount: 7})
-	b.runSteps(chromedp.WaitReady(`//progress[@value="7"]`))
-	collector.Publish(t, id, collector.DrawOutcome(id))
-	b.runSteps(chromedp.WaitReady(`//a[text()="totals.csv"]`))
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxMarkerCount is the number of points above which only isolated and saturated ones get a marker.
+	// maxMarkerCount is the number of points above which only isolated and flagged ones get a marker.
 	maxMarkerCount = 45
 	// minRelativeSpan keeps tick labels of three significant digits distinct.
 	minRelativeSpan = 0.06
@@ -40,7 +40,8 @@ type chartTick struct {
 type chartColumn struct {
 	X       float64
 	Tooltip string
-	IsGap   bool
+	// Class is "column" for a value, "gap" for a round without a usable one, or "unmeasured".
+	Class string
 }
 
 type chartMarker struct {
@@ -55,7 +56,7 @@ func newAxis(points []point) axis {
 	low, high := math.Inf(1), math.Inf(-1)
 	for _, p := range points {
 		if p.Absence == "" {
-			low, high = min(low, float64(p.Value)-p.margin), max(high, float64(p.Value)+p.margin)
+			low, high = min(low, float64(p.interval.Low)), max(high, float64(p.interval.High))
 		}
 	}
 	if low > high {
@@ -83,7 +84,7 @@ func newChart(title string, t *trend) *chart {
 	for index := range t.points {
 		if p := &t.points[index]; p.IsImplausible {
 			p.Absence, p.definition = p.describe(), codec.Digest{}
-		} else if p.Absence != "" {
+		} else if p.Absence != "" && !p.isUnmeasured {
 			p.Absence = "no result, " + p.Absence
 		}
 	}
@@ -97,11 +98,15 @@ func newChart(title string, t *trend) *chart {
 	for index := range t.points {
 		p, x := &t.points[index], float64(index)*c.ColumnWidth
 		if p.Absence != "" {
-			c.Columns = append(c.Columns, chartColumn{x, formatPeriod(p.Entry) + ": " + p.Absence, true})
+			column := chartColumn{x, formatPeriod(p.Entry) + ": " + p.Absence, "gap"}
+			if p.isUnmeasured {
+				column.Class = "unmeasured"
+			}
+			c.Columns = append(c.Columns, column)
 			runStart = index + 1
 			continue
 		}
-		c.Columns = append(c.Columns, chartColumn{x, formatPeriod(p.Entry) + ": " + p.describe(), false})
+		c.Columns = append(c.Columns, chartColumn{x, formatPeriod(p.Entry) + ": " + p.describe(), "column"})
 		if previous != nil && previous.definition != p.definition {
 			c.Changes = append(c.Changes, x)
 		}
@@ -121,7 +126,7 @@ func (c *chart) addRun(yAxis axis, firstIndex int, points []point, marksAll bool
 	}
 	var line, upper, lower []string
 	for index, p := range points {
-		column, value := float64(firstIndex+index)+0.5, float64(p.Value)
+		column, value := float64(firstIndex+index)+0.5, float64(p.interval.Value)
 		line = append(line, formatVertex(column, value))
 		// The band of a single point needs a width of its own.
 		bandColumns := []float64{column}
@@ -130,15 +135,17 @@ func (c *chart) addRun(yAxis axis, firstIndex int, points []point, marksAll bool
 			bandColumns = []float64{column - halfWidth, column + halfWidth}
 		}
 		for _, bandColumn := range bandColumns {
-			upper, lower = append(upper, formatVertex(bandColumn, value+p.margin)), append(lower, formatVertex(bandColumn, value-p.margin))
+			upper, lower = append(upper, formatVertex(bandColumn, float64(p.interval.High))), append(lower, formatVertex(bandColumn, float64(p.interval.Low)))
 		}
 		marker := chartMarker{column * c.ColumnWidth, yAxis.computePosition(value), "value"}
 		if p.IsSaturated {
 			marker.Class = "saturated"
 		} else if p.IsLost {
 			marker.Class = "lost"
+		} else if p.IsPartial {
+			marker.Class = "partial"
 		}
-		if marksAll || len(points) == 1 || p.IsLost {
+		if marksAll || len(points) == 1 || marker.Class != "value" {
 			c.Markers = append(c.Markers, marker)
 		}
 	}

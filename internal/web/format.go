@@ -4,26 +4,28 @@ import (
 	"cmp"
 	"fmt"
 	"html/template"
-	"math"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
+const timeLayout = "2 Jan 2006, 15:04:05 UTC"
+
 var templateFunctions = template.FuncMap{
 	"formatCount":    func(count int) string { return results.FormatInteger(int64(count)) },
 	"formatBound":    func(bound uint64) string { return results.FormatInteger(int64(bound)) },
-	"formatInteger":  results.FormatInteger,
 	"formatPercent":  results.FormatPercent,
 	"formatDuration": formatDuration,
 	"formatPeriod":   formatPeriod,
 	"formatState":    func(state string) string { return strings.ReplaceAll(state, "_", " ") },
-	"formatTime":     func(instant time.Time) string { return instant.UTC().Format("2 Jan 2006, 15:04:05 UTC") },
+	"formatTime":     func(instant time.Time) string { return instant.UTC().Format(timeLayout) },
+	"listOutcomes":   func() any { return relayOutcomes },
 	"formatShare":    func(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) },
 }
 
@@ -100,63 +102,24 @@ func describeStatistic(statistic *results.Statistic) string {
 	return text + "."
 }
 
-// figure is one value with its uncertainty, ready to print.
-type figure struct {
-	Value int64
-	// Quantity is the value in readable units, and Margin the half-width of its 95% interval.
-	Quantity, Margin string
-	// RelativeMargin is Margin as a percentage of the value. It is empty if the value is lost in the noise.
-	RelativeMargin string
-	// Scaled is the estimate for all listed relays. It is empty if there is none.
-	Scaled                             string
-	Coverage                           float64
-	IsLost, IsSaturated, IsImplausible bool
-}
-
-func newFigure(statistic *results.Statistic, binIndex int) figure {
-	value, isBytes := statistic.Values[binIndex], statistic.SumsBytes()
-	f := figure{
-		Value: value, Coverage: statistic.Coverage, Quantity: results.FormatQuantity(float64(value), isBytes),
-		Margin: results.FormatQuantity(results.ConfidenceSigmas*statistic.Sigma, isBytes),
-		IsLost: statistic.IsLostInNoise(value), IsSaturated: statistic.Kind == results.KindLowerBound, IsImplausible: statistic.IsImplausible,
-	}
-	if !f.IsLost && !f.IsSaturated && !f.IsImplausible && value > 0 {
-		percent := 100 * results.ConfidenceSigmas * statistic.Sigma / float64(value)
-		f.RelativeMargin = fmt.Sprintf("%.*f%%", min(max(1-int(math.Floor(math.Log10(percent))), 0), 9), percent)
-	}
-	if estimate, ok := statistic.Scale(value); ok {
-		f.Scaled = results.FormatQuantity(float64(estimate), isBytes)
-	}
-	return f
-}
-
-// describe returns the figure as plain text.
-func (f figure) describe() string {
-	switch {
-	case f.IsImplausible:
-		return f.Quantity + " (implausible)"
-	case f.IsSaturated:
-		return "at least " + f.Quantity + " (saturated)"
-	case f.IsLost:
-		return f.Quantity + " ± " + f.Margin + " (lost in the noise)"
-	}
-	return f.Quantity + " ± " + f.Margin
-}
-
 // heading introduces a statistic and links to its page.
 type heading struct {
 	Name, Title, Description, Link string
 }
 
-// buildStatisticLink returns the URL of a statistic, or of one bin, that keeps the period of query.
-func buildStatisticLink(query url.Values, name, bin string) string {
+// encodeStatisticQuery returns the query that selects a statistic, or one bin, and keeps the period of query.
+func encodeStatisticQuery(query url.Values, name, bin string) string {
 	values := url.Values{}
 	for key, value := range map[string]string{"name": name, "bin": bin, "rounds": query.Get("rounds"), "until": query.Get("until")} {
 		if value != "" {
 			values.Set(key, value)
 		}
 	}
-	return "/statistic?" + values.Encode()
+	return values.Encode()
+}
+
+func buildStatisticLink(query url.Values, name, bin string) string {
+	return "/statistic?" + encodeStatisticQuery(query, name, bin)
 }
 
 func newHeading(query url.Values, statistic *results.Statistic) heading {
@@ -164,36 +127,38 @@ func newHeading(query url.Values, statistic *results.Statistic) heading {
 	return heading{statistic.Name, title, describeStatistic(statistic), buildStatisticLink(query, statistic.Name, "")}
 }
 
-// bar is one bin of a breakdown.
-type bar struct {
-	figure
-	Bin, Link string
-	// Share is relative to the sum of all bins, and empty if that sum is lost in the noise.
-	Share string
-	// Length, Low and High are shares of the chart's width: the value and the ends of its interval.
-	Length, Low, High float64
+// describeBin says which events a bin takes, if its name does not. It lists up to maxMemberCount members of a class.
+func describeBin(counter *measurement.Statistic, binIndex, maxMemberCount int) string {
+	switch {
+	case counter == nil || counter.GroupBy == "" || len(counter.Edges) > 0:
+		return ""
+	case binIndex < len(counter.Classes):
+		var members []string
+		for _, integers := range counter.Classes[binIndex].Members.Ranges {
+			members = append(members, integers.String())
+		}
+		members = append(members, counter.Classes[binIndex].Members.Strings...)
+		if omittedCount := len(members) - maxMemberCount; omittedCount > 0 {
+			members = append(members[:maxMemberCount], fmt.Sprintf("and %d more", omittedCount))
+		}
+		return counter.GroupBy + " " + strings.Join(members, ", ")
+	case binIndex < counter.BinCount()-1:
+		return ""
+	case len(counter.Classes) > 0:
+		return fmt.Sprintf("any %s that is in none of the classes", counter.GroupBy)
+	}
+	return fmt.Sprintf("any %s but the %s with a bin of their own", counter.GroupBy, results.FormatInteger(int64(binIndex)))
 }
 
-// newBars returns the bars of the given bins.
-func newBars(query url.Values, statistic *results.Statistic, binIndexes []int) []bar {
-	bins, margin := statistic.ListBins(), results.ConfidenceSigmas*statistic.Sigma
-	width := max(float64(slices.Max(statistic.Values)), 0) + margin
-	sum := 0.0
-	for _, value := range statistic.Values {
-		sum += float64(value)
-	}
-	sumVariance := statistic.Sigma * statistic.Sigma * float64(len(bins))
-	hasShares := !statistic.IsImplausible && sum > 0 && sum*sum > results.NoiseSigmas*results.NoiseSigmas*sumVariance
-	bars := make([]bar, len(binIndexes))
-	for index, binIndex := range binIndexes {
-		value := float64(statistic.Values[binIndex])
-		bars[index] = bar{
-			figure: newFigure(statistic, binIndex), Bin: bins[binIndex], Link: buildStatisticLink(query, statistic.Name, bins[binIndex]),
-			Length: max(value, 0) / width, Low: max(value-margin, 0) / width, High: max(value+margin, 0) / width,
-		}
-		if hasShares && !bars[index].IsLost {
-			bars[index].Share = results.FormatPercent(min(value/sum, 1))
+// formatAge returns a duration in its largest unit that gives at least 2, rounded down.
+func formatAge(age time.Duration) string {
+	for _, unit := range []struct {
+		duration time.Duration
+		name     string
+	}{{24 * time.Hour, "days"}, {time.Hour, "hours"}, {time.Minute, "minutes"}} {
+		if age >= 2*unit.duration {
+			return fmt.Sprintf("%d %s", age/unit.duration, unit.name)
 		}
 	}
-	return bars
+	return fmt.Sprintf("%d seconds", age/time.Second)
 }

@@ -6,8 +6,7 @@ package web
 
 import (
 	"context"
-	"errors"
-	"log/slog"
+	"mime"
 	"net/http"
 	"strconv"
 	"time"
@@ -25,16 +24,11 @@ const (
 	minWriteTime      = 20 * time.Second
 	minBytesPerSecond = 32 << 10
 
-	securityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+	securityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; frame-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'self'"
 	// A published round never changes. Any other response must be fetched again, a 404 above all.
 	cacheForever = "public, max-age=31536000, immutable"
 	cacheOneHour = "public, max-age=3600"
 	cacheNever   = "no-store"
-)
-
-var (
-	errNotFound   = errors.New("not found")
-	errOverloaded = errors.New("collector is serving too many requests")
 )
 
 // Ledger is the part of *ledger.Ledger that is public.
@@ -94,19 +88,10 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // addRoute serves GET requests that match pattern with the resource that resolve returns.
-func (h *handler) addRoute(pattern string, resolve func(*http.Request) (resource, error), writeError func(http.ResponseWriter, int, string)) {
+func (h *handler) addRoute(pattern string, resolve func(*http.Request) (resource, error)) {
 	h.mux.HandleFunc("GET "+pattern, func(writer http.ResponseWriter, request *http.Request) {
-		switch err := h.serveResource(writer, request, resolve); {
-		case err == nil:
-		case errors.Is(err, errNotFound), errors.Is(err, ledger.ErrNotPublished):
-			writeError(writer, http.StatusNotFound, err.Error())
-		case errors.Is(err, errOverloaded), errors.Is(err, ledger.ErrCatchingUp):
-			writer.Header().Set("Retry-After", "1")
-			writeError(writer, http.StatusServiceUnavailable, err.Error())
-		default:
-			// The error can name local paths, so only the log has it.
-			slog.Error("public request failed", "route", pattern, "error", err)
-			writeError(writer, http.StatusInternalServerError, "collector cannot read its stored results")
+		if err := h.serveResource(writer, request, resolve); err != nil {
+			h.writeError(writer, request, err)
 		}
 	})
 }
@@ -190,7 +175,7 @@ func writeBody(writer http.ResponseWriter, target resource, data []byte) {
 	header.Set("Content-Length", strconv.Itoa(len(data)))
 	header.Set("Cache-Control", target.cacheControl)
 	if target.fileName != "" {
-		header.Set("Content-Disposition", `attachment; filename="`+target.fileName+`"`)
+		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": target.fileName}))
 	}
 	// Errors mean that the client has disconnected, or that writer is not a connection and has no deadline.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(minWriteTime + time.Duration(len(data)/minBytesPerSecond)*time.Second))

@@ -1,23 +1,20 @@
 package web
 
 import (
-	"fmt"
+	"cmp"
 	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const (
 	roundListLength = 60
 	// maxRelayPreviewCount limits the included and the excluded relays that a round's page names.
 	maxRelayPreviewCount = 20
-	// An open round's page reloads about refreshesPerRound times per round, within these limits.
+	// An open round's frame reloads about refreshesPerRound times per round, within these limits.
 	refreshesPerRound                    = 60
 	minRefreshSeconds, maxRefreshSeconds = 2, 30
 )
@@ -36,11 +33,9 @@ func (p *pageRequest) buildRoundList() (any, error) {
 	var rows []roundRow
 	for _, entry := range slices.Backward(w.Entries) {
 		row := roundRow{RoundEntry: entry}
-		if entry.State == results.StatePublished {
-			view, err := p.loadSummary(entry.RoundID())
-			if err != nil {
-				return nil, err
-			}
+		if view, err := p.loadSummaryIfPublished(entry); err != nil {
+			return nil, err
+		} else if view != nil {
 			row.IncludedCount, row.RelayCount = view.Totals.IncludedCount, view.Totals.RelayCount
 		}
 		rows = append(rows, row)
@@ -52,113 +47,78 @@ func (p *pageRequest) buildRoundList() (any, error) {
 	}{p.newPage("Rounds", "/rounds"), w, rows}, nil
 }
 
-// relayRow is a relay of a published round.
-type relayRow struct {
-	*roster.Relay
-	Inclusion protocol.Inclusion
+// findNextRound returns the round after entry, which may never have started, or nil.
+func (p *pageRequest) findNextRound(entry results.RoundEntry) *results.RoundEntry {
+	for next := range results.FillTimeline(p.entries, entry.Start.Add(time.Second), p.now.AddDate(10, 0, 0), p.now) {
+		return &next
+	}
+	return nil
 }
 
-// IsIncluded reports whether the relay's counts are in the totals.
-func (r relayRow) IsIncluded() bool { return r.Inclusion == protocol.Included }
-
-// DescribeInclusion returns the relay's outcome in words.
-func (r relayRow) DescribeInclusion() string {
-	return map[protocol.Inclusion]string{
-		protocol.NotEnrolled:   "did not enroll",
-		protocol.NoReport:      "sent no report by the deadline",
-		protocol.InvalidReport: "sent an invalid report",
-		protocol.Included:      "included",
-	}[r.Inclusion]
+// roundStatus is the content of the frame that follows an open round. Only the frame reloads, because a reload of the
+// page would reset the keyboard focus.
+type roundStatus struct {
+	Entry   results.RoundEntry
+	Earlier *results.RoundEntry
+	// Progress is set while this collector works on the round, and RefreshSeconds while the round is open.
+	Progress       *node.RoundProgress
+	RefreshSeconds int
 }
 
-// listRelays returns the relays whose name or operator contains search, in any letter case.
-func listRelays(result *protocol.Result, search string) (included, excluded []relayRow) {
-	search = strings.ToLower(search)
-	for index, inclusion := range result.Proposal.Inclusions {
-		row := relayRow{&result.Roster.Relays[index], inclusion}
-		switch {
-		case !strings.Contains(strings.ToLower(row.Name), search) && !strings.Contains(strings.ToLower(row.Operator), search):
-		case row.IsIncluded():
-			included = append(included, row)
-		default:
-			excluded = append(excluded, row)
+func (p *pageRequest) findRoundStatus() (status roundStatus, err error) {
+	id, err := parseRoundID(p.roundID)
+	if err != nil {
+		return status, err
+	}
+	timeline := p.listTimeline(id.Time().Add(time.Second), 2)
+	if len(timeline) == 0 || timeline[len(timeline)-1].ID != p.roundID {
+		return status, cmp.Or[error](p.catchUpError, notFoundError("no round starts at "+id.Time().Format(timeLayout)))
+	}
+	status.Entry = timeline[len(timeline)-1]
+	if len(timeline) > 1 {
+		status.Earlier = &timeline[0]
+	}
+	if entry := status.Entry; entry.IsOpen() {
+		status.RefreshSeconds = min(max(int(entry.End.Sub(entry.Start).Seconds())/refreshesPerRound, minRefreshSeconds), maxRefreshSeconds)
+		if index := slices.IndexFunc(p.health.Rounds, func(round node.RoundProgress) bool { return round.ID == p.roundID }); index >= 0 {
+			status.Progress = &p.health.Rounds[index]
 		}
 	}
-	return included, excluded
+	return status, nil
 }
+
+func (p *pageRequest) buildProgressFrame() (any, error) { return p.findRoundStatus() }
 
 type roundPage struct {
 	page
-	Entry          results.RoundEntry
-	Earlier, Later *results.RoundEntry
-	// Progress is set while this collector works on the round.
-	Progress *node.RoundProgress
+	roundStatus
+	Later *results.RoundEntry
 
 	// The other fields are set if the round is published.
 	Published          *published
 	Table              statisticTable
 	Included, Excluded []relayRow
 	ExcludedCount      int
-	// Search is the initial text of the search form.
-	Search string
+	Form               searchForm
 }
 
 func (p *pageRequest) buildRoundPage() (any, error) {
-	id, err := parseRoundID(p.roundID)
+	status, err := p.findRoundStatus()
 	if err != nil {
 		return nil, err
 	}
-	timeline := p.listTimeline(id.Time().Add(time.Second), 2)
-	if len(timeline) == 0 || timeline[len(timeline)-1].ID != p.roundID {
-		return nil, fmt.Errorf("%w: there is no round %s", errNotFound, id)
-	}
-	entry := timeline[len(timeline)-1]
-	data := roundPage{page: p.newPage("Round of "+formatPeriod(entry), "/rounds"), Entry: entry}
-	if len(timeline) > 1 {
-		data.Earlier = &timeline[0]
-	}
-	for later := range results.FillTimeline(p.entries, entry.Start.Add(time.Second), p.now.AddDate(10, 0, 0), p.now) {
-		data.Later = &later
-		break
-	}
-	if entry.IsOpen() {
-		data.RefreshSeconds = min(max(int(entry.End.Sub(entry.Start).Seconds())/refreshesPerRound, minRefreshSeconds), maxRefreshSeconds)
-		if len(p.progress) > 0 {
-			data.Progress = &p.progress[0]
-		}
-	}
-	if entry.State != results.StatePublished {
+	data := roundPage{page: p.newPage("Round of "+formatPeriod(status.Entry), "/rounds"), roundStatus: status, Later: p.findNextRound(status.Entry)}
+	if !isPublished(status.Entry) {
 		return data, nil
 	}
-	view, err := p.loadResult(id)
+	view, err := p.loadResult(status.Entry.RoundID())
 	if err != nil {
 		return nil, err
 	}
-	included, excluded := listRelays(view.Result, "")
+	relays, includedCount := listRelays(view.Result, "")
+	excluded, included := relays[:len(relays)-includedCount], relays[len(relays)-includedCount:]
 	data.Published, data.Table = newPublished(view), p.buildStatisticTable(view, url.Values{"until": {p.roundID}})
 	data.Included, data.Excluded = included[:min(len(included), maxRelayPreviewCount)], excluded[:min(len(excluded), maxRelayPreviewCount)]
-	data.ExcludedCount = len(excluded)
+	data.ExcludedCount, data.Form = len(excluded), searchForm{Action: p.url.Path + "/relays"}
 	return data, nil
-}
-
-func (p *pageRequest) buildRelayList() (any, error) {
-	id, err := parseRoundID(p.roundID)
-	if err != nil {
-		return nil, err
-	}
-	view, err := p.loadResult(id)
-	if err != nil {
-		return nil, err
-	}
-	entry, search := newPublished(view).Entry, strings.TrimSpace(p.query.Get("search"))
-	included, excluded := listRelays(view.Result, search)
-	rows, links := selectPage(p, slices.Concat(excluded, included))
-	return struct {
-		page
-		Entry                        results.RoundEntry
-		Search                       string
-		IncludedCount, ExcludedCount int
-		Rows                         []relayRow
-		Pager                        pager
-	}{p.newPage("Relays of "+formatPeriod(entry), "/rounds"), entry, search, len(included), len(excluded), rows, links}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"embed"
+	"errors"
 	"fmt"
 	"html/template"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
@@ -38,8 +40,7 @@ type page struct {
 	Network string
 	// Section is the path of the current navigation link.
 	Section string
-	// RefreshSeconds makes the browser reload the page. It is 0 for none.
-	RefreshSeconds int
+	Notices []notice
 }
 
 // pageRequest holds everything that a page depends on besides published rounds, which never change.
@@ -49,9 +50,10 @@ type pageRequest struct {
 	query   url.Values
 	roundID string
 	entries []results.RoundEntry
-	// progress is set for a request that names a round.
-	progress []node.RoundProgress
-	now      time.Time
+	// catchUpError is set if entries may lack the latest rounds. It names the collectors that have not answered.
+	catchUpError error
+	health       node.Health
+	now          time.Time
 }
 
 func (h *handler) addSiteRoutes() {
@@ -61,37 +63,26 @@ func (h *handler) addSiteRoutes() {
 	h.addPage("/statistic", "statistic.html", (*pageRequest).buildStatisticPage)
 	h.addPage("/rounds", "rounds.html", (*pageRequest).buildRoundList)
 	h.addPage("/rounds/{id}", "round.html", (*pageRequest).buildRoundPage)
-	h.addPage("/rounds/{id}/relays", "relays.html", (*pageRequest).buildRelayList)
+	h.addPage("/rounds/{id}/progress", "progress.html", (*pageRequest).buildProgressFrame)
+	h.addPage("/rounds/{id}/relays", "relays.html", (*pageRequest).buildRelayListOfRound)
+	h.addPage("/relays", "relays.html", (*pageRequest).buildRelaySearch)
+	h.addPage("/api", "api.html", func(p *pageRequest) (any, error) { return p.newPage("API", "/api"), nil })
 	h.addPage("/about", "about.html", (*pageRequest).buildAboutPage)
 	for name, contentType := range map[string]string{"style.css": "text/css; charset=utf-8", "icon.svg": "image/svg+xml"} {
 		h.addRoute("/"+name, func(*http.Request) (resource, error) {
 			readFile := func() ([]byte, error) { return siteFiles.ReadFile("static/" + name) }
 			return resource{key: name, contentType: contentType, cacheControl: cacheOneHour, build: readFile}, nil
-		}, h.writeErrorPage)
+		})
 	}
-	h.addRoute("/", resolveNothing, h.writeErrorPage)
+	h.addRoute(historyPath, h.resolveHistory)
+	h.addRoute("/", resolveNothing)
+	h.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errMethod) })
 }
 
 func (h *handler) addPage(pattern, templateName string, buildData func(*pageRequest) (any, error)) {
 	h.addRoute(pattern, func(request *http.Request) (resource, error) {
-		rounds, err := h.Ledger.ListRounds()
-		if err != nil {
-			return resource{}, err
-		}
-		p := &pageRequest{handler: h, url: request.URL, roundID: request.PathValue("id"), now: time.Now()}
-		if p.roundID != "" {
-			p.progress = slices.DeleteFunc(slices.Clone(h.GetHealth().Rounds), func(round node.RoundProgress) bool { return round.ID != p.roundID })
-		}
-		// The minute is in the key because a round that never started becomes missing by the passage of time alone.
-		key := fmt.Sprintln(request.URL.RequestURI(), hashValues(rounds), hashValues(p.progress), p.now.Unix()/60)
-		return resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, build: func() ([]byte, error) {
-			// The list is read again so that a queued request does not hold a copy, which is 230 KB for ten years.
-			// A page can therefore be newer than its key, but never older.
-			rounds, err := h.Ledger.ListRounds()
-			if err != nil {
-				return nil, err
-			}
-			p.entries, p.query = convertRounds(rounds), p.url.Query()
+		return h.resolveWithRounds(request, func(p *pageRequest) ([]byte, error) {
+			p.health = h.GetHealth()
 			data, err := buildData(p)
 			if err != nil {
 				return nil, err
@@ -99,32 +90,48 @@ func (h *handler) addPage(pattern, templateName string, buildData func(*pageRequ
 			var buffer bytes.Buffer
 			err = getTemplates().ExecuteTemplate(&buffer, templateName, data)
 			return buffer.Bytes(), err
-		}}, nil
-	}, h.writeErrorPage)
+		})
+	})
 }
 
-func (h *handler) newPage(title, section string) page {
-	return page{Title: title, Network: h.GetChain().Latest().Name, Section: section}
+// resolveWithRounds returns an HTML resource that depends on the list of rounds, which may be incomplete.
+func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequest) ([]byte, error)) (resource, error) {
+	p := &pageRequest{handler: h, url: request.URL, roundID: request.PathValue("id"), now: time.Now()}
+	rounds, err := p.listRounds()
+	// The time is in the key because health changes, and a round that never started becomes missing, without a new list.
+	key := fmt.Sprintln(request.URL.RequestURI(), hashValues(rounds), p.catchUpError, p.now.Unix()/minRefreshSeconds)
+	return resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, build: func() ([]byte, error) {
+		// The list is read again so that a queued request does not hold a copy, which is 290 KB for ten years.
+		// A page can therefore be newer than its key, but never older.
+		rounds, err := p.listRounds()
+		if err != nil {
+			return nil, err
+		}
+		p.entries, p.query = convertRounds(rounds), p.url.Query()
+		return render(p)
+	}}, err
 }
 
-func (h *handler) writeErrorPage(writer http.ResponseWriter, status int, message string) {
-	data := struct {
-		page
-		Message string
-	}{h.newPage(http.StatusText(status), ""), message}
-	if status == http.StatusServiceUnavailable {
-		data.RefreshSeconds = 5
+func (p *pageRequest) listRounds() ([]ledger.RoundInfo, error) {
+	rounds, err := p.Ledger.ListRounds()
+	if p.catchUpError = nil; errors.Is(err, ledger.ErrCatchingUp) {
+		p.catchUpError, err = err, nil
 	}
-	writer.Header().Set("Content-Type", typeHTML)
-	writer.WriteHeader(status)
-	_ = getTemplates().ExecuteTemplate(writer, "error.html", data) // It fails only if the client has disconnected.
+	return rounds, err
 }
 
-func (p *pageRequest) buildAboutPage() (any, error) {
-	return struct {
-		page
-		Collectors any
-	}{p.newPage("How to read these figures", "/about"), p.GetChain().At(p.now.Unix()).ListCollectors()}, nil
+func (p *pageRequest) newPage(title, section string) page {
+	return page{Title: title, Network: p.GetChain().Latest().Name, Section: section, Notices: p.listNotices()}
+}
+
+func isPublished(entry results.RoundEntry) bool { return entry.State == results.StatePublished }
+
+// loadSummaryIfPublished is loadSummary, but returns nil for a round that is not published.
+func (h *handler) loadSummaryIfPublished(entry results.RoundEntry) (*results.View, error) {
+	if !isPublished(entry) {
+		return nil, nil
+	}
+	return h.loadSummary(entry.RoundID())
 }
 
 // loadSummary returns the view of a published round without its relays.
@@ -143,7 +150,7 @@ func (h *handler) loadSummary(id protocol.RoundID) (*results.View, error) {
 // loadLatestSummary returns the view of the last published round that starts before end, or nil.
 func (p *pageRequest) loadLatestSummary(end time.Time) (*results.View, error) {
 	for _, entry := range slices.Backward(p.entries) {
-		if entry.State == results.StatePublished && entry.Start.Before(end) {
+		if isPublished(entry) && entry.Start.Before(end) {
 			return p.loadSummary(entry.RoundID())
 		}
 	}

@@ -86,7 +86,7 @@ func TestOverview(t *testing.T) {
 	collector.SetRound(today, ledger.Counting, "")
 	handler := web.NewHandler(collector.GetSource())
 	body := getBody(t, handler, "/")
-	requireText(t, body, "412 million", "198 TB", "2.00 million", "75.0%", "lost in the noise</span></td>", "round key lost by keeper-1", "never started")
+	requireText(t, body, "412.000 million", "198.00", "2.00 million", "75.0%", "lost in the noise</span></span>", "round key lost by keeper-1", "never started")
 	firstChart, _, _ := strings.Cut(body, "</article>")
 	if gapCount := strings.Count(firstChart, `<rect class="gap"`); gapCount != 3 {
 		t.Errorf("chart has %d gaps, expected 3", gapCount)
@@ -175,5 +175,5 @@ func TestSiteFlagsImplausibleValuesWhereverItShowsThem(t *testing.T) {
 		}
 	}
 	requireText(t, getBody(t, handler, trendPath), "quintillion (implausible)</title>", ">400 million</text>")
-	requireText(t, getBody(t, handler, "/v1/rounds/"+lastRound+"/totals.csv"), ",counter,published,,true\n", ",counter,published,,false\n")
+	requireText(t, getBody(t, handler, "/v1/rounds/"+lastRound+"/totals.csv"), ",counter,published,,true,,,\n", ",counter,published,,false,0,-")
 }

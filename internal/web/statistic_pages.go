@@ -1,7 +1,7 @@
 package web
 
 import (
-	"fmt"
+	"math"
 	"net/url"
 	"slices"
 
@@ -29,9 +29,9 @@ type card struct {
 	trend  *trend
 }
 
-func newCard(query url.Values, statistic *results.Statistic, binIndex int) *card {
+func newCard(query url.Values, view *results.View, statistic *results.Statistic, binIndex int) *card {
 	bin := statistic.ListBins()[binIndex]
-	c := &card{heading: newHeading(query, statistic), Latest: newFigure(statistic, binIndex), trend: &trend{name: statistic.Name, bin: bin}}
+	c := &card{heading: newHeading(query, statistic), Latest: newFigure(view, statistic, binIndex), trend: &trend{name: statistic.Name, bin: bin}}
 	if bin != "" {
 		c.Title, c.Link = c.Title+": "+bin, buildStatisticLink(query, statistic.Name, bin)
 	}
@@ -72,12 +72,12 @@ func orderBins(statistic *results.Statistic, limit int) []int {
 type published struct {
 	*results.View
 	Entry                       results.RoundEntry
-	GuardCoverage, ExitCoverage float64
+	GuardCoverage, ExitCoverage string
 }
 
 func newPublished(view *results.View) *published {
 	entry := results.NewRoundEntry(view.Round.Times, results.StatePublished, "")
-	return &published{view, entry, view.ComputeCoverage(roster.Guard), view.ComputeCoverage(roster.Exit)}
+	return &published{view, entry, view.DescribeCoverage(roster.Guard), view.DescribeCoverage(roster.Exit)}
 }
 
 // section is one group of the overview.
@@ -92,6 +92,8 @@ type overviewPage struct {
 	Latest     *published
 	Open       []results.RoundEntry
 	Lead, More section
+	// FirstPublished is set if the requested period precedes it.
+	FirstPublished *results.RoundEntry
 }
 
 func (p *pageRequest) buildOverview() (any, error) {
@@ -107,7 +109,9 @@ func (p *pageRequest) buildOverview() (any, error) {
 	}
 	view, err := p.loadLatestSummary(w.end)
 	if err != nil || view == nil {
-		data.RefreshSeconds = 10
+		if index := slices.IndexFunc(p.entries, isPublished); index >= 0 {
+			data.FirstPublished = &p.entries[index]
+		}
 		return data, err
 	}
 	data.Latest = newPublished(view)
@@ -119,9 +123,9 @@ func (p *pageRequest) buildOverview() (any, error) {
 			if binCount > maxBarCount {
 				barCount = largestBarCount
 			}
-			breakdowns = append(breakdowns, breakdown{newHeading(p.query, &statistic), newBars(p.query, &statistic, orderBins(&statistic, barCount)), binCount})
+			breakdowns = append(breakdowns, breakdown{newHeading(p.query, &statistic), newBars(p.query, view, &statistic, orderBins(&statistic, barCount)), binCount})
 		} else if binCount == 1 && len(cards) < maxCardCount && statistic.Name != measurement.RejectedEventsName {
-			cards = append(cards, newCard(p.query, &statistic, 0))
+			cards = append(cards, newCard(p.query, view, &statistic, 0))
 		}
 	}
 	cardCount, breakdownCount := min(len(cards), leadCardCount), min(len(breakdowns), leadBreakdownCount)
@@ -149,7 +153,7 @@ func (p *pageRequest) buildStatisticTable(view *results.View, query url.Values) 
 	for _, statistic := range statistics {
 		row := statisticRow{heading: newHeading(query, &statistic), BinCount: len(statistic.Values), IsImplausible: statistic.IsImplausible}
 		if row.BinCount == 1 {
-			row.Figure = new(newFigure(&statistic, 0))
+			row.Figure = new(newFigure(view, &statistic, 0))
 		}
 		table.Rows = append(table.Rows, row)
 	}
@@ -180,6 +184,8 @@ type statisticPage struct {
 	Points    []point
 	Breakdown *breakdown
 	Pager     pager
+	// BinDefinition is set on the page of a bin whose name does not define it.
+	BinDefinition, HistoryLink string
 }
 
 // findLatestWithBin returns the last round of w that has the statistic, and the bin unless it is empty.
@@ -191,12 +197,12 @@ func (p *pageRequest) findLatestWithBin(w *window, name, bin string) (*results.V
 		} else if view == nil {
 			break
 		}
-		if statistic := view.FindStatistic(name); statistic != nil && (bin == "" || slices.Contains(statistic.ListBins(), bin)) {
+		if statistic := view.FindStatistic(name); statistic != nil && statistic.HasBin(bin) {
 			return view, statistic, nil
 		}
 		end = view.Round.ID.Time()
 	}
-	return nil, nil, fmt.Errorf("%w: no published round in this period has such a statistic or bin", errNotFound)
+	return nil, nil, notFoundError("no published round in this period has such a statistic or bin")
 }
 
 func (p *pageRequest) buildStatisticPage() (any, error) {
@@ -210,19 +216,20 @@ func (p *pageRequest) buildStatisticPage() (any, error) {
 		return nil, err
 	}
 	data := statisticPage{Window: w, Heading: newHeading(p.query, statistic), Latest: newPublished(view), Statistic: statistic}
-	data.page = p.newPage(data.Heading.Title, "/statistics")
+	data.page, data.HistoryLink = p.newPage(data.Heading.Title, "/statistics"), historyPath+"?"+encodeStatisticQuery(url.Values{"until": p.query["until"]}, statistic.Name, bin)
 	if binIndex := slices.Index(statistic.ListBins(), bin); binIndex >= 0 {
-		data.Cards = []*card{newCard(p.query, statistic, binIndex)}
+		data.Cards = []*card{newCard(p.query, view, statistic, binIndex)}
+		data.Title, data.BinDefinition = data.Cards[0].Title, describeBin(statistic.Counter, binIndex, math.MaxInt)
 		err := p.addCharts(w, data.Cards)
 		data.Points = data.Cards[0].trend.points
 		slices.Reverse(data.Points)
 		return data, err
 	}
 	for _, binIndex := range orderBins(statistic, maxBinChartCount) {
-		data.Cards = append(data.Cards, newCard(p.query, statistic, binIndex))
+		data.Cards = append(data.Cards, newCard(p.query, view, statistic, binIndex))
 	}
 	var binIndexes []int
 	binIndexes, data.Pager = selectPage(p, orderBins(statistic, len(statistic.Values)))
-	data.Breakdown = &breakdown{data.Heading, newBars(p.query, statistic, binIndexes), len(statistic.Values)}
+	data.Breakdown = &breakdown{data.Heading, newBars(p.query, view, statistic, binIndexes), len(statistic.Values)}
 	return data, p.addCharts(w, data.Cards)
 }

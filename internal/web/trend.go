@@ -11,6 +11,9 @@ import (
 	"github.com/kalvane/kalcount/internal/results"
 )
 
+// stateUnknown replaces results.StateNotRun while the collector is catching up.
+const stateUnknown = "unknown"
+
 // windowLengths lists the numbers of rounds that a chart can show. The last bounds the work of one page.
 var windowLengths = []int{30, 90, 365}
 
@@ -49,6 +52,9 @@ func (p *pageRequest) listTimeline(end time.Time, maxCount int) []results.RoundE
 	from := time.Unix(max(entries[0].Start.Unix(), lastStart-int64(maxCount)*longestSeconds), 0)
 	var timeline []results.RoundEntry
 	for entry := range results.FillTimeline(p.entries, from, end, p.now) {
+		if entry.State == results.StateNotRun && p.catchUpError != nil {
+			entry.State, entry.Reason = stateUnknown, "this collector has not yet fetched the round from the others"
+		}
 		timeline = append(timeline[max(len(timeline)-maxCount+1, 0):], entry)
 	}
 	return timeline
@@ -74,6 +80,9 @@ func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, e
 	}
 	w.Entries = p.listTimeline(w.end, length)
 	if len(w.Entries) == 0 {
+		if p.query.Has("until") {
+			w.Later = p.buildLink("until", "")
+		}
 		return w, nil
 	}
 	first, last := w.Entries[0], w.Entries[len(w.Entries)-1]
@@ -108,8 +117,8 @@ type point struct {
 	figure
 	Entry   results.RoundEntry
 	Absence string
-	// margin is the half-width of the 95% interval.
-	margin float64
+	// isUnmeasured marks a published round whose measurement lacks the statistic or the bin.
+	isUnmeasured bool
 	// definition differs between rounds whose values are not comparable.
 	definition codec.Digest
 }
@@ -124,13 +133,9 @@ type trend struct {
 // loadTrends fills in the points of trends. It reads each summary once and keeps none.
 func (p *pageRequest) loadTrends(w *window, trends []*trend) error {
 	for _, entry := range w.Entries {
-		var view *results.View
-		if entry.State == results.StatePublished {
-			var err error
-			view, err = p.loadSummary(entry.RoundID())
-			if err != nil {
-				return err
-			}
+		view, err := p.loadSummaryIfPublished(entry)
+		if err != nil {
+			return err
 		}
 		for _, t := range trends {
 			t.points = append(t.points, t.extractPoint(entry, view))
@@ -148,10 +153,10 @@ func (t *trend) extractPoint(entry results.RoundEntry, view *results.View) point
 		binIndex = slices.Index(statistic.ListBins(), t.bin)
 	}
 	if binIndex < 0 {
-		return point{Entry: entry, Absence: "not in this round's measurement"}
+		return point{Entry: entry, Absence: "not in this round's measurement", isUnmeasured: true}
 	}
 	t.isBytes = statistic.SumsBytes()
-	definition := []any{view.Round.Measurement.Schedule.RoundDuration}
+	definition := []any{view.Round.Measurement.Schedule.RoundDuration, statistic.GetRole()}
 	if counter := statistic.Counter; counter == nil {
 		definition = append(definition, statistic.Distinct.Event, statistic.Distinct.Field)
 	} else {
@@ -162,7 +167,7 @@ func (t *trend) extractPoint(entry results.RoundEntry, view *results.View) point
 			definition = append(definition, counter.Classes, counter.Values)
 		}
 	}
-	return point{figure: newFigure(statistic, binIndex), Entry: entry, margin: results.ConfidenceSigmas * statistic.Sigma, definition: codec.HashValue(definition)}
+	return point{figure: newFigure(view, statistic, binIndex), Entry: entry, definition: codec.HashValue(definition)}
 }
 
 // gap is a run of consecutive rounds that have no result for the same reason.

@@ -2,6 +2,7 @@
 package webtest
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"net/http/httptest"
@@ -42,6 +43,13 @@ func NewCollector(keeperCount, relayCount int) *Collector {
 	return &Collector{
 		Builder: protocoltest.NewBuilder("Kalvane", keeperCount, relayCount),
 		results: map[protocol.RoundID][]byte{}, summaries: map[protocol.RoundID]*protocol.AttestedSummary{},
+	}
+}
+
+// SkewWeights gives the relays unequal weights, of which relay 0 has the largest.
+func (c *Collector) SkewWeights() {
+	for index := range c.Roster.Relays {
+		c.Roster.Relays[index].Weight = uint64(1e6 / math.Pow(float64(index+10), 0.8))
 	}
 }
 
@@ -95,7 +103,21 @@ func (c *Collector) SetProgress(rounds ...node.RoundProgress) {
 	c.health.Rounds = rounds
 }
 
-// SetFailure makes every read return err, unless it is nil.
+// SetNodes sets the collectors' nodes of the collector's health.
+func (c *Collector) SetNodes(nodes ...node.CollectorNodes) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.health.Nodes = nodes
+}
+
+// SetGapReason sets the GapReason of a listed round.
+func (c *Collector) SetGapReason(id protocol.RoundID, reason string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.rounds[slices.IndexFunc(c.rounds, func(round ledger.RoundInfo) bool { return round.Times.ID == id })].GapReason = reason
+}
+
+// SetFailure makes the list, and the reads of rounds that are not published, return err, unless it is nil.
 func (c *Collector) SetFailure(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -113,20 +135,20 @@ func (c *Collector) ListRounds() ([]ledger.RoundInfo, error) {
 func (c *Collector) ReadResult(id protocol.RoundID) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.failure == nil && c.results[id] == nil {
-		return nil, ledger.ErrNotPublished
+	if c.results[id] == nil {
+		return nil, cmp.Or(c.failure, ledger.ErrNotPublished)
 	}
-	return slices.Clone(c.results[id]), c.failure
+	return slices.Clone(c.results[id]), nil
 }
 
 // ReadSummary implements web.Ledger.
 func (c *Collector) ReadSummary(id protocol.RoundID) (*protocol.AttestedSummary, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.failure == nil && c.summaries[id] == nil {
-		return nil, ledger.ErrNotPublished
+	if c.summaries[id] == nil {
+		return nil, cmp.Or(c.failure, ledger.ErrNotPublished)
 	}
-	return c.summaries[id], c.failure
+	return c.summaries[id], nil
 }
 
 // DrawOutcome returns noisy synthetic traffic near the measurement's expected totals, with a weekly cycle and

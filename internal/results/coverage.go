@@ -1,0 +1,61 @@
+package results
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/estimate"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// ComputeCoverage returns the included share of the weight of role, or of all relays if role is 0. It is 1 if the
+// roster lists no weight for role.
+func (v *View) ComputeCoverage(role roster.Role) float64 {
+	coverage := v.Totals.GetCoverage(role)
+	if coverage.ListedWeight == 0 {
+		return 1
+	}
+	return float64(coverage.IncludedWeight) / float64(coverage.ListedWeight)
+}
+
+// DescribeCoverage returns the included share of role, and whether that is a share of its weight or only of its relays.
+func (v *View) DescribeCoverage(role roster.Role) string {
+	coverage, unit := v.Totals.GetCoverage(role), "weight"
+	if coverage.ListedWeight == 0 {
+		return "no " + privacy.DescribeGroup(role)
+	}
+	// Format 1 has no squares, but a roster without weights gives each relay the weight 1.
+	if v.Totals.All.ListedWeight == uint64(v.Totals.RelayCount) && !v.Round.IsCurrentVersion() ||
+		v.Round.IsCurrentVersion() && !estimate.HasWeights(estimate.SplitCoverage(coverage)) {
+		unit = "relays"
+	}
+	return FormatPercent(v.ComputeCoverage(role)) + " of " + cmp.Or(role.String(), "all") + " " + unit
+}
+
+func (v *View) extrapolate(role roster.Role) (estimate.Extrapolation, error) {
+	if v.Round.IsCurrentVersion() {
+		return estimate.NewExtrapolation(estimate.SplitCoverage(v.Totals.GetCoverage(role)))
+	} else if v.Totals.IncludedCount < v.Totals.RelayCount {
+		return estimate.Extrapolation{}, estimate.ErrOldFormat
+	}
+	return estimate.Extrapolation{}, nil
+}
+
+// describeMissingEstimates returns a sentence on the roles whose counters have no network estimate, or "".
+func (v *View) describeMissingEstimates() string {
+	var groups, causes []string
+	for _, role := range []roster.Role{roster.Guard, roster.Exit, 0} {
+		isUsed := slices.ContainsFunc(v.Statistics, func(s Statistic) bool { return s.Counter != nil && s.Counter.Role == role })
+		if _, err := v.extrapolate(role); err != nil && isUsed {
+			groups, causes = append(groups, cmp.Or(role.String(), "all")+" relays"), append(causes, err.Error())
+		}
+	}
+	if len(groups) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("No network estimate for the counters of %s: %s. The excluded relays may have carried any share of the traffic.",
+		strings.Join(groups, ", "), strings.Join(slices.Compact(causes), "; "))
+}

@@ -1,0 +1,62 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+)
+
+var (
+	errOverloaded = errors.New("collector is serving too many requests")
+	errMethod     = errors.New("only GET and HEAD requests are served")
+)
+
+// notFoundError says why a request names nothing.
+type notFoundError string
+
+func (e notFoundError) Error() string { return string(e) }
+
+func resolveNothing(*http.Request) (resource, error) {
+	return resource{}, notFoundError("there is nothing at this path")
+}
+
+// writeError answers with a page, or with one line of text if a program has called the API.
+func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	status, title := http.StatusInternalServerError, "Something went wrong"
+	switch _, isNotFound := errors.AsType[notFoundError](err); {
+	case isNotFound, errors.Is(err, ledger.ErrNotPublished):
+		status, title = http.StatusNotFound, "Not found"
+	case errors.Is(err, errMethod):
+		status, title = http.StatusMethodNotAllowed, "This site is read-only"
+		writer.Header().Set("Allow", "GET, HEAD")
+	case errors.Is(err, errOverloaded), errors.Is(err, ledger.ErrCatchingUp):
+		status, title = http.StatusServiceUnavailable, "Try again in a moment"
+		writer.Header().Set("Retry-After", "1")
+		if errors.Is(err, ledger.ErrCatchingUp) {
+			// Only the list's error names the collectors that have not answered.
+			_, listErr := h.Ledger.ListRounds()
+			err = cmp.Or(listErr, err)
+		}
+	default:
+		// The error can name local paths, so only the log has it.
+		slog.Error("public request failed", "route", request.Pattern, "error", err)
+		err = errors.New("collector cannot read its stored results")
+	}
+	message := err.Error()
+	if strings.HasPrefix(request.URL.Path, "/v1/") && !strings.Contains(request.Header.Get("Accept"), "text/html") {
+		http.Error(writer, message, status)
+		return
+	}
+	data := struct {
+		page
+		Message string
+		Status  int
+	}{page{Title: title, Network: h.GetChain().Latest().Name}, strings.ToUpper(message[:1]) + message[1:], status}
+	writer.Header().Set("Content-Type", typeHTML)
+	writer.WriteHeader(status)
+	_ = getTemplates().ExecuteTemplate(writer, "error.html", data) // It fails only if the client has disconnected.
+}

@@ -1,0 +1,85 @@
+package web
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/results"
+)
+
+// minClosingTime is the least time after its end for which a round may close without a notice.
+const minClosingTime = time.Minute
+
+// notice is a condition of the collector that every page shows.
+type notice struct{ Text, Link, LinkText string }
+
+func (p *pageRequest) listNotices() (notices []notice) {
+	if p.catchUpError != nil {
+		notices = append(notices, notice{Text: fmt.Sprintf("This %v. Its published rounds are final, but later ones may be missing.", p.catchUpError)})
+	}
+	var downNames, degradedNames []string
+	for _, nodes := range p.health.Nodes {
+		if nodes.IsDown {
+			downNames = append(downNames, nodes.Name)
+		} else if hasLostRedundancy(nodes) {
+			degradedNames = append(degradedNames, nodes.Name)
+		}
+	}
+	if len(downNames) > 0 {
+		notices = append(notices, notice{"No answer from " + strings.Join(downNames, ", ") + ". A round needs every collector.", "/about#collectors", "Collectors"})
+	}
+	if len(degradedNames) > 0 {
+		notices = append(notices, notice{"Redundancy lost at " + strings.Join(degradedNames, ", ") + ": a node does not answer. Rounds go on.", "/about#collectors", "Collectors"})
+	}
+	if latest, isOld := p.findOldResult(); isOld {
+		text := fmt.Sprintf("The latest figures are old: their round ended %s ago, and this collector has no later result.", formatAge(p.now.Sub(latest.End)))
+		notices = append(notices, notice{text, "/rounds", "Later rounds"})
+	}
+	return notices
+}
+
+// findOldResult returns the latest published round, and whether the round after it has failed or is overdue.
+func (p *pageRequest) findOldResult() (latest results.RoundEntry, isOld bool) {
+	for _, entry := range slices.Backward(p.entries) {
+		if isPublished(entry) {
+			next := p.findNextRound(entry)
+			return entry, next != nil && (!isInProgress(*next) || p.now.Sub(next.End) > max(next.End.Sub(next.Start)/4, minClosingTime))
+		}
+	}
+	return latest, false
+}
+
+func hasLostRedundancy(nodes node.CollectorNodes) bool {
+	return len(nodes.Unreachable) > 0 && len(nodes.Addresses) >= network.ReplicaCount
+}
+
+// collectorRow is a collector with its nodes as this node sees them. The site does not disclose their addresses.
+type collectorRow struct {
+	network.Collector
+	Nodes, Warning string
+}
+
+func (p *pageRequest) buildAboutPage() (any, error) {
+	var rows []collectorRow
+	for _, collector := range p.GetChain().At(p.now.Unix()).ListCollectors() {
+		row := collectorRow{Collector: collector}
+		if index := slices.IndexFunc(p.health.Nodes, func(nodes node.CollectorNodes) bool { return nodes.PublicKey == collector.PublicKey }); index >= 0 {
+			nodes := p.health.Nodes[index]
+			row.Nodes = fmt.Sprintf("%d of %d nodes answer", len(nodes.Addresses)-len(nodes.Unreachable), len(nodes.Addresses))
+			if nodes.IsDown {
+				row.Warning = "down"
+			} else if hasLostRedundancy(nodes) {
+				row.Warning = "redundancy lost"
+			}
+		}
+		rows = append(rows, row)
+	}
+	return struct {
+		page
+		Collectors []collectorRow
+	}{p.newPage("How to read these figures", "/about"), rows}, nil
+}
