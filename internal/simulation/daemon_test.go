@@ -42,7 +42,9 @@ type daemon struct {
 	sources []*source
 	// clockDifference is the wall clock minus the monotonic clock at the latest reading, plus a constant.
 	clockDifference time.Duration
-	isGoClient      bool
+	// checkedConnection is the source's connection at that reading, or nil.
+	checkedConnection *connection
+	isGoClient        bool
 	// reachableAt is when the daemon is pointed at the relay's socket.
 	reachableAt, stalledUntil time.Duration
 	// isHandling is false while a batch daemon waits for a relay that counts, and after any daemon's stop.
@@ -95,7 +97,7 @@ func (d *daemon) scheduleBoundary() {
 }
 
 // advanceTick reads the clocks. After a forward step or a large backward step, the daemon continues under a new ID.
-// The Go client does so after every step.
+// The Go client does so after every step, as the event protocol requires. Another client does so if no relay has seen the step.
 func (d *daemon) advanceTick() {
 	h, current := d.host, d.getSource()
 	if d.isStopping || h.simulator.now < d.stalledUntil {
@@ -103,8 +105,9 @@ func (d *daemon) advanceTick() {
 	}
 	now, difference := h.readClock().Unix(), h.clockOffset+h.revertedTime
 	step := difference - d.clockDifference
-	d.clockDifference = difference
-	if step > 0 || step < 0 && d.isGoClient || now < current.getOpenTick().first-maxWaitedStep {
+	wasConnected := current.connection != nil && current.connection == d.checkedConnection
+	d.clockDifference, d.checkedConnection = difference, current.connection
+	if step > 0 || step < 0 && (d.isGoClient || !wasConnected) || now < current.getOpenTick().first-maxWaitedStep {
 		if d.isGoClient {
 			current.advanceTo(h.readClock().Add(-step).Unix())
 		}
