@@ -59,6 +59,13 @@ running relays repeat what the status no longer shows. The price of the rule is 
 
 The drafts of descriptors count as older on every disk. A forgotten draft costs at most a second descriptor of one revision, and all nodes choose the same of two.
 
+## A replaced node that still runs
+
+A proposer counts its own replica. A replaced node and its successor could therefore each commit with another peer: the [simulation](deterministic-simulation.md) found two proposals
+and lost confirmed reports. Stopping a node that learns of its replacement would only narrow that. Each request now states the sender's slot, address and membership version.
+A replica refuses a version that it does not know, and an address that its latest record has replaced. The successor joins through both peers, so both refuse the predecessor from then on.
+A successor at the same address is not told apart, so its predecessor must have been stopped.
+
 ## Two proposers
 
 Relays prefer one node of a shard, but turn to the next when it is slow, so two nodes can propose for a long time. A node that promises another's ballot waits four to eight

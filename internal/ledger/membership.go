@@ -85,15 +85,39 @@ func (l *Ledger) listEndpoints(key identity.PublicKey) (endpoints []network.Coll
 	return endpoints
 }
 
-// IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
-func (l *Ledger) IsReplaced() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	latest, slot := l.findMembership(l.env.Key.Public()), l.env.NodeIndex
+// GetInstallation returns what this node's own files say about it. The address is empty if they lack its slot.
+func (l *Ledger) GetInstallation() protocol.NodeInstallation {
+	installation, membership := protocol.NodeInstallation{Slot: l.env.NodeIndex}, l.env.GetSettings().Membership
+	own, _ := l.findCollector(l.env.Key.Public())
+	if addresses := own.WithMembership(membership).ListAddresses(); installation.Slot < len(addresses) {
+		installation.Address = addresses[installation.Slot]
+	}
+	if membership != nil {
+		installation.Version = membership.Version
+	}
+	return installation
+}
+
+// isReplacedBy reports whether latest, which may be nil, gives the slot of installation another address or none.
+func isReplacedBy(installation protocol.NodeInstallation, latest *network.Membership) bool {
 	if latest == nil || latest.Version == 0 {
 		return false
 	}
-	own, _ := l.findCollector(l.env.Key.Public())
-	installed := own.WithMembership(l.env.GetSettings().Membership).ListAddresses()
-	return slot >= len(latest.Addresses) || slot < len(installed) && installed[slot] != latest.Addresses[slot]
+	slot := installation.Slot
+	return slot < 0 || slot >= len(latest.Addresses) || installation.Address != "" && installation.Address != latest.Addresses[slot]
+}
+
+// IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
+func (l *Ledger) IsReplaced() bool { return isReplacedBy(l.GetInstallation(), l.GetMembership()) }
+
+// CheckSibling refuses a node of this collector that has been replaced, or whose record this node does not know yet.
+// A node that has accepted a successor therefore refuses its predecessor.
+func (l *Ledger) CheckSibling(sibling protocol.NodeInstallation) *protocol.Refusal {
+	switch latest := l.GetMembership(); {
+	case sibling.Version > 0 && (latest == nil || latest.Version < sibling.Version):
+		return protocol.Refuse(protocol.Unavailable, "node %d does not know version %d of the membership yet", l.env.NodeIndex, sibling.Version)
+	case isReplacedBy(sibling, latest):
+		return protocol.Refuse(protocol.Unavailable, "version %d of the membership has replaced the node at %.80q in slot %d", latest.Version, sibling.Address, sibling.Slot)
+	}
+	return nil
 }

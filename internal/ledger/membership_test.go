@@ -27,7 +27,14 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	expected := []string{"keeper-1/0", "new/1", "keeper-1/2"}
 	settings.Membership = network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)
 	replacement := c.startNode(keeper.At("new/1"), 1, settings, nodetest.NewStore())
+	sibling, predecessor, successor := c.findNode("keeper-1/0"), c.findNode("keeper-1/1").GetInstallation(), replacement.GetInstallation()
+	if sibling.CheckSibling(predecessor) != nil || sibling.CheckSibling(successor) == nil {
+		t.Error("a node without the record does not accept exactly the predecessor")
+	}
 	c.runFor(2 * time.Second)
+	if sibling.CheckSibling(predecessor) == nil || sibling.CheckSibling(successor) != nil || sibling.CheckSibling(c.findNode("keeper-1/2").GetInstallation()) != nil {
+		t.Error("a node with the record does not refuse exactly the predecessor")
+	}
 	old := c.findNode("tally/2")
 	restarted := c.startNode(c.peers.Chain[0].Tally.At(old.address), 2, old.settings, old.store)
 	if actual := restarted.listAddresses(keeper); !slices.Equal(actual, expected) {

@@ -58,6 +58,14 @@ type RegisterDelta struct {
 	Tail  []byte       `cbor:"tail"`
 }
 
+// NodeInstallation is the slot and the address that a node has by its own files. Version is that of its installed membership, or 0.
+type NodeInstallation struct {
+	_       struct{} `cbor:",toarray"`
+	Slot    int
+	Address string
+	Version uint64
+}
+
 // RegisterRequest asks a replica to promise Version.Ballot and, if Value is set, to accept Value as Version.
 type RegisterRequest struct {
 	Name    string          `cbor:"name"`
@@ -68,6 +76,8 @@ type RegisterRequest struct {
 	KnownPages PagePosition    `cbor:"known_pages"`
 	// IsJoin marks the read by which the sender becomes a voter. A replica that is not yet a voter answers no other.
 	IsJoin bool `cbor:"join,omitempty"`
+	// Sender tells a node from one that it has replaced, and that would form a second majority with its own replica.
+	Sender NodeInstallation `cbor:"sender"`
 }
 
 // RegisterResponse answers RegisterRequest. The request has succeeded if Promise is its ballot and LacksPages is not set.

@@ -107,6 +107,7 @@ func (c *cluster) startNode(slot int) {
 	env := &node.Environment{Runtime: r, NodeIndex: slot, Store: r, Logger: slog.New(slog.DiscardHandler)}
 	r.register = register.Open(env, register.Options{
 		Name: "test", Slots: []int{0, 1, 2}[:len(c.nodes)],
+		GetSender: func() protocol.NodeInstallation { return protocol.NodeInstallation{} },
 		FindNode: func(slot int) (network.Collector, bool) {
 			return network.Collector{Address: strconv.Itoa(slot)}, c.nodes[slot].run != nil
 		},

@@ -124,7 +124,7 @@ func (p phaseRuntime) Call(peer network.Collector, message protocol.Message, tim
 	request := message.(*protocol.RegisterRequest)
 	send(request, func(answer protocol.Message, err error) {
 		if response, isResponse := answer.(*protocol.RegisterResponse); isResponse && response.LacksPages {
-			send(&protocol.RegisterRequest{Name: request.Name, Version: request.Version, Value: p.value.encodeDelta(response.Pages)}, done)
+			send(&protocol.RegisterRequest{Name: request.Name, Version: request.Version, Value: p.value.encodeDelta(response.Pages), Sender: request.Sender}, done)
 		} else {
 			done(answer, err)
 		}

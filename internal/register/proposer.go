@@ -113,11 +113,12 @@ func (r *Register) observeBallot(ballot protocol.RegisterBallot) {
 
 // newPromiseRequest returns a request for a new ballot, and the value that its Known names.
 func (r *Register) newPromiseRequest() (*protocol.RegisterRequest, Value) {
+	sender := r.GetSender()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	version := protocol.RegisterVersion{Ballot: protocol.RegisterBallot{Counter: uint64(r.env.GetUptime().Milliseconds()) + r.counterOffset, Proposer: r.proposerID}}
 	r.observeBallot(version.Ballot)
-	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd()}, r.value
+	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd(), Sender: sender}, r.value
 }
 
 // prepare stores this node's promise before it asks the peers. A peer that joins then learns of the ballot from this node.
@@ -140,7 +141,7 @@ func (r *Register) commit(change Change, version protocol.RegisterVersion, base 
 	if isChanged || version.Sequence == 0 {
 		version.Sequence++
 	}
-	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeDelta(base.getEnd())}
+	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeDelta(base.getEnd()), Sender: r.GetSender()}
 	r.runPhase(r.selectNodes(true, true), request, next, node.ComputeMajority(len(r.Slots)), func([]*protocol.RegisterResponse) {
 		r.mutex.Lock()
 		done := r.takeUpdate()

@@ -32,6 +32,8 @@ type Options struct {
 	// lacks no vote unless it was reverted, so the node joins with one peer if the other stays silent. It must not call
 	// the register.
 	IsDiskOlder func() bool
+	// GetSender returns the Sender of this node's requests. The receiver must check it before it calls Handle.
+	GetSender func() protocol.NodeInstallation
 }
 
 // Register is one node's replica and proposer. It is safe for concurrent use, and holds no lock while it calls the

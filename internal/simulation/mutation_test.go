@@ -42,6 +42,7 @@ var mutations = []mutation{
 	{"register commits on one node", "minority", "", "confirmation", "register/proposer.go", "next, node.ComputeMajority(len(r.Slots))", "next, 1"},
 	{"register prepares with its own value", "minority", "", "liveness", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
 	{"register joins through one peer", "majority", "informed peer", "liveness", "register/join.go", "case !r.hasEnoughAnswers(answerCount, start):", "case !r.hasEnoughAnswers(answerCount, start) && answerCount == 0:"},
+	{"register accepts a replaced node", "majority", "predecessor", "confirmation", "ledger/membership.go", "case isReplacedBy(sibling, latest):", "case false:"},
 
 	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},
 	{"ballot is not saved", "majority", "node (crash|power)", "liveness", "keeper/ballot.go", "k.env.Save(formatRecordName(r.times.ID), &updated)", ""},

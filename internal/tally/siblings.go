@@ -46,10 +46,11 @@ func (t *Tally) isCutOffFrom(slots []int) bool {
 }
 
 func (t *Tally) openRegister(name string, slots []int, isDiskOlder func() bool) *register.Register {
-	return register.Open(t.env, register.Options{Name: name, Slots: slots, IsDiskOlder: isDiskOlder, FindNode: func(slot int) (network.Collector, bool) {
+	findNode := func(slot int) (network.Collector, bool) {
 		sibling := findSibling(t.listSiblings(), slot)
 		return sibling.Collector, sibling.IsReachable
-	}})
+	}
+	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, IsDiskOlder: isDiskOlder, GetSender: t.ledger.GetInstallation})
 }
 
 // recordFirstUse dates a new disk once the time is confirmed.
@@ -104,7 +105,9 @@ func (t *Tally) handleSibling(request protocol.Message, respond func(protocol.Me
 	}
 	switch request := request.(type) {
 	case *protocol.RegisterRequest:
-		if replica := t.findRegister(request.Name); replica != nil {
+		if refusal := t.ledger.CheckSibling(request.Sender); refusal != nil {
+			respond(refusal)
+		} else if replica := t.findRegister(request.Name); replica != nil {
 			replica.Handle(request, respond)
 		} else {
 			respond(protocol.Refuse(protocol.Unavailable, "node %d has not opened register %.80s", t.env.NodeIndex, request.Name))
