@@ -28,6 +28,8 @@ func TestGapNamesTheCollectorThatWasDown(t *testing.T) {
 	stopped := c.findNode("tally/0")
 	restarted := c.startNode(c.peers.Chain[0].Tally, 0, stopped.settings, stopped.store)
 	requireGapReason(reason)
+	c.runFor(time.Second)
+	requireGapReason("tally was not running and " + reason)
 
 	next := c.peers.BuildRound(t, protocol.RoundID(round.Times.End))
 	assert.RequireNoError(t, restarted.Merge(&protocol.Evidence{Round: next.ID, Descriptor: &next.Signed}))
