@@ -16,7 +16,7 @@ import (
 
 const (
 	// A node that leaves a request unanswered for probeDelay gets a probe, and minProbeTimeout or more to answer it.
-	probeDelay      = 750 * time.Millisecond
+	probeDelay      = 600 * time.Millisecond
 	minProbeTimeout = time.Second
 	// maxDialInterval applies early in an outage. Later the interval is the outage's duration divided by outageDivisor.
 	maxDialInterval, outageDivisor = 1200 * time.Millisecond, 20

@@ -37,7 +37,7 @@ type fixture struct {
 	contributions []*nodetest.Contribution
 	// proposals holds every proposal that the tally has sent, by digest.
 	proposals map[codec.Digest]*protocol.Proposal
-	offers *[nodetest.KeeperCount]protocol.OfferCache
+	offers    *[nodetest.KeeperCount]protocol.OfferCache
 }
 
 // newFixture returns a tally that is about to describe roundID.

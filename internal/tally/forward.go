@@ -16,6 +16,10 @@ const (
 	maxBatchLayerCount = 256
 	// batchesInFlight lets a keeper compute while other batches are being read, sent, verified and written.
 	batchesInFlight = 8
+	// While a request to a keeper is running, the next waits for minBatchLength enrollments or for batchInterval. A request
+	// costs the keeper a write, and signatures verify faster in batches. See journal/keeper-cpu.md.
+	minBatchLength = 128
+	batchInterval  = 40 * time.Millisecond
 	// maxCachedSize bounds the bytes of stored encapsulations that wait in memory for a keeper's free slot.
 	maxCachedSize = 8 << 20
 )
@@ -26,10 +30,17 @@ type partQueue struct {
 	slots   [batchesInFlight]node.Retry
 	// failedSlot is that of the latest request if it failed. No other slot is used then, so that its retry delay holds.
 	failedSlot *node.Retry
+	lastSent   time.Time
 }
 
-func (q *partQueue) isBusy() bool {
-	return len(q.waiting) > 0 || slices.ContainsFunc(q.slots[:], func(slot node.Retry) bool { return slot.IsRunning() })
+func (q *partQueue) isSending() bool {
+	return slices.ContainsFunc(q.slots[:], func(slot node.Retry) bool { return slot.IsRunning() })
+}
+
+func (q *partQueue) isBusy() bool { return len(q.waiting) > 0 || q.isSending() }
+
+func (q *partQueue) isBatchDue(alarm *node.Alarm) bool {
+	return len(q.waiting) >= minBatchLength || len(q.waiting) > 0 && (!q.isSending() || alarm.HasElapsed(q.lastSent, batchInterval))
 }
 
 // clearFailures keeps an earlier failure of an idle slot from lengthening the retry delay after its next one.
@@ -67,13 +78,13 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		}
 		for index := range queue.slots {
 			slot := &queue.slots[index]
-			if len(queue.waiting) > 0 && cmp.Or(queue.failedSlot, slot) == slot && slot.Begin(alarm) {
+			if queue.isBatchDue(alarm) && cmp.Or(queue.failedSlot, slot) == slot && slot.Begin(alarm) {
 				length := 0
 				for layerCount := 0; length < len(queue.waiting) && layerCount < maxBatchLayerCount; length++ {
 					layerCount += queue.waiting[length].layerCount
 				}
 				batch := queue.waiting[:length:length]
-				queue.waiting = queue.waiting[length:]
+				queue.waiting, queue.lastSent = queue.waiting[length:], alarm.Now
 				t.env.Go(func() { t.sendParts(c, keeperIndex, batch, slot, timing) })
 			}
 		}
