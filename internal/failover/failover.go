@@ -40,8 +40,8 @@ type Selector struct {
 	// answeredAt is the time of the latest answer of any kind from the node in use.
 	answeredAt, heartbeatAt time.Time
 	roundTrip               time.Duration
-	// The search probes the address with index searchIndex once searchDelay has passed since searchedAt.
-	searchIndex, attemptCount int
+	// The search begins at the address with index searchStart. It probes the next once searchDelay has passed since searchedAt.
+	searchStart, attemptCount int
 	searchedAt, failedAt      time.Time
 	searchDelay               time.Duration
 }
@@ -63,10 +63,9 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time) []string {
 	switch {
 	case s.Address == "":
 		if alarm.HasElapsed(s.searchedAt, s.searchDelay) {
-			address := addresses[s.searchIndex%len(addresses)]
-			s.searchIndex, s.attemptCount = s.searchIndex+1, s.attemptCount+1
-			s.searchedAt, s.searchDelay = alarm.Now, s.computeProbeTimeout()*time.Duration(min(s.attemptCount, len(addresses)))
-			return []string{address}
+			// Each unanswered probe slows the search, in case the nodes are only busy. Another node's round trip does not.
+			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread)*time.Duration(len(s.probes)+1)
+			return []string{s.takeSearchAddress()}
 		}
 	case len(addresses) == 1 || isProbing:
 	case !waitingSince.IsZero():
@@ -79,6 +78,16 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time) []string {
 		return []string{s.Address, addresses[0]}
 	}
 	return nil
+}
+
+// takeSearchAddress returns the members in turn, and only after them the addresses that the membership has replaced.
+func (s *Selector) takeSearchAddress() string {
+	index := s.attemptCount % len(s.addresses)
+	s.attemptCount++
+	if index < s.memberCount {
+		index = (s.searchStart + index) % s.memberCount
+	}
+	return s.addresses[index]
 }
 
 // BeginProbe returns false if a probe of address is running. Otherwise the caller sends one, and later calls EndProbe.
@@ -119,7 +128,10 @@ func (s *Selector) RecordAnswer(address string) {
 
 // Leave starts a search at the node after the one in use. Requests that are running there can still succeed.
 func (s *Selector) Leave(cause error) {
-	s.searchIndex, s.attemptCount = slices.Index(s.addresses, s.Address)+1, 1
+	s.searchStart, s.attemptCount = 0, 0
+	if index := slices.Index(s.addresses[:s.memberCount], s.Address); index >= 0 {
+		s.searchStart, s.attemptCount = index, 1
+	}
 	s.Address, s.heartbeatAt = "", s.Env.Now()
 	s.delaySearch(cause)
 }

@@ -17,8 +17,9 @@ const (
 
 // plan holds the order of the addresses and the intervals, which follow from the membership and a round.
 type plan struct {
-	// members is indexed by slot, and addresses is in order of preference.
+	// members is indexed by slot, and addresses is in order of preference. Its first memberCount are those of members.
 	members, addresses []string
+	memberCount        int
 	// heartbeatInterval is how long the node in use may be silent while no request is waiting. A round's descriptor is
 	// due a round before its start, so half a round leaves time to get it from another node.
 	heartbeatInterval time.Duration
@@ -46,6 +47,9 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	for _, address := range slices.Concat(preferred, s.members, tally.ListAddresses()) {
 		if !slices.Contains(s.addresses, address) {
 			s.addresses = append(s.addresses, address)
+			if slices.Contains(s.members, address) {
+				s.memberCount++
+			}
 		}
 	}
 }

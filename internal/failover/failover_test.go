@@ -1,0 +1,37 @@
+package failover_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/failover"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+)
+
+// The node in use is the last member, and has answered slowly. Every later probe stays unanswered.
+func TestSearchTriesMembersBeforeReplacedAddresses(t *testing.T) {
+	peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
+	selector := failover.Selector{Env: env}
+	selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+	addresses := selector.ListAddresses()
+	selector.BeginProbe(addresses[2])
+	runtime.SetTime(start.Add(2 * time.Second))
+	selector.EndProbe(addresses[2], nil, false)
+	selector.Leave(nodetest.ErrUnreachable)
+
+	var probed []string
+	for range 4 {
+		for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}) {
+			selector.BeginProbe(address)
+			probed = append(probed, address)
+		}
+		runtime.SetTime(runtime.Now().Add(time.Second))
+	}
+	if expected := []string{addresses[0], addresses[1], peers.Chain[0].Tally.Address}; !slices.Equal(probed, expected) {
+		t.Errorf("the search probed %q within 3 s, expected %q", probed, expected)
+	}
+}
