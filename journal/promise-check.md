@@ -21,12 +21,21 @@ threat model exempted: it crashed a source only after its first welcome, and nev
 | Partitions | firewall rules; proxies | A proxy per link, through each node's own network file. It needs no privileges and can drop one direction. |
 | The default set | all scenarios, in waves; one wave | One wave of 8. A network of single nodes takes 0.1 cores, and one with three nodes per collector 0.3. The 35 scenarios of v0.1.0 took 379 s on 2 cores. |
 
-Two controls show that the check can fail. Its own tests edit a valid record in about 100 ways, and require exactly the expected promise to fail, or none. With real processes,
+Two controls show that the check can fail. Its own tests edit a valid record in 110 ways, and require exactly the expected promise to fail, or none. With real processes,
 `TestCheckFindsWrongTotal` hides a gap of 6 s behind `source_mode = "batch"`.
 
 ## Findings with protocol 2
 
-FINDINGS
+The first runs were on loopback, on 5 cores of a shared machine with the nodes on a tmpfs, while the product still changed. They had 829 rounds, of which 654 were published, 4,110 faults and 29 random seeds.
+Many scenarios lose their round on purpose. The 48 combinations of a fault and a phase at one node of every collector published all 144 rounds with every relay.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| **One wrong total.** A clock was 7 s ahead at a clean stop, and was corrected before the start. A round that began in between had 7 s of the previous one's events. | The relay charged its offset only to the rounds that had started at the stop, and a source of v0.1.0 does not report a step. | Fixed: the checkpoint holds the offset. `clock_corrected_while_stopped` |
+| **Two wrong totals.** The clock stepped 7 s ahead and back, both while the relay was stopped. | Without `step_ms` the forward step is a range of empty ticks, like a stall, and the lead at the resume was within the allowance. | Not fixed: no relay can know of it. A source that sends `step_ms` gets its relay excluded: `clock_ahead_only_while_down`. Random scenarios avoid the case for sources of v0.1.0. |
+| No reason said whom the tally had missed. | After the expiry the tally signed a second observation without its failed polls, which superseded the first. | Fixed. The check `observer-named` is new: that of true clauses had passed. |
+| With 16 sockets for 80 relays, or 160 descriptors for 200, a wiped tally excluded 5 and 12 healthy relays. | Probably a lack of CPU, as with v0.1.0: about 20 other networks shared the cores. | Not fixed. The first passes on quiet cores; the second was not repeated. |
+| A relay that receives nothing over a round's end is excluded, although its report would arrive. | It must read the collectors' time before it seals. | Intended. `relay_misses_its_confirmation` now drops answers only after that reading. |
 
 ## Findings with v0.1.0 that still shape the scenarios
 

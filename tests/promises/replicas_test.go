@@ -2,7 +2,9 @@ package promises
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -117,4 +119,21 @@ func listPhaseScenarios() (scenarios []scenario) {
 		}
 	}
 	return scenarios
+}
+
+// checkCollectorStatuses checks that `kalcount status` fails at each sibling of a destroyed node, and names that node.
+func (r *run) checkCollectorStatuses() {
+	for _, planned := range r.scenario.faults {
+		lost := r.network.FindNode(planned.node)
+		for _, sibling := range lost.Siblings {
+			if planned.duration != permanent || lost.GetProcessID() != 0 || sibling.GetProcessID() == 0 {
+				continue
+			}
+			output, err := exec.Command(r.network.Binaries.Kalcount, "status", "--config", sibling.GetConfigFile()).CombinedOutput()
+			expected := fmt.Sprintf("(redundancy_lost): %s node %d ", record.GetCollectorName(lost.Name), slices.Index(lost.Siblings, lost))
+			if err == nil || !strings.Contains(string(output), expected) {
+				r.writer.AppendFailure("redundancy", "kalcount status at %s returned %v, expected an error and %q in:\n%s", sibling.Name, err, expected, output)
+			}
+		}
+	}
 }

@@ -106,6 +106,7 @@ func (r *run) recordRun() {
 	r.writer.Append(record.Record{Setup: &r.setup})
 	r.injectFaults()
 	r.waitForOutcomes()
+	r.checkCollectorStatuses()
 }
 
 func (r *run) configureNodes() {
