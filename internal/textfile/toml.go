@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -33,7 +34,10 @@ func ParseTOML(name string, data []byte, target any) error {
 	if err := checkKeyCounts(name, text); err != nil {
 		return err
 	}
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if err := checkFields(name, text, reflect.TypeOf(target)); err != nil {
+		return err
+	}
+	err = toml.Unmarshal(text, target)
 	if err == nil {
 		return checkKeyCase(name, text)
 	}
@@ -43,9 +47,6 @@ func ParseTOML(name string, data []byte, target any) error {
 	}
 	line, column := decodeErr.Position()
 	key := strings.Join(decodeErr.Key(), ".")
-	if _, isUnknownKey := errors.AsType[*toml.StrictMissingError](err); isUnknownKey {
-		return fmt.Errorf("%s:%d: unknown key %.80q", name, line, key)
-	}
 	cause := strings.TrimPrefix(decodeErr.Error(), "toml: ")
 	// The names of Go structs mean nothing to the author of the file.
 	if found, field, isMismatch := strings.Cut(cause, " into struct field "); isMismatch {
