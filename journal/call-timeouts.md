@@ -15,5 +15,5 @@ With a simulated clock, the transfer now completes in either direction on one co
 poll's timeout as before, or after the timeout of a large request that is ahead of the poll. The other options were not built.
 
 **Name lookups.** The dial timeout is 3 to 10 s, because the kernel doubles the interval between SYN segments. One dead name server takes 5 s, so the timeout now begins after
-the lookup, and calls that expire meanwhile leave the dial running. Resolving the name separately would have lost the standard library's race between IPv6 and IPv4. The price of
-using its trace hooks: of several addresses of one family, only the first gets time if it drops packets.
+the lookup, and calls that expire meanwhile leave the dial running. Resolving the name separately would have lost the standard library's race between IPv6 and IPv4. The standard dialer
+divides only a fixed deadline among a host's addresses, and that would include the lookup again. So after a timeout the client dials the other addresses of the lookup in turn.

@@ -32,20 +32,38 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, network, address)
 }
 
-// dial opens a socket. A name lookup has lookupTimeout, and timeout begins after it.
+// dial opens a socket. The dialer would divide only a deadline among the addresses of a host name, and none is known
+// before the lookup has ended. So if it spends timeout on the first address, each of the others gets timeout here.
 func (c *clientConnection) dial(ctx context.Context, timeout time.Duration) (net.Conn, error) {
+	socket, resolved, err := c.dialAddress(ctx, c.peer.Address, timeout)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		_, port, _ := net.SplitHostPort(c.peer.Address)
+		for index := 1; index < len(resolved) && ctx.Err() == nil; index++ {
+			if socket, _, err := c.dialAddress(ctx, net.JoinHostPort(resolved[index].String(), port), timeout); err == nil {
+				return socket, nil
+			}
+		}
+	}
+	return socket, err
+}
+
+// dialAddress also returns the result of the name lookup, if any. That has lookupTimeout, and timeout begins after it.
+func (c *clientConnection) dialAddress(ctx context.Context, address string, timeout time.Duration) (socket net.Conn, resolved []net.IPAddr, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(os.ErrDeadlineExceeded) })
 	defer timer.Stop()
-	socket, err := c.client.dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+	socket, err = c.client.dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		DNSStart: func(httptrace.DNSStartInfo) { timer.Reset(lookupTimeout) },
-		DNSDone:  func(httptrace.DNSDoneInfo) { timer.Reset(timeout) },
-	}), "tcp", c.peer.Address)
+		DNSDone: func(info httptrace.DNSDoneInfo) {
+			resolved = info.Addrs
+			timer.Reset(timeout)
+		},
+	}), "tcp", address)
 	if cause := context.Cause(ctx); err != nil && cause != nil {
-		return nil, fmt.Errorf("dial: %w", cause)
+		err = fmt.Errorf("dial: %w", cause)
 	}
-	return socket, err
+	return socket, resolved, err
 }
 
 // explainTLSError adds the cause that an error of crypto/tls stands for. That package exports no values for them.

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http/httptrace"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,6 +27,31 @@ func TestDialTimeoutExcludesTheLookupOfPackageNet(t *testing.T) {
 	connection := clientConnection{client: &Client{dial: dialer.DialContext}, peer: network.Collector{Address: "tally.invalid.:7300"}}
 	_, err := connection.dial(t.Context(), dialTimeout)
 	assert.ExpectError(t, err, "mock name server is down")
+}
+
+func TestDialTriesTheOtherAddressesOfAHostAfterATimeout(t *testing.T) {
+	const reachable = "127.0.0.3:7300"
+	var dialed []string
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		if dialed = append(dialed, address); len(dialed) == 1 {
+			httptrace.ContextClientTrace(ctx).DNSDone(httptrace.DNSDoneInfo{Addrs: []net.IPAddr{
+				{IP: net.IPv4(127, 0, 0, 1)}, {IP: net.IPv6loopback}, {IP: net.IPv4(127, 0, 0, 3)}, {IP: net.IPv4(127, 0, 0, 4)},
+			}})
+		}
+		if address == reachable {
+			socket, _ := net.Pipe()
+			return socket, nil
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	connection := clientConnection{client: &Client{dial: dial}, peer: network.Collector{Address: "tally.invalid:7300"}}
+	socket, err := connection.dial(t.Context(), 10*time.Millisecond)
+	assert.RequireNoError(t, err)
+	defer socket.Close()
+	if expected := []string{"tally.invalid:7300", "[::1]:7300", reachable}; !slices.Equal(dialed, expected) {
+		t.Errorf("dialed %q, expected %q", dialed, expected)
+	}
 }
 
 func TestServerOfProtocol1AndItsClientAreToldToUpgrade(t *testing.T) {
