@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/textfile"
 )
 
 // EntryFileName and RosterLineFileName hold a copy of what CreateCollector and CreateRelays return.
@@ -120,6 +121,9 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 	collector := network.Collector{Name: cmp.Or(options.Name, filepath.Base(directory)), Address: options.Addresses[0], OtherAddresses: options.Addresses[1:]}
 	if err := config.ValidateCollector(collector); err != nil {
 		return nil, err
+	}
+	if err := textfile.ValidateComposed(collector.Name); err != nil {
+		return nil, fmt.Errorf("collector name %w", err)
 	}
 	cfg := config.Config{Role: options.Role}
 	options.apply(&cfg, collector.Address)

@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/textfile"
 )
 
 // MinRoundsAhead is the least lead time of a proposed generation. Rounds are described up to 1.5 rounds ahead, so
@@ -20,6 +21,9 @@ const MinRoundsAhead = 3
 
 // CreateNetwork writes a network file with one generation at path, which must not exist.
 func CreateNetwork(output io.Writer, path, name string, entries []config.Entry) error {
+	if err := textfile.ValidateComposed(name); err != nil {
+		return fmt.Errorf("name %w", err)
+	}
 	generation := &network.Generation{Name: name}
 	if err := addEntries(generation, entries); err != nil {
 		return err
@@ -40,13 +44,17 @@ func createNetworkFile(path string, chain network.Chain) error {
 	return config.CreateFile(path, text, 0o644)
 }
 
-// addEntries lets each entry replace the tally, or the keeper of the same name if there is one.
+// addEntries lets each entry replace the tally, or the keeper of the same name if there is one. A name that is
+// new to the generation must have composed accents. Installed names keep their bytes, which endorsements cover.
 func addEntries(generation *network.Generation, entries []config.Entry) error {
 	for index, entry := range entries {
 		for _, earlier := range entries[:index] {
 			if earlier.Name == entry.Name || earlier.Role == config.Tally && entry.Role == config.Tally {
 				return fmt.Errorf("entries %q and %q are both the tally or have the same name", earlier.Name, entry.Name)
 			}
+		}
+		if err := textfile.ValidateComposed(entry.Name); err != nil && findByName(generation.ListCollectors(), entry.Name) < 0 {
+			return fmt.Errorf("collector name %w", err)
 		}
 		switch keeperIndex := findByName(generation.Keepers, entry.Name); {
 		case entry.Role == config.Tally:

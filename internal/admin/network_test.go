@@ -125,3 +125,34 @@ func TestProposeRefusesUnworkableSuccessors(t *testing.T) {
 		}
 	}
 }
+
+func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
+	const decomposed, composed, cause = "cafe\u0301", "caf\u00e9", "has a decomposed accent"
+	create := func(networkName, keeperName string) error {
+		entries := []config.Entry{{Role: config.Tally, Collector: configtest.NewCollector("tally", 0)}, newKeeperEntry("keeper-a", 1), newKeeperEntry(keeperName, 2)}
+		return CreateNetwork(io.Discard, filepath.Join(t.TempDir(), "network.toml"), networkName, entries)
+	}
+	configtest.Check(t, create(composed, composed))
+	assert.ExpectError(t, create(decomposed, composed), cause)
+	assert.ExpectError(t, create(composed, decomposed), cause)
+	_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: filepath.Join(t.TempDir(), decomposed), Addresses: []string{"127.0.0.1:7300"}})
+	assert.ExpectError(t, err, cause)
+
+	keeper := configtest.NewNode(t, config.Keeper, 1)
+	installed, err := config.LoadNetwork(keeper.Network)
+	configtest.Check(t, err)
+	installed[0].Name, installed[0].Keepers[1].Name = decomposed, decomposed
+	configtest.Check(t, config.WriteNetwork(keeper.Network, installed))
+	path := filepath.Join(t.TempDir(), "next.toml")
+	propose := func(keeperName string) error {
+		return ProposeSuccessor(t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{newKeeperEntry(keeperName, 3)}, RoundsAhead: MinRoundsAhead}, proposalTime)
+	}
+	assert.ExpectError(t, propose("new-"+decomposed), cause)
+	configtest.Check(t, propose(decomposed))
+	configtest.Check(t, EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime.AddDate(0, 0, -2)))
+	chain, err := config.LoadNetwork(keeper.Network)
+	configtest.Check(t, err)
+	if chain[0].Digest() != installed[0].Digest() || len(listMissingEndorsers(chain)) != 2 {
+		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].Digest(), listMissingEndorsers(chain), installed[0].Digest())
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // ValidateName requires 1 to maxBytes bytes of printable UTF-8 with no space at either end.
@@ -29,6 +31,16 @@ func ValidateName(name string, maxBytes int) error {
 		if !unicode.IsPrint(character) {
 			return fmt.Errorf("%q contains the unprintable character %U", name, character)
 		}
+	}
+	return nil
+}
+
+// ValidateComposed requires Unicode normalization form C, for a name whose bytes are hashed or signed as they are.
+// The error is a predicate, like that of ValidateName.
+func ValidateComposed(name string) error {
+	if !norm.NFC.IsNormalString(name) {
+		return fmt.Errorf("%+.128q has a decomposed accent or is otherwise not in Unicode normalization form C, so its digest would differ from that of the same text: use %.128q",
+			name, norm.NFC.String(name))
 	}
 	return nil
 }
