@@ -224,41 +224,6 @@ func parseAddress(address string) (string, error) {
 	return address, nil
 }
 
-// checkLayout keeps apart the directories that have different lifetimes: the state directory is copied and may
-// be discarded, the round key directory is never copied, and installed files are in neither.
-func (c *Config) checkLayout() (key string, err error) {
-	paths := []struct{ key, path string }{
-		{"round_key_directory", c.RoundKeyDirectory}, {"state_directory", c.StateDirectory},
-		{"approved_directory", c.ApprovedDirectory}, {"identity_key", c.IdentityKey}, {"network", c.Network},
-		{"measurement", c.Measurement}, {"roster", c.Roster}, {"membership", c.Membership},
-	}
-	for _, directory := range paths[:3] {
-		for _, other := range paths {
-			if other.key != directory.key && other.path != "" && directory.path != "" && IsInside(other.path, directory.path) {
-				return other.key, fmt.Errorf("%s must be outside %s %s", other.path, directory.key, directory.path)
-			}
-		}
-	}
-	return "", nil
-}
-
-// IsInside reports whether the absolute path is directory or lies below it, after following symbolic links.
-func IsInside(path, directory string) bool {
-	relativePath, err := filepath.Rel(resolveLinks(directory), resolveLinks(path))
-	return err == nil && filepath.IsLocal(relativePath)
-}
-
-// resolveLinks follows the symbolic links in the longest prefix of path that exists.
-func resolveLinks(path string) string {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolveLinks(parent), filepath.Base(path))
-	}
-	return path
-}
-
 // Encode returns the text of a file with the fields that are set. Paths are written as they are.
 func (c *Config) Encode() ([]byte, error) { return toml.Marshal(c) }
 

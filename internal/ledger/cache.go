@@ -8,8 +8,8 @@ import (
 )
 
 // The record cache is one file with copies of the published rounds' records, so that Open need not read a file for
-// each. Publication is final, so a cache of any age is valid, also after a release that ignores it has run. Aborted
-// rounds are not cached, because a late abort vote changes their record. See journal/start-up-reads.md.
+// each. Publication is final, so a cache of any age is valid. Aborted rounds are not cached, because a late abort vote
+// changes their record. See journal/start-up-reads.md.
 const (
 	recordCacheName = "published-rounds"
 	// The cache is rewritten once it lacks minUncachedCount records, and at least one in maxWriteAmplification.

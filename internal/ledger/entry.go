@@ -113,7 +113,7 @@ func (e *Entry) updateOutline() {
 		outline.Proposal = e.Outline.Proposal
 	}
 	for index, abort := range e.Aborts {
-		if len(abort.Signature) > 0 {
+		if isSigned(abort.Signature) {
 			outline.Aborts.Add(index)
 		}
 	}

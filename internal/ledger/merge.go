@@ -168,7 +168,7 @@ func mergeVotes(entry *Entry, evidence *protocol.Evidence) error {
 		return nil
 	}
 	// Keeper 0 votes first, so no other vote is adopted without its vote.
-	if len(entry.Votes[0]) == 0 && len(evidence.Votes[0]) == 0 {
+	if !isSigned(entry.Votes[0]) && !isSigned(evidence.Votes[0]) {
 		return nil
 	}
 	return addSignatures(entry.Votes, evidence.Votes, entry.Outline.Proposal, entry.VerifyVote)
@@ -181,8 +181,8 @@ func mergeReceipts(entry *Entry, evidence *protocol.Evidence) error {
 // addSignatures copies into known each offered signature on subject that it lacks, up to the first invalid one.
 func addSignatures(known, offered []protocol.Signature, subject codec.Digest, verify func(int, codec.Digest, protocol.Signature) error) error {
 	for index, signature := range offered {
-		isKnown := index < len(known) && len(known[index]) > 0
-		if len(signature) == 0 || isKnown {
+		isKnown := index < len(known) && isSigned(known[index])
+		if !isSigned(signature) || isKnown {
 			continue
 		}
 		if err := verify(index, subject, signature); err != nil {
@@ -207,7 +207,7 @@ func mergeRoster(entry *Entry, evidence *protocol.Evidence) error {
 
 func mergeAborts(entry *Entry, evidence *protocol.Evidence) error {
 	for index, abort := range evidence.Aborts {
-		if len(abort.Signature) == 0 || entry.Outline.Aborts.Has(index) {
+		if !isSigned(abort.Signature) || entry.Outline.Aborts.Has(index) {
 			continue
 		}
 		if err := entry.VerifyAbort(index, &abort); err != nil {

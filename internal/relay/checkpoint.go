@@ -155,10 +155,10 @@ func (r *Relay) resume() {
 	} else {
 		// The apparent downtime may be the correction of an offset that no reading will show. Only the ticks of the
 		// unchecked runs had that offset.
-		r.chargeRounds(time.UnixMilli(record.Time), min(step, record.UncheckedTime), func(e *clockError, size time.Duration) { e.Offset = max(e.Offset, size) })
+		r.chargeRounds(time.UnixMilli(record.Time), min(step, record.UncheckedTime), (*clockError).raiseOffset)
 	}
 	// The sources filed their ticks by a clock with that offset until an unknown moment of the downtime.
-	r.chargeRounds(now.Add(max(record.Offset, 0)), record.Offset.Abs(), func(e *clockError, size time.Duration) { e.Offset = max(e.Offset, size) })
+	r.chargeRounds(now.Add(max(record.Offset, 0)), record.Offset.Abs(), (*clockError).raiseOffset)
 	r.env.Delete(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")
 }

@@ -36,7 +36,9 @@ type clockError struct {
 	Lost time.Duration `cbor:"lost"`
 }
 
-func (e clockError) computeSize() time.Duration { return max(e.StepTotal, e.Offset) + e.Lost }
+func (e *clockError) computeSize() time.Duration { return max(e.StepTotal, e.Offset) + e.Lost }
+
+func (e *clockError) raiseOffset(size time.Duration) { e.Offset = max(e.Offset, size) }
 
 // recordCollectorTime takes a time in Unix milliseconds that the tally has read since the uptime sentAt. Its upper bound
 // is wide after a long poll, so an earlier one stays unless isFresh is set or the reading contradicts it.
@@ -100,7 +102,7 @@ func (r *Relay) chargeRounds(latestStart time.Time, size time.Duration, charge f
 func (r *Relay) chargeOffset(round *roundState) time.Duration {
 	leastNow, greatestNow := r.clock.computeOffset(0)
 	leastAtStart, greatestAtStart := r.clock.computeOffset(round.ClockError.StepNet)
-	round.ClockError.Offset = max(round.ClockError.Offset, leastNow, leastAtStart)
+	round.ClockError.raiseOffset(max(leastNow, leastAtStart))
 	r.checkClockError(round)
 	return max(greatestNow, greatestAtStart)
 }

@@ -170,7 +170,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 		source.EndedAt = 0
 	}
 	if size := time.Duration(min(hello.StepMilliseconds, tick.MaxTick)) * time.Millisecond; size > 0 {
-		r.chargeRounds(now, size, func(e *clockError, size time.Duration) { e.Offset = max(e.Offset, size) })
+		r.chargeRounds(now, size, (*clockError).raiseOffset)
 	}
 	r.skipTicks(source, hello.Acknowledged)
 	s.reply(r.buildWelcome(source, now))

@@ -31,7 +31,7 @@ type closing struct {
 	isActive bool
 }
 
-// advanceKeepers sends an AdvanceRequest to each keeper that has a step to take.
+// advanceKeepers sends an AdvanceRequest to each keeper whose state it would change.
 func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
 	state := &r.closing
 	if state.retries == nil {
@@ -42,13 +42,14 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		state.offered, state.proposalHolders = 0, 0
 	}
 	var due []func()
+	hasStarted := alarm.IsDue(entry.ID.Time())
 	for keeperIndex, keeper := range entry.Network.Keepers {
 		remote := t.ledger.GetPeerOutline(keeper.PublicKey, r.id)
 		needsRelease := entry.NeedsMasks() && state.releases[keeperIndex] == nil
-		hasStep := t.hasStepToTake(entry, keeperIndex, remote, needsRelease, alarm)
+		canAdvance := t.canAdvance(entry, keeperIndex, remote, needsRelease, hasStarted)
 		// While keeper 0 votes, the proposal already travels to the others. They take no step without that vote.
-		isOffer := !hasStep && entry.NeedsMasks() && entry.Proposal != nil && entry.Outline.Votes|entry.Outline.Aborts == 0 && !state.offered.Has(keeperIndex)
-		if !hasStep && !isOffer {
+		isOffer := !canAdvance && entry.NeedsMasks() && entry.Proposal != nil && entry.Outline.Votes|entry.Outline.Aborts == 0 && !state.offered.Has(keeperIndex)
+		if !canAdvance && !isOffer {
 			continue
 		}
 		due = append(due, func() {
@@ -73,8 +74,8 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	}
 }
 
-// hasStepToTake reports whether an AdvanceRequest would change the state of the keeper whose outline is remote.
-func (t *Tally) hasStepToTake(entry *ledger.Entry, keeperIndex int, remote protocol.Outline, needsRelease bool, alarm *node.Alarm) bool {
+// canAdvance reports whether an AdvanceRequest would change the state of the keeper whose outline is remote.
+func (t *Tally) canAdvance(entry *ledger.Entry, keeperIndex int, remote protocol.Outline, needsRelease, hasStarted bool) bool {
 	local := entry.Outline
 	switch {
 	case entry.IsPublished():
@@ -96,7 +97,7 @@ func (t *Tally) hasStepToTake(entry *ledger.Entry, keeperIndex int, remote proto
 	case !remote.HasResult() && (remote.LacksDescriptor(local) || remote.LacksRoster(local)):
 		return true
 	}
-	return !entry.Round.IsCurrentVersion() || alarm.IsDue(entry.ID.Time()) && t.hasLostKey(entry, keeperIndex)
+	return !entry.Round.IsCurrentVersion() || hasStarted && t.hasLostKey(entry, keeperIndex)
 }
 
 // hasLostKey reports whether a keeper's status, requested after the descriptor was signed, lacks its round key.

@@ -38,7 +38,7 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 		}
 		from := earliest.Add(schedule.EnrollWindow)
 		if len(described) > 0 {
-			from = slices.MaxFunc([]time.Time{earliest, described[0].EndTime()}, time.Time.Compare)
+			from = findLatest(earliest, described[0].EndTime())
 		}
 		id, found := t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
 		// A successor's tally, or a clock that was ahead, may have described a later round first.

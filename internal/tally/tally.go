@@ -1,5 +1,5 @@
 // Package tally is the state machine of one node of the tally. The tally describes rounds, relays enrollments to the
-// keepers, adds up reports, and leads the keepers from a proposal to a result. It holds no secret but its identity key.
+// keepers, adds up reports, and leads the keepers from a proposal to a result. It holds no key that recovers a mask.
 //
 // Its nodes agree through registers: one per shard of a round's relays, one for each round's proposal, and one for the
 // drafts of descriptors. Everything else that a node holds, relays and keepers can supply again.

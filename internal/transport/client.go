@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
@@ -46,40 +45,6 @@ type Client struct {
 type endpoint struct {
 	key     identity.PublicKey
 	address string
-}
-
-type clientConnection struct {
-	client *Client
-	peer   network.Collector
-	sender wire.Sender
-	stream wire.Stream
-	// cancel ends the dial, the handshake and the connection.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// requestWithheld has capacity 1, and wakes the reader of a suspended connection.
-	requestWithheld chan struct{}
-
-	// socket is nil until a dial has succeeded, and calls is nil once the connection has failed.
-	socket net.Conn
-	calls  map[uint64]*call
-	// isDialing is set until the first dial has succeeded.
-	isDialing bool
-	// requestCount omits the requests that expired before they were written.
-	lastRequestID, lastAnsweredID, requestCount uint64
-	keepalivePeriod                             time.Duration
-	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in withheld.
-	isSuspended bool
-	withheld    []wire.OutgoingFrame
-}
-
-type call struct {
-	done    func(protocol.Message, error)
-	timeout time.Duration
-	timer   *time.Timer
-	// progressCount is that of the connection when the call began.
-	progressCount uint64
-	// requestSize is 0 until the sender has encoded the request.
-	requestSize atomic.Int64
 }
 
 // NewClient returns a client that authenticates with key. If dial is nil, it uses Dial.
@@ -146,117 +111,4 @@ func (c *Client) Close() error {
 	}
 	c.connections = nil
 	return nil
-}
-
-func (c *clientConnection) connect(dialTimeout time.Duration) {
-	socket, err := c.dial(c.ctx, dialTimeout)
-	if err != nil {
-		c.fail(err)
-		return
-	}
-	c.attachSocket(socket)
-	stream := &c.stream
-	stream.Records.GetStallTimeout = c.getStallTimeout
-	stream.TLS = tls.Client(&stream.Records, wire.NewClientConfig(c.client.certificate, c.checkPeer))
-	if err := stream.Handshake(clientHandshakeTimeout); err != nil {
-		c.fail(explainTLSError(err))
-		return
-	}
-	c.sender.Start(stream, wire.StartTask)
-	// A new goroutine does not keep the large stack of the handshake.
-	go func() { c.fail(c.readResponses(stream)) }()
-}
-
-// attachSocket makes socket that of the connection. If the connection has failed, it closes socket.
-func (c *clientConnection) attachSocket(socket net.Conn) {
-	c.stream.Records.ReplaceSocket(socket)
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	c.socket, c.isDialing = socket, false
-	c.updateKeepalive()
-	if c.calls == nil {
-		socket.Close()
-	}
-}
-
-func (c *clientConnection) checkPeer(key identity.PublicKey) error {
-	if key != c.peer.PublicKey {
-		return fmt.Errorf("peer has public key %s, expected %s", key, c.peer.PublicKey)
-	}
-	return nil
-}
-
-// completeCall ignores the response to a call that has expired.
-func (c *clientConnection) completeCall(requestID uint64, response protocol.Message) (wasRequested bool) {
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	c.lastAnsweredID = max(c.lastAnsweredID, requestID)
-	c.endCall(requestID, response, nil)
-	return requestID <= c.lastRequestID
-}
-
-// endCall does nothing unless the call is pending. The caller holds the mutex.
-func (c *clientConnection) endCall(requestID uint64, response protocol.Message, err error) {
-	if call, isPending := c.calls[requestID]; isPending {
-		delete(c.calls, requestID)
-		call.timer.Stop()
-		c.updateKeepalive()
-		go call.done(response, err)
-	}
-}
-
-func (c *clientConnection) describeError(cause error) error {
-	return fmt.Errorf("call %s at %s: %w", c.peer.Name, c.peer.Address, cause)
-}
-
-// computeKeepalivePeriod returns the probe period that suits a call with the given timeout. A peer that was
-// replaced answers the first probe with a reset, so it is noticed after one period.
-func computeKeepalivePeriod(timeout time.Duration) time.Duration {
-	return min(max((timeout/20).Truncate(time.Second), minKeepalivePeriod), maxKeepalivePeriod)
-}
-
-// updateKeepalive adopts the period of the pending call with the shortest timeout. The caller holds the mutex.
-func (c *clientConnection) updateKeepalive() {
-	if c.socket == nil || len(c.calls) == 0 {
-		return
-	}
-	period := maxKeepalivePeriod
-	for _, call := range c.calls {
-		period = min(period, computeKeepalivePeriod(call.timeout))
-	}
-	if period != c.keepalivePeriod {
-		c.keepalivePeriod = period
-		wire.SetKeepalive(c.socket, period)
-	}
-}
-
-func (c *clientConnection) getStallTimeout() time.Duration {
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	return stallPeriodCount * c.keepalivePeriod
-}
-
-func (c *clientConnection) fail(cause error) {
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	c.failLocked(cause)
-}
-
-// failLocked closes the connection and fails its calls. Only the first cause counts.
-func (c *clientConnection) failLocked(cause error) {
-	if c.calls == nil {
-		return
-	}
-	delete(c.client.connections, endpoint{c.peer.PublicKey, c.peer.Address})
-	c.sender.Stop()
-	c.cancel()
-	if c.socket != nil {
-		go c.socket.Close()
-	}
-	err := c.describeError(cause)
-	for _, call := range c.calls {
-		call.timer.Stop()
-		go call.done(nil, err)
-	}
-	c.calls = nil
 }
