@@ -5,6 +5,7 @@
 //	go test ./internal/simulation                                                    # the quick set
 //	go test ./internal/simulation -v -run TestSchedules -seeds 0:1000 -processes 4   # a range; the end is exclusive
 //	go test ./internal/simulation -run TestSchedules -seeds 42 -log -v               # one seed, with every call and log line
+//	go test ./internal/simulation -v -run TestMutations -mutations -processes 4      # the planted bugs
 //
 // The flags -profile, -faults, -tally-nodes and -keeper-nodes narrow the schedules. They change each seed's schedule, so
 // a seed repeats only with the same ones, and with the same product code.

@@ -134,11 +134,21 @@ func (s *simulator) isRecoverable(round *observedRound) bool {
 	// Before the start a revision replaces a lost key. After the end, the state directory may hold the only mask sum.
 	isSecretLost := outages.overlaps(keysLost, enrollAt, closedAt) ||
 		outages.overlaps(keysLost, start-3*(end-start), start) && !s.isEnrollWindowFaultFree(start) ||
+		slices.ContainsFunc(s.collectors[1:], func(keeper *collector) bool { return s.mayReplaceKeyInVain(keeper, round) }) ||
 		slices.ContainsFunc(outages.filter(stateLost|stateReverted, end, closedAt), isKeeperOutage)
 	// Two tallies can describe a round twice, or split the ballots of a keeper's nodes.
 	isContested := outages.overlaps(tallyDuplicated, enrollAt, start) || len(s.collectors[1].nodes) > 1 && outages.overlaps(tallyDuplicated, end, closedAt)
 	return round.isReplicated && !isSecretLost && !isContested && !s.isTimeUndecided(start, closedAt) &&
 		(!s.hasOutage(start, expiry-grace, expiry) || !s.hasOutage(start, end-grace, min(end+3*grace, expiry)))
+}
+
+// mayReplaceKeyInVain reports whether one node of keeper can have missed its share while a second was away before the
+// start. The third then replaces the key, and needs a revision that an outage in the enroll window can prevent.
+func (s *simulator) mayReplaceKeyInVain(keeper *collector, round *observedRound) bool {
+	start, end, _ := round.getTimes()
+	isOfKeeper := func(outage *faultInterval) bool { return outage.collector == keeper }
+	return len(keeper.nodes) > 1 && !s.isEnrollWindowFaultFree(start) &&
+		slices.ContainsFunc(s.listOutages(start).filter(unavailable, start-3*(end-start), start), isOfKeeper)
 }
 
 // checkPublication checks the rule that a recoverable round is published with every healthy relay.
