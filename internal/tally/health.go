@@ -163,9 +163,14 @@ func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags,
 	}}
 }
 
+// isJoining reports whether this node has no vote yet in one of the round's registers.
+func (c *collection) isJoining() bool {
+	return slices.ContainsFunc(c.registers, func(replica *register.Register) bool { return !replica.IsVoter() })
+}
+
 // checkReplicas reports a node that still has no vote in a register a poll's timeout after it has opened them.
 func (c *collection) checkReplicas(timing ledger.Timing) []node.Problem {
-	if c.env.GetUptime()-c.openedAt < timing.SyncTimeout || !slices.ContainsFunc(c.registers, func(replica *register.Register) bool { return !replica.IsVoter() }) {
+	if c.env.GetUptime()-c.openedAt < timing.SyncTimeout || !c.isJoining() {
 		return nil
 	}
 	return []node.Problem{{

@@ -32,6 +32,9 @@ type coordinator struct {
 	snapshot *snapshot
 	// extendedDeadline is set when too few relays have reported by a deadline.
 	extendedDeadline time.Time
+	// lastJoinWait is when this node was last seen waiting to join a register. With an empty disk it waits for both
+	// peers, so the absence of a single node has then kept reports out.
+	lastJoinWait time.Time
 	// deadline is the one at which this node has begun to close the shards.
 	deadline time.Time
 	update   node.Retry
@@ -44,6 +47,9 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	forecastTime := c.round.ReportDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / forecastLeadDivisor)
 	if c.proposal == nil || !entry.NeedsMasks() || entry.Proposal != nil || !alarm.IsDue(forecastTime) || !t.ledger.IsCaughtUp(entry.ID) {
 		return
+	}
+	if c.isJoining() {
+		state.lastJoinWait = alarm.Now
 	}
 	outageEnd, isOutageOver := t.findOutageEnd(r, timing)
 	deadline, latest := computeDeadline(c.round, outageEnd, state.extendedDeadline), state.snapshot
