@@ -94,6 +94,5 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Test network](testnet-design.md) | Its truth, failpoints and threads |
 | [Promise check](promise-check.md) | A black-box check of the binary |
 | [Several machines](several-machines.md) | Faults and latency on separate machines |
-| [Release check: simulation](release-check-simulation.md) | What the simulation found before v0.1.0 |
 | [systemd and arm64](systemd-and-arm64.md) | The package and the arm64 build in emulation |
 | [Design review](design-review.md) | A second reading of the transport and the daemon |

@@ -2,117 +2,110 @@
 
 ## Problem
 
-The worst failures need two or three faults within milliseconds of a protocol step. Real processes reach few of those
-interleavings per hour and cannot repeat one. `internal/simulation` runs the real relay, keeper and tally code on one goroutine, and a
-seed fixes everything. Its package comment has the commands.
+The worst failures need two or three faults within milliseconds of a protocol step. Real processes reach few of those interleavings per hour and cannot
+repeat one. `internal/simulation` runs the real relay, keeper and tally code on one goroutine, and a seed fixes everything. Its package comment has the commands.
+
+The simulation of protocol 1 reported no wrong total in its long runs, but its check had three exemptions. In 60,000 schedules they covered 3,304 sources whose events
+were missing from a published total. The simulation of protocol 2 was therefore written anew, from the rules and not from the code, and has none.
 
 ## Model
 
-- A schedule has 2 to 4 keepers, 6 to 10 relays, rounds of 8 to 20 s, and up to 11 faults of up to 6 of the 27 kinds in `faults_test.go`. Half of the
-  faults are aimed at an instant at which the protocol takes a step. Some schedules also change the measurement, the roster or the collectors.
-- A schedule ends once a round that started after the collectors' last fault is published.
-- Signatures, encapsulations, masks, noise and the message encoding are real. Clock, network, disk, key workers and sources are fakes.
-- Each source has its own bin. The check redraws each included relay's noise and subtracts it, so a wrong total names its source.
-- Every 16th seed runs again with other events. Everything that relays store, log, show and send must be equal to the nanosecond and the
-  byte, except masked vectors and their signatures.
-- Each fault records its effect and period. From those, the liveness check derives which rounds had to publish and which relays had to be included.
+- A schedule has 2 to 4 keepers on 1 or 3 nodes, a tally on 1, 3, 4 or 5, 6 or 7 relays with mixed roles, and rounds of 8 to 16 s. Calls are routed by address.
+- A *profile* draws up to 12 faults of up to 6 kinds, many of them timed to a protocol step. Some schedules also change the measurement, the roster, the collectors or a collector's nodes.
+- Signatures, encapsulations, masks, noise and the message encoding are real. Clocks, network, disks, key workers and daemons are fakes.
+- **The truth is every event that a daemon has handled**, also one that never reached a relay. Each event adds 1 to a base-4 digit of its own. The check redraws all noise, top-ups
+  included, and subtracts it, so a total says how often it holds each event. The only tolerance is `max_source_gap`, and not for a tick that was acknowledged or known to be lost.
+- Each fault records its effect and interval. From those alone, the liveness check derives which rounds had to publish and which relays had to be included. The checks are the same for every profile.
+- Every 32nd seed runs again with other events. All that relays store, log, show and send must be equal to the nanosecond and the byte, except masked vectors and their signatures.
+
+| Profile | Share | Faults |
+|---|---|---|
+| `relays` | 5/24 | Crashes, restarts, reboots, clock steps, disk and memory snapshots, moves and copies of relays. Daemons that crash, stall, replay, or do not reach their relay. |
+| `minority` | 7/24 | The same, and any fault of one node of each replicated collector, often of all collectors at once. It must cost nothing. |
+| `majority` | 8/24 | Any nodes, the network, and a duplicated tally. Later rounds must publish. |
+| `writes` | 1/24 | One node of each collector crashes at a write. |
+| `equivocation` | 2/24 | A holder of the tally's key offers two proposals to the nodes of keeper 0, while they fail, are wiped or are replaced. |
+| `expiry` | 1/24 | Whole collectors are away around the expiry. Every clause of a reason must be true. |
 
 | Choice | Alternative | Why |
 |---|---|---|
 | One task queue behind `node.Runtime` | `testing/synctest` with real goroutines | It fakes time but not the order of goroutines, so a seed would not repeat. Not built. |
-| Real cryptography | Fake masks | Cancelling masks are what is under test. In a profile, signature verification took 21% of the time and HPKE 23%. |
-| Deliberate bugs through `go test -overlay` | Failpoints | The product has no hook. Each costs a compilation, so they are behind `-mutations`. |
+| Real cryptography | Fake masks | Cancelling masks are under test. Signature verification takes 13% of the time, and HPKE 19%. |
+| Polls skip the codec and have the least latency, in 94% of the schedules | Every message is encoded | Up to 17 nodes poll each other all the time. With smaller layouts, this lowered the CPU time per schedule from 0.49 s to 0.30 s. The rest of the profile is flat. |
+| In half of the schedules, the repetition of a confirmed report is dropped | Kill the relay | A relay repairs the loss of its report, which hides it. A dead relay would cost the next round. |
+| Planted bugs through `go test -overlay` | Failpoints | The product has no hook. Each costs a compilation, so they are behind `-mutations`. |
+| Unit tests for fixed bugs | Regression seeds, or reverting each fix | One more random draw changes a schedule: five of seven checked seeds no longer reached their bugs. The test that reverted fixes pinned 111 snippets of source. |
+
+## What is not generated
+
+No protocol can know these, or they are outside the threat model. They are left out of the schedules, and are not exempted in a check.
+
+- A revert to a memory snapshot with which both clocks advance, or across the seal.
+- A second machine with traffic that cannot reach the tally before the first has reported.
+- A second daemon that the relay has never seen overlap with the first, or whose record it has lost with its disk, while `source_count` is unset.
+- In batch mode, a run that never reaches the relay, and the crash of a run together with another fault of its relay.
+- Restored `round-keys/`, and lost state at a majority of the keepers.
+- Wrong clocks at two collectors at once, and the replacement of every address in the network file.
+- Gaps at a finer resolution than a tick: events occur in the middle of a second, and clocks step by whole seconds.
+
+Two guarantees have a scope. A confirmed report must be included, and only one proposal may leave the tally, if at most one of its nodes has lost its disk at a time, and no other node was away while one
+ran on an old disk. Faults of two nodes count as simultaneous unless 5 s lie between them.
+
+## Planted bugs
+
+`mutation_test.go` plants 20: five in coverage, four in fencing and checkpoints, four in the register, and seven in a keeper's ballots, joins and chains. Each must show as a violation of a named rule,
+in schedules of one profile. All are caught, 19 of them within 400 schedules. The rarest, a register that prepares with its own value, showed in 1 of 400. Two fakes that break their contracts run in the default set.
+
+Five were not caught at first, and each showed a gap in the schedules. Independent faults almost never form "enroll late, acknowledge, crash with the daemon", "hide a write from one node, wipe the second,
+partition the third" or "replace a node, let both run, split their siblings", so those are now faults of their own.
+
+**Not caught:** a register that ignores its promises passed 800 schedules, and excluded one relay in 1,000 others. With 7 relays, two nodes rarely propose for one shard within a round trip.
+
+## Bugs found in protocol 2
+
+| Symptom | Cause and fix |
+|---|---|
+| Two proposals, and lost confirmed reports; 1 in 6,000 schedules | A replaced tally node that still ran counted its own replica. [Peers now refuse it](tally-replication.md#a-replaced-node-that-still-runs). |
+| Wrong totals, from three causes | A clock that was ahead hid a revert to a memory snapshot. A clock was corrected while the relay was stopped. A run answered ticks as uncounted before it had enrolled. |
+| A lost round after two node losses in turn; 14 in 1,500 | A replaced keeper node that still ran evicted its successor. |
+| A lost round after message loss alone; 9 in 400 with that fault | One failed poll made a keeper replace a described key. It now waits for two poll timeouts. |
+| An excluded relay | Wiped tally nodes waited for an absent peer, whose return did not move the deadline. |
+| False reasons | An aborted round named a keeper that had voted as not having voted. A node that had been paused blamed a peer for an old failure. |
+
+Two limits remain. A source that stays in its tick after a backward clock step, against the event protocol, can put earlier events into a round if its relay was stopped during the step. And a round is lost if one node of a keeper
+has missed its share, a second is away before the start, and a further outage prevents the revision.
+
+The checks were wrong too, each time by demanding too much: they took a key that no descriptor lists, or that a revision had replaced while its node was away, for a usable one. They also
+expected "did not answer" only if most of a tally's nodes were silent, but two suffice to stop a register. And they gave a node no time
+to fetch a result after a peer's partition, nor a tally without rounds time to hear from its keepers.
 
 ## The long run
 
-Seeds 100,000 to 199,999 ran at commit eef61a9 in 17 minutes, as 20 processes on a loaded 32-core machine. For speed, an overlay cached successful
-Ed25519 verifications of identical bytes.
-
-| Figure | Count |
-|---|---|
-| schedules; of those, repeated with other events | 100,000; 6,249 |
-| faults injected; crashes at a write; failed writes | 550,362; 30,877; 64,087 |
-| messages lost; delayed; duplicated | 955,362; 641,259; 484,245 |
-| rounds run; published; aborted; unconfirmed | 287,790; 269,566; 18,023; 201 |
-| rounds that had to publish; of those, not published | 195,687; 0 |
-| relays that had to be included; of those, excluded | 1,226,053; 0 |
-| wrong totals | 0 |
-| unacknowledged events missing under the first exemption below | 17 sources |
-
-Fourteen schedules failed the final erasure check, which ran right after an abort at expiry, before a keeper with a slower clock could know of it. The check
-now waits 3 s after an abort, as it does after a result, and the 14 pass at the same commit.
-
-## Bugs found
-
-| Seed | Symptom | Cause and fix |
-|---|---|---|
-| 660, 982 | wrong total | After a backward clock step the source stayed in a tick that was opened without its round, and the relay forgot that. It now remembers steps of up to 60 s, the longest through which a source waits. |
-| 3684 | wrong total | A periodic checkpoint listed a source as gone. The source came back, and the checkpoint was restored. Its return now begins an epoch. |
-| 8109 | wrong total | A source killed after a clock step counted as gone before the round, although its open tick was inside it. |
-| 103580 | wrong total | Epochs followed the clock, so after a clock step a restored checkpoint contradicted nothing. They now grow by one, a resume adds a random gap, and every resume claims a downtime. |
-| 100782 | wrong total | A relay was wiped while its clock was before the round's start, and reported a second vector. The tally now refuses the report of a vector that replaced an enrolled one after the start without a checkpoint. |
-| 258 | lost round | A successor's tally described its first round early, and the round before it was never described. The tally now fills gaps. |
-| 1796, 1889 | lost relay | A source that started after the round's end and disconnected before the seal cost the relay that round. |
-| 200210, 202616 | lost relay | A cleanly restarted relay withdrew its downtime before the start, so a tally with an old disk took its vector for a late one. It now keeps an empty downtime. |
-| 232, 621, 865 | keeper not named | Keepers that had voted followed the returning keeper's abort without recording who had been missing at expiry. |
-| 6888 | wrong `welcome` | After a clock step the relay said `counting` for a round that it had sealed. |
-
-The fix for 100782 has a price: a relay that crashes in the enroll window after it has enrolled, and reaches the tally again only after the
-start, loses that round. A clean restart does not.
-
-The checks were wrong too, each time by demanding too much: a key lost long before the start, followed by an outage (1119, 1237); a descriptor lost with a relay's
-disk (2083); a source that only polls (10403); a second copy of a relay that enrolled for the next round (105372, 113068, 113285); and erasure checked before
-every keeper could know the outcome (105615, 115948).
-
-## Deliberate bugs
-
-All are caught. The number is the first seed, counting from 0, that showed a violation when the bug was added.
-
-| Bug | Seed | Check |
-|---|---|---|
-| disk answers before fsync, and a crash loses four writes | 19 | erasure |
-| round key is not erased | 0 | erasure |
-| keeper votes before its ballot is on disk | 35 | liveness |
-| keeper votes twice | 16 | one set |
-| keeper releases without a certificate | 0 | one set |
-| keeper votes before it erases | 0 | erasure |
-| keeper steps in a loop | 0 | rate |
-| collectors accept too few relays | 32 | enough noise |
-| collectors ignore lineages | 39 | exact |
-| two runs from one checkpoint share an epoch | 39 | exact |
-| tally ignores its own outage | 94 | liveness |
-| relay counts a replayed tick | 60 | exact |
-| relay ignores a gap | 21 | exact |
-| checkpoint has the live masks | 0 | fresh masks |
-| relay logs a count | 0 | no side counts |
-
-"Keeper votes twice" had been caught by luck: later, over 1,000 seeds missed it, because two tallies that share the relays rarely both have enough reports. Half of the
-second tallies now start just before a deadline while keeper 0 and a relay are down, and seed 385 shows it. The long run predates that change.
-
-A wrong guess: a disk that loses only its last write gave no violation in 200 seeds, so that fake loses four.
-
-## What the checks exempt
-
-- A total may lack events of a source that the included relay could not know of: it never connected during the round, it first connected after the
-  report because the clock had stepped back, or the relay's disk is old. No such event may have been acknowledged as counted.
-- Of two copies of a relay, only the included one answers for its source. The other's acknowledged events are lost. This was too wide, and hid
-  wrong totals: see [release-check-simulation.md](release-check-simulation.md) and [fencing.md](fencing.md#rejected-options).
-- A keeper whose round keys came back from a backup may hold a used key until expiry and vote again. It must still release only one sum.
-- A round need not publish if a collector's clock was wrong by more than the 200 ms skew between its enroll window and its expiry, or if two tallies ran during its enroll window.
+6,000 schedules from seed 40,000, at 703b79e: 18,792 rounds, 16,094 published, 27,104 faults, no wrong total and no violation.
 
 ## What it cannot show
 
 - Each callback runs to completion, so it finds no data race and no interleaving inside a handler.
-- It does not run the transport, the storage package, the workers or the `client` package. Its keepalive period is a tenth of the grace period, as under
-  the default schedule; the real transport's is at least 1 s, which is longer for short schedules.
-- A seed is tied to the code: one more random draw changes the rest of its schedule. At commit 16945df, five of seven checked seeds (660, 1796, 3684, 8109, 100782) no longer
-  reached their bugs. The seeds still run, and each bug now has a scripted test in its role's `regression_test.go`. `TestRevertedFixes` reverts each fix and requires that test to fail.
+- It does not run the transport, the storage package, the workers, the commands or the `client` package. Its daemons are a model of what a source must do.
+- Messages have no transfer time, and networks are small: it says nothing about load, admission or many shards.
 
-## Gaps that it has not found
+## Protocol 1
 
-- A relay that is wiped while its clock is before the start goes unnoticed if the tally does not hold its earlier enrollment. We considered dating the relay's start by
-  the tally's clock, as `Status.Time` minus the relay's uptime. That misses a clock that is set right before the first status, and any step within the tolerance that skew
-  needs, and a tally whose clock is ahead would exclude sound relays. Refusing every first enrollment after the start would exclude relays that only reach the tally late.
-  [fencing.md](fencing.md#rejected-options) closes the case with a monotonic clock.
-- A relay that withdraws a downtime also withdraws the evidence that it resumed that checkpoint. If the checkpoint is restored in the round with the clock before that
-  resume, neither the epoch nor a downtime contradicts it. A scripted test showed the wrong count. A withdrawn downtime now keeps its epochs.
+Over 500,000 schedules ran at various commits. They found these, most of them in mechanisms that [fencing](fencing.md) and [coverage](coverage.md) have replaced.
+
+| Symptom | Causes |
+|---|---|
+| Wrong totals | A source that stayed in a tick after a backward clock step. A source killed after a clock step. A restored periodic checkpoint. Epochs that followed the clock. A relay wiped while its clock was before the round's start. |
+| Lost rounds | A successor's tally described its first round early, and the one before it was never described. A longer `round_duration` retired the measurement that a revision still needed; the tally now waits until no revision is possible. |
+| Lost relays | A source that came and went between the round's end and the seal. A withdrawn downtime, with a tally on an old disk. |
+| A collector that cannot restart | A tally whose clock was ahead described a round that a successor then took over. The first fix guarded the commands only; the node now moves such a round to the successor. |
+| Wrong reasons | [Inferred absent keepers](reasons-of-lost-rounds.md). |
+
+What went wrong with the method:
+
+- **An exemption hid wrong totals.** Any copy of a relay that was not the included one was exempt. Limited to what the threat model listed, 99 of 14,200 schedules had a wrong total.
+- **Restricting the generator hid a failure.** It was undone. Since then, a case is left out only with the reason why no protocol can handle it, as above.
+- **A planted bug was caught by luck.** Later, 1,000 seeds missed "keeper votes twice", because two honest tallies rarely both have enough reports. That led to the `equivocation` profile.
+- A fake disk that lost only its last write gave no violation in 200 seeds, so that fake loses four.
+
+Reviews by a model that wrote none of the product found five more defects in the handling of moved rounds, and one regression. Their verdicts are model-labelled.

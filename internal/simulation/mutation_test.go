@@ -13,7 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 )
 
-const mutationSeedCount = 400
+const mutationSeedCount = 2000
 
 // Mutations are off by default because each compiles the package again. Run them after a change to the checks
 // or to a state machine. See journal/deterministic-simulation.md.
@@ -40,7 +40,7 @@ var mutations = []mutation{
 		"r.addLayer(round, maskedVector{round.masked, *round.enrollment})", "(maskedVector{round.masked, *round.enrollment}), error(nil)"},
 
 	{"register commits on one node", "minority", "", "confirmation", "register/proposer.go", "next, node.ComputeMajority(len(r.Slots))", "next, 1"},
-	{"register prepares with its own value", "minority", "", "liveness", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
+	{"register prepares with its own value", "minority", "", "confirmation", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
 	{"register joins through one peer", "majority", "informed peer", "liveness", "register/join.go", "case !r.hasEnoughAnswers(answerCount, start):", "case !r.hasEnoughAnswers(answerCount, start) && answerCount == 0:"},
 	{"register accepts a replaced node", "majority", "predecessor", "confirmation", "ledger/membership.go", "case isReplacedBy(sibling, latest):", "case false:"},
 
