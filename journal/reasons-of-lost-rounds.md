@@ -25,7 +25,7 @@ The nodes of one collector may each sign one. Every ledger keeps the one with th
 **Problem.** The grid also had rounds that were published after a keeper or the tally returned 0.7 s before the expiry, without relays that had no fault. The first response was to exempt the case in the checker,
 on the guess that only the last seconds were affected. That was wrong. From half a grace period before the expiry, by default 5 minutes, the tally proposed the first set that was large enough, and a relay retries within 60 s.
 
-**Method.** `go test ./internal/simulation -v -run TestLateReturnsAreMeasured -late-returns -seeds 0:3` uses the default `report_grace` of 10 minutes, and 20 relays. One has crashed, about a quarter have checkpoints, and 12 are needed.
+**Method.** At v0.1.0, `go test ./internal/simulation -v -run TestLateReturnsAreMeasured -late-returns -seeds 0:3` used the default `report_grace` of 10 minutes, and 20 relays. One has crashed, about a quarter have checkpoints, and 12 are needed.
 One collector is killed, paused or partitioned from the round's end. A cell sums the healthy relays that 9 such rounds exclude, at most 63, for an outage of the tally / of a keeper. The *reserve* is the time before the expiry in which the tally no longer waits.
 
 | Wait after the outage | Reserve | Back 330 s before the expiry | 240 s | 150 s | 90 s | 45 s | 15 s | Published, of 126 |
