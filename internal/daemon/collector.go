@@ -59,6 +59,9 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
 		GetPollSchedule:    machine.Ledger().GetPollSchedule,
 	})
+	if d.config.Role == config.Tally {
+		server.Calibrate()
+	}
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
 	siblings, rosters := &siblingFollower{daemon: d, ledger: machine.Ledger()}, &rosterFollower{daemon: d}

@@ -38,6 +38,8 @@ type announcer struct {
 	// isIsolated is set while the tally has other nodes, and this one reaches neither them nor a majority of the keepers.
 	// Relays may still reach it, and would return to it for as long as it answered their probes.
 	isIsolated bool
+	// failingNodeCount is the number of the tally's nodes whose latest poll has failed. The others share their relays.
+	failingNodeCount int
 
 	pollers map[identity.PublicKey]*poller
 	// waiting lists the pollers with a pending request in order of arrival. The first dueCount of them predate token.
@@ -112,7 +114,9 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
 	}
 	_, isConnected := t.findConnectedSince(t.ledger.GetChain().At(now.Unix()))
 	siblings := t.listSiblings()
-	a.isIsolated = !isConnected && len(siblings) > 0 && !slices.ContainsFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.LastError == nil })
+	siblingCount := len(siblings)
+	a.failingNodeCount = len(slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.LastError == nil }))
+	a.isIsolated = !isConnected && siblingCount > 0 && a.failingNodeCount == siblingCount
 	t.updateToken(clockVersion)
 	length := 0
 	if a.dueCount > 0 && alarm.HasElapsed(a.lastBatch, announceInterval) {

@@ -30,6 +30,8 @@ type clusterNode struct {
 	tally   *tally.Tally
 	// cannotDial fails the calls of this node, and none to it.
 	cannotDial bool
+	// announcedRelayCount is the argument of the latest AnnounceAdmission.
+	announcedRelayCount int
 }
 
 // newCluster returns nodes that are about to describe roundID.
@@ -51,6 +53,10 @@ func (c *cluster) startNode(slot int, store *nodetest.Store) {
 	env.DrawNoiseSeed = func(protocol.RoundID) [32]byte {
 		c.noiseSeedCount++
 		return [32]byte{c.noiseSeedCount}
+	}
+	env.AnnounceAdmission = func(relayCount int) *protocol.Admission {
+		n.announcedRelayCount = relayCount
+		return nil
 	}
 	n.tally, c.nodes[slot] = tally.New(env), n
 }

@@ -288,3 +288,16 @@ func TestFailureOfNodeMovesTheDeadlineByOneGracePeriod(t *testing.T) {
 		t.Error("the tally has not proposed a grace period and a poll interval after the failure")
 	}
 }
+
+func TestAdmissionCoversTheRelaysOfFailedNodes(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	for runningCount := 3; runningCount >= 2; runningCount-- {
+		c.getRoundStatus(0, 0)
+		if count, expected := c.nodes[0].announcedRelayCount, len(c.Roster.Relays)/runningCount; count != expected {
+			t.Errorf("with %d running nodes the announcement is for %d relays, expected %d", runningCount, count, expected)
+		}
+		c.stopNode(2)
+		c.advanceBy(5 * time.Second)
+	}
+}

@@ -26,7 +26,7 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 	collections, isListedAnywhere, ownRelayCount := *t.collections.Load(), false, 0
 	for _, c := range collections {
 		relayIndex, isListed := c.roster.Indexes[peer]
-		isListedAnywhere, ownRelayCount = isListedAnywhere || isListed, max(ownRelayCount, len(c.roster.Relays)/c.round.TallyNodeCount)
+		isListedAnywhere, ownRelayCount = isListedAnywhere || isListed, max(ownRelayCount, len(c.roster.Relays)/max(c.round.TallyNodeCount-t.announcer.failingNodeCount, 1))
 		isHeld := slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool {
 			return held.Round == c.round.ID && held.Descriptor == c.round.Digest
 		})

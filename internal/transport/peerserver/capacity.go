@@ -94,15 +94,18 @@ func (m *capacityMeter) announce(relayCount int, isSuspending bool, calibrate fu
 	}
 }
 
-// AnnounceAdmission is node.Environment.AnnounceAdmission. Connected relays count if they exceed relayCount, as they do
-// while another node is down.
+// AnnounceAdmission is node.Environment.AnnounceAdmission. Connections do not add to relayCount, because they include
+// those of relays that have turned to another node.
 func (s *Server) AnnounceAdmission(relayCount int) *protocol.Admission {
 	s.mutex.Lock()
-	relayCount = max(relayCount, s.relays.Len()+s.suspended.Len())
-	isSuspending := relayCount > s.limits.maxHeldConnections
+	isSuspending := relayCount > s.limits.maxHeldConnections || s.exceedsHeldLimit()
 	s.mutex.Unlock()
 	return s.meter.announce(relayCount, isSuspending, s.calibrate)
 }
+
+// Calibrate times a handshake for AnnounceAdmission. A tally calls it before Serve, because the relays that connect at its
+// start keep every thread busy, and the time would include the wait for one.
+func (s *Server) Calibrate() { s.calibrate() }
 
 // setBusy counts the connection in the backlog, or stops counting it.
 func (c *serverConnection) setBusy(isBusy bool) {

@@ -60,6 +60,18 @@ func TestHeldConnectionsAreNotSpreadWithoutMeasurement(t *testing.T) {
 	}
 }
 
+func TestConnectionsDoNotLengthenTheAnnouncement(t *testing.T) {
+	server := startHoldingServer(t)
+	server.meter.saturationBacklog = 1
+	for index := range 2 {
+		server.startRelay(t, index, false)
+		<-server.responders
+	}
+	if admission := server.AnnounceAdmission(1); admission != nil {
+		t.Errorf("1 relay gets the announcement %+v beside 2 connections", admission)
+	}
+}
+
 func TestTimeRequestAndReportShareOneResumption(t *testing.T) {
 	server := startHoldingServer(t, func(l *limits) { l.stallInterval = transporttest.Timeout })
 	client, _, prefaces := server.startRelay(t, 0, false)
