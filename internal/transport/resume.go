@@ -55,12 +55,25 @@ func (c *clientConnection) resume(offer *wire.SuspensionOffer) error {
 			return c.ctx.Err()
 		}
 	}
+	if c.closeIfUnused() {
+		return net.ErrClosed
+	}
 	socket, err := c.redial()
 	if err != nil {
 		return err
 	}
 	c.attachSocket(socket)
 	return (&wire.Resumption{Socket: socket, Token: offer.Token, HasRequests: c.hasWithheldRequests()}).WritePreface()
+}
+
+// closeIfUnused ends a connection without a pending call, which would otherwise poll a node that the relay has left.
+func (c *clientConnection) closeIfUnused() (isClosed bool) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	if len(c.calls) == 0 {
+		c.failLocked(net.ErrClosed)
+	}
+	return c.calls == nil
 }
 
 func (c *clientConnection) hasWithheldRequests() bool {
@@ -71,11 +84,13 @@ func (c *clientConnection) hasWithheldRequests() bool {
 
 // redial repeats a dial that times out. Giving up would add a handshake to the load of a server that drops SYN segments.
 func (c *clientConnection) redial() (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, clientHandshakeTimeout)
+	deadline := time.Now().Add(clientHandshakeTimeout)
+	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	for {
 		socket, err := c.dial(ctx, dialPeriodCount*minKeepalivePeriod)
-		if dialErr, isNetError := errors.AsType[net.Error](err); !isNetError || !dialErr.Timeout() || ctx.Err() != nil {
+		// After the deadline, dials time out at once, also before the timer of ctx has fired.
+		if dialErr, isNetError := errors.AsType[net.Error](err); !isNetError || !dialErr.Timeout() || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return socket, err
 		}
 	}

@@ -117,6 +117,22 @@ func TestSuspendedConnectionCarriesRequestsAndResponsesWithOneHandshake(t *testi
 	}
 }
 
+func TestSuspendedConnectionWithoutACallDoesNotPoll(t *testing.T) {
+	server := startHoldingServer(t, func(l *limits) { l.stallInterval = 50 * time.Millisecond })
+	client, status, prefaces := server.startRelay(t, 0, false)
+	(<-server.responders)(&protocol.Status{})
+	assert.RequireNoError(t, (<-status).Err)
+	waitUntil(t, "the connection is suspended", func() bool { return server.countSuspended() == 1 })
+	for len(prefaces) > 0 {
+		<-prefaces
+	}
+	time.Sleep(5 * server.getPollSchedule().Interval)
+	if len(prefaces) > 0 {
+		t.Error("the client has resumed a connection without a call")
+	}
+	checkReportEcho(t, client, server.peer, 10)
+}
+
 func TestRequestsThatCrossOffersAreAnswered(t *testing.T) {
 	for _, maxWaitingCount := range []int{0, 1000} {
 		checkConcurrentRequests(t, startHoldingServer(t, func(l *limits) { l.maxWaitingConnections = maxWaitingCount }))
