@@ -53,16 +53,25 @@ func (s *Selector) computeProbeTimeout() time.Duration {
 }
 
 // Step returns the addresses that are due for a probe. waitingSince is when a request was sent that the node in use has
-// not answered, or zero.
-func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time) []string {
+// not answered, or zero. isIdle is set while the relay has no request to send.
+func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) []string {
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.HasElapsed(probedAt, s.computeProbeTimeout())) {
 		s.Leave(errSilent)
+		// The relays' timeouts are already spread, as their requests were.
+		if s.LastError == nil {
+			s.searchDelay = 0
+		}
 	}
 	switch {
 	case s.Address == "":
-		if alarm.HasElapsed(s.searchedAt, s.searchDelay) {
+		delay := s.searchDelay
+		if isIdle && s.LastError != nil {
+			// Handshakes bound the recovery from an outage, so the relays that have a request go first.
+			delay += s.spread
+		}
+		if alarm.HasElapsed(s.searchedAt, delay) {
 			// Each unanswered probe slows the search, in case the nodes are only busy. Another node's round trip does not.
 			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread)*time.Duration(len(s.probes)+1)
 			return []string{s.takeSearchAddress()}

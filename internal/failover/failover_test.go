@@ -25,7 +25,7 @@ func TestSearchTriesMembersBeforeReplacedAddresses(t *testing.T) {
 
 	var probed []string
 	for range 4 {
-		for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}) {
+		for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, false) {
 			selector.BeginProbe(address)
 			probed = append(probed, address)
 		}

@@ -84,7 +84,7 @@ func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
 
 // stepLink keeps a long poll running at the node in use, and probes it if the poll's request or answer is outdated.
 func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
-	probes := l.Step(alarm, l.findWaitStart())
+	probes := l.Step(alarm, l.findWaitStart(), !slices.ContainsFunc(l.rounds, func(round *roundState) bool { return r.selectRequest(round, alarm) != noRequest }))
 	if l.Address != "" && alarm.HasElapsed(l.answeredAt, minPollInterval) {
 		if l.poll == nil {
 			l.poll = r.requestStatus(l, l.Address, false)

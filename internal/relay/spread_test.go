@@ -49,15 +49,28 @@ func TestEnrollmentIsDelayedAsAnnounced(t *testing.T) {
 	}
 }
 
-func TestDialsInAnOutageAreOneReconnectionTimeApart(t *testing.T) {
-	f := newAdmissionFixture(t, &protocol.Admission{Reconnection: time.Hour})
-	f.advanceTo(20)
-	tallyNode, interval := f.tally.nodes[0], f.rounds[0].Measurement.Schedule.ReportGrace/4
-	tallyNode.err, tallyNode.requests = nodetest.ErrUnreachable, nil
-	f.advanceTo(20 + 8*interval.Seconds())
-	if count := len(tallyNode.requests); count < 7 || count > 8 {
-		t.Errorf("the relay dialed %d times in 8 intervals of %s", count, interval)
+func TestDialsInAnOutageAreOneReconnectionTimeApartOrTwoWithoutARequest(t *testing.T) {
+	// The relay has nothing to send at second 10, and a report from second 60 on.
+	for startSecond, expectedCount := range map[float64]int{10: 4, 60: 8} {
+		f := newAdmissionFixture(t, &protocol.Admission{Reconnection: time.Hour})
+		f.advanceTo(startSecond)
+		tallyNode, interval := f.tally.nodes[0], f.rounds[0].Measurement.Schedule.ReportGrace/4
+		tallyNode.err, tallyNode.requests = nodetest.ErrUnreachable, nil
+		f.advanceTo(startSecond + 8*interval.Seconds())
+		if count := len(tallyNode.requests); count < expectedCount-1 || count > expectedCount {
+			t.Errorf("from second %g the relay dialed %d times in 8 intervals of %s, expected %d", startSecond, count, interval, expectedCount)
+		}
 	}
+}
+
+func TestRelayLeavesASilentNodeWithoutAFurtherDelay(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.advanceTo(5)
+	f.tally.news.Admission = &protocol.Admission{Reconnection: time.Second}
+	f.tally.announce()
+	f.advanceTo(59.9)
+	shard[0].isSilent = true
+	f.requireConfirmation(62.7, shard, 0, 1, 0)
 }
 
 func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
