@@ -11,8 +11,8 @@ import (
 const (
 	// maxTotalError is the relative margin of a total above which its bins have no shares.
 	maxTotalError = 0.1
-	// maxDisagreementSigmas is how far noise can separate two totals of the same events. Beyond it, one is false.
-	maxDisagreementSigmas = 5
+	// maxNoiseSigmas is the deviation that noise no longer explains. If two totals differ by more, one is false.
+	maxNoiseSigmas = 5
 )
 
 // ShareBase is the total of which the bins of one statistic are shares. The zero value gives no shares.
@@ -30,15 +30,16 @@ func (v *View) FindShareBase(statistic *Statistic) ShareBase {
 		if other.Counter == nil || other.Counter.Event != counter.Event || other.Counter.Role != counter.Role || !slices.Equal(other.Counter.Sum, counter.Sum) {
 			continue
 		}
-		if sum := sumBins(&other); sum.sigma < best.sigma && math.Abs(sum.total-own.total) < maxDisagreementSigmas*math.Hypot(sum.sigma, own.sigma) {
+		if sum := sumBins(&other); sum.sigma < best.sigma && math.Abs(sum.total-own.total) < maxNoiseSigmas*math.Hypot(sum.sigma, own.sigma) {
 			best.total, best.sigma = sum.total, sum.sigma
 		}
 	}
 	if statistic.IsImplausible || estimate.ConfidenceSigmas*best.sigma > maxTotalError*best.total {
 		return ShareBase{}
 	}
-	// Noise can lift the visible bins above the total, but their shares must not exceed 100%.
-	best.total = max(best.total, sumValues(statistic.Values, func(value int64) bool { return !statistic.IsLostInNoise(value) }))
+	// Noise can lift the bins above the total, but their shares must not exceed 100%. A few of 1,000 empty bins exceed
+	// NoiseSigmas, and would bias every share if they counted here.
+	best.total = max(best.total, sumValues(statistic.Values, func(value int64) bool { return float64(value) > maxNoiseSigmas*statistic.Sigma }))
 	return best
 }
 

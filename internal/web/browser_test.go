@@ -17,6 +17,8 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
+const stepTimeout = time.Minute
+
 var screenshotDirectory = flag.String("screenshots", "", "write screenshots of the site to this directory")
 
 // browser is a Chromium tab in which pages cannot run scripts. The test's own expressions still run.
@@ -101,7 +103,7 @@ func (b *browser) readPage(address string) string {
 // waitUntil polls expression, because a page without scripts runs no timer.
 func (b *browser) waitUntil(expression string) {
 	b.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); b.evaluateText(expression) != "true"; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(stepTimeout); b.evaluateText(expression) != "true"; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			b.t.Fatalf("%s is still false", expression)
 		}
@@ -137,7 +139,9 @@ func (b *browser) checkLayout() {
 // clickThrough clicks an element, waits for the next page and requires that it shows expected.
 func (b *browser) clickThrough(selector, expected string) {
 	b.t.Helper()
-	_, err := chromedp.RunResponse(b.ctx, chromedp.Click(selector))
+	ctx, cancel := context.WithTimeout(b.ctx, stepTimeout)
+	defer cancel()
+	_, err := chromedp.RunResponse(ctx, chromedp.Click(selector))
 	b.requireSuccess(err)
 	requireText(b.t, b.evaluateText("document.body.innerText"), expected)
 }

@@ -95,3 +95,13 @@ func TestHistoryOfARelay(t *testing.T) {
 		t.Errorf("first matches are %v, expected relay-1 and then the excluded relay-12", links)
 	}
 }
+
+func BenchmarkHistoryOfARelayAmong6500(b *testing.B) {
+	collector, today := webtest.NewCollector(6, 6500), webtest.GetToday()
+	for age := range protocol.RoundID(30) {
+		collector.Publish(b, today-age*webtest.Day, protocoltest.Outcome{})
+	}
+	for b.Loop() {
+		getBody(b, web.NewHandler(collector.GetSource()), "/relays?search=relay-6499")
+	}
+}
