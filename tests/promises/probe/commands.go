@@ -67,7 +67,7 @@ func (r *Reader) matchesSeries(round api.Round, rows []seriesRow) bool {
 		return missingCount == 1 && len(counters) == 0 && round.State != "published"
 	}
 	totals, err := api.FetchTotals(r.URL, round.ID)
-	return err == nil && slices.Equal(counters, totals.Counters)
+	return err == nil && reflect.DeepEqual(counters, totals.Counters)
 }
 
 func (r *Reader) runCommand(name, roundID string, input []byte, arguments ...string) (record.Command, []byte) {
