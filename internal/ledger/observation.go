@@ -76,3 +76,11 @@ func mergeObservations(entry *Entry, evidence *protocol.Evidence) error {
 	}
 	return nil
 }
+
+// findParticipation returns the part of the tally's observation on relays, or nil.
+func (e *Entry) findParticipation() *protocol.Participation {
+	if len(e.Observations) == 0 || e.Observations[0].Participation.RequiredCount == 0 {
+		return nil
+	}
+	return &e.Observations[0].Participation
+}

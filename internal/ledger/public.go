@@ -35,6 +35,8 @@ type RoundInfo struct {
 	State State
 	// Reason lists the signed facts about a round that is aborted or unconfirmed.
 	Reason string
+	// Participation is nil unless the tally has signed it, at the expiry of a round without a result.
+	Participation *protocol.Participation
 	// GapReason names the collectors that did not answer while the rounds after this one got no descriptor.
 	GapReason string
 }
@@ -79,7 +81,7 @@ func (l *Ledger) isReadable() bool {
 }
 
 func describeEntry(entry *Entry, now time.Time) RoundInfo {
-	info := RoundInfo{Times: entry.Times}
+	info := RoundInfo{Times: entry.Times, Participation: entry.findParticipation()}
 	switch {
 	case entry.IsPublished():
 		info.State = Published

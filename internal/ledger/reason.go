@@ -73,8 +73,8 @@ func formatReason(entry *Entry) string {
 		facts[0] = "open at the upgrade to protocol 2"
 	}
 	facts = append(facts, listUnansweredFacts(entry)...)
-	if len(entry.Observations) > 0 && entry.Observations[0].Participation.RequiredCount > 0 {
-		facts = append(facts, entry.Observations[0].Participation.String())
+	if participation := entry.findParticipation(); participation != nil {
+		facts = append(facts, participation.String())
 	}
 	addSigners := func(format string, keepers protocol.KeeperSet) {
 		if keepers != 0 {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -29,6 +30,26 @@ type Participation struct {
 	Role          roster.Role `cbor:"role"`
 	ReportedCount int         `cbor:"reported_count"`
 	RequiredCount int         `cbor:"required_count"`
+	// Missing concatenates the first keyPrefixSize bytes of the key of each listed relay without a report, whatever
+	// its role. An aborted round keeps no roster that indexes could refer to.
+	Missing []byte `cbor:"missing,omitempty"`
+}
+
+const keyPrefixSize = 8
+
+// AddMissing records that the tally has no report of relay.
+func (p *Participation) AddMissing(relay identity.PublicKey) {
+	p.Missing = append(p.Missing, relay[:keyPrefixSize]...)
+}
+
+// IsMissing reports whether AddMissing has recorded relay.
+func (p *Participation) IsMissing(relay identity.PublicKey) bool {
+	for prefix := range slices.Chunk(p.Missing, keyPrefixSize) {
+		if bytes.Equal(prefix, relay[:keyPrefixSize]) {
+			return true
+		}
+	}
+	return false
 }
 
 // String returns the form "84 reported, 102 needed".

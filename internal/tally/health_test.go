@@ -103,6 +103,12 @@ func TestUnconfirmedRoundKeepsNoFilesAndStatesItsCounts(t *testing.T) {
 		}
 	}
 	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "6 reported, 7 needed")
+	participation := f.tally.Ledger().DescribeEntry(f.tally.Ledger().Get(roundID)).Participation
+	for index := range nodetest.RelayCount {
+		if isMissing := participation.IsMissing(nodetest.GetRelayKey(index).Public()); isMissing != (index >= 6) {
+			t.Errorf("IsMissing is %t for relay %d, expected only relays 6 and 7", isMissing, index)
+		}
+	}
 }
 
 func TestHealthShowsTooFewReportsAfterTheDeadline(t *testing.T) {

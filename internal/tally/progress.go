@@ -219,5 +219,11 @@ func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger
 		}
 	}
 	missed := slices.IndexFunc(counts, func(count protocol.Participation) bool { return count.ReportedCount < count.RequiredCount })
-	t.ledger.SetParticipation(c.round.ID, counts[max(missed, 0)])
+	participation := counts[max(missed, 0)]
+	for relayIndex, inclusion := range inclusions {
+		if inclusion != protocol.Included {
+			participation.AddMissing(c.roster.Relays[relayIndex].PublicKey)
+		}
+	}
+	t.ledger.SetParticipation(c.round.ID, participation)
 }

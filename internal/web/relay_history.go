@@ -24,6 +24,8 @@ type relayRound struct {
 	results.RoundEntry
 	Outcome    relayOutcome
 	IsIncluded bool
+	// IsParticipationKnown is set for a round without a result whose missing relays the tally has recorded.
+	IsParticipationKnown, IsMissing bool
 }
 
 // loadRelayHistory returns the history of the relay whose name or key is search, or nil if the window has none.
@@ -53,7 +55,20 @@ func (p *pageRequest) loadRelayHistory(search string, relayCount int) (*relayHis
 	if history.PublishedCount == 0 {
 		return nil, nil
 	}
-	return history, nil
+	return history, p.addParticipation(history)
+}
+
+func (p *pageRequest) addParticipation(history *relayHistory) error {
+	rounds, err := p.listRounds()
+	for _, info := range rounds {
+		if info.Participation == nil {
+			continue
+		}
+		if index := slices.IndexFunc(history.Rounds, func(round relayRound) bool { return round.RoundID() == info.Times.ID }); index >= 0 {
+			history.Rounds[index].IsParticipationKnown, history.Rounds[index].IsMissing = true, info.Participation.IsMissing(history.Relay.PublicKey)
+		}
+	}
+	return err
 }
 
 // findRelay returns the history's relay in result. The first match of search fixes that relay, and earlier rounds then

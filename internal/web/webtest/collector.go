@@ -110,6 +110,13 @@ func (c *Collector) SetNodes(nodes ...node.CollectorNodes) {
 	c.health.Nodes = nodes
 }
 
+// SetParticipation sets the Participation of a listed round.
+func (c *Collector) SetParticipation(id protocol.RoundID, participation *protocol.Participation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.rounds[slices.IndexFunc(c.rounds, func(round ledger.RoundInfo) bool { return round.Times.ID == id })].Participation = participation
+}
+
 // SetGapReason sets the GapReason of a listed round.
 func (c *Collector) SetGapReason(id protocol.RoundID, reason string) {
 	c.mutex.Lock()
