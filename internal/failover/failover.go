@@ -47,9 +47,9 @@ type Selector struct {
 }
 
 // computeProbeTimeout grows with the latest round trip, so that a tally whose nodes are all slow is not searched.
-// It includes the spread, because on a suspended connection a probe waits in the node's queue of uploads.
+// It includes queueTime, because on a suspended connection a probe waits in the node's queue of uploads.
 func (s *Selector) computeProbeTimeout() time.Duration {
-	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.spread
+	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime
 }
 
 // Step returns the addresses that are due for a probe. waitingSince is when a request was sent that the node in use has

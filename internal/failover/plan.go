@@ -27,6 +27,8 @@ type plan struct {
 	retryLimit time.Duration
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
+	// queueTime bounds the wait in the queue of uploads at the node in use, which holds at most one burst.
+	queueTime time.Duration
 }
 
 // UpdatePlan precedes the first Step. It takes the tally of the network file, its verified membership, and the round whose
@@ -42,6 +44,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 		s.retryLimit = min(s.retryLimit, ComputeRetryLimit(round))
 		// After a late outage, the tally leaves relays a quarter of the grace period.
 		s.spread, preferred = min(max(s.Admission.Reconnection, 0), round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)
+		s.queueTime = min(max(s.Admission.Enrollment, s.Admission.Report, 0), round.Measurement.Schedule.ReportGrace/4)
 	}
 	// The addresses of the network file stay in the list in case the stored membership is outdated.
 	for _, address := range slices.Concat(preferred, s.members, tally.ListAddresses()) {

@@ -70,13 +70,13 @@ func TestRelayLeavesASilentNodeWithoutAFurtherDelay(t *testing.T) {
 	f.tally.announce()
 	f.advanceTo(59.9)
 	shard[0].isSilent = true
-	f.requireConfirmation(62.7, shard, 0, 1, 0)
+	f.requireConfirmation(61.7, shard, 0, 1, 0)
 }
 
 func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
 	f, shard := newClusterFixture(t, 3)
 	f.advanceTo(5)
-	f.tally.news.Admission = &protocol.Admission{Reconnection: 2 * time.Second}
+	f.tally.news.Admission = &protocol.Admission{Enrollment: 2 * time.Second, Reconnection: 2 * time.Second}
 	f.tally.announce()
 	f.advanceTo(59)
 	shard[0].latency = 2 * time.Second
