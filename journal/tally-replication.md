@@ -64,7 +64,8 @@ The drafts of descriptors count as older on every disk. A forgotten draft costs 
 A proposer counts its own replica. A replaced node and its successor could therefore each commit with another peer: the [simulation](deterministic-simulation.md) found two proposals
 and lost confirmed reports. Stopping a node that learns of its replacement would only narrow that. Each request now states the sender's slot, address and membership version.
 A replica refuses a version that it does not know, and an address that its latest record has replaced. The successor joins through both peers, so both refuse the predecessor from then on.
-A successor at the same address is not told apart, so its predecessor must have been stopped.
+A node stops counting the predecessor's answers at the same moment. A successor at the same address is not told apart, so its predecessor must have been stopped.
+Nor is a predecessor fenced that is cut off from all other nodes together with one peer: a successor whose disk is older than the round then joins through the other peer alone.
 
 ## Two proposers
 

@@ -45,6 +45,20 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	}
 }
 
+func TestNodeThatAcceptsASuccessorNoLongerListsItsPredecessor(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	sibling, keeper := c.findNode("keeper-1/0"), c.peers.Chain[0].Keepers[1]
+	membership := network.SignMembership(c.peers.GetKeeperKey(1), 1, []string{"keeper-1/0", "new/1", "keeper-1/2"})
+	sibling.HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: membership}})
+	if refusal := sibling.CheckSibling(protocol.NodeInstallation{Slot: 1, Address: "new/1", Version: 1}); refusal != nil {
+		t.Fatalf("the successor is refused: %v", refusal)
+	}
+	if actual, expected := sibling.listAddresses(keeper), membership.Addresses[1:]; !slices.Equal(actual, expected) {
+		t.Errorf("before its next Step the node lists %q, expected %q", actual, expected)
+	}
+}
+
 func TestForgedOrOlderMembershipIsIgnored(t *testing.T) {
 	c := newCluster(t, 1)
 	tally, keeper := c.nodes[0], c.peers.Chain[0].Keepers[0]
