@@ -102,6 +102,8 @@ func editReplicated(edit func(*record.Record), faults ...record.Fault) func(*rec
 
 func abortSecondRound(r *record.Record) { withdrawSecondRound(r, "aborted", "expired") }
 
+func delayFirstResult(r *record.Record) { r.Results[0].Time = getTime(55) }
+
 func addHealth(body string) func(*record.Record) {
 	return func(r *record.Record) { r.Healths = []record.Health{{Node: "tally", Time: getTime(50), Body: body}} }
 }
@@ -261,7 +263,9 @@ var editedRecords = []struct {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Pause, 55, 110))
 		r.Listings[0].Rounds = append(r.Listings[0].Rounds, api.Round{ID: getRoundID(5), Start: getTime(100), State: "counting"})
 	}},
-	{"late result", "bounded-wait", func(r *record.Record) { r.Results[0].Time = getTime(55) }},
+	{"late result", "bounded-wait", delayFirstResult},
+	{"result delayed by a node", "", editReplicated(delayFirstResult, newFault("tally-node-1", record.Kill, 40, 41))},
+	{"result late before a node fails", "bounded-wait", editReplicated(delayFirstResult, newFault("tally-node-1", record.Kill, 50, 51))},
 
 	{"different result bytes", "one-result", func(r *record.Record) { r.Results[5].Digest = "other" }},
 	{"different totals", "one-result", func(r *record.Record) { r.Results[5].TotalsDigest = "other" }},

@@ -46,21 +46,29 @@ func (c *checker) checkRound(r round) RoundReport {
 		c.checkRefusals(relay, r)
 		c.checkAcknowledgmentDelays(relay, r)
 	}
-	// A node that fails or returns moves the deadline too.
-	limit := closingTime.Add(c.grace)
-	for _, fault := range c.nodeFaults {
-		if fault.Begin.Before(r.expiry) && record.GetCollectorName(fault.Node) == "tally" && len(c.Setup.ListNodes("tally")) > 1 {
-			for _, change := range []time.Time{fault.Begin, fault.End} {
-				if change.Before(c.firstResults[r.id].Time) {
-					limit = getLater(limit, change.Add(2*c.grace))
-				}
-			}
-		}
-	}
+	limit := c.extendResultLimit(closingTime.Add(c.grace))
 	if served := c.firstResults[r.id].Time; report.Obligation == MustPublish && served.After(limit) && c.partyFaults.isFaultFree(closingTime, limit, c.collectors...) {
 		c.addViolation("bounded-wait", "round %s was first served %s after its report deadline", r.id, served.Sub(r.deadline))
 	}
 	return report
+}
+
+// extendResultLimit allows two grace periods after each failure or return of a replicated tally's node, which moves
+// the deadline. One that follows limit excuses nothing, because the result is late by then.
+func (c *checker) extendResultLimit(limit time.Time) time.Time {
+	var changeTimes []time.Time
+	for _, fault := range c.nodeFaults {
+		if record.GetCollectorName(fault.Node) == "tally" && len(c.Setup.ListNodes("tally")) > 1 {
+			changeTimes = append(changeTimes, fault.Begin, fault.End)
+		}
+	}
+	slices.SortFunc(changeTimes, time.Time.Compare)
+	for _, changeTime := range changeTimes {
+		if changeTime.Before(limit) {
+			limit = getLater(limit, changeTime.Add(2*c.grace))
+		}
+	}
+	return limit
 }
 
 func (c *checker) listRequiredRelays(r round) (relays []string) {
