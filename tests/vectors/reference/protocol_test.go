@@ -111,7 +111,7 @@ func deriveRoundKey(privateKey []byte) (*mlkem.DecapsulationKey768, *ecdh.Privat
 }
 
 // recoverSeed returns nil if key confirmation fails. It follows RFC 9180, sections 4, 5.1, 5.2 and 5.3, without
-// crypto/hpke, which the product uses.
+// an HPKE library.
 func (r *round) recoverSeed(privateKey []byte, share Mask) []byte {
 	latticeKey, curveKey := deriveRoundKey(privateKey)
 	latticePart, curvePart, confirmation := share.Encapsulation[:1088], share.Encapsulation[1088:1120], share.Encapsulation[1120:]
