@@ -13,10 +13,11 @@ import (
 // wakes every 70 microseconds. See journal/relay-cpu.md.
 const relayTimerSlack = 4 * time.Millisecond
 
-// tallyBallast holds buffers of 1 MiB that are never touched, so they take no physical memory. The garbage collector
-// counts them as live, which adds a constant 17 MiB to the tally's heap growth; a larger percentage would scale with the
-// number of relays. The runtime would clear one large buffer whole if it began on a used page. See journal/tally-cpu.md.
-var tallyBallast [48][]byte
+// collectorBallast holds buffers of 1 MiB that are never touched, so they take no physical memory. The garbage collector
+// counts them as live, which adds a constant to the heap growth: 17 MiB for a tally and 48 MiB for a keeper. A larger
+// percentage would scale with the number of relays. The runtime would clear one large buffer whole if it began on a used
+// page. See journal/tally-cpu.md and journal/scale.md.
+var collectorBallast [48][]byte
 
 // TuneProcess sets the Go runtime's parallelism and heap growth for a process that runs one role. GOMAXPROCS and GOGC
 // in the environment take precedence. See journal/relay-footprint.md and journal/collector-speed.md.
@@ -24,8 +25,8 @@ func TuneProcess(role config.Role) {
 	settings := map[config.Role]struct{ maxThreadCount, heapGrowthPercent int }{
 		// A second thread would be woken for every goroutine. With less growth, a round would need a second collection.
 		config.Relay: {1, 75},
-		// A keeper's live heap is small beside the garbage of its parts, and its worker does most of the computing.
-		config.Keeper: {8, 400},
+		// A keeper's live heap is about 2 KB per relay, and its worker does most of the computing.
+		config.Keeper: {8, 100},
 		// Most of the tally's heap is idle connections, which a larger growth would double.
 		config.Tally: {16, 35},
 	}[role]
@@ -38,9 +39,9 @@ func TuneProcess(role config.Role) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(settings.heapGrowthPercent)
-		if role == config.Tally {
-			for index := range tallyBallast {
-				tallyBallast[index] = make([]byte, 1<<20)
+		if role != config.Relay {
+			for index := range collectorBallast {
+				collectorBallast[index] = make([]byte, 1<<20)
 			}
 		}
 	}
