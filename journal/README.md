@@ -70,6 +70,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Changing collectors](changing-collectors.md) | Endorsed successors |
 | [Backups](backup-allowlist.md) | An allowlist that cannot hold a round key |
 | [Results from summaries](results-from-summaries.md) | Time series verify receipts, not whole results |
+| [Network estimate](network-estimate.md) | An interval that covers noise, dropouts and wrong weights |
 | [Site without scripts](site-without-scripts.md) | Charts in plain SVG |
 | [Public request limits](public-request-limits.md) | Fixed resources for the site and the API |
 
