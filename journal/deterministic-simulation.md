@@ -81,7 +81,16 @@ to fetch a result after a peer's partition, nor a tally without rounds time to h
 
 ## The long run
 
-6,000 schedules from seed 40,000, at 703b79e: 18,792 rounds, 16,094 published, 27,104 faults, no wrong total and no violation.
+Each ran once, with all profiles, at about 0.32 s of one loaded core per schedule.
+
+| First seed | Commit | Schedules | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|---|---|
+| 40,000 | 703b79e | 6,000 | 18,792 | 16,094 | 27,104 | 0 | 0 |
+| 200,000 | 8ce341e | 20,000 | 63,485 | 54,196 | 91,551 | 0 | 4 |
+
+Three of the four were the simulation's: it wiped every copy of a result, expected a node to rejoin within 5 s while messages were lost, and expected a round too soon after a tally's return.
+**The fourth is open** (seed 209,330). After the tally had lost its majority, a replaced node waited for an absent peer. The coordinator was the third node, which cannot see that wait, so it
+did not move the deadline when the peer returned, and excluded one healthy relay.
 
 ## What it cannot show
 

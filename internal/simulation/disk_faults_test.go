@@ -105,3 +105,8 @@ func (h *host) addSuccessor() {
 	c.installMembership(successor)
 	successor.wipeDisk(s.drawDuration(0, 3*time.Second))
 }
+
+// mustKeepState reports whether the host was the only node of a keeper that has grown, and that may not lose its state.
+func (h *host) mustKeepState() bool {
+	return h.slot == 0 && h.collector.replicatedAt > -never && !h.collector.mayLoseState
+}

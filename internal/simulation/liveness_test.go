@@ -107,11 +107,10 @@ func (s *simulator) isEnrollWindowFaultFree(start time.Duration) bool {
 	return !lacksFile && !s.hasOutage(start, start-s.schedule.EnrollWindow, start+maxClockSkew) && !s.isTimeUndecided(start, start)
 }
 
-// isDescribable reports whether a round must have the given start. A tally without a described round begins with one whose
+// isDescribable reports whether a round must have the given start. A tally without a future round begins with one whose
 // whole enroll window lies ahead, once it has heard from every keeper.
 func (s *simulator) isDescribable(start time.Duration) bool {
-	hasPredecessor := slices.ContainsFunc(s.observations.rounds, func(round *observedRound) bool { return convertTick(round.Times.End) == start })
-	return s.isEnrollWindowFaultFree(start) && (hasPredecessor || !s.hasOutage(start, start-s.schedule.EnrollWindow-propagationDelay, start))
+	return s.isEnrollWindowFaultFree(start) && !s.hasOutage(start, start-s.schedule.EnrollWindow-propagationDelay, start)
 }
 
 // isTimeUndecided reports whether a wrong clock has met an outage, up to the given time, so that a collector may have had no
@@ -134,7 +133,9 @@ func (s *simulator) isRecoverable(round *observedRound) bool {
 	// Before the start a revision replaces a lost key. After the end, the state directory may hold the only mask sum.
 	isSecretLost := outages.overlaps(keysLost, enrollAt, closedAt) ||
 		outages.overlaps(keysLost, start-3*(end-start), start) && !s.isEnrollWindowFaultFree(start) ||
-		slices.ContainsFunc(s.collectors[1:], func(keeper *collector) bool { return s.mayReplaceKeyInVain(keeper, round) }) ||
+		slices.ContainsFunc(s.collectors[1:], func(keeper *collector) bool {
+			return s.mayReplaceKeyInVain(keeper, round) || s.mayRejoinLate(keeper, enrollAt-(end-start), closedAt)
+		}) ||
 		slices.ContainsFunc(outages.filter(stateLost|stateReverted, end, closedAt), isKeeperOutage)
 	// Two tallies can describe a round twice, or split the ballots of a keeper's nodes.
 	isContested := outages.overlaps(tallyDuplicated, enrollAt, start) || len(s.collectors[1].nodes) > 1 && outages.overlaps(tallyDuplicated, end, closedAt)
@@ -149,6 +150,14 @@ func (s *simulator) mayReplaceKeyInVain(keeper *collector, round *observedRound)
 	isOfKeeper := func(outage *faultInterval) bool { return outage.collector == keeper }
 	return len(keeper.nodes) > 1 && !s.isEnrollWindowFaultFree(start) &&
 		slices.ContainsFunc(s.listOutages(start).filter(unavailable, start-3*(end-start), start), isOfKeeper)
+}
+
+// mayRejoinLate reports whether two nodes of keeper have lost their shares between from and to, and a degraded network
+// can have kept the first from rejoining in between.
+func (s *simulator) mayRejoinLate(keeper *collector, from, to time.Duration) bool {
+	losses := s.listNodeIntervals(keeper).filter(keysLost, from, to)
+	second := losses.findSecondSlot()
+	return second != nil && s.intervals.overlaps(degraded, losses[0].to, losses[0].to+rejoinTime) && s.intervals.overlaps(degraded, second.from-rejoinTime, second.from)
 }
 
 // checkPublication checks the rule that a recoverable round is published with every healthy relay.

@@ -67,7 +67,7 @@ func (s *simulator) selectNodes(losesState bool) (nodes []*host) {
 		}
 		switch {
 		case s.profile.keepsMajorities || losesState && !c.mayLoseState:
-			if h := s.selectMinority(preferred); h != nil {
+			if h := s.selectMinority(preferred); h != nil && (!losesState || !h.mustKeepState()) {
 				nodes = append(nodes, h)
 			}
 		case s.drawChance(0.4):

@@ -49,7 +49,7 @@ func (s *simulator) loseNodesInTurn() bool {
 		drawElement(s, []func(){first.replace, func() { first.wipeDisk(s.drawDuration(0, time.Second)) }})()
 		if delay := c.nodes[first.slot].downUntil + rejoinTime + 2*time.Millisecond - s.now; delay < s.faultHorizon-s.now {
 			s.runFaultStep(delay, func() {
-				if second := s.selectMinority(c.nodes[(first.slot+1+s.random.IntN(2))%len(c.nodes)]); second != nil {
+				if second := s.selectMinority(c.nodes[(first.slot+1+s.random.IntN(2))%len(c.nodes)]); second != nil && !second.mustKeepState() {
 					second.destroy()
 				}
 			})
@@ -89,7 +89,7 @@ func (h *host) crashAfterEnrollment() {
 		s.runFaultStep(3*maxLatency, func() {
 			h.crashMachine()
 			for _, keeper := range s.collectors[1:] {
-				if wiped := s.selectMinority(keeper.nodes[answering[keeper]]); wiped != nil && keeper.role == keeperRole {
+				if wiped := s.selectMinority(keeper.nodes[answering[keeper]]); wiped != nil && keeper.role == keeperRole && !wiped.mustKeepState() {
 					wiped.wipeDisk(s.drawDuration(0, time.Second))
 				}
 			}
