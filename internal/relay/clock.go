@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -23,7 +24,11 @@ type clock struct {
 	earliest, latest time.Time
 	// uncheckedTime is the UncheckedTime of the resumed checkpoint.
 	uncheckedTime time.Duration
+	// steps holds each step of this run that is larger than all later ones.
+	steps []clockStep
 }
+
+type clockStep struct{ uptime, size time.Duration }
 
 // clockError bounds the time whose events the clock has assigned to a wrong round.
 type clockError struct {
@@ -82,7 +87,20 @@ func (r *Relay) observeClock() time.Time {
 func (r *Relay) chargeStep(now time.Time, step time.Duration) {
 	r.env.Logger.Warn("the wall clock has stepped", "step", step)
 	r.interruptedAt = now
+	latest := clockStep{r.env.GetUptime(), step.Abs()}
+	r.clock.steps = append(slices.DeleteFunc(r.clock.steps, func(earlier clockStep) bool { return earlier.size <= latest.size }), latest)
 	r.chargeRounds(now.Add(max(-step, 0)), step.Abs(), func(e *clockError, size time.Duration) { e.StepTotal, e.StepNet = e.StepTotal+size, e.StepNet+step })
+}
+
+// chargeEarlierSteps charges a round whose descriptor has just arrived with the steps since its start. A source that
+// connects only now has filed its ticks by the same clock.
+func (r *Relay) chargeEarlierSteps(round *roundState) {
+	startUptime := r.env.GetUptime() - r.env.Now().Sub(round.ID.Time())
+	for _, step := range r.clock.steps {
+		if step.uptime >= startUptime {
+			round.ClockError.raiseOffset(step.size)
+		}
+	}
 }
 
 // chargeRounds charges every unsealed round that starts by latestStart. An ended round is among them, because the reading

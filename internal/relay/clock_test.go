@@ -167,6 +167,20 @@ func TestTickBeforeItsDescriptorCostsTheRound(t *testing.T) {
 	f.requireCounts(noReport, 0)
 }
 
+func TestStepBetweenTheStartAndTheDescriptorCostsTheRound(t *testing.T) {
+	for correctionSecond, expected := range map[float64]int64{-2: 1, 8: noReport} {
+		f := newFixture(t, relay.BatchMode)
+		f.stepClockAt(-9, -7*time.Second)
+		f.stepClockAt(correctionSecond, 7*time.Second)
+		f.stepClockAt(9, 200*time.Millisecond)
+		f.advanceTo(10)
+		f.announceRounds()
+		f.advanceTo(15)
+		f.sendBatch(1)
+		f.requireCounts(expected, 0)
+	}
+}
+
 // The open tick collects the events of all the time by which the clock has stepped back.
 func TestTickOpenedBeforeBackwardClockStepCostsItsRound(t *testing.T) {
 	f := newFixture(t, relay.ContinuousMode)

@@ -69,6 +69,7 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 	if round.HasTicks || r.sources.hasReached(round.ID) {
 		r.giveUp(round, countsIncomplete, "revision %d of its descriptor arrived after its start", round.Revision)
 	}
+	r.chargeEarlierSteps(round)
 	r.checkClockError(round)
 	return true
 }
