@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 )
 
-// Stored round keys and other implementations depend on layerSuite giving the bytes of the standard.
+// Stored round keys and other implementations depend on a layer having the bytes of the standard.
 func TestLayersMatchTheStandardLibrary(t *testing.T) {
 	for keyIndex := range 50 {
 		secret, context := [32]byte{byte(keyIndex)}, Context{Preceding: [32]byte{1, byte(keyIndex)}}

@@ -8,14 +8,12 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/cloudflare/circl/hpke"
-	"github.com/cloudflare/circl/kem"
 	"github.com/cloudflare/circl/kem/xwing"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -57,20 +55,19 @@ func (c Context) encodeInfo(keeperIndex int) []byte {
 	return binary.BigEndian.AppendUint16(info, uint16(keeperIndex))
 }
 
-// layerSuite is HPKE with MLKEM768-X25519 (X-Wing), HKDF-SHA256 and AES-256-GCM. CIRCL gives the same bytes as
-// crypto/hpke in a third of the time. See journal/layer-cryptography.md.
-var layerSuite = hpke.NewSuite(hpke.KEM_XWING, hpke.KDF_HKDF_SHA256, hpke.AEAD_AES256GCM)
-
 // RoundKey is a keeper's private key for one round.
 type RoundKey struct {
-	key    kem.PrivateKey
+	key    *xwing.PrivateKey
 	secret [32]byte
 }
 
 // NewRoundKey expands a uniformly random secret into a round key.
 func NewRoundKey(secret [32]byte) (RoundKey, error) {
 	key, err := xwing.Scheme().UnmarshalBinaryPrivateKey(secret[:])
-	return RoundKey{key, secret}, err
+	if err != nil {
+		return RoundKey{}, err
+	}
+	return RoundKey{key.(*xwing.PrivateKey), secret}, nil
 }
 
 // Public returns the public key, of PublicKeySize bytes.
@@ -94,23 +91,12 @@ func Encapsulate(publicKey []byte, context Context, keeperIndex int) ([]byte, Se
 	if err != nil {
 		return nil, Seed{}, fmt.Errorf("round key of keeper %d: %w", keeperIndex, err)
 	}
-	sender, err := layerSuite.NewSender(recipient, context.encodeInfo(keeperIndex))
-	if err != nil {
-		return nil, Seed{}, err
-	}
-	encapsulatedKey, sealer, err := sender.Setup(rand.Reader)
+	encapsulatedKey, sharedSecret, err := xwing.Scheme().Encapsulate(recipient)
 	if err != nil {
 		return nil, Seed{}, fmt.Errorf("encapsulate to keeper %d: %w", keeperIndex, err)
 	}
-	confirmation, err := sealer.Seal(nil, nil)
-	if err != nil {
-		return nil, Seed{}, err
-	}
-	return append(encapsulatedKey, confirmation...), exportSeed(sealer), nil
-}
-
-func exportSeed(context hpke.Context) Seed {
-	return Seed(context.Export([]byte(exporterContext), uint(len(Seed{}))))
+	confirmation, seed := runKeySchedule(sharedSecret, context.encodeInfo(keeperIndex))
+	return append(encapsulatedKey, confirmation...), seed, nil
 }
 
 // Decapsulate recovers the seed of an encapsulation that was made for this key, context and keeperIndex.
@@ -118,18 +104,13 @@ func (k RoundKey) Decapsulate(encapsulation []byte, context Context, keeperIndex
 	if len(encapsulation) != EncapsulationSize {
 		return Seed{}, fmt.Errorf("encapsulation has %d bytes, expected %d", len(encapsulation), EncapsulationSize)
 	}
-	receiver, err := layerSuite.NewReceiver(k.key, context.encodeInfo(keeperIndex))
-	if err != nil {
-		return Seed{}, err
+	var sharedSecret [xwing.SharedKeySize]byte
+	k.key.DecapsulateTo(sharedSecret[:], encapsulation[:encapsulatedKeySize])
+	confirmation, seed := runKeySchedule(sharedSecret[:], context.encodeInfo(keeperIndex))
+	if !hmac.Equal(confirmation, encapsulation[encapsulatedKeySize:]) {
+		return Seed{}, errors.New("key confirmation failed")
 	}
-	opener, err := receiver.Setup(encapsulation[:encapsulatedKeySize])
-	if err != nil {
-		return Seed{}, fmt.Errorf("decapsulate: %w", err)
-	}
-	if _, err := opener.Open(encapsulation[encapsulatedKeySize:], nil); err != nil {
-		return Seed{}, fmt.Errorf("key confirmation failed: %w", err)
-	}
-	return exportSeed(opener), nil
+	return seed, nil
 }
 
 // Expand overwrites output with the AES-256-CTR key stream of the seed, from counter block zero.

@@ -1,0 +1,5 @@
+#include "textflag.h"
+
+TEXT ·runVZEROUPPER(SB), NOSPLIT, $0-0
+	VZEROUPPER
+	RET
