@@ -115,6 +115,13 @@ func (p *process) checkAdvance(response *protocol.AdvanceResponse) {
 	}
 	round, proposal := s.observations.findRound(response.Evidence.Round), response.Outline.Proposal
 	index := round.Network.FindKeeper(p.key.Public())
+	// A former keeper passes on the votes of its successors' round.
+	if index < 0 {
+		if response.Release != nil {
+			s.reportViolation("one set", "%s releases a sum for %s, of which it is no keeper", p.name, round)
+		}
+		return
+	}
 	if offered := response.Evidence.Proposal; offered != nil {
 		proposal = offered.Digest()
 	}
