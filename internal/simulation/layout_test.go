@@ -86,6 +86,8 @@ type collector struct {
 	replicatedAt time.Duration
 	// mayLoseState is false for a majority of the keepers, on which fencing relies.
 	mayLoseState bool
+	// keyChanges holds the changes of the key files at a keeper's nodes, in order.
+	keyChanges []keyChange
 }
 
 // relayIdentity is one entry of the roster.

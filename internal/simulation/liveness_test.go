@@ -143,12 +143,12 @@ func (s *simulator) isRecoverable(round *observedRound) bool {
 		(!s.hasOutage(start, expiry-grace, expiry) || !s.hasOutage(start, end-grace, min(end+3*grace, expiry)))
 }
 
-// mayReplaceKeyInVain reports whether one node of keeper can have missed its share while a second was away before the
-// start. The third then replaces the key, and needs a revision that an outage in the enroll window can prevent.
+// mayReplaceKeyInVain reports whether keeper has replaced the described key while two of its nodes had faults before the
+// start. It then needs a revision, which an outage in the enroll window can prevent.
 func (s *simulator) mayReplaceKeyInVain(keeper *collector, round *observedRound) bool {
 	start, end, _ := round.getTimes()
 	isOfKeeper := func(outage *faultInterval) bool { return outage.collector == keeper }
-	return len(keeper.nodes) > 1 && !s.isEnrollWindowFaultFree(start) &&
+	return len(keeper.nodes) > 1 && keeper.hasDiscardedKey(round) && !s.isEnrollWindowFaultFree(start) &&
 		slices.ContainsFunc(s.listOutages(start).filter(unavailable, start-3*(end-start), start), isOfKeeper)
 }
 

@@ -173,6 +173,9 @@ func (c *call) observeOutcome(message protocol.Message, err error) {
 
 // observeWrite runs after a change of the disk. content is nil for a removal.
 func (p *process) observeWrite(name string, content file) {
+	if isKeyFile(name) {
+		p.recordKeyChange(name, content)
+	}
 	switch {
 	case len(content) == 0:
 		p.recordTrace("remove or create", name)
