@@ -40,12 +40,12 @@ func (r *Relay) learnOverlap(now time.Time) {
 	}
 	sharedUntil := now.UnixMilli()
 	for _, source := range r.sources.Known {
-		if source.isCovering() {
+		if source.isLive() {
 			sharedUntil = min(sharedUntil, (source.Cursor+1)*1000)
 		}
 	}
 	latestStart := sharedUntil - r.rounds[len(r.rounds)-1].getAllowance().Milliseconds()
-	count := r.sources.countSources(func(source *sourceState) bool { return source.isCovering() && source.StartedAt < latestStart })
+	count := r.sources.countSources(func(source *sourceState) bool { return source.isLive() && source.StartedAt < latestStart })
 	if count > r.computeRequiredSourceCount() {
 		r.env.Logger.Warn("rounds now need more sources than source_count", "source_count", count)
 		r.overlap = overlapRecord{count, r.recordStorageOutcome(r.env.Store.Write(SourceCountName, codec.Encode(count)))}

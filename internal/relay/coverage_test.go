@@ -151,6 +151,16 @@ func TestOperatorResetsRememberedSourceCount(t *testing.T) {
 	f.requireCounts(noReport, noReport, 60)
 }
 
+func TestSourceThatAStepHasEndedIsNoSecondDaemon(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	ended := f.startDaemon()
+	ended.hello.StepMilliseconds = 7000
+	f.advanceTo(10)
+	ended.stop()
+	f.requireCounts(noReport, 60)
+}
+
 func TestBatchModeTakesTimeWithoutSourceForEmpty(t *testing.T) {
 	f := newDescribedFixture(t, relay.BatchMode)
 	f.advanceTo(20)

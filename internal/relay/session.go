@@ -166,6 +166,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 		s.warn, s.warned = s.sendWarning, map[string]bool{}
 	}
 	source.session = s
+	source.isEndedByStep = hello.StepMilliseconds > 0
 	if !source.HasSaidGoodbye {
 		source.EndedAt = 0
 	}

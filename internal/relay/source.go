@@ -29,11 +29,16 @@ type sourceState struct {
 	EndedAt   int64 `cbor:"ended_at"`
 
 	session *Session
+	// isEndedByStep is set if the latest hello said that a clock step has ended this ID.
+	isEndedByStep bool
 }
 
 func (s *sourceState) isRunning() bool { return s.session != nil && !s.HasSaidGoodbye }
 
 func (s *sourceState) isCovering() bool { return s.isRunning() && !s.IsBatch }
+
+// isLive excludes a source that only delivers its last ticks, beside the ID that succeeds it.
+func (s *sourceState) isLive() bool { return s.isCovering() && !s.isEndedByStep }
 
 // computeLastTick returns the latest tick in which the source can have recorded an event, as far as the relay knows.
 func (s *sourceState) computeLastTick() int64 {
