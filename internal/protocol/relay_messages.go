@@ -91,8 +91,6 @@ type EnrollRequest struct {
 // Confirmation tells a relay that its enrollment or Report is durable.
 type Confirmation struct {
 	Incarnation uint64 `cbor:"incarnation"`
-	// IsHeldByAll is set for an enrollment whose report this node of the tally can accept.
-	IsHeldByAll bool `cbor:"held_by_all,omitempty"`
 }
 
 // ConflictNotice says that this run of the relay has had a source in a round in which its enrollment was refused.

@@ -122,7 +122,7 @@ func (c *collection) answerIfDecided(e *enrollment) {
 	case e.refusal != nil && !isHeldByAll:
 		e.answer(e.refusal)
 	case isHeldByAll || !e.waitsForAll && c.round.IsMajority(e.tagged):
-		e.answer(&protocol.Confirmation{Incarnation: c.incarnation, IsHeldByAll: isHeldByAll})
+		e.answer(&protocol.Confirmation{Incarnation: c.incarnation})
 	}
 }
 
