@@ -154,7 +154,7 @@ func (b *benchmark) measureHistory(ctx context.Context, roundCount int) error {
 }
 
 func (b *benchmark) measureResults(h *history) error {
-	rowsPerRound, lastIndex := h.Measurement.CounterCount()+len(h.Measurement.Distincts), h.roundCount-1
+	rowsPerRound, lastIndex := h.Measurement.GetCounterCount()+len(h.Measurement.Distincts), h.roundCount-1
 	selectSeries := func(firstIndex int, flags ...string) []string {
 		return append(flags, "--from", h.getRoundID(firstIndex).String(), "--to", h.getRoundID(lastIndex).String())
 	}

@@ -190,9 +190,9 @@ func (b *benchmark) measurePrimitives(context.Context) error {
 	// With a small heap that all cores share, the primitives that allocate would mostly wait for garbage collections.
 	ballast := make([]byte, len(states)*ballastSizePerCore)
 	defer runtime.KeepAlive(ballast)
-	b.primitives = &primitiveFigures{vectorBytes: round.Shape.ByteCount()}
+	b.primitives = &primitiveFigures{vectorBytes: round.Shape.GetByteCount()}
 	for _, relay := range b.plan.Relays {
-		b.primitives.sentBytes += float64(round.GetShape(relay.Roles).ByteCount()) / float64(len(b.plan.Relays))
+		b.primitives.sentBytes += float64(round.GetShape(relay.Roles).GetByteCount()) / float64(len(b.plan.Relays))
 	}
 	duration := time.Duration(b.scaleCount(400, 50)) * time.Millisecond
 	return errors.Join(b.primitives.oneCore.measureCosts(states[:1], duration), b.primitives.allCores.measureCosts(states, duration))

@@ -45,10 +45,10 @@ func (b *benchmark) measurePrio3(context.Context) error {
 // countVectors returns the counters, in round 1 of the workload, of the first vectorCount relays that have events.
 func (b *benchmark) countVectors(vectorCount int) (vectors [][]uint64) {
 	model, round := traffic.NewModel(b.plan), b.buildRound()
-	classifier, touched := round.NewClassifier(measurement.AllRoles), make([]uint64, round.Measurement.SketchWordCount())
+	classifier, touched := round.NewClassifier(measurement.AllRoles), make([]uint64, round.Measurement.GetSketchWordCount())
 	var line []byte
 	for relayIndex := 0; relayIndex < len(b.plan.Relays) && len(vectors) < vectorCount; relayIndex++ {
-		counters := make([]uint64, round.Measurement.CounterCount())
+		counters := make([]uint64, round.Measurement.GetCounterCount())
 		for eventIndex := range model.CountEvents(relayIndex) {
 			generated := model.Generate(relayIndex, 1, eventIndex)
 			line = generated.AppendJSON(line[:0])

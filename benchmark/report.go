@@ -55,7 +55,7 @@ func (b *benchmark) formatReport(isBrief bool) string {
 		details = ""
 	}
 	return fmt.Sprintf("%s\n%d relays, %d keepers, %d counters, rounds of %s, %d cores, %s. PrivCount was not measured in this run.\n%s",
-		details, len(b.plan.Relays), b.plan.Network.KeeperCount, b.plan.Measurement.CounterCount(), b.roundDuration, runtime.GOMAXPROCS(0), runtime.Version(), targets)
+		details, len(b.plan.Relays), b.plan.Network.KeeperCount, b.plan.Measurement.GetCounterCount(), b.roundDuration, runtime.GOMAXPROCS(0), runtime.Version(), targets)
 }
 
 func (b *benchmark) listPrimitiveRows() (rows [][]string) {

@@ -164,7 +164,7 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 // wraps ErrUncounted, ErrDiscarded, ErrRefused, or ErrNoBye and the cause of ctx. Rejected lines are reported
 // only to Options.OnRejected.
 //
-// Without a goodbye the relay cannot tell that no event was lost, and sits out the round.
+// Without a goodbye the relay cannot tell that no event was lost, and does not report the round.
 func (c *Client) Close(ctx context.Context) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -18,7 +18,7 @@ start-up, a retry and a clock step all take the same path.
 
 ## Storage errors stop a collector
 
-`Runtime.Fail` does not return. After a failed write or fsync nobody knows what the disk holds, and recovery at start-up is the
+`Runtime.Exit` does not return. After a failed write or fsync nobody knows what the disk holds, and recovery at start-up is the
 code that already handles every such state. Returning errors would have added a second recovery path to each of about twenty
 writes. A relay is different: its vector is only in memory, so it keeps counting when a write that merely serves a restart fails.
 

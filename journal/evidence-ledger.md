@@ -13,7 +13,7 @@ pair of step and lost state.
 | Option | Outcome |
 |---|---|
 | One request per step, with a catch-up request at start-up (the starting design) | Catch-up is rarely run code. A keeper that missed an abort or a result while running needs a third mechanism. Not built. |
-| Evidence that only accumulates, merged by one function (chosen) | Each collector describes what it holds in a fixed-size outline, and receives the difference. The tally's `AdvanceRequest` pushes that difference, and polling pulls it. Catch-up is the first poll. |
+| Evidence that only accumulates, merged by one function (chosen) | Each collector describes what it holds in a fixed-size inventory, and receives the difference. The tally's `AdvanceRequest` pushes that difference, and polling pulls it. Catch-up is the first poll. |
 
 ## Details that took thought
 

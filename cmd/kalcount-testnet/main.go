@@ -15,7 +15,7 @@ import (
 )
 
 func main() {
-	testnet.RunChildIfRequested()
+	testnet.RunChildAndExitIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()

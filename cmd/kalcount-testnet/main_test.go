@@ -23,7 +23,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testnet.RunChildIfRequested()
+	testnet.RunChildAndExitIfRequested()
 	os.Exit(m.Run())
 }
 

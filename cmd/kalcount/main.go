@@ -13,7 +13,7 @@ import (
 )
 
 func main() {
-	worker.RunIfRequested(worker.DrawNoiseSeed)
+	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "kalcount:", err)
 		os.Exit(1)

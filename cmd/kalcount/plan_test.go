@@ -74,9 +74,9 @@ func TestPlanWarnsOfTotalThatCouldWrap(t *testing.T) {
 	path := configtest.WriteFile(t, filepath.Join(t.TempDir(), "large.toml"),
 		measurement.DefaultTOML+"[[statistic]]\nname = 'time'\nevent = 'e'\nsum = ['nanoseconds']\nuser_bound = 1e13\n")
 	relays, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(12)))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	var stderr strings.Builder
 	_, err = computePlanForFile(&stderr, path, relays, "roster.csv", 6)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	assert.ExpectText(t, stderr.String(), `large.toml: warning: approve will refuse this file: statistic "time"`)
 }

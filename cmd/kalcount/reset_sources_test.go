@@ -16,12 +16,12 @@ func TestResetSourcesDeletesTheRememberedNumber(t *testing.T) {
 	t.Chdir(t.TempDir())
 	configtest.WriteFile(t, "config.toml", "role = \"relay\"\nnetwork = \"network.toml\"\nsource_count = 2\n")
 	path := filepath.Join("state", relay.SourceCountName)
-	configtest.Check(t, os.Mkdir("state", 0o700))
+	assert.RequireNoError(t, os.Mkdir("state", 0o700))
 	configtest.WriteFile(t, path, "3")
 	// The second run finds no file.
 	for range 2 {
 		output, err := runCommandLine(t, "reset-sources --config config.toml", "")
-		configtest.Check(t, err)
+		assert.RequireNoError(t, err)
 		assert.ExpectText(t, output, "source_count = 2")
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("Stat of %s returned %v, expected no file", path, err)

@@ -27,7 +27,7 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 	run := func(line, stdin string) string {
 		t.Helper()
 		output, err := runCommandLine(t, line, stdin)
-		configtest.Check(t, err)
+		assert.RequireNoError(t, err)
 		return output
 	}
 	entries := run("init tally --dir tally --address 127.0.0.1:7300", "") + run("init keeper --dir a --address 127.0.0.1:7301", "")
@@ -46,14 +46,14 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 	assert.ExpectText(t, run("roster compare roster.csv restored/roster.csv", ""), "0 added, 0 removed, 0 changed", "40 relays")
 
 	key, err := config.LoadKey("relays/alice-7/identity.key")
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	assert.ExpectText(t, lines, "alice-7,"+key.Public().String()+",alice,guard\n")
 
 	output, err := runCommandLine(t, "status --config relays/alice-7/config.toml --format json", "")
 	assert.ExpectText(t, output, `"kind":"not_running"`)
 	assert.ExpectError(t, err, "needs attention")
 
-	configtest.Check(t, os.Mkdir("bob-2", 0o700))
+	assert.RequireNoError(t, os.Mkdir("bob-2", 0o700))
 	for line, expected := range map[string]string{
 		"tally --config a/config.toml":                                                       `role is "keeper"`,
 		"approve roster.csv --config relays/alice-1/config.toml":                             `role is "relay"`,

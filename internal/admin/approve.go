@@ -104,13 +104,13 @@ func (a approval) check(changedKind config.Kind) error {
 func compareApprovals(output io.Writer, kind config.Kind, before, after approval) (isChanged bool, err error) {
 	switch {
 	case kind == config.MeasurementKind:
-		if before.measurement != nil && before.measurement.Digest() == after.measurement.Digest() {
+		if before.measurement != nil && before.measurement.ComputeDigest() == after.measurement.ComputeDigest() {
 			return false, nil
 		}
 		return true, compareMeasurements(output, before.measurement, after.measurement)
 	case before.roster == nil:
 		fmt.Fprintf(output, "First roster: %s\n", summarizeRoster(after.roster))
-	case before.roster.Digest() == after.roster.Digest():
+	case before.roster.ComputeDigest() == after.roster.ComputeDigest():
 		return false, nil
 	default:
 		CompareRosters(output, before.roster, after.roster)

@@ -18,7 +18,7 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 	approve := func(name, text string, isDryRun bool, expected ...string) {
 		t.Helper()
 		var output strings.Builder
-		configtest.Check(t, Approve(&output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), isDryRun))
+		assert.RequireNoError(t, Approve(&output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), isDryRun))
 		assert.ExpectText(t, output.String(), expected...)
 	}
 	rosterText := strings.NewReplacer("operator-3,guard exit", "operator-4,guard", "relay-5,", "relay-55,").Replace(configtest.FormatRoster(13))
@@ -34,7 +34,7 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 	smallPath := configtest.WriteFile(t, filepath.Join(t.TempDir(), "small.csv"), configtest.FormatRoster(2))
 	assert.ExpectError(t, Approve(io.Discard, cfg, smallPath, false), "too small")
 	settings, err := cfg.LoadSettings()
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	if len(settings.Rosters) != 2 || len(settings.Measurements) != 2 {
 		t.Errorf("%d rosters and %d measurements are approved, expected 2 and 2", len(settings.Rosters), len(settings.Measurements))
 	}
@@ -60,9 +60,9 @@ event = "lookup"
 sum = ["bytes"]
 user_bound = 1
 `))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	var output strings.Builder
-	configtest.Check(t, compareMeasurements(&output, measurement.Default(), after))
+	assert.RequireNoError(t, compareMeasurements(&output, measurement.Default(), after))
 	assert.ExpectText(t, output.String(), `"cells" of "exit_circuit" events stays near zero`, `"country" of "exit_stream" events`,
 		`on "lookup" events`, `"bytes" of "lookup" events`)
 	if count := strings.Count(output.String(), "stays near zero"); count != 4 {
@@ -78,8 +78,8 @@ func TestApproveRefusesTotalThatCouldWrap(t *testing.T) {
 	}
 	assert.ExpectError(t, approve("user_bound = 86400e9"), `"open_time": 106752 users at user_bound 86400000000000 could overflow`)
 	assert.ExpectError(t, approve("user_bound = 86400e9\nexpected_total = 2e19"), "expected_total")
-	configtest.Check(t, approve("user_bound = 86400e9\nexpected_total = 1e18"))
-	configtest.Check(t, approve("user_bound = 86400e6"))
+	assert.RequireNoError(t, approve("user_bound = 86400e9\nexpected_total = 1e18"))
+	assert.RequireNoError(t, approve("user_bound = 86400e6"))
 }
 
 func TestCorrectedMeasurementSupersedesOneThatOnlyAnEarlierReleaseAccepted(t *testing.T) {
@@ -95,11 +95,11 @@ classes = { p2p = ["6881:6999"] }
 	_, err := cfg.LoadSettings()
 	assert.ExpectError(t, err, "6881:6999")
 	var output strings.Builder
-	configtest.Check(t, Approve(&output, cfg, configtest.WriteFile(t, directory+"/corrected.toml", measurement.DefaultTOML), false))
+	assert.RequireNoError(t, Approve(&output, cfg, configtest.WriteFile(t, directory+"/corrected.toml", measurement.DefaultTOML), false))
 	assert.ExpectText(t, output.String(), "cannot be compared", "Approved as")
-	configtest.Check(t, backup.Create(cfg, directory+"/backup.tar.gz"))
+	assert.RequireNoError(t, backup.Create(cfg, directory+"/backup.tar.gz"))
 	restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	for _, cfg := range []*config.Config{cfg, restored} {
 		if settings, err := cfg.LoadSettings(); err != nil || len(settings.Measurements) != 1 {
 			t.Errorf("%s has the settings %+v (error %v), expected one measurement", cfg.Path, settings, err)

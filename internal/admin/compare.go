@@ -98,7 +98,7 @@ func summarizeRoster(r *roster.Roster) string {
 		}
 	}
 	return fmt.Sprintf("%s, %s, %s, %s, of which the largest runs %d; digest %.12s", formatCount(len(r.Relays), "relay"),
-		formatCount(guardCount, "guard"), formatCount(exitCount, "exit"), formatCount(len(operatorCounts), "operator"), largestCount, r.Digest())
+		formatCount(guardCount, "guard"), formatCount(exitCount, "exit"), formatCount(len(operatorCounts), "operator"), largestCount, r.ComputeDigest())
 }
 
 // formatCount returns count and noun, which gets a plural s unless count is 1.
@@ -117,7 +117,7 @@ func compareMeasurements(output io.Writer, before, after *measurement.Measuremen
 		return err
 	}
 	addedCount, removedCount, changedCount := writeDifferences(output, oldItems, newItems)
-	if addedCount+removedCount+changedCount == 0 && before.Digest() != after.Digest() {
+	if addedCount+removedCount+changedCount == 0 && before.ComputeDigest() != after.ComputeDigest() {
 		fmt.Fprintln(output, "Only the order of the statistics changes.")
 	}
 	if before != nil {
@@ -190,7 +190,7 @@ func listMeasurementProperties(m *measurement.Measurement) (properties, error) {
 
 func summarizeMeasurement(m *measurement.Measurement) string {
 	return fmt.Sprintf("%s, %s, epsilon %.6g per round in total; digest %.12s",
-		formatCount(m.CounterCount(), "counter"), formatCount(len(m.Distincts), "distinct count"), privacy.TotalEpsilon(m), m.Digest())
+		formatCount(m.GetCounterCount(), "counter"), formatCount(len(m.Distincts), "distinct count"), privacy.ComputeTotalEpsilon(m), m.ComputeDigest())
 }
 
 // compareGenerations writes the differences between the collectors of two generations.

@@ -26,7 +26,7 @@ func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, pa
 	if len(report.Nodes) == 0 {
 		return fmt.Errorf("only a running %s knows the current addresses: start it", cfg.Role)
 	}
-	updateAddresses(chain.Latest(), report.Nodes)
+	updateAddresses(chain.GetLatest(), report.Nodes)
 	if err := createNetworkFile(path, chain); err != nil {
 		return err
 	}

@@ -82,10 +82,10 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	case err != nil:
 		return err
 	case signedAt.After(latest.Time):
-	case signed.Digest() == latest.Digest():
+	case signed.ComputeDigest() == latest.ComputeDigest():
 		return errFollowedAlready
 	default:
-		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", signed.Digest(), formatTime(signedAt), formatTime(latest.Time))
+		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", signed.ComputeDigest(), formatTime(signedAt), formatTime(latest.Time))
 	}
 	baseline := latest.Roster
 	if latest.Record != nil {
@@ -108,17 +108,17 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 			return err
 		}
 	}
-	_, err = cfg.AddApproved(config.RosterKind, roster.FollowRecord{SignedAt: signedAt, Baseline: baseline.Digest()}.Annotate(text))
+	_, err = cfg.AddApproved(config.RosterKind, roster.FollowRecord{SignedAt: signedAt, Baseline: baseline.ComputeDigest()}.Annotate(text))
 	return err
 }
 
 // storeWaitingRoster returns a *WaitingError once it has stored text.
 func storeWaitingRoster(cfg *config.Config, signed *roster.Roster, text []byte, reason string) error {
-	path := filepath.Join(cfg.ApprovedDirectory, fmt.Sprintf("%s%.32s.csv", waitingPrefix, signed.Digest()))
+	path := filepath.Join(cfg.ApprovedDirectory, fmt.Sprintf("%s%.32s.csv", waitingPrefix, signed.ComputeDigest()))
 	if err := errors.Join(config.ReplaceFile(path, text), removeWaitingRosters(cfg, path)); err != nil {
 		return err
 	}
-	return &WaitingError{path, fmt.Sprintf("the signed roster %.12s waits for a person, because %s", signed.Digest(), reason)}
+	return &WaitingError{path, fmt.Sprintf("the signed roster %.12s waits for a person, because %s", signed.ComputeDigest(), reason)}
 }
 
 func removeWaitingRosters(cfg *config.Config, keptPath string) error {

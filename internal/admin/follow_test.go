@@ -36,7 +36,7 @@ func (f *follower) offer(text string, expectedCount int) error {
 	f.t.Helper()
 	_, followErr := FollowRoster(f.cfg, []byte(text), f.now)
 	settings, err := f.cfg.LoadSettings()
-	configtest.Check(f.t, err)
+	assert.RequireNoError(f.t, err)
 	if count := len(settings.Rosters[len(settings.Rosters)-1].Content.Relays); count != expectedCount {
 		f.t.Fatalf("latest approval has %d relays, expected %d; error %v", count, expectedCount, followErr)
 	}
@@ -47,7 +47,7 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	f := newFollower(t, 0.25)
 	for range config.MaxApprovedCount {
 		for relayCount := 13; relayCount <= 15; relayCount++ {
-			configtest.Check(t, f.offer(f.sign(relayCount), relayCount))
+			assert.RequireNoError(t, f.offer(f.sign(relayCount), relayCount))
 		}
 	}
 	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/0*"); len(paths) != config.MaxApprovedCount {
@@ -56,28 +56,28 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	// A copy of the installed files, as in a backup or a new node, has the same baseline.
 	var err error
 	f.cfg, err = backup.CopyInstalledFiles(f.cfg, t.TempDir())
-	configtest.Check(t, err)
-	configtest.Check(t, f.offer(f.sign(14), 14))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, f.offer(f.sign(14), 14))
 	waiting, isWaiting := errors.AsType[*WaitingError](f.offer(f.sign(16), 14))
 	if !isWaiting {
 		t.Fatal("a roster beyond the limits does not wait")
 	}
 	assert.ExpectError(t, waiting, "added relays: 4, but max_added_fraction allows 3")
 	var output strings.Builder
-	configtest.Check(t, Approve(&output, f.cfg, waiting.Path, false))
+	assert.RequireNoError(t, Approve(&output, f.cfg, waiting.Path, false))
 	assert.ExpectText(t, output.String(), "Relays: 4 added")
-	configtest.Check(t, f.offer(f.sign(20), 20))
+	assert.RequireNoError(t, f.offer(f.sign(20), 20))
 	if !isMissing(waiting.Path) {
 		t.Errorf("%s remains after its approval", waiting.Path)
 	}
 
 	// Approving the stored file of a followed roster makes it the baseline too.
 	paths, err := f.cfg.ListApproved(config.RosterKind)
-	configtest.Check(t, err)
-	configtest.Check(t, Approve(io.Discard, f.cfg, paths[len(paths)-1], false))
-	configtest.Check(t, f.offer(f.sign(25), 25))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, Approve(io.Discard, f.cfg, paths[len(paths)-1], false))
+	assert.RequireNoError(t, f.offer(f.sign(25), 25))
 
-	configtest.Check(t, os.Remove(f.cfg.GetBaselinePath()))
+	assert.RequireNoError(t, os.Remove(f.cfg.GetBaselinePath()))
 	assert.ExpectError(t, f.offer(f.sign(24), 25), "waits for a person, because the last roster that a person approved is unknown")
 }
 
@@ -86,13 +86,13 @@ func TestReplayedAndForgedRostersAreRefused(t *testing.T) {
 	assert.ExpectError(t, f.offer(configtest.SignRoster(t, 13, f.now.Add(-time.Hour)), 12), "not after the latest approval")
 	first, skipped, repeated := f.sign(13), f.sign(14), f.sign(13)
 	for _, text := range []string{first, repeated, repeated, first} {
-		configtest.Check(t, f.offer(text, 13))
+		assert.RequireNoError(t, f.offer(text, 13))
 	}
 	assert.ExpectError(t, f.offer(skipped, 13), "not after the latest approval")
 
 	valid := f.sign(15)
 	otherSigner, err := parseTestRoster(t, 15).Sign(configtest.NewKey(1), f.now)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	signatureLine, _, _ := strings.Cut(valid, " key ")
 	_, oldSignature, _ := strings.Cut(skipped, " key ")
 	for text, expected := range map[string]string{
@@ -105,15 +105,15 @@ func TestReplayedAndForgedRostersAreRefused(t *testing.T) {
 	} {
 		assert.ExpectError(t, f.offer(text, 13), expected)
 	}
-	configtest.Check(t, f.offer(valid, 15))
+	assert.RequireNoError(t, f.offer(valid, 15))
 }
 
 func TestFollowingDoesNotUndoAPersonsApproval(t *testing.T) {
 	f := newFollower(t, 1)
 	f.now = f.now.Add(-2 * time.Hour)
-	configtest.Check(t, os.Chtimes(f.cfg.Roster, f.now, f.now))
+	assert.RequireNoError(t, os.Chtimes(f.cfg.Roster, f.now, f.now))
 	signed := f.sign(14)
-	configtest.Check(t, f.offer(signed, 14))
-	configtest.Check(t, Approve(io.Discard, f.cfg, configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13)), false))
+	assert.RequireNoError(t, f.offer(signed, 14))
+	assert.RequireNoError(t, Approve(io.Discard, f.cfg, configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13)), false))
 	assert.ExpectError(t, f.offer(signed, 13), "not after the latest approval")
 }

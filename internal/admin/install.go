@@ -33,7 +33,7 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 		return fmt.Errorf("%s does not end in a successor of a generation in %s", path, cfg.Network)
 	}
 	// Only the successor is taken from the file, because only the successor is shown to the operator.
-	successor := proposed.Latest()
+	successor := proposed.GetLatest()
 	chain := append(slices.Clone(installed[:previousCount]), successor)
 	if err := checkTransition(chain); err != nil {
 		return err

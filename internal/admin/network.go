@@ -90,13 +90,13 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if err != nil {
 		return err
 	}
-	previous := settings.Chain.Latest()
+	previous := settings.Chain.GetLatest()
 	if previous.Start > now.Unix() {
 		return fmt.Errorf("generation %d starts at %s: propose the next change after that", len(settings.Chain), config.FormatStart(previous))
 	}
 	roundSeconds := int64(findLongestRound(settings) / time.Second)
 	successor := &network.Generation{
-		Name: previous.Name, Previous: previous.Digest(), Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
+		Name: previous.Name, Previous: previous.ComputeDigest(), Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
 		Start: (now.Unix()/roundSeconds + 1 + int64(proposal.RoundsAhead)) * roundSeconds,
 	}
 	report, err := status.Fetch(ctx, cfg)
@@ -135,7 +135,7 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 // checkTransition checks that processes can serve the last two generations of chain at once: each process has
 // one key, one role and its own address.
 func checkTransition(chain network.Chain) error {
-	previous, successor := chain[len(chain)-2], chain.Latest()
+	previous, successor := chain[len(chain)-2], chain.GetLatest()
 	for oldIndex, oldCollector := range previous.ListCollectors() {
 		for newIndex, newCollector := range successor.ListCollectors() {
 			sharedIndex := slices.IndexFunc(newCollector.ListAddresses(), func(address string) bool { return slices.Contains(oldCollector.ListAddresses(), address) })
@@ -154,7 +154,7 @@ func checkTransition(chain network.Chain) error {
 // DescribeChain writes every generation with its collectors and endorsements.
 func DescribeChain(output io.Writer, chain network.Chain) {
 	for index, generation := range chain {
-		fmt.Fprintf(output, "Generation %d of %s, digest %s\n", index+1, generation.Name, generation.Digest())
+		fmt.Fprintf(output, "Generation %d of %s, digest %s\n", index+1, generation.Name, generation.ComputeDigest())
 		for collectorIndex, collector := range generation.ListCollectors() {
 			fmt.Fprintf(output, "  %s at %s, public key %s\n", describeCollector(collectorIndex, collector), formatAddresses(collector), collector.PublicKey)
 		}
@@ -169,8 +169,8 @@ func formatAddresses(collector network.Collector) string {
 }
 
 func describeSuccessor(output io.Writer, chain network.Chain) {
-	successor := chain.Latest()
-	fmt.Fprintf(output, "Generation %d of %s starts at %s, digest %s\n", len(chain), successor.Name, config.FormatStart(successor), successor.Digest())
+	successor := chain.GetLatest()
+	fmt.Fprintf(output, "Generation %d of %s starts at %s, digest %s\n", len(chain), successor.Name, config.FormatStart(successor), successor.ComputeDigest())
 	compareGenerations(output, chain[len(chain)-2], successor)
 	fmt.Fprintln(output, describeEndorsements(chain))
 }
@@ -189,7 +189,7 @@ func listMissingEndorsers(chain network.Chain) (names []string) {
 	}
 	for index, collector := range chain[len(chain)-2].ListCollectors() {
 		// Checking against a generation of this collector alone isolates its signature.
-		successor := *chain.Latest()
+		successor := *chain.GetLatest()
 		successor.Endorsements = successor.Endorsements[min(index, len(successor.Endorsements)):]
 		if successor.VerifyEndorsements(&network.Generation{Tally: collector}) != nil {
 			names = append(names, collector.Name)

@@ -28,7 +28,7 @@ func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string)
 	path = filepath.Join(t.TempDir(), "next.toml")
 	var output strings.Builder
 	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RemovedNames: []string{"keeper-b"}, RoundsAhead: MinRoundsAhead}
-	configtest.Check(t, ProposeSuccessor(t.Context(), &output, cfg, path, proposal, proposalTime))
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), &output, cfg, path, proposal, proposalTime))
 	assert.ExpectText(t, output.String(), "starts at 2027-01-10T00:00:00Z", "- keeper keeper-b", "+ keeper keeper-c")
 	return path
 }
@@ -44,20 +44,20 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 		return InstallNetwork(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))
 	}
 
-	configtest.Check(t, endorse(keeperA))
+	assert.RequireNoError(t, endorse(keeperA))
 	partialPath := configtest.WriteFile(t, path+".partial", configtest.ReadFile(t, path))
 	assert.ExpectError(t, endorse(tally), `["keeper-b"] have not endorsed`)
 	if configtest.ReadFile(t, tally.Network) != configtest.ReadFile(t, originalPath) {
 		t.Error("a refused endorsement changed the tally's network file")
 	}
-	configtest.Check(t, install(keeperA, originalPath))
-	configtest.Check(t, endorse(keeperA))
-	configtest.Check(t, endorse(keeperB))
-	configtest.Check(t, endorse(tally))
+	assert.RequireNoError(t, install(keeperA, originalPath))
+	assert.RequireNoError(t, endorse(keeperA))
+	assert.RequireNoError(t, endorse(keeperB))
+	assert.RequireNoError(t, endorse(tally))
 
 	chain, err := config.LoadNetwork(tally.Network)
-	configtest.Check(t, err)
-	configtest.Check(t, chain[1].VerifyEndorsements(chain[0]))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, chain[1].VerifyEndorsements(chain[0]))
 	assert.ExpectError(t, install(tally, originalPath), "cannot be withdrawn")
 	assert.ExpectError(t, install(tally, partialPath), "lacks endorsements")
 	assert.ExpectError(t, InstallNetwork(t.Context(), io.Discard, keeperA, originalPath, proposalTime.AddDate(0, 0, 4)), "which has started")
@@ -65,7 +65,7 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	keeperC := configtest.NewNode(t, config.Keeper, 3)
 	assert.ExpectError(t, endorse(keeperC), "has nothing to endorse")
 	assert.ExpectError(t, install(keeperC, originalPath), "does not list the public key")
-	configtest.Check(t, install(keeperC, path))
+	assert.RequireNoError(t, install(keeperC, path))
 
 	chain[1].Keepers[1].Address = "127.0.0.99:0"
 	var output strings.Builder
@@ -80,9 +80,9 @@ func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 	endorse := func() error { return EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime) }
 	assert.ExpectError(t, endorse(), "less than 5 rounds ahead")
 
-	configtest.Check(t, os.Mkdir(keeper.StateDirectory, 0o700))
+	assert.RequireNoError(t, os.Mkdir(keeper.StateDirectory, 0o700))
 	listener, err := unixsocket.Listen(t.Context(), keeper.GetStatusSocket(), 0o600, -1)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	defer listener.Close()
 	go func() {
 		refusal := node.Health{Problems: []node.Problem{{Kind: node.SettingsInvalid, Description: "the node keeps its previous collectors"}}}
@@ -98,13 +98,13 @@ func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 		}
 	}()
 	assert.ExpectError(t, endorse(), "round 20270110T000000Z already belongs to its predecessor")
-	configtest.Check(t, endorse())
+	assert.RequireNoError(t, endorse())
 	// The successor is now installed, so its own rounds are no conflict, but the node's refusal is.
 	assert.ExpectError(t, endorse(), "keeps its previous collectors")
-	configtest.Check(t, endorse())
+	assert.RequireNoError(t, endorse())
 }
 
-func TestProposeRefusesUnworkableSuccessors(t *testing.T) {
+func TestProposeRefusesInvalidSuccessors(t *testing.T) {
 	keeper := configtest.NewNode(t, config.Keeper, 1)
 	sameAddress := newKeeperEntry("keeper-b", 3)
 	sameAddress.Address = configtest.NewChain()[0].Keepers[1].Address
@@ -132,7 +132,7 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 		entries := []config.Entry{{Role: config.Tally, Collector: configtest.NewCollector("tally", 0)}, newKeeperEntry("keeper-a", 1), newKeeperEntry(keeperName, 2)}
 		return CreateNetwork(io.Discard, filepath.Join(t.TempDir(), "network.toml"), networkName, entries)
 	}
-	configtest.Check(t, create(composed, composed))
+	assert.RequireNoError(t, create(composed, composed))
 	assert.ExpectError(t, create(decomposed, composed), cause)
 	assert.ExpectError(t, create(composed, decomposed), cause)
 	_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: filepath.Join(t.TempDir(), decomposed), Addresses: []string{"127.0.0.1:7300"}})
@@ -140,19 +140,19 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 
 	keeper := configtest.NewNode(t, config.Keeper, 1)
 	installed, err := config.LoadNetwork(keeper.Network)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	installed[0].Name, installed[0].Keepers[1].Name = decomposed, decomposed
-	configtest.Check(t, config.WriteNetwork(keeper.Network, installed))
+	assert.RequireNoError(t, config.WriteNetwork(keeper.Network, installed))
 	path := filepath.Join(t.TempDir(), "next.toml")
 	propose := func(keeperName string) error {
 		return ProposeSuccessor(t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{newKeeperEntry(keeperName, 3)}, RoundsAhead: MinRoundsAhead}, proposalTime)
 	}
 	assert.ExpectError(t, propose("new-"+decomposed), cause)
-	configtest.Check(t, propose(decomposed))
-	configtest.Check(t, EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime.AddDate(0, 0, -2)))
+	assert.RequireNoError(t, propose(decomposed))
+	assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime.AddDate(0, 0, -2)))
 	chain, err := config.LoadNetwork(keeper.Network)
-	configtest.Check(t, err)
-	if chain[0].Digest() != installed[0].Digest() || len(listMissingEndorsers(chain)) != 2 {
-		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].Digest(), listMissingEndorsers(chain), installed[0].Digest())
+	assert.RequireNoError(t, err)
+	if chain[0].ComputeDigest() != installed[0].ComputeDigest() || len(listMissingEndorsers(chain)) != 2 {
+		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].ComputeDigest(), listMissingEndorsers(chain), installed[0].ComputeDigest())
 	}
 }

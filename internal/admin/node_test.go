@@ -17,9 +17,9 @@ import (
 func expectNodes(t *testing.T, directory string, slot int, version uint64, addresses ...string) *config.Config {
 	t.Helper()
 	cfg, err := config.Load(filepath.Join(directory, config.FileName))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	nodes, err := loadCollectorNodes(cfg)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	if actual := nodes.collector.ListAddresses(); cfg.NodeIndex != slot || nodes.version != version || !slices.Equal(actual, addresses) {
 		t.Errorf("%s is node %d of %q in version %d, expected node %d of %q in version %d", directory, cfg.NodeIndex, actual, nodes.version, slot, addresses, version)
 	}
@@ -31,7 +31,7 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	configtest.WriteFile(t, cfg.RoundKeyDirectory+"/round.key", "secret")
 	configtest.WriteFile(t, cfg.StateDirectory+"/ballots/round", "secret")
-	configtest.Check(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:0"}))
+	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:0"}))
 	expectNodes(t, filepath.Dir(cfg.Path), 0, 1, "127.0.0.2:0", "127.0.0.10:0")
 	added := expectNodes(t, parent+"/added", 1, 1, "127.0.0.2:0", "127.0.0.10:0")
 	for _, path := range []string{added.RoundKeyDirectory, added.StateDirectory} {
@@ -52,15 +52,15 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 		t.Errorf("a refused command has left %s", refused.Directory)
 	}
 
-	configtest.Check(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/same"}))
+	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/same"}))
 	expectNodes(t, parent+"/same", 1, 1, "127.0.0.2:0", "127.0.0.10:0")
-	configtest.Check(t, ReplaceNode(io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:0"}))
+	assert.RequireNoError(t, ReplaceNode(io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:0"}))
 	expectNodes(t, parent+"/moved", 0, 2, "127.0.0.12:0", "127.0.0.10:0")
 
 	configtest.WriteFile(t, added.Membership, strings.Replace(configtest.ReadFile(t, added.Membership), "0.12", "0.13", 1))
 	_, err := loadCollectorNodes(added)
 	assert.ExpectError(t, err, "lacks a valid signature")
-	configtest.Check(t, os.Remove(added.Membership))
+	assert.RequireNoError(t, os.Remove(added.Membership))
 	_, err = loadCollectorNodes(added)
 	assert.ExpectError(t, err, "node_index is 1")
 }
@@ -68,8 +68,8 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 func TestListedAddressesKeepTheirSlotsUpToTheLimit(t *testing.T) {
 	cfg, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
 	chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:0", "127.0.0.11:0"}
-	configtest.Check(t, config.WriteNetwork(cfg.Network, chain))
-	configtest.Check(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:0"}))
+	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
+	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:0"}))
 	expectNodes(t, parent+"/last", 2, 0, chain[0].Keepers[0].ListAddresses()...)
 	assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:0"}), "the limit for a keeper")
 

@@ -18,7 +18,7 @@ import (
 func parseTestRoster(t *testing.T, relayCount int) *roster.Roster {
 	t.Helper()
 	parsed, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(relayCount)))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	return parsed
 }
 
@@ -26,7 +26,7 @@ func TestAddRelaysSkipsRepeatsAndRefusesConflicts(t *testing.T) {
 	before := parseTestRoster(t, 3)
 	before.Relays[0].Weight, before.Relays[1].Weight, before.Relays[2].Weight = 900, 10, 40
 	additions, err := roster.ParseLines("lines", []byte(strings.ReplaceAll(configtest.FormatRoster(4), "\n", "\r\n\r\n")))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	after := AddRelays(before, append(additions, additions...))
 	if len(after.Relays) != 4 || !slices.Equal(after.Relays[:3], before.Relays) || after.Relays[3].Weight != 40 {
 		t.Errorf("relays are %v, expected one more with weight 40", after.Relays)
@@ -87,7 +87,7 @@ func TestPruneRemovesOnlyRelaysAbsentFromEveryLatestResult(t *testing.T) {
 	before.Relays[3].PublicKey = configtest.NewKey(999).Public()
 	source := resultStub{t, []string{"invalid", "++++", "+-+-", "", "+----"}}
 	after, err := PruneRoster(t.Context(), before, source, 2)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	if expected := slices.Delete(slices.Clone(before.Relays), 1, 2); !slices.Equal(after.Relays, expected) {
 		t.Errorf("relays are %v, expected all but relay-1", after.Relays)
 	}

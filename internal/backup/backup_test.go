@@ -27,11 +27,11 @@ const (
 func createArchive(t *testing.T, cfg *config.Config) (path, content string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), "backup.tar.gz")
-	configtest.Check(t, Create(cfg, path))
+	assert.RequireNoError(t, Create(cfg, path))
 	reader, err := gzip.NewReader(strings.NewReader(configtest.ReadFile(t, path)))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	data, err := io.ReadAll(reader)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	return path, string(data)
 }
 
@@ -39,14 +39,14 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	for size := range config.MaxApprovedCount + 1 {
 		_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13+size)))
-		configtest.Check(t, err)
+		assert.RequireNoError(t, err)
 	}
 	configtest.WriteFile(t, cfg.StateDirectory+"/results/"+roundName, "published result")
 	roundKey := configtest.WriteFile(t, cfg.RoundKeyDirectory+"/"+roundName, secretText)
 	configtest.WriteFile(t, cfg.StateDirectory+"/sums/"+roundName, secretText)
 	configtest.WriteFile(t, cfg.StateDirectory+"/results/copied.key", secretText)
-	configtest.Check(t, os.Symlink(cfg.RoundKeyDirectory, cfg.StateDirectory+"/rounds"))
-	configtest.Check(t, os.Symlink(roundKey, cfg.StateDirectory+"/results/20270107T000000Z"))
+	assert.RequireNoError(t, os.Symlink(cfg.RoundKeyDirectory, cfg.StateDirectory+"/rounds"))
+	assert.RequireNoError(t, os.Symlink(roundKey, cfg.StateDirectory+"/results/20270107T000000Z"))
 
 	path, content := createArchive(t, cfg)
 	assert.ExpectText(t, content, "published result")
@@ -57,7 +57,7 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 
 	directory := filepath.Join(t.TempDir(), "restored")
 	restored, err := Restore(path, directory)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	expected, _ := cfg.LoadSettings()
 	if actual, err := restored.LoadSettings(); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("restored settings differ (error %v)", err)
@@ -68,8 +68,8 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	_, err = Restore(path, directory)
 	assert.ExpectError(t, err, "file exists")
 
-	configtest.Check(t, os.Remove(cfg.Roster))
-	configtest.Check(t, os.Symlink(roundKey, cfg.ApprovedDirectory+"/000099-roster.csv"))
+	assert.RequireNoError(t, os.Remove(cfg.Roster))
+	assert.RequireNoError(t, os.Symlink(roundKey, cfg.ApprovedDirectory+"/000099-roster.csv"))
 	assert.ExpectError(t, Create(cfg, path+".2"), "000099-roster.csv")
 }
 
@@ -82,7 +82,7 @@ func TestRelayBackupHoldsNoState(t *testing.T) {
 	}
 	directory := filepath.Join(t.TempDir(), "restored")
 	restored, err := Restore(path, directory)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	assert.ExpectText(t, restored.EventSocket, directory)
 }
 
@@ -92,9 +92,9 @@ func encodeArchive(t *testing.T, names ...string) string {
 	compressor := gzip.NewWriter(&data)
 	writer := archiveWriter{tar.NewWriter(compressor)}
 	for _, name := range names {
-		configtest.Check(t, writer.addData(name, []byte("text")))
+		assert.RequireNoError(t, writer.addData(name, []byte("text")))
 	}
-	configtest.Check(t, errors.Join(writer.Close(), compressor.Close()))
+	assert.RequireNoError(t, errors.Join(writer.Close(), compressor.Close()))
 	return data.String()
 }
 
@@ -122,10 +122,10 @@ func TestBackupKeepsTheSlotAndTheMembership(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	cfg.NodeIndex = 1
 	membership := network.SignMembership(configtest.NewKey(1), 4, []string{"a:1", "b:1", "c:1"})
-	configtest.Check(t, cfg.InstallMembership(membership))
+	assert.RequireNoError(t, cfg.InstallMembership(membership))
 	path, _ := createArchive(t, cfg)
 	restored, err := Restore(path, filepath.Join(t.TempDir(), "restored"))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	if settings, err := restored.LoadSettings(); err != nil || restored.NodeIndex != 1 || !reflect.DeepEqual(settings.Membership, membership) {
 		t.Errorf("restored node %d with the settings %+v (error %v)", restored.NodeIndex, settings, err)
 	}

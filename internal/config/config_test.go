@@ -21,9 +21,9 @@ func TestConfigRoundTripsWithPathsRelativeToTheFile(t *testing.T) {
 	configtest.WriteFile(t, path, "")
 	interval := textfile.Duration{Duration: time.Minute}
 	file := config.Config{Role: config.Relay, Network: "../network.toml", LogLevel: slog.LevelWarn, CheckpointInterval: interval}
-	configtest.Check(t, file.Write(path))
+	assert.RequireNoError(t, file.Write(path))
 	actual, err := config.Load(path)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	expected := config.Config{
 		Path: path, Role: config.Relay, Network: directory + "/network.toml", IdentityKey: directory + "/relay/identity.key",
 		StateDirectory: directory + "/relay/state", EventSocket: directory + "/relay/events.sock", LogLevel: slog.LevelWarn, CheckpointInterval: interval,
@@ -37,9 +37,9 @@ func TestConfigRoundTripsWithPathsRelativeToTheFile(t *testing.T) {
 
 func TestConfigReadsOrdinarySpellingsAlike(t *testing.T) {
 	expected, err := config.Parse("config.toml", []byte(keeperText))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	actual, err := config.Parse("config.toml", []byte("\uFEFF\r\nrole = \"Keeper\"\r\n\r\nhttp_listen='[::1]:7380'\r\nlisten=':7300'\r\nstate_directory='./state/'"))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	if *actual != *expected {
 		t.Errorf("config is %+v, expected %+v", *actual, *expected)
 	}
@@ -47,8 +47,8 @@ func TestConfigReadsOrdinarySpellingsAlike(t *testing.T) {
 
 func TestConfigRefusesBadAndUnsafeFiles(t *testing.T) {
 	directory := t.TempDir()
-	configtest.Check(t, os.Mkdir(directory+"/state", 0o700))
-	configtest.Check(t, os.Symlink("state", directory+"/link"))
+	assert.RequireNoError(t, os.Mkdir(directory+"/state", 0o700))
+	assert.RequireNoError(t, os.Symlink("state", directory+"/link"))
 	for text, expected := range map[string]string{
 		"":                                 `config.toml: role is ""`,
 		"role = 'tally'":                   "config.toml: listen is missing",
@@ -72,20 +72,20 @@ func TestConfigRefusesBadAndUnsafeFiles(t *testing.T) {
 func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "identity.key")
 	key, err := config.GenerateKey(path)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	_, err = config.GenerateKey(path)
 	assert.ExpectError(t, err, "file exists")
 	loaded, err := config.LoadKey(path)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	info, err := os.Stat(path)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	if loaded.Public() != key.Public() || info.Mode() != 0o600 {
 		t.Errorf("loaded %v with mode %v, expected %v with mode 0600", loaded, info.Mode(), key)
 	}
 
 	_, err = config.LoadKey(configtest.WriteFile(t, path, key.Public().String()))
 	assert.ExpectError(t, err, "is not an Ed25519 private key")
-	configtest.Check(t, os.Chmod(path, 0o644))
+	assert.RequireNoError(t, os.Chmod(path, 0o644))
 	_, err = config.LoadKey(path)
 	assert.ExpectError(t, err, "chmod 600")
 }

@@ -125,8 +125,8 @@ func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
 // LoadBaseline returns the roster that record names as its baseline.
 func (c *Config) LoadBaseline(record *roster.FollowRecord) (*roster.Roster, error) {
 	baseline, err := roster.Load(c.GetBaselinePath())
-	if err == nil && baseline.Digest() != record.Baseline {
-		err = fmt.Errorf("%s has the digest %.12s, expected %.12s", c.GetBaselinePath(), baseline.Digest(), record.Baseline)
+	if err == nil && baseline.ComputeDigest() != record.Baseline {
+		err = fmt.Errorf("%s has the digest %.12s, expected %.12s", c.GetBaselinePath(), baseline.ComputeDigest(), record.Baseline)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the last roster that a person approved is unknown: %w", err)

@@ -82,7 +82,7 @@ func ParseNetwork(path string, text []byte) (network.Chain, error) {
 	}
 	chain := network.Chain{first}
 	for index, table := range file.Successors {
-		successor, err := table.buildGeneration(chain.Latest())
+		successor, err := table.buildGeneration(chain.GetLatest())
 		if err == nil {
 			chain, err = chain.Append(successor)
 		}
@@ -107,7 +107,7 @@ func (t *generationTable) buildGeneration(previous *network.Generation) (*networ
 	}
 	var endorsers []network.Collector
 	if previous != nil {
-		generation.Name, generation.Previous = cmp.Or(t.Name, previous.Name), previous.Digest()
+		generation.Name, generation.Previous = cmp.Or(t.Name, previous.Name), previous.ComputeDigest()
 		endorsers = previous.ListCollectors()
 		generation.Endorsements = make([][]byte, len(endorsers))
 	}
@@ -221,7 +221,7 @@ func FormatStart(generation *network.Generation) string {
 // collector names and endorsements.
 func CountCommonGenerations(a, b network.Chain) int {
 	count := 0
-	for count < min(len(a), len(b)) && a[count].Digest() == b[count].Digest() {
+	for count < min(len(a), len(b)) && a[count].ComputeDigest() == b[count].ComputeDigest() {
 		count++
 	}
 	return count

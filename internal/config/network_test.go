@@ -20,13 +20,13 @@ func newChainWithSuccessor(t *testing.T) (chain network.Chain, text string) {
 	t.Helper()
 	first := configtest.NewChain()[0]
 	successor := &network.Generation{
-		Name: first.Name, Start: successorStart.Unix(), Previous: first.Digest(), Tally: first.Tally,
+		Name: first.Name, Start: successorStart.Unix(), Previous: first.ComputeDigest(), Tally: first.Tally,
 		Keepers: []network.Collector{first.Keepers[1], configtest.NewCollector("keeper-c", 3)},
 	}
 	successor.Endorsements = [][]byte{nil, successor.Endorse(configtest.NewKey(1)), nil}
 	chain = network.Chain{first, successor}
 	encoded, err := config.EncodeNetwork(chain)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	return chain, string(encoded)
 }
 
@@ -73,8 +73,8 @@ func TestNetworkRefusesBadFiles(t *testing.T) {
 
 func TestCheckHistoryProtectsGenerationsThatHaveStarted(t *testing.T) {
 	chain, _ := newChainWithSuccessor(t)
-	configtest.Check(t, config.CheckHistory(chain[:1], chain, successorStart))
-	configtest.Check(t, config.CheckHistory(chain, chain[:1], successorStart.Add(-time.Second)))
+	assert.RequireNoError(t, config.CheckHistory(chain[:1], chain, successorStart))
+	assert.RequireNoError(t, config.CheckHistory(chain, chain[:1], successorStart.Add(-time.Second)))
 	assert.ExpectError(t, config.CheckHistory(chain, chain[:1], successorStart), "generation 2")
 	assert.ExpectError(t, config.CheckHistory(chain, chain[1:], successorStart.Add(-time.Second)), "generation 1")
 }
@@ -82,7 +82,7 @@ func TestCheckHistoryProtectsGenerationsThatHaveStarted(t *testing.T) {
 func TestCheckSettingsRequiresTheConfiguredRole(t *testing.T) {
 	chain, _ := newChainWithSuccessor(t)
 	keeper := config.Config{Role: config.Keeper}
-	configtest.Check(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(1).Public()))
-	configtest.Check(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(3).Public()))
+	assert.RequireNoError(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(1).Public()))
+	assert.RequireNoError(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(3).Public()))
 	assert.ExpectError(t, keeper.CheckSettings(&node.Settings{Chain: chain}, chain[0].Tally.PublicKey), "as a keeper")
 }

@@ -20,13 +20,13 @@ func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
 		for _, size := range test.approvedSizes {
 			fingerprint := cfg.FingerprintSettings()
 			_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(size)))
-			configtest.Check(t, err)
+			assert.RequireNoError(t, err)
 			if cfg.FingerprintSettings() == fingerprint {
 				t.Errorf("approval of %d relays left the fingerprint unchanged", size)
 			}
 		}
 		settings, err := cfg.LoadSettings()
-		configtest.Check(t, err)
+		assert.RequireNoError(t, err)
 		var sizes []int
 		for _, approved := range settings.Rosters {
 			sizes = append(sizes, len(approved.Content.Relays))

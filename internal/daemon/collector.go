@@ -25,7 +25,7 @@ type collector interface {
 	node.Machine
 	node.Server
 	GetHealth() node.Health
-	Ledger() *ledger.Ledger
+	GetLedger() *ledger.Ledger
 }
 
 // startCollector creates the state machine before it listens, because that is when a keeper erases expired keys.
@@ -45,7 +45,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, keys))
 	}
 	d.addCloser(d.runtime.tasks.stop)
-	d.settings.getChain = machine.Ledger().GetChain
+	d.settings.getChain = machine.GetLedger().GetChain
 
 	peerListener, peerErr := d.listenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
 	httpListener, httpErr := d.listenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)
@@ -57,14 +57,14 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		MaxHandshakes:      d.descriptors.handshakes,
 		MaxRelaySockets:    d.descriptors.relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
-		GetPollSchedule:    machine.Ledger().GetPollSchedule,
+		GetPollSchedule:    machine.GetLedger().GetPollSchedule,
 	})
 	if d.config.Role == config.Tally {
 		server.Calibrate()
 	}
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	siblings, rosters := &siblingFollower{daemon: d, ledger: machine.Ledger()}, &rosterFollower{daemon: d}
+	siblings, rosters := &siblingFollower{daemon: d, ledger: machine.GetLedger()}, &rosterFollower{daemon: d}
 	d.services.Go(func() { siblings.run(ctx) })
 	if d.config.FollowRoster != nil {
 		d.services.Go(func() { rosters.run(ctx) })
@@ -74,7 +74,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	d.serveStatus(listeners, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
-	mux.Handle("/", web.NewHandler(web.Source{Ledger: machine.Ledger(), GetHealth: machine.GetHealth, GetChain: machine.Ledger().GetChain}))
+	mux.Handle("/", web.NewHandler(web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetChain: machine.GetLedger().GetChain}))
 	d.serveHTTP("http_listen", httpListener, d.descriptors.http, mux)
 	return machine, nil
 }
@@ -82,7 +82,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 func (d *daemon) buildCollectorReport(machine collector, siblings *siblingFollower, rosters *rosterFollower) *status.Report {
 	report := d.buildReport(machine.GetHealth())
 	report.NodeIndex, report.Problems = d.config.NodeIndex, slices.Concat(report.Problems, siblings.listProblems(), rosters.listProblems())
-	approvals := machine.Ledger().GetApprovals()
+	approvals := machine.GetLedger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())
 	}
@@ -92,7 +92,7 @@ func (d *daemon) buildCollectorReport(machine collector, siblings *siblingFollow
 	if tallyMachine, isTally := machine.(*tally.Tally); isTally {
 		report.Absence = tallyMachine.GetAbsence()
 	}
-	if rounds, err := machine.Ledger().ListRounds(); err == nil {
+	if rounds, err := machine.GetLedger().ListRounds(); err == nil {
 		report.History = summarizeRounds(rounds)
 	}
 	return report
@@ -117,5 +117,5 @@ func summarizeRounds(rounds []ledger.RoundInfo) *status.History {
 }
 
 func describeRound(round ledger.RoundInfo) *status.Round {
-	return &status.Round{ID: round.Times.ID.String(), End: round.Times.EndTime(), State: string(round.State), Reason: round.Reason}
+	return &status.Round{ID: round.Times.ID.String(), End: round.Times.GetEndTime(), State: string(round.State), Reason: round.Reason}
 }

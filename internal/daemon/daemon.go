@@ -30,7 +30,7 @@ type Options struct {
 	// WrapListener receives a collector's TLS listener, and no other.
 	WrapListener func(net.Listener) net.Listener
 	WrapStore    func(node.Store) node.Store
-	// WrapRuntime receives a runtime whose Fail exits the process with status 1.
+	// WrapRuntime receives a runtime whose Exit exits the process with status 1.
 	WrapRuntime func(node.Runtime) node.Runtime
 	WrapServer  func(node.Server) node.Server
 	// Masker replaces the one that draws noise from the operating system's generator.

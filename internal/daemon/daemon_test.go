@@ -22,7 +22,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	worker.RunIfRequested(worker.DrawNoiseSeed)
+	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
 	os.Exit(m.Run())
 }
 
@@ -36,7 +36,7 @@ func waitForReport(t *testing.T, cfg *config.Config, isExpected func(*status.Rep
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 		report, err := status.Fetch(t.Context(), cfg)
-		configtest.Check(t, err)
+		assert.RequireNoError(t, err)
 		if isExpected(report) {
 			return
 		}
@@ -86,7 +86,7 @@ func TestRunningCollectorReloadsApprovalsAndReportsBadFiles(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	startNode(t, cfg, isolatedOptions)
 	path, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	waitForReport(t, cfg, func(report *status.Report) bool { return len(report.Rosters) == 2 })
 	configtest.WriteFile(t, path, "name,")
 	waitForReport(t, cfg, func(report *status.Report) bool {

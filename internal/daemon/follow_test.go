@@ -22,9 +22,9 @@ import (
 func waitForLatestRoster(t *testing.T, cfg *config.Config, relayCount int) {
 	t.Helper()
 	expected, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(relayCount)))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	waitForReport(t, cfg, func(report *status.Report) bool {
-		return report.Rosters[len(report.Rosters)-1] == expected.Digest().String()
+		return report.Rosters[len(report.Rosters)-1] == expected.ComputeDigest().String()
 	})
 }
 
@@ -43,10 +43,10 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	server := httptest.NewServer(http.FileServer(http.Dir(firstSource)))
 	t.Cleanup(server.Close)
 	publish := func(directory, text string) {
-		configtest.Check(t, config.ReplaceFile(directory+"/signed.csv", []byte(text)))
+		assert.RequireNoError(t, config.ReplaceFile(directory+"/signed.csv", []byte(text)))
 	}
 	first, secondDirectory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/second"
-	configtest.Check(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress}))
+	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress}))
 	first = configtest.EnableFollowing(t, first, server.URL+"/signed.csv", 0.25)
 	second := configtest.EnableFollowing(t, &config.Config{Path: filepath.Join(secondDirectory, config.FileName)}, secondSource+"/signed.csv", 0.25)
 	var siblings siblingNetwork
@@ -57,7 +57,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	waitForLatestRoster(t, first, 15)
 
 	// The second node starts only after a person has made the followed roster the baseline of another.
-	configtest.Check(t, admin.Approve(io.Discard, first, firstSource+"/signed.csv", false))
+	assert.RequireNoError(t, admin.Approve(io.Discard, first, firstSource+"/signed.csv", false))
 	publish(firstSource, configtest.SignRoster(t, 17, time.Now()))
 	waitForLatestRoster(t, first, 17)
 	siblings.startNode(t, second, secondAddress)
@@ -76,7 +76,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	waitForLatestRoster(t, first, 18)
 
 	// An approval that changes only the origin of the latest roster reaches the other node too.
-	configtest.Check(t, admin.Approve(io.Discard, second, secondSource+"/signed.csv", false))
+	assert.RequireNoError(t, admin.Approve(io.Discard, second, secondSource+"/signed.csv", false))
 	waitForReport(t, first, func(*status.Report) bool {
 		latest, err := first.LoadLatestRoster()
 		return err == nil && latest.Record == nil

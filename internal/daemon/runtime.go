@@ -62,8 +62,8 @@ func (r *systemRuntime) Wake() {
 	}
 }
 
-// Fail exits without cleanup: the caller may hold locks, and no other goroutine may act on unsaved state.
-func (r *systemRuntime) Fail(err error) {
+// Exit exits without cleanup: the caller may hold locks, and no other goroutine may act on unsaved state.
+func (r *systemRuntime) Exit(err error) {
 	r.logger.Error("stopping after a fatal error", "error", err)
 	os.Exit(1)
 }

@@ -13,7 +13,7 @@ import (
 func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	pollAndExpect := func(expectedRelayCount int, expectedProblem string) {
 		t.Helper()
 		watcher.poll(time.Now())
@@ -43,10 +43,10 @@ func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
 
 	rewritten := configtest.NewChain()
 	rewritten[0].Keepers[1] = configtest.NewCollector("keeper-c", 30)
-	configtest.Check(t, config.WriteNetwork(cfg.Network, rewritten))
+	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, rewritten))
 	pollAndExpect(14, "")
 	pollAndExpect(14, "changes or omits generation 1")
-	if watcher.current.Load().Chain[0].Digest() != configtest.NewChain()[0].Digest() {
+	if watcher.current.Load().Chain[0].ComputeDigest() != configtest.NewChain()[0].ComputeDigest() {
 		t.Error("the rewritten network file was loaded")
 	}
 }

@@ -34,7 +34,7 @@ func loadRevisions(cfg *config.Config) (map[config.Kind]int64, error) {
 func describeSharedFiles(settings *node.Settings, revisions map[config.Kind]int64) *protocol.SettingsResponse {
 	response := &protocol.SettingsResponse{Files: map[string]protocol.InstalledFiles{}, Membership: settings.Membership}
 	for kind, digests := range map[config.Kind][]codec.Digest{
-		config.NetworkKind:     {settings.Chain.Latest().Digest()},
+		config.NetworkKind:     {settings.Chain.GetLatest().ComputeDigest()},
 		config.MeasurementKind: node.ListDigests(settings.Measurements),
 		config.RosterKind:      node.ListDigests(settings.Rosters),
 	} {
@@ -45,7 +45,7 @@ func describeSharedFiles(settings *node.Settings, revisions map[config.Kind]int6
 
 // computeFileDigest validates the text of a file, and returns its element of protocol.InstalledFiles.Digests.
 func computeFileDigest(kind config.Kind, text []byte) (digest codec.Digest, err error) {
-	var content interface{ Digest() codec.Digest }
+	var content interface{ ComputeDigest() codec.Digest }
 	switch kind {
 	case config.MeasurementKind:
 		content, err = measurement.Parse(string(kind), text)
@@ -56,12 +56,12 @@ func computeFileDigest(kind config.Kind, text []byte) (digest codec.Digest, err 
 		if err != nil {
 			return digest, err
 		}
-		content = chain.Latest()
+		content = chain.GetLatest()
 	}
 	if err != nil {
 		return digest, err
 	}
-	return content.Digest(), nil
+	return content.ComputeDigest(), nil
 }
 
 // readSharedFile returns the text of the installed file with the given kind and digest.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
@@ -65,11 +66,11 @@ func hasProblem(report *status.Report, kind node.ProblemKind) bool {
 func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:0"
 	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
-	configtest.Check(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress}))
+	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress}))
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	approveRoster := func(cfg *config.Config, relayCount int) {
-		configtest.Check(t, admin.Approve(io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), false))
+		assert.RequireNoError(t, admin.Approve(io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), false))
 	}
 	var siblings siblingNetwork
 	stopFirst := siblings.startNode(t, first, firstAddress)
@@ -80,11 +81,11 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 
 	// The first node misses a change of addresses and of the network file.
 	stopFirst()
-	configtest.Check(t, second.InstallMembership(network.SignMembership(configtest.NewKey(1), 2, []string{firstAddress, secondAddress, "127.0.0.11:0"})))
+	assert.RequireNoError(t, second.InstallMembership(network.SignMembership(configtest.NewKey(1), 2, []string{firstAddress, secondAddress, "127.0.0.11:0"})))
 	chain := configtest.NewChain()
 	chain[0].Tally.Address = "127.0.0.20:0"
-	configtest.Check(t, second.InstallShared(config.NetworkKind, func() error { return config.WriteNetwork(second.Network, chain) }))
-	configtest.Check(t, os.RemoveAll(first.StateDirectory))
+	assert.RequireNoError(t, second.InstallShared(config.NetworkKind, func() error { return config.WriteNetwork(second.Network, chain) }))
+	assert.RequireNoError(t, os.RemoveAll(first.StateDirectory))
 	siblings.startNode(t, first, firstAddress)
 	waitForReport(t, first, func(*status.Report) bool {
 		settings, err := first.LoadSettings()
@@ -92,7 +93,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	})
 
 	paths, err := second.ListApproved(config.RosterKind)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	configtest.WriteFile(t, paths[len(paths)-1], configtest.FormatRoster(15))
 	waitForReport(t, first, func(report *status.Report) bool { return hasProblem(report, node.NodesDiffer) })
 	approveRoster(first, 14)

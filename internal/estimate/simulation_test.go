@@ -103,13 +103,13 @@ func usePlaceholders(relay *simulatedRelay, random *rand.Rand) {
 	relay.weight = 100 + float64(random.IntN(2))
 }
 
-func giveMedianWeightToAFifth(relay *simulatedRelay, random *rand.Rand) {
+func assignDefaultWeights(relay *simulatedRelay, random *rand.Rand) {
 	if random.Float64() < 0.2 {
 		relay.weight = 1
 	}
 }
 
-func confineToAFifth(relay *simulatedRelay, random *rand.Rand) {
+func concentrateTraffic(relay *simulatedRelay, random *rand.Rand) {
 	if random.Float64() >= 0.2 {
 		relay.traffic *= 1e-9
 	}
@@ -133,10 +133,10 @@ func TestIntervalContainsTheTrueTotal(t *testing.T) {
 		{"offline for the whole round", 1000, 0.5, 0.015, 0.015, noise, scaleExcluded(func(*rand.Rand) float64 { return 0 }), 93, 100},
 		{"exact weights", 1000, 0, 0.015, 0.015, noise, nil, 99, 100},
 		{"nearly equal placeholders", 1000, 0.5, 0.015, 0.015, noise, usePlaceholders, 90, 98},
-		{"a fifth has the median weight", 1000, 0.5, 0.015, 0.015, noise, giveMedianWeightToAFifth, 90, 98},
+		{"a fifth has the median weight", 1000, 0.5, 0.015, 0.015, noise, assignDefaultWeights, 90, 98},
 		// The interval is too narrow in these. The limits keep docs/results.md true.
 		{"weights off twice as far", 1000, 1, 0.015, 0.015, noise, nil, 75, 93},
-		{"bin that a fifth of the relays carries", 1000, 0.5, 0.015, 0.015, noise, confineToAFifth, 75, 93},
+		{"bin that a fifth of the relays carries", 1000, 0.5, 0.015, 0.015, noise, concentrateTraffic, 75, 93},
 		{"excluded relays twice as busy", 1000, 0.5, 0.015, 0.015, noise, scaleExcluded(func(*rand.Rand) float64 { return 2 }), 0, 50},
 	} {
 		t.Run(s.name, func(t *testing.T) {

@@ -30,7 +30,7 @@ type segment struct {
 }
 
 func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
-	table := &binTable{otherCounter: firstCounter + statistic.BinCount() - 1}
+	table := &binTable{otherCounter: firstCounter + statistic.GetBinCount() - 1}
 	// Half of the int64 range, so that the difference in findInteger does not overflow.
 	const lowest = math.MinInt64 / 2
 	if len(statistic.Edges) > 0 {

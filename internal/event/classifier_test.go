@@ -41,7 +41,7 @@ func newTestState(m *measurement.Measurement) *testState {
 	for index := range sketches {
 		sketches[index] = sketch.Parameters{Salt: [16]byte{byte(index)}, SampleRate: sketch.FullSampleRate}
 	}
-	return &testState{m, sketches, NewClassifier(m, sketches, measurement.AllRoles), make([]uint64, m.CounterCount()), make([]uint64, m.SketchWordCount())}
+	return &testState{m, sketches, NewClassifier(m, sketches, measurement.AllRoles), make([]uint64, m.GetCounterCount()), make([]uint64, m.GetSketchWordCount())}
 }
 
 func parseMeasurement(t testing.TB, text string) *measurement.Measurement {
@@ -61,12 +61,12 @@ func (s *testState) countEvent(line []byte) error {
 func (s *testState) getTotals() map[string]uint64 {
 	result, counters := map[string]uint64{}, s.counters
 	for _, statistic := range s.measurement.Statistics {
-		for index, bin := range statistic.BinNames() {
+		for index, bin := range statistic.ListBinNames() {
 			if counters[index] != 0 {
 				result[strings.TrimSuffix(statistic.Name+"/"+bin, "/")] = counters[index]
 			}
 		}
-		counters = counters[statistic.BinCount():]
+		counters = counters[statistic.GetBinCount():]
 	}
 	return result
 }

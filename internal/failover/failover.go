@@ -57,7 +57,7 @@ func (s *Selector) computeProbeTimeout() time.Duration {
 func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) []string {
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
-	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.HasElapsed(probedAt, s.computeProbeTimeout())) {
+	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, s.computeProbeTimeout())) {
 		s.Leave(errSilent)
 		// The relays' timeouts are already spread, as their requests were.
 		if s.LastError == nil {
@@ -71,18 +71,18 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 			// Handshakes bound the recovery from an outage, so the relays that have a request go first.
 			delay += s.spread
 		}
-		if alarm.HasElapsed(s.searchedAt, delay) {
+		if alarm.PollElapsed(s.searchedAt, delay) {
 			// Each unanswered probe slows the search, in case the nodes are only busy. Another node's round trip does not.
 			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread)*time.Duration(len(s.probes)+1)
 			return []string{s.takeSearchAddress()}
 		}
 	case len(addresses) == 1 || isProbing:
 	case !waitingSince.IsZero():
-		if alarm.HasElapsed(waitingSince, probeDelay) && alarm.HasElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
+		if alarm.PollElapsed(waitingSince, probeDelay) && alarm.PollElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
 			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
-	case alarm.HasElapsed(s.answeredAt, s.heartbeatInterval) || s.Address != addresses[0] && alarm.HasElapsed(s.heartbeatAt, s.heartbeatInterval):
+	case alarm.PollElapsed(s.answeredAt, s.heartbeatInterval) || s.Address != addresses[0] && alarm.PollElapsed(s.heartbeatAt, s.heartbeatInterval):
 		s.heartbeatAt = alarm.Now
 		return []string{s.Address, addresses[0]}
 	}

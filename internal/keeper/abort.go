@@ -18,7 +18,7 @@ func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *proto
 		cause = protocol.AbortUpgraded
 	case !entry.IsCertified() && k.isExpired(r) && !k.mayBeCertified(r, entry):
 		cause = protocol.AbortExpired
-	case !entry.IsCertified() && entry.Outline.Aborts != 0:
+	case !entry.IsCertified() && entry.Inventory.Aborts != 0:
 		cause = protocol.AbortFollowed
 	case proposal.NeedsRelease && k.hasPassed(entry.ID.Time()) && k.isKeyLost(r, entry):
 		// Before the start a revision can still replace the key.
@@ -62,7 +62,7 @@ func (k *Keeper) requestAbort(r *replica, entry *ledger.Entry, proposal *protoco
 	})
 }
 
-func (k *Keeper) consentToAbort(r *replica, proposal *protocol.AbortProposal) *protocol.Refusal {
+func (k *Keeper) acceptAbort(r *replica, proposal *protocol.AbortProposal) *protocol.Refusal {
 	if _, isDue := k.findAbortCause(r, k.refreshReplica(r), proposal); !isDue {
 		return protocol.Refuse(protocol.Unavailable, "node %d finds no cause to abort round %s", k.env.NodeIndex, r.times.ID)
 	}
@@ -84,7 +84,7 @@ func (k *Keeper) signAbort(r *replica, entry *ledger.Entry, cause protocol.Abort
 		if !entry.BelongsTo(k.ledger.GetChain()) {
 			return
 		}
-		k.env.Fail(err)
+		k.env.Exit(err)
 	}
 	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", cause)
 }

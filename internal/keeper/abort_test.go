@@ -18,7 +18,7 @@ func (f *fixture) sendAborts(signers protocol.KeeperSet) {
 // requireAbortVote requires no abort vote if cause is empty.
 func (f *fixture) requireAbortVote(cause protocol.AbortCause) {
 	f.t.Helper()
-	if abort := f.keeper.Ledger().Get(roundID).Aborts[f.index]; abort.Cause != cause || abort.Unreachable != 0 {
+	if abort := f.keeper.GetLedger().Get(roundID).Aborts[f.index]; abort.Cause != cause || abort.Unreachable != 0 {
 		f.t.Errorf("abort vote has cause %q and unreachable set %#b, expected %q and none", abort.Cause, abort.Unreachable, cause)
 	}
 }
@@ -26,7 +26,7 @@ func (f *fixture) requireAbortVote(cause protocol.AbortCause) {
 func TestKeeperThatHasVotedAbortsOnlyAfterAnother(t *testing.T) {
 	f := newEnrolledFixture(t, 0)
 	f.sendProposal(f.buildProposal(), 0)
-	f.runtime.SetTime(f.round.Times.ExpiryTime().Add(time.Hour))
+	f.runtime.SetTime(f.round.Times.GetExpiryTime().Add(time.Hour))
 	f.restartKeeper()
 	f.requireAbortVote("")
 	f.sendAborts(0b100)
@@ -35,7 +35,7 @@ func TestKeeperThatHasVotedAbortsOnlyAfterAnother(t *testing.T) {
 
 func TestKeeperAbortsOnlyOnceCaughtUp(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
-	f.startKeeper(f.round.Times.ExpiryTime())
+	f.startKeeper(f.round.Times.GetExpiryTime())
 	f.runWithoutPeers(time.Minute)
 	f.requireAbortVote("")
 	f.runFor(time.Minute)
@@ -46,7 +46,7 @@ func TestKeeperWithoutKeyAbortsOnlyAfterTheStart(t *testing.T) {
 	f := newScheduledFixture(t, 1)
 	f.RoundKeys[f.index] = new(nodetest.RoundKeys)
 	f.restartKeeper()
-	request := &protocol.AdvanceRequest{Outline: f.keeper.Ledger().Get(roundID).Outline, Evidence: protocol.Evidence{Round: roundID}, NeedsRelease: true}
+	request := &protocol.AdvanceRequest{Inventory: f.keeper.GetLedger().Get(roundID).Inventory, Evidence: protocol.Evidence{Round: roundID}, NeedsRelease: true}
 	f.sendRequest(request)
 	f.requireAbortVote("")
 	f.runtime.SetTime(roundID.Time())
@@ -63,15 +63,15 @@ func TestKeeperAbortsRoundOfProtocolOne(t *testing.T) {
 		protocoltest.ConvertToVersion1(&descriptor)
 		f.round = f.SignRound(t, descriptor)
 		proposal := f.BuildProposal(f.round, make([]*nodetest.Contribution, nodetest.RelayCount))
-		evidence := protocol.Evidence{Round: roundID, Descriptor: &f.round.Signed, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.Digest(), voters)}
-		assert.RequireNoError(t, f.keeper.Ledger().Merge(&evidence))
+		evidence := protocol.Evidence{Round: roundID, Descriptor: &f.round.Signed, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.ComputeDigest(), voters)}
+		assert.RequireNoError(t, f.keeper.GetLedger().Merge(&evidence))
 		f.restartKeeper()
 		if count := f.countRoundKeys(); count != 0 {
 			t.Errorf("keeper holds %d round keys, expected none", count)
 		}
 		if voters == allKeepers {
 			f.requireAbortVote("")
-			f.sendRequest(&protocol.AdvanceRequest{Outline: f.keeper.Ledger().Get(roundID).Outline, Evidence: evidence, NeedsRelease: true})
+			f.sendRequest(&protocol.AdvanceRequest{Inventory: f.keeper.GetLedger().Get(roundID).Inventory, Evidence: evidence, NeedsRelease: true})
 		}
 		f.requireAbortVote(protocol.AbortUpgraded)
 	}

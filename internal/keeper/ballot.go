@@ -35,7 +35,7 @@ func (k *Keeper) updateRecord(r *replica, change func(*record)) {
 		updated.Placement = &placement
 	}
 	change(&updated)
-	k.env.Save(formatRecordName(r.times.ID), &updated)
+	k.env.SaveOrExit(formatRecordName(r.times.ID), &updated)
 	r.record, r.isMember = &updated, true
 	k.eraseRoundKeys(r.times.ID)
 	k.env.Wake()
@@ -43,7 +43,7 @@ func (k *Keeper) updateRecord(r *replica, change func(*record)) {
 
 func (k *Keeper) deleteRecord(r *replica) {
 	if r.record != nil {
-		k.env.Delete(formatRecordName(r.times.ID))
+		k.env.DeleteOrExit(formatRecordName(r.times.ID))
 		r.record, r.hasSigned = nil, false
 	}
 }
@@ -54,7 +54,7 @@ func (k *Keeper) restoreRecord(stored *record) {
 	id, slot := stored.Evidence.Round, k.env.NodeIndex
 	r := k.findReplica(id)
 	if !k.isOwnPlacement(stored.Placement) || r != nil && stored.Placement != nil && !r.hasWholeKey && r.placement.Incarnations[slot] > stored.Placement.Incarnations[slot] {
-		k.env.Delete(formatRecordName(id))
+		k.env.DeleteOrExit(formatRecordName(id))
 		return
 	}
 	r = k.getReplica(protocol.Times{ID: id})
@@ -84,7 +84,7 @@ func (k *Keeper) storeBallot(r *replica, ballot *protocol.Ballot) {
 // isChosen reports whether the keeper has signed its vote for ballot, which a majority has therefore stored.
 func (k *Keeper) isChosen(ballot *protocol.Ballot) bool {
 	entry := k.ledger.Get(ballot.Evidence.Round)
-	return k.hasOwnVote(entry) && entry.Outline.Proposal == ballot.Proposal
+	return k.hasOwnVote(entry) && entry.Inventory.Proposal == ballot.Proposal
 }
 
 // copyBallot stores a sibling's ballot in place of a share. Any member also copies the ballot that is chosen.
@@ -100,7 +100,7 @@ func (k *Keeper) copyBallot(r *replica, ballot *protocol.Ballot) {
 func (k *Keeper) checkNoOverlappingVote(times protocol.Times) *protocol.Refusal {
 	hasVoted := func(other *ledger.Entry) bool {
 		r := k.findReplica(other.ID)
-		return other.Outline.HasResult() || k.hasOwnVote(other) || r != nil && r.hasBallot()
+		return other.Inventory.HasResult() || k.hasOwnVote(other) || r != nil && r.hasBallot()
 	}
 	if slices.ContainsFunc(k.ledger.ListOverlapping(times), hasVoted) {
 		return protocol.Refuse(protocol.Rejected, "round %s overlaps a round in which this keeper has voted", times.ID)

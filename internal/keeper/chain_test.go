@@ -19,8 +19,8 @@ func (f *fixture) installSuccessor() {
 	f.AddGeneration(f.Chain[0].Name, roundID, 2)
 	f.Chain[1].Keepers[0] = own
 	f.settings = f.BuildSettings()
-	f.keeper.Ledger().Step(node.NewAlarm(f.runtime.Now(), time.Minute))
-	assert.RequireNoError(f.t, f.keeper.Ledger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.BuildRound(f.t, roundID).Signed}))
+	f.keeper.GetLedger().Step(node.NewAlarm(f.runtime.Now(), time.Minute))
+	assert.RequireNoError(f.t, f.keeper.GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.BuildRound(f.t, roundID).Signed}))
 }
 
 // interruptingKeys calls interrupt before it erases a key.
@@ -38,27 +38,27 @@ func TestKeeperSurvivesReassignmentWhileItAborts(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
 	f.keeper = keeper.New(f.env, interruptingKeys{f.RoundKeys[f.index], f.installSuccessor})
 	f.synchronize()
-	f.runtime.SetTime(f.round.Times.ExpiryTime())
+	f.runtime.SetTime(f.round.Times.GetExpiryTime())
 	defer failOnPanic(t)
 	f.sendEvidence(protocol.Evidence{Round: roundID})
-	if entry := f.keeper.Ledger().Get(roundID); entry.Network != f.Chain[1] || entry.Outline.Aborts != 0 {
-		t.Errorf("entry has %d keepers and aborts %#b, expected 2 and none", len(entry.Network.Keepers), entry.Outline.Aborts)
+	if entry := f.keeper.GetLedger().Get(roundID); entry.Network != f.Chain[1] || entry.Inventory.Aborts != 0 {
+		t.Errorf("entry has %d keepers and aborts %#b, expected 2 and none", len(entry.Network.Keepers), entry.Inventory.Aborts)
 	}
 }
 
 func TestKeeperSurvivesReassignmentAfterItAuthorizesTheTally(t *testing.T) {
 	f := newEnrolledFixture(t, keeperCount-1)
 	// The keeper logs the invalid abort vote after it has authorized the tally, and before it reads the entry.
-	f.keeper.Ledger().GetEnvironment().Logger = slog.New(slog.NewTextHandler(&interruptingWriter{func() {
-		f.keeper.Ledger().GetEnvironment().Logger = slog.New(slog.DiscardHandler)
+	f.keeper.GetLedger().GetEnvironment().Logger = slog.New(slog.NewTextHandler(&interruptingWriter{func() {
+		f.keeper.GetLedger().GetEnvironment().Logger = slog.New(slog.DiscardHandler)
 		f.installSuccessor()
 	}}, nil))
 	request := buildAdvanceRequest(protocol.Evidence{Round: roundID, Aborts: []protocol.Abort{{Signature: []byte{1}}}})
 	request.Forecast = f.buildProposal().Enrollments
 	defer failOnPanic(t)
 	response := nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request))
-	if response.Release != nil || response.Outline.Aborts != 0 || len(f.keeper.Ledger().GetChain()) != 2 {
-		t.Errorf("answer is %+v, expected no release and no abort vote for the successor's round", response.Outline)
+	if response.Release != nil || response.Inventory.Aborts != 0 || len(f.keeper.GetLedger().GetChain()) != 2 {
+		t.Errorf("answer is %+v, expected no release and no abort vote for the successor's round", response.Inventory)
 	}
 }
 
@@ -88,7 +88,7 @@ func TestKeeperDeletesBallotOfReassignedRound(t *testing.T) {
 		f.settings = settings
 		f.synchronize()
 	}
-	if response := f.sendProposal(proposal, allKeepers); response.Release != nil || len(f.env.ListFiles("ballots")) > 0 {
-		t.Errorf("release is %v and ballots are %q, expected none", response.Release, f.env.ListFiles("ballots"))
+	if response := f.sendProposal(proposal, allKeepers); response.Release != nil || len(f.env.ListFilesOrExit("ballots")) > 0 {
+		t.Errorf("release is %v and ballots are %q, expected none", response.Release, f.env.ListFilesOrExit("ballots"))
 	}
 }

@@ -56,7 +56,7 @@ type process struct {
 	roundKeys           *nodetest.RoundKeys
 	startTime           time.Time
 	isStopped, isPaused bool
-	isAwake             bool
+	isStepRequested     bool
 }
 
 // task runs once its owner is not paused, and never if that is stopped.
@@ -102,7 +102,7 @@ func (c *cluster) setAddressCount(count int) {
 
 // startNode gives a slot's address to a new process. The previous one keeps running unless it was stopped.
 func (c *cluster) startNode(slot int, d disk) {
-	p := &process{disk: d, cluster: c, slot: slot, roundKeys: nodetest.NewRoundKeys(d.keys), startTime: c.now, isAwake: true}
+	p := &process{disk: d, cluster: c, slot: slot, roundKeys: nodetest.NewRoundKeys(d.keys), startTime: c.now, isStepRequested: true}
 	env, _ := nodetest.NewEnvironment(c.GetKeeperKey(0), d.state, nil, c.now)
 	env.Runtime, env.NodeIndex, env.GetSettings = p, slot, func() *node.Settings { return c.settings }
 	p.Keeper = keeper.New(env, p.roundKeys)
@@ -123,8 +123,8 @@ func (c *cluster) setIsolated(slot int, isIsolated bool) {
 func (p *process) Now() time.Time           { return p.cluster.now }
 func (p *process) GetUptime() time.Duration { return p.cluster.now.Sub(p.startTime) }
 func (p *process) Random() uint64           { return p.cluster.random.Uint64() }
-func (p *process) Wake()                    { p.isAwake = true }
-func (p *process) Fail(err error)           { p.cluster.t.Fatalf("node %d fails: %v", p.slot, err) }
+func (p *process) Wake()                    { p.isStepRequested = true }
+func (p *process) Exit(err error)           { p.cluster.t.Fatalf("node %d fails: %v", p.slot, err) }
 func (p *process) Go(run func())            { p.cluster.tasks = append(p.cluster.tasks, task{p, run}) }
 
 func (p *process) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
@@ -163,8 +163,8 @@ func (c *cluster) runTasks(maxCount int) (isIdle bool) {
 		c.tasks = slices.DeleteFunc(c.tasks, func(t task) bool { return t.owner.isStopped })
 		var choices []func()
 		for _, p := range c.processes {
-			if p.isAwake && !p.isPaused {
-				choices = append(choices, func() { p.isAwake = false; p.Step() })
+			if p.isStepRequested && !p.isPaused {
+				choices = append(choices, func() { p.isStepRequested = false; p.Step() })
 			}
 		}
 		for index, t := range c.tasks {
@@ -221,7 +221,7 @@ func (c *cluster) sendRequest(slot int, request protocol.Message) (answer protoc
 }
 
 func (c *cluster) buildKeyRequest() *protocol.RoundKeyRequest {
-	return &protocol.RoundKeyRequest{Round: roundID, Measurement: c.Measurement.Digest()}
+	return &protocol.RoundKeyRequest{Round: roundID, Measurement: c.Measurement.ComputeDigest()}
 }
 
 // describeRound has a slot supply the key and sign the next revision of the descriptor.
@@ -236,7 +236,7 @@ func (c *cluster) describeRound(slot int) {
 	draft := protocol.SignedDescriptor{Body: c.round.Signed.Body, Signatures: c.round.Signed.Signatures[:1]}
 	signature := nodetest.RequireAnswer[protocol.DescribeResponse](c.t, c.sendRequest(slot, &protocol.DescribeRequest{Draft: draft})).Signature
 	assert.RequireNoError(c.t, c.round.VerifyDescriptorSignature(c.Chain[0].Keepers[0], signature))
-	c.sendRequest(slot, &protocol.AdvanceRequest{Outline: protocol.Outline{Times: c.round.Times}, Evidence: protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}})
+	c.sendRequest(slot, &protocol.AdvanceRequest{Inventory: protocol.Inventory{Times: c.round.Times}, Evidence: protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}})
 	c.contributions = nodetest.BuildContributions(c.t, c.round)
 	c.runFor(2 * clockTick)
 }
@@ -276,9 +276,9 @@ func (c *cluster) buildProposal(excludedIndexes ...int) *protocol.Proposal {
 func (c *cluster) buildAdvance(proposal *protocol.Proposal, voters protocol.KeeperSet) *protocol.AdvanceRequest {
 	evidence := protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed, Proposal: proposal}
 	if proposal != nil {
-		evidence.Votes = c.SignVotes(c.round.Scope, proposal.Digest(), voters&^1)
+		evidence.Votes = c.SignVotes(c.round.Scope, proposal.ComputeDigest(), voters&^1)
 	}
-	return &protocol.AdvanceRequest{Outline: protocol.Outline{Times: c.round.Times, Descriptor: c.round.Digest}, Evidence: evidence, NeedsRelease: true}
+	return &protocol.AdvanceRequest{Inventory: protocol.Inventory{Times: c.round.Times, Descriptor: c.round.Digest}, Evidence: evidence, NeedsRelease: true}
 }
 
 // requireRelease requires that a slot votes for proposal, and releases the sum that cancels this keeper's masks.
@@ -295,11 +295,11 @@ func (c *cluster) requireRelease(slot int, proposal *protocol.Proposal) {
 		for _, contribution := range c.contributions {
 			c.AddParts(c.t, c.round, index, contribution.Enrollment.ExtractPart(index))
 		}
-		releases = append(releases, c.round.SignRelease(c.GetKeeperKey(index), proposal.Digest(), c.SumMasks(c.t, c.round, index, proposal.ListEnrollments())))
+		releases = append(releases, c.round.SignRelease(c.GetKeeperKey(index), proposal.ComputeDigest(), c.SumMasks(c.t, c.round, index, proposal.ListEnrollments())))
 	}
 	// The result's checksum fails unless every mask is cancelled.
-	_, err := c.round.AssembleResult(c.Roster, proposal, c.SignVotes(c.round.Scope, proposal.Digest(), allKeepers), releases)
-	assert.RequireNoError(c.t, errors.Join(err, c.round.VerifyRelease(0, proposal.Digest(), release)))
+	_, err := c.round.AssembleResult(c.Roster, proposal, c.SignVotes(c.round.Scope, proposal.ComputeDigest(), allKeepers), releases)
+	assert.RequireNoError(c.t, errors.Join(err, c.round.VerifyRelease(0, proposal.ComputeDigest(), release)))
 }
 
 // canRebuildKey reports whether the present disks of the given slots together hold the key.
@@ -328,5 +328,5 @@ func (c *cluster) isKeyReportedLost(slots ...int) (isLost bool) {
 }
 
 func (c *cluster) getAbortCause(slot int) protocol.AbortCause {
-	return c.nodes[slot].Ledger().Get(roundID).Aborts[0].Cause
+	return c.nodes[slot].GetLedger().Get(roundID).Aborts[0].Cause
 }

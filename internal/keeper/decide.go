@@ -16,15 +16,15 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	if refusal != nil {
 		return refusal
 	}
-	if request.Outline.Times.ID != id {
-		return protocol.Refuse(protocol.Rejected, "outline is for round %s, but evidence for round %s", request.Outline.Times.ID, id)
+	if request.Inventory.Times.ID != id {
+		return protocol.Refuse(protocol.Rejected, "inventory is for round %s, but evidence for round %s", request.Inventory.Times.ID, id)
 	}
 	if log := k.findPartLog(id); log != nil {
 		request = log.offers.CompleteRequest(*request)
 	}
 	var releasesErr error
 	if len(request.Releases) > 0 {
-		releasesErr = k.ledger.MergeReleases(request.Outline, request.Releases)
+		releasesErr = k.ledger.MergeReleases(request.Inventory, request.Releases)
 	}
 	if err := errors.Join(releasesErr, k.ledger.Merge(&request.Evidence)); err != nil {
 		// The tally may be a second one, with another proposal. The answer shows it the proposal that has votes.
@@ -67,7 +67,7 @@ type advance struct {
 
 func (a *advance) finish(refusal *protocol.Refusal) {
 	if refusal == nil {
-		a.response.Outline, a.response.Evidence = a.ledger.Answer(a.request.Outline)
+		a.response.Inventory, a.response.Evidence = a.ledger.Answer(a.request.Inventory)
 	}
 	respondUnlessRefused(a.respond, refusal, &a.response)
 }
@@ -95,7 +95,7 @@ func (a *advance) decide() {
 		return
 	}
 	// A descriptor that the tally has, and this keeper has not adopted, can still replace a lost key.
-	abort := &protocol.AbortProposal{NeedsRelease: entry.Outline.Descriptor == a.request.Outline.Descriptor}
+	abort := &protocol.AbortProposal{NeedsRelease: entry.Inventory.Descriptor == a.request.Inventory.Descriptor}
 	if _, isDue := a.findAbortCause(r, entry, abort); isDue {
 		a.requestAbort(r, entry, abort, a.finish)
 		return
@@ -126,7 +126,7 @@ func (a *advance) decide() {
 // castBallot stores a ballot for the proposal in entry, which has the vote of keeper 0. Keeper 0 itself may vote for the
 // offered one. It lists in the response the enrollments whose parts it needs first, if any.
 func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
-	r, round, proposal, digest := a.replica, entry.Round, entry.Proposal, entry.Outline.Proposal
+	r, round, proposal, digest := a.replica, entry.Round, entry.Proposal, entry.Inventory.Proposal
 	if hasKey := a.hasKey(round, a.keeperIndex); !hasKey && a.isSingle(r) {
 		return nil
 	} else if !hasKey {
@@ -178,7 +178,7 @@ func (a *advance) release() {
 		return
 	}
 	checkSum := func() *protocol.Refusal {
-		if !r.hasBallot() || r.record.Proposal != entry.Outline.Proposal {
+		if !r.hasBallot() || r.record.Proposal != entry.Inventory.Proposal {
 			return protocol.Refuse(protocol.Unavailable, "node %d lacks the certified sum of round %s", a.env.NodeIndex, entry.ID)
 		}
 		return a.checkRelease(r, a.findUndecidedEntry())
@@ -213,7 +213,7 @@ func (k *Keeper) checkRelease(r *replica, entry *ledger.Entry) *protocol.Refusal
 	return k.checkReady(r)
 }
 
-func (k *Keeper) consentToVote(r *replica, request *protocol.ReplicaRequest) *protocol.Refusal {
+func (k *Keeper) acceptBallot(r *replica, request *protocol.ReplicaRequest) *protocol.Refusal {
 	k.copyBallot(r, request.Ballot)
 	if !r.hasBallot() || r.record.Proposal != request.Ballot.Proposal || r.isAborting() {
 		return protocol.Refuse(protocol.Unavailable, "node %d has no share of round %s to give up for this ballot", k.env.NodeIndex, r.times.ID)

@@ -45,10 +45,10 @@ func TestKeeperReleasesOneSetOnly(t *testing.T) {
 		"same run": func(*fixture, *nodetest.RoundKeys) {},
 		"restart":  func(f *fixture, _ *nodetest.RoundKeys) { f.restartKeeper() },
 		"old disk with the key, and the vote from a peer": func(f *fixture, keysBeforeVote *nodetest.RoundKeys) {
-			vote := f.keeper.Ledger().SelectEvidence(f.keeper.Ledger().Get(roundID), protocol.Outline{})
+			vote := f.keeper.GetLedger().SelectEvidence(f.keeper.GetLedger().Get(roundID), protocol.Inventory{})
 			f.store, f.RoundKeys[f.index] = nodetest.NewStore(), keysBeforeVote
 			f.restartKeeper()
-			assert.RequireNoError(f.t, f.keeper.Ledger().Merge(&vote))
+			assert.RequireNoError(f.t, f.keeper.GetLedger().Merge(&vote))
 			for _, contribution := range f.contributions {
 				f.requireTag(contribution.Enrollment, "")
 			}
@@ -66,10 +66,10 @@ func TestKeeperReleasesOneSetOnly(t *testing.T) {
 				interrupt(f, keys)
 				for _, proposal := range []*protocol.Proposal{second, first} {
 					response := f.sendProposal(proposal, allKeepers)
-					if response.Outline.Proposal != first.Digest() || response.Release == nil || !bytes.Equal(response.Release.MaskSum, expected) {
-						t.Fatalf("answer has proposal %s, expected %s with its release", response.Outline.Proposal, first.Digest())
+					if response.Inventory.Proposal != first.ComputeDigest() || response.Release == nil || !bytes.Equal(response.Release.MaskSum, expected) {
+						t.Fatalf("answer has proposal %s, expected %s with its release", response.Inventory.Proposal, first.ComputeDigest())
 					}
-					assert.RequireNoError(t, f.round.VerifyRelease(f.index, first.Digest(), response.Release))
+					assert.RequireNoError(t, f.round.VerifyRelease(f.index, first.ComputeDigest(), response.Release))
 				}
 				if count := f.countRoundKeys(); count != 0 {
 					t.Errorf("keeper holds %d round keys after its vote", count)
@@ -119,7 +119,7 @@ func TestKeeperReleasesOnlyWithCertificate(t *testing.T) {
 	runForKeepers(t, func(t *testing.T, f *fixture) {
 		proposal := f.buildProposal()
 		forged := f.buildEvidence(proposal, allKeepers)
-		forged.Votes[2] = f.round.SignVote(f.GetKeeperKey(2), f.buildProposal(7).Digest())
+		forged.Votes[2] = f.round.SignVote(f.GetKeeperKey(2), f.buildProposal(7).ComputeDigest())
 		for _, evidence := range []protocol.Evidence{f.buildEvidence(proposal, 0b011), forged} {
 			if response := nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendEvidence(evidence)); response.Release != nil || !f.hasVoted() {
 				t.Fatalf("hasVoted is %t and release is %v without the vote of keeper 2", f.hasVoted(), response.Release)
@@ -137,7 +137,7 @@ func TestKeeperNeverBothAbortsAndReleases(t *testing.T) {
 		f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.round.Scope, 0b100)})
 	}
 	expire := func(f *fixture) {
-		f.runtime.SetTime(f.round.Times.ExpiryTime())
+		f.runtime.SetTime(f.round.Times.GetExpiryTime())
 		f.synchronize()
 	}
 	for name, test := range map[string]struct {
@@ -159,8 +159,8 @@ func TestKeeperNeverBothAbortsAndReleases(t *testing.T) {
 				test.interrupt(f)
 				for range 2 {
 					response := f.sendProposal(f.buildProposal(), allKeepers)
-					if response.Outline.Aborts.Has(f.index) != test.isAborted || (response.Release == nil) != test.isAborted || f.countRoundKeys() != 0 {
-						t.Fatalf("aborts are %03b, release is %v, round key count is %d", response.Outline.Aborts, response.Release, f.countRoundKeys())
+					if response.Inventory.Aborts.Has(f.index) != test.isAborted || (response.Release == nil) != test.isAborted || f.countRoundKeys() != 0 {
+						t.Fatalf("aborts are %03b, release is %v, round key count is %d", response.Inventory.Aborts, response.Release, f.countRoundKeys())
 					}
 					f.restartKeeper()
 				}

@@ -13,7 +13,7 @@ import (
 // Overlapping rounds would spend the privacy budget twice on the same events. The caller holds decisionMutex.
 func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
 	start := times.ID.Time()
-	leadTime, roundDuration := start.Sub(k.env.Now()), times.EndTime().Sub(start)
+	leadTime, roundDuration := start.Sub(k.env.Now()), times.GetEndTime().Sub(start)
 	if leadTime <= 0 || leadTime/protocol.MaxRoundsAhead > roundDuration {
 		return protocol.Refuse(protocol.Rejected, "round %s starts in %s by this keeper's clock, expected within %d rounds",
 			times.ID, leadTime.Round(time.Millisecond), protocol.MaxRoundsAhead)
@@ -22,7 +22,7 @@ func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
 	entry, r := k.ledger.Get(times.ID), k.findReplica(times.ID)
-	if entry != nil && (!entry.NeedsMasks() || entry.Outline.HasProposal() || entry.Outline.Aborts != 0) || r != nil && r.record != nil {
+	if entry != nil && (!entry.NeedsMasks() || entry.Inventory.HasProposal() || entry.Inventory.Aborts != 0) || r != nil && r.record != nil {
 		return protocol.Refuse(protocol.Rejected, "round %s already has a vote", times.ID)
 	}
 	if entry != nil && !entry.Round.IsCurrentVersion() {

@@ -17,7 +17,7 @@ func TestKeeperChecksDescriptor(t *testing.T) {
 		cause  string
 	}{
 		"unchanged":              {func(*fixture, *protocol.Descriptor) {}, ""},
-		"unapproved roster":      {func(_ *fixture, d *protocol.Descriptor) { d.Roster = protocoltest.NewRoster(9).Digest() }, "not approved"},
+		"unapproved roster":      {func(_ *fixture, d *protocol.Descriptor) { d.Roster = protocoltest.NewRoster(9).ComputeDigest() }, "not approved"},
 		"unapproved measurement": {func(_ *fixture, d *protocol.Descriptor) { d.Measurement.Schedule.ReportGrace += time.Second }, "not approved"},
 		"halved variance":        {func(_ *fixture, d *protocol.Descriptor) { d.Noise.SliceVariances[0].Low /= 2 }, "slice variance"},
 		"zero flip threshold":    {func(_ *fixture, d *protocol.Descriptor) { d.Noise.FlipThresholds[0] = 0 }, "flip threshold"},
@@ -126,7 +126,7 @@ func TestKeeperAuthorizesRequests(t *testing.T) {
 	}
 }
 
-func TestWithheldDescriptorDoesNotReviveRetiredRoster(t *testing.T) {
+func TestWithheldDescriptorDoesNotRestoreRetiredRoster(t *testing.T) {
 	f := newFixture(t, 1)
 	var older [2]protocol.Descriptor
 	for index, id := range []protocol.RoundID{roundID + 60, roundID + 120} {

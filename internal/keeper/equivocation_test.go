@@ -68,11 +68,11 @@ func (s *schedule) injectFault() {
 
 func (s *schedule) recordSignatures() {
 	for _, p := range s.processes {
-		if entry := p.Ledger().Get(roundID); entry != nil {
-			if entry.Outline.Votes.Has(0) {
-				s.votes[entry.Outline.Proposal] = true
+		if entry := p.GetLedger().Get(roundID); entry != nil {
+			if entry.Inventory.Votes.Has(0) {
+				s.votes[entry.Inventory.Proposal] = true
 			}
-			s.hasAborted = s.hasAborted || entry.Outline.Aborts.Has(0)
+			s.hasAborted = s.hasAborted || entry.Inventory.Aborts.Has(0)
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestNodesNeverContradictEachOther(t *testing.T) {
 	for seed := range uint64(*scheduleCount) {
 		s := &schedule{cluster: newCluster(t, seed, nodeCount), heldChains: map[int]bool{}, votes: map[codec.Digest]bool{}, sums: map[string]bool{}}
 		s.describeRound(0)
-		s.now = s.now.Add(s.round.Times.ExpiryTime().Sub(s.now) - 20*clockTick)
+		s.now = s.now.Add(s.round.Times.GetExpiryTime().Sub(s.now) - 20*clockTick)
 		s.runFor(clockTick)
 		// The last relay is in no proposal, and has two chains.
 		for _, contribution := range s.contributions[:nodetest.RelayCount-1] {

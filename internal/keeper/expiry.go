@@ -26,22 +26,22 @@ func (k *Keeper) hasPassed(instant time.Time) bool {
 	return isTrusted && !now.Before(instant)
 }
 
-// isUptimeDue is node.Alarm.IsDue for an uptime.
-func (k *Keeper) isUptimeDue(alarm *node.Alarm, uptime time.Duration) bool {
-	return alarm.IsDue(alarm.Now.Add(uptime - k.env.GetUptime()))
+// pollUptimeDeadline is node.Alarm.PollDeadline for an uptime.
+func (k *Keeper) pollUptimeDeadline(alarm *node.Alarm, uptime time.Duration) bool {
+	return alarm.PollDeadline(alarm.Now.Add(uptime - k.env.GetUptime()))
 }
 
 // scheduleExpiries schedules a Step for each instant at which a key may have to be erased.
 func (k *Keeper) scheduleExpiries(alarm *node.Alarm) {
-	k.isUptimeDue(alarm, k.getClockTimeout())
+	k.pollUptimeDeadline(alarm, k.getClockTimeout())
 	for _, key := range k.listKeys() {
-		alarm.IsDue(key.Times.ExpiryTime())
+		alarm.ScheduleStep(key.Times.GetExpiryTime())
 	}
 }
 
 // isExpired reports whether a round has expired, by the agreed time or by the uptime.
 func (k *Keeper) isExpired(r *replica) bool {
-	return k.hasPassed(r.times.ExpiryTime()) || r.deadline != 0 && k.env.GetUptime() >= r.deadline
+	return k.hasPassed(r.times.GetExpiryTime()) || r.deadline != 0 && k.env.GetUptime() >= r.deadline
 }
 
 // applyKeyDeadline bounds the life of a round's keys by the uptime, because the other collectors can hold back the
@@ -49,12 +49,12 @@ func (k *Keeper) isExpired(r *replica) bool {
 func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
 	if now, isTrusted := k.readTrustedClock(); isTrusted && r.times.Expiry > r.deadlineExpiry {
 		start := r.times.ID.Time()
-		duration := r.times.EndTime().Sub(start)
+		duration := r.times.GetEndTime().Sub(start)
 		lead := min(start.Sub(now), protocol.MaxRoundsAhead*duration)
-		r.deadline, r.deadlineExpiry = k.env.GetUptime()+max(lead+r.times.ExpiryTime().Sub(start), 0)+duration, r.times.Expiry
+		r.deadline, r.deadlineExpiry = k.env.GetUptime()+max(lead+r.times.GetExpiryTime().Sub(start), 0)+duration, r.times.Expiry
 	}
-	alarm.IsDue(r.times.ExpiryTime())
-	if r.deadline != 0 && k.isUptimeDue(alarm, r.deadline) || k.isExpired(r) {
+	alarm.ScheduleStep(r.times.GetExpiryTime())
+	if r.deadline != 0 && k.pollUptimeDeadline(alarm, r.deadline) || k.isExpired(r) {
 		k.abstain(r)
 	}
 }
@@ -66,12 +66,12 @@ type erasingRuntime struct {
 	keeper *Keeper
 }
 
-// Fail implements node.Runtime. It takes no lock of the keeper, since the caller may hold any.
-func (r erasingRuntime) Fail(err error) {
+// Exit implements node.Runtime. It takes no lock of the keeper, since the caller may hold any.
+func (r erasingRuntime) Exit(err error) {
 	for _, key := range r.keeper.listKeys() {
-		if !r.keeper.env.Now().Before(key.Times.ExpiryTime()) {
+		if !r.keeper.env.Now().Before(key.Times.GetExpiryTime()) {
 			_ = r.keeper.keys.Erase(key.Times) // The next start tries again.
 		}
 	}
-	r.Runtime.Fail(err)
+	r.Runtime.Exit(err)
 }

@@ -72,7 +72,7 @@ func TestWrongWallClockCostsNoRound(t *testing.T) {
 func TestKeyIsErasedAtExpiryWithoutPeers(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
 	f.synchronize()
-	f.runWithoutPeers(f.round.Times.ExpiryTime().Sub(f.runtime.Now()))
+	f.runWithoutPeers(f.round.Times.GetExpiryTime().Sub(f.runtime.Now()))
 	f.requireKeyCount(1)
 	f.keeper.Step()
 	f.requireKeyCount(0)
@@ -80,19 +80,19 @@ func TestKeyIsErasedAtExpiryWithoutPeers(t *testing.T) {
 
 func TestKeyIsErasedAfterLateStartWithoutPeers(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
-	f.startKeeper(f.round.Times.ExpiryTime())
-	f.runWithoutPeers(2*f.keeper.Ledger().GetTiming().SyncTimeout + time.Second)
+	f.startKeeper(f.round.Times.GetExpiryTime())
+	f.runWithoutPeers(2*f.keeper.GetLedger().GetTiming().SyncTimeout + time.Second)
 	f.requireKeyCount(0)
 }
 
 func TestKeyIsErasedAlthoughPeersStopTheClock(t *testing.T) {
 	f := newScheduledFixture(t, 1)
-	bound := f.round.Times.ExpiryTime().Add(f.Measurement.Schedule.RoundDuration)
+	bound := f.round.Times.GetExpiryTime().Add(f.Measurement.Schedule.RoundDuration)
 	for f.synchronize(); f.runtime.Now().Before(bound); f.runFor(time.Second) {
 		f.requireKeyCount(1)
 		f.peerClockOffset -= time.Second
 	}
-	if now, _, _ := f.keeper.Ledger().ReadClock(); !now.Before(roundID.Time()) {
+	if now, _, _ := f.keeper.GetLedger().ReadClock(); !now.Before(roundID.Time()) {
 		t.Fatalf("the agreed time is %s, expected it before the round's start", now)
 	}
 	f.requireKeyCount(0)
@@ -106,7 +106,7 @@ func (unreadableStore) List(string) ([]string, error) { return nil, errors.New("
 func TestExpiredKeyIsErasedAlthoughStateIsUnreadable(t *testing.T) {
 	for offset, expected := range map[time.Duration]int{-time.Second: 1, 0: 0} {
 		f := newEnrolledFixture(t, 1)
-		f.runtime.SetTime(f.round.Times.ExpiryTime().Add(offset))
+		f.runtime.SetTime(f.round.Times.GetExpiryTime().Add(offset))
 		f.env.Store = unreadableStore{f.store}
 		func() {
 			defer func() { _ = recover() }()

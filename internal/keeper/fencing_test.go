@@ -19,7 +19,7 @@ func TestReplacedProcessGetsNoMajority(t *testing.T) {
 	replaced.Handle(c.Chain[0].Tally.PublicKey, c.buildAdvance(c.buildProposal(7), 0), func(protocol.Message) {})
 	c.runFor(recoveryTime)
 	for _, p := range []*process{replaced, c.nodes[0]} {
-		if p.Ledger().Get(roundID).Outline.Votes != 0 {
+		if p.GetLedger().Get(roundID).Inventory.Votes != 0 {
 			t.Fatalf("node %d has a vote for the ballot of the replaced process", p.slot)
 		}
 	}
@@ -41,7 +41,7 @@ func TestSuccessorOfAbortingNodeSupportsNoRelease(t *testing.T) {
 	c.startRequest(c.nodes[2], abort, func(protocol.Message) {})
 	for c.getAbortCause(2) == "" {
 		// Node 0 learns of the other keeper's abort from the request for its consent, and takes no step of its own.
-		c.nodes[0].isPaused = c.nodes[0].Ledger().Get(roundID).Outline.Aborts != 0
+		c.nodes[0].isPaused = c.nodes[0].GetLedger().Get(roundID).Inventory.Aborts != 0
 		if c.runTasks(1) {
 			t.Fatal("node 2 has not aborted")
 		}

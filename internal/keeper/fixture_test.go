@@ -48,7 +48,7 @@ func newFixture(t testing.TB, keeperIndex int) *fixture {
 // newEnrolledFixture returns a keeper that holds the part of every relay, at the report deadline.
 func newEnrolledFixture(t testing.TB, keeperIndex int) *fixture {
 	f := newScheduledFixture(t, keeperIndex)
-	f.runtime.SetTime(f.round.ReportDeadline())
+	f.runtime.SetTime(f.round.GetReportDeadline())
 	return f
 }
 
@@ -97,7 +97,7 @@ func (f *fixture) sendRequest(request protocol.Message) protocol.Message {
 }
 
 func (f *fixture) requestRoundKey(id protocol.RoundID) protocol.Message {
-	return f.sendRequest(&protocol.RoundKeyRequest{Round: id, Measurement: f.Measurement.Digest()})
+	return f.sendRequest(&protocol.RoundKeyRequest{Round: id, Measurement: f.Measurement.ComputeDigest()})
 }
 
 func (f *fixture) buildDescribeRequest(descriptor protocol.Descriptor) *protocol.DescribeRequest {
@@ -133,7 +133,7 @@ func (f *fixture) requireTag(enrollment protocol.Enrollment, cause string) {
 }
 
 func buildAdvanceRequest(evidence protocol.Evidence) *protocol.AdvanceRequest {
-	return &protocol.AdvanceRequest{Outline: protocol.Outline{Times: protocol.Times{ID: evidence.Round}}, Evidence: evidence, NeedsRelease: true}
+	return &protocol.AdvanceRequest{Inventory: protocol.Inventory{Times: protocol.Times{ID: evidence.Round}}, Evidence: evidence, NeedsRelease: true}
 }
 
 func (f *fixture) sendEvidence(evidence protocol.Evidence) protocol.Message {
@@ -151,7 +151,7 @@ func (f *fixture) buildProposal(excludedIndexes ...int) *protocol.Proposal {
 
 // buildEvidence returns proposal with the votes of voters, except for the honest keeper's own.
 func (f *fixture) buildEvidence(proposal *protocol.Proposal, voters protocol.KeeperSet) protocol.Evidence {
-	return protocol.Evidence{Round: f.round.ID, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.Digest(), voters&^(1<<f.index))}
+	return protocol.Evidence{Round: f.round.ID, Proposal: proposal, Votes: f.SignVotes(f.round.Scope, proposal.ComputeDigest(), voters&^(1<<f.index))}
 }
 
 // sendProposal sends two requests, because keeper 0 adopts the votes of others only once it has cast its own.
@@ -161,7 +161,9 @@ func (f *fixture) sendProposal(proposal *protocol.Proposal, voters protocol.Keep
 	return nodetest.RequireAnswer[protocol.AdvanceResponse](f.t, f.sendEvidence(f.buildEvidence(proposal, voters)))
 }
 
-func (f *fixture) hasVoted() bool { return f.keeper.Ledger().Get(roundID).Outline.Votes.Has(f.index) }
+func (f *fixture) hasVoted() bool {
+	return f.keeper.GetLedger().Get(roundID).Inventory.Votes.Has(f.index)
+}
 
 func (f *fixture) countRoundKeys() int {
 	infos, _ := f.RoundKeys[f.index].List()

@@ -50,7 +50,7 @@ func FuzzHandle(f *testing.F) {
 			honest.buildPartsRequest(honest.contributions[7].Enrollment),
 			honest.buildDescribeRequest(honest.round.Descriptor),
 			&protocol.RoundKeyRequest{Round: roundID, Measurement: honest.round.MeasurementDigest},
-			&protocol.FetchRequest{Outline: honest.keeper.Ledger().Get(roundID).Outline},
+			&protocol.FetchRequest{Inventory: honest.keeper.GetLedger().Get(roundID).Inventory},
 			new(protocol.SyncRequest),
 		}[selector%requestCount])
 		if _, isDraft := request.(*protocol.DescribeRequest); isDraft && isSignedAgain {
@@ -65,11 +65,11 @@ func FuzzHandle(f *testing.F) {
 		full := buildAdvanceRequest(honest.buildEvidence(honest.buildProposal(), allKeepers))
 		for _, next := range []protocol.Message{request, request, full, full, buildAdvanceRequest(evidence)} {
 			if response, isAdvance := honest.sendRequest(next).(*protocol.AdvanceResponse); isAdvance && response.Release != nil {
-				if released != nil && !bytes.Equal(released, response.Release.MaskSum) || response.Outline.Aborts.Has(honest.index) {
+				if released != nil && !bytes.Equal(released, response.Release.MaskSum) || response.Inventory.Aborts.Has(honest.index) {
 					t.Fatal("keeper released a second sum, or released after its abort")
 				}
 				released = response.Release.MaskSum
-				assert.RequireNoError(t, honest.round.CheckInclusions(honest.Roster, honest.keeper.Ledger().Get(roundID).Proposal.Inclusions))
+				assert.RequireNoError(t, honest.round.CheckInclusions(honest.Roster, honest.keeper.GetLedger().Get(roundID).Proposal.Inclusions))
 			}
 			honest.keeper.Step()
 			honest.keeper.GetHealth()

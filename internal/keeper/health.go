@@ -45,9 +45,9 @@ func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress
 	switch {
 	case keeperIndex < 0:
 		progress.Detail = "run by other keepers"
-	case entry.Outline.HasResult():
+	case entry.Inventory.HasResult():
 		progress.Detail = "result stored; waiting for the other keepers' receipts"
-	case entry.Outline.Aborts.Has(keeperIndex):
+	case entry.Inventory.Aborts.Has(keeperIndex):
 		progress.Detail = "voted to abort"
 	case k.hasOwnVote(entry):
 		progress.Detail = "voted and erased the round key; waiting for " + k.formatAwaitedCollectors(entry)
@@ -81,7 +81,7 @@ func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress
 func (k *Keeper) formatAwaitedCollectors(entry *ledger.Entry) string {
 	var awaited, unreachable []string
 	for index, keeper := range entry.Network.Keepers {
-		if entry.Outline.Votes.Has(index) {
+		if entry.Inventory.Votes.Has(index) {
 			continue
 		}
 		if awaited = append(awaited, keeper.Name); !k.ledger.GetPeerStatus(keeper.PublicKey).IsReachable {

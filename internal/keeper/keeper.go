@@ -61,8 +61,8 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	return k
 }
 
-// Ledger returns the keeper's evidence, from which it serves results.
-func (k *Keeper) Ledger() *ledger.Ledger { return k.ledger }
+// GetLedger returns the keeper's evidence, from which it serves results.
+func (k *Keeper) GetLedger() *ledger.Ledger { return k.ledger }
 
 // Step implements node.Machine.
 func (k *Keeper) Step() time.Time {
@@ -73,9 +73,9 @@ func (k *Keeper) Step() time.Time {
 	if k.decisionMutex.TryLock() {
 		k.stepReplicas(alarm)
 	} else {
-		alarm.IsDue(alarm.Now.Add(busyStepDelay))
+		alarm.ScheduleStep(alarm.Now.Add(busyStepDelay))
 	}
-	k.eraseKeys(func(times protocol.Times) bool { return k.hasPassed(times.ExpiryTime()) || k.isKeyUsed(times) })
+	k.eraseKeys(func(times protocol.Times) bool { return k.hasPassed(times.GetExpiryTime()) || k.isKeyUsed(times) })
 	k.closeUnusedPartLogs()
 	return k.ledger.ConvertToWallClock(alarm.Next)
 }
@@ -179,7 +179,7 @@ func (k *Keeper) findOwnEntry(id protocol.RoundID, keeperIndex int) *ledger.Entr
 // isUndecided reports whether entry still needs this keeper's masks, and the keeper has signed no abort vote for it.
 func (k *Keeper) isUndecided(entry *ledger.Entry) bool {
 	keeperIndex := k.findOwnIndex(entry)
-	return keeperIndex >= 0 && entry.NeedsMasks() && !entry.Outline.Aborts.Has(keeperIndex)
+	return keeperIndex >= 0 && entry.NeedsMasks() && !entry.Inventory.Aborts.Has(keeperIndex)
 }
 
 // hasOwnVote reports whether entry, which may be nil, holds this keeper's vote.
@@ -188,5 +188,5 @@ func (k *Keeper) hasOwnVote(entry *ledger.Entry) bool {
 		return false
 	}
 	keeperIndex := k.findOwnIndex(entry)
-	return keeperIndex >= 0 && entry.Outline.Votes.Has(keeperIndex)
+	return keeperIndex >= 0 && entry.Inventory.Votes.Has(keeperIndex)
 }

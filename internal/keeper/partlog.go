@@ -69,10 +69,10 @@ func newPartLog(env *node.Environment, id protocol.RoundID) *partLog {
 			return
 		}
 		var part protocol.Enrollment
-		env.Check(codec.Decode(record, &part))
-		p.indexPart(&part.Header, part.Header.Digest(), position)
+		env.ExitOnError(codec.Decode(record, &part))
+		p.indexPart(&part.Header, part.Header.ComputeDigest(), position)
 	})
-	env.Check(err)
+	env.ExitOnError(err)
 	p.requeueParts()
 	return p
 }
@@ -136,7 +136,7 @@ func (p *partLog) store(parts []checkedPart, origin partOrigin) bool {
 		return true
 	}
 	positions, err := p.log.Append(records)
-	p.env.Check(err)
+	p.env.ExitOnError(err)
 	for index, digest := range p.order[firstIndex:] {
 		stored := p.parts[digest]
 		stored.position = positions[index]
@@ -157,9 +157,9 @@ func (p *partLog) load(digests []codec.Digest) (parts []checkedPart) {
 	for _, digest := range digests {
 		if stored, isStored := p.parts[digest]; isStored && p.log != nil {
 			record, err := p.log.Read(stored.position, &buffer)
-			p.env.Check(err)
+			p.env.ExitOnError(err)
 			part := checkedPart{Enrollment: new(protocol.Enrollment), digest: digest}
-			p.env.Check(codec.Decode(record, part.Enrollment))
+			p.env.ExitOnError(codec.Decode(record, part.Enrollment))
 			parts = append(parts, part)
 		}
 	}
@@ -198,6 +198,6 @@ func (p *partLog) countRelays() int {
 func (p *partLog) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.env.Check(p.log.Close())
+	p.env.ExitOnError(p.log.Close())
 	p.log = nil
 }

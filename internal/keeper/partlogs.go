@@ -14,7 +14,7 @@ func formatPartLogName(id protocol.RoundID) string { return partDirectory + "/" 
 // until the round is closed, which keeps the deletion of a large file out of the time between vote and result.
 func (k *Keeper) needsPartLog(id protocol.RoundID) bool {
 	entry := k.ledger.Get(id)
-	return k.hasKeyForRound(id) || entry != nil && !entry.IsClosed() && !k.hasPassed(entry.Times.ExpiryTime())
+	return k.hasKeyForRound(id) || entry != nil && !entry.IsClosed() && !k.hasPassed(entry.Times.GetExpiryTime())
 }
 
 func (k *Keeper) searchPartLogs(id protocol.RoundID) *partLog {
@@ -62,9 +62,9 @@ func (k *Keeper) closeUnusedPartLogs() {
 
 // deleteOrphanedPartLogs deletes the files that are neither open nor needed.
 func (k *Keeper) deleteOrphanedPartLogs() {
-	for _, name := range k.env.ListFiles(partDirectory) {
+	for _, name := range k.env.ListFilesOrExit(partDirectory) {
 		if id, err := protocol.ParseRoundID(name); err == nil && k.searchPartLogs(id) == nil && !k.needsPartLog(id) {
-			k.env.Delete(formatPartLogName(id))
+			k.env.DeleteOrExit(formatPartLogName(id))
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (k *Keeper) storeSiblingParts(request *protocol.ReplicaRequest) (areHeld []
 func digestParts(enrollments []protocol.Enrollment) []checkedPart {
 	parts := make([]checkedPart, len(enrollments))
 	for index := range parts {
-		parts[index] = checkedPart{Enrollment: &enrollments[index], digest: enrollments[index].Header.Digest()}
+		parts[index] = checkedPart{Enrollment: &enrollments[index], digest: enrollments[index].Header.ComputeDigest()}
 	}
 	return parts
 }
@@ -151,7 +151,7 @@ func (p *partLog) markComplete() {
 	defer p.mutex.Unlock()
 	if !p.isComplete && p.log != nil {
 		_, err := p.log.Append([][]byte{completeMarker})
-		p.env.Check(err)
+		p.env.ExitOnError(err)
 		p.isComplete = true
 	}
 }

@@ -43,7 +43,7 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 	}
 	for _, status := range k.listSiblings() {
 		s := &r.siblings[status.Slot]
-		if k.isUptimeDue(alarm, s.nextPoll) && s.poll.Begin(alarm) {
+		if k.pollUptimeDeadline(alarm, s.nextPoll) && s.poll.Begin(alarm) {
 			k.sendPoll(r, entry, status)
 		}
 	}
@@ -53,7 +53,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
 	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), Cursor: s.parts.cursor}
 	if !r.isMember {
-		poll.Outline = &entry.Outline
+		poll.Inventory = &entry.Inventory
 	}
 	if k.needsShare(r, entry) {
 		if recipient := k.getRecipient(r.times); !bytes.Equal(recipient, r.recipient) {
@@ -130,8 +130,8 @@ func (r *replica) pollNow() {
 
 func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
 	poll := request.Poll
-	if poll.Outline != nil {
-		_, evidence := k.ledger.Answer(*poll.Outline)
+	if poll.Inventory != nil {
+		_, evidence := k.ledger.Answer(*poll.Inventory)
 		response.Evidence = &evidence
 	}
 	if poll.NeedsBallot && r.hasBallot() && !k.isSingle(r) {

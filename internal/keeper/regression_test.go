@@ -21,15 +21,15 @@ func TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper(t *testing.T) {
 	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(descriptor)), "draft of round")
 }
 
-func TestKeeperLimitsOutlinesOfOnePeer(t *testing.T) {
-	const outlineLimit = 1 << 18
-	for fillerCount, isExpected := range map[int]bool{0: true, outlineLimit: false} {
+func TestKeeperLimitsInventoriesOfOnePeer(t *testing.T) {
+	const inventoryLimit = 1 << 18
+	for fillerCount, isExpected := range map[int]bool{0: true, inventoryLimit: false} {
 		f := newFixture(t, 1)
-		response := &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), Outlines: make([]protocol.Outline, fillerCount)}
-		for index := range response.Outlines {
-			response.Outlines[index].Times.ID = protocol.RoundID(index + 1)
+		response := &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), Inventories: make([]protocol.Inventory, fillerCount)}
+		for index := range response.Inventories {
+			response.Inventories[index].Times.ID = protocol.RoundID(index + 1)
 		}
-		response.Outlines = append(response.Outlines, protocol.Outline{Times: protocol.Times{ID: roundID}, Summary: codec.Digest{1}})
+		response.Inventories = append(response.Inventories, protocol.Inventory{Times: protocol.Times{ID: roundID}, Summary: codec.Digest{1}})
 		isFetched := false
 		f.runtime.SetTime(f.runtime.Now().Add(f.Measurement.Schedule.ReportGrace))
 		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, request protocol.Message) protocol.Message {
@@ -41,7 +41,7 @@ func TestKeeperLimitsOutlinesOfOnePeer(t *testing.T) {
 			return nil
 		})
 		if isFetched != isExpected {
-			t.Errorf("after %d other outlines, isFetched is %t, expected %t", fillerCount, isFetched, isExpected)
+			t.Errorf("after %d other inventories, isFetched is %t, expected %t", fillerCount, isFetched, isExpected)
 		}
 	}
 }

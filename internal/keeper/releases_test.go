@@ -19,22 +19,22 @@ func (f *fixture) buildResultRequest() *protocol.AdvanceRequest {
 		for _, contribution := range f.contributions {
 			f.AddParts(f.t, f.round, index, contribution.Enrollment.ExtractPart(index))
 		}
-		releases[index] = f.round.SignRelease(f.GetKeeperKey(index), proposal.Digest(), f.SumMasks(f.t, f.round, index, proposal.ListEnrollments()))
+		releases[index] = f.round.SignRelease(f.GetKeeperKey(index), proposal.ComputeDigest(), f.SumMasks(f.t, f.round, index, proposal.ListEnrollments()))
 	}
 	if !f.sendProposal(proposal, allKeepers).AcceptsReleases {
 		f.t.Fatal("the keeper's release does not have AcceptsReleases set")
 	}
-	result, err := f.round.AssembleResult(f.Roster, proposal, f.SignVotes(f.round.Scope, proposal.Digest(), allKeepers), releases)
+	result, err := f.round.AssembleResult(f.Roster, proposal, f.SignVotes(f.round.Scope, proposal.ComputeDigest(), allKeepers), releases)
 	assert.RequireNoError(f.t, err)
-	outline := protocol.Outline{Times: f.round.Times, Summary: codec.HashValue(result.Summarize(codec.Encode(result)))}
-	return &protocol.AdvanceRequest{Outline: outline, Evidence: protocol.Evidence{Round: roundID}, Releases: releases}
+	inventory := protocol.Inventory{Times: f.round.Times, Summary: codec.HashValue(result.Summarize(codec.Encode(result)))}
+	return &protocol.AdvanceRequest{Inventory: inventory, Evidence: protocol.Evidence{Round: roundID}, Releases: releases}
 }
 
 func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
 	valid := f.buildResultRequest()
 	for name, change := range map[string]func(*protocol.AdvanceRequest){
-		"other summary":   func(request *protocol.AdvanceRequest) { request.Outline.Summary[0]++ },
+		"other summary":   func(request *protocol.AdvanceRequest) { request.Inventory.Summary[0]++ },
 		"null release":    func(request *protocol.AdvanceRequest) { request.Releases[2] = nil },
 		"too few":         func(request *protocol.AdvanceRequest) { request.Releases = request.Releases[:keeperCount-1] },
 		"too many":        func(request *protocol.AdvanceRequest) { request.Releases = slices.Repeat(request.Releases, 2) },
@@ -42,24 +42,24 @@ func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
 		"swapped keepers": func(request *protocol.AdvanceRequest) { slices.Reverse(request.Releases) },
 		"swapped keepers with their summary": func(request *protocol.AdvanceRequest) {
 			slices.Reverse(request.Releases)
-			entry := f.keeper.Ledger().Get(roundID)
+			entry := f.keeper.GetLedger().Get(roundID)
 			result, err := f.round.AssembleResult(f.Roster, entry.Proposal, entry.Votes, request.Releases)
 			assert.RequireNoError(t, err)
-			request.Outline.Summary = codec.HashValue(result.Summarize(result.Encode()))
+			request.Inventory.Summary = codec.HashValue(result.Summarize(result.Encode()))
 		},
 	} {
 		request := nodetest.CopyMessage(valid).(*protocol.AdvanceRequest)
 		change(request)
-		if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Outline.HasResult() {
+		if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Inventory.HasResult() {
 			t.Fatalf("%s: the keeper has stored a result", name)
 		}
 	}
 	for range 2 {
 		response := nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(valid))
-		assert.RequireNoError(t, f.round.VerifyReceipt(f.index, valid.Outline.Summary, response.Evidence.Receipts[f.index]))
+		assert.RequireNoError(t, f.round.VerifyReceipt(f.index, valid.Inventory.Summary, response.Evidence.Receipts[f.index]))
 	}
 	f.restartKeeper()
-	stored := nodetest.RequireAnswer[protocol.Evidence](t, f.sendRequest(&protocol.FetchRequest{Outline: protocol.Outline{Times: f.round.Times}}))
+	stored := nodetest.RequireAnswer[protocol.Evidence](t, f.sendRequest(&protocol.FetchRequest{Inventory: protocol.Inventory{Times: f.round.Times}}))
 	_, _, err := protocol.VerifyResult(f.Chain, stored.Result)
 	assert.RequireNoError(t, err)
 }
@@ -87,12 +87,12 @@ func TestOfferedProposalNeedsTheFirstVote(t *testing.T) {
 	request := buildAdvanceRequest(protocol.Evidence{Round: roundID})
 	request.Forecast = forecast
 	f.sendRequest(request)
-	request.Forecast, request.ProposalDelta, request.Outline.Proposal = nil, protocol.NewProposalDelta(proposal, forecast), proposal.Digest()
-	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Outline.HasProposal() || f.hasVoted() {
+	request.Forecast, request.ProposalDelta, request.Inventory.Proposal = nil, protocol.NewProposalDelta(proposal, forecast), proposal.ComputeDigest()
+	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Inventory.HasProposal() || f.hasVoted() {
 		t.Fatal("keeper 1 has adopted a proposal without the vote of keeper 0")
 	}
-	request.ProposalDelta, request.Evidence.Votes = nil, f.SignVotes(f.round.Scope, proposal.Digest(), 1)
-	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Outline.Proposal != proposal.Digest() || !f.hasVoted() {
+	request.ProposalDelta, request.Evidence.Votes = nil, f.SignVotes(f.round.Scope, proposal.ComputeDigest(), 1)
+	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Inventory.Proposal != proposal.ComputeDigest() || !f.hasVoted() {
 		t.Fatal("keeper 1 has not voted for the offered proposal")
 	}
 }

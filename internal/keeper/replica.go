@@ -152,8 +152,8 @@ func (k *Keeper) restoreReplicas() {
 		}
 		r.isMember, r.hasWholeKey = true, !key.isShare()
 	}
-	for _, name := range k.env.ListFiles(ballotDirectory) {
-		if stored := new(record); k.env.Load(ballotDirectory+"/"+name, stored) {
+	for _, name := range k.env.ListFilesOrExit(ballotDirectory) {
+		if stored := new(record); k.env.LoadOrExit(ballotDirectory+"/"+name, stored) {
 			k.restoreRecord(stored)
 		}
 	}

@@ -48,7 +48,7 @@ var phases = []func(c *cluster, slot int){
 	(*cluster).describeRound,
 	(*cluster).enrollRelays,
 	func(c *cluster, slot int) {
-		c.runFor(c.round.Times.EndTime().Sub(c.now))
+		c.runFor(c.round.Times.GetEndTime().Sub(c.now))
 		nodetest.RequireRefusal(c.t, c.sendRequest(slot, c.buildAdvance(c.buildProposal(), 0)), "")
 	},
 	func(c *cluster, slot int) { c.requireRelease(slot, c.buildProposal()) },
@@ -196,7 +196,7 @@ func TestUndescribedKeyMakesNoMember(t *testing.T) {
 	c.restartNode(2, c.nodes[2].disk)
 	c.runFor(recoveryTime)
 	nodetest.RequireRefusal(t, c.sendRequest(1, c.buildKeyRequest()), "")
-	c.runFor(c.round.Times.EndTime().Sub(c.now))
+	c.runFor(c.round.Times.GetEndTime().Sub(c.now))
 	nodetest.RequireRefusal(t, c.sendRequest(1, c.buildAdvance(nil, 0)), "has not joined")
 	c.startNode(0, c.nodes[0].disk)
 	c.runFor(recoveryTime)
@@ -227,7 +227,7 @@ func TestCutOffNodeErasesKeyWhenItLearnsOfBallot(t *testing.T) {
 	}
 }
 
-func TestLoneBallotDoesNotBlockTheOthers(t *testing.T) {
+func TestSingleBallotDoesNotBlockTheOthers(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.setIsolated(0, true)
 	if answer := c.sendRequest(0, c.buildAdvance(c.buildProposal(7), 0)); answer != nil {
@@ -244,7 +244,7 @@ func TestNodeThatExpiresAloneStillSupportsTheRelease(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.setIsolated(2, true)
 	nodetest.RequireRefusal(t, c.sendRequest(0, c.buildAdvance(c.buildProposal(), 0)), "")
-	c.runFor(c.round.Times.ExpiryTime().Sub(c.now) + recoveryTime)
+	c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) + recoveryTime)
 	c.restartNode(2, c.nodes[2].disk)
 	c.nodes[0].isStopped = true
 	c.setIsolated(2, false)
@@ -255,7 +255,7 @@ func TestNodeThatExpiresAloneStillSupportsTheRelease(t *testing.T) {
 func TestTwoNodesAbortAtExpiry(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.nodes[0].isStopped = true
-	c.runFor(c.round.Times.ExpiryTime().Sub(c.now) + 2*clockTick)
+	c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) + 2*clockTick)
 	if c.getAbortCause(1) != protocol.AbortExpired || c.canRebuildKey(0, 1, 2) {
 		t.Errorf("abort cause is %q, expected %q and no key", c.getAbortCause(1), protocol.AbortExpired)
 	}
@@ -276,7 +276,7 @@ func TestLostMajorityAbortsRound(t *testing.T) {
 		if cause := c.getAbortCause(2); cause != protocol.AbortKeyLost {
 			t.Errorf("abort cause is %q without nodes %v, expected %q", cause, wipedSlots, protocol.AbortKeyLost)
 		}
-		nodetest.RequireRefusal(t, c.sendRequest(1, &protocol.RoundKeyRequest{Round: roundID + 60, Measurement: c.Measurement.Digest()}), "")
+		nodetest.RequireRefusal(t, c.sendRequest(1, &protocol.RoundKeyRequest{Round: roundID + 60, Measurement: c.Measurement.ComputeDigest()}), "")
 	}
 }
 
@@ -345,7 +345,7 @@ func TestGrowthLeavesDescribedRoundOnOneNode(t *testing.T) {
 			t.Errorf("node %d has problems %v, or reports the key lost", slot, health.Problems)
 		}
 	}
-	nodetest.RequireRefusal(t, c.sendRequest(2, &protocol.RoundKeyRequest{Round: roundID + 60, Measurement: c.Measurement.Digest()}), "")
+	nodetest.RequireRefusal(t, c.sendRequest(2, &protocol.RoundKeyRequest{Round: roundID + 60, Measurement: c.Measurement.ComputeDigest()}), "")
 	if !c.canRebuildKey(1, 2) {
 		t.Error("the next round's key is not split")
 	}

@@ -26,13 +26,13 @@ func (h heldKey) isShare() bool { return h.Placement != nil }
 // restoreKeys erases the keys of another slot, which come from a copy of that node's disk.
 func (k *Keeper) restoreKeys() {
 	infos, err := k.keys.List()
-	k.env.Check(err)
+	k.env.ExitOnError(err)
 	k.heldKeys.Store(new([]heldKey))
 	for _, info := range infos {
 		if k.isOwnPlacement(info.Placement) {
 			k.putKey(info, info.Placement != nil)
 		} else {
-			k.env.Check(k.keys.Erase(info.Times))
+			k.env.ExitOnError(k.keys.Erase(info.Times))
 		}
 	}
 }
@@ -107,7 +107,7 @@ func (k *Keeper) eraseKeys(isSelected func(protocol.Times) bool) {
 // eraseKey holds keyMutex throughout, so that a key that is stored meanwhile is listed afterwards.
 func (k *Keeper) eraseKey(times protocol.Times) {
 	k.updateKeys(func(keys []heldKey) []heldKey {
-		k.env.Check(k.keys.Erase(times))
+		k.env.ExitOnError(k.keys.Erase(times))
 		return removeKey(keys, times)
 	})
 }

@@ -74,7 +74,7 @@ func (k *Keeper) savePlacement(r *replica) {
 		if err := k.keys.SavePlacement(key.Times, r.placement); errors.Is(err, node.ErrRoundKeyLost) {
 			k.eraseKey(key.Times)
 		} else {
-			k.env.Check(err)
+			k.env.ExitOnError(err)
 		}
 	}
 }
@@ -194,11 +194,11 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	case request.Draft != nil:
 		refusal = k.checkDraftKey(draft)
 	case request.Ballot != nil:
-		refusal = k.consentToVote(r, request)
+		refusal = k.acceptBallot(r, request)
 	case request.IsRelease:
 		refusal = k.checkRelease(r, k.refreshReplica(r))
 	case request.Abort != nil:
-		refusal = k.consentToAbort(r, request.Abort)
+		refusal = k.acceptAbort(r, request.Abort)
 	}
 	response.State = k.getState(r, request.Times)
 	return refusal

@@ -20,7 +20,7 @@ func newTopUpFixture(t *testing.T, keeperIndex int) *fixture {
 	f.settings = f.BuildSettings()
 	f.restartKeeper()
 	f.enrollRelays(f.describeRound(roundID))
-	f.runtime.SetTime(f.round.ReportDeadline())
+	f.runtime.SetTime(f.round.GetReportDeadline())
 	return f
 }
 
@@ -32,7 +32,7 @@ func TestKeeperStoresAndReleasesOnlyOneSumWithTopUp(t *testing.T) {
 			proposal.Inclusions[7] = inclusion
 			f.round.SignProposal(f.GetTallyKey(), proposal)
 			plain := f.SumMasks(t, f.round, f.index, proposal.ListEnrollments())
-			topUp := &mask.TopUp{Proposal: proposal.Digest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{0: 1}}
+			topUp := &mask.TopUp{Proposal: proposal.ComputeDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{0: 1}}
 			expected, err := f.RoundKeys[f.index].Sum(f.round.Times, mask.Scope{Descriptor: f.round.Digest, KeeperIndex: f.index, Shape: f.round.Shape}, proposal.ListEnrollments(), topUp)
 			assert.RequireNoError(t, err)
 

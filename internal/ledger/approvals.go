@@ -31,7 +31,7 @@ func (l *Ledger) GetApprovals() node.Settings {
 // restoreFilesInUse falls back on the open rounds, because a backup does not hold the record.
 func (l *Ledger) restoreFilesInUse() {
 	var stored filesInUse
-	if l.env.Load(filesInUseName, &stored) {
+	if l.env.LoadOrExit(filesInUseName, &stored) {
 		l.measurementInUse = node.ApproveMeasurement(stored.Measurement)
 		if relays := l.findRoster(stored.Roster); relays != nil {
 			l.rosterInUse = node.Approved[*node.Roster]{Digest: stored.Roster, Content: relays}
@@ -53,7 +53,7 @@ func (l *Ledger) retireOlderFiles(entry *Entry) {
 	hasNewMeasurement := advanceFileInUse(&l.measurementInUse, settings.Measurements, entry.Round.MeasurementDigest, &entry.Round.Measurement)
 	hasNewRoster := advanceFileInUse(&l.rosterInUse, settings.Rosters, entry.Round.Roster, entry.Roster)
 	if hasNewMeasurement || hasNewRoster {
-		l.env.Save(filesInUseName, filesInUse{Measurement: l.measurementInUse.Content, Roster: l.rosterInUse.Digest})
+		l.env.SaveOrExit(filesInUseName, filesInUse{Measurement: l.measurementInUse.Content, Roster: l.rosterInUse.Digest})
 	}
 }
 
@@ -76,7 +76,7 @@ func (l *Ledger) findRoster(digest codec.Digest) *node.Roster {
 		return approved
 	}
 	stored := new(roster.Roster)
-	if !l.env.Load(rosterDirectory+"/"+digest.String(), stored) {
+	if !l.env.LoadOrExit(rosterDirectory+"/"+digest.String(), stored) {
 		return nil
 	}
 	return &node.Roster{Roster: stored, Indexes: stored.IndexByKey()}
@@ -102,15 +102,15 @@ func (l *Ledger) saveRoster(entry *Entry) {
 		return
 	}
 	needed := []string{entry.Round.Roster.String(), l.rosterInUse.Digest.String()}
-	l.env.Save(rosterDirectory+"/"+needed[0], entry.Roster.Roster)
+	l.env.SaveOrExit(rosterDirectory+"/"+needed[0], entry.Roster.Roster)
 	for _, other := range slices.Concat(l.open, l.saving) {
 		if other.Round != nil {
 			needed = append(needed, other.Round.Roster.String())
 		}
 	}
-	for _, name := range l.env.ListFiles(rosterDirectory) {
+	for _, name := range l.env.ListFilesOrExit(rosterDirectory) {
 		if !slices.Contains(needed, name) {
-			l.env.Delete(rosterDirectory + "/" + name)
+			l.env.DeleteOrExit(rosterDirectory + "/" + name)
 		}
 	}
 }

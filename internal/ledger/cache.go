@@ -22,7 +22,7 @@ const (
 // loadRecordCache returns no records if the file is missing or corrupt.
 func (l *Ledger) loadRecordCache() map[protocol.RoundID]record {
 	var records []record
-	l.env.Load(recordCacheName, &records)
+	l.env.LoadOrExit(recordCacheName, &records)
 	cache := make(map[protocol.RoundID]record, len(records))
 	for _, cached := range records {
 		cache[cached.Times.ID] = cached
@@ -66,5 +66,5 @@ func (l *Ledger) hasCacheMismatch(id protocol.RoundID) bool {
 		return false
 	}
 	var stored record
-	return !l.env.Load(formatName(recordDirectory, id), &stored) || stored.Summary != entry.Summary
+	return !l.env.LoadOrExit(formatName(recordDirectory, id), &stored) || stored.Summary != entry.Summary
 }

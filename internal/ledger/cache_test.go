@@ -104,11 +104,11 @@ func (f *cacheFixture) reopenLedger() *collector {
 	return openCollector(f.peers, f.store)
 }
 
-// requireSourceOutlines compares c with a ledger that is opened from sourceStore, which has no record cache.
-func (f *cacheFixture) requireSourceOutlines(c *collector) {
+// requireSourceInventories compares c with a ledger that is opened from sourceStore, which has no record cache.
+func (f *cacheFixture) requireSourceInventories(c *collector) {
 	f.t.Helper()
 	uncached := openCollector(f.peers, f.sourceStore)
-	actual, expected := c.HandleSync(&protocol.SyncRequest{}).Outlines, uncached.HandleSync(&protocol.SyncRequest{}).Outlines
+	actual, expected := c.HandleSync(&protocol.SyncRequest{}).Inventories, uncached.HandleSync(&protocol.SyncRequest{}).Inventories
 	if !slices.Equal(actual, expected) {
 		f.t.Fatalf("the ledger announces %+v, expected %+v", actual, expected)
 	}
@@ -116,7 +116,7 @@ func (f *cacheFixture) requireSourceOutlines(c *collector) {
 
 func (f *cacheFixture) requireReadCountAtOpen(expected int) {
 	f.t.Helper()
-	f.requireSourceOutlines(f.reopenLedger())
+	f.requireSourceInventories(f.reopenLedger())
 	if f.store.readCount != expected {
 		f.t.Fatalf("Open read %d files for %d rounds, expected %d", f.store.readCount, f.roundCount, expected)
 	}
@@ -184,7 +184,7 @@ func TestStaleRecordCacheHidesNoChange(t *testing.T) {
 	f.mergeEvidence(&protocol.Evidence{Round: aborted.ID, Aborts: f.peers.SignAborts(aborted.Scope, 0b100)}, running)
 	f.mergeEvidence(&protocol.Evidence{Round: unconfirmed.Round.ID, Receipts: unconfirmed.Summary.Receipts}, running)
 	f.publishRound(f.allocateRoundID(), running)
-	f.requireSourceOutlines(f.reopenLedger())
+	f.requireSourceInventories(f.reopenLedger())
 	if f.store.cacheWriteCount != 1 {
 		t.Errorf("the cache was written %d times, expected once before the changes", f.store.cacheWriteCount)
 	}
@@ -201,7 +201,7 @@ func TestRecordCacheDoesNotReplaceCatchUp(t *testing.T) {
 		t.Errorf("IsCaughtUp is %t and the deleted round has entry %v, expected false and none", c.IsCaughtUp(roundID), c.Get(roundID))
 	}
 	f.catchUp(c)
-	f.requireSourceOutlines(c)
+	f.requireSourceInventories(c)
 }
 
 func TestCachedRoundIsFetchedAgainIfItsRecordDiffers(t *testing.T) {

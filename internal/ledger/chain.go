@@ -33,10 +33,10 @@ func newReassignmentError(id protocol.RoundID) error {
 // restoreEntries adds the stored records that have no entry and verify with the chain.
 func (l *Ledger) restoreEntries() (err error) {
 	cache := l.loadRecordCache()
-	for _, name := range l.env.ListFiles(recordDirectory) {
+	for _, name := range l.env.ListFilesOrExit(recordDirectory) {
 		id, _ := protocol.ParseRoundID(name)
 		stored, isCached := cache[id]
-		if l.findEntry(id) != nil || !isCached && !l.env.Load(recordDirectory+"/"+name, &stored) {
+		if l.findEntry(id) != nil || !isCached && !l.env.LoadOrExit(recordDirectory+"/"+name, &stored) {
 			continue
 		}
 		if entry, isValid := l.restoreEntry(stored); isValid {
@@ -57,15 +57,15 @@ func (l *Ledger) restoreEntries() (err error) {
 // overwrite it. A tally that had forgotten its proposal could sign a second one after the file is withdrawn.
 func (l *Ledger) saveReassignedProposal(stored record) {
 	if stored.Proposal != nil {
-		l.env.Save(reassignedDirectory+"/"+codec.HashValue(stored.Descriptor).String(), stored)
+		l.env.SaveOrExit(reassignedDirectory+"/"+codec.HashValue(stored.Descriptor).String(), stored)
 	}
 }
 
 // restoreReassignedProposals moves back the copies that verify with the chain.
 func (l *Ledger) restoreReassignedProposals() {
-	for _, name := range l.env.ListFiles(reassignedDirectory) {
+	for _, name := range l.env.ListFilesOrExit(reassignedDirectory) {
 		var stored record
-		if !l.env.Load(reassignedDirectory+"/"+name, &stored) {
+		if !l.env.LoadOrExit(reassignedDirectory+"/"+name, &stored) {
 			continue
 		}
 		entry, isValid := l.restoreEntry(stored)
@@ -76,7 +76,7 @@ func (l *Ledger) restoreReassignedProposals() {
 			l.saveRecord(entry)
 			l.putEntry(entry)
 		}
-		l.env.Delete(reassignedDirectory + "/" + name)
+		l.env.DeleteOrExit(reassignedDirectory + "/" + name)
 	}
 }
 
@@ -90,10 +90,10 @@ func (l *Ledger) checkStoredResults() error {
 			}
 			break
 		}
-		if !entry.Outline.HasResult() {
+		if !entry.Inventory.HasResult() {
 			continue
 		}
-		if encoded, found := l.env.LoadBytes(formatName(resultDirectory, entry.ID)); found {
+		if encoded, found := l.env.LoadBytesOrExit(formatName(resultDirectory, entry.ID)); found {
 			if _, _, err := protocol.VerifyResult(l.GetChain(), encoded); err != nil {
 				return newReassignmentError(entry.ID)
 			}
@@ -109,7 +109,7 @@ func (l *Ledger) updateChain() {
 		return
 	}
 	next := &chainState{checked: settings, chain: settings.Chain}
-	if settings.Chain.Latest().Digest() == previous.chain.Latest().Digest() {
+	if settings.Chain.GetLatest().ComputeDigest() == previous.chain.GetLatest().ComputeDigest() {
 		l.chainState.Store(next)
 		return
 	}
@@ -124,7 +124,7 @@ func (l *Ledger) updateChain() {
 	_ = l.restoreEntries() // The previous chain has passed this check.
 	isReassigned := func(entry *Entry) bool { return !entry.BelongsTo(settings.Chain) }
 	for _, entry := range l.entries {
-		if isReassigned(entry) && (entry.Outline.HasResult() || entry.IsCertified()) {
+		if isReassigned(entry) && (entry.Inventory.HasResult() || entry.IsCertified()) {
 			next.chain, next.refusal = previous.chain, newReassignmentError(entry.ID)
 			l.env.Logger.Error("keeping the previous network file", "error", next.refusal)
 			l.chainState.Store(next)
@@ -135,7 +135,7 @@ func (l *Ledger) updateChain() {
 	l.removeEntries(isReassigned)
 	// Every record with a certificate has an entry, and none of those is reassigned.
 	_ = l.restoreEntries()
-	// The peers forget this ledger's outlines, and it fetches again what did not verify with the previous chain.
+	// The peers forget this ledger's inventories, and it fetches again what did not verify with the previous chain.
 	l.incarnation += 2
 	for _, p := range l.peers {
 		p.cursor = protocol.SyncCursor{}

@@ -79,11 +79,11 @@ func TestWithdrawnSuccessorRestoresTheProposal(t *testing.T) {
 	c := r.openCollector()
 	assert.RequireNoError(t, c.mergeAll(r.evidence, "descriptor"))
 	c.Propose(roundID, r.evidence["first by 0"].Proposal)
-	expected := c.Get(roundID).Outline
+	expected := c.Get(roundID).Inventory
 	r.install(c, r.successor)
 	r.install(c, r.previous)
-	if entry := c.Get(roundID); entry == nil || entry.Outline != expected || !expected.HasProposal() {
-		t.Errorf("entry is %+v, expected outline %+v with a proposal", entry, expected)
+	if entry := c.Get(roundID); entry == nil || entry.Inventory != expected || !expected.HasProposal() {
+		t.Errorf("entry is %+v, expected inventory %+v with a proposal", entry, expected)
 	}
 }
 
@@ -92,14 +92,14 @@ func TestSuccessorOverCertifiedRoundIsRefused(t *testing.T) {
 		r := newReassignment(t)
 		c := r.openCollector()
 		assert.RequireNoError(t, c.mergeAll(r.evidence, names...))
-		expected := c.Get(roundID).Outline
+		expected := c.Get(roundID).Inventory
 		r.install(c, r.successor)
-		if len(c.GetChain()) != 1 || len(c.GetApprovals().Chain) != 1 || c.Get(roundID).Outline != expected || !hasSettingsProblem(c) {
+		if len(c.GetChain()) != 1 || len(c.GetApprovals().Chain) != 1 || c.Get(roundID).Inventory != expected || !hasSettingsProblem(c) {
 			t.Errorf("%q: the ledger has %d generations, expected 1, its entry and the problem %s", names, len(c.GetChain()), node.SettingsInvalid)
 		}
 		r.requireRefusalAtStart(t)
 		r.install(c, r.previous)
-		if hasSettingsProblem(c) || r.openCollector().Get(roundID).Outline != expected {
+		if hasSettingsProblem(c) || r.openCollector().Get(roundID).Inventory != expected {
 			t.Errorf("%q: the previous file does not restore the collector", names)
 		}
 	}
@@ -134,12 +134,12 @@ func TestProposalSurvivesDescriptorOfWithdrawnSuccessor(t *testing.T) {
 		}
 		assert.RequireNoError(t, c.mergeAll(r.evidence, "descriptor"))
 		c.Propose(roundID, r.evidence["first by 0"].Proposal)
-		expected := c.Get(roundID).Outline
+		expected := c.Get(roundID).Inventory
 		install(r.successor)
 		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &r.peers.BuildRound(t, roundID).Signed}))
 		install(r.previous)
-		if entry := r.openCollector().Get(roundID); entry == nil || entry.Outline != expected || c.Get(roundID) == nil {
-			t.Errorf("isRestarted %t: the entry is missing or lacks the outline with proposal %s", isRestarted, expected.Proposal)
+		if entry := r.openCollector().Get(roundID); entry == nil || entry.Inventory != expected || c.Get(roundID) == nil {
+			t.Errorf("isRestarted %t: the entry is missing or lacks the inventory with proposal %s", isRestarted, expected.Proposal)
 		}
 	}
 }
@@ -150,7 +150,7 @@ func TestSuccessorOverResultWithoutReceiptIsRefusedAtStart(t *testing.T) {
 	assert.RequireNoError(t, r.openCollector().Merge(&protocol.Evidence{Round: roundID, Result: r.evidence["result"].Result}))
 	r.installed = r.successor
 	r.requireRefusalAtStart(t)
-	if r.installed = r.previous; !r.openCollector().Get(roundID).Outline.HasResult() {
+	if r.installed = r.previous; !r.openCollector().Get(roundID).Inventory.HasResult() {
 		t.Error("the previous file does not restore the result")
 	}
 }

@@ -38,7 +38,7 @@ func isSigned(signature protocol.Signature) bool { return len(signature) > 0 }
 type Entry struct {
 	record
 	protocol.Scope
-	Outline protocol.Outline
+	Inventory protocol.Inventory
 	// Round is nil once the entry has a result. Roster is nil then too, and until this collector has the roster.
 	Round  *protocol.Round
 	Roster *node.Roster
@@ -51,19 +51,19 @@ type Entry struct {
 }
 
 // IsCertified reports whether every keeper has voted for the entry's proposal.
-func (e *Entry) IsCertified() bool { return e.Outline.Votes == e.AllKeepers() }
+func (e *Entry) IsCertified() bool { return e.Inventory.Votes == e.GetAllKeepers() }
 
 // IsPublished reports whether a majority of keepers have stored the entry's result.
-func (e *Entry) IsPublished() bool { return e.IsMajority(e.Outline.Receipts) }
+func (e *Entry) IsPublished() bool { return e.IsMajority(e.Inventory.Receipts) }
 
 // IsAborted reports whether a majority of keepers have promised never to release.
-func (e *Entry) IsAborted() bool { return e.IsMajority(e.Outline.Aborts) }
+func (e *Entry) IsAborted() bool { return e.IsMajority(e.Inventory.Aborts) }
 
 // IsClosed reports whether the round has its outcome.
 func (e *Entry) IsClosed() bool { return e.IsPublished() || e.IsAborted() }
 
 // NeedsMasks reports whether enrollments, reports and mask sums can still contribute to a result.
-func (e *Entry) NeedsMasks() bool { return !e.Outline.HasResult() && !e.IsAborted() }
+func (e *Entry) NeedsMasks() bool { return !e.Inventory.HasResult() && !e.IsAborted() }
 
 // IsAssemblable reports whether the entry lacks the result, and holds all its parts but the releases.
 func (e *Entry) IsAssemblable() bool { return e.NeedsMasks() && e.IsCertified() && e.Roster != nil }
@@ -92,10 +92,10 @@ func resize[Element any](elements []Element, length int) []Element {
 	return resized
 }
 
-// updateOutline derives the outline from the other fields, except for the digest of the proposal, which is
+// updateInventory derives the inventory from the other fields, except for the digest of the proposal, which is
 // computed where the proposal is set.
-func (e *Entry) updateOutline() {
-	outline := protocol.Outline{
+func (e *Entry) updateInventory() {
+	inventory := protocol.Inventory{
 		Times:     e.Times,
 		HasRoster: e.Roster != nil,
 		Votes:     protocol.CollectSigners(e.Votes),
@@ -103,40 +103,40 @@ func (e *Entry) updateOutline() {
 		Receipts:  protocol.CollectSigners(e.Receipts),
 	}
 	if e.Round != nil {
-		outline.Revision, outline.Descriptor = e.Round.Revision, e.Round.Digest
+		inventory.Revision, inventory.Descriptor = e.Round.Revision, e.Round.Digest
 	}
 	if len(e.Observations) > 0 {
 		digest := codec.HashValue(e.Observations)
-		outline.Observations = binary.LittleEndian.Uint64(digest[:])
+		inventory.Observations = binary.LittleEndian.Uint64(digest[:])
 	}
 	if e.Proposal != nil {
-		outline.Proposal = e.Outline.Proposal
+		inventory.Proposal = e.Inventory.Proposal
 	}
 	for index, abort := range e.Aborts {
 		if isSigned(abort.Signature) {
-			outline.Aborts.Add(index)
+			inventory.Aborts.Add(index)
 		}
 	}
-	e.Outline = outline
+	e.Inventory = inventory
 }
 
 // selectEvidence returns what the holder of remote lacks, except for the result, which is on disk.
-func (e *Entry) selectEvidence(remote protocol.Outline) protocol.Evidence {
+func (e *Entry) selectEvidence(remote protocol.Inventory) protocol.Evidence {
 	evidence := protocol.Evidence{Round: e.ID, Receipts: slices.Clone(e.Receipts)}
-	if e.Outline.HasResult() || remote.HasResult() {
+	if e.Inventory.HasResult() || remote.HasResult() {
 		return evidence
 	}
 	evidence.Aborts, evidence.Observations = e.Aborts, e.Observations
-	if remote.Descriptor != e.Outline.Descriptor {
+	if remote.Descriptor != e.Inventory.Descriptor {
 		evidence.Descriptor = e.Descriptor
 	} else if !remote.HasRoster && e.Roster != nil {
 		// A collector normally has the roster among its approved files, so it is sent only on the second exchange.
 		evidence.Roster = e.Roster.Roster
 	}
-	if remote.LacksProposal(e.Outline, e.AllKeepers()) {
+	if remote.LacksProposal(e.Inventory, e.GetAllKeepers()) {
 		evidence.Proposal = e.Proposal
 	}
-	if evidence.Proposal != nil || remote.Proposal == e.Outline.Proposal {
+	if evidence.Proposal != nil || remote.Proposal == e.Inventory.Proposal {
 		evidence.Votes = e.Votes
 	}
 	return evidence

@@ -25,25 +25,25 @@ func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
 // Such rounds are stored one at a time, because the closing round's writes would queue behind theirs.
 // See journal/catch-up-priority.md.
 func (l *Ledger) yieldsToClosingRound(p *peer, id protocol.RoundID) bool {
-	isDecided := func(outline protocol.Outline) bool { return outline.HasResult() || outline.Aborts != 0 }
-	if !isDecided(p.outlines[id]) || l.findEntry(id) != nil {
+	isDecided := func(inventory protocol.Inventory) bool { return inventory.HasResult() || inventory.Aborts != 0 }
+	if !isDecided(p.inventories[id]) || l.findEntry(id) != nil {
 		return false
 	}
 	now := l.env.Now()
 	isClosing := func(times protocol.Times) bool {
-		return times.ID > id && !now.Before(times.EndTime()) && now.Before(times.ExpiryTime())
+		return times.ID > id && !now.Before(times.GetEndTime()) && now.Before(times.GetExpiryTime())
 	}
 	// The closing round may still be on its way.
 	index, _ := slices.BinarySearch(p.pending, id)
 	return slices.ContainsFunc(l.open, func(entry *Entry) bool { return isClosing(entry.Times) }) ||
 		slices.ContainsFunc(p.pending[index:], func(later protocol.RoundID) bool {
-			return !isDecided(p.outlines[later]) && isClosing(p.outlines[later].Times)
+			return !isDecided(p.inventories[later]) && isClosing(p.inventories[later].Times)
 		})
 }
 
-func (l *Ledger) lacksEvidence(remote protocol.Outline) bool {
+func (l *Ledger) lacksEvidence(remote protocol.Inventory) bool {
 	if entry := l.findEntry(remote.Times.ID); entry != nil {
-		return entry.Outline.Lacks(remote, entry.Scope)
+		return entry.Inventory.Lacks(remote, entry.Scope)
 	}
 	return remote.HasDescriptor() || remote.HasResult()
 }
@@ -58,7 +58,7 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 		isFetching := func(other *peer) bool {
 			return other.isFetching(id) && (other == p || other.isResponsive() && (!other.isPollOverdue(now) || p.isPollOverdue(now)))
 		}
-		if !l.lacksEvidence(p.outlines[id]) {
+		if !l.lacksEvidence(p.inventories[id]) {
 			p.removePending(id)
 		} else if !slices.ContainsFunc(l.peers, isFetching) {
 			return id, true
@@ -68,9 +68,9 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 }
 
 func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timing Timing) {
-	local, remote, yields := l.getOutline(id), p.outlines[id], l.yieldsToClosingRound(p, id)
+	local, remote, yields := l.getInventory(id), p.inventories[id], l.yieldsToClosingRound(p, id)
 	slot.round = id
-	node.Request(l.env, p.Collector, &protocol.FetchRequest{Outline: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
+	node.Request(l.env, p.Collector, &protocol.FetchRequest{Inventory: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
 			if yields {
 				l.historyMutex.Lock()
@@ -83,8 +83,8 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		slot.End(l.env, err, timing.SyncInterval)
-		// An answer that changes nothing will not improve until the peer's outline does.
-		if err == nil && l.getOutline(id) == local && p.outlines[id] == remote {
+		// An answer that changes nothing will not improve until the peer's inventory does.
+		if err == nil && l.getInventory(id) == local && p.inventories[id] == remote {
 			p.removePending(id)
 		}
 	})
@@ -92,6 +92,6 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 
 // HandleFetch answers a FetchRequest.
 func (l *Ledger) HandleFetch(request *protocol.FetchRequest) *protocol.Evidence {
-	_, evidence := l.Answer(request.Outline)
+	_, evidence := l.Answer(request.Inventory)
 	return &evidence
 }

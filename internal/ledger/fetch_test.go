@@ -87,10 +87,10 @@ func TestHistoryIsStoredOneAtATimeWhileARoundCloses(t *testing.T) {
 		published := peers.BuildPublication(t, roundID-60*(index+1), protocoltest.Outcome{})
 		assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 	}
-	if count := countConcurrentResultWrites(t, peers, source, round.Times.EndTime(), 20*time.Millisecond); count != 1 {
+	if count := countConcurrentResultWrites(t, peers, source, round.Times.GetEndTime(), 20*time.Millisecond); count != 1 {
 		t.Errorf("%d concurrent writes while the round is closing, expected 1", count)
 	}
-	for _, now := range []time.Time{roundID.Time(), round.Times.ExpiryTime()} {
+	for _, now := range []time.Time{roundID.Time(), round.Times.GetExpiryTime()} {
 		if count := countConcurrentResultWrites(t, peers, source, now, 5*time.Second); count < 2 {
 			t.Errorf("%d concurrent writes at %s, expected several", count, now)
 		}
@@ -119,8 +119,8 @@ func TestHistoryLeavesOneFetchSlotPerPeerWhileALaterRoundCloses(t *testing.T) {
 			assert.RequireNoError(t, source.Merge(evidence))
 		}
 		assert.RequireNoError(t, c.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
-		c.runtime.SetTime(round.Times.EndTime())
-		source.runtime.SetTime(round.Times.EndTime())
+		c.runtime.SetTime(round.Times.GetEndTime())
+		source.runtime.SetTime(round.Times.GetEndTime())
 		callCount, firstBatchCount := 0, 0
 		c.runtime.OnCall = func(request protocol.Message, _ time.Duration) {
 			if _, isFetch := request.(*protocol.FetchRequest); isFetch {

@@ -27,14 +27,14 @@ type gap struct {
 // updateGaps records the collectors that are down once the last known round has ended. That includes this collector, if
 // its only node has started since then.
 func (l *Ledger) updateGaps(now time.Time) {
-	if len(l.entries) == 0 || now.Before(l.entries[len(l.entries)-1].Times.EndTime()) {
+	if len(l.entries) == 0 || now.Before(l.entries[len(l.entries)-1].Times.GetEndTime()) {
 		return
 	}
 	last, ownKey, hasChanged := l.entries[len(l.entries)-1], l.env.Key.Public(), false
 	for _, collector := range l.GetChain().At(now.Unix()).ListCollectors() {
 		_, isDown := l.listFailingNodes(collector.PublicKey)
 		if collector.PublicKey == ownKey {
-			isDown = len(l.peersByCollector[ownKey]) == 0 && l.env.GetUptime() < now.Sub(last.Times.EndTime())
+			isDown = len(l.peersByCollector[ownKey]) == 0 && l.env.GetUptime() < now.Sub(last.Times.GetEndTime())
 		}
 		if !isDown {
 			continue
@@ -50,7 +50,7 @@ func (l *Ledger) updateGaps(now time.Time) {
 		}
 	}
 	if hasChanged {
-		l.env.Save(gapsName, l.gaps)
+		l.env.SaveOrExit(gapsName, l.gaps)
 	}
 }
 

@@ -20,7 +20,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 		info := l.DescribeEntry(entry)
 		progress := node.RoundProgress{ID: entry.ID.String(), State: string(info.State), Detail: info.Reason}
 		if info.State == Counting {
-			health.Headline = fmt.Sprintf("Round %s is counting until %s.", entry.ID, entry.Times.EndTime().Format(time.RFC3339))
+			health.Headline = fmt.Sprintf("Round %s is counting until %s.", entry.ID, entry.Times.GetEndTime().Format(time.RFC3339))
 		}
 		if info.State != Unconfirmed {
 			countRelays(entry, &progress)
@@ -31,7 +31,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 			progress.Detail += "; no answer from " + strings.Join(names, ", ")
 		}
 		if info.State == Closing && isOverdue(entry, now) {
-			actionDeadline := entry.Times.ExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace)
+			actionDeadline := entry.Times.GetExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace)
 			health.Problems = append(health.Problems, node.Problem{
 				Kind:        node.RoundOverdue,
 				Description: fmt.Sprintf("Round %s has no result yet: %s.", entry.ID, progress.Detail),
@@ -52,7 +52,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 
 // isOverdue reports whether entry has no result one report_grace after its report deadline.
 func isOverdue(entry *Entry, now time.Time) bool {
-	return entry.Round != nil && now.After(entry.Round.ReportDeadline().Add(entry.Round.Measurement.Schedule.ReportGrace))
+	return entry.Round != nil && now.After(entry.Round.GetReportDeadline().Add(entry.Round.Measurement.Schedule.ReportGrace))
 }
 
 func countRelays(entry *Entry, progress *node.RoundProgress) {

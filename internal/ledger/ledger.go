@@ -84,11 +84,11 @@ func Open(env *node.Environment) *Ledger {
 	settings := env.GetSettings()
 	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {
-		env.Fail(fmt.Errorf("%w: restore the previous file", err))
+		env.Exit(fmt.Errorf("%w: restore the previous file", err))
 	}
 	l.restoreFilesInUse()
-	env.Load(membershipsName, &l.memberships)
-	env.Load(gapsName, &l.gaps)
+	env.LoadOrExit(membershipsName, &l.memberships)
+	env.LoadOrExit(gapsName, &l.gaps)
 	l.updatePeers(clock.Now())
 	return l
 }
@@ -105,9 +105,9 @@ func (l *Ledger) restoreEntry(stored record) (_ *Entry, isValid bool) {
 		entry.Round, entry.Roster = round, l.findRoster(round.Roster)
 	}
 	if stored.Proposal != nil {
-		entry.Outline.Proposal = stored.Proposal.Digest()
+		entry.Inventory.Proposal = stored.Proposal.ComputeDigest()
 	}
-	entry.updateOutline()
+	entry.updateInventory()
 	return entry, true
 }
 
@@ -153,11 +153,11 @@ func (l *Ledger) findEntry(id protocol.RoundID) *Entry {
 	return nil
 }
 
-func (l *Ledger) getOutline(id protocol.RoundID) protocol.Outline {
+func (l *Ledger) getInventory(id protocol.RoundID) protocol.Inventory {
 	if entry := l.findEntry(id); entry != nil {
-		return entry.Outline
+		return entry.Inventory
 	}
-	return protocol.Outline{Times: protocol.Times{ID: id}}
+	return protocol.Inventory{Times: protocol.Times{ID: id}}
 }
 
 // Get returns the entry of a round, or nil.
@@ -198,20 +198,20 @@ func (l *Ledger) ListOverlapping(times protocol.Times) (overlapping []*Entry) {
 }
 
 // SelectEvidence returns the evidence of entry that the holder of remote lacks.
-func (l *Ledger) SelectEvidence(entry *Entry, remote protocol.Outline) protocol.Evidence {
+func (l *Ledger) SelectEvidence(entry *Entry, remote protocol.Inventory) protocol.Evidence {
 	evidence := entry.selectEvidence(remote)
-	if entry.Outline.HasResult() && !remote.HasResult() {
+	if entry.Inventory.HasResult() && !remote.HasResult() {
 		evidence.Result, _ = l.loadOutcomeFile(resultDirectory, entry.ID)
 	}
 	return evidence
 }
 
-// Answer returns this collector's outline of the round that remote names, and the evidence that its holder lacks.
-func (l *Ledger) Answer(remote protocol.Outline) (protocol.Outline, protocol.Evidence) {
+// Answer returns this collector's inventory of the round that remote names, and the evidence that its holder lacks.
+func (l *Ledger) Answer(remote protocol.Inventory) (protocol.Inventory, protocol.Evidence) {
 	id := remote.Times.ID
 	entry := l.Get(id)
 	if entry == nil {
-		return protocol.Outline{Times: protocol.Times{ID: id}}, protocol.Evidence{Round: id}
+		return protocol.Inventory{Times: protocol.Times{ID: id}}, protocol.Evidence{Round: id}
 	}
-	return entry.Outline, l.SelectEvidence(entry, remote)
+	return entry.Inventory, l.SelectEvidence(entry, remote)
 }

@@ -64,7 +64,7 @@ func buildEvidence(t testing.TB, peers *nodetest.Peers) map[string]protocol.Evid
 	revised.Revision++
 	revision := peers.SignRound(t, revised)
 	vote := func(proposal *protocol.Proposal, voters protocol.KeeperSet) protocol.Evidence {
-		return protocol.Evidence{Descriptor: &round.Signed, Proposal: proposal, Votes: peers.SignVotes(round.Scope, proposal.Digest(), voters)}
+		return protocol.Evidence{Descriptor: &round.Signed, Proposal: proposal, Votes: peers.SignVotes(round.Scope, proposal.ComputeDigest(), voters)}
 	}
 	evidence := map[string]protocol.Evidence{
 		"descriptor":         {Descriptor: &round.Signed},
@@ -135,8 +135,8 @@ func TestMergeRules(t *testing.T) {
 		replica := openCollector(peers, nodetest.NewStore())
 		replica.pullFrom(t, merged, "keeper-0")
 		for name, c := range map[string]*collector{"merged": merged, "reopened": openCollector(peers, store), "replica": replica} {
-			outline := c.Get(roundID).Outline
-			if actual := (state{outline.Revision, outline.Votes, outline.Aborts, outline.Receipts}); actual != test.expected {
+			inventory := c.Get(roundID).Inventory
+			if actual := (state{inventory.Revision, inventory.Votes, inventory.Aborts, inventory.Receipts}); actual != test.expected {
 				t.Errorf("%q: the %s ledger has %+v, expected %+v", test.names, name, actual, test.expected)
 			}
 		}
@@ -151,8 +151,8 @@ func TestMergeOrderDoesNotMatter(t *testing.T) {
 		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 		c := openCollector(peers, nodetest.NewStore())
 		_ = c.mergeAll(evidence, names...)
-		if entry := c.Get(roundID); !entry.IsCertified() || entry.Outline.Proposal != evidence["second certified"].Proposal.Digest() {
-			t.Fatalf("%q gives %+v", names, entry.Outline)
+		if entry := c.Get(roundID); !entry.IsCertified() || entry.Inventory.Proposal != evidence["second certified"].Proposal.ComputeDigest() {
+			t.Fatalf("%q gives %+v", names, entry.Inventory)
 		}
 	}
 }
@@ -168,8 +168,8 @@ func TestConcurrentMergesLeaveTheSameOutcomeInMemoryAndOnDisk(t *testing.T) {
 			group.Go(func() { _ = c.mergeAll(evidence, names...) })
 		}
 		group.Wait()
-		if entry, stored := c.Get(roundID), openCollector(peers, store).Get(roundID); !entry.IsPublished() || stored.Outline != entry.Outline {
-			t.Fatalf("outline is %+v in memory and %+v on disk, expected the same published one", entry.Outline, stored.Outline)
+		if entry, stored := c.Get(roundID), openCollector(peers, store).Get(roundID); !entry.IsPublished() || stored.Inventory != entry.Inventory {
+			t.Fatalf("inventory is %+v in memory and %+v on disk, expected the same published one", entry.Inventory, stored.Inventory)
 		}
 	}
 }
@@ -249,10 +249,10 @@ func FuzzMerge(f *testing.F) {
 		if c.Get(roundID) == nil {
 			return
 		}
-		outline, held := c.Answer(protocol.Outline{Times: protocol.Times{ID: roundID}})
+		inventory, held := c.Answer(protocol.Inventory{Times: protocol.Times{ID: roundID}})
 		assert.RequireNoError(t, openCollector(peers, nodetest.NewStore()).Merge(&held))
-		if _, reopened := openCollector(peers, store).Answer(protocol.Outline{Times: outline.Times}); codec.HashValue(reopened) != codec.HashValue(held) {
-			t.Fatalf("the reopened ledger differs from %+v", outline)
+		if _, reopened := openCollector(peers, store).Answer(protocol.Inventory{Times: inventory.Times}); codec.HashValue(reopened) != codec.HashValue(held) {
+			t.Fatalf("the reopened ledger differs from %+v", inventory)
 		}
 	})
 }

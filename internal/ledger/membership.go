@@ -27,7 +27,7 @@ func (l *Ledger) adoptMemberships(offered ...protocol.CollectorMembership) {
 		}
 		l.putMembership(record)
 		if record.Membership.Version > 0 {
-			l.env.Save(membershipsName, slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool { return known.Membership.Version == 0 }))
+			l.env.SaveOrExit(membershipsName, slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool { return known.Membership.Version == 0 }))
 			l.env.Logger.Info("adopted a membership", "collector", record.Collector, "version", record.Membership.Version, "addresses", record.Membership.Addresses)
 		}
 	}

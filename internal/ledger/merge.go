@@ -15,7 +15,7 @@ import (
 func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 	chain := l.GetChain()
 	current := l.Get(evidence.Round)
-	hasResult := current != nil && current.Outline.HasResult()
+	hasResult := current != nil && current.Inventory.HasResult()
 	var round *protocol.Round
 	var err error
 	switch {
@@ -26,7 +26,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 		if err == nil && round.ID == evidence.Round {
 			return l.storeResult(newEncodedResult(round, result, evidence.Result), evidence)
 		}
-	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Outline.Descriptor):
+	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Inventory.Descriptor):
 		round, err = protocol.VerifyDescriptor(chain, *evidence.Descriptor)
 	}
 	if err != nil {
@@ -36,7 +36,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 		return fmt.Errorf("evidence for round %s holds a descriptor of round %s", evidence.Round, round.ID)
 	}
 	return l.updateEntry(evidence.Round, round, func(entry *Entry) error {
-		if entry.Outline.HasResult() {
+		if entry.Inventory.HasResult() {
 			return mergeReceipts(entry, evidence)
 		}
 		return errors.Join(l.mergeProposal(entry, round, evidence), mergeVotes(entry, evidence),
@@ -44,7 +44,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 	})
 }
 
-// updateEntry applies change to a copy of a round's entry and, if the outline changes, saves and installs it.
+// updateEntry applies change to a copy of a round's entry and, if the inventory changes, saves and installs it.
 // A round without an entry gets one if described is not nil.
 func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, change func(*Entry) error) error {
 	roundMutex := l.getRoundMutex(id)
@@ -73,12 +73,12 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 		l.setRound(entry, described)
 	}
 	err := change(entry)
-	entry.updateOutline()
+	entry.updateInventory()
 	if entry.IsAborted() {
 		entry.Proposal, entry.Votes, entry.Roster = nil, nil, nil
-		entry.updateOutline()
+		entry.updateInventory()
 	}
-	if entry.Outline == current.Outline {
+	if entry.Inventory == current.Inventory {
 		return err
 	}
 	l.saveRoster(entry)
@@ -102,7 +102,7 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 }
 
 func (l *Ledger) saveRecord(entry *Entry) {
-	l.env.Save(formatName(recordDirectory, entry.ID), entry.record)
+	l.env.SaveOrExit(formatName(recordDirectory, entry.ID), entry.record)
 }
 
 // saveRecordUnlocked releases mutex during the write, so that one round's write delays no other round and no request.
@@ -119,14 +119,14 @@ func (l *Ledger) saveRecordUnlocked(entry *Entry) {
 // needsSave reports whether a change must be durable. Single votes and receipts need not be, because their signers
 // repeat them. The certificate precedes a keeper's release, and a majority of receipts precedes serving the result.
 func (l *Ledger) needsSave(current, entry *Entry) bool {
-	rest := entry.Outline
-	rest.Votes, rest.Receipts = current.Outline.Votes, current.Outline.Receipts
+	rest := entry.Inventory
+	rest.Votes, rest.Receipts = current.Inventory.Votes, current.Inventory.Receipts
 	if entry.Network.FindKeeper(l.env.Key.Public()) >= 0 {
 		// A keeper's ballot holds the proposal that it has voted for.
-		rest.Proposal = current.Outline.Proposal
+		rest.Proposal = current.Inventory.Proposal
 	}
 	isNewlyPublished := entry.IsPublished() && !current.IsPublished()
-	return rest != current.Outline || entry.IsCertified() || isNewlyPublished
+	return rest != current.Inventory || entry.IsCertified() || isNewlyPublished
 }
 
 func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
@@ -136,7 +136,7 @@ func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
 
 // mergeProposal adopts a proposal only with the vote of keeper 0. described is the descriptor of evidence, or nil.
 func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence *protocol.Evidence) error {
-	offered := protocol.Outline{Votes: protocol.CollectSigners(evidence.Votes)}
+	offered := protocol.Inventory{Votes: protocol.CollectSigners(evidence.Votes)}
 	if evidence.Proposal == nil || evidence.Proposal == entry.Proposal || !offered.Votes.Has(0) || entry.IsAborted() {
 		return nil
 	}
@@ -149,7 +149,7 @@ func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence
 	if err != nil {
 		return err
 	}
-	if !entry.Outline.LacksProposal(offered, entry.AllKeepers()) {
+	if !entry.Inventory.LacksProposal(offered, entry.GetAllKeepers()) {
 		return nil
 	}
 	votes := make([]protocol.Signature, len(entry.Votes))
@@ -159,7 +159,7 @@ func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence
 	if round != entry.Round {
 		l.setRound(entry, round)
 	}
-	entry.Proposal, entry.Outline.Proposal, entry.Votes = evidence.Proposal, offered.Proposal, votes
+	entry.Proposal, entry.Inventory.Proposal, entry.Votes = evidence.Proposal, offered.Proposal, votes
 	return nil
 }
 
@@ -171,7 +171,7 @@ func mergeVotes(entry *Entry, evidence *protocol.Evidence) error {
 	if !isSigned(entry.Votes[0]) && !isSigned(evidence.Votes[0]) {
 		return nil
 	}
-	return addSignatures(entry.Votes, evidence.Votes, entry.Outline.Proposal, entry.VerifyVote)
+	return addSignatures(entry.Votes, evidence.Votes, entry.Inventory.Proposal, entry.VerifyVote)
 }
 
 func mergeReceipts(entry *Entry, evidence *protocol.Evidence) error {
@@ -207,7 +207,7 @@ func mergeRoster(entry *Entry, evidence *protocol.Evidence) error {
 
 func mergeAborts(entry *Entry, evidence *protocol.Evidence) error {
 	for index, abort := range evidence.Aborts {
-		if !isSigned(abort.Signature) || entry.Outline.Aborts.Has(index) {
+		if !isSigned(abort.Signature) || entry.Inventory.Aborts.Has(index) {
 			continue
 		}
 		if err := entry.VerifyAbort(index, &abort); err != nil {
@@ -221,10 +221,10 @@ func mergeAborts(entry *Entry, evidence *protocol.Evidence) error {
 // Propose durably records the tally's own signed proposal, which has no vote yet. It does nothing if the round
 // has a proposal or another descriptor: the masked sums of two sets would differ by single relays' reports.
 func (l *Ledger) Propose(id protocol.RoundID, proposal *protocol.Proposal) {
-	digest := proposal.Digest()
+	digest := proposal.ComputeDigest()
 	_ = l.updateEntry(id, nil, func(entry *Entry) error {
 		if entry.NeedsMasks() && entry.Proposal == nil && entry.Round.Digest == proposal.Descriptor {
-			entry.Proposal, entry.Outline.Proposal = proposal, digest
+			entry.Proposal, entry.Inventory.Proposal = proposal, digest
 		}
 		return nil
 	})

@@ -14,7 +14,7 @@ func (l *Ledger) SetParticipation(id protocol.RoundID, participation protocol.Pa
 	now := l.env.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if entry := l.findEntry(id); entry != nil && now.Before(entry.Times.ExpiryTime()) {
+	if entry := l.findEntry(id); entry != nil && now.Before(entry.Times.GetExpiryTime()) {
 		l.getDraftObservation(id).Participation = participation
 	}
 }
@@ -30,8 +30,8 @@ func (l *Ledger) getDraftObservation(id protocol.RoundID) *protocol.Observation 
 // in which the round needs them all. It returns the evidence of the rounds that have since expired without a result.
 func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evidence) {
 	for _, entry := range l.open {
-		expiry := entry.Times.ExpiryTime()
-		if entry.Round == nil || alarm.IsDue(expiry) || !alarm.IsDue(expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)) {
+		expiry := entry.Times.GetExpiryTime()
+		if entry.Round == nil || alarm.PollDeadline(expiry) || !alarm.PollDeadline(expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)) {
 			continue
 		}
 		draft := l.getDraftObservation(entry.ID)
@@ -47,11 +47,11 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.draftObservations)) {
 		entry, draft := l.findEntry(id), l.draftObservations[id]
-		if entry != nil && !entry.Outline.HasResult() && !alarm.IsDue(entry.Times.ExpiryTime()) {
+		if entry != nil && !entry.Inventory.HasResult() && !alarm.PollDeadline(entry.Times.GetExpiryTime()) {
 			continue
 		}
 		delete(l.draftObservations, id)
-		if entry == nil || entry.Outline.HasResult() || entry.IsAborted() && selectAbortsByCause(entry, protocol.AbortExpired) == 0 {
+		if entry == nil || entry.Inventory.HasResult() || entry.IsAborted() && selectAbortsByCause(entry, protocol.AbortExpired) == 0 {
 			continue
 		}
 		if index := entry.Network.FindCollector(l.env.Key.Public()); index >= 0 {

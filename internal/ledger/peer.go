@@ -19,7 +19,7 @@ type peer struct {
 	// lacksAnnouncement makes it ask the peer, a sibling, to poll in return.
 	isSyncRequested, lacksAnnouncement bool
 	cursor                             protocol.SyncCursor
-	outlines                           map[protocol.RoundID]protocol.Outline
+	inventories                        map[protocol.RoundID]protocol.Inventory
 	// pending lists, in ascending order, the rounds for which the peer may hold evidence that the ledger lacks.
 	pending []protocol.RoundID
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
@@ -72,7 +72,7 @@ func (p *peer) removePending(id protocol.RoundID) {
 // isCaughtUp reports whether the ledger has fetched what the peer held, at first contact, of the rounds that
 // end after the given time.
 func (p *peer) isCaughtUp(after protocol.RoundID) bool {
-	return p.isSynced && (len(p.backlog) == 0 || p.outlines[p.backlog[len(p.backlog)-1]].Times.End <= int64(after))
+	return p.isSynced && (len(p.backlog) == 0 || p.inventories[p.backlog[len(p.backlog)-1]].Times.End <= int64(after))
 }
 
 func (p *peer) isReachable(now time.Time, timing Timing) bool {
@@ -116,7 +116,7 @@ func (l *Ledger) updatePeers(now time.Time) {
 			if key == keys[0] && slot == l.env.NodeIndex {
 				continue
 			}
-			p := &peer{outlines: map[protocol.RoundID]protocol.Outline{}}
+			p := &peer{inventories: map[protocol.RoundID]protocol.Inventory{}}
 			if index := slices.IndexFunc(previous[key], func(known *peer) bool { return known.Slot == slot && known.Address == endpoint.Address }); index >= 0 {
 				p = previous[key][index]
 			}

@@ -128,23 +128,23 @@ func (l *Ledger) ListDownCollectors(generation *network.Generation) (names []str
 	return names
 }
 
-// GetPeerOutline returns the latest outline of a round from the node of a collector that Request would ask first.
-func (l *Ledger) GetPeerOutline(key identity.PublicKey, id protocol.RoundID) protocol.Outline {
+// GetPeerInventory returns the latest inventory of a round from the node of a collector that Request would ask first.
+func (l *Ledger) GetPeerInventory(key identity.PublicKey, id protocol.RoundID) protocol.Inventory {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var outline protocol.Outline
+	var inventory protocol.Inventory
 	if p := l.choosePeer(key, nil); p != nil {
-		outline = p.outlines[id]
+		inventory = p.inventories[id]
 	}
-	outline.Times.ID = id
-	return outline
+	inventory.Times.ID = id
+	return inventory
 }
 
-// SetPeerOutline records an outline that the collector with the given key has sent in the answer to a Request.
-func (l *Ledger) SetPeerOutline(key identity.PublicKey, outline protocol.Outline) {
+// SetPeerInventory records an inventory that the collector with the given key has sent in the answer to a Request.
+func (l *Ledger) SetPeerInventory(key identity.PublicKey, inventory protocol.Inventory) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if p := l.choosePeer(key, nil); p != nil {
-		p.outlines[outline.Times.ID] = outline
+		p.inventories[inventory.Times.ID] = inventory
 	}
 }

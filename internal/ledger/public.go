@@ -77,7 +77,7 @@ func (l *Ledger) isReadable() bool {
 			caughtUpCount++
 		}
 	}
-	return caughtUpCount > len(generation.Keepers)-generation.Majority()
+	return caughtUpCount > len(generation.Keepers)-generation.GetMajority()
 }
 
 func describeEntry(entry *Entry, now time.Time) RoundInfo {
@@ -89,9 +89,9 @@ func describeEntry(entry *Entry, now time.Time) RoundInfo {
 		info.State, info.Reason = Aborted, formatReason(entry)
 	case now.Before(entry.ID.Time()):
 		info.State = Scheduled
-	case now.Before(entry.Times.EndTime()):
+	case now.Before(entry.Times.GetEndTime()):
 		info.State = Counting
-	case now.Before(entry.Times.ExpiryTime()):
+	case now.Before(entry.Times.GetExpiryTime()):
 		info.State = Closing
 	default:
 		info.State, info.Reason = Unconfirmed, formatReason(entry)

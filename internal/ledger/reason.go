@@ -83,15 +83,15 @@ func formatReason(entry *Entry) string {
 	}
 	addSigners("aborted at the expiry by %s", selectAbortsByCause(entry, protocol.AbortExpired))
 	addSigners("abort followed by %s", selectAbortsByCause(entry, protocol.AbortFollowed))
-	addSigners("proposal signed by %s", entry.Outline.Votes)
+	addSigners("proposal signed by %s", entry.Inventory.Votes)
 	switch {
-	case entry.Outline.HasResult():
-		addSigners("no receipt from %s", entry.AllKeepers()&^entry.Outline.Receipts)
+	case entry.Inventory.HasResult():
+		addSigners("no receipt from %s", entry.GetAllKeepers()&^entry.Inventory.Receipts)
 	case entry.IsCertified():
 		facts = append(facts, "no result from "+entry.Network.Tally.Name)
 	case !entry.IsAborted():
 		// An aborted entry has dropped its votes, and need not have every abort.
-		addSigners("no vote from %s", entry.AllKeepers()&^(entry.Outline.Votes|entry.Outline.Aborts))
+		addSigners("no vote from %s", entry.GetAllKeepers()&^(entry.Inventory.Votes|entry.Inventory.Aborts))
 	}
 	return strings.Join(facts, "; ")
 }

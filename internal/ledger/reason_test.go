@@ -15,7 +15,7 @@ import (
 func newExpiringCluster(t *testing.T, nodeCount int) (*cluster, *protocol.Round) {
 	c := newCluster(t, nodeCount)
 	round := c.peers.BuildRound(t, roundID)
-	c.now = round.Times.ExpiryTime().Add(-3 * time.Second)
+	c.now = round.Times.GetExpiryTime().Add(-3 * time.Second)
 	for _, n := range c.nodes {
 		n.runtime.SetTime(c.now)
 		assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))

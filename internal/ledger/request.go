@@ -20,20 +20,20 @@ type hedgedCall struct {
 	collector identity.PublicKey
 	send      func(*peer)
 	fail      func(error)
-	// asked holds the nodes that have been sent the request, the latest at the uptime askedAt.
-	asked   []*peer
-	askedAt time.Duration
+	// targets holds the nodes that have been sent the request, the latest at the uptime sentAt.
+	targets []*peer
+	sentAt  time.Duration
 	errs    []error
 	isDone  bool
 }
 
-// choosePeer returns the best node of a collector that is not in asked, or nil. Nodes of this collector start at
+// choosePeer returns the best node of a collector that is not in targets, or nil. Nodes of this collector start at
 // different slots, which spreads their requests. A node that fails its polls is only ever a first choice.
-func (l *Ledger) choosePeer(key identity.PublicKey, asked []*peer) (best *peer) {
+func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer) {
 	nodes, uptime := l.peersByCollector[key], l.env.GetUptime()
 	const failingRank = 4
 	bestRank := 2 * failingRank
-	if len(asked) > 0 {
+	if len(targets) > 0 {
 		bestRank = failingRank
 	}
 	for offset := range nodes {
@@ -47,7 +47,7 @@ func (l *Ledger) choosePeer(key identity.PublicKey, asked []*peer) (best *peer) 
 		if uptime < p.avoidedUntil {
 			rank++
 		}
-		if rank < bestRank && !slices.Contains(asked, p) {
+		if rank < bestRank && !slices.Contains(targets, p) {
 			best, bestRank = p, rank
 		}
 	}
@@ -68,7 +68,7 @@ func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.M
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(l.env.Now())
-	if !l.askNextNode(call) {
+	if !l.sendToNextNode(call) {
 		// The collector belongs only to generations whose rounds have all expired.
 		call.send(&peer{PeerStatus: PeerStatus{Collector: l.listEndpoints(key)[0]}})
 	} else if len(l.peersByCollector[key]) > 1 {
@@ -79,12 +79,12 @@ func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.M
 	}
 }
 
-func (l *Ledger) askNextNode(call *hedgedCall) bool {
-	p := l.choosePeer(call.collector, call.asked)
+func (l *Ledger) sendToNextNode(call *hedgedCall) bool {
+	p := l.choosePeer(call.collector, call.targets)
 	if p == nil {
 		return false
 	}
-	call.asked, call.askedAt = append(call.asked, p), l.env.GetUptime()
+	call.targets, call.sentAt = append(call.targets, p), l.env.GetUptime()
 	call.send(p)
 	return true
 }
@@ -98,14 +98,14 @@ func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome b
 	}
 	if err == nil {
 		// The nodes that were asked earlier have failed or were slower.
-		for _, other := range call.asked[:max(slices.Index(call.asked, p), 0)] {
+		for _, other := range call.targets[:max(slices.Index(call.targets, p), 0)] {
 			other.avoidedUntil = l.env.GetUptime() + l.computeTiming().SyncTimeout
 		}
 		call.isDone, p.avoidedUntil = true, 0
 		return true, nil
 	}
 	call.errs = append(call.errs, err)
-	call.isDone = !l.askNextNode(call) && len(call.errs) >= len(call.asked)
+	call.isDone = !l.sendToNextNode(call) && len(call.errs) >= len(call.targets)
 	return call.isDone, call.selectError()
 }
 
@@ -127,21 +127,21 @@ func (c *hedgedCall) selectError() error {
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
-		if call.isDone || !alarm.IsDue(alarm.Now.Add(call.askedAt+hedgeDelay-uptime)) {
+		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(call.sentAt+hedgeDelay-uptime)) {
 			return call.isDone
 		}
-		if !l.askNextNode(call) {
-			call.askedAt = uptime
+		if !l.sendToNextNode(call) {
+			call.sentAt = uptime
 			call.isDone = slices.ContainsFunc(call.errs, func(err error) bool { _, isRefusal := errors.AsType[*protocol.Refusal](err); return isRefusal })
 		}
 		if call.isDone {
-			err := fmt.Errorf("%w; %d other nodes are silent", call.selectError(), len(call.asked)-len(call.errs))
+			err := fmt.Errorf("%w; %d other nodes are silent", call.selectError(), len(call.targets)-len(call.errs))
 			l.env.Go(func() {
 				call.fail(err)
 				l.env.Wake()
 			})
 		}
-		alarm.IsDue(alarm.Now.Add(hedgeDelay))
+		alarm.ScheduleStep(alarm.Now.Add(hedgeDelay))
 		return call.isDone
 	})
 }

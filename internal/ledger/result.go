@@ -38,12 +38,12 @@ func (l *Ledger) AddResult(entry *Entry, releases []*protocol.Release) error {
 
 // MergeReleases is Merge for the result that remote describes, given only the releases. It does nothing if the ledger
 // lacks another part of the result, or has the result.
-func (l *Ledger) MergeReleases(remote protocol.Outline, releases []*protocol.Release) error {
+func (l *Ledger) MergeReleases(remote protocol.Inventory, releases []*protocol.Release) error {
 	entry := l.Get(remote.Times.ID)
 	if entry == nil || !entry.IsAssemblable() {
 		return nil
 	}
-	if err := entry.VerifyReleases(entry.Outline.Proposal, releases); err != nil {
+	if err := entry.VerifyReleases(entry.Inventory.Proposal, releases); err != nil {
 		return err
 	}
 	assembled, err := assembleResult(entry, releases)
@@ -68,14 +68,14 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		return fmt.Errorf("the network file has moved round %s to other collectors", round.ID)
 	}
 	if current := l.Get(round.ID); current == nil || current.NeedsMasks() {
-		l.env.Check(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded.result))
-		l.env.Check(l.env.Store.Write(formatName(summaryDirectory, round.ID), encoded.summary))
+		l.env.ExitOnError(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded.result))
+		l.env.ExitOnError(l.env.Store.Write(formatName(summaryDirectory, round.ID), encoded.summary))
 	}
 	return l.updateLockedEntry(round.ID, round, func(entry *Entry) error {
 		if entry.IsAborted() {
 			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
 		}
-		if !entry.Outline.HasResult() {
+		if !entry.Inventory.HasResult() {
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts}
 			entry.Round, entry.Roster = nil, nil
 			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {
@@ -89,7 +89,7 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 // loadOutcomeFile reads the result or summary of a round whose entry has a result. If the file is corrupt or
 // missing, or hasCacheMismatch holds, it drops the entry, which the next Step fetches again from the other collectors.
 func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
-	data, found := l.env.LoadBytes(formatName(directory, id))
+	data, found := l.env.LoadBytesOrExit(formatName(directory, id))
 	if found && !l.hasCacheMismatch(id) {
 		return data, true
 	}
@@ -110,7 +110,7 @@ func (l *Ledger) loadSummary(id protocol.RoundID) (*protocol.Round, *protocol.Su
 	}
 	round, summary, err := protocol.ParseSummary(l.GetChain(), body)
 	if err != nil {
-		l.env.Fail(fmt.Errorf("stored summary of round %s: %w", id, err))
+		l.env.Exit(fmt.Errorf("stored summary of round %s: %w", id, err))
 	}
 	return round, summary
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// maxOutlineCount bounds the memory for a peer that announces invented rounds. It is 700 years of daily rounds.
-const maxOutlineCount = 1 << 18
+// maxInventoryCount bounds the memory for a peer that announces invented rounds. It is 700 years of daily rounds.
+const maxInventoryCount = 1 << 18
 
-// Step checks a newly installed network file, polls each other node for its outlines, and fetches the evidence that
+// Step checks a newly installed network file, polls each other node for its inventories, and fetches the evidence that
 // they show to be missing. alarm has the time of GetEnvironment.
 func (l *Ledger) Step(alarm *node.Alarm) {
 	l.updateChain()
@@ -29,9 +29,9 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	timing, localOrigin := l.computeTiming(), l.clock.read().localOrigin
 	for _, p := range l.peers {
 		needsClockSample := p.clockSample != nil && p.clockSample.isOutdated(localOrigin)
-		isDue := p.isSyncRequested || needsClockSample || p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) || alarm.IsDue(p.nextSync)
+		isDue := p.isSyncRequested || needsClockSample || p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) || alarm.PollDeadline(p.nextSync)
 		if isDue && p.sync.Begin(alarm) {
-			l.requestOutlines(p, timing)
+			l.requestInventories(p, timing)
 		}
 		l.startFetches(p, alarm, timing)
 	}
@@ -47,7 +47,7 @@ func (l *Ledger) announceChange() {
 	}
 }
 
-func (l *Ledger) requestOutlines(p *peer, timing Timing) {
+func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	request, sequence := &protocol.SyncRequest{Cursor: p.cursor}, l.sequence
 	if membership := l.findMembership(l.env.Key.Public()); membership != nil {
 		request.Membership = &protocol.CollectorMembership{Collector: l.env.Key.Public(), Membership: membership}
@@ -90,24 +90,24 @@ func (l *Ledger) requestOutlines(p *peer, timing Timing) {
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
-		l.recordOutlines(p, response)
+		l.recordInventories(p, response)
 	})
 }
 
-func (l *Ledger) recordOutlines(p *peer, response *protocol.SyncResponse) {
+func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse) {
 	if response.Cursor.Incarnation != p.cursor.Incarnation {
 		// The response is complete, and the peer may have lost what it held before.
-		clear(p.outlines)
+		clear(p.inventories)
 		p.pending = nil
 	}
 	p.cursor = response.Cursor
-	for _, outline := range response.Outlines {
-		if len(p.outlines) >= maxOutlineCount {
+	for _, inventory := range response.Inventories {
+		if len(p.inventories) >= maxInventoryCount {
 			break
 		}
-		p.outlines[outline.Times.ID] = outline
-		if l.lacksEvidence(outline) {
-			p.pending = append(p.pending, outline.Times.ID)
+		p.inventories[inventory.Times.ID] = inventory
+		if l.lacksEvidence(inventory) {
+			p.pending = append(p.pending, inventory.Times.ID)
 		}
 	}
 	slices.Sort(p.pending)
@@ -144,7 +144,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	response.Memberships = l.memberships
 	for _, entry := range l.entries {
 		if request.Cursor.Incarnation != l.incarnation || entry.sequence > request.Cursor.Sequence {
-			response.Outlines = append(response.Outlines, entry.Outline)
+			response.Inventories = append(response.Inventories, entry.Inventory)
 		}
 	}
 	return response

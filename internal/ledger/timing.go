@@ -35,10 +35,10 @@ func (l *Ledger) GetPollSchedule() node.PollSchedule {
 	}
 	for _, entry := range l.ListOpen() {
 		if entry.Round != nil {
-			keepEarliest(&schedule.TimeToBurst, entry.Round.EnrollTime())
-			keepEarliest(&schedule.TimeToBurst, entry.Times.EndTime())
+			keepEarliest(&schedule.TimeToBurst, entry.Round.GetEnrollTime())
+			keepEarliest(&schedule.TimeToBurst, entry.Times.GetEndTime())
 			// The tally drafts no descriptor in the last two intervals before a start. The next round may have none yet.
-			for _, start := range []time.Time{entry.ID.Time(), entry.Times.EndTime()} {
+			for _, start := range []time.Time{entry.ID.Time(), entry.Times.GetEndTime()} {
 				keepEarliest(&schedule.TimeToLastPoll, start.Add(-timing.SyncInterval*3/2))
 			}
 		}

@@ -15,7 +15,7 @@ func TestLastPollPrecedesStartOfRoundWithoutDescriptor(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	round := peers.SignRound(t, peers.DraftDescriptor(t, roundID))
 	const timeToStart = 5 * time.Second
-	for name, start := range map[string]time.Time{"described round": roundID.Time(), "next round": round.Times.EndTime()} {
+	for name, start := range map[string]time.Time{"described round": roundID.Time(), "next round": round.Times.GetEndTime()} {
 		env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), start.Add(-timeToStart))
 		l := ledger.Open(env)
 		assert.RequireNoError(t, l.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))

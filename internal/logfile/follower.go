@@ -69,19 +69,19 @@ func (f *Follower) GetModificationTime() time.Time {
 func (f *Follower) Poll() (hasData bool, err error) {
 	startedAt := time.Now()
 	var loss error
-	// isFatal keeps the first loss, which must not keep the other files from being read.
-	isFatal := func(err error) bool {
+	// recordError keeps the first loss, which must not keep the other files from being read.
+	recordError := func(err error) (isFatal bool) {
 		if errors.Is(err, ErrLinesLost) {
 			loss = cmp.Or(loss, err)
 			return false
 		}
 		return err != nil
 	}
-	if err := f.openNewFile(); isFatal(err) {
+	if err := f.openNewFile(); recordError(err) {
 		return false, err
 	}
 	for _, file := range f.files {
-		if err := file.readLines(f.buffer); isFatal(err) {
+		if err := file.readLines(f.buffer); recordError(err) {
 			return false, err
 		}
 		hasData = hasData || !file.lastDataAt.Before(startedAt)

@@ -51,7 +51,7 @@ func (l *Layout) appendEntries(m *Measurement, isSelected func(roster.Role) bool
 	for index := range m.Statistics {
 		if statistic := &m.Statistics[index]; isSelected(statistic.Role) {
 			l.FirstCounters[index] = l.Shape.CounterCount
-			l.Shape.CounterCount += statistic.BinCount()
+			l.Shape.CounterCount += statistic.GetBinCount()
 		}
 	}
 	for index := range m.Distincts {

@@ -78,20 +78,20 @@ type Distinct struct {
 	Bits int `cbor:"bits"`
 }
 
-// Digest returns the digest of the canonical encoding.
-func (m *Measurement) Digest() codec.Digest { return codec.HashValue(m) }
+// ComputeDigest returns the digest of the canonical encoding.
+func (m *Measurement) ComputeDigest() codec.Digest { return codec.HashValue(m) }
 
-// CounterCount returns the number of bins of all statistics.
-func (m *Measurement) CounterCount() int {
+// GetCounterCount returns the number of bins of all statistics.
+func (m *Measurement) GetCounterCount() int {
 	counterCount := 0
 	for index := range m.Statistics {
-		counterCount += m.Statistics[index].BinCount()
+		counterCount += m.Statistics[index].GetBinCount()
 	}
 	return counterCount
 }
 
-// SketchWordCount returns the number of 64-bit words of all sketches.
-func (m *Measurement) SketchWordCount() int {
+// GetSketchWordCount returns the number of 64-bit words of all sketches.
+func (m *Measurement) GetSketchWordCount() int {
 	wordCount := 0
 	for index := range m.Distincts {
 		wordCount += m.Distincts[index].Bits / 64

@@ -64,7 +64,7 @@ func checkRoundTrip(t *testing.T, m *Measurement) {
 	if err := m.WriteTOML(&text); err != nil {
 		t.Fatal(err)
 	}
-	if parsed, err := Parse("m.toml", text.Bytes()); err != nil || parsed.Digest() != m.Digest() {
+	if parsed, err := Parse("m.toml", text.Bytes()); err != nil || parsed.ComputeDigest() != m.ComputeDigest() {
 		t.Fatalf("%v was read back as %v, error %v:\n%s", m, parsed, err, &text)
 	}
 	var decoded Measurement
@@ -77,11 +77,11 @@ func TestParseLaysOutBinsAndAppliesDefaults(t *testing.T) {
 	m := mustParseSample(t)
 	var names []string
 	for _, statistic := range m.Statistics {
-		names = append(names, statistic.BinNames()...)
+		names = append(names, statistic.ListBinNames()...)
 	}
 	expected := []string{"p2p", "web", "other", "3", "4", "18-24", "beta", "other", "(-inf, 0)", "[0, 10)", "[10, inf)", ""}
-	if !slices.Equal(names, expected) || m.CounterCount() != len(expected) || m.SketchWordCount() != 8192 {
-		t.Errorf("bins %q, %d counters, %d sketch words", names, m.CounterCount(), m.SketchWordCount())
+	if !slices.Equal(names, expected) || m.GetCounterCount() != len(expected) || m.GetSketchWordCount() != 8192 {
+		t.Errorf("bins %q, %d counters, %d sketch words", names, m.GetCounterCount(), m.GetSketchWordCount())
 	}
 	if rejected := m.Statistics[3]; rejected.Name != "rejected_events" || rejected.UserBound != 12 || rejected.BudgetWeight != "0.1" {
 		t.Errorf("last statistic is %+v", rejected)
@@ -96,14 +96,14 @@ func TestParseLaysOutBinsAndAppliesDefaults(t *testing.T) {
 
 func TestDefaultHasTheDocumentedSize(t *testing.T) {
 	m := Default()
-	if count := m.CounterCount(); count < 1900 || count > 2000 {
+	if count := m.GetCounterCount(); count < 1900 || count > 2000 {
 		t.Errorf("default has %d counters", count)
 	}
 	checkRoundTrip(t, m)
 }
 
 func TestEquivalentFilesGiveEqualDigests(t *testing.T) {
-	expected := mustParseSample(t).Digest()
+	expected := mustParseSample(t).ComputeDigest()
 	for _, replacements := range [][]string{
 		{"[schedule]", "\ufeff[schedule]", "\n", "\r\n\r\n"},
 		{"24h", "1d", "0.3", "3e-1", "400_000_000", "4e8", "2e6", "2_000_000", `"guard"`, `"Guard"`},
@@ -111,11 +111,11 @@ func TestEquivalentFilesGiveEqualDigests(t *testing.T) {
 		{`values = [3, 4, "beta", "18-24"]`, "values = ['18-24', 'beta']\nvalue_ranges = ['3-4']\nbudget_weight = 1"},
 		{"[3, 4,", `["4", 3,`},
 	} {
-		if mustParseSample(t, replacements...).Digest() != expected {
+		if mustParseSample(t, replacements...).ComputeDigest() != expected {
 			t.Errorf("%q changed the digest", replacements)
 		}
 	}
-	if mustParseSample(t, "443", "444").Digest() == expected {
+	if mustParseSample(t, "443", "444").ComputeDigest() == expected {
 		t.Error("another port did not change the digest")
 	}
 }
@@ -197,8 +197,8 @@ func TestValidateRefusesDecodedDefects(t *testing.T) {
 
 func TestLargeMeasurementRoundTrips(t *testing.T) {
 	m := mustParseSample(t, "edges = [0, 10]", "value_ranges = ['0-65535']", "[[distinct]]", "[rejected_events]\nuser_bound = 3\n[[distinct]]")
-	if m.CounterCount() != 65546 || m.Statistics[3].UserBound != 3 {
-		t.Errorf("%d counters, last statistic %+v", m.CounterCount(), m.Statistics[3])
+	if m.GetCounterCount() != 65546 || m.Statistics[3].UserBound != 3 {
+		t.Errorf("%d counters, last statistic %+v", m.GetCounterCount(), m.Statistics[3])
 	}
 	checkRoundTrip(t, m)
 }

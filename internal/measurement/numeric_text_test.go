@@ -50,7 +50,7 @@ func TestLabelsWithDigitsStayStrings(t *testing.T) {
 }
 
 func TestDecomposedAccentsKeepTheDigest(t *testing.T) {
-	if mustParseSample(t, "beta", "b\u00e9ta").Digest() != mustParseSample(t, "beta", "be\u0301ta").Digest() {
+	if mustParseSample(t, "beta", "b\u00e9ta").ComputeDigest() != mustParseSample(t, "beta", "be\u0301ta").ComputeDigest() {
 		t.Error("the composed and the decomposed file have different digests")
 	}
 }
@@ -59,7 +59,7 @@ func TestStoredMeasurementKeepsStringsThatParseRefusesOrComposes(t *testing.T) {
 	stored := mustParseSample(t)
 	stored.Statistics[0].Classes[0].Members.Strings = []string{"6881:6999", "be\u0301ta"}
 	var decoded Measurement
-	if err := codec.DecodeCanonical(codec.Encode(stored), &decoded); err != nil || decoded.Validate() != nil || decoded.Digest() != stored.Digest() {
+	if err := codec.DecodeCanonical(codec.Encode(stored), &decoded); err != nil || decoded.Validate() != nil || decoded.ComputeDigest() != stored.ComputeDigest() {
 		t.Errorf("decode error %v, validation error %v, or another digest", err, decoded.Validate())
 	}
 }

@@ -25,7 +25,7 @@ func TestNoiseFraction(t *testing.T) {
 	} {
 		m, err := Parse("m.toml", []byte(header+lines))
 		assert.RequireError(t, err, test.cause)
-		if err == nil && (m.Digest() == omitted.Digest()) != test.hasSameDigest {
+		if err == nil && (m.ComputeDigest() == omitted.ComputeDigest()) != test.hasSameDigest {
 			t.Errorf("%s: the digest equals that without the key: %t", lines, !test.hasSameDigest)
 		}
 	}

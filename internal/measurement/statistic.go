@@ -46,8 +46,8 @@ func NewRejectedEventsStatistic(userBound uint64) Statistic {
 	return Statistic{Name: RejectedEventsName, UserBound: userBound, BudgetWeight: "0.1"}
 }
 
-// BinCount returns the number of counters of the statistic.
-func (s *Statistic) BinCount() int {
+// GetBinCount returns the number of counters of the statistic.
+func (s *Statistic) GetBinCount() int {
 	binCount := 1 + len(s.Classes) + len(s.Edges) + len(s.Values.Strings)
 	for _, integers := range s.Values.Ranges {
 		binCount += int(integers.High-integers.Low) + 1
@@ -55,12 +55,12 @@ func (s *Statistic) BinCount() int {
 	return binCount
 }
 
-// BinNames returns the name of each counter. A statistic without GroupBy has the one bin "".
-func (s *Statistic) BinNames() []string {
+// ListBinNames returns the name of each counter. A statistic without GroupBy has the one bin "".
+func (s *Statistic) ListBinNames() []string {
 	if s.GroupBy == "" {
 		return []string{""}
 	}
-	names := make([]string, 0, s.BinCount())
+	names := make([]string, 0, s.GetBinCount())
 	if len(s.Edges) > 0 {
 		names = append(names, fmt.Sprintf("(-inf, %d)", s.Edges[0]))
 		for index, upperEdge := range s.Edges[1:] {

@@ -103,10 +103,10 @@ func (m *Measurement) Validate() error {
 
 // validateSize checks the limits on totals. No total overflows, because each term has been checked.
 func (m *Measurement) validateSize() error {
-	if count := m.CounterCount(); count > MaxCounterCount {
+	if count := m.GetCounterCount(); count > MaxCounterCount {
 		return fmt.Errorf("measurement has %d counters, more than the limit of %d", count, MaxCounterCount)
 	}
-	if bits := m.SketchWordCount() * 64; bits > MaxSketchBits {
+	if bits := m.GetSketchWordCount() * 64; bits > MaxSketchBits {
 		return fmt.Errorf("distinct counts have %d bits together, more than the limit of %d", bits, MaxSketchBits)
 	}
 	fields := map[string]bool{}

@@ -70,11 +70,11 @@ func (g *Generation) HasCollector(key identity.PublicKey) bool {
 	return g.Tally.PublicKey == key || g.FindKeeper(key) >= 0
 }
 
-// Majority returns the least number of keepers that is more than half of them.
-func (g *Generation) Majority() int { return len(g.Keepers)/2 + 1 }
+// GetMajority returns the least number of keepers that is more than half of them.
+func (g *Generation) GetMajority() int { return len(g.Keepers)/2 + 1 }
 
-// Digest identifies the generation in every signature. It omits addresses, so that a collector can move.
-func (g *Generation) Digest() codec.Digest {
+// ComputeDigest identifies the generation in every signature. It omits addresses, so that a collector can move.
+func (g *Generation) ComputeDigest() codec.Digest {
 	var keys []identity.PublicKey
 	for _, collector := range g.ListCollectors() {
 		keys = append(keys, collector.PublicKey)
@@ -105,7 +105,7 @@ func (g *Generation) Validate() error {
 }
 
 func (g *Generation) encodeEndorsedMessage() []byte {
-	return append([]byte("kalcount/v1/successor\x00"), codec.Encode([]any{g.Digest(), g.ListCollectors()})...)
+	return append([]byte("kalcount/v1/successor\x00"), codec.Encode([]any{g.ComputeDigest(), g.ListCollectors()})...)
 }
 
 // Endorse returns the signature by which a collector of the preceding generation accepts g, addresses included.
@@ -136,8 +136,8 @@ func (c Chain) At(roundStart int64) *Generation {
 	return c[index]
 }
 
-// Latest returns the last generation, which may not have started yet.
-func (c Chain) Latest() *Generation { return c[len(c)-1] }
+// GetLatest returns the last generation, which may not have started yet.
+func (c Chain) GetLatest() *Generation { return c[len(c)-1] }
 
 // Append returns a new chain that ends in successor. It does not check endorsements: a file that the operator
 // installed needs none, and a successor received from a peer must pass VerifyEndorsements first.
@@ -145,11 +145,11 @@ func (c Chain) Append(successor *Generation) (Chain, error) {
 	if err := successor.Validate(); err != nil {
 		return nil, err
 	}
-	if successor.Previous != c.Latest().Digest() {
+	if successor.Previous != c.GetLatest().ComputeDigest() {
 		return nil, errors.New("successor does not continue the latest generation")
 	}
-	if successor.Start <= c.Latest().Start {
-		return nil, fmt.Errorf("successor starts at %d, not after its predecessor at %d", successor.Start, c.Latest().Start)
+	if successor.Start <= c.GetLatest().Start {
+		return nil, fmt.Errorf("successor starts at %d, not after its predecessor at %d", successor.Start, c.GetLatest().Start)
 	}
 	return append(slices.Clone(c), successor), nil
 }

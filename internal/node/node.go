@@ -30,8 +30,8 @@ type Runtime interface {
 	Go(task func())
 	// Wake makes the runtime call the state machine's Step soon.
 	Wake()
-	// Fail stops the node after a write whose outcome is unknown. It does not return.
-	Fail(err error)
+	// Exit stops the node after a write whose outcome is unknown. It does not return.
+	Exit(err error)
 }
 
 // Machine is the state machine of a role. Its methods are safe for concurrent use.
@@ -87,7 +87,7 @@ func Request[Response any](runtime Runtime, peer network.Collector, request prot
 type Alarm struct {
 	// Now is the time of the current Step.
 	Now time.Time
-	// Next is the earliest future time passed to IsDue.
+	// Next is the earliest future time passed to ScheduleStep.
 	Next time.Time
 }
 
@@ -96,18 +96,21 @@ func NewAlarm(now time.Time, maxDelay time.Duration) *Alarm {
 	return &Alarm{Now: now, Next: now.Add(maxDelay)}
 }
 
-// IsDue reports whether instant has been reached. If not, it schedules a Step for then.
-func (a *Alarm) IsDue(instant time.Time) bool {
-	if !a.Now.Before(instant) {
-		return true
-	}
-	if instant.Before(a.Next) {
+// ScheduleStep schedules a Step for instant, unless that has been reached.
+func (a *Alarm) ScheduleStep(instant time.Time) {
+	if a.Now.Before(instant) && instant.Before(a.Next) {
 		a.Next = instant
 	}
-	return false
 }
 
-// HasElapsed is IsDue for the end of an interval. It also returns true if the clock has stepped back before start.
-func (a *Alarm) HasElapsed(start time.Time, interval time.Duration) bool {
-	return a.Now.Before(start) || a.IsDue(start.Add(interval))
+// PollDeadline schedules a Step for instant, and reports whether instant has been reached. The name of every function
+// that answers a question and may schedule a Step begins with "poll".
+func (a *Alarm) PollDeadline(instant time.Time) (isDue bool) {
+	a.ScheduleStep(instant)
+	return !a.Now.Before(instant)
+}
+
+// PollElapsed is PollDeadline for the end of an interval. It also returns true if the clock has stepped back before start.
+func (a *Alarm) PollElapsed(start time.Time, interval time.Duration) bool {
+	return a.Now.Before(start) || a.PollDeadline(start.Add(interval))
 }

@@ -24,7 +24,7 @@ type Retry struct {
 // Begin reports whether an attempt may start now and, if so, records that it has.
 func (r *Retry) Begin(alarm *Alarm) bool {
 	// After a backward clock step, the delay would otherwise last as long as the step.
-	isDelayed := r.LastError != nil && !alarm.Now.Before(r.lastFailed) && !alarm.IsDue(r.lastFailed.Add(r.delay))
+	isDelayed := r.LastError != nil && !alarm.Now.Before(r.lastFailed) && !alarm.PollDeadline(r.lastFailed.Add(r.delay))
 	if r.isRunning || isDelayed {
 		return false
 	}

@@ -40,12 +40,12 @@ func (r *Roster) HasRelay(key identity.PublicKey) bool {
 
 // ApproveMeasurement returns m as an element of Settings.Measurements.
 func ApproveMeasurement(m *measurement.Measurement) Approved[*measurement.Measurement] {
-	return Approved[*measurement.Measurement]{m.Digest(), m}
+	return Approved[*measurement.Measurement]{m.ComputeDigest(), m}
 }
 
 // ApproveRoster returns r as an element of Settings.Rosters.
 func ApproveRoster(r *roster.Roster) Approved[*Roster] {
-	return Approved[*Roster]{r.Digest(), &Roster{r, r.IndexByKey()}}
+	return Approved[*Roster]{r.ComputeDigest(), &Roster{r, r.IndexByKey()}}
 }
 
 // FindApproved returns the content with the given digest, or nil.

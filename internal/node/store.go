@@ -37,46 +37,48 @@ type Log interface {
 	Close() error
 }
 
-// Check stops the node if err, the error of a storage operation, is not nil. A restart then recovers from what
+// ExitOnError stops the node if err, the error of a storage operation, is not nil. A restart then recovers from what
 // the disk really holds.
-func (e *Environment) Check(err error) {
+func (e *Environment) ExitOnError(err error) {
 	if err != nil {
-		e.Fail(fmt.Errorf("storage failed: %w", err))
+		e.Exit(fmt.Errorf("storage failed: %w", err))
 	}
 }
 
-// Save durably stores the encoding of value, or stops the node.
-func (e *Environment) Save(name string, value any) { e.Check(e.Store.Write(name, codec.Encode(value))) }
+// SaveOrExit durably stores the encoding of value, or stops the node.
+func (e *Environment) SaveOrExit(name string, value any) {
+	e.ExitOnError(e.Store.Write(name, codec.Encode(value)))
+}
 
-// Delete durably removes a file, or stops the node.
-func (e *Environment) Delete(name string) { e.Check(e.Store.Remove(name)) }
+// DeleteOrExit durably removes a file, or stops the node.
+func (e *Environment) DeleteOrExit(name string) { e.ExitOnError(e.Store.Remove(name)) }
 
-// ListFiles returns the sorted file names in directory, or stops the node.
-func (e *Environment) ListFiles(directory string) []string {
+// ListFilesOrExit returns the sorted file names in directory, or stops the node.
+func (e *Environment) ListFilesOrExit(directory string) []string {
 	names, err := e.Store.List(directory)
-	e.Check(err)
+	e.ExitOnError(err)
 	return names
 }
 
-// LoadBytes returns the contents of a file. A corrupt file counts as missing: every role tolerates an old disk,
+// LoadBytesOrExit returns the contents of a file. A corrupt file counts as missing: every role tolerates an old disk,
 // and that is what a disk without the file looks like.
-func (e *Environment) LoadBytes(name string) (data []byte, found bool) {
+func (e *Environment) LoadBytesOrExit(name string) (data []byte, found bool) {
 	data, err := e.Store.Read(name)
 	switch {
 	case errors.Is(err, ErrCorrupt):
 		e.Logger.Error("ignoring corrupt state file", "file", name, "error", err)
 	case !errors.Is(err, fs.ErrNotExist):
-		e.Check(err)
+		e.ExitOnError(err)
 	}
 	return data, err == nil
 }
 
-// Load decodes what Save stored into target, and reports whether the file was found.
-func (e *Environment) Load(name string, target any) bool {
-	data, found := e.LoadBytes(name)
+// LoadOrExit decodes what SaveOrExit stored into target, and reports whether the file was found.
+func (e *Environment) LoadOrExit(name string, target any) bool {
+	data, found := e.LoadBytesOrExit(name)
 	if found {
 		if err := codec.Decode(data, target); err != nil {
-			e.Fail(fmt.Errorf("state file %s has a valid checksum but an unknown format: %w", name, err))
+			e.Exit(fmt.Errorf("state file %s has a valid checksum but an unknown format: %w", name, err))
 		}
 	}
 	return found

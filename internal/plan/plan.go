@@ -93,7 +93,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 	p := &Plan{
 		RelayCount:  len(r.Relays),
 		HonestCount: parameters.HonestCount,
-		Epsilon:     privacy.TotalEpsilon(m),
+		Epsilon:     privacy.ComputeTotalEpsilon(m),
 		Delta:       m.Privacy.Delta.Float(),
 		Distincts:   predictDistincts(m, parameters, listedCounts),
 		Outages:     predictOutages(m, parameters, thresholds, keeperCount),
@@ -123,7 +123,7 @@ func countListed(thresholds []privacy.Threshold) (counts privacy.SliceCounts) {
 }
 
 func computeSegmentBytes(m *measurement.Measurement, role roster.Role) int {
-	byteCount := m.ComputeLayout(role).Shape.ByteCount()
+	byteCount := m.ComputeLayout(role).Shape.GetByteCount()
 	if role != 0 {
 		byteCount -= computeSegmentBytes(m, 0)
 	}
@@ -138,10 +138,10 @@ func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters
 	statistics := make([]Statistic, len(m.Statistics))
 	for index, share := range privacy.ComputeBudgetShares(m) {
 		source := &m.Statistics[index]
-		sigma := parameters.Sigma(index, sliceCounts[source.Role])
+		sigma := parameters.ComputeSigma(index, sliceCounts[source.Role])
 		statistics[index] = Statistic{
 			Name:          source.Name,
-			CounterCount:  source.BinCount(),
+			CounterCount:  source.GetBinCount(),
 			UserBound:     source.UserBound,
 			BudgetWeight:  source.BudgetWeight.Float(),
 			BudgetShare:   share,

@@ -40,7 +40,7 @@ func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster, list
 	for index, demand := range demands {
 		if statistic := &suggested.Statistics[index]; demand > 0 {
 			p.Statistics[index].SuggestedWeight = new(statistic.BudgetWeight.Float())
-			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.Sigma(index, listedCounts[statistic.Role]), statistic.ExpectedTotal)
+			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.ComputeSigma(index, listedCounts[statistic.Role]), statistic.ExpectedTotal)
 		}
 	}
 }

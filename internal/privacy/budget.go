@@ -8,9 +8,9 @@ import (
 	"github.com/kalvane/kalcount/internal/noise"
 )
 
-// TotalEpsilon returns the epsilon of one round: that of the counters plus that of each sketch.
+// ComputeTotalEpsilon returns the epsilon of one round: that of the counters plus that of each sketch.
 // The decimals are added exactly, so 0.1 and 0.2 give 0.3.
-func TotalEpsilon(m *measurement.Measurement) float64 {
+func ComputeTotalEpsilon(m *measurement.Measurement) float64 {
 	sum := m.Privacy.Epsilon.Rat()
 	for index := range m.Distincts {
 		sum.Add(sum, m.Distincts[index].Epsilon.Rat())
@@ -63,7 +63,7 @@ func ComputeRequiredVariances(m *measurement.Measurement, segments Segments) ([]
 		penalty := noise.ComputeSumPenalty(segments.GetSegment(statistic.Role).HonestCount)
 		// A user changes at most one counter per unit of user_bound.
 		userBound := float64(statistic.UserBound)
-		availableRho := rho*share - penalty*min(userBound, float64(statistic.BinCount()))
+		availableRho := rho*share - penalty*min(userBound, float64(statistic.GetBinCount()))
 		variances[index] = userBound * userBound / (2 * availableRho)
 		if !isPositiveFinite(variances[index]) {
 			return nil, fmt.Errorf("statistic %q: no noise can be calibrated for user_bound %d and budget_weight %q at epsilon %s; each must be larger",

@@ -81,7 +81,7 @@ func computeSlices(m *measurement.Measurement, segments Segments, margin float64
 func (p Parameters) checkOverflow(m *measurement.Measurement, sliceCounts SliceCounts) error {
 	for index := range m.Statistics {
 		statistic := &m.Statistics[index]
-		if sigma, limit := p.Sigma(index, sliceCounts[statistic.Role]), math.Sqrt(noise.MaxVariance); sigma > limit {
+		if sigma, limit := p.ComputeSigma(index, sliceCounts[statistic.Role]), math.Sqrt(noise.MaxVariance); sigma > limit {
 			return fmt.Errorf("statistic %q: noise of standard deviation %.3g could overflow a 64-bit counter, expected at most %.3g; "+
 				"lower user_bound (%d) or raise budget_weight (%s) or epsilon (%s)",
 				statistic.Name, sigma, limit, statistic.UserBound, statistic.BudgetWeight, m.Privacy.Epsilon)
@@ -144,7 +144,7 @@ func (p Parameters) Check(m *measurement.Measurement, r *roster.Roster) error {
 	return nil
 }
 
-// Sigma returns the standard deviation of sliceCount slices in each counter of a statistic. See CountSlices.
-func (p Parameters) Sigma(statisticIndex, sliceCount int) float64 {
+// ComputeSigma returns the standard deviation of sliceCount slices in each counter of a statistic. See CountSlices.
+func (p Parameters) ComputeSigma(statisticIndex, sliceCount int) float64 {
 	return math.Sqrt(p.SliceVariances[statisticIndex].Float() * float64(sliceCount))
 }

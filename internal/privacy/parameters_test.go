@@ -124,7 +124,7 @@ func TestCheckToleratesFloatingPointDifferences(t *testing.T) {
 func TestEpsilonComposition(t *testing.T) {
 	m := measurement.Default()
 	m.Privacy.Epsilon, m.Distincts[0].Epsilon = "0.1", "0.2"
-	if total, composed := TotalEpsilon(m), ComposeEpsilon(m, 1); total != 0.3 || math.Abs(composed-0.3) > 1e-12 {
+	if total, composed := ComputeTotalEpsilon(m), ComposeEpsilon(m, 1); total != 0.3 || math.Abs(composed-0.3) > 1e-12 {
 		t.Errorf("epsilon of one round is %v and composed %v, expected 0.3", total, composed)
 	}
 	rho := 365 * (noise.ComputeRho(0.1, 1e-11) + math.Pow(0.2+math.Log(2-math.Exp(-0.2)), 2)/8)

@@ -30,7 +30,7 @@ func (p Parameters) writeSlices(seed [32]byte, m *measurement.Measurement, layou
 	for index, firstCounter := range layout.FirstCounters {
 		statistic := &m.Statistics[index]
 		if sliceCount := sliceCounts[statistic.Role]; firstCounter != measurement.Absent && sliceCount > 0 {
-			generator.AddGaussian(output.Counters()[firstCounter:][:statistic.BinCount()], p.SliceVariances[index].Multiply(uint64(sliceCount)))
+			generator.AddGaussian(output.Counters()[firstCounter:][:statistic.GetBinCount()], p.SliceVariances[index].Multiply(uint64(sliceCount)))
 		}
 	}
 	for index, firstWord := range layout.FirstWords {

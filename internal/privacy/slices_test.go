@@ -49,13 +49,13 @@ func TestSecretSlicesMeetTheBudgetAtEveryIncludedCount(t *testing.T) {
 			}
 			rho := 0.0
 			for index, statistic := range m.Statistics {
-				rho += math.Pow(float64(statistic.UserBound)/p.Sigma(index, leastCounts[statistic.Role]), 2) / 2
+				rho += math.Pow(float64(statistic.UserBound)/p.ComputeSigma(index, leastCounts[statistic.Role]), 2) / 2
 			}
 			signal := math.Pow(1-math.Ldexp(float64(p.FlipThresholds[0]), -63), float64(leastCounts[roster.Guard]))
 			counterEpsilon, sketchEpsilon := noise.ComputeEpsilon(rho, 1e-11), -math.Log(1-signal)
 			// A noise_fraction below the thresholds gives more noise than the budget needs.
-			isWasteful := noiseFraction != "0.26" && (counterEpsilon < 0.28 || sketchEpsilon < 0.4999)
-			if counterEpsilon > 0.3 || sketchEpsilon > 0.5 || isWasteful {
+			isUnderBudget := noiseFraction != "0.26" && (counterEpsilon < 0.28 || sketchEpsilon < 0.4999)
+			if counterEpsilon > 0.3 || sketchEpsilon > 0.5 || isUnderBudget {
 				t.Errorf("%s, noise_fraction %q: epsilons are %v and %v, expected just under 0.3 and 0.5", name, noiseFraction, counterEpsilon, sketchEpsilon)
 			}
 		}
@@ -82,9 +82,9 @@ func checkNoise(t *testing.T, m *measurement.Measurement, p Parameters, sum vect
 	layout := m.ComputeLayout(measurement.AllRoles)
 	for index, statistic := range m.Statistics[:len(m.Statistics)-1] {
 		var mean, variance float64
-		binCount := float64(statistic.BinCount())
-		for _, counter := range sum.Counters()[layout.FirstCounters[index]:][:statistic.BinCount()] {
-			score := float64(int64(counter)) / p.Sigma(index, sliceCounts[statistic.Role])
+		binCount := float64(statistic.GetBinCount())
+		for _, counter := range sum.Counters()[layout.FirstCounters[index]:][:statistic.GetBinCount()] {
+			score := float64(int64(counter)) / p.ComputeSigma(index, sliceCounts[statistic.Role])
 			mean, variance = mean+score/binCount, variance+score*score/binCount
 		}
 		if math.Abs(mean) > 4.5/math.Sqrt(binCount) || math.Abs(variance-1) > 4.5*math.Sqrt(2/binCount) {

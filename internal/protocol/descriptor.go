@@ -76,7 +76,7 @@ func ParseDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, erro
 	if err := round.validate(); err != nil {
 		return nil, fmt.Errorf("descriptor of round %s: %w", round.ID, err)
 	}
-	round.MeasurementDigest = round.Measurement.Digest()
+	round.MeasurementDigest = round.Measurement.ComputeDigest()
 	for _, key := range round.RoundKeys {
 		round.RoundKeyDigests = append(round.RoundKeyDigests, codec.HashBytes(key))
 	}
@@ -166,14 +166,14 @@ func (d *Descriptor) IsCurrentVersion() bool { return d.Version == ProtocolVersi
 // GetFormatVersion returns the version of the format of the round's result.
 func (d *Descriptor) GetFormatVersion() int { return max(d.Version, 1) }
 
-// EnrollTime returns the instant at which the enroll window opens.
-func (r *Round) EnrollTime() time.Time {
+// GetEnrollTime returns the instant at which the enroll window opens.
+func (r *Round) GetEnrollTime() time.Time {
 	return r.ID.Time().Add(-r.Measurement.Schedule.EnrollWindow)
 }
 
-// ReportDeadline returns the scheduled report deadline.
-func (r *Round) ReportDeadline() time.Time {
-	return r.Times.EndTime().Add(r.Measurement.Schedule.ReportGrace)
+// GetReportDeadline returns the scheduled report deadline.
+func (r *Round) GetReportDeadline() time.Time {
+	return r.Times.GetEndTime().Add(r.Measurement.Schedule.ReportGrace)
 }
 
 // Supersedes reports whether r replaces other, a descriptor of the same round.

@@ -29,8 +29,8 @@ type EnrollmentHeader struct {
 	Ancestors []codec.Digest `cbor:"ancestors,omitempty"`
 }
 
-// Digest returns the identifier of the enrollment.
-func (h *EnrollmentHeader) Digest() codec.Digest { return codec.HashValue(h) }
+// ComputeDigest returns the identifier of the enrollment.
+func (h *EnrollmentHeader) ComputeDigest() codec.Digest { return codec.HashValue(h) }
 
 // ComputeContext returns the context of the layer with the given index, which may be len(h.Layers).
 func (h *EnrollmentHeader) ComputeContext(layerIndex int) mask.Context {
@@ -56,7 +56,7 @@ func (e *Enrollment) AddLayer(encapsulations []byte) {
 
 // SignEnrollment sets the signature of enrollment and returns its digest.
 func (r *Round) SignEnrollment(key identity.PrivateKey, enrollment *Enrollment) codec.Digest {
-	digest := enrollment.Header.Digest()
+	digest := enrollment.Header.ComputeDigest()
 	enrollment.Signature = r.sign(key, purposeEnrollment, digest)
 	return digest
 }
@@ -71,7 +71,7 @@ func (r *Round) CheckEnrollment(enrollment *Enrollment) (codec.Digest, error) {
 	if err != nil {
 		return codec.Digest{}, err
 	}
-	return enrollment.Header.Digest(), nil
+	return enrollment.Header.ComputeDigest(), nil
 }
 
 // checkPart checks everything but the signature of the part of the keeper with the given index.

@@ -24,7 +24,7 @@ func (r *Round) SplitCounters(totals *Totals) iter.Seq2[int, []int64] {
 	return func(yield func(int, []int64) bool) {
 		counters := totals.Counters
 		for index := range r.Measurement.Statistics {
-			binCount := r.Measurement.Statistics[index].BinCount()
+			binCount := r.Measurement.Statistics[index].GetBinCount()
 			if !yield(index, counters[:binCount]) {
 				return
 			}
@@ -44,7 +44,7 @@ func (r *Round) CountSlices(totals *Totals, role roster.Role) int {
 
 // ComputeSigma returns the standard deviation of the noise in each counter of a statistic.
 func (r *Round) ComputeSigma(totals *Totals, statisticIndex int) float64 {
-	return r.Noise.Sigma(statisticIndex, r.CountSlices(totals, r.Measurement.Statistics[statisticIndex].Role))
+	return r.Noise.ComputeSigma(statisticIndex, r.CountSlices(totals, r.Measurement.Statistics[statisticIndex].Role))
 }
 
 // EstimateDistinct returns the value of a distinct count.
@@ -61,7 +61,7 @@ func (r *Round) ChooseNextSampleRate(totals *Totals, distinctIndex int) uint64 {
 	if r.IsDistinctImplausible(totals, distinctIndex) {
 		return rate
 	}
-	return sketch.NextSampleRate(r.Measurement.Distincts[distinctIndex].Bits, rate, r.EstimateDistinct(totals, distinctIndex))
+	return sketch.ComputeNextSampleRate(r.Measurement.Distincts[distinctIndex].Bits, rate, r.EstimateDistinct(totals, distinctIndex))
 }
 
 // IsDistinctImplausible is IsImplausible for the estimate of a distinct count, or for its lower bound.

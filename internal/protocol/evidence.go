@@ -20,8 +20,8 @@ type Evidence struct {
 	Observations []Observation `cbor:"observations,omitempty"`
 }
 
-// Outline says which evidence a collector holds for one round. A digest is zero if its subject is absent.
-type Outline struct {
+// Inventory says which evidence a collector holds for one round. A digest is zero if its subject is absent.
+type Inventory struct {
 	_          struct{} `cbor:",toarray"`
 	Times      Times
 	Revision   int
@@ -37,17 +37,17 @@ type Outline struct {
 }
 
 // HasDescriptor reports whether the holder knows the round at all.
-func (o Outline) HasDescriptor() bool { return o.Descriptor != codec.Digest{} }
+func (o Inventory) HasDescriptor() bool { return o.Descriptor != codec.Digest{} }
 
 // HasProposal reports whether the holder has a proposal, with or without votes.
-func (o Outline) HasProposal() bool { return o.Proposal != codec.Digest{} }
+func (o Inventory) HasProposal() bool { return o.Proposal != codec.Digest{} }
 
 // HasResult reports whether the holder has stored the result, which need not be published yet.
-func (o Outline) HasResult() bool { return o.Summary != codec.Digest{} }
+func (o Inventory) HasResult() bool { return o.Summary != codec.Digest{} }
 
 // LacksProposal reports whether the holder of o would adopt the proposal of other. Keeper 0 votes first and
 // once, so a proposal with a vote replaces one without, and only a certificate replaces one with a vote.
-func (o Outline) LacksProposal(other Outline, allKeepers KeeperSet) bool {
+func (o Inventory) LacksProposal(other Inventory, allKeepers KeeperSet) bool {
 	if other.Votes == 0 || o.Proposal == other.Proposal {
 		return false
 	}
@@ -56,17 +56,17 @@ func (o Outline) LacksProposal(other Outline, allKeepers KeeperSet) bool {
 }
 
 // LacksDescriptor reports whether the holder of o would adopt the descriptor of other for its revision alone.
-func (o Outline) LacksDescriptor(other Outline) bool {
+func (o Inventory) LacksDescriptor(other Inventory) bool {
 	return !o.HasProposal() && isLaterRevision(other.Revision, other.Descriptor, o.Revision, o.Descriptor)
 }
 
 // LacksRoster reports whether both hold the same descriptor, and only the holder of other has its roster.
-func (o Outline) LacksRoster(other Outline) bool {
+func (o Inventory) LacksRoster(other Inventory) bool {
 	return o.Descriptor == other.Descriptor && other.HasRoster && !o.HasRoster
 }
 
 // Lacks reports whether the holder of other has evidence that the holder of o would adopt.
-func (o Outline) Lacks(other Outline, scope Scope) bool {
+func (o Inventory) Lacks(other Inventory, scope Scope) bool {
 	switch {
 	case o.HasResult():
 		return other.Summary == o.Summary && other.Receipts&^o.Receipts != 0 && !scope.IsMajority(o.Receipts)
@@ -76,5 +76,5 @@ func (o Outline) Lacks(other Outline, scope Scope) bool {
 		return false
 	}
 	lacksVotes := o.Proposal == other.Proposal && other.Votes&^o.Votes != 0
-	return o.LacksDescriptor(other) || o.LacksRoster(other) || o.LacksProposal(other, scope.AllKeepers()) || lacksVotes
+	return o.LacksDescriptor(other) || o.LacksRoster(other) || o.LacksProposal(other, scope.GetAllKeepers()) || lacksVotes
 }

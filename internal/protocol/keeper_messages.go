@@ -57,9 +57,9 @@ type PartsResponse struct {
 // AdvanceRequest gives a keeper the evidence that it lacks and asks it to take its next step: to vote, to
 // release, to sign a receipt or to abort.
 type AdvanceRequest struct {
-	// Outline describes what the tally holds.
-	Outline  Outline  `cbor:"outline"`
-	Evidence Evidence `cbor:"evidence"`
+	// Inventory describes what the tally holds.
+	Inventory Inventory `cbor:"outline"`
+	Evidence  Evidence  `cbor:"evidence"`
 	// NeedsRelease is set while the tally has neither this keeper's release nor the result. A keeper that has
 	// lost its key and its sum aborts only then, because otherwise the round can be published without it.
 	NeedsRelease bool `cbor:"needs_release,omitempty"`
@@ -67,7 +67,7 @@ type AdvanceRequest struct {
 	// prepare its sum before the deadline.
 	Forecast []byte `cbor:"forecast,omitempty"`
 	// ProposalDelta replaces Evidence.Proposal for a keeper that has answered a Forecast. A keeper keeps the latest
-	// proposal that it was sent in memory, so a later request whose Outline names that proposal may omit both.
+	// proposal that it was sent in memory, so a later request whose Inventory names that proposal may omit both.
 	ProposalDelta *ProposalDelta `cbor:"proposal_delta,omitempty"`
 	// Releases replaces Evidence.Result for a keeper that holds the result's other parts and has set AcceptsReleases.
 	Releases []*Release `cbor:"releases,omitempty"`
@@ -75,10 +75,10 @@ type AdvanceRequest struct {
 
 // AdvanceResponse answers AdvanceRequest.
 type AdvanceResponse struct {
-	// Outline describes what the keeper holds, and Evidence is the part of it that the tally lacks.
-	Outline  Outline  `cbor:"outline"`
-	Evidence Evidence `cbor:"evidence"`
-	Release  *Release `cbor:"release,omitempty"`
+	// Inventory describes what the keeper holds, and Evidence is the part of it that the tally lacks.
+	Inventory Inventory `cbor:"outline"`
+	Evidence  Evidence  `cbor:"evidence"`
+	Release   *Release  `cbor:"release,omitempty"`
 	// Missing lists enrollments of the proposal whose parts the keeper needs before it can vote.
 	Missing []codec.Digest `cbor:"missing,omitempty"`
 	// AcceptsReleases accompanies Release if the keeper can assemble the result from AdvanceRequest.Releases.

@@ -15,7 +15,7 @@ var ledgerMessageTypes = []reflect.Type{
 	reflect.TypeFor[*Evidence](),
 }
 
-// SyncRequest asks a collector for the outlines that changed after Cursor. The zero cursor asks for all.
+// SyncRequest asks a collector for the inventories that changed after Cursor. The zero cursor asks for all.
 type SyncRequest struct {
 	Cursor SyncCursor `cbor:"cursor"`
 	// Membership is the sender's, so that a node at a new address makes itself known.
@@ -38,9 +38,9 @@ type SyncCursor struct {
 
 // SyncResponse answers SyncRequest.
 type SyncResponse struct {
-	Cursor   SyncCursor   `cbor:"cursor"`
-	Outlines []Outline    `cbor:"outlines"`
-	Keeper   KeeperStatus `cbor:"keeper"`
+	Cursor      SyncCursor   `cbor:"cursor"`
+	Inventories []Inventory  `cbor:"outlines"`
+	Keeper      KeeperStatus `cbor:"keeper"`
 	// Memberships holds every record that the sender knows. It is omitted if nothing has changed since the cursor.
 	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
 	// Time is the sender's wall clock in Unix milliseconds. The collectors' agreed time derives from it.
@@ -57,7 +57,7 @@ type KeeperStatus struct {
 	IsSettled bool `cbor:"settled,omitempty"`
 }
 
-// FetchRequest asks a collector for the Evidence that the holder of Outline lacks.
+// FetchRequest asks a collector for the Evidence that the holder of Inventory lacks.
 type FetchRequest struct {
-	Outline Outline `cbor:"outline"`
+	Inventory Inventory `cbor:"outline"`
 }

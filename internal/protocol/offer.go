@@ -27,8 +27,8 @@ func (c *OfferCache) CompleteRequest(request AdvanceRequest) *AdvanceRequest {
 		request.Evidence.Proposal = request.ProposalDelta.Apply(c.forecast)
 	}
 	if request.Evidence.Proposal != nil {
-		c.proposal, c.digest = request.Evidence.Proposal, request.Outline.Proposal
-	} else if request.Outline.Proposal == c.digest {
+		c.proposal, c.digest = request.Evidence.Proposal, request.Inventory.Proposal
+	} else if request.Inventory.Proposal == c.digest {
 		request.Evidence.Proposal = c.proposal
 	}
 	return &request

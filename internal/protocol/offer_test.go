@@ -28,7 +28,7 @@ func TestProposalDeltaHoldsOnlyWhatTheForecastLacks(t *testing.T) {
 			case isSubset != (delta != nil):
 				t.Fatalf("proposal %05b and forecast %05b give the delta %v", proposalBits, forecastBits, delta)
 			case !isSubset:
-			case !bytes.Equal(delta.Rest.Enrollments, listEnrollments(proposalBits&^forecastBits)) || delta.Apply(forecast).Digest() != proposal.Digest():
+			case !bytes.Equal(delta.Rest.Enrollments, listEnrollments(proposalBits&^forecastBits)) || delta.Apply(forecast).ComputeDigest() != proposal.ComputeDigest():
 				t.Fatalf("the delta of proposal %05b and forecast %05b is wrong", proposalBits, forecastBits)
 			}
 		}
@@ -50,22 +50,22 @@ func TestMalformedProposalDeltaGivesNoProposal(t *testing.T) {
 
 func TestOfferCacheSuppliesOnlyTheNamedProposal(t *testing.T) {
 	forecast, proposal := listEnrollments(0b011), &protocol.Proposal{Enrollments: listEnrollments(0b111)}
-	outline := protocol.Outline{Proposal: proposal.Digest()}
-	withDelta := protocol.AdvanceRequest{Outline: outline, ProposalDelta: protocol.NewProposalDelta(proposal, forecast)}
+	inventory := protocol.Inventory{Proposal: proposal.ComputeDigest()}
+	withDelta := protocol.AdvanceRequest{Inventory: inventory, ProposalDelta: protocol.NewProposalDelta(proposal, forecast)}
 	var cache protocol.OfferCache
 	for index, step := range []struct {
 		request     protocol.AdvanceRequest
 		hasProposal bool
 	}{
 		{withDelta, false},
-		{protocol.AdvanceRequest{Outline: outline}, false},
+		{protocol.AdvanceRequest{Inventory: inventory}, false},
 		{protocol.AdvanceRequest{Forecast: forecast}, false},
 		{withDelta, true},
-		{protocol.AdvanceRequest{Outline: outline}, true},
-		{protocol.AdvanceRequest{Outline: protocol.Outline{Proposal: codec.Digest{1}}}, false},
+		{protocol.AdvanceRequest{Inventory: inventory}, true},
+		{protocol.AdvanceRequest{Inventory: protocol.Inventory{Proposal: codec.Digest{1}}}, false},
 	} {
 		actual := cache.CompleteRequest(step.request).Evidence.Proposal
-		if (actual != nil) != step.hasProposal || actual != nil && actual.Digest() != outline.Proposal {
+		if (actual != nil) != step.hasProposal || actual != nil && actual.ComputeDigest() != inventory.Proposal {
 			t.Errorf("step %d gives the proposal %v", index, actual)
 		}
 	}

@@ -13,7 +13,7 @@ func (r *Round) VerifyParts(parts []Enrollment, keeperIndex int) ([]codec.Digest
 	for index := range parts {
 		errs[index] = r.checkPart(&parts[index], keeperIndex)
 		if errs[index] == nil {
-			digests[index] = parts[index].Header.Digest()
+			digests[index] = parts[index].Header.ComputeDigest()
 			message := r.encodeSignedMessage(purposeEnrollment, digests[index])
 			messages = append(messages, identity.SignedMessage{Signer: parts[index].Header.Relay, Message: message, Signature: parts[index].Signature})
 			indexes = append(indexes, index)

@@ -46,8 +46,8 @@ type Proposal struct {
 	Signature Signature `cbor:"signature"`
 }
 
-// Digest returns the digest of every field but the signature.
-func (p *Proposal) Digest() codec.Digest {
+// ComputeDigest returns the digest of every field but the signature.
+func (p *Proposal) ComputeDigest() codec.Digest {
 	return codec.HashValue([]any{p.Descriptor, p.Deadline, p.Inclusions, codec.HashBytes(p.Enrollments), codec.HashBytes(p.MaskedSum)})
 }
 
@@ -61,7 +61,7 @@ func (p *Proposal) Includes(relayIndex int, enrollment codec.Digest) bool {
 
 // SignProposal sets the tally's signature on proposal.
 func (r *Round) SignProposal(key identity.PrivateKey, proposal *Proposal) {
-	proposal.Signature = r.sign(key, purposeProposal, proposal.Digest())
+	proposal.Signature = r.sign(key, purposeProposal, proposal.ComputeDigest())
 }
 
 // VerifyProposal checks the form of proposal and the tally's signature, and returns the proposal's digest.
@@ -79,10 +79,10 @@ func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 		return codec.Digest{}, fmt.Errorf("proposal is for descriptor %s, expected %s", proposal.Descriptor, r.Digest)
 	case len(proposal.Enrollments) != includedCount*len(codec.Digest{}):
 		return codec.Digest{}, fmt.Errorf("proposal has %d bytes of enrollment digests for %d included relays", len(proposal.Enrollments), includedCount)
-	case len(proposal.MaskedSum) != r.Shape.ByteCount():
-		return codec.Digest{}, fmt.Errorf("masked sum has %d bytes, expected %d", len(proposal.MaskedSum), r.Shape.ByteCount())
+	case len(proposal.MaskedSum) != r.Shape.GetByteCount():
+		return codec.Digest{}, fmt.Errorf("masked sum has %d bytes, expected %d", len(proposal.MaskedSum), r.Shape.GetByteCount())
 	}
-	digest := proposal.Digest()
+	digest := proposal.ComputeDigest()
 	return digest, r.verify(r.Network.Tally.Name, r.Network.Tally.PublicKey, purposeProposal, digest, proposal.Signature)
 }
 

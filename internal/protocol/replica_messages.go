@@ -58,9 +58,9 @@ type ReplicaRequest struct {
 
 // ReplicaPoll asks a node for whatever the sender lacks.
 type ReplicaPoll struct {
-	// Outline is set until the sender is a member, and asks for the evidence that it lacks.
-	Outline     *Outline `cbor:"outline,omitempty"`
-	NeedsBallot bool     `cbor:"needs_ballot,omitempty"`
+	// Inventory is set until the sender is a member, and asks for the evidence that it lacks.
+	Inventory   *Inventory `cbor:"outline,omitempty"`
+	NeedsBallot bool       `cbor:"needs_ballot,omitempty"`
 	// Recipient asks for the node's share, sealed to this key.
 	Recipient []byte `cbor:"recipient,omitempty"`
 	// Cursor asks for the digests of the parts that the node has stored after it, and MissingParts for those parts.

@@ -103,7 +103,7 @@ func (r *Round) verifySignedParts(result *Result) error {
 	if result.Roster == nil || result.Proposal == nil || len(result.Votes) != keeperCount || len(result.Releases) != keeperCount {
 		return fmt.Errorf("result needs a roster, a proposal, and a vote and a release of each of %d keepers", keeperCount)
 	}
-	if result.Roster.Digest() != r.Roster {
+	if result.Roster.ComputeDigest() != r.Roster {
 		return errors.New("roster does not match the descriptor")
 	}
 	proposal, err := r.VerifyProposal(result.Proposal)

@@ -55,7 +55,7 @@ func (r *Round) AddTallyNoise(relays *roster.Roster, inclusions []Inclusion, sum
 func (r *Round) ComputeTopUp(relays *roster.Roster, proposal *Proposal) *mask.TopUp {
 	topUp := r.newTopUp(relays, proposal.Inclusions)
 	if topUp != nil {
-		topUp.Proposal = proposal.Digest()
+		topUp.Proposal = proposal.ComputeDigest()
 	}
 	return topUp
 }

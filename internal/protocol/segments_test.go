@@ -34,7 +34,7 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 	}
 	proposal, tallyNoise := buildProposal(0, 1, 2), vector.New(round.Shape)
 	topUp := round.ComputeTopUp(builder.Roster, proposal)
-	if topUp.SliceCounts != [3]int{roster.Exit: 2} || topUp.Proposal != proposal.Digest() {
+	if topUp.SliceCounts != [3]int{roster.Exit: 2} || topUp.Proposal != proposal.ComputeDigest() {
 		t.Fatalf("97 relays with 17 exits get the top-up %v, expected 2 slices for the exits", topUp.SliceCounts)
 	}
 	round.AddTallyNoise(builder.Roster, proposal.Inclusions, tallyNoise, func(protocol.RoundID) [32]byte { return [32]byte{1} })
@@ -92,7 +92,7 @@ func TestIsImplausibleAtEachBoundary(t *testing.T) {
 }
 
 // One relay that sends random bits saturates the sketch in every round.
-func TestImplausibleDistinctCountDoesNotSteerTheSampleRate(t *testing.T) {
+func TestImplausibleDistinctCountDoesNotChangeTheSampleRate(t *testing.T) {
 	builder := protocoltest.NewBuilder("test", 2, 10)
 	publication := builder.BuildPublication(t, publishedRoundID, protocoltest.Outcome{DistinctCounts: map[string]float64{"guard_clients": 1e12}})
 	round, totals := publication.Round, &publication.Result.Totals

@@ -42,13 +42,13 @@ type Scope struct {
 // NewScope returns the scope of round id.
 func NewScope(chain network.Chain, id RoundID) Scope {
 	generation := chain.At(int64(id))
-	return Scope{ID: id, Network: generation, networkDigest: generation.Digest()}
+	return Scope{ID: id, Network: generation, networkDigest: generation.ComputeDigest()}
 }
 
 // BelongsTo reports whether chain assigns the round to the scope's generation.
 func (s Scope) BelongsTo(chain network.Chain) bool {
 	generation := chain.At(int64(s.ID))
-	return generation == s.Network || generation.Digest() == s.networkDigest
+	return generation == s.Network || generation.ComputeDigest() == s.networkDigest
 }
 
 func (s Scope) encodeSignedMessage(purpose purpose, payload codec.Digest) []byte {
@@ -91,8 +91,8 @@ func (s *KeeperSet) Add(keeperIndex int) { *s |= 1 << keeperIndex }
 // Remove removes the keeper with the given index.
 func (s *KeeperSet) Remove(keeperIndex int) { *s &^= 1 << keeperIndex }
 
-// AllKeepers returns the set of all keepers of the scope.
-func (s Scope) AllKeepers() KeeperSet { return KeeperSet(uint64(1)<<len(s.Network.Keepers) - 1) }
+// GetAllKeepers returns the set of all keepers of the scope.
+func (s Scope) GetAllKeepers() KeeperSet { return KeeperSet(uint64(1)<<len(s.Network.Keepers) - 1) }
 
 // CollectSigners returns the indexes of the signatures that are present.
 func CollectSigners(signatures []Signature) (signers KeeperSet) {

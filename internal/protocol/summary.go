@@ -35,7 +35,7 @@ func (s Scope) VerifyReceipt(keeperIndex int, summary codec.Digest, receipt Sign
 
 // IsMajority reports whether keepers holds more than half of the keepers.
 func (s Scope) IsMajority(keepers KeeperSet) bool {
-	return bits.OnesCount32(uint32(keepers)) >= s.Network.Majority()
+	return bits.OnesCount32(uint32(keepers)) >= s.Network.GetMajority()
 }
 
 // AttestedSummary is a summary with the receipts that published it.
@@ -77,7 +77,7 @@ func VerifySummary(chain network.Chain, attested *AttestedSummary) (*Round, *Sum
 		}
 	}
 	if !round.IsMajority(CollectSigners(attested.Receipts)) {
-		return nil, nil, fmt.Errorf("round %s: the summary has receipts of fewer than %d keepers", round.ID, round.Network.Majority())
+		return nil, nil, fmt.Errorf("round %s: the summary has receipts of fewer than %d keepers", round.ID, round.Network.GetMajority())
 	}
 	return round, summary, nil
 }

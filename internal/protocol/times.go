@@ -46,11 +46,11 @@ func ComputeTimes(id RoundID, schedule measurement.Schedule) Times {
 	return Times{ID: id, End: end.Unix(), Expiry: expiry.Unix()}
 }
 
-// EndTime returns the first instant after the round.
-func (t Times) EndTime() time.Time { return time.Unix(t.End, 0).UTC() }
+// GetEndTime returns the first instant after the round.
+func (t Times) GetEndTime() time.Time { return time.Unix(t.End, 0).UTC() }
 
-// ExpiryTime returns the instant at which keepers erase the round's keys at the latest.
-func (t Times) ExpiryTime() time.Time { return time.Unix(t.Expiry, 0).UTC() }
+// GetExpiryTime returns the instant at which keepers erase the round's keys at the latest.
+func (t Times) GetExpiryTime() time.Time { return time.Unix(t.Expiry, 0).UTC() }
 
 // Overlaps reports whether other is a different round that shares time with t.
 func (t Times) Overlaps(other Times) bool {

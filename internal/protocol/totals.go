@@ -67,7 +67,7 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: make([]int, len(r.Measurement.Distincts))}
 	layout := r.ComputeSumLayout()
 	for index, firstCounter := range layout.FirstCounters {
-		for _, word := range sum.Counters()[firstCounter:][:r.Measurement.Statistics[index].BinCount()] {
+		for _, word := range sum.Counters()[firstCounter:][:r.Measurement.Statistics[index].GetBinCount()] {
 			totals.Counters = append(totals.Counters, int64(word))
 		}
 	}

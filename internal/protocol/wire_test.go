@@ -29,7 +29,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	evidence := protocol.Evidence{Roster: peers.Roster, Proposal: peers.BuildProposal(round, nil), Aborts: peers.SignAborts(round.Scope, 1)}
 	for _, message := range []protocol.Message{
 		contribution.Report, &protocol.EnrollRequest{Enrollment: contribution.Enrollment}, &protocol.Status{Successors: peers.Chain},
-		&protocol.AdvanceResponse{Evidence: evidence, Release: new(protocol.Release)}, &protocol.SyncResponse{Outlines: make([]protocol.Outline, 2)},
+		&protocol.AdvanceResponse{Evidence: evidence, Release: new(protocol.Release)}, &protocol.SyncResponse{Inventories: make([]protocol.Inventory, 2)},
 	} {
 		f.Add(protocol.EncodeMessage(message))
 	}

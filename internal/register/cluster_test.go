@@ -154,7 +154,7 @@ func (r *run) GetUptime() time.Duration { return r.cluster.now }
 func (r *run) Random() uint64           { return r.cluster.random.Uint64() }
 func (r *run) Go(task func())           { r.schedule(r.cluster.taskDelay(), task) }
 func (r *run) Wake()                    { r.scheduleStep(0) }
-func (r *run) Fail(err error)           { panic(err) }
+func (r *run) Exit(err error)           { panic(err) }
 
 func (r *run) scheduleStep(delay time.Duration) {
 	at := r.cluster.now + delay

@@ -38,8 +38,8 @@ func (r *Register) join() {
 		}
 		r.recordDuration(r.env.GetUptime()-startUptime, answerCount == peerCount, nodes.reachableCount == peerCount)
 		version, latest, err := selectLatest(request.Known, known, responses)
-		switch isPreempted := r.isPreempted(request, responses); {
-		case !r.hasEnoughAnswers(answerCount, start):
+		switch isPreempted := r.recordPromises(request, responses); {
+		case !r.recordJoinAnswers(answerCount, start):
 			r.failAttempt(fmt.Errorf("%d of %d other nodes have answered the join of register %s: %w",
 				answerCount, peerCount, r.Name, cmp.Or(errors.Join(errs...), errors.New("a node has no address"))))
 		case isPreempted:
@@ -52,8 +52,8 @@ func (r *Register) join() {
 	})
 }
 
-// hasEnoughAnswers reports whether a join that began at start may end with the answers of answerCount peers.
-func (r *Register) hasEnoughAnswers(answerCount int, start time.Time) bool {
+// recordJoinAnswers records that answerCount peers have answered a join that began at start, and reports whether it may end.
+func (r *Register) recordJoinAnswers(answerCount int, start time.Time) (isSufficient bool) {
 	isDiskOlder := r.IsDiskOlder()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

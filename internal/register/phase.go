@@ -53,7 +53,7 @@ func (n nodeList) checkResponse(index int, response *protocol.RegisterResponse) 
 func (r *Register) runPhase(nodes nodeList, request *protocol.RegisterRequest, value Value, neededCount int, succeed func([]*protocol.RegisterResponse)) {
 	start, timeout := r.env.GetUptime(), r.getTimeout()
 	node.RequestQuorum(phaseRuntime{r.env, r, value}, nodes.endpoints, request, timeout, neededCount, nodes.checkResponse, func(responses []*protocol.RegisterResponse, err error) {
-		if r.isPreempted(request, responses) {
+		if r.recordPromises(request, responses) {
 			err = errPreempted
 		}
 		if neededCount > 0 {
@@ -81,8 +81,8 @@ func (r *Register) recordDuration(duration time.Duration, hasSucceeded, areNodes
 	switch {
 	case hasSucceeded:
 		// One long phase may have been a pause of this node.
-		r.latency = min(duration, 2*r.latency+maxTurn/turnPhaseCount)
-		r.timeout = min(max(minTimeout, turnPhaseCount*r.latency, r.timeout*7/8), maxTimeout)
+		r.latency = min(duration, 2*r.latency+maxBackoff/backoffPhaseCount)
+		r.timeout = min(max(minTimeout, backoffPhaseCount*r.latency, r.timeout*7/8), maxTimeout)
 	case !areNodesReachable:
 		r.timeout = minTimeout
 	case duration >= r.timeout:
@@ -90,8 +90,8 @@ func (r *Register) recordDuration(duration time.Duration, hasSucceeded, areNodes
 	}
 }
 
-// isPreempted reports whether a response promises another ballot than that of request, and remembers that ballot.
-func (r *Register) isPreempted(request *protocol.RegisterRequest, responses []*protocol.RegisterResponse) bool {
+// recordPromises remembers the ballots that responses promise, and reports whether one differs from that of request.
+func (r *Register) recordPromises(request *protocol.RegisterRequest, responses []*protocol.RegisterResponse) (isPreempted bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, response := range responses {

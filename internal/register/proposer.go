@@ -12,13 +12,13 @@ const (
 	// minTimeout also bounds the requests that accumulate for a silent replica.
 	minTimeout = 2 * time.Second
 	maxTimeout = 2 * time.Minute
-	// A turn is the time for which a proposer leaves another's ballot alone. It lasts about turnPhaseCount phases, and
-	// doubles with each failed attempt up to maxTurn.
-	minTurn        = 5 * time.Millisecond
-	maxTurn        = 500 * time.Millisecond
-	turnPhaseCount = 4
-	// maxYieldCount bounds the turns for which one attempt waits, so that two rivals cannot starve a third.
-	maxYieldCount = 2
+	// A backoff is the time for which a proposer leaves another's ballot alone. It lasts about backoffPhaseCount phases, and
+	// doubles with each failed attempt up to maxBackoff.
+	minBackoff        = 5 * time.Millisecond
+	maxBackoff        = 500 * time.Millisecond
+	backoffPhaseCount = 4
+	// maxBackoffCount bounds the backoffs for which one attempt waits, so that two proposers cannot starve a third.
+	maxBackoffCount = 2
 )
 
 var errPreempted = errors.New("a replica has promised a higher ballot")
@@ -42,10 +42,10 @@ type proposer struct {
 	// node sees. So the nodes' counters advance together, and a node that has missed ballots is seldom refused.
 	counterOffset uint64
 
-	// No attempt begins for turn after turnStart.
-	turnStart                time.Time
-	turn                     time.Duration
-	yieldCount, failureCount int
+	// No attempt begins for backoff after backoffStart.
+	backoffStart               time.Time
+	backoff                    time.Duration
+	backoffCount, failureCount int
 	// latency is the duration of the latest phase that succeeded.
 	latency, timeout time.Duration
 }
@@ -72,10 +72,10 @@ func (r *Register) Step(alarm *node.Alarm) {
 }
 
 func (r *Register) beginAttempt(alarm *node.Alarm) bool {
-	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !alarm.HasElapsed(r.turnStart, r.turn) {
+	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !alarm.PollElapsed(r.backoffStart, r.backoff) {
 		return false
 	}
-	r.isAttempting, r.yieldCount = true, 0
+	r.isAttempting, r.backoffCount = true, 0
 	change, version, base := r.change, r.version, r.base
 	switch {
 	case !r.isVoter:
@@ -88,20 +88,20 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 	return true
 }
 
-// yieldToRival follows a promise to another proposer.
-func (r *Register) yieldToRival() {
+// backOffAfterPreemption follows a promise to another proposer.
+func (r *Register) backOffAfterPreemption() {
 	if !r.isVoter || r.change != nil {
-		r.yieldCount++
+		r.backoffCount++
 	}
-	if r.yieldCount <= maxYieldCount {
-		r.yieldTurn()
+	if r.backoffCount <= maxBackoffCount {
+		r.startBackoff()
 	}
 }
 
-// yieldTurn delays the next attempt, so that another proposer can prepare and commit undisturbed.
-func (r *Register) yieldTurn() {
-	turn := max(turnPhaseCount*r.latency, min(max(turnPhaseCount*r.latency, minTurn)<<min(r.failureCount, 10), maxTurn))
-	r.turnStart, r.turn = r.env.Now(), turn+time.Duration(r.env.Random()%uint64(turn))
+// startBackoff delays the next attempt, so that another proposer can prepare and commit undisturbed.
+func (r *Register) startBackoff() {
+	backoff := max(backoffPhaseCount*r.latency, min(max(backoffPhaseCount*r.latency, minBackoff)<<min(r.failureCount, 10), maxBackoff))
+	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.Random()%uint64(backoff))
 }
 
 // observeBallot makes every later ballot of this node exceed ballot.
@@ -178,7 +178,7 @@ func (r *Register) failAttempt(err error) {
 	if !errors.Is(err, errPreempted) {
 		done = r.takeUpdate()
 	}
-	r.yieldTurn()
+	r.startBackoff()
 	r.version, r.base, r.isAttempting = protocol.RegisterVersion{}, Value{}, false
 	r.failureCount++
 	r.endDeletedUpdate()

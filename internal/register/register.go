@@ -120,7 +120,7 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 		r.promise = ballot
 		r.revision++
 		if ballot.Proposer != r.proposerID {
-			r.yieldToRival()
+			r.backOffAfterPreemption()
 		}
 	}
 	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, Promise: r.promise, Accepted: r.accepted}

@@ -160,7 +160,7 @@ func runWithLostMajority(seed uint64) error {
 	h.drawDelay = func(_, _ int) time.Duration { return h.drawDuration(10 * time.Millisecond) }
 	h.startAllNodes()
 	h.runFor(h.drawDuration(3 * time.Second))
-	survivor := h.random.IntN(4)
+	intactSlot := h.random.IntN(4)
 	for _, n := range h.nodes {
 		n.run = nil
 	}
@@ -168,7 +168,7 @@ func runWithLostMajority(seed uint64) error {
 	h.runFor(time.Second)
 	h.longest = nil
 	for slot := range h.nodes {
-		if slot == survivor {
+		if slot == intactSlot {
 			h.startNode(slot)
 			h.longest = h.nodes[slot].run.register.GetValue().ReadLog()
 		} else {

@@ -42,14 +42,14 @@ func (r *Register) openPageLog() map[codec.Digest][]byte {
 		digest := newPage(codec.Digest(record), record[digestSize:]).digest
 		records[digest], r.files.storedPages[digest] = bytes.Clone(record), true
 	})
-	r.env.Check(err)
+	r.env.ExitOnError(err)
 	return records
 }
 
 // loadReplica returns an empty replica if a file is missing or damaged.
 func (r *Register) loadReplica() replica {
 	var stored storedReplica
-	if !r.env.Load(replicaDirectory+"/"+r.Name, &stored) {
+	if !r.env.LoadOrExit(replicaDirectory+"/"+r.Name, &stored) {
 		return replica{}
 	}
 	value := Value{Head: stored.Head, pages: make([]page, stored.Pages.Count), tail: stored.Tail}
@@ -102,7 +102,7 @@ func (r *Register) writeLatestReplica() (_ []func(bool), isStored bool) {
 	}
 	if value := latest.value; isChanged {
 		r.writePages(value)
-		r.env.Save(replicaDirectory+"/"+r.Name, storedReplica{latest.promise, latest.accepted, latest.hasJoined, value.Head, value.getEnd(), value.tail})
+		r.env.SaveOrExit(replicaDirectory+"/"+r.Name, storedReplica{latest.promise, latest.accepted, latest.hasJoined, value.Head, value.getEnd(), value.tail})
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -130,7 +130,7 @@ func (r *Register) writePages(value Value) {
 	}
 	if len(records) > 0 {
 		_, err := r.files.pageLog.Append(records)
-		r.env.Check(err)
+		r.env.ExitOnError(err)
 	}
 }
 
@@ -142,10 +142,10 @@ func (r *Register) Delete() {
 	r.mutex.Unlock()
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
-	r.env.Delete(replicaDirectory + "/" + r.Name)
+	r.env.DeleteOrExit(replicaDirectory + "/" + r.Name)
 	if r.files.pageLog != nil {
-		r.env.Check(r.files.pageLog.Close())
-		r.env.Delete(pageDirectory + "/" + r.Name)
+		r.env.ExitOnError(r.files.pageLog.Close())
+		r.env.DeleteOrExit(pageDirectory + "/" + r.Name)
 	}
 }
 

@@ -91,8 +91,8 @@ func (r *Relay) restore() {
 	r.observeClock()
 	schedule := r.loadSchedule()
 	r.updateChain()
-	r.overlap.isSaved = r.env.Load(SourceCountName, &r.overlap.sourceCount)
-	for _, name := range r.env.ListFiles(reportDirectory) {
+	r.overlap.isSaved = r.env.LoadOrExit(SourceCountName, &r.overlap.sourceCount)
+	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
 		r.restoreReport(reportDirectory + "/" + name)
 	}
 	r.resume()
@@ -124,7 +124,7 @@ func (r *Relay) restoreRound(record *roundRecord) *roundState {
 // restoreReport deletes a file that it cannot use.
 func (r *Relay) restoreReport(name string) {
 	var record roundRecord
-	if r.env.Load(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
+	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
 		if round := r.restoreRound(&record); round != nil {
 			round.Phase, round.enrollment, round.report, round.isReportSaved = sealed, &record.Enrollment, record.Report, true
 			return
@@ -136,7 +136,7 @@ func (r *Relay) restoreReport(name string) {
 // resume continues from the checkpoint, if there is one, and removes it before any tick arrives.
 func (r *Relay) resume() {
 	var record checkpointRecord
-	if !r.env.Load(checkpointName, &record) || record.Relay != r.env.Key.Public() {
+	if !r.env.LoadOrExit(checkpointName, &record) || record.Relay != r.env.Key.Public() {
 		return
 	}
 	now := r.env.Now()
@@ -159,7 +159,7 @@ func (r *Relay) resume() {
 	}
 	// The sources filed their ticks by a clock with that offset until an unknown moment of the downtime.
 	r.chargeRounds(now.Add(max(record.Offset, 0)), record.Offset.Abs(), (*clockError).raiseOffset)
-	r.env.Delete(checkpointName)
+	r.env.DeleteOrExit(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")
 }
 

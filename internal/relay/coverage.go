@@ -110,8 +110,8 @@ func (r *Relay) explainMissingTicks(round *roundState, now time.Time) string {
 	return ""
 }
 
-// explainWait is explainMissingTicks for a round that has ended, which also needs the ticks of the connected sources.
-func (r *Relay) explainWait(round *roundState, now time.Time) string {
+// explainPendingTicks is explainMissingTicks for a round that has ended, which also needs the ticks of the connected sources.
+func (r *Relay) explainPendingTicks(round *roundState, now time.Time) string {
 	for _, source := range r.sources.Known {
 		if source.isRunning() && source.Cursor < round.Times.End-1 {
 			return fmt.Sprintf("a source has not yet sent its ticks after %s", formatTick(source.Cursor))
@@ -140,7 +140,7 @@ func (r *Relay) checkBlockedSources(round *roundState, alarm *node.Alarm) {
 		round.blockedAt = time.Time{}
 	case round.blockedAt.Before(r.interruptedAt) || round.blockedAt.After(alarm.Now):
 		round.blockedAt = alarm.Now
-	case alarm.IsDue(round.blockedAt.Add(2 * round.computeReconnectDelay())):
+	case alarm.PollDeadline(round.blockedAt.Add(2 * round.computeReconnectDelay())):
 		r.giveUp(round, countsIncomplete, "%s", reason)
 	}
 }

@@ -176,7 +176,7 @@ func TestBatchModeTakesTimeWithoutSourceForEmpty(t *testing.T) {
 	f.requireCounts(5, 0, 0)
 }
 
-func TestSourceLearnsThatHandFeedingIsNotCounted(t *testing.T) {
+func TestSourceLearnsThatABatchWithoutADaemonIsNotCounted(t *testing.T) {
 	const advice = `source_mode = "batch"`
 	for _, second := range []float64{0, 30} {
 		f := newDescribedFixture(t, relay.ContinuousMode)

@@ -22,7 +22,7 @@ func (r *Relay) updateChain() {
 
 func (r *Relay) adoptSuccessors(successors []*network.Generation) (isChanged bool) {
 	for _, successor := range successors {
-		if successor == nil || successor.VerifyEndorsements(r.chain.Latest()) != nil {
+		if successor == nil || successor.VerifyEndorsements(r.chain.GetLatest()) != nil {
 			continue
 		}
 		if extended, err := r.chain.Append(successor); err == nil {
@@ -39,7 +39,7 @@ func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles 
 		verified, err := protocol.VerifyDescriptor(r.chain, signed)
 		if r.descriptorError = err; err != nil {
 			r.env.Logger.Error("refusing a descriptor", "error", err)
-		} else if verified.IsCurrentVersion() && r.env.Now().Before(verified.Times.EndTime()) && r.adoptDescriptor(verified, roles[index]) {
+		} else if verified.IsCurrentVersion() && r.env.Now().Before(verified.Times.GetEndTime()) && r.adoptDescriptor(verified, roles[index]) {
 			isChanged = true
 		}
 	}

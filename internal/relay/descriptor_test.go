@@ -85,7 +85,7 @@ func TestRelayRequiresEveryEndorsement(t *testing.T) {
 		partial.Endorsements = slices.Clone(successor.Endorsements)
 		partial.Endorsements[index] = nil
 		f.tally.news.Successors = []*network.Generation{nil, &partial}
-		if f.offerDescriptor(signed) || f.tally.latestPoll.Network != f.Chain[0].Digest() {
+		if f.offerDescriptor(signed) || f.tally.latestPoll.Network != f.Chain[0].ComputeDigest() {
 			t.Fatalf("the relay followed a successor without endorsement %d", index)
 		}
 	}

@@ -153,7 +153,7 @@ func (f *fixture) readReport(roundIndex int) vector.Vector {
 		return vector.Vector{}
 	}
 	assert.RequireNoError(f.t, round.VerifyReport(nodetest.GetRelayKey(0).Public(), report))
-	enrollment := f.tally.enrollments[slices.IndexFunc(f.tally.enrollments, func(e protocol.Enrollment) bool { return e.Header.Digest() == report.Enrollment })]
+	enrollment := f.tally.enrollments[slices.IndexFunc(f.tally.enrollments, func(e protocol.Enrollment) bool { return e.Header.ComputeDigest() == report.Enrollment })]
 	plain := f.RemoveMasks(f.t, round, &nodetest.Contribution{Enrollment: enrollment, Report: report})
 	if plain.ComputeResidue() != (vector.Residue{}) {
 		f.t.Fatal("the unmasked report fails its checksum")

@@ -23,7 +23,7 @@ func (r *Relay) GetHealth() node.Health {
 	addProblem := func(kind node.ProblemKind, action, format string, arguments ...any) {
 		health.Problems = append(health.Problems, node.Problem{Kind: kind, Description: fmt.Sprintf(format, arguments...), Action: action})
 	}
-	next := slices.IndexFunc(r.rounds, func(round *roundState) bool { return now.Before(round.Times.EndTime()) })
+	next := slices.IndexFunc(r.rounds, func(round *roundState) bool { return now.Before(round.Times.GetEndTime()) })
 	awaitsApproval := next < 0 && slices.ContainsFunc(r.links, func(l *link) bool {
 		return l.LastError == nil && l.awaitsApproval || errors.Is(l.LastError, node.ErrKeyNotListed)
 	})
@@ -78,7 +78,7 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 		return node.NoSource, fmt.Sprintf("%s while %d of %d sources are connected", prefix, runningCount, requiredCount), r.adviseOnSources()
 	case round.Phase.isGivenUp():
 		return node.RoundIncomplete, prefix + ", because " + reason,
-			cmp.Or(advice, "keep the relay and its source running") + "; the next round starts at " + round.Times.EndTime().Format(time.RFC3339)
+			cmp.Or(advice, "keep the relay and its source running") + "; the next round starts at " + round.Times.GetEndTime().Format(time.RFC3339)
 	case reason != "":
 		return node.RoundIncomplete, prefix + " while " + reason, cmp.Or(advice, "if that source was killed, start it again, and stop it cleanly in future")
 	case now.Before(round.ID.Time()):
@@ -91,10 +91,10 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 	progress := node.RoundProgress{ID: round.ID.String(), State: "closing"}
 	if now.Before(round.ID.Time()) {
 		progress.State = "scheduled"
-	} else if now.Before(round.Times.EndTime()) {
+	} else if now.Before(round.Times.GetEndTime()) {
 		progress.State = "counting"
 	}
-	switch enrollTime := round.EnrollTime().Add(round.enrollDelay); {
+	switch enrollTime := round.GetEnrollTime().Add(round.enrollDelay); {
 	case round.Phase.isGivenUp() && progress.State == "closing":
 		progress.Detail = "given up, and the result shows whether the tally had a report: " + round.Exclusion
 	case round.Phase.isGivenUp():
@@ -102,7 +102,7 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 	case round.Phase == described && now.Before(enrollTime):
 		progress.Detail = "enrolls at " + enrollTime.Format(time.RFC3339)
 	case round.Phase == counting && progress.State == "closing":
-		progress.Detail = "not sealed: " + cmp.Or(r.explainWait(round, now), "waiting for late sources, the collectors' time or the sealing time")
+		progress.Detail = "not sealed: " + cmp.Or(r.explainPendingTicks(round, now), "waiting for late sources, the collectors' time or the sealing time")
 	default:
 		progress.Detail = phaseDetails[round.Phase]
 	}

@@ -85,7 +85,7 @@ func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
 // stepLink keeps a long poll running at the node in use, and probes it if the poll's request or answer is outdated.
 func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
 	probes := l.Step(alarm, l.findWaitStart(), !slices.ContainsFunc(l.rounds, func(round *roundState) bool { return r.selectRequest(round, alarm) != noRequest }))
-	if l.Address != "" && alarm.HasElapsed(l.answeredAt, minPollInterval) {
+	if l.Address != "" && alarm.PollElapsed(l.answeredAt, minPollInterval) {
 		if l.poll == nil {
 			l.poll = r.requestStatus(l, l.Address, false)
 		}
@@ -106,7 +106,7 @@ func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
 
 func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.StatusRequest {
 	l.heldRounds = r.listHeldRounds(l)
-	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.Latest().Digest()}
+	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.GetLatest().ComputeDigest()}
 	timeout, holdTimeout, sentAt := idlePollTimeout, idlePollTimeout, r.env.GetUptime()
 	if len(l.rounds) > 0 {
 		// The tally's status changes at least once per round.
@@ -153,7 +153,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 			if l.ChooseAddress(round.Round, 0) == l.Address {
 				r.applyRoundStatus(round, roundStatus, status.Incarnation)
 			}
-		case l.answeredAt.Before(round.Times.EndTime()):
+		case l.answeredAt.Before(round.Times.GetEndTime()):
 			r.giveUp(round, roundRejected, "the collectors have closed it")
 		default:
 			r.dropRound(round)

@@ -71,7 +71,7 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 	}
 	round.Exclusion = fmt.Sprintf(format, arguments...)
 	if round.report != nil {
-		r.env.Delete(formatReportName(round.ID))
+		r.env.DeleteOrExit(formatReportName(round.ID))
 	}
 	round.masked, round.classifier, round.report = vector.Vector{}, nil, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)

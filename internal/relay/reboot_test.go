@@ -28,7 +28,7 @@ func TestShippedScheduleCountsBothRoundsAroundATenMinuteReboot(t *testing.T) {
 	f.startRelay()
 	f.startDaemon()
 	for index, expected := range []int64{roundSeconds, roundSeconds - downSeconds} {
-		f.advanceTo(f.rounds[index].ReportDeadline().Sub(roundID.Time()).Seconds())
+		f.advanceTo(f.rounds[index].GetReportDeadline().Sub(roundID.Time()).Seconds())
 		if report := f.readReport(index); !report.IsAllocated() || int64(report.Counters()[0]) != expected {
 			t.Errorf("round %d has no report of %d streams at its deadline: %+v", index, expected, f.relay.GetHealth())
 		}

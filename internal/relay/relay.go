@@ -93,7 +93,7 @@ func (r *Relay) Step() time.Time {
 	// A wall clock that may be ahead of the collectors' time must not make the relay forget its chains.
 	lead := max(r.clock.wall.Sub(cmp.Or(r.clock.earliest, r.clock.wall)), 0)
 	for _, round := range slices.Clone(r.rounds) {
-		if alarm.IsDue(round.Times.ExpiryTime().Add(lead)) {
+		if alarm.PollDeadline(round.Times.GetExpiryTime().Add(lead)) {
 			r.dropRound(round)
 		}
 	}

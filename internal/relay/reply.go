@@ -63,7 +63,7 @@ func (r *Relay) buildBye(source *sourceState) tick.Bye {
 	if reason, _ := r.explainUncounted(source, last); reason != "" {
 		return tick.Bye{Reason: reason}
 	}
-	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.EndTime()) > round.getAllowance() {
+	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.GetEndTime()) > round.getAllowance() {
 		const format = "round %s counts only if a daemon connects within max_source_gap (%s); %s"
 		return tick.Bye{Counted: !source.IsBatch, Reason: fmt.Sprintf(format, round.ID, round.getAllowance(), r.adviseOnSources())}
 	}

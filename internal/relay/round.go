@@ -76,37 +76,37 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase.isCounting() {
 		r.checkBlockedSources(round, alarm)
 	}
-	if round.needsVector() && r.isEnrollmentDue(round, alarm) && round.maskRetry.Begin(alarm) {
+	if round.needsVector() && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
 		r.createVectorAhead(round)
 	}
-	if round.Phase == counting && r.isSealDue(round, alarm) {
+	if round.Phase == counting && r.pollSealTime(round, alarm) {
 		round.report, round.classifier = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes()), nil
 		round.applyTransition(vectorSealed)
 	}
-	if round.isReportSaveDue(alarm) {
+	if round.pollReportSaveTime(alarm) {
 		r.saveReport(round)
 	}
 }
 
-// isEnrollmentDue requires a source, because a forgotten copy of the relay would otherwise win every round.
-func (r *Relay) isEnrollmentDue(round *roundState, alarm *node.Alarm) bool {
+// pollEnrollmentTime requires a source, because a forgotten copy of the relay would otherwise win every round.
+func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
 	hasSource := r.sources.countCovering() > 0 || r.options.SourceMode == BatchMode && r.sources.HasHadSource
-	return round.HasTicks || alarm.IsDue(round.EnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
+	return round.HasTicks || alarm.PollDeadline(round.GetEnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
 }
 
-// isSealDue reports whether the round has ended, is covered, and has passed a reading of the collectors' time.
+// pollSealTime reports whether the round has ended, is covered, and has passed a reading of the collectors' time.
 //
 // The time that a source needs for its last tick depends on its events, so the relay seals only on a grid of a
 // hundredth of the grace period, which hides that time from the tally.
-func (r *Relay) isSealDue(round *roundState, alarm *node.Alarm) bool {
-	end, grace := round.Times.EndTime(), round.Measurement.Schedule.ReportGrace
+func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
+	end, grace := round.Times.GetEndTime(), round.Measurement.Schedule.ReportGrace
 	// A source that has only just started may still be connecting: after an interruption of the relay, and
 	// whenever one was missing at the round's end.
 	waitFrom := r.interruptedAt
 	if waitFrom.Before(end) && r.sources.countRunningAt(round.Times.End) < r.computeRequiredSourceCount() {
 		waitFrom = end
 	}
-	if !alarm.IsDue(end) || r.explainWait(round, alarm.Now) != "" || !alarm.HasElapsed(waitFrom, round.computeReconnectDelay()) {
+	if !alarm.PollDeadline(end) || r.explainPendingTicks(round, alarm.Now) != "" || !alarm.PollElapsed(waitFrom, round.computeReconnectDelay()) {
 		round.sealAt = time.Time{}
 		return false
 	}
@@ -114,24 +114,24 @@ func (r *Relay) isSealDue(round *roundState, alarm *node.Alarm) bool {
 		slot := max(grace/100, time.Millisecond)
 		round.sealAt = end.Add(alarm.Now.Sub(end).Truncate(slot) + slot + round.reportDelay)
 	}
-	return alarm.IsDue(round.sealAt) && round.timeRequestCount == 0
+	return alarm.PollDeadline(round.sealAt) && round.timeRequestCount == 0
 }
 
-// isReportSaveDue reports whether a sealed report is overdue, or its round is. Most reports are confirmed and
+// pollReportSaveTime reports whether a sealed report is overdue, or its round is. Most reports are confirmed and
 // published long before that, and never touch the disk. See journal/relay-writes.md.
-func (round *roundState) isReportSaveDue(alarm *node.Alarm) bool {
+func (round *roundState) pollReportSaveTime(alarm *node.Alarm) bool {
 	if round.report == nil || round.isReportSaved {
 		return false
 	}
 	grace := round.Measurement.Schedule.ReportGrace
-	return round.Phase == sealed && alarm.IsDue(round.sealAt.Add(grace/2)) || alarm.IsDue(round.ReportDeadline().Add(grace))
+	return round.Phase == sealed && alarm.PollDeadline(round.sealAt.Add(grace/2)) || alarm.PollDeadline(round.GetReportDeadline().Add(grace))
 }
 
-// isTimeReadingDue reports whether to read the collectors' time for the seal. A relay whose report is delayed reads it
+// pollClockReadingTime reports whether to read the collectors' time for the seal. A relay whose report is delayed reads it
 // just before the seal, so that both requests use one socket and one of the node's upload slots.
-func (round *roundState) isTimeReadingDue(alarm *node.Alarm) bool {
+func (round *roundState) pollClockReadingTime(alarm *node.Alarm) bool {
 	if round.reportDelay == 0 {
-		return alarm.IsDue(round.Times.EndTime())
+		return alarm.PollDeadline(round.Times.GetEndTime())
 	}
-	return !round.sealAt.IsZero() && alarm.IsDue(round.sealAt)
+	return !round.sealAt.IsZero() && alarm.PollDeadline(round.sealAt)
 }

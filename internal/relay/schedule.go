@@ -41,10 +41,10 @@ type scheduleWriter struct {
 }
 
 func (r *Relay) loadSchedule() (latest scheduleRecord) {
-	r.env.Load(scheduleName, &latest)
+	r.env.LoadOrExit(scheduleName, &latest)
 	log, err := r.env.Store.OpenLog(scheduleLogName, func(_ int64, data []byte) {
 		var record scheduleRecord
-		r.env.Check(codec.Decode(data, &record))
+		r.env.ExitOnError(codec.Decode(data, &record))
 		if record.Sequence > latest.Sequence {
 			latest = record
 		}
@@ -61,7 +61,7 @@ func (r *Relay) saveSchedule() {
 	r.schedule.sequence++
 	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, Memberships: r.memberships}
 	for _, round := range r.rounds {
-		if r.env.Now().Before(round.Times.EndTime()) {
+		if r.env.Now().Before(round.Times.GetEndTime()) {
 			record.Descriptors, record.Roles = append(record.Descriptors, round.Signed), append(record.Roles, round.Roles)
 		}
 	}

@@ -90,7 +90,7 @@ func BenchmarkSocketEvents(b *testing.B) {
 	f.rounds[0] = f.SignRound(b, f.DraftDescriptor(b, roundID))
 	f.offerDescriptor(f.rounds[0].Signed)
 	f.sendBatch(0)
-	f.advanceBy(f.rounds[0].Times.EndTime().Sub(f.now) - time.Second)
+	f.advanceBy(f.rounds[0].Times.GetEndTime().Sub(f.now) - time.Second)
 	lines, circuitCount := generateEvents(eventsPerTick)
 	tickCount := int64(b.N+eventsPerTick-1) / eventsPerTick
 	b.ReportAllocs()

@@ -33,7 +33,7 @@ func TestReportIsDelayedAsAnnouncedUpToHalfOfTheGracePeriod(t *testing.T) {
 			t.Errorf("announced %s: the relay read the time before its delay of %s", announced, expected)
 		}
 		f.requireCounts(60)
-		if delay := f.tally.confirmedAt[roundID].Sub(f.rounds[0].Times.EndTime()); delay < expected || delay > expected+4*timeStep {
+		if delay := f.tally.confirmedAt[roundID].Sub(f.rounds[0].Times.GetEndTime()); delay < expected || delay > expected+4*timeStep {
 			t.Errorf("announced %s: the report came after %s, expected %s", announced, delay, expected)
 		}
 	}
@@ -41,7 +41,7 @@ func TestReportIsDelayedAsAnnouncedUpToHalfOfTheGracePeriod(t *testing.T) {
 
 func TestEnrollmentIsDelayedAsAnnounced(t *testing.T) {
 	f := newAdmissionFixture(t, &protocol.Admission{Enrollment: 2 * time.Second})
-	enrollSecond := f.rounds[1].EnrollTime().Sub(roundID.Time()).Seconds()
+	enrollSecond := f.rounds[1].GetEnrollTime().Sub(roundID.Time()).Seconds()
 	for index, second := range []float64{enrollSecond + 0.9, enrollSecond + 1.1} {
 		if f.advanceTo(second); len(f.tally.chains[f.rounds[1].ID]) != index {
 			t.Errorf("at second %g the relay has %d enrollments, expected %d", second, len(f.tally.chains[f.rounds[1].ID]), index)

@@ -60,7 +60,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 	case phase == refused && r.sources.hasSourceIn(round):
 		return conflictRequest
 	case round.enrollment == nil:
-	case phase.isCounting() && round.timeRequestCount > 0 && round.isTimeReadingDue(alarm):
+	case phase.isCounting() && round.timeRequestCount > 0 && round.pollClockReadingTime(alarm):
 		return timeRequest
 	case phase.awaitsKeepers() || round.submission.needsEnrollment && !phase.isGivenUp():
 		return enrollRequest
@@ -86,10 +86,10 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 	stallTimeout := max(round.Measurement.Schedule.ReportGrace/3, minStallTimeout)
 	switch {
 	case target.kind == noRequest:
-	case round.TallyNodeCount > 1 && alarm.HasElapsed(s.targetedAt, stallTimeout):
+	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.targetedAt, stallTimeout):
 		s.targetedAt = alarm.Now
 		r.avoidNode(l, round, errors.New("the node leaves a request unconfirmed"))
-	case (alarm.Now.Before(s.sentAt) || alarm.IsDue(s.notBefore)) && s.retry.Begin(alarm):
+	case (alarm.Now.Before(s.sentAt) || alarm.PollDeadline(s.notBefore)) && s.retry.Begin(alarm):
 		s.sentAt = alarm.Now
 		r.sendRequest(l, round, alarm.Now)
 	}
@@ -112,7 +112,7 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	case enrollRequest:
 		// The answer waits for the keepers. At the round's end the request for the time supersedes it.
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed}
-		callTally(r, l, round, request, max(round.Times.EndTime().Sub(now), 0)+timeout, func(*protocol.Confirmation) {
+		callTally(r, l, round, request, max(round.Times.GetEndTime().Sub(now), 0)+timeout, func(*protocol.Confirmation) {
 			s.needsEnrollment = false
 			round.applyTransition(enrollmentHeld)
 		})

@@ -91,11 +91,11 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 			return nil
 		}
 		header := &request.Enrollment.Header
-		merged, isHeld := m.chains[request.Round].Merge(protocol.NewChain(header, header.Digest()))
+		merged, isHeld := m.chains[request.Round].Merge(protocol.NewChain(header, header.ComputeDigest()))
 		if !isHeld {
 			return protocol.Refuse(protocol.Conflict, "another chain")
 		}
-		m.chains[request.Round], m.enrollments, node.tags = merged, append(m.enrollments, request.Enrollment), append(node.tags, header.Digest())
+		m.chains[request.Round], m.enrollments, node.tags = merged, append(m.enrollments, request.Enrollment), append(node.tags, header.ComputeDigest())
 	case *protocol.Report:
 		switch {
 		case node.reportRefusal != nil:

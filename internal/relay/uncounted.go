@@ -19,7 +19,7 @@ func (r *Relay) saveUncountedTick(last int64) {
 // restoreUncountedTick makes the relay give up any round that it adopts and that starts by the saved tick. A tick that
 // is ahead of the clock counts as the current one.
 func (r *Relay) restoreUncountedTick() {
-	if r.env.Load(uncountedTickName, &r.uncountedTick) {
+	if r.env.LoadOrExit(uncountedTickName, &r.uncountedTick) {
 		r.uncountedTick = min(r.uncountedTick, r.env.Now().Unix())
 		r.sources.ForgottenThrough = max(r.sources.ForgottenThrough, r.uncountedTick)
 	}

@@ -64,7 +64,7 @@ func TestSeriesFormatsAgree(t *testing.T) {
 		outputs[format] = output
 	}
 	for _, expected := range []string{
-		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false,,,\n", publication.Round.Noise.Sigma(0, 9+4*1)),
+		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false,,,\n", publication.Round.Noise.ComputeSigma(0, 9+4*1)),
 		",0.9,-10,counter,", ",0,0.9,,lower_bound,published,,false,,,\n", ",1,,distinct,published,,false,,,\n",
 		"\n20250107T000000Z,2025-01-07T00:00:00Z,,,,,,,missing,aborted,\"'=key \"\"lost\"\", [2J\",,,,\n",
 		"\n20250108T000000Z,2025-01-08T00:00:00Z,,,,,,,missing,not_run,", "never started; keeper-2 did not answer",
@@ -82,7 +82,7 @@ func TestSeriesFormatsAgree(t *testing.T) {
 	var objects []map[string]any
 	decoder := json.NewDecoder(strings.NewReader(outputs[results.FormatJSON]))
 	decoder.UseNumber()
-	expectedCount := 2*(collector.Measurement.CounterCount()+1) + 2
+	expectedCount := 2*(collector.Measurement.GetCounterCount()+1) + 2
 	if err := errors.Join(err, decoder.Decode(&objects)); err != nil || len(objects) != expectedCount || len(records) != expectedCount+1 {
 		t.Fatalf("%d JSON objects and %d CSV lines, expected %d rows: %v", len(objects), len(records), expectedCount, err)
 	}
@@ -146,9 +146,9 @@ func TestSeriesReportsAbsentStatistics(t *testing.T) {
 }
 
 func TestClientRejectsOtherNetwork(t *testing.T) {
-	collector, impostor := webtest.NewCollector(2, 10), webtest.NewCollector(3, 10)
-	impostor.Publish(t, firstRound, protocoltest.Outcome{})
-	client := newClient(t, impostor.StartServer(t), collector)
+	collector, otherCollector := webtest.NewCollector(2, 10), webtest.NewCollector(3, 10)
+	otherCollector.Publish(t, firstRound, protocoltest.Outcome{})
+	client := newClient(t, otherCollector.StartServer(t), collector)
 	_, err := client.FetchLatestResult(t.Context())
 	assert.ExpectError(t, err, "result of round 20250106T000000Z is invalid")
 	_, err = client.FetchSummary(t.Context(), firstRound)

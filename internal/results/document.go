@@ -55,7 +55,7 @@ type DocumentDistinct struct {
 func (v *View) BuildDocument() *Document {
 	budget := v.Round.Measurement.Privacy
 	document := &Document{
-		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.EndTime(),
+		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.GetEndTime(),
 		Epsilon: budget.Epsilon.Float(), Delta: budget.Delta.Float(), TotalEpsilon: v.ComputeTotalEpsilon(),
 		Coverage: DocumentCoverage{v.ComputeCoverage(roster.Guard), v.ComputeCoverage(roster.Exit)},
 		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{},

@@ -64,9 +64,9 @@ func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
 	return v.writeTable(output, showsAllBins)
 }
 
-// tidyEncoder writes the same columns as CSV or as JSON objects. A decade has 7 million rows, so it encodes the
+// columnEncoder writes the same columns as CSV or as JSON objects. A decade has 7 million rows, so it encodes the
 // cells that a statistic's rows share once, and appends only bin and values per row.
-type tidyEncoder struct {
+type columnEncoder struct {
 	header, separator, footer string
 	// labels has the text before each of the 15 cells, and then the end of the row.
 	labels [16]string
@@ -78,13 +78,13 @@ type tidyEncoder struct {
 // CSVHeader is the first line of every CSV file. New columns go last, because programs may read by position.
 const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible,network_estimate,network_low,network_high\n"
 
-var csvEncoder = &tidyEncoder{
+var csvEncoder = &columnEncoder{
 	header:       CSVHeader,
 	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
 	appendQuoted: appendCSVCell,
 }
 
-var jsonEncoder = &tidyEncoder{
+var jsonEncoder = &columnEncoder{
 	header: "[", separator: ",", footer: "\n]\n", null: "null",
 	labels: [...]string{",\n" + `{"round":`, `,"start":`, `,"statistic":`, `,"bin":`, `,"value":`, `,"sigma":`,
 		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, `,"implausible":`,
@@ -92,19 +92,19 @@ var jsonEncoder = &tidyEncoder{
 	appendQuoted: appendJSONString,
 }
 
-func (e *tidyEncoder) getFraming() (header, separator, footer string) {
+func (e *columnEncoder) getFraming() (header, separator, footer string) {
 	return e.header, e.separator, e.footer
 }
 
 // appendCells appends text cells from the column with index firstColumn on, and the label that follows them.
-func (e *tidyEncoder) appendCells(text []byte, firstColumn int, cells ...string) []byte {
+func (e *columnEncoder) appendCells(text []byte, firstColumn int, cells ...string) []byte {
 	for index, cell := range cells {
 		text = e.appendQuoted(append(text, e.labels[firstColumn+index]...), cell)
 	}
 	return append(text, e.labels[firstColumn+len(cells)]...)
 }
 
-func (e *tidyEncoder) appendRound(text []byte, view *View) []byte {
+func (e *columnEncoder) appendRound(text []byte, view *View) []byte {
 	for index := range view.Statistics {
 		text = e.appendStatistic(text, view, &view.Statistics[index], "")
 	}
@@ -112,7 +112,7 @@ func (e *tidyEncoder) appendRound(text []byte, view *View) []byte {
 }
 
 // appendStatistic appends the row of selectedBin, or of every bin if it is empty.
-func (e *tidyEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBin string) []byte {
+func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBin string) []byte {
 	beforeBin := e.appendCells(nil, 0, view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339), statistic.Name)
 	afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
 	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, "")
@@ -132,7 +132,7 @@ func (e *tidyEncoder) appendStatistic(text []byte, view *View, statistic *Statis
 	return text
 }
 
-func (e *tidyEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
+func (e *columnEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
 	text = append(e.appendCells(text, 0, entry.ID, entry.Start.Format(time.RFC3339), "", ""), e.null...)
 	for _, label := range e.labels[5:8] {
 		text = append(append(text, label...), e.null...)
@@ -141,7 +141,7 @@ func (e *tidyEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
 	return e.appendNetworkCells(append(append(text, e.null...), e.labels[12]...), estimate.Interval{}, false)
 }
 
-func (e *tidyEncoder) appendInteger(text []byte, value int64, isPresent bool) []byte {
+func (e *columnEncoder) appendInteger(text []byte, value int64, isPresent bool) []byte {
 	if !isPresent {
 		return append(text, e.null...)
 	}
@@ -149,7 +149,7 @@ func (e *tidyEncoder) appendInteger(text []byte, value int64, isPresent bool) []
 }
 
 // appendNetworkCells appends the last three cells and the end of the row.
-func (e *tidyEncoder) appendNetworkCells(text []byte, network estimate.Interval, isPresent bool) []byte {
+func (e *columnEncoder) appendNetworkCells(text []byte, network estimate.Interval, isPresent bool) []byte {
 	for index, value := range [...]int64{network.Value, network.Low, network.High} {
 		text = append(e.appendInteger(text, value, isPresent), e.labels[13+index]...)
 	}

@@ -54,7 +54,7 @@ func (s *Statistic) ListBins() []string {
 	if s.Counter == nil {
 		return []string{""}
 	}
-	return s.Counter.BinNames()
+	return s.Counter.ListBinNames()
 }
 
 // GetRole returns the role whose relays see the statistic's events, or 0 for all relays.

@@ -90,7 +90,7 @@ func (v *View) DescribeRound() string {
 	var text strings.Builder
 	budget := v.Round.Measurement.Privacy
 	fmt.Fprintf(&text, "Round     %s of %s, %s to %s\n", v.Round.ID, v.Round.Network.Name,
-		v.Round.ID.Time().Format(time.RFC3339), v.Round.Times.EndTime().Format(time.RFC3339))
+		v.Round.ID.Time().Format(time.RFC3339), v.Round.Times.GetEndTime().Format(time.RFC3339))
 	fmt.Fprintf(&text, "Privacy   epsilon %g and delta %g for the counters; epsilon %g with the distinct counts\n",
 		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
 	fmt.Fprintf(&text, "Included  %d of %d relays: %s, %s\n", v.Totals.IncludedCount,

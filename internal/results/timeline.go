@@ -38,7 +38,7 @@ type RoundEntry struct {
 
 // NewRoundEntry returns the entry of the round with the given times.
 func NewRoundEntry(times protocol.Times, state, reason string) RoundEntry {
-	return RoundEntry{ID: times.ID.String(), Start: times.ID.Time(), End: times.EndTime(), State: state, Reason: reason}
+	return RoundEntry{ID: times.ID.String(), Start: times.ID.Time(), End: times.GetEndTime(), State: state, Reason: reason}
 }
 
 // RoundID returns the ID that follows from Start.

@@ -130,7 +130,9 @@ func ParseStoredResult(chain network.Chain, data []byte) (*View, error) {
 }
 
 // ComputeTotalEpsilon returns the sum of the counters' epsilon and that of each distinct count.
-func (v *View) ComputeTotalEpsilon() float64 { return privacy.TotalEpsilon(&v.Round.Measurement) }
+func (v *View) ComputeTotalEpsilon() float64 {
+	return privacy.ComputeTotalEpsilon(&v.Round.Measurement)
+}
 
 // FindStatistic returns the statistic or distinct count with the given name, or nil.
 func (v *View) FindStatistic(name string) *Statistic {

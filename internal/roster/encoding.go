@@ -52,8 +52,8 @@ func (r *Roster) MarshalCBOR() (data []byte, err error) {
 	return data, nil
 }
 
-// Digest returns the digest of the canonical encoding.
-func (r *Roster) Digest() codec.Digest {
+// ComputeDigest returns the digest of the canonical encoding.
+func (r *Roster) ComputeDigest() codec.Digest {
 	hash := sha256.New()
 	for chunk := range r.EncodeChunks {
 		hash.Write(chunk)

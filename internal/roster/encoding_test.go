@@ -28,7 +28,7 @@ func generateBoundaryRoster() *Roster {
 func TestEncodingEqualsReflectedEncoding(t *testing.T) {
 	for _, roster := range []*Roster{{}, generateBoundaryRoster(), generateRoster(300)} {
 		expected := codec.Encode((*reflectedRoster)(roster))
-		if !bytes.Equal(codec.Encode(roster), expected) || roster.Digest() != codec.HashBytes(expected) {
+		if !bytes.Equal(codec.Encode(roster), expected) || roster.ComputeDigest() != codec.HashBytes(expected) {
 			t.Errorf("the encoding or digest of %d relays differs from the reflected one", len(roster.Relays))
 		}
 		var decoded Roster

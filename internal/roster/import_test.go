@@ -66,7 +66,7 @@ func TestImportMergesOperatorsAndSplitsNone(t *testing.T) {
 	}
 	slices.Reverse(rows)
 	reversed, _ := importRows(rows)
-	if parsed, err := Parse("r.csv", writeText(t, reversed)); err != nil || parsed.Digest() != imported.Digest() {
+	if parsed, err := Parse("r.csv", writeText(t, reversed)); err != nil || parsed.ComputeDigest() != imported.ComputeDigest() {
 		t.Errorf("the reversed listing gives another roster, or the error %v", err)
 	}
 }

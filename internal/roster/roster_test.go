@@ -58,7 +58,7 @@ func TestEquivalentFilesGiveEqualRosters(t *testing.T) {
 		"country,name,public_key,operator,roles,weight,exit weight\nde,relay-2,KEY1,Zoë Ltd,guard exit,0.5,1\n,relay-10,KEY2,b,,1.25,x\n",
 		"Weight, ROLES,,Public Key,Name,operator\n125e-2,,,KEY2, \"relay-10\",b\n.50,Exit  GUARD,,KEY1 ,relay-2,Zoe\u0308\u00a0 Ltd",
 	} {
-		if roster, err := parseText(text); err != nil || roster.Digest() != expected.Digest() {
+		if roster, err := parseText(text); err != nil || roster.ComputeDigest() != expected.ComputeDigest() {
 			t.Errorf("%q: roster %v, error %v", text, roster, err)
 		}
 	}
@@ -150,7 +150,7 @@ func TestWriteCSVKeepsNamesAsText(t *testing.T) {
 		t.Errorf("formulas are not escaped:\n%s", text)
 	}
 	parsed, err := Parse("r.csv", text)
-	if err != nil || parsed.Digest() != roster.Digest() || parsed.IndexByKey()[roster.Relays[2].PublicKey] != 2 {
+	if err != nil || parsed.ComputeDigest() != roster.ComputeDigest() || parsed.IndexByKey()[roster.Relays[2].PublicKey] != 2 {
 		t.Errorf("roster %v, error %v", parsed, err)
 	}
 }
@@ -163,7 +163,7 @@ func FuzzParseRoundTrips(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if parsed, err := Parse("r.csv", writeText(t, roster)); err != nil || parsed.Digest() != roster.Digest() {
+		if parsed, err := Parse("r.csv", writeText(t, roster)); err != nil || parsed.ComputeDigest() != roster.ComputeDigest() {
 			t.Errorf("%v was read back as %v, error %v", roster, parsed, err)
 		}
 	})

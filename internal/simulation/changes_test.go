@@ -92,7 +92,7 @@ func (s *simulator) planSuccessor(settings *node.Settings) {
 	s.statistics["change: successor"]++
 	previous := s.chain[0]
 	successor := &network.Generation{
-		Name: previous.Name, Start: firstStart.Add(2 * s.schedule.RoundDuration).Unix(), Previous: previous.Digest(),
+		Name: previous.Name, Start: firstStart.Add(2 * s.schedule.RoundDuration).Unix(), Previous: previous.ComputeDigest(),
 		Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
 	}
 	s.chain = network.Chain{previous, successor}

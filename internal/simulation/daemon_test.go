@@ -114,7 +114,7 @@ func (d *daemon) advanceTick() {
 		for _, ended := range d.sources {
 			ended.stepSize += step.Abs()
 		}
-		current.sayGoodbye()
+		current.sendGoodbye()
 		d.startSource()
 	} else {
 		current.advanceTo(now)
@@ -176,7 +176,7 @@ func (d *daemon) stop() {
 	}
 	d.advanceTick()
 	d.beginExit()
-	d.getSource().sayGoodbye()
+	d.getSource().sendGoodbye()
 	if d.reachableAt == never {
 		d.kill()
 	} else if !d.host.identity.isBatch {

@@ -82,8 +82,8 @@ func (e *equivocator) planNodeFaults(keeper *collector) {
 func (e *equivocator) planSecondMajority(keeper *collector) {
 	s := e.simulator
 	order := s.random.Perm(len(keeper.nodes))
-	uninformed, hidden, replaced := keeper.nodes[order[0]], keeper.nodes[order[1]], keeper.nodes[order[2]]
-	blocked := []*host{uninformed}
+	isolated, hidden, replaced := keeper.nodes[order[0]], keeper.nodes[order[1]], keeper.nodes[order[2]]
+	blocked := []*host{isolated}
 	s.addPartition(equivocationDuration, func(caller, callee *host, _ bool) bool {
 		return caller != callee && (slices.Contains(blocked, caller) || slices.Contains(blocked, callee))
 	})
@@ -94,7 +94,7 @@ func (e *equivocator) planSecondMajority(keeper *collector) {
 	e.onVote = func() {
 		e.chooseProposal, e.onVote = func() int { return 1 }, func() {}
 		s.statistics["second majorities attempted"]++
-		s.writeLog(e.name, "hides %s, and lets %s return", hidden.name, uninformed.name)
+		s.writeLog(e.name, "hides %s, and lets %s return", hidden.name, isolated.name)
 		blocked = []*host{hidden, replaced}
 		drawElement(s, []func(){replaced.replace, replaced.revertState, func() { replaced.wipeDisk(0) }})()
 		if keeper.nodes[replaced.slot] == replaced {
@@ -142,13 +142,13 @@ func (e *equivocator) offerProposal(h *host) {
 	index, round := e.chooseProposal(), e.round
 	proposal := e.proposals[index]
 	request := &protocol.AdvanceRequest{
-		Outline:      protocol.Outline{Times: round.Times, Revision: round.Revision, Descriptor: round.Digest, HasRoster: true, Proposal: proposal.Digest()},
+		Inventory:    protocol.Inventory{Times: round.Times, Revision: round.Revision, Descriptor: round.Digest, HasRoster: true, Proposal: proposal.ComputeDigest()},
 		Evidence:     protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: e.votes[index]},
 		NeedsRelease: true,
 	}
 	e.callHost(h, request, equivocationDuration, func(message protocol.Message, _ error) {
 		response, isAdvance := message.(*protocol.AdvanceResponse)
-		if !isAdvance || response.Outline.Proposal != request.Outline.Proposal {
+		if !isAdvance || response.Inventory.Proposal != request.Inventory.Proposal {
 			return
 		}
 		known := protocol.CollectSigners(e.votes[index])

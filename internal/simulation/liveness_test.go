@@ -193,7 +193,7 @@ func (s *simulator) checkPublication(round *observedRound) {
 // checkReaders checks that every current node that has been available serves the result or a true reason.
 func (s *simulator) checkReaders(round *observedRound) {
 	for _, c := range s.collectors {
-		if !s.chain.Latest().HasCollector(c.key.Public()) {
+		if !s.chain.GetLatest().HasCollector(c.key.Public()) {
 			continue
 		}
 		recent := s.listNodeIntervals(c).filter(anyEffect, s.now-rejoinTime, never)

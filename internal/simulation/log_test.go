@@ -37,20 +37,20 @@ func formatMessage(message protocol.Message) string {
 		detail = []any{strconv.Itoa(len(message.Descriptors)) + " descriptors", message.Rounds}
 	case *protocol.EnrollRequest:
 		header := &message.Enrollment.Header
-		detail = []any{message.Round, header.Digest(), "ancestors", header.Ancestors, "all", message.WaitsForAll}
+		detail = []any{message.Round, header.ComputeDigest(), "ancestors", header.Ancestors, "all", message.WaitsForAll}
 	case *protocol.PartsRequest:
 		detail = []any{message.Round, len(message.Parts)}
 	case *protocol.ReplicaRequest:
 		detail = []any{message.Times.ID, "poll", message.Poll != nil, "probe", message.IsProbe, "offer", message.Offer != nil, "draft", message.Draft != nil,
 			"parts", message.Parts != nil, "ballot", message.Ballot != nil, "release", message.IsRelease, "abort", message.Abort != nil}
 	case *protocol.FetchRequest:
-		detail = message.Outline.Times.ID
+		detail = message.Inventory.Times.ID
 	case *protocol.Evidence:
 		detail = ""
 	case *protocol.AdvanceRequest:
-		detail = []any{message.Evidence.Round, "proposal", message.Outline.Proposal, "votes", message.Outline.Votes, "needs release", message.NeedsRelease}
+		detail = []any{message.Evidence.Round, "proposal", message.Inventory.Proposal, "votes", message.Inventory.Votes, "needs release", message.NeedsRelease}
 	case *protocol.AdvanceResponse:
-		detail = []any{"votes", message.Outline.Votes, "aborts", message.Outline.Aborts, "missing", len(message.Missing), "release", message.Release != nil}
+		detail = []any{"votes", message.Inventory.Votes, "aborts", message.Inventory.Aborts, "missing", len(message.Missing), "release", message.Release != nil}
 	}
 	text := strings.TrimPrefix(fmt.Sprintf("%T %+v", message, detail), "*protocol.")
 	text = digestPattern.ReplaceAllString(byteListPattern.ReplaceAllString(text, "[...]"), "$1")

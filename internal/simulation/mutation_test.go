@@ -41,11 +41,11 @@ var mutations = []mutation{
 
 	{"register commits on one node", "minority", "", "confirmation", "register/proposer.go", "next, node.ComputeMajority(len(r.Slots))", "next, 1"},
 	{"register prepares with its own value", "minority", "", "confirmation", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
-	{"register joins through one peer", "majority", "informed peer", "liveness", "register/join.go", "case !r.hasEnoughAnswers(answerCount, start):", "case !r.hasEnoughAnswers(answerCount, start) && answerCount == 0:"},
+	{"register joins through one peer", "majority", "informed peer", "liveness", "register/join.go", "case !r.recordJoinAnswers(answerCount, start):", "case !r.recordJoinAnswers(answerCount, start) && answerCount == 0:"},
 	{"register accepts a replaced node", "majority", "predecessor", "confirmation", "ledger/membership.go", "case isReplacedBy(sibling, latest):", "case false:"},
 
 	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},
-	{"ballot is not saved", "majority", "node (crash|power)", "liveness", "keeper/ballot.go", "k.env.Save(formatRecordName(r.times.ID), &updated)", ""},
+	{"ballot is not saved", "majority", "node (crash|power)", "liveness", "keeper/ballot.go", "k.env.SaveOrExit(formatRecordName(r.times.ID), &updated)", ""},
 	{"ballot is overwritten", "equivocation", "", "one set", "keeper/ballot.go", "k.isChosen(ballot) ||", "r.hasBallot() || k.isChosen(ballot) ||"},
 	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
 		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},

@@ -54,7 +54,7 @@ func isPoll(request protocol.Message) bool {
 		return true
 	case *protocol.ReplicaRequest:
 		poll := request.Poll
-		return poll != nil && poll.Outline == nil && !poll.NeedsBallot && poll.Recipient == nil && len(poll.MissingParts) == 0
+		return poll != nil && poll.Inventory == nil && !poll.NeedsBallot && poll.Recipient == nil && len(poll.MissingParts) == 0
 	}
 	return false
 }
@@ -146,7 +146,7 @@ func (c *call) fail(failed *host) {
 func (p *process) decodeMessage(encoded []byte) protocol.Message {
 	message, err := protocol.DecodeMessage(encoded)
 	if err != nil {
-		p.Fail(err)
+		p.Exit(err)
 	}
 	return message
 }

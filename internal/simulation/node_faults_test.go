@@ -16,8 +16,8 @@ var (
 		"power loss":       func(h *host) { h.powerOff(h.simulator.drawOutage()) },
 		"pause":            func(h *host) { h.pause(h.simulator.drawOutage()) },
 		"partition":        func(h *host) { h.partition(h.simulator.drawOutage()) },
-		"crash at a write": func(h *host) { h.armDisk(&h.disk.crashCountdown, 8) },
-		"storage error":    func(h *host) { h.armDisk(&h.disk.errorCountdown, 3) },
+		"crash at a write": func(h *host) { h.scheduleDiskFault(&h.disk.crashCountdown, 8) },
+		"storage error":    func(h *host) { h.scheduleDiskFault(&h.disk.errorCountdown, 3) },
 		"worker crash":     (*host).crashWorkers,
 		"long outage":      (*host).startLongOutage,
 	}
@@ -98,7 +98,7 @@ func (s *simulator) selectMinority(preferred *host) *host {
 	return preferred
 }
 
-func (h *host) armDisk(countdown *int, maxWriteCount int) {
+func (h *host) scheduleDiskFault(countdown *int, maxWriteCount int) {
 	s := h.simulator
 	*countdown, h.disk.armedUntil = 1+s.random.IntN(maxWriteCount), s.now+writeFaultDuration
 	s.runFaultStep(writeFaultDuration, func() {})

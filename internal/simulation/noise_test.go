@@ -59,7 +59,7 @@ func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
 	// The counters are the published ones.
 	counters := round.result.Totals.Counters
 	for index, firstCounter := range round.ComputeSumLayout().FirstCounters {
-		for bin := range round.Measurement.Statistics[index].BinCount() {
+		for bin := range round.Measurement.Statistics[index].GetBinCount() {
 			total.Counters()[firstCounter+bin], counters = uint64(counters[0]), counters[1:]
 		}
 	}
@@ -75,7 +75,7 @@ func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
 	if topUp := round.ComputeTopUp(round.roster.Roster, proposal); topUp != nil {
 		s.statistics["results with top-up noise"]++
 		for _, publicKey := range round.RoundKeys {
-			total.Subtract(topUp.DrawNoise(round.Shape, s.rebuildKey(publicKey).DeriveNoiseSeed(proposal.Digest())))
+			total.Subtract(topUp.DrawNoise(round.Shape, s.rebuildKey(publicKey).DeriveNoiseSeed(proposal.ComputeDigest())))
 		}
 	}
 	return total

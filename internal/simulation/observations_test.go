@@ -119,7 +119,7 @@ func (c *call) observeRequest() {
 	c.runHooks(nil)
 	switch request := c.request.(type) {
 	case *protocol.EnrollRequest:
-		o.enrollments[request.Enrollment.Header.Digest()] = request.Enrollment.Header
+		o.enrollments[request.Enrollment.Header.ComputeDigest()] = request.Enrollment.Header
 		p.checkEnrolledMasks(&request.Enrollment.Header)
 	case *protocol.Report:
 		if p.role == relayRole && o.findReport(request.Enrollment) == nil {

@@ -42,7 +42,7 @@ func (p *process) checkVector(masked []byte, isResumable bool) {
 // visitVectors calls visit for each masked vector in an encoded value, with the signature beside it or nil. It returns the value.
 func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)) (decoded any) {
 	if err := codec.Decode(data, &decoded); err != nil {
-		p.Fail(err)
+		p.Exit(err)
 	}
 	var walk func(any)
 	walk = func(value any) {

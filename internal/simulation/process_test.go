@@ -141,7 +141,7 @@ func (p *process) Wake() {
 }
 
 // Fail accepts only the errors that the simulation has injected.
-func (p *process) Fail(err error) {
+func (p *process) Exit(err error) {
 	p.simulator.writeLog(p.name, "fails: %v", err)
 	if !errors.Is(err, errInjected) {
 		p.simulator.reportViolation("fatal error", "%s: %v", p.name, err)

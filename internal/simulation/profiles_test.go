@@ -81,7 +81,7 @@ func (s *simulator) setHorizon(roundCount int) {
 	s.verifiesRecovery = s.drawChance(0.2)
 	s.collectors[0].mayLoseState = true
 	keepers := s.collectors[1:][:len(s.chain[0].Keepers)]
-	for _, index := range s.random.Perm(len(keepers))[:s.chain[0].Majority()-1] {
+	for _, index := range s.random.Perm(len(keepers))[:s.chain[0].GetMajority()-1] {
 		keepers[index].mayLoseState = true
 	}
 }

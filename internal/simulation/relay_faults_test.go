@@ -8,8 +8,8 @@ import (
 var relayFaults = []fault{
 	newRelayFault("relay crash", nil, func(h *host) { h.stop(h.simulator.drawOutage(), false) }),
 	newRelayFault("relay clean restart", nil, func(h *host) { h.stop(h.simulator.drawOutage(), true) }),
-	newRelayFault("relay crash at a write", nil, func(h *host) { h.armDisk(&h.disk.crashCountdown, 3) }),
-	newRelayFault("relay storage error", nil, func(h *host) { h.armDisk(&h.disk.errorCountdown, 3) }),
+	newRelayFault("relay crash at a write", nil, func(h *host) { h.scheduleDiskFault(&h.disk.crashCountdown, 3) }),
+	newRelayFault("relay storage error", nil, func(h *host) { h.scheduleDiskFault(&h.disk.errorCountdown, 3) }),
 	newRelayFault("relay pause", nil, func(h *host) { h.pause(h.simulator.drawOutage()) }),
 	newRelayFault("relay partition", nil, func(h *host) { h.isolate(h.simulator.drawOutage()) }),
 	newRelayFault("relay clock step", nil, func(h *host) { h.stepClock(h.simulator.drawClockStep(), h.simulator.drawClockFaultDuration()) }),
@@ -194,8 +194,8 @@ const noticeTime = 7 * time.Second
 func canRunCopy(h *host) bool {
 	s := h.simulator
 	timeToEnd := s.schedule.RoundDuration - (s.now - floorTime(s.now, s.schedule.RoundDuration))
-	isTimely := timeToEnd >= noticeTime || timeToEnd <= time.Second
-	return isTimely && !s.hasRoundDurationChange && canLoseDisk(h) && hasHadNoFault(h) && s.collectors[0].replicatedAt.Abs() == never
+	isInTime := timeToEnd >= noticeTime || timeToEnd <= time.Second
+	return isInTime && !s.hasRoundDurationChange && canLoseDisk(h) && hasHadNoFault(h) && s.collectors[0].replicatedAt.Abs() == never
 }
 
 // runCopy runs a second machine with daemons of its own.

@@ -28,9 +28,9 @@ func (p *process) startRole() {
 	case keeperRole:
 		p.keys = nodetest.NewRoundKeys(store{p})
 		machine := keeper.New(env, p.keys)
-		p.machine, p.server, p.ledger = machine, machine, machine.Ledger()
+		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()
 	case tallyRole:
 		machine := tally.New(env)
-		p.machine, p.server, p.ledger = machine, machine, machine.Ledger()
+		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()
 	}
 }

@@ -23,9 +23,9 @@ func (p *process) checkLedger() {
 			continue
 		}
 		p.entries[round.ID] = entry
-		if outline := &entry.Outline; p.simulator.isLogged {
-			p.simulator.writeLog(p.name, "%s: descriptor %d/%.6s proposal %.6s votes %b aborts %b receipts %b result %t", round, outline.Revision,
-				outline.Descriptor, outline.Proposal, outline.Votes, outline.Aborts, outline.Receipts, outline.HasResult())
+		if inventory := &entry.Inventory; p.simulator.isLogged {
+			p.simulator.writeLog(p.name, "%s: descriptor %d/%.6s proposal %.6s votes %b aborts %b receipts %b result %t", round, inventory.Revision,
+				inventory.Descriptor, inventory.Proposal, inventory.Votes, inventory.Aborts, inventory.Receipts, inventory.HasResult())
 		}
 		p.checkDescriptor(round, entry)
 		p.checkVotes(round, entry)
@@ -52,7 +52,7 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 	}
 	round.describedKeys = append(round.describedKeys, entry.Round.RoundKeys...)
 	round.isReplicated = round.isReplicated || p.role == keeperRole
-	if round.result == nil && (entry.Outline.Votes != 0 || len(round.votes) == 0 && !round.Supersedes(entry.Round)) {
+	if round.result == nil && (entry.Inventory.Votes != 0 || len(round.votes) == 0 && !round.Supersedes(entry.Round)) {
 		round.Round = entry.Round
 	}
 	if entry.Roster != nil && entry.Round.Digest == round.Digest {
@@ -72,10 +72,10 @@ func (p *process) checkVotes(round *observedRound, entry *ledger.Entry) {
 		return
 	}
 	for index := range entry.Network.Keepers {
-		if entry.Outline.Votes.Has(index) {
-			s.recordVote(round, index, entry.Outline.Proposal)
+		if entry.Inventory.Votes.Has(index) {
+			s.recordVote(round, index, entry.Inventory.Proposal)
 		}
-		if entry.Outline.Aborts.Has(index) && !round.aborts.Has(index) {
+		if entry.Inventory.Aborts.Has(index) && !round.aborts.Has(index) {
 			round.aborts.Add(index)
 			s.checkErasure(round, index)
 		}
@@ -113,7 +113,7 @@ func (p *process) checkAdvance(response *protocol.AdvanceResponse) {
 	if response.Release == nil && len(response.Evidence.Votes) == 0 {
 		return
 	}
-	round, proposal := s.observations.findRound(response.Evidence.Round), response.Outline.Proposal
+	round, proposal := s.observations.findRound(response.Evidence.Round), response.Inventory.Proposal
 	index := round.Network.FindKeeper(p.key.Public())
 	// A former keeper passes on the votes of its successors' round.
 	if index < 0 {
@@ -123,9 +123,9 @@ func (p *process) checkAdvance(response *protocol.AdvanceResponse) {
 		return
 	}
 	if offered := response.Evidence.Proposal; offered != nil {
-		proposal = offered.Digest()
+		proposal = offered.ComputeDigest()
 	}
-	if (response.Outline.Votes | protocol.CollectSigners(response.Evidence.Votes)).Has(index) {
+	if (response.Inventory.Votes | protocol.CollectSigners(response.Evidence.Votes)).Has(index) {
 		s.recordVote(round, index, proposal)
 	}
 	if response.Release == nil {
@@ -145,11 +145,11 @@ func (p *process) checkAdvance(response *protocol.AdvanceResponse) {
 // checkOutcome checks invariant 4, and invariants 1 and 2 on the first copy of a result.
 func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	s := p.simulator
-	if entry.Outline.HasResult() {
-		if round.summary != (codec.Digest{}) && round.summary != entry.Outline.Summary {
+	if entry.Inventory.HasResult() {
+		if round.summary != (codec.Digest{}) && round.summary != entry.Inventory.Summary {
 			s.reportViolation("one outcome", "%s stores a second result of %s", p.name, round)
 		}
-		round.summary = entry.Outline.Summary
+		round.summary = entry.Inventory.Summary
 	}
 	if entry.IsAborted() && !round.isAborted {
 		round.isAborted, round.abortedAt = true, s.now
@@ -166,7 +166,7 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	case round.encoded == nil:
 		round.Round, round.result, err = protocol.VerifyResult(p.ledger.GetChain(), encoded)
 		if err != nil {
-			p.Fail(err)
+			p.Exit(err)
 		}
 		round.encoded, round.publishedAt, round.roster = encoded, s.now, node.ApproveRoster(round.result.Roster).Content
 		s.checkTotals(round)

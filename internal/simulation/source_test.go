@@ -161,7 +161,7 @@ func (s *source) handleReply(message tick.Message) {
 	}
 }
 
-func (s *source) sayGoodbye() {
+func (s *source) sendGoodbye() {
 	if !s.isStopping {
 		s.writeLog("says goodbye in tick %s", convertTick(s.getOpenTick().first))
 		s.isStopping = true

@@ -79,8 +79,8 @@ func ChooseSampleRate(bits int, expectedTotal float64) uint64 {
 	return FullSampleRate
 }
 
-// NextSampleRate returns the rate that follows a round with the given rate and estimate.
-func NextSampleRate(bits int, previousRate uint64, previous Estimate) uint64 {
+// ComputeNextSampleRate returns the rate that follows a round with the given rate and estimate.
+func ComputeNextSampleRate(bits int, previousRate uint64, previous Estimate) uint64 {
 	rate := float64(previousRate)
 	switch {
 	case previous.Saturated && previous.Value > 0:

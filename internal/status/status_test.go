@@ -45,17 +45,17 @@ func TestFetchDistinguishesStoppedSilentAndRunningNodes(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Tally, 0)
 	fetchText := func() (*Report, string) {
 		report, err := Fetch(t.Context(), cfg)
-		configtest.Check(t, err)
+		assert.RequireNoError(t, err)
 		var text strings.Builder
-		configtest.Check(t, report.WriteText(&text))
+		assert.RequireNoError(t, report.WriteText(&text))
 		return report, text.String()
 	}
 	_, text := fetchText()
 	assert.ExpectText(t, text, "The tally is not running", "kalcount tally --config "+cfg.Path)
 
-	configtest.Check(t, os.Mkdir(cfg.StateDirectory, 0o700))
+	assert.RequireNoError(t, os.Mkdir(cfg.StateDirectory, 0o700))
 	listener, err := unixsocket.Listen(t.Context(), cfg.GetStatusSocket(), 0o600, -1)
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	defer listener.Close()
 	go func() {
 		if connection, err := listener.Accept(); err == nil {

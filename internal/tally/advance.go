@@ -10,11 +10,11 @@ import (
 
 var errNoProgress = errors.New("keeper answered without taking its next step")
 
-// advanceCall is one AdvanceRequest to one keeper, whose outline is remote.
+// advanceCall is one AdvanceRequest to one keeper, whose inventory is remote.
 type advanceCall struct {
 	entry       *ledger.Entry
 	keeperIndex int
-	remote      protocol.Outline
+	remote      protocol.Inventory
 	// isOffer is set if the request only delivers the proposal, and asks for no step.
 	isOffer, needsRelease bool
 	// releases replaces the result, and forecast most of the proposal, unless they are nil.
@@ -23,13 +23,13 @@ type advanceCall struct {
 	holdsProposal bool
 }
 
-// takeHoldings lets call omit what its keeper holds in memory. A repeated request omits nothing.
-func (c *closing) takeHoldings(call *advanceCall) {
+// omitCachedEvidence lets call omit what its keeper holds in memory. A repeated request omits nothing.
+func (c *closing) omitCachedEvidence(call *advanceCall) {
 	take := func(holders *protocol.KeeperSet) bool {
 		defer holders.Remove(call.keeperIndex)
 		return holders.Has(call.keeperIndex)
 	}
-	if call.entry.Outline.HasResult() && !call.remote.HasResult() && c.isAssembled && take(&c.assemblers) {
+	if call.entry.Inventory.HasResult() && !call.remote.HasResult() && c.isAssembled && take(&c.assemblers) {
 		call.releases = c.releases
 	}
 	if call.entry.Proposal != nil && take(&c.forecastHolders) {
@@ -45,10 +45,10 @@ func (c *closing) takeHoldings(call *advanceCall) {
 func (t *Tally) buildAdvanceRequest(call *advanceCall) *protocol.AdvanceRequest {
 	entry, assumed := call.entry, call.remote
 	if call.releases != nil {
-		assumed.Summary = entry.Outline.Summary
+		assumed.Summary = entry.Inventory.Summary
 	}
-	request := &protocol.AdvanceRequest{Outline: entry.Outline, Evidence: t.ledger.SelectEvidence(entry, assumed), NeedsRelease: call.needsRelease, Releases: call.releases}
-	if call.isOffer || call.keeperIndex == 0 && entry.Outline.Votes == 0 {
+	request := &protocol.AdvanceRequest{Inventory: entry.Inventory, Evidence: t.ledger.SelectEvidence(entry, assumed), NeedsRelease: call.needsRelease, Releases: call.releases}
+	if call.isOffer || call.keeperIndex == 0 && entry.Inventory.Votes == 0 {
 		request.Evidence.Proposal = entry.Proposal
 	}
 	if request.Evidence.Proposal != nil && call.forecast != nil {
@@ -73,13 +73,13 @@ func (t *Tally) requestAdvance(r *round, call *advanceCall, timing ledger.Timing
 		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if release != nil && r.closing.proposal == entry.Outline.Proposal && r.closing.releases[keeperIndex] == nil {
+		if release != nil && r.closing.proposal == entry.Inventory.Proposal && r.closing.releases[keeperIndex] == nil {
 			r.closing.releases[keeperIndex] = release
 			if response.AcceptsReleases {
 				r.closing.assemblers.Add(keeperIndex)
 			}
 		}
-		if call.isOffer && err == nil && r.closing.proposal == entry.Outline.Proposal {
+		if call.isOffer && err == nil && r.closing.proposal == entry.Inventory.Proposal {
 			r.closing.proposalHolders.Add(keeperIndex)
 		}
 		retry := &r.closing.retries[keeperIndex]
@@ -93,20 +93,20 @@ func (t *Tally) requestAdvance(r *round, call *advanceCall, timing ledger.Timing
 // mergeAdvance adopts a keeper's answer.
 func (t *Tally) mergeAdvance(call *advanceCall, response *protocol.AdvanceResponse) (*protocol.Release, error) {
 	entry, keeperIndex := call.entry, call.keeperIndex
-	if response.Outline.Times.ID != entry.ID || response.Evidence.Round != entry.ID {
+	if response.Inventory.Times.ID != entry.ID || response.Evidence.Round != entry.ID {
 		return nil, fmt.Errorf("keeper answered for round %s, expected %s", response.Evidence.Round, entry.ID)
 	}
-	t.ledger.SetPeerOutline(entry.Network.Keepers[keeperIndex].PublicKey, response.Outline)
+	t.ledger.SetPeerInventory(entry.Network.Keepers[keeperIndex].PublicKey, response.Inventory)
 	if err := t.ledger.Merge(&response.Evidence); err != nil {
 		return nil, err
 	}
-	if response.Release != nil && response.Outline.Proposal == entry.Outline.Proposal {
-		if err := entry.VerifyRelease(keeperIndex, entry.Outline.Proposal, response.Release); err != nil {
+	if response.Release != nil && response.Inventory.Proposal == entry.Inventory.Proposal {
+		if err := entry.VerifyRelease(keeperIndex, entry.Inventory.Proposal, response.Release); err != nil {
 			return nil, err
 		}
 		return response.Release, nil
 	}
-	if merged := t.ledger.Get(entry.ID); !call.isOffer && response.Outline == call.remote && merged != nil && merged.Outline == entry.Outline {
+	if merged := t.ledger.Get(entry.ID); !call.isOffer && response.Inventory == call.remote && merged != nil && merged.Inventory == entry.Inventory {
 		return nil, errNoProgress
 	}
 	return nil, nil

@@ -119,17 +119,17 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
 	a.isIsolated = !isConnected && siblingCount > 0 && a.failingNodeCount == siblingCount
 	t.updateToken(clockVersion)
 	length := 0
-	if a.dueCount > 0 && alarm.HasElapsed(a.lastBatch, announceInterval) {
+	if a.dueCount > 0 && alarm.PollElapsed(a.lastBatch, announceInterval) {
 		length, a.lastBatch = min(a.dueCount, announceBatchLength), alarm.Now
 		if a.dueCount -= length; a.dueCount > 0 {
-			alarm.IsDue(a.lastBatch.Add(announceInterval))
+			alarm.ScheduleStep(a.lastBatch.Add(announceInterval))
 		}
-	} else if a.dueCount == 0 && alarm.HasElapsed(a.lastHeartbeat, heartbeatInterval) {
-		for length < min(len(a.waiting), heartbeatBatchLength) && alarm.HasElapsed(a.waiting[length].lastChange, timing.SyncTimeout) {
+	} else if a.dueCount == 0 && alarm.PollElapsed(a.lastHeartbeat, heartbeatInterval) {
+		for length < min(len(a.waiting), heartbeatBatchLength) && alarm.PollElapsed(a.waiting[length].lastChange, timing.SyncTimeout) {
 			length, a.lastHeartbeat = length+1, alarm.Now
 		}
 		if length > 0 {
-			alarm.IsDue(alarm.Now.Add(heartbeatInterval))
+			alarm.ScheduleStep(alarm.Now.Add(heartbeatInterval))
 		}
 	}
 	for _, p := range a.waiting[:length] {
@@ -154,7 +154,7 @@ func (t *Tally) updateToken(clockVersion uint64) {
 			rounds[index] = a.rounds[oldIndex]
 		}
 	}
-	generation, membership := t.ledger.GetChain().Latest(), t.ledger.GetMembership()
+	generation, membership := t.ledger.GetChain().GetLatest(), t.ledger.GetMembership()
 	if clockVersion != a.clockVersion || newsCount != a.newsCount || !slices.Equal(rounds, a.rounds) ||
 		!hasSameEncoding(generation, a.generation) || !hasSameEncoding(membership, a.membership) {
 		a.token, a.dueCount = max(a.token+1, 1), len(a.waiting)

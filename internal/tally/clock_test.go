@@ -138,7 +138,7 @@ func TestExtremeTimesOfOneKeeperChangeNoStatus(t *testing.T) {
 			}
 			return answer
 		}
-		f.advanceTo(f.runtime.Now().Add(f.tally.Ledger().GetTiming().SyncInterval))
+		f.advanceTo(f.runtime.Now().Add(f.tally.GetLedger().GetTiming().SyncInterval))
 		if syncCount == 0 {
 			t.Fatalf("the tally has not read the keeper's time %d", keeperTime)
 		}

@@ -37,18 +37,18 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	if state.retries == nil {
 		state.retries = make([]node.Retry, len(entry.Network.Keepers))
 	}
-	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Outline.Proposal) {
-		state.releases, state.proposal, state.isAssembled = make([]*protocol.Release, len(state.retries)), entry.Outline.Proposal, false
+	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Inventory.Proposal) {
+		state.releases, state.proposal, state.isAssembled = make([]*protocol.Release, len(state.retries)), entry.Inventory.Proposal, false
 		state.offered, state.proposalHolders = 0, 0
 	}
 	var due []func()
-	hasStarted := alarm.IsDue(entry.ID.Time())
+	hasStarted := alarm.PollDeadline(entry.ID.Time())
 	for keeperIndex, keeper := range entry.Network.Keepers {
-		remote := t.ledger.GetPeerOutline(keeper.PublicKey, r.id)
+		remote := t.ledger.GetPeerInventory(keeper.PublicKey, r.id)
 		needsRelease := entry.NeedsMasks() && state.releases[keeperIndex] == nil
 		canAdvance := t.canAdvance(entry, keeperIndex, remote, needsRelease, hasStarted)
 		// While keeper 0 votes, the proposal already travels to the others. They take no step without that vote.
-		isOffer := !canAdvance && entry.NeedsMasks() && entry.Proposal != nil && entry.Outline.Votes|entry.Outline.Aborts == 0 && !state.offered.Has(keeperIndex)
+		isOffer := !canAdvance && entry.NeedsMasks() && entry.Proposal != nil && entry.Inventory.Votes|entry.Inventory.Aborts == 0 && !state.offered.Has(keeperIndex)
 		if !canAdvance && !isOffer {
 			continue
 		}
@@ -57,12 +57,12 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 				return
 			}
 			call := &advanceCall{entry: entry, keeperIndex: keeperIndex, remote: remote, isOffer: isOffer, needsRelease: needsRelease && !isOffer}
-			state.takeHoldings(call)
+			state.omitCachedEvidence(call)
 			t.env.Go(func() { t.requestAdvance(r, call, timing) })
 		})
 	}
-	if state.isActive || state.standby.mayAct(t, len(due) > 0, alarm, timing) {
-		state.isActive = state.isActive || len(due) > 0 && entry.Outline.Votes != 0
+	if state.isActive || state.standby.pollTakeover(t, len(due) > 0, alarm, timing) {
+		state.isActive = state.isActive || len(due) > 0 && entry.Inventory.Votes != 0
 		for _, sendRequest := range due {
 			sendRequest()
 		}
@@ -74,9 +74,9 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	}
 }
 
-// canAdvance reports whether an AdvanceRequest would change the state of the keeper whose outline is remote.
-func (t *Tally) canAdvance(entry *ledger.Entry, keeperIndex int, remote protocol.Outline, needsRelease, hasStarted bool) bool {
-	local := entry.Outline
+// canAdvance reports whether an AdvanceRequest would change the state of the keeper whose inventory is remote.
+func (t *Tally) canAdvance(entry *ledger.Entry, keeperIndex int, remote protocol.Inventory, needsRelease, hasStarted bool) bool {
+	local := entry.Inventory
 	switch {
 	case entry.IsPublished():
 		return !entry.IsMajority(remote.Receipts)

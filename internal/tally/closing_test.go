@@ -29,7 +29,7 @@ func TestTallySendsResultToKeepersThatDoNotAssembleIt(t *testing.T) {
 			received[keeperIndex] = append(received[keeperIndex], "result")
 		}
 		if keeperIndex == 1 && len(request.Releases) > 0 {
-			return &protocol.AdvanceResponse{Outline: f.tally.Ledger().GetPeerOutline(keeper.PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
+			return &protocol.AdvanceResponse{Inventory: f.tally.GetLedger().GetPeerInventory(keeper.PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
 		} else if keeperIndex == 2 && len(request.Evidence.Result) > 0 {
 			return nil
 		}
@@ -37,8 +37,8 @@ func TestTallySendsResultToKeepersThatDoNotAssembleIt(t *testing.T) {
 		response.AcceptsReleases = keeperIndex != 2
 		return response
 	}
-	for !f.tally.Ledger().Get(roundID).IsPublished() && f.runtime.Now().Before(f.round.Times.ExpiryTime()) {
-		f.runtime.SetTime(f.runtime.Now().Add(f.tally.Ledger().GetTiming().SyncInterval))
+	for !f.tally.GetLedger().Get(roundID).IsPublished() && f.runtime.Now().Before(f.round.Times.GetExpiryTime()) {
+		f.runtime.SetTime(f.runtime.Now().Add(f.tally.GetLedger().GetTiming().SyncInterval))
 		f.runtime.RunUntilIdle(f.tally, answer)
 	}
 	for keeperIndex, expected := range [][]string{{"releases"}, {"releases", "result"}, {"result"}} {
@@ -52,9 +52,9 @@ func TestTallySendsResultToKeepersThatDoNotAssembleIt(t *testing.T) {
 func TestTallyIncludesReportThatFollowsItsForecast(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0x7f)
-	f.advanceTo(f.round.ReportDeadline().Add(-3 * time.Second))
+	f.advanceTo(f.round.GetReportDeadline().Add(-3 * time.Second))
 	var forecasts [][]byte
-	f.runtime.SetTime(f.round.ReportDeadline().Add(-time.Second))
+	f.runtime.SetTime(f.round.GetReportDeadline().Add(-time.Second))
 	f.runtime.RunUntilIdle(f.tally, func(keeper network.Collector, message protocol.Message) protocol.Message {
 		if request, isAdvance := message.(*protocol.AdvanceRequest); isAdvance && !request.NeedsRelease {
 			forecasts = append(forecasts, request.Forecast)
@@ -76,7 +76,7 @@ func TestKeeperGetsTheProposalOnceUnlessItLosesIt(t *testing.T) {
 	var received [nodetest.KeeperCount][]string
 	f.onRequest = func(keeperIndex int, message protocol.Message) protocol.Message {
 		request, isAdvance := message.(*protocol.AdvanceRequest)
-		if !isAdvance || !request.Outline.HasProposal() || request.Outline.Votes.Has(keeperIndex) {
+		if !isAdvance || !request.Inventory.HasProposal() || request.Inventory.Votes.Has(keeperIndex) {
 			return nil
 		}
 		form := "digest"
@@ -87,11 +87,11 @@ func TestKeeperGetsTheProposalOnceUnlessItLosesIt(t *testing.T) {
 		}
 		received[keeperIndex] = append(received[keeperIndex], form)
 		if keeperIndex == 2 && form != "whole" {
-			return &protocol.AdvanceResponse{Outline: f.tally.Ledger().GetPeerOutline(f.Chain[0].Keepers[2].PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
+			return &protocol.AdvanceResponse{Inventory: f.tally.GetLedger().GetPeerInventory(f.Chain[0].Keepers[2].PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
 		}
 		return nil
 	}
-	f.advanceTo(f.round.ReportDeadline().Add(-time.Second))
+	f.advanceTo(f.round.GetReportDeadline().Add(-time.Second))
 	f.requireTotal(0x7f)
 	for keeperIndex, expected := range [][]string{{"delta"}, {"delta", "digest"}, {"delta", "digest", "whole"}} {
 		if !slices.Equal(received[keeperIndex], expected) {

@@ -124,7 +124,7 @@ func (c *cluster) findRunningNode() *tally.Tally {
 func (c *cluster) describeRound() {
 	c.t.Helper()
 	c.advanceTo(roundID.Time().Add(-c.Measurement.Schedule.EnrollWindow))
-	entry := c.findRunningNode().Ledger().Get(roundID)
+	entry := c.findRunningNode().GetLedger().Get(roundID)
 	if entry == nil {
 		c.t.Fatal("the round has no descriptor")
 	}
@@ -179,7 +179,7 @@ func (c *cluster) getRoundStatus(slot, relayIndex int) protocol.RoundStatus {
 func (c *cluster) requireTotal(expected int64) *protocol.Result {
 	c.t.Helper()
 	c.tally = c.findRunningNode()
-	c.runUntil(c.round.Times.ExpiryTime().Sub(c.runtime.Now()), func() bool { return c.readResult() != nil })
+	c.runUntil(c.round.Times.GetExpiryTime().Sub(c.runtime.Now()), func() bool { return c.readResult() != nil })
 	result := c.readResult()
 	if result == nil || result.Totals.Counters[0] != expected || len(c.proposals) != 1 {
 		c.t.Fatalf("after %d proposals the result is %+v, expected one proposal and the total %#b", len(c.proposals), result, expected)

@@ -83,7 +83,7 @@ func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *coll
 	}
 	var err error
 	c.log, err = t.env.Store.OpenLog(enrollmentDirectory+"/"+c.name, c.replayRecord)
-	t.env.Check(err)
+	t.env.ExitOnError(err)
 	for _, e := range c.enrollments {
 		if e.tagged == 0 {
 			c.enqueue(e)
@@ -139,9 +139,9 @@ func (c *collection) discard() {
 	}
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
-	c.env.Check(c.log.Close())
+	c.env.ExitOnError(c.log.Close())
 	c.log = nil
-	c.env.Delete(enrollmentDirectory + "/" + c.name)
+	c.env.DeleteOrExit(enrollmentDirectory + "/" + c.name)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.discarded = protocol.Refuse(protocol.Unavailable, "the tally has stopped collecting for descriptor %s", c.round.Digest)

@@ -28,7 +28,7 @@ func TestTallyProposesOnlyWithEnoughRelays(t *testing.T) {
 				f.requireTotal(int64(test.relayBits))
 				return
 			}
-			f.advanceTo(f.round.Times.ExpiryTime())
+			f.advanceTo(f.round.Times.GetExpiryTime())
 			f.requireTotal(-1)
 			if len(f.proposals) != 0 {
 				t.Error("the tally disclosed the masked sum of a set that is too small")
@@ -46,13 +46,13 @@ func TestTallyMakesOneProposal(t *testing.T) {
 			revised := f.round.Descriptor
 			revised.Revision++
 			round := f.SignRound(f.t, revised)
-			f.offerEvidence(protocol.Evidence{Round: roundID, Descriptor: &round.Signed}, protocol.Outline{Aborts: 1})
+			f.offerEvidence(protocol.Evidence{Round: roundID, Descriptor: &round.Signed}, protocol.Inventory{Aborts: 1})
 		},
 		"proposal signed by a keeper": func(f *fixture) {
 			other := f.BuildProposal(f.round, f.contributions)
 			f.round.SignProposal(f.GetKeeperKey(0), other)
-			f.offerEvidence(protocol.Evidence{Round: roundID, Proposal: other, Votes: f.SignVotes(f.round.Scope, other.Digest(), allKeepers)},
-				protocol.Outline{Proposal: other.Digest(), Votes: allKeepers})
+			f.offerEvidence(protocol.Evidence{Round: roundID, Proposal: other, Votes: f.SignVotes(f.round.Scope, other.ComputeDigest(), allKeepers)},
+				protocol.Inventory{Proposal: other.ComputeDigest(), Votes: allKeepers})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,8 +86,8 @@ func TestTallyAdoptsOnlyDescriptorsThatItSigned(t *testing.T) {
 		isAdopted bool
 	}{{nil, false}, {round.Signed.Signatures[1], false}, {round.Signed.Signatures[0], true}} {
 		round.Signed.Signatures[0] = test.signature
-		f.offerEvidence(protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}, protocol.Outline{Revision: 1, Descriptor: round.Digest})
-		if isAdopted := f.tally.Ledger().Get(round.ID) != nil; isAdopted != test.isAdopted {
+		f.offerEvidence(protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}, protocol.Inventory{Revision: 1, Descriptor: round.Digest})
+		if isAdopted := f.tally.GetLedger().Get(round.ID) != nil; isAdopted != test.isAdopted {
 			t.Fatalf("isAdopted is %t with the tally signature %x", isAdopted, test.signature)
 		}
 	}
@@ -97,7 +97,7 @@ func TestTallyDescribesOnlyWhatAllApprove(t *testing.T) {
 	for name, change := range map[string]func(protocol.Message){
 		"roster of the keepers": func(answer protocol.Message) {
 			if response, isSync := answer.(*protocol.SyncResponse); isSync {
-				response.Keeper.Rosters = []codec.Digest{protocoltest.NewRoster(9).Digest()}
+				response.Keeper.Rosters = []codec.Digest{protocoltest.NewRoster(9).ComputeDigest()}
 			}
 		},
 		"measurement of the keepers": func(answer protocol.Message) {
@@ -123,12 +123,12 @@ func TestTallyDescribesOnlyWhatAllApprove(t *testing.T) {
 				return answer
 			}
 			f.runUntilIdle()
-			if len(f.tally.Ledger().ListOpen()) > 0 {
+			if len(f.tally.GetLedger().ListOpen()) > 0 {
 				t.Fatal("the tally described a round")
 			}
 			f.tamper = nil
 			f.restartTally()
-			assert.RequireNoError(t, f.tally.Ledger().Get(roundID).Round.Noise.Check(f.Measurement, f.Roster))
+			assert.RequireNoError(t, f.tally.GetLedger().Get(roundID).Round.Noise.Check(f.Measurement, f.Roster))
 		})
 	}
 }
@@ -150,7 +150,7 @@ func TestTallyChecksRelease(t *testing.T) {
 			f.sendReports(0xff)
 			f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
 				if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance && response.Release != nil && keeperIndex == 2 {
-					response.Release = f.round.SignRelease(f.GetKeeperKey(test.signer), response.Outline.Proposal, test.change(response.Release.MaskSum))
+					response.Release = f.round.SignRelease(f.GetKeeperKey(test.signer), response.Inventory.Proposal, test.change(response.Release.MaskSum))
 				}
 				return answer
 			}

@@ -30,11 +30,11 @@ func (t *Tally) findConnectedSince(generation *network.Generation) (since time.T
 			times = append(times, status.ReachableSince)
 		}
 	}
-	if len(times) < generation.Majority() {
+	if len(times) < generation.GetMajority() {
 		return time.Time{}, false
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return times[generation.Majority()-1], true
+	return times[generation.GetMajority()-1], true
 }
 
 // findOutageEnd returns the end of the latest outage that could have kept reports out: of this node, of a keeper for
@@ -65,7 +65,7 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		latest := nodeEvents[count-1]
 		// Relays do without one node, so a single node that keeps restarting moves the deadline only once.
 		if len(unreachable) == 0 {
-			latest = findEarliest(latest, findLatest(c.round.ReportDeadline(), end.Add(c.round.Measurement.Schedule.ReportGrace)))
+			latest = findEarliest(latest, findLatest(c.round.GetReportDeadline(), end.Add(c.round.Measurement.Schedule.ReportGrace)))
 		}
 		end = findLatest(end, latest)
 	}
@@ -80,7 +80,7 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 // twentieth, so that relays get a quarter, which bounds their delay before a retry.
 // See journal/reasons-of-lost-rounds.md.
 func computeDeadline(round *protocol.Round, outageEnd, extendedDeadline time.Time) time.Time {
-	expiry, grace := round.Times.ExpiryTime(), round.Measurement.Schedule.ReportGrace
+	expiry, grace := round.Times.GetExpiryTime(), round.Measurement.Schedule.ReportGrace
 	votingTime := min(max(expiry.Sub(outageEnd)-grace/4, grace/20, minVotingTime), grace/2)
-	return findLatest(round.ReportDeadline(), findEarliest(findLatest(outageEnd.Add(grace), extendedDeadline), expiry.Add(-votingTime)))
+	return findLatest(round.GetReportDeadline(), findEarliest(findLatest(outageEnd.Add(grace), extendedDeadline), expiry.Add(-votingTime)))
 }

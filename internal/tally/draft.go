@@ -51,7 +51,7 @@ func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descr
 	drafts.Update(func(current register.Value) (register.Value, bool) {
 		var known []protocol.Descriptor
 		if len(current.Head) > 0 {
-			t.env.Check(codec.Decode(current.Head, &known))
+			t.env.ExitOnError(codec.Decode(current.Head, &known))
 		}
 		chosen = *offered
 		if index := slices.IndexFunc(known, func(draft protocol.Descriptor) bool { return draft.Round == offered.Round }); index >= 0 {

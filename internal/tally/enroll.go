@@ -113,7 +113,7 @@ func (e *enrollment) answer(message protocol.Message) {
 	}
 }
 
-func (c *collection) isHeldByAll(e *enrollment) bool { return e.tagged == c.round.AllKeepers() }
+func (c *collection) isHeldByAll(e *enrollment) bool { return e.tagged == c.round.GetAllKeepers() }
 
 func (c *collection) answerIfDecided(e *enrollment) {
 	isHeldByAll := c.isHeldByAll(e)

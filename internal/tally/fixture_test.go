@@ -57,12 +57,12 @@ func newEnrolledFixture(t testing.TB) *fixture {
 
 func (f *fixture) enrollAllRelays() {
 	f.runUntilIdle()
-	f.round = f.tally.Ledger().Get(roundID).Round
+	f.round = f.tally.GetLedger().Get(roundID).Round
 	f.contributions = nodetest.BuildContributions(f.t, f.round)
 	for index, contribution := range f.contributions {
 		nodetest.RequireAnswer[protocol.Confirmation](f.t, f.sendEnrollment(index, contribution.Enrollment))
 	}
-	f.advanceTo(f.round.Times.EndTime())
+	f.advanceTo(f.round.Times.GetEndTime())
 }
 
 func (f *fixture) startTally(now time.Time) {
@@ -125,20 +125,20 @@ func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) prot
 }
 
 func (f *fixture) answerAdvance(keeperIndex int, request *protocol.AdvanceRequest) *protocol.AdvanceResponse {
-	outline, key := request.Outline, f.GetKeeperKey(keeperIndex)
-	scope := protocol.NewScope(f.Chain, outline.Times.ID)
-	response := &protocol.AdvanceResponse{Outline: outline, Evidence: protocol.Evidence{Round: scope.ID}}
+	inventory, key := request.Inventory, f.GetKeeperKey(keeperIndex)
+	scope := protocol.NewScope(f.Chain, inventory.Times.ID)
+	response := &protocol.AdvanceResponse{Inventory: inventory, Evidence: protocol.Evidence{Round: scope.ID}}
 	if proposal := f.offers[keeperIndex].CompleteRequest(*request).Evidence.Proposal; proposal != nil {
-		f.proposals[proposal.Digest()] = proposal
+		f.proposals[proposal.ComputeDigest()] = proposal
 	}
 	switch {
-	case outline.HasResult():
+	case inventory.HasResult():
 		response.Evidence.Receipts = make([]protocol.Signature, nodetest.KeeperCount)
-		response.Evidence.Receipts[keeperIndex] = scope.SignReceipt(key, outline.Summary)
-	case outline.Votes == allKeepers:
-		response.Release = scope.SignRelease(key, outline.Proposal, f.SumMasks(f.t, f.round, keeperIndex, f.proposals[outline.Proposal].ListEnrollments()))
-	case outline.HasProposal() && request.NeedsRelease:
-		response.Evidence.Votes = f.SignVotes(scope, outline.Proposal, 1<<keeperIndex)
+		response.Evidence.Receipts[keeperIndex] = scope.SignReceipt(key, inventory.Summary)
+	case inventory.Votes == allKeepers:
+		response.Release = scope.SignRelease(key, inventory.Proposal, f.SumMasks(f.t, f.round, keeperIndex, f.proposals[inventory.Proposal].ListEnrollments()))
+	case inventory.HasProposal() && request.NeedsRelease:
+		response.Evidence.Votes = f.SignVotes(scope, inventory.Proposal, 1<<keeperIndex)
 	}
 	return response
 }
@@ -168,15 +168,15 @@ func (f *fixture) sendReports(relayBits uint8) {
 	}
 }
 
-// offerEvidence makes the keepers announce evidence in an outline and return it to the tally's fetch.
-func (f *fixture) offerEvidence(evidence protocol.Evidence, outline protocol.Outline) {
+// offerEvidence makes the keepers announce evidence in an inventory and return it to the tally's fetch.
+func (f *fixture) offerEvidence(evidence protocol.Evidence, inventory protocol.Inventory) {
 	f.t.Helper()
 	previous, isFetched := f.tamper, false
-	outline.Times.ID = evidence.Round
+	inventory.Times.ID = evidence.Round
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		switch answer := answer.(type) {
 		case *protocol.SyncResponse:
-			answer.Outlines = []protocol.Outline{outline}
+			answer.Inventories = []protocol.Inventory{inventory}
 		case *protocol.Evidence:
 			*answer, isFetched = evidence, true
 		case *protocol.AdvanceResponse:
@@ -202,7 +202,7 @@ func (f *fixture) closeRound() int64 {
 
 // readResult returns nil unless the round is published.
 func (f *fixture) readResult() *protocol.Result {
-	data, err := f.tally.Ledger().ReadResult(roundID)
+	data, err := f.tally.GetLedger().ReadResult(roundID)
 	if err != nil {
 		return nil
 	}

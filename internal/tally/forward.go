@@ -39,8 +39,8 @@ func (q *partQueue) isSending() bool {
 
 func (q *partQueue) isBusy() bool { return len(q.waiting) > 0 || q.isSending() }
 
-func (q *partQueue) isBatchDue(alarm *node.Alarm) bool {
-	return len(q.waiting) >= minBatchLength || len(q.waiting) > 0 && (!q.isSending() || alarm.HasElapsed(q.lastSent, batchInterval))
+func (q *partQueue) pollBatchTime(alarm *node.Alarm) bool {
+	return len(q.waiting) >= minBatchLength || len(q.waiting) > 0 && (!q.isSending() || alarm.PollElapsed(q.lastSent, batchInterval))
 }
 
 // clearFailures keeps an earlier failure of an idle slot from lengthening the retry delay after its next one.
@@ -70,7 +70,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 	defer c.mutex.Unlock()
 	for keeperIndex, keeper := range c.round.Network.Keepers {
 		queue := &c.queues[keeperIndex]
-		if !entry.NeedsMasks() || (entry.Outline.Aborts | entry.Outline.Votes).Has(keeperIndex) || !queue.isBusy() {
+		if !entry.NeedsMasks() || (entry.Inventory.Aborts | entry.Inventory.Votes).Has(keeperIndex) || !queue.isBusy() {
 			continue
 		}
 		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable {
@@ -78,7 +78,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		}
 		for index := range queue.slots {
 			slot := &queue.slots[index]
-			if queue.isBatchDue(alarm) && cmp.Or(queue.failedSlot, slot) == slot && slot.Begin(alarm) {
+			if queue.pollBatchTime(alarm) && cmp.Or(queue.failedSlot, slot) == slot && slot.Begin(alarm) {
 				length := 0
 				for layerCount := 0; length < len(queue.waiting) && layerCount < maxBatchLayerCount; length++ {
 					layerCount += queue.waiting[length].layerCount
@@ -94,7 +94,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 // cacheEnrollment keeps whole, the content of e, in memory for the keepers' first requests if maxCachedSize allows.
 func (c *collection) cacheEnrollment(e *enrollment, whole *protocol.Enrollment) {
 	if size := len(whole.Encapsulations); c.cachedSize+size <= maxCachedSize {
-		e.cached, e.unsent = whole, c.round.AllKeepers()
+		e.cached, e.unsent = whole, c.round.GetAllKeepers()
 		c.cachedSize += size
 	}
 }

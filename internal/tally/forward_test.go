@@ -38,7 +38,7 @@ func TestTallyReadsLogOnlyToRepeatParts(t *testing.T) {
 	env.Store = store
 	f.tally, f.runtime = tally.New(env), runtime
 	f.runUntilIdle()
-	f.round = f.tally.Ledger().Get(roundID).Round
+	f.round = f.tally.GetLedger().Get(roundID).Round
 
 	for relayIndex, layerCount := range []int{1, 3} {
 		enrollment := nodetest.BuildContribution(t, f.round, relayIndex, layerCount).Enrollment
@@ -69,7 +69,7 @@ func TestTallyReadsLogOnlyToRepeatParts(t *testing.T) {
 func TestTallyDelaysTheRetryOfRefusedParts(t *testing.T) {
 	f := newFixture(t)
 	f.runUntilIdle()
-	f.round = f.tally.Ledger().Get(roundID).Round
+	f.round = f.tally.GetLedger().Get(roundID).Round
 	requestCount := 0
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if _, isParts := answer.(*protocol.PartsResponse); isParts {
@@ -87,7 +87,7 @@ func TestTallyDelaysTheRetryOfRefusedParts(t *testing.T) {
 func TestTallyForgetsEarlierFailuresOfParts(t *testing.T) {
 	f := newFixture(t)
 	f.runUntilIdle()
-	f.round = f.tally.Ledger().Get(roundID).Round
+	f.round = f.tally.GetLedger().Get(roundID).Round
 	failureCount, confirmedCount := 0, 0
 	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
 		if _, isParts := answer.(*protocol.PartsResponse); isParts && keeperIndex == 0 && failureCount > 0 {

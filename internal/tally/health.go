@@ -86,12 +86,12 @@ func describeClosing(entry *ledger.Entry, state *closing) string {
 	switch {
 	case state.failure != nil:
 		return state.failure.Error()
-	case entry.Outline.HasResult():
-		return listWaiting("receipt", entry.Outline.Receipts.Has)
+	case entry.Inventory.HasResult():
+		return listWaiting("receipt", entry.Inventory.Receipts.Has)
 	case entry.IsCertified():
 		return listWaiting("release", func(index int) bool { return index < len(state.releases) && state.releases[index] != nil })
-	case entry.Outline.Votes != 0:
-		return listWaiting("vote", entry.Outline.Votes.Has)
+	case entry.Inventory.Votes != 0:
+		return listWaiting("vote", entry.Inventory.Votes.Has)
 	case entry.Proposal != nil:
 		return listWaiting("vote", func(index int) bool { return index > 0 })
 	}
@@ -116,7 +116,7 @@ func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags, isReportDue bool) {
 	flags = t.mergeProgress(r, t.ledger.GetTiming())
 	if len(t.ledger.ListDownCollectors(entry.Network)) == 0 {
-		return flags, t.env.Now().After(r.collection.round.ReportDeadline())
+		return flags, t.env.Now().After(r.collection.round.GetReportDeadline())
 	}
 	flags = slices.Clone(flags)
 	for index := range flags {

@@ -96,14 +96,14 @@ func TestHealthShowsNodeThatCannotRejoin(t *testing.T) {
 func TestUnconfirmedRoundKeepsNoFilesAndStatesItsCounts(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0x3f)
-	f.advanceTo(f.round.Times.ExpiryTime().Add(2 * f.Measurement.Schedule.ReportGrace))
+	f.advanceTo(f.round.Times.GetExpiryTime().Add(2 * f.Measurement.Schedule.ReportGrace))
 	for _, directory := range []string{"enrollments", "registers"} {
-		if names := f.env.ListFiles(directory); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, roundID.String()) }) {
+		if names := f.env.ListFilesOrExit(directory); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, roundID.String()) }) {
 			t.Errorf("%s has %q after the expiry of round %s", directory, names, roundID)
 		}
 	}
 	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "6 reported, 7 needed")
-	participation := f.tally.Ledger().DescribeEntry(f.tally.Ledger().Get(roundID)).Participation
+	participation := f.tally.GetLedger().DescribeEntry(f.tally.GetLedger().Get(roundID)).Participation
 	for index := range nodetest.RelayCount {
 		if isMissing := participation.IsMissing(nodetest.GetRelayKey(index).Public()); isMissing != (index >= 6) {
 			t.Errorf("IsMissing is %t for relay %d, expected only relays 6 and 7", isMissing, index)
@@ -114,21 +114,21 @@ func TestUnconfirmedRoundKeepsNoFilesAndStatesItsCounts(t *testing.T) {
 func TestHealthShowsTooFewReportsAfterTheDeadline(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0x3f)
-	f.advanceTo(f.round.ReportDeadline().Add(time.Second))
+	f.advanceTo(f.round.GetReportDeadline().Add(time.Second))
 	requireProblem(t, f.tally.GetHealth(), node.TooFewRelays, "Too few relays have reported for round "+roundID.String())
 }
 
 func TestHealthNamesAbsentKeeperAndCountsTheRelaysThatWaitForIt(t *testing.T) {
 	f := newFixture(t)
 	f.runUntilIdle()
-	f.round = f.tally.Ledger().Get(roundID).Round
+	f.round = f.tally.GetLedger().Get(roundID).Round
 	f.onRequest = func(keeperIndex int, _ protocol.Message) protocol.Message {
 		if keeperIndex == 1 {
 			return protocol.Refuse(protocol.Unavailable, "keeper is down")
 		}
 		return nil
 	}
-	f.advanceTo(f.round.EnrollTime())
+	f.advanceTo(f.round.GetEnrollTime())
 	for index, contribution := range nodetest.BuildContributions(t, f.round) {
 		f.sendEnrollment(index, contribution.Enrollment)
 	}
@@ -138,7 +138,7 @@ func TestHealthNamesAbsentKeeperAndCountsTheRelaysThatWaitForIt(t *testing.T) {
 	if count := health.Rounds[0].EnrolledCount; count != nodetest.RelayCount {
 		t.Errorf("%d relays count as enrolled, expected %d", count, nodetest.RelayCount)
 	}
-	f.advanceTo(f.round.ReportDeadline().Add(2 * f.round.Measurement.Schedule.ReportGrace))
+	f.advanceTo(f.round.GetReportDeadline().Add(2 * f.round.Measurement.Schedule.ReportGrace))
 	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "no answer from keeper-1")
 	for _, problem := range f.tally.GetHealth().Problems {
 		if strings.Contains(problem.Description, "Too few relays have") {

@@ -42,13 +42,13 @@ func (r logRecord) encodeEnrollment(buffer *bytes.Buffer) {
 func (c *collection) replayRecord(position int64, data []byte) {
 	var record logRecord
 	_, err := codec.DecodeFirst(data, &record)
-	c.env.Check(err)
+	c.env.ExitOnError(err)
 	if record.Enrollment != nil {
 		header := &record.Enrollment.Header
 		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
 		e.position, e.isStored = position, true
 	} else if e := c.byDigest[record.Digest]; e != nil {
-		e.tagged, e.residue = c.round.AllKeepers(), *record.Residue
+		e.tagged, e.residue = c.round.GetAllKeepers(), *record.Residue
 		c.relays[e.relayIndex].isEnrolled = true
 	}
 }
@@ -56,10 +56,10 @@ func (c *collection) replayRecord(position int64, data []byte) {
 // readEnrollment returns the enrollment at position in the log. Its encapsulations alias *buffer.
 func (c *collection) readEnrollment(position int64, buffer *[]byte) *protocol.Enrollment {
 	data, err := c.log.Read(position, buffer)
-	c.env.Check(err)
+	c.env.ExitOnError(err)
 	var record logRecord
 	encapsulations, err := codec.DecodeFirst(data, &record)
-	c.env.Check(err)
+	c.env.ExitOnError(err)
 	record.Enrollment.Encapsulations = encapsulations
 	return record.Enrollment
 }
@@ -119,7 +119,7 @@ func (c *collection) appendBatch(batch []unwrittenRecord) []int64 {
 		records[index], buffers = buffer.Bytes(), append(buffers, buffer)
 	}
 	positions, err := c.log.Append(records)
-	c.env.Check(err)
+	c.env.ExitOnError(err)
 	for _, buffer := range buffers {
 		recordBuffers.Put(buffer)
 	}

@@ -24,7 +24,7 @@ const (
 	flagPolling
 	flagGivenUp
 
-	lastingFlags = flagEnrolling | flagEnrolled
+	monotonicFlags = flagEnrolling | flagEnrolled
 )
 
 // progress holds the other nodes' flags for one collection. Those of a node that has failed stay as they were.
@@ -52,12 +52,12 @@ type siblingProgress struct {
 // stepProgress polls the round's other nodes from the opening of the enroll window.
 func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.progress
-	if !entry.NeedsMasks() || !alarm.IsDue(c.round.EnrollTime()) {
+	if !entry.NeedsMasks() || !alarm.PollDeadline(c.round.GetEnrollTime()) {
 		return
 	}
 	for slot := range state.siblings {
 		sibling := &state.siblings[slot]
-		if slot == t.env.NodeIndex || !alarm.HasElapsed(sibling.lastPoll, timing.SyncInterval) || !sibling.poll.Begin(alarm) {
+		if slot == t.env.NodeIndex || !alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || !sibling.poll.Begin(alarm) {
 			continue
 		}
 		// The polls of all slots and rounds share a Step.
@@ -72,8 +72,8 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			}
 		})
 	}
-	isLate := alarm.IsDue(entry.Times.ExpiryTime().Add(-c.round.Measurement.Schedule.ReportGrace)) && alarm.IsDue(c.round.ReportDeadline())
-	if isLate && alarm.HasElapsed(state.countedAt, timing.SyncInterval/2) {
+	isLate := alarm.PollDeadline(entry.Times.GetExpiryTime().Add(-c.round.Measurement.Schedule.ReportGrace)) && alarm.PollDeadline(c.round.GetReportDeadline())
+	if isLate && alarm.PollElapsed(state.countedAt, timing.SyncInterval/2) {
 		state.countedAt = alarm.Now
 		t.recordParticipation(r, entry, timing)
 	}
@@ -86,7 +86,7 @@ func (s *siblingProgress) adoptResponse(c *collection, response *protocol.Progre
 	s.digest = codec.HashBytes(response.Flags)
 	hasLostRecords := false
 	for index, previous := range s.flags {
-		response.Flags[index] |= previous & lastingFlags
+		response.Flags[index] |= previous & monotonicFlags
 		hasLostRecords = hasLostRecords || previous&^response.Flags[index]&(flagIncluded|flagConflicted) != 0
 	}
 	if hasLostRecords {
@@ -119,7 +119,7 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 		// Passed on, an enrollment stays known after the loss of the node that took it.
 		for _, sibling := range state.siblings {
 			for index, flags := range sibling.flags {
-				state.shared[index] |= flags & lastingFlags
+				state.shared[index] |= flags & monotonicFlags
 			}
 		}
 		state.sharedDigest = codec.HashBytes(state.shared)

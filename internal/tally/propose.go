@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// The first survey, which gives the forecast, precedes the report deadline by report_grace / forecastLeadDivisor.
+	// The first scan, which gives the forecast, precedes the report deadline by report_grace / forecastLeadDivisor.
 	forecastLeadDivisor = 5
-	// While reports arrive after the scheduled deadline, surveys run for at most 1 / surveyDutyDivisor of the time.
-	surveyDutyDivisor = 10
+	// While reports arrive after the scheduled deadline, scans run for at most 1 / scanTimeDivisor of the time.
+	scanTimeDivisor = 10
 )
 
 // coordinator is this node's volatile state on the way to a round's proposal:
@@ -27,8 +27,8 @@ type coordinator struct {
 	standby standby
 	// isActive is set once this node has begun. It then continues until the round has a proposal.
 	isActive bool
-	// survey is the one that is running, or nil, and snapshot the outcome of the latest.
-	survey   *survey
+	// scan is the one that is running, or nil, and snapshot the outcome of the latest.
+	scan     *scan
 	snapshot *snapshot
 	// extendedDeadline is set when too few relays have reported by a deadline.
 	extendedDeadline time.Time
@@ -44,8 +44,8 @@ type coordinator struct {
 
 func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
-	forecastTime := c.round.ReportDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / forecastLeadDivisor)
-	if c.proposal == nil || !entry.NeedsMasks() || entry.Proposal != nil || !alarm.IsDue(forecastTime) || !t.ledger.IsCaughtUp(entry.ID) {
+	forecastTime := c.round.GetReportDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / forecastLeadDivisor)
+	if c.proposal == nil || !entry.NeedsMasks() || entry.Proposal != nil || !alarm.PollDeadline(forecastTime) || !t.ledger.IsCaughtUp(entry.ID) {
 		return
 	}
 	if c.isJoining() {
@@ -54,12 +54,12 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	outageEnd, isOutageOver := t.findOutageEnd(r, timing)
 	deadline, latest := computeDeadline(c.round, outageEnd, state.extendedDeadline), state.snapshot
 	if latest != nil && latest.isFinal {
-		deadline = c.round.ReportDeadline()
+		deadline = c.round.GetReportDeadline()
 	}
 	hasProposal := len(c.proposal.GetValue().Head) > 0
 	// Shortly before the expiry there is no time to wait for an earlier coordinator after the deadline.
-	lastWait := findLatest(c.round.Times.ExpiryTime().Add(-2*c.round.Measurement.Schedule.ReportGrace), c.round.ReportDeadline())
-	state.isActive = state.isActive || state.standby.mayAct(t, hasProposal || alarm.IsDue(findEarliest(deadline, lastWait)), alarm, timing)
+	lastWait := findLatest(c.round.Times.GetExpiryTime().Add(-2*c.round.Measurement.Schedule.ReportGrace), c.round.GetReportDeadline())
+	state.isActive = state.isActive || state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), alarm, timing)
 	if !state.isActive {
 		return
 	}
@@ -70,18 +70,18 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	if hasProposal || isClosed {
 		return
 	}
-	if state.survey == nil {
-		t.chooseSurvey(r, deadline, isOutageOver && alarm.IsDue(deadline), alarm, timing)
+	if state.scan == nil {
+		t.chooseScan(r, deadline, isOutageOver && alarm.PollDeadline(deadline), alarm, timing)
 	}
-	if s := state.survey; s != nil && !s.isComplete && t.stepSurvey(c, s, alarm, timing) {
+	if s := state.scan; s != nil && !s.isComplete && t.stepScan(c, s, alarm, timing) {
 		s.isComplete = true
-		t.env.Go(func() { t.finishSurvey(c, state, s, timing) })
+		t.env.Go(func() { t.finishScan(c, state, s, timing) })
 	}
 }
 
-// chooseSurvey begins the survey that is due, if any. Included sets only grow, so a snapshot that meets the thresholds
+// chooseScan begins the scan that is due, if any. Included sets only grow, so a snapshot that meets the thresholds
 // allows the closing whatever its age.
-func (t *Tally) chooseSurvey(r *round, deadline time.Time, isDeadlineDue bool, alarm *node.Alarm, timing ledger.Timing) {
+func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, recordCount := state.snapshot, c.recordCount.Load()
 	closes := latest != nil && isDeadlineDue && latest.shortfall == nil
@@ -89,7 +89,7 @@ func (t *Tally) chooseSurvey(r *round, deadline time.Time, isDeadlineDue bool, a
 	case closes:
 		state.deadline = deadline
 	case latest == nil || isDeadlineDue && latest.start.Before(deadline):
-	case !alarm.IsDue(c.round.ReportDeadline()):
+	case !alarm.PollDeadline(c.round.GetReportDeadline()):
 		return
 	default:
 		if isDeadlineDue && !alarm.Now.Before(state.extendedDeadline) {
@@ -102,26 +102,26 @@ func (t *Tally) chooseSurvey(r *round, deadline time.Time, isDeadlineDue bool, a
 		}
 		interval := timing.SyncInterval
 		if recordCount != latest.recordCount {
-			interval = min(interval, surveyDutyDivisor*latest.duration)
+			interval = min(interval, scanTimeDivisor*latest.duration)
 		}
-		if !alarm.HasElapsed(latest.start, interval) {
+		if !alarm.PollElapsed(latest.start, interval) {
 			return
 		}
 	}
-	state.survey = &survey{closes: closes, prefersOwnReplica: closes || latest == nil, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
+	state.scan = &scan{closes: closes, prefersOwnReplica: closes || latest == nil, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
 }
 
-func (t *Tally) finishSurvey(c *collection, state *coordinator, s *survey, timing ledger.Timing) {
+func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing ledger.Timing) {
 	latest, err := c.buildSnapshot(s)
-	t.env.Check(err)
+	t.env.ExitOnError(err)
 	latest.duration = t.env.Now().Sub(s.start)
-	if latest.shortfall == nil && t.env.Now().Before(c.round.ReportDeadline()) {
+	if latest.shortfall == nil && t.env.Now().Before(c.round.GetReportDeadline()) {
 		t.sendForecast(c, latest, timing)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if state.survey == s {
-		state.survey, state.snapshot = nil, latest
+	if state.scan == s {
+		state.scan, state.snapshot = nil, latest
 	}
 	t.env.Wake()
 }
@@ -136,7 +136,7 @@ func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timi
 		return
 	}
 	r.closing.forecast, r.closing.forecastHolders = latest.enrollments, 0
-	request := &protocol.AdvanceRequest{Outline: entry.Outline, Evidence: protocol.Evidence{Round: entry.ID}, Forecast: latest.enrollments}
+	request := &protocol.AdvanceRequest{Inventory: entry.Inventory, Evidence: protocol.Evidence{Round: entry.ID}, Forecast: latest.enrollments}
 	for keeperIndex, keeper := range entry.Network.Keepers {
 		ledger.Request(t.ledger, keeper.PublicKey, request, timing.RequestTimeout, func(_ *protocol.AdvanceResponse, err error) {
 			t.mutex.Lock()
@@ -185,7 +185,7 @@ func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) 
 // has closed them.
 func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, deadline time.Time) *protocol.Proposal {
 	if deadline.IsZero() {
-		deadline = findLatest(closed.start, c.round.ReportDeadline())
+		deadline = findLatest(closed.start, c.round.GetReportDeadline())
 	}
 	inclusions := make([]protocol.Inclusion, len(closed.inclusions))
 	for index, inclusion := range closed.inclusions {
@@ -202,7 +202,7 @@ func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, deadlin
 
 func (t *Tally) signProposal(c *collection, encoded []byte) {
 	proposal := new(protocol.Proposal)
-	t.env.Check(codec.Decode(encoded, proposal))
+	t.env.ExitOnError(codec.Decode(encoded, proposal))
 	c.round.SignProposal(t.env.Key, proposal)
 	t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
 	t.ledger.Propose(c.round.ID, proposal)

@@ -11,7 +11,7 @@ import (
 // requireProposalAt requires that the tally sends its first proposal timeToExpiry before the expiry.
 func (f *fixture) requireProposalAt(timeToExpiry time.Duration) {
 	f.t.Helper()
-	expected := f.round.Times.ExpiryTime().Add(-timeToExpiry)
+	expected := f.round.Times.GetExpiryTime().Add(-timeToExpiry)
 	f.advanceTo(expected.Add(-time.Millisecond))
 	if len(f.proposals) != 0 && f.runtime.Now().Before(expected) {
 		f.t.Fatalf("the tally has proposed earlier than %s before the expiry", timeToExpiry)
@@ -42,7 +42,7 @@ func TestTallyWaitsForRelaysAfterItsLateReturn(t *testing.T) {
 		t.Run(test.restart.String(), func(t *testing.T) {
 			f := newFixtureWithGrace(t, test.grace)
 			f.enrollAllRelays()
-			f.runtime.SetTime(f.round.Times.ExpiryTime().Add(-test.restart))
+			f.runtime.SetTime(f.round.Times.GetExpiryTime().Add(-test.restart))
 			f.restartTally()
 			f.sendReports(0x7f)
 			f.requireProposalAt(test.proposal)
@@ -54,7 +54,7 @@ func TestTallyWaitsForRelaysAfterItsLateReturn(t *testing.T) {
 func TestTallyProposesBeforeExpiryWhileEnrollmentWaitsForKeeper(t *testing.T) {
 	f := newFixtureWithGrace(t, time.Minute)
 	f.runUntilIdle()
-	f.round = f.tally.Ledger().Get(roundID).Round
+	f.round = f.tally.GetLedger().Get(roundID).Round
 	f.contributions = nodetest.BuildContributions(t, f.round)
 	for index, contribution := range f.contributions[:7] {
 		f.sendEnrollment(index, contribution.Enrollment)
@@ -66,9 +66,9 @@ func TestTallyProposesBeforeExpiryWhileEnrollmentWaitsForKeeper(t *testing.T) {
 		return answer
 	}
 	f.sendEnrollment(7, f.contributions[7].Enrollment)
-	f.advanceTo(f.round.Times.EndTime())
+	f.advanceTo(f.round.Times.GetEndTime())
 	f.sendReports(0x7f)
-	for f.runtime.Now().Before(f.round.Times.ExpiryTime().Add(-11 * time.Second)) {
+	for f.runtime.Now().Before(f.round.Times.GetExpiryTime().Add(-11 * time.Second)) {
 		f.advanceTo(f.runtime.Now().Add(time.Second))
 	}
 	f.requireProposalAt(10 * time.Second)

@@ -17,12 +17,12 @@ func TestTallyDescribesRoundThatLaterDescriptorSkipped(t *testing.T) {
 	f.runUntilIdle()
 	f.startTally((roundID + 130).Time())
 	f.runUntilIdle()
-	if f.tally.Ledger().Get(roundID+180) == nil || f.tally.Ledger().Get(roundID+60) != nil {
+	if f.tally.GetLedger().Get(roundID+180) == nil || f.tally.GetLedger().Get(roundID+60) != nil {
 		t.Fatal("expected a descriptor for the fourth round and none for the second")
 	}
 	f.startTally(roundID.Time())
 	f.runUntilIdle()
-	if f.tally.Ledger().Get(roundID+60) == nil {
+	if f.tally.GetLedger().Get(roundID+60) == nil {
 		t.Error("the second round has no descriptor")
 	}
 }
@@ -37,12 +37,12 @@ func TestTallyRevisesLastRoundBeforeChangeOfRoundDuration(t *testing.T) {
 	f.settings.Measurements = append(f.settings.Measurements, node.ApproveMeasurement(&longer))
 	f.advanceTo((roundID + 20).Time())
 
-	assert.RequireNoError(t, f.RoundKeys[0].Erase(f.tally.Ledger().Get(lastID).Times))
+	assert.RequireNoError(t, f.RoundKeys[0].Erase(f.tally.GetLedger().Get(lastID).Times))
 	f.advanceTo(lastID.Time())
-	if revision := f.tally.Ledger().Get(lastID).Round.Revision; revision != 2 {
+	if revision := f.tally.GetLedger().Get(lastID).Round.Revision; revision != 2 {
 		t.Errorf("the round whose key was lost has revision %d, expected 2", revision)
 	}
-	if next := f.tally.Ledger().Get(nextID); next == nil || next.Round.Measurement.Schedule != longer.Schedule {
+	if next := f.tally.GetLedger().Get(nextID); next == nil || next.Round.Measurement.Schedule != longer.Schedule {
 		t.Error("the next round has no descriptor with the new round_duration")
 	}
 }

@@ -38,7 +38,7 @@ func TestRoundSurvivesAnyOneNodeInAnyPhase(t *testing.T) {
 			c.enrollRelays()
 			c.advanceBy(time.Second)
 		}},
-		{"count", func(c *cluster) { c.advanceTo(c.round.Times.EndTime()) }},
+		{"count", func(c *cluster) { c.advanceTo(c.round.Times.GetEndTime()) }},
 		{"first reports", func(c *cluster) { c.sendReports(0x0f) }},
 		{"last reports", func(c *cluster) { c.sendReports(0x70) }},
 		{"propose", func(c *cluster) {
@@ -69,7 +69,7 @@ func TestRoundSurvivesAnyOneNodeInAnyPhase(t *testing.T) {
 					if inclusion := c.requireTotal(0x7f).Proposal.Inclusions[7]; inclusion != protocol.NoReport {
 						t.Errorf("slot %d: the relay that has only enrolled is %s", slot, inclusion)
 					}
-					if c.findRunningNode().Ledger().Get(roundID+60) == nil {
+					if c.findRunningNode().GetLedger().Get(roundID+60) == nil {
 						t.Errorf("slot %d: the next round has no descriptor", slot)
 					}
 				}
@@ -82,7 +82,7 @@ func newReportingCluster(t *testing.T, nodeCount int) *cluster {
 	c := newCluster(t, nodeCount)
 	c.describeRound()
 	c.enrollRelays()
-	c.advanceTo(c.round.Times.EndTime())
+	c.advanceTo(c.round.Times.GetEndTime())
 	return c
 }
 
@@ -100,7 +100,7 @@ func TestReplacedNodesCarryTheRound(t *testing.T) {
 func TestNodeThatKeepsRestartingDelaysTheRoundOnce(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.sendReports(0x7f)
-	for limit := c.round.ReportDeadline().Add(2 * c.round.Measurement.Schedule.ReportGrace); len(c.proposals) == 0; {
+	for limit := c.round.GetReportDeadline().Add(2 * c.round.Measurement.Schedule.ReportGrace); len(c.proposals) == 0; {
 		if c.runtime.Now().After(limit) {
 			t.Fatalf("no proposal by %s", limit)
 		}
@@ -121,7 +121,7 @@ func TestShardsAreRebuiltAfterTheLossOfAMajority(t *testing.T) {
 		}
 		// The keepers of this test serve no evidence by themselves.
 		for _, n := range c.nodes {
-			if err := n.tally.Ledger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}); err != nil {
+			if err := n.tally.GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -157,7 +157,7 @@ func TestNodeWithoutMajorityShowsAndConfirmsNoReport(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
-func TestNodeThatCannotDialSendsRelaysAway(t *testing.T) {
+func TestNodeThatCannotDialRefusesRelays(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.nodes[0].cannotDial = true
 	c.advanceBy(15 * time.Second)
@@ -213,7 +213,7 @@ func TestEveryNodeServesStatusAndResult(t *testing.T) {
 		c.requireTotal(0x7f)
 		c.advanceBy(2 * time.Second)
 		for slot, n := range c.nodes {
-			if _, err := n.tally.Ledger().ReadResult(roundID); err != nil {
+			if _, err := n.tally.GetLedger().ReadResult(roundID); err != nil {
 				t.Errorf("node %d of %d: %v", slot, nodeCount, err)
 			}
 		}
@@ -236,16 +236,16 @@ func TestPartsThatAKeeperLacksComeFromAnyNodeOrTheRelay(t *testing.T) {
 		switch request := message.(type) {
 		case *protocol.PartsRequest:
 			for _, part := range request.Parts {
-				missing = slices.DeleteFunc(missing, func(digest codec.Digest) bool { return keeperIndex == 1 && digest == part.Header.Digest() })
+				missing = slices.DeleteFunc(missing, func(digest codec.Digest) bool { return keeperIndex == 1 && digest == part.Header.ComputeDigest() })
 			}
 		case *protocol.AdvanceRequest:
 			if keeperIndex == 1 && len(missing) > 0 {
-				return &protocol.AdvanceResponse{Outline: request.Outline, Evidence: protocol.Evidence{Round: roundID}, Missing: missing}
+				return &protocol.AdvanceResponse{Inventory: request.Inventory, Evidence: protocol.Evidence{Round: roundID}, Missing: missing}
 			}
 		}
 		return nil
 	}
-	c.advanceTo(c.round.ReportDeadline().Add(2 * time.Second))
+	c.advanceTo(c.round.GetReportDeadline().Add(2 * time.Second))
 	if len(missing) != 1 || !c.getRoundStatus(2, lostRelay).NeedsEnrollment {
 		t.Fatalf("the keeper lacks %d parts, expected the one for which the status asks its relay", len(missing))
 	}
@@ -267,8 +267,8 @@ func TestNodeThatTakesOverSignsTheSameDraft(t *testing.T) {
 	}
 	c.advanceBy(10 * time.Second)
 	c.stopNode(0)
-	c.runUntil(10*time.Second, func() bool { return c.findRunningNode().Ledger().Get(roundID) != nil })
-	if entry := c.findRunningNode().Ledger().Get(roundID); entry == nil || len(drafts) != 1 || !drafts[entry.Round.Digest] {
+	c.runUntil(10*time.Second, func() bool { return c.findRunningNode().GetLedger().Get(roundID) != nil })
+	if entry := c.findRunningNode().GetLedger().Get(roundID); entry == nil || len(drafts) != 1 || !drafts[entry.Round.Digest] {
 		t.Errorf("the tally has signed %d drafts, expected only the descriptor", len(drafts))
 	}
 }
@@ -276,14 +276,14 @@ func TestNodeThatTakesOverSignsTheSameDraft(t *testing.T) {
 func TestFailureOfNodeMovesTheDeadlineByOneGracePeriod(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.sendReports(0x7f)
-	c.advanceTo(c.round.ReportDeadline().Add(-3 * time.Second))
+	c.advanceTo(c.round.GetReportDeadline().Add(-3 * time.Second))
 	c.stopNode(0)
 	deadline := c.runtime.Now().Add(c.Measurement.Schedule.ReportGrace)
 	c.advanceTo(deadline.Add(-time.Second))
 	if len(c.proposals) > 0 {
 		t.Fatal("the tally has proposed less than a grace period after the failure")
 	}
-	c.advanceTo(deadline.Add(c.findRunningNode().Ledger().GetTiming().SyncInterval))
+	c.advanceTo(deadline.Add(c.findRunningNode().GetLedger().GetTiming().SyncInterval))
 	if len(c.proposals) != 1 {
 		t.Error("the tally has not proposed a grace period and a poll interval after the failure")
 	}

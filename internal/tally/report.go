@@ -16,7 +16,7 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 		return
 	}
 	c, record := s.c, relayRecord{protocol.Included, report.Enrollment}
-	if t.env.Now().Before(c.round.Times.EndTime().Add(-c.round.Measurement.Schedule.ReportGrace)) {
+	if t.env.Now().Before(c.round.Times.GetEndTime().Add(-c.round.Measurement.Schedule.ReportGrace)) {
 		// The relay's clock is ahead. If it steps back, the relay withdraws the report.
 		respond(protocol.Refuse(protocol.Unavailable, "round %s has not ended by the tally's clock", report.Round))
 		return

@@ -52,7 +52,7 @@ func (t *Tally) updateRounds() {
 		entry := t.ledger.Get(r.id)
 		isCollecting := t.isCollecting(entry)
 		// Deleting a collection's files can wait for the outcome, so that it does not delay the result.
-		isPublishing := entry != nil && entry.Outline.HasResult() && !entry.IsClosed() && t.env.Now().Before(entry.Times.ExpiryTime())
+		isPublishing := entry != nil && entry.Inventory.HasResult() && !entry.IsClosed() && t.env.Now().Before(entry.Times.GetExpiryTime())
 		if r.collection != nil && !isPublishing && (!isCollecting || r.collection.round.Digest != entry.Round.Digest) {
 			t.discardCollection(r)
 		}
@@ -74,8 +74,8 @@ func (t *Tally) isCollecting(entry *ledger.Entry) bool {
 		return false
 	}
 	now, _, isConfirmed := t.ledger.ReadClock()
-	expiry := entry.Times.ExpiryTime()
-	return now.Before(expiry) || entry.Outline.Aborts == 0 && (!isConfirmed || now.Before(expiry.Add(entry.Round.Measurement.Schedule.ReportGrace)))
+	expiry := entry.Times.GetExpiryTime()
+	return now.Before(expiry) || entry.Inventory.Aborts == 0 && (!isConfirmed || now.Before(expiry.Add(entry.Round.Measurement.Schedule.ReportGrace)))
 }
 
 // discardCollection deletes the files without the tally's mutex, which every request needs.
@@ -131,10 +131,10 @@ func (t *Tally) findShard(peer identity.PublicKey, id protocol.RoundID) (*shard,
 
 func (t *Tally) deleteOrphanedFiles() {
 	for _, directory := range append(register.ListDirectories(), enrollmentDirectory, version1SumDirectory) {
-		for _, name := range t.env.ListFiles(directory) {
+		for _, name := range t.env.ListFilesOrExit(directory) {
 			isOwner := func(c *collection) bool { return strings.HasPrefix(name, c.name) }
 			if !strings.HasPrefix(name, draftsName) && !slices.ContainsFunc(*t.collections.Load(), isOwner) {
-				t.env.Delete(directory + "/" + name)
+				t.env.DeleteOrExit(directory + "/" + name)
 			}
 		}
 	}

@@ -38,13 +38,13 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 		}
 		from := earliest.Add(schedule.EnrollWindow)
 		if len(described) > 0 {
-			from = findLatest(earliest, described[0].EndTime())
+			from = findLatest(earliest, described[0].GetEndTime())
 		}
 		id, found := t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
 		// A successor's tally, or a clock that was ahead, may have described a later round first.
 		for _, times := range described {
 			if found && int64(id) < times.End && times.ID.Time().Before(id.Time().Add(schedule.RoundDuration)) {
-				id, found = t.findNextStart(approvals.Chain, times.EndTime(), schedule.RoundDuration)
+				id, found = t.findNextStart(approvals.Chain, times.GetEndTime(), schedule.RoundDuration)
 			}
 		}
 		// Half an enroll window before a boundary, neither enrollments nor reports are arriving.
@@ -54,10 +54,10 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 		}
 		// The descriptor retires the older measurements, and a round of another duration needs one of those for a revision.
 		isBlocked := slices.ContainsFunc(described, func(times protocol.Times) bool {
-			hasOtherDuration := times.EndTime().Sub(times.ID.Time()) != schedule.RoundDuration
-			return hasOtherDuration && times.ID < id && !alarm.IsDue(times.ID.Time().Add(-minimumLead))
+			hasOtherDuration := times.GetEndTime().Sub(times.ID.Time()) != schedule.RoundDuration
+			return hasOtherDuration && times.ID < id && !alarm.PollDeadline(times.ID.Time().Add(-minimumLead))
 		})
-		if found && !isBlocked && alarm.IsDue(id.Time().Add(-lead)) {
+		if found && !isBlocked && alarm.PollDeadline(id.Time().Add(-lead)) {
 			candidates = append(candidates, candidate{id, 1, approved})
 		} else if found && t.checkApproval(approvals.Chain.At(int64(id)), approved.Digest, "measurement") == nil {
 			// An older schedule must not take the next round only because it would describe it sooner.
@@ -71,7 +71,7 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 func (t *Tally) findRoundToRevise(earliest time.Time) *ledger.Entry {
 	for _, entry := range t.ledger.ListOpen() {
 		isOwnRound := entry.Network.Tally.PublicKey == t.key
-		isBeingDecided := entry.Outline.Aborts != 0 || entry.Proposal != nil
+		isBeingDecided := entry.Inventory.Aborts != 0 || entry.Proposal != nil
 		if !isOwnRound || isBeingDecided || entry.Round == nil || !entry.Round.IsCurrentVersion() || entry.ID.Time().Before(earliest) {
 			continue
 		}

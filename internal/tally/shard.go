@@ -122,7 +122,7 @@ func (s *shard) beginCommit(alarm *node.Alarm) bool {
 	if s.isCommitting || len(s.waiting) == 0 {
 		return false
 	}
-	if len(s.register.Slots) > 1 && len(s.waiting) < fullGroupLength && !alarm.HasElapsed(s.lastCommit, commitInterval) {
+	if len(s.register.Slots) > 1 && len(s.waiting) < fullGroupLength && !alarm.PollElapsed(s.lastCommit, commitInterval) {
 		return false
 	}
 	s.isCommitting, s.lastCommit = true, alarm.Now
@@ -164,7 +164,7 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 		}
 		if len(current.Head) > 0 {
 			previous, err := vector.FromBytes(s.c.round.Shape, current.Head)
-			s.c.env.Check(err)
+			s.c.env.ExitOnError(err)
 			reports = append(reports, previous)
 		}
 		for _, report := range reports {
@@ -186,7 +186,7 @@ func (s *shard) readAddedRecords(value register.Value) (_ map[int]relayRecord, i
 	}
 	added := map[int]relayRecord{}
 	isClosed, err := readRecords(log, len(s.c.roster.Relays), func(relayIndex int, record relayRecord) { added[relayIndex] = record })
-	s.c.env.Check(err)
+	s.c.env.ExitOnError(err)
 	return added, isClosed || s.isClosed
 }
 

@@ -56,7 +56,7 @@ func (t *Tally) openRegister(name string, slots []int, isDiskOlder func() bool) 
 // recordFirstUse dates a new disk once the time is confirmed.
 func (t *Tally) recordFirstUse() {
 	if now, _, isConfirmed := t.ledger.ReadClock(); isConfirmed && t.firstUse.CompareAndSwap(0, now.UnixMilli()) {
-		t.env.Go(func() { t.env.Save(firstUseName, now.UnixMilli()) })
+		t.env.Go(func() { t.env.SaveOrExit(firstUseName, now.UnixMilli()) })
 	}
 }
 
@@ -151,8 +151,8 @@ type standby struct {
 	dueSince time.Time
 }
 
-// mayAct reports whether every earlier coordinator is unreachable, or has had its time since the task became due.
-func (s *standby) mayAct(t *Tally, isDue bool, alarm *node.Alarm, timing ledger.Timing) bool {
+// pollTakeover reports whether every earlier coordinator is unreachable, or has had its time since the task became due.
+func (s *standby) pollTakeover(t *Tally, isDue bool, alarm *node.Alarm, timing ledger.Timing) bool {
 	if !isDue {
 		s.dueSince = time.Time{}
 	} else if s.dueSince.IsZero() {
@@ -168,5 +168,5 @@ func (s *standby) mayAct(t *Tally, isDue bool, alarm *node.Alarm, timing ledger.
 			delay += min(max(2*timing.SyncInterval, minTakeoverDelay), maxTakeoverDelay)
 		}
 	}
-	return delay == 0 || isDue && alarm.HasElapsed(s.dueSince, delay)
+	return delay == 0 || isDue && alarm.PollElapsed(s.dueSince, delay)
 }

@@ -54,15 +54,15 @@ func New(env *node.Environment) *Tally {
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}
 	t.announcer = announcer{token: t.incarnation, pollers: map[identity.PublicKey]*poller{}}
 	var firstUse int64
-	t.env.Load(firstUseName, &firstUse)
+	t.env.LoadOrExit(firstUseName, &firstUse)
 	t.firstUse.Store(firstUse)
 	t.updateRounds()
 	t.deleteOrphanedFiles()
 	return t
 }
 
-// Ledger returns the tally's evidence, from which it serves results.
-func (t *Tally) Ledger() *ledger.Ledger { return t.ledger }
+// GetLedger returns the tally's evidence, from which it serves results.
+func (t *Tally) GetLedger() *ledger.Ledger { return t.ledger }
 
 // Step implements node.Machine.
 func (t *Tally) Step() time.Time {
@@ -100,7 +100,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 		r.closedAt = alarm.Now
 	}
 	// Relays learn the outcome one SyncInterval later, so that the answers to them do not delay readers' requests.
-	return !alarm.IsDue(r.closedAt.Add(timing.SyncInterval)) || r.collection != nil
+	return !alarm.PollDeadline(r.closedAt.Add(timing.SyncInterval)) || r.collection != nil
 }
 
 // GetRequestLimit implements node.Server. A relay is admitted if an open round or an approved roster lists it.
@@ -112,7 +112,7 @@ func (t *Tally) GetRequestLimit(peer identity.PublicKey) int {
 	for _, entry := range t.ledger.ListOpen() {
 		if entry.Roster != nil && entry.Roster.HasRelay(peer) {
 			enrollmentSize := protocol.MaxLayerCount * len(entry.Network.Keepers) * layerSizePerKeeper
-			limit = max(limit, messageOverhead+max(entry.Round.Shape.ByteCount(), enrollmentSize))
+			limit = max(limit, messageOverhead+max(entry.Round.Shape.GetByteCount(), enrollmentSize))
 		}
 	}
 	if t.ledger.IsCollector(peer) {

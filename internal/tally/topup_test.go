@@ -39,7 +39,7 @@ func TestTallyDisclosesOneSumWithOneTopUp(t *testing.T) {
 			restartNodes(c)
 			c.describeRound()
 			c.enrollRelays()
-			c.advanceTo(c.round.Times.EndTime())
+			c.advanceTo(c.round.Times.GetEndTime())
 			c.sendReports(0x7f)
 			var proposals []*protocol.Proposal
 			c.onRequest = func(_ int, message protocol.Message) protocol.Message {

@@ -12,9 +12,9 @@ import (
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
-// RunChildIfRequested does not return in a process that the supervisor or a node has started. Call it first in main.
-func RunChildIfRequested() {
-	worker.RunIfRequested(nodehost.DeriveNoiseSeed)
+// RunChildAndExitIfRequested does not return in a process that the supervisor or a node has started. Call it first in main.
+func RunChildAndExitIfRequested() {
+	worker.RunAndExitIfRequested(nodehost.DeriveNoiseSeed)
 	var err error
 	switch {
 	case os.Getenv(control.NodeVariable) != "":

@@ -94,7 +94,7 @@ func (p *slowPath) countFailedPolls(maxCount int) (count int) {
 	return count
 }
 
-func TestPollTimeoutsSpareASlowTransfer(t *testing.T) {
+func TestPollTimeoutsDoNotCloseASlowTransfer(t *testing.T) {
 	for name, test := range map[string]struct{ requestSize, responseSize int }{"download": {1, 1 << 20}, "upload": {1 << 20, 1}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -17,15 +17,15 @@ func TestListenServesALongPathAndRemovesItsSocket(t *testing.T) {
 		t.Skip("long socket paths need Linux")
 	}
 	path := filepath.Join(t.TempDir(), strings.Repeat("d", 200), "events.sock")
-	configtest.Check(t, os.Mkdir(filepath.Dir(path), 0o700))
+	assert.RequireNoError(t, os.Mkdir(filepath.Dir(path), 0o700))
 	socket, err := Listen(t.Context(), path, 0o660, os.Getgid())
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	if info, err := os.Stat(path); err != nil || info.Mode() != os.ModeSocket|0o660 {
 		t.Errorf("socket is %v (error %v), expected mode 0660", info, err)
 	}
 	_, err = Listen(t.Context(), path, 0o660, -1)
 	assert.ExpectError(t, err, "another process is listening")
-	configtest.Check(t, socket.Close())
+	assert.RequireNoError(t, socket.Close())
 	_, err = Dial(t.Context(), path)
 	assert.ExpectError(t, err, path+": connect: no such file")
 
@@ -36,12 +36,12 @@ func TestListenServesALongPathAndRemovesItsSocket(t *testing.T) {
 func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
 	t.Chdir(t.TempDir())
 	stale, err := net.ListenUnix("unix", &net.UnixAddr{Name: "events.sock", Net: "unix"})
-	configtest.Check(t, err)
+	assert.RequireNoError(t, err)
 	stale.SetUnlinkOnClose(false)
-	configtest.Check(t, stale.Close())
+	assert.RequireNoError(t, stale.Close())
 	socket, err := Listen(t.Context(), "events.sock", 0o600, -1)
-	configtest.Check(t, err)
-	configtest.Check(t, socket.Close())
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, socket.Close())
 
 	_, err = Listen(t.Context(), configtest.WriteFile(t, "notes", "text"), 0o600, -1)
 	assert.ExpectError(t, err, "is not a socket")

@@ -31,8 +31,8 @@ func NewShape(exit, guard, common Size) Shape {
 	}
 }
 
-// ByteCount returns the length of the encoding of a vector of this shape.
-func (s Shape) ByteCount() int { return (s.CounterCount + s.SketchWordCount + 2) * wordSize }
+// GetByteCount returns the length of the encoding of a vector of this shape.
+func (s Shape) GetByteCount() int { return (s.CounterCount + s.SketchWordCount + 2) * wordSize }
 
 // Select returns the shape of a vector with the common segment of s and the chosen others.
 func (s Shape) Select(hasExit, hasGuard bool) Shape {

@@ -22,12 +22,12 @@ type Vector struct {
 }
 
 // New returns a vector of zeros.
-func New(shape Shape) Vector { return Vector{make([]uint64, shape.ByteCount()/wordSize), shape} }
+func New(shape Shape) Vector { return Vector{make([]uint64, shape.GetByteCount()/wordSize), shape} }
 
 // FromBytes returns a vector that shares its memory with data.
 func FromBytes(shape Shape, data []byte) (Vector, error) {
-	if len(data) != shape.ByteCount() {
-		return Vector{}, fmt.Errorf("vector has %d bytes, expected %d", len(data), shape.ByteCount())
+	if len(data) != shape.GetByteCount() {
+		return Vector{}, fmt.Errorf("vector has %d bytes, expected %d", len(data), shape.GetByteCount())
 	}
 	return Vector{unsafe.Slice((*uint64)(unsafe.Pointer(&data[0])), len(data)/wordSize), shape}, nil
 }

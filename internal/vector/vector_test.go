@@ -72,7 +72,7 @@ func TestResidueDetectsEveryBitFlip(t *testing.T) {
 		if v.ComputeResidue() != (vector.Residue{}) {
 			t.Fatalf("%+v: the residue is not zero after SetChecksums", shape)
 		}
-		for bit := range 8 * shape.ByteCount() {
+		for bit := range 8 * shape.GetByteCount() {
 			v.Bytes()[bit/8] ^= 1 << (bit % 8)
 			if v.ComputeResidue() == (vector.Residue{}) {
 				t.Fatalf("%+v: the residue is zero with bit %d flipped", shape, bit)

@@ -67,7 +67,7 @@ func (h *handler) resolveRoundFile(request *http.Request) (resource, error) {
 		return resource{}, err
 	}
 	file := request.PathValue("file")
-	target := resource{key: id.String() + "/" + file, contentType: typeCBOR, cacheControl: cacheForever}
+	target := resource{key: id.String() + "/" + file, contentType: typeCBOR, cacheControl: cacheImmutable}
 	switch file {
 	case "result":
 		target.fileName = id.String() + ".result"

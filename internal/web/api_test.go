@@ -109,7 +109,7 @@ func TestTotalsDocument(t *testing.T) {
 	if err := json.NewDecoder(bytes.NewBufferString(body)).Decode(&document); err != nil {
 		t.Fatal(err)
 	}
-	if !reflect.DeepEqual(document.Included[:3], []string{"relay-0", "relay-1", "relay-3"}) || len(document.Counters) != collector.Measurement.CounterCount() {
+	if !reflect.DeepEqual(document.Included[:3], []string{"relay-0", "relay-1", "relay-3"}) || len(document.Counters) != collector.Measurement.GetCounterCount() {
 		t.Errorf("document has the relays %v and %d counters", document.Included, len(document.Counters))
 	}
 	if distinct := document.Distinct[0]; distinct.Estimate < 1.999e6 || distinct.Estimate > 2.001e6 || distinct.StandardError < 1e4 || distinct.StandardError > 4e4 {

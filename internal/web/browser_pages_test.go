@@ -75,12 +75,12 @@ func TestBrowserNavigation(t *testing.T) {
 	baseURL := collector.StartServer(t)
 	b := startBrowser(t, baseURL)
 	b.runSteps(chromedp.Navigate(baseURL))
-	b.clickThrough(`//a[text()="Bytes by port class"]`, "All 4 bins")
-	b.clickThrough(`//a[text()="p2p"]`, "round key lost by keeper-3")
-	b.clickThrough(`(//tbody//a)[1]`, "Epsilon, counters")
+	b.clickAndExpect(`//a[text()="Bytes by port class"]`, "All 4 bins")
+	b.clickAndExpect(`//a[text()="p2p"]`, "round key lost by keeper-3")
+	b.clickAndExpect(`(//tbody//a)[1]`, "Epsilon, counters")
 	b.runSteps(chromedp.SendKeys(`//input[@name="search"]`, "RELAY-123"))
-	b.clickThrough(`//button`, "operator-123")
-	b.clickThrough(`//a[text()="relay-123"]`, "of the 27 published rounds")
+	b.clickAndExpect(`//button`, "operator-123")
+	b.clickAndExpect(`//a[text()="relay-123"]`, "of the 27 published rounds")
 }
 
 func TestBrowserFollowsOpenRoundAndKeepsTheFocus(t *testing.T) {
@@ -147,13 +147,13 @@ func TestBrowserPagesThroughTwoYears(t *testing.T) {
 	baseURL := collector.StartServer(t)
 	b := startBrowser(t, baseURL)
 	b.runSteps(chromedp.Navigate(baseURL + "/statistic?name=fetches"))
-	b.clickThrough(`//a[text()="365"]`, "1,000,365")
-	b.clickThrough(`//a[@rel="prev"]`, "1,000,730")
+	b.clickAndExpect(`//a[text()="365"]`, "1,000,365")
+	b.clickAndExpect(`//a[@rel="prev"]`, "1,000,730")
 	b.checkLayout()
 	if counts := b.evaluateText(`["tbody tr", "rect.column", "a[rel=prev]"].map(selector => document.querySelectorAll(selector).length)`); counts != "365,365,0" {
 		t.Errorf("first year has %s rows, columns and links to earlier rounds, expected 365,365,0", counts)
 	}
-	b.clickThrough(`//a[@rel="next"]`, "1,000,001")
+	b.clickAndExpect(`//a[@rel="next"]`, "1,000,001")
 	_, query, _ := strings.Cut(b.evaluateText(`document.querySelector("a[download]").href`), "?")
 	if records := readHistory(t, web.NewHandler(collector.GetSource()), query); len(records) != dayCount || records[0][4] != "1000730" {
 		t.Errorf("download has %d rows from %v, expected %d", len(records), records[0], dayCount)

@@ -136,8 +136,8 @@ func (b *browser) checkLayout() {
 	}
 }
 
-// clickThrough clicks an element, waits for the next page and requires that it shows expected.
-func (b *browser) clickThrough(selector, expected string) {
+// clickAndExpect clicks an element, waits for the next page and requires that it shows expected.
+func (b *browser) clickAndExpect(selector, expected string) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, stepTimeout)
 	defer cancel()

@@ -142,7 +142,7 @@ func describeBin(counter *measurement.Statistic, binIndex, maxMemberCount int) s
 			members = append(members[:maxMemberCount], fmt.Sprintf("and %d more", omittedCount))
 		}
 		return counter.GroupBy + " " + strings.Join(members, ", ")
-	case binIndex < counter.BinCount()-1:
+	case binIndex < counter.GetBinCount()-1:
 		return ""
 	case len(counter.Classes) > 0:
 		return fmt.Sprintf("any %s that is in none of the classes", counter.GroupBy)

@@ -26,9 +26,9 @@ const (
 
 	securityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; frame-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'self'"
 	// A published round never changes. Any other response must be fetched again, a 404 above all.
-	cacheForever = "public, max-age=31536000, immutable"
-	cacheOneHour = "public, max-age=3600"
-	cacheNever   = "no-store"
+	cacheImmutable = "public, max-age=31536000, immutable"
+	cacheOneHour   = "public, max-age=3600"
+	cacheNever     = "no-store"
 )
 
 // Ledger is the part of *ledger.Ledger that is public.

@@ -121,7 +121,7 @@ func (p *pageRequest) listRounds() ([]ledger.RoundInfo, error) {
 }
 
 func (p *pageRequest) newPage(title, section string) page {
-	return page{Title: title, Network: p.GetChain().Latest().Name, Section: section, Notices: p.listNotices()}
+	return page{Title: title, Network: p.GetChain().GetLatest().Name, Section: section, Notices: p.listNotices()}
 }
 
 func isPublished(entry results.RoundEntry) bool { return entry.State == results.StatePublished }

@@ -32,7 +32,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	RunIfRequested(selectNoiseSeed)
+	RunAndExitIfRequested(selectNoiseSeed)
 	if len(os.Args) == 3 && os.Args[1] == parentArgument {
 		runParent(os.Args[2])
 		return

@@ -52,7 +52,7 @@ func (m confinedMasker) CreateLayer(request *mask.LayerRequest, output vector.Ve
 	return encapsulations, nil
 }
 
-// childMasker creates each layer in a new child process. The executable must call RunIfRequested.
+// childMasker creates each layer in a new child process. The executable must call RunAndExitIfRequested.
 type childMasker struct {
 	timeout time.Duration
 }
@@ -61,8 +61,8 @@ func newChildMasker() *childMasker { return &childMasker{layerTimeout} }
 
 // CreateLayer implements node.Masker. The child has been reaped when it returns. After an error, output is zero.
 func (m *childMasker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
-	if len(output.Bytes()) != request.Shape.ByteCount() {
-		return nil, fmt.Errorf("output has %d bytes, expected %d", len(output.Bytes()), request.Shape.ByteCount())
+	if len(output.Bytes()) != request.Shape.GetByteCount() {
+		return nil, fmt.Errorf("output has %d bytes, expected %d", len(output.Bytes()), request.Shape.GetByteCount())
 	}
 	encapsulations, err := m.runChild(request, output)
 	if errors.Is(err, errWorkerFailed) {

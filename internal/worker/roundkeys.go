@@ -29,7 +29,7 @@ type RoundKeys struct {
 var _ node.RoundKeys = (*RoundKeys)(nil)
 
 // OpenRoundKeys locks a directory of round keys, which it creates if necessary. The executable must call
-// RunIfRequested.
+// RunAndExitIfRequested.
 func OpenRoundKeys(directory string) (*RoundKeys, error) {
 	locked, err := storage.LockDirectory(directory)
 	if err != nil {

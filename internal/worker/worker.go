@@ -20,7 +20,7 @@ import (
 )
 
 // The only argument of a child. It ends with the version of the pipe protocol. It has the form of a flag so that
-// an executable that does not call RunIfRequested exits with a usage error.
+// an executable that does not call RunAndExitIfRequested exits with a usage error.
 const (
 	argumentPrefix   = "--kalcount-worker="
 	layerArgument    = argumentPrefix + "layer/2"
@@ -29,9 +29,9 @@ const (
 
 const maxMessageSize = 1 << 30
 
-// RunIfRequested does not return if this process was started as a worker. Call it first in main or TestMain.
+// RunAndExitIfRequested does not return if this process was started as a worker. Call it first in main or TestMain.
 // noiseSeed runs in the child that creates a layer; the product passes DrawNoiseSeed.
-func RunIfRequested(noiseSeed func(*mask.LayerRequest) [32]byte) {
+func RunAndExitIfRequested(noiseSeed func(*mask.LayerRequest) [32]byte) {
 	if len(os.Args) != 2 || !strings.HasPrefix(os.Args[1], argumentPrefix) {
 		return
 	}

@@ -18,7 +18,7 @@ statistic = [
 rejected_events = {user_bound = 1}
 `
 
-func TestAbsurdValuesAndForeignEventsCostOnlyTheirStatistics(t *testing.T) {
+func TestExtremeValuesAndForeignEventsCostOnlyTheirStatistics(t *testing.T) {
 	const eventCount, hugeSize = 20_000, 1 << 48
 	n := startNetwork(t, implausibleMeasurement, []string{"guard exit", "guard exit", "guard exit", "guard", "exit"})
 	roundID, guard, exit := waitForNextRound(), n.relays[3], n.relays[4]

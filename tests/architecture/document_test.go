@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// codeReference matches a file with the functions in it, as in `relay/round.go` `isSealDue`, `seal`.
+// codeReference matches a file with the functions in it, as in `relay/round.go` `pollSealTime`, `seal`.
 var codeReference = regexp.MustCompile("`([a-z/]+\\.go)`((?:,? `\\w+`)+)")
 
 func TestDocumentNamesExistingFunctions(t *testing.T) {

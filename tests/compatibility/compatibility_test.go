@@ -47,7 +47,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	worker.RunIfRequested(worker.DrawNoiseSeed)
+	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
 	os.Exit(m.Run())
 }
 
@@ -83,9 +83,9 @@ func checkState(t *testing.T, directory string) {
 	n := openNetwork(t, copied, stopOffset)
 	// No collector has heard from another yet, so each must serve this from its own files.
 	for _, machine := range n.collectors {
-		requireResult(t, machine.Ledger(), directory, firstRound)
+		requireResult(t, machine.GetLedger(), directory, firstRound)
 	}
-	if _, err := n.collectors["tally"].Ledger().ReadResult(votingRound); err == nil {
+	if _, err := n.collectors["tally"].GetLedger().ReadResult(votingRound); err == nil {
 		t.Fatalf("round %s is not open in the fixture", votingRound)
 	}
 	// The open rounds of an earlier protocol end without a result, and their keys go before they would expire.
@@ -103,7 +103,7 @@ func checkState(t *testing.T, directory string) {
 	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
 	assert.RequireNoError(t, err)
 	for name, machine := range n.collectors {
-		evidence := machine.Ledger()
+		evidence := machine.GetLedger()
 		if isCurrentProtocol {
 			requireResult(t, evidence, directory, votingRound)
 		}
@@ -159,7 +159,7 @@ func checkBackup(t *testing.T, directory string) {
 	n := &testNetwork{t: t, now: countingRound.Time()}
 	t.Cleanup(n.closeFiles)
 	_, env := n.openNode(restored)
-	requireResult(t, tally.New(env).Ledger(), directory, firstRound)
+	requireResult(t, tally.New(env).GetLedger(), directory, firstRound)
 }
 
 // copyFixture returns a copy that the nodes may change. Git does not keep the mode that identity keys need.

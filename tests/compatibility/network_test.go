@@ -30,7 +30,7 @@ const addressSuffix = ".invalid:7000"
 type collector interface {
 	node.Machine
 	node.Server
-	Ledger() *ledger.Ledger
+	GetLedger() *ledger.Ledger
 }
 
 // testNetwork runs the roles on their real files, with a fake clock and one queue instead of sockets.
@@ -59,7 +59,7 @@ func (r queueRuntime) GetUptime() time.Duration { return time.Duration(r.network
 func (r queueRuntime) Random() uint64           { return rand.Uint64() }
 func (r queueRuntime) Go(task func())           { r.network.tasks = append(r.network.tasks, task) }
 func (r queueRuntime) Wake()                    { r.Go(func() {}) }
-func (r queueRuntime) Fail(err error)           { r.network.t.Fatal(err) }
+func (r queueRuntime) Exit(err error)           { r.network.t.Fatal(err) }
 
 func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
 	r.Go(func() {

@@ -31,7 +31,7 @@ func writeFixture(t *testing.T, directory string) {
 		case *protocol.Report:
 			return request.Round == abortedRound
 		case *protocol.AdvanceRequest:
-			return name == "keeper-1" && request.Evidence.Round == votingRound && request.Outline.HasProposal()
+			return name == "keeper-1" && request.Evidence.Round == votingRound && request.Inventory.HasProposal()
 		}
 		return false
 	}
@@ -47,7 +47,7 @@ func writeFixture(t *testing.T, directory string) {
 	n = openNetwork(t, copyFixture(t, directory), stopOffset)
 	n.advanceTo(finishOffset)
 	for _, id := range []protocol.RoundID{firstRound, votingRound} {
-		result, err := n.collectors["tally"].Ledger().ReadResult(id)
+		result, err := n.collectors["tally"].GetLedger().ReadResult(id)
 		assert.RequireNoError(t, err)
 		writeFile(t, getResultPath(directory, id), string(result))
 	}

@@ -165,7 +165,7 @@ func TestKeeperAfterExpiry(t *testing.T) {
 	probes := f.probeKeepers(t)
 	f.Tally.Kill()
 	f.Keepers[1].Kill()
-	time.Sleep(time.Until(f.round.Times.ExpiryTime()))
+	time.Sleep(time.Until(f.round.Times.GetExpiryTime()))
 	probes[0].waitUntilKeyUnlinked(t)
 	probes[0].expectErased(t, "after the expiry without any peer")
 

@@ -12,8 +12,8 @@ import (
 
 const keeperNodeCount = 3
 
-// rejoinEmpty wipes a node, and waits until it has a share and its worker every secret again.
-func (p *keeperProbe) rejoinEmpty(t *testing.T) {
+// wipeAndRejoin wipes a node, and waits until it has a share and its worker every secret again.
+func (p *keeperProbe) wipeAndRejoin(t *testing.T) {
 	p.Kill()
 	assert.RequireNoError(t, p.Wipe())
 	assert.RequireNoError(t, p.Start())
@@ -29,7 +29,7 @@ func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 2*time.Minute, keeperNodeCount)
 	probes := f.probeKeepers(t)
-	probes[1].rejoinEmpty(t)
+	probes[1].wipeAndRejoin(t)
 	restartNode(t, probes[5].Node)
 	probes[5].expectConfined(t, "after a restart during the round", probes[5].listSecrets())
 	// The nodes that have sealed their shares for others have kept them from their main processes too.
@@ -63,7 +63,7 @@ func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	}
 }
 
-func TestLoneNodeAfterExpiry(t *testing.T) {
+func TestSingleNodeAfterExpiry(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 30*time.Second, keeperNodeCount)
 	probe := f.probeKeepers(t)[0]
@@ -73,7 +73,7 @@ func TestLoneNodeAfterExpiry(t *testing.T) {
 		}
 	}
 	probe.expectConfined(t, "without any other node", probe.listSecrets())
-	time.Sleep(time.Until(f.round.Times.ExpiryTime()))
+	time.Sleep(time.Until(f.round.Times.GetExpiryTime()))
 	probe.waitUntilKeyUnlinked(t)
 	probe.expectErased(t, "after the expiry without any other node")
 }

@@ -84,7 +84,7 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 
 	var running sync.WaitGroup
 	b.Cleanup(running.Wait)
-	for _, keeper := range c.chain.Latest().Keepers {
+	for _, keeper := range c.chain.GetLatest().Keepers {
 		command := exec.CommandContext(b.Context(), harness.GetBinaries(b).Kalcount, "keeper", "--config", c.GetPath(keeper.Name, config.FileName))
 		assert.RequireNoError(b, command.Start())
 		running.Go(func() { _ = command.Wait() })
@@ -153,26 +153,26 @@ func (c *collectors) sendRequests(b *testing.B, relayCount int, deadline time.Ti
 // runRound returns the time from the deadline of the next round until its result is verified.
 func (c *collectors) runRound(b *testing.B) time.Duration {
 	round, reports := c.waitForRound(b), make([]*protocol.Report, len(c.Relays))
-	c.sendRequests(b, len(reports), round.Times.EndTime(), func(index int) protocol.Message {
+	c.sendRequests(b, len(reports), round.Times.GetEndTime(), func(index int) protocol.Message {
 		contribution := nodetest.BuildContribution(b, round, index, 1)
 		reports[index] = contribution.Report
 		return &protocol.EnrollRequest{Round: round.ID, Enrollment: contribution.Enrollment, WaitsForAll: true}
 	})
-	time.Sleep(time.Until(round.Times.EndTime()))
+	time.Sleep(time.Until(round.Times.GetEndTime()))
 	reportCount := len(reports) * reportedPercent / 100
-	c.sendRequests(b, reportCount, round.ReportDeadline(), func(index int) protocol.Message { return reports[index] })
+	c.sendRequests(b, reportCount, round.GetReportDeadline(), func(index int) protocol.Message { return reports[index] })
 
 	client, err := results.NewClient("http://"+c.GetHTTPAddress(workload.Node{}), c.chain)
 	assert.RequireNoError(b, err)
 	defer client.Close()
-	ctx, cancel := context.WithDeadline(b.Context(), round.Times.ExpiryTime())
+	ctx, cancel := context.WithDeadline(b.Context(), round.Times.GetExpiryTime())
 	defer cancel()
-	time.Sleep(time.Until(round.ReportDeadline()))
+	time.Sleep(time.Until(round.GetReportDeadline()))
 	view, err := client.FetchResult(ctx, round.ID)
 	for ; errors.Is(err, results.ErrNotPublished); view, err = client.FetchResult(ctx, round.ID) {
 		time.Sleep(pollInterval)
 	}
-	duration := time.Since(round.ReportDeadline())
+	duration := time.Since(round.GetReportDeadline())
 	fmt.Printf("%sverified %d ms\n", c.stages.formatTimes(round), duration.Milliseconds())
 	assert.RequireNoError(b, err)
 	if view.Totals.IncludedCount != reportCount {

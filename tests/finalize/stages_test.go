@@ -32,10 +32,10 @@ func (s *stageRecorder) wrapRuntime(runtime node.Runtime) node.Runtime {
 
 func (s *stageRecorder) Call(peer network.Collector, message protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	if request, isAdvance := message.(*protocol.AdvanceRequest); isAdvance {
-		outline := request.Outline
-		for index, isReached := range []bool{outline.HasProposal(), outline.Votes != 0, outline.Votes == 1<<keeperCount-1, outline.HasResult()} {
+		inventory := request.Inventory
+		for index, isReached := range []bool{inventory.HasProposal(), inventory.Votes != 0, inventory.Votes == 1<<keeperCount-1, inventory.HasResult()} {
 			if isReached {
-				s.times.LoadOrStore(roundStage{outline.Times.ID, index}, time.Now())
+				s.times.LoadOrStore(roundStage{inventory.Times.ID, index}, time.Now())
 			}
 		}
 	}
@@ -46,7 +46,7 @@ func (s *stageRecorder) Call(peer network.Collector, message protocol.Message, t
 func (s *stageRecorder) formatTimes(round *protocol.Round) (text string) {
 	for index, name := range stageNames {
 		if reachedAt, isReached := s.times.Load(roundStage{round.ID, index}); isReached {
-			text += fmt.Sprintf("%s %d, ", name, reachedAt.(time.Time).Sub(round.ReportDeadline()).Milliseconds())
+			text += fmt.Sprintf("%s %d, ", name, reachedAt.(time.Time).Sub(round.GetReportDeadline()).Milliseconds())
 		}
 	}
 	return text

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
 var isExtended = flag.Bool("extended", false, "run every case of a copied successor; off because each has 8 nodes and takes up to 3 minutes")
@@ -121,7 +123,7 @@ func (c *lateChange) restoreAfterRefusal() {
 func (c *lateChange) copyToEmptyDisk(collector *node) {
 	c.waitForOldRound("published")
 	collector.process.kill()
-	requireNoError(c.t, collector.Wipe())
+	assert.RequireNoError(c.t, collector.Wipe())
 	c.copyNetworkFile("proposed.toml", collector)
 	c.startNodes(collector)
 	time.Sleep(roundDuration)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
@@ -70,12 +71,12 @@ type deployment struct {
 func newDeployment(t *testing.T) *deployment {
 	t.Parallel()
 	directory, err := os.MkdirTemp("", "kalcount-path-")
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("files and logs are kept in %s", directory)
 		} else {
-			requireNoError(t, os.RemoveAll(directory))
+			assert.RequireNoError(t, os.RemoveAll(directory))
 		}
 	})
 	d := &deployment{t: t, directory: directory, binary: harness.GetBinaries(t).Kalcount, peerPort: reservePort(t), httpPort: reservePort(t)}
@@ -87,7 +88,7 @@ func newDeployment(t *testing.T) *deployment {
 // reservePort holds a port of 127.0.0.1 until the test ends, so that no other test uses it on 127.0.0.2 and above.
 func reservePort(t *testing.T) int {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener.Addr().(*net.TCPAddr).Port
 }
@@ -144,13 +145,13 @@ func (d *deployment) expectFailure(fragment string, arguments ...string) {
 
 func (d *deployment) writeFile(name, text string) {
 	d.t.Helper()
-	requireNoError(d.t, os.WriteFile(filepath.Join(d.directory, name), []byte(text), 0o600))
+	assert.RequireNoError(d.t, os.WriteFile(filepath.Join(d.directory, name), []byte(text), 0o600))
 }
 
 func (d *deployment) readFile(name string) string {
 	d.t.Helper()
 	text, err := os.ReadFile(filepath.Join(d.directory, name))
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	return string(text)
 }
 
@@ -250,13 +251,13 @@ func (d *deployment) waitForStart(n *node) {
 func (d *deployment) stopNodes(nodes ...*node) {
 	d.t.Helper()
 	for _, n := range nodes {
-		requireNoError(d.t, n.process.stop())
+		assert.RequireNoError(d.t, n.process.stop())
 	}
 }
 
 func (d *deployment) waitUntil(condition string, isSatisfied func() bool) {
 	d.t.Helper()
-	requireNoError(d.t, harness.WaitUntil(waitTimeout, condition, isSatisfied))
+	assert.RequireNoError(d.t, harness.WaitUntil(waitTimeout, condition, isSatisfied))
 }
 
 // waitForStatus returns the output of kalcount status once it contains fragment and has the expected exit status.

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
 // convertToWindowsText adds a byte order mark, CRLF line ends and blank lines.
@@ -12,7 +14,7 @@ func convertToWindowsText(text string) string {
 	return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n\r\n")
 }
 
-func TestFilesAsPeopleSaveThemRunARound(t *testing.T) {
+func TestFilesInEditorEncodingsRunARound(t *testing.T) {
 	d := newDeployment(t)
 	d.createSmallNetwork()
 	const markupName = "=1+1<i>"
@@ -36,7 +38,7 @@ func TestFilesAsPeopleSaveThemRunARound(t *testing.T) {
 
 	// The path of the socket is longer than a socket address.
 	linkName := filepath.Join(d.directory, strings.Repeat("d", 120))
-	requireNoError(t, os.Symlink("alice", linkName))
+	assert.RequireNoError(t, os.Symlink("alice", linkName))
 	d.measureOtherPorts(streamBytes, func() int64 {
 		d.run("send", "--socket", filepath.Join(linkName, "events.sock"), "events.jsonl")
 		return 40 * streamBytes

@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
 // runOneRound checks one round of a small network, and stops its nodes as a service manager does.
@@ -31,7 +33,7 @@ func TestGoInstallFromACloneRunsARound(t *testing.T) {
 	clone := filepath.Join(d.directory, "clone")
 	runTool(t, d.directory, "git", "clone", "--quiet", "file://"+repository, clone)
 	runTool(t, clone, "env", "GOBIN="+filepath.Join(d.directory, "bin"), "go", "install", "./cmd/kalcount")
-	requireNoError(t, os.RemoveAll(clone))
+	assert.RequireNoError(t, os.RemoveAll(clone))
 	d.binary = filepath.Join(d.directory, "bin", "kalcount")
 	d.runOneRound()
 }

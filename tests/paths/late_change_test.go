@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
@@ -62,7 +63,7 @@ func (c *lateChange) waitForOldRound(states ...string) {
 	c.t.Helper()
 	for _, collector := range c.listCollectors() {
 		_, err := collector.WaitForRoundState(waitTimeout, api.FormatRoundID(c.start), states...)
-		requireNoError(c.t, err)
+		assert.RequireNoError(c.t, err)
 	}
 	c.checkResults(c.listCollectors()...)
 	if len(c.results) == 0 {
@@ -92,14 +93,14 @@ func (c *lateChange) describeWithClockAhead(offset time.Duration) {
 	command := exec.Command(harness.GetBinaries(c.t).Testnet)
 	command.Env = append(os.Environ(), control.NodeVariable+"=1")
 	input, err := command.StdinPipe()
-	requireNoError(c.t, err)
+	assert.RequireNoError(c.t, err)
 	c.tally.process = c.startCommand(c.tally.Name, command)
-	requireNoError(c.t, json.NewEncoder(input).Encode(control.Command{
+	assert.RequireNoError(c.t, json.NewEncoder(input).Encode(control.Command{
 		Nodes: &control.NodeSpec{ConfigPaths: []string{c.tally.GetConfigFile()}}, Conditions: &control.Conditions{ClockOffset: offset},
 	}))
 	for _, keeper := range c.keepers {
 		_, err := keeper.WaitForRoundState(waitTimeout, api.FormatRoundID(c.start), "scheduled")
-		requireNoError(c.t, err)
+		assert.RequireNoError(c.t, err)
 	}
 	c.restartAfterKill(c.tally)
 	c.waitForOldRound("scheduled")
@@ -143,7 +144,7 @@ func (c *lateChange) checkResult(collector *node, round api.Round) {
 		c.run("verify", "--network", "network.toml", "round.result")
 	}
 	totals, err := api.FetchTotals(collector.URL, round.ID)
-	requireNoError(c.t, err)
+	assert.RequireNoError(c.t, err)
 	c.expectValue(totals, "exit_bytes", "", c.sumSentBytes(round.Start, totals.Included), eventBytes)
 }
 

@@ -20,13 +20,6 @@ func TestMain(m *testing.M) {
 	os.Exit(harness.RunMain(m))
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func expectText(t *testing.T, text string, fragments ...string) {
 	t.Helper()
 	for _, fragment := range fragments {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -46,7 +47,7 @@ func TestStatisticAndRelayAreAddedWithStaggeredApprovalsAndNoLostRound(t *testin
 	expectText(t, d.runAt(d.keepers[1], "approve", "--dry-run", "next.toml"), "Nothing was approved")
 	lastOld := findFirstUndescribedRound()
 	_, err := d.tally.WaitForRoundState(waitTimeout, api.FormatRoundID(lastOld), "scheduled")
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	approveBoth(d.keepers[1])
 	firstNew := findFirstUndescribedRound()
 
@@ -100,14 +101,14 @@ func TestPruneAtTheTallyResumesPublication(t *testing.T) {
 	silent := d.newNode("relay", "silent")
 	d.startNodes(silent)
 	source, err := client.Open(silent.GetEventSocket(), client.Options{})
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	first := d.waitForFirstRound()
 	warning := d.waitForStatus(d.tally, false, "Too few relays have enrolled for round "+api.FormatRoundID(first))
 	expectText(t, warning, "roster prune --tally-config")
 	d.expectProblem(d.tally, "too_few_relays")
 	d.waitForStatus(d.tally, false, "counting     collecting enrollments and reports; 5 relays have reported or still can (relays: 7 listed, 6 required, 5 enrolled")
 	// A relay whose source has ended keeps running, but does not report.
-	requireNoError(t, source.Close(t.Context()))
+	assert.RequireNoError(t, source.Close(t.Context()))
 
 	prune := []string{"roster", "prune", "--roster", "roster.csv", "--output", "next.csv", "--tally-config"}
 	d.expectFailure(`role is "keeper"`, append(prune, d.keepers[0].GetConfigFile())...)

@@ -7,13 +7,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
-// createSibling runs kalcount node with the given arguments beside living, for a node on a new host.
-func (d *deployment) createSibling(living *node, name string, arguments ...string) *node {
+// createSibling runs kalcount node with the given arguments beside existing, for a node on a new host.
+func (d *deployment) createSibling(existing *node, name string, arguments ...string) *node {
 	d.t.Helper()
-	n, flags := d.newCollectorNode(living.Role, name)
-	expectText(d.t, d.runAt(living, slices.Concat([]string{"node"}, arguments, flags)...), "kalcount "+n.Role+" --config "+n.GetConfigFile())
+	n, flags := d.newCollectorNode(existing.Role, name)
+	expectText(d.t, d.runAt(existing, slices.Concat([]string{"node"}, arguments, flags)...), "kalcount "+n.Role+" --config "+n.GetConfigFile())
 	return n
 }
 
@@ -39,7 +41,7 @@ func (d *deployment) waitForAllNodes(nodes ...*node) {
 func (d *deployment) destroyNode(n *node) {
 	d.t.Helper()
 	n.process.kill()
-	requireNoError(d.t, os.RemoveAll(n.Directory))
+	assert.RequireNoError(d.t, os.RemoveAll(n.Directory))
 }
 
 // sleepIntoRound returns shortly after start.
@@ -127,7 +129,7 @@ func TestWipedAndRestoredNodesRejoinDuringARound(t *testing.T) {
 	d.expectNoRoundKey(collectors[1][2], collectors[1][2].Name+".tar.gz")
 	for _, nodes := range collectors {
 		nodes[0].process.kill()
-		requireNoError(t, nodes[0].Wipe())
+		assert.RequireNoError(t, nodes[0].Wipe())
 		d.startNodes(nodes[0])
 	}
 	for _, nodes := range collectors {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
 // process is a background command. It is killed when the test ends.
@@ -25,7 +27,7 @@ func (d *deployment) startProcess(logName string, arguments ...string) *process 
 func (d *deployment) startCommand(logName string, command *exec.Cmd) *process {
 	d.t.Helper()
 	logFile, err := os.OpenFile(filepath.Join(d.directory, logName+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	defer logFile.Close()
 	p := &process{command: command, exited: make(chan struct{})}
 	p.command.Dir, p.command.Stdout = d.directory, logFile
@@ -33,7 +35,7 @@ func (d *deployment) startCommand(logName string, command *exec.Cmd) *process {
 		p.command.Stderr = logFile
 	}
 	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireNoError(d.t, p.command.Start())
+	assert.RequireNoError(d.t, p.command.Start())
 	go func() {
 		p.err = p.command.Wait()
 		close(p.exited)

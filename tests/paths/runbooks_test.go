@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -29,7 +30,7 @@ func (d *deployment) expectNoRoundKey(keeper *node, archiveName string) {
 		d.t.Errorf("the archive lists:\n%s", names)
 	}
 	paths, err := filepath.Glob(filepath.Join(keeper.GetRoundKeyDirectory(), "*"))
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	keyCount := 0
 	for _, path := range paths {
 		// A key may be erased meanwhile.
@@ -65,7 +66,7 @@ func TestKeeperWithADeadDiskIsRestoredAndTheLostRoundIsAMissingRow(t *testing.T)
 	output := d.run("results", "--url", keeper.URL, "--network", "network.toml", "--statistic", "exit_bytes", "--format", "csv",
 		"--from", api.FormatRoundID(first), "--to", api.FormatRoundID(next))
 	rows, err := csv.NewReader(strings.NewReader(output)).ReadAll()
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	if expected := int(next.Sub(first)/roundDuration) + 2; len(rows) != expected {
 		t.Fatalf("the series has %d lines, expected %d:\n%s", len(rows), expected, output)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -50,10 +51,10 @@ func TestNewNetworkPublishesTheDefaultMeasurementWithTwentyRelaysOnOneMachine(t 
 func (d *deployment) expectProblem(collector *node, kind string) {
 	d.t.Helper()
 	response, err := http.Get(collector.URL + "/healthz")
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	if response.StatusCode != http.StatusServiceUnavailable {
 		d.t.Errorf("/healthz of %s has status %d, expected 503", collector.Name, response.StatusCode)
 	}

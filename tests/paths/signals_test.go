@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
 func TestNodesOutliveTheReaderOfTheirLog(t *testing.T) {
@@ -14,17 +16,17 @@ func TestNodesOutliveTheReaderOfTheirLog(t *testing.T) {
 	d.installFiles("network.toml", d.listCollectors()...)
 	for _, n := range []*node{d.tally, d.keepers[0], d.relays[0]} {
 		logReader, logWriter, err := os.Pipe()
-		requireNoError(t, err)
-		requireNoError(t, logReader.Close())
+		assert.RequireNoError(t, err)
+		assert.RequireNoError(t, logReader.Close())
 		command := exec.Command(d.binary, n.Role, "--config", n.GetConfigFile())
 		command.Stderr = logWriter
 		n.process = d.startCommand(n.Name, command)
-		requireNoError(t, logWriter.Close())
+		assert.RequireNoError(t, logWriter.Close())
 		d.waitForStart(n)
 		// The node logs at its start and at its stop. SIGHUP stops it cleanly, so its unit must restart it after status 0.
-		requireNoError(t, n.process.stopWith(syscall.SIGHUP))
+		assert.RequireNoError(t, n.process.stopWith(syscall.SIGHUP))
 	}
 	unit, err := os.ReadFile(filepath.Join(getRepository(t), "packaging/systemd/kalcount-.service.d/common.conf"))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	expectText(t, string(unit), "\nRestart=always\n")
 }

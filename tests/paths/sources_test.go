@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -72,7 +73,7 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 			expectText(t, response[:min(len(response), 100)], "200 OK")
 			byteCount += int64(len(response))
 		}
-		requireNoError(t, proxy.stop())
+		assert.RequireNoError(t, proxy.stop())
 		return byteCount
 	})
 }
@@ -87,7 +88,7 @@ func TestEventsOfThePythonSourceArePublished(t *testing.T) {
 	requireTools(t, "python3")
 	d := newDeployment(t)
 	program, err := os.ReadFile(filepath.Join(getRepository(t), "examples", "python-source", "kalcount_source.py"))
-	requireNoError(t, err)
+	assert.RequireNoError(t, err)
 	d.writeFile("kalcount_source.py", string(program))
 	d.writeFile("events.jsonl", formatStreams(250))
 	d.startPortMeasurement()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -19,7 +20,7 @@ func (d *deployment) proposeSuccessor(flags ...string) time.Time {
 		d.t.Fatalf("expected the successor's start in:\n%s", output)
 	}
 	start, err := time.Parse(time.RFC3339, match[1])
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	return start
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -33,7 +34,7 @@ func (d *deployment) startRelays(relays ...*node) {
 	d.startNodes(relays...)
 	for _, relay := range relays {
 		source, err := client.Open(relay.GetEventSocket(), client.Options{})
-		requireNoError(d.t, err)
+		assert.RequireNoError(d.t, err)
 		var sender sync.WaitGroup
 		sender.Go(func() { d.sendStreams(relay, source) })
 		d.t.Cleanup(func() {
@@ -91,7 +92,7 @@ func (d *deployment) waitForFirstRound() time.Time {
 	d.t.Helper()
 	earliest := time.Now().Add(enrollWindow / 2)
 	round, err := d.tally.WaitForRound(waitTimeout, "a future round", func(round api.Round) bool { return round.Start.After(earliest) })
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	firstStart := round.Start
 	// A tally that has no future round, as at its first start or after an outage, describes one up to three rounds ahead.
 	time.Sleep(time.Until(firstStart.Add(-roundDuration - enrollWindow/2)))
@@ -102,7 +103,7 @@ func (d *deployment) waitForFirstRound() time.Time {
 func (d *deployment) waitForOutcome(collector *node, start time.Time) api.Round {
 	d.t.Helper()
 	round, err := collector.WaitForRoundState(waitTimeout, api.FormatRoundID(start), "published", "aborted", "unconfirmed")
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	return round
 }
 
@@ -114,7 +115,7 @@ func (d *deployment) fetchVerifiedTotals(collector *node, start time.Time) (tota
 		d.t.Fatalf("round %s is %s at %s (%s), expected published", round.ID, round.State, collector.Name, round.Reason)
 	}
 	output := d.run("results", "--url", collector.URL, "--network", "network.toml", "--round", round.ID, "--format", "json")
-	requireNoError(d.t, json.Unmarshal([]byte(output), &totals))
+	assert.RequireNoError(d.t, json.Unmarshal([]byte(output), &totals))
 	return totals
 }
 
@@ -166,6 +167,6 @@ func (d *deployment) checkRounds(collector *node, first, last time.Time) {
 func (d *deployment) fetchPage(collector *node, path string) string {
 	d.t.Helper()
 	body, err := api.FetchBytes(collector.URL + path)
-	requireNoError(d.t, err)
+	assert.RequireNoError(d.t, err)
 	return string(body)
 }

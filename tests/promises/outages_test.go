@@ -35,7 +35,7 @@ func newOutage(node string, action record.Action, beginOffset, returnOffset floa
 func listOutageScenarios() []scenario {
 	return slices.Concat(
 		[]scenario{newScenario("outage_one_late_one_past_expiry", []expectation{noResult}, fault{17, "keeper-1", record.Kill, 38}, fault{17, "keeper-2", record.Kill, 50})},
-		listSingleOutages(), listTwoKeeperOutages(), listAllKeeperOutages(), listTallyAndKeeperOutages(), listVoterOutages(), listWitnessRestarts(),
+		listSingleOutages(), listTwoKeeperOutages(), listAllKeeperOutages(), listTallyAndKeeperOutages(), listVoterOutages(), listObserverRestarts(),
 	)
 }
 
@@ -145,9 +145,9 @@ func listVoterOutages() (scenarios []scenario) {
 	return scenarios
 }
 
-// listWitnessRestarts restarts a witness, a keeper that observes another's outage, around the expiry.
+// listObserverRestarts restarts a keeper that observes another's outage, around the expiry.
 // The third keeper has no fault, or returns within the last grace period.
-func listWitnessRestarts() (scenarios []scenario) {
+func listObserverRestarts() (scenarios []scenario) {
 	for absentIndex := range keeperCount {
 		absence := newOutage(formatKeeperName(absentIndex), record.Kill, beforeEndOffset, 67)
 		for offsetIndex, restartOffset := range []float64{48, 58.7, 59.5, 60.3, 66.5} {
@@ -157,7 +157,7 @@ func listWitnessRestarts() (scenarios []scenario) {
 			if (absentIndex+offsetIndex)%2 == 0 {
 				faults = append(faults, newOutage(formatKeeperName(absentIndex+keeperCount-distance), record.Kill, beforeEndOffset, 55))
 			}
-			scenarios = append(scenarios, newOutageScenario("witness", faults...))
+			scenarios = append(scenarios, newOutageScenario("observer", faults...))
 		}
 	}
 	return scenarios

@@ -14,7 +14,7 @@ type scenario struct {
 	roundCount int
 	faults     []fault
 	// expected pins the outcome of each round, so that the scenario cannot pass because the checker
-	// derived a weaker obligation than intended. It is empty in a random scenario.
+	// derived a weaker expectation than intended. It is empty in a random scenario.
 	expected []expectation
 	// tickBinsPerRelay is 16 if zero.
 	tickBinsPerRelay int
@@ -63,7 +63,7 @@ func (s scenario) getDaemonPlan(relayIndex int) daemonPlan {
 }
 
 type expectation struct {
-	outcome check.Obligation
+	outcome check.ExpectedOutcome
 	// excluded lists exactly the relays that a published round omits, apart from undecided ones.
 	excluded, undecided []int
 }

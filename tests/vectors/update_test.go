@@ -69,7 +69,7 @@ func writeVectors(t *testing.T) {
 		contributions[index] = g.buildContribution(index, maskSums)
 	}
 	proposal := g.BuildProposal(g.round, contributions)
-	proposal.Deadline, proposal.Inclusions[includedCount], proposal.Inclusions[includedCount+1] = g.round.ReportDeadline().UnixMilli(), protocol.NoReport, protocol.Conflicted
+	proposal.Deadline, proposal.Inclusions[includedCount], proposal.Inclusions[includedCount+1] = g.round.GetReportDeadline().UnixMilli(), protocol.NoReport, protocol.Conflicted
 	g.round.AddTallyNoise(g.Roster, proposal.Inclusions, g.viewSum(proposal.MaskedSum), func(protocol.RoundID) [32]byte { return [32]byte{} })
 	result := &protocol.Result{Proposal: proposal}
 	for index, maskSum := range maskSums {
@@ -133,7 +133,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 	var shares []reference.Mask
 	for layerIndex := range 3 {
 		if layerIndex == 1 {
-			enrollment.Header.Ancestors = []codec.Digest{enrollment.Header.Digest()}
+			enrollment.Header.Ancestors = []codec.Digest{enrollment.Header.ComputeDigest()}
 		}
 		context, layer := enrollment.Header.ComputeContext(layerIndex), vector.New(shape)
 		encapsulations, err := mask.CreateLayer(g.round.NewLayerRequest(&enrollment.Header, false), [32]byte{}, layer)
@@ -167,9 +167,9 @@ func (g *generator) viewSum(data []byte) vector.Vector {
 // signResult replaces the signatures of the proposal, the votes and the releases.
 func (g *generator) signResult(result *protocol.Result) {
 	g.round.SignProposal(g.GetTallyKey(), result.Proposal)
-	result.Votes = g.SignVotes(g.round.Scope, result.Proposal.Digest(), g.round.AllKeepers())
+	result.Votes = g.SignVotes(g.round.Scope, result.Proposal.ComputeDigest(), g.round.GetAllKeepers())
 	for index, release := range result.Releases {
-		result.Releases[index] = g.round.SignRelease(g.GetKeeperKey(index), result.Proposal.Digest(), release.MaskSum)
+		result.Releases[index] = g.round.SignRelease(g.GetKeeperKey(index), result.Proposal.ComputeDigest(), release.MaskSum)
 	}
 }
 
@@ -226,7 +226,7 @@ func (g *generator) writeImplausibleResult(result *protocol.Result) {
 
 func (g *generator) writeSummaries(result *protocol.Result) {
 	body := codec.Encode(result.Summarize(codec.Encode(result)))
-	receipts := nodetest.SignForKeepers(g.Peers, g.round.AllKeepers(), func(key identity.PrivateKey) []byte { return g.round.SignReceipt(key, codec.HashBytes(body)) })
+	receipts := nodetest.SignForKeepers(g.Peers, g.round.GetAllKeepers(), func(key identity.PrivateKey) []byte { return g.round.SignReceipt(key, codec.HashBytes(body)) })
 	g.writeFile("round.summary", "", codec.Encode(protocol.AttestedSummary{Body: body, Receipts: receipts}))
 	g.writeFile("invalid/receipt.summary", "receipt", codec.Encode(protocol.AttestedSummary{Body: body, Receipts: [][]byte{receipts[0], receipts[0]}}))
 	g.writeFile("invalid/majority.summary", "majority", codec.Encode(protocol.AttestedSummary{Body: body, Receipts: [][]byte{receipts[0], nil}}))

@@ -89,7 +89,7 @@ func TestFilesOfVersion1KeepTheirRulesAndBytes(t *testing.T) {
 	}
 	// Four relays added a slice to every statistic, whatever its role, and no collector did.
 	for index, statistic := range view.Statistics[:len(view.Round.Measurement.Statistics)] {
-		if expected := view.Round.Noise.Sigma(index, 4); statistic.Sigma != expected {
+		if expected := view.Round.Noise.ComputeSigma(index, 4); statistic.Sigma != expected {
 			t.Errorf("%s has sigma %g, expected %g", statistic.Name, statistic.Sigma, expected)
 		}
 	}
@@ -132,7 +132,7 @@ func loadVectors(t *testing.T, directory string) (*reference.Vectors, network.Ch
 func deriveNoiseSeed(t *testing.T, privateKey []byte, proposal *protocol.Proposal) []byte {
 	key, err := mask.NewRoundKey([32]byte(privateKey))
 	assert.RequireNoError(t, err)
-	seed := key.DeriveNoiseSeed(proposal.Digest())
+	seed := key.DeriveNoiseSeed(proposal.ComputeDigest())
 	return seed[:]
 }
 
@@ -178,9 +178,9 @@ func listSigners(t *testing.T, vectors *reference.Vectors, chain network.Chain, 
 			return round.SignReport(key, report.Enrollment, report.Vector).Signature
 		},
 		"proposal": func(key identity.PrivateKey) []byte { round.SignProposal(key, &proposal); return proposal.Signature },
-		"vote":     func(key identity.PrivateKey) []byte { return round.SignVote(key, proposal.Digest()) },
+		"vote":     func(key identity.PrivateKey) []byte { return round.SignVote(key, proposal.ComputeDigest()) },
 		"release": func(key identity.PrivateKey) []byte {
-			return round.SignRelease(key, proposal.Digest(), result.Releases[0].MaskSum).Signature
+			return round.SignRelease(key, proposal.ComputeDigest(), result.Releases[0].MaskSum).Signature
 		},
 		"receipt": func(key identity.PrivateKey) []byte { return round.SignReceipt(key, summary) },
 		"observation": func(key identity.PrivateKey) []byte {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -49,11 +50,11 @@ func NewNode(t *testing.T, role config.Role, keyNumber int) *config.Config {
 	if role != config.Relay {
 		file.Listen, file.HTTPListen = "127.0.0.1:0", "127.0.0.1:0"
 	}
-	Check(t, file.Write(path))
+	assert.RequireNoError(t, file.Write(path))
 	cfg, err := config.Load(path)
-	Check(t, err)
-	Check(t, config.WriteKey(cfg.IdentityKey, NewKey(keyNumber)))
-	Check(t, config.WriteNetwork(cfg.Network, NewChain()))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, config.WriteKey(cfg.IdentityKey, NewKey(keyNumber)))
+	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, NewChain()))
 	if role != config.Relay {
 		WriteFile(t, cfg.Measurement, measurement.DefaultTOML)
 		WriteFile(t, cfg.Roster, FormatRoster(RelayCount))
@@ -64,8 +65,8 @@ func NewNode(t *testing.T, role config.Role, keyNumber int) *config.Config {
 // WriteFile writes text to path, creating its directory, and returns path.
 func WriteFile(t *testing.T, path, text string) string {
 	t.Helper()
-	Check(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	Check(t, os.WriteFile(path, []byte(text), 0o600))
+	assert.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	assert.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
@@ -73,14 +74,6 @@ func WriteFile(t *testing.T, path, text string) string {
 func ReadFile(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	Check(t, err)
+	assert.RequireNoError(t, err)
 	return string(data)
-}
-
-// Check ends the test if err is not nil.
-func Check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -25,7 +26,7 @@ func FormatFollowTable(source string, maxFraction float64) string {
 func EnableFollowing(t *testing.T, cfg *config.Config, source string, maxFraction float64) *config.Config {
 	t.Helper()
 	cfg, err := config.Load(WriteFile(t, cfg.Path, ReadFile(t, cfg.Path)+FormatFollowTable(source, maxFraction)))
-	Check(t, err)
+	assert.RequireNoError(t, err)
 	return cfg
 }
 
@@ -33,8 +34,8 @@ func EnableFollowing(t *testing.T, cfg *config.Config, source string, maxFractio
 func SignRoster(t *testing.T, relayCount int, signedAt time.Time) string {
 	t.Helper()
 	relays, err := roster.Parse("roster.csv", []byte(FormatRoster(relayCount)))
-	Check(t, err)
+	assert.RequireNoError(t, err)
 	text, err := relays.Sign(NewKey(MaintainersKeyNumber), signedAt)
-	Check(t, err)
+	assert.RequireNoError(t, err)
 	return string(text)
 }

@@ -207,7 +207,7 @@ func (p *Peers) SignAborts(scope protocol.Scope, signers protocol.KeeperSet) []p
 func (p *Peers) AddParts(t testing.TB, round *protocol.Round, keeperIndex int, enrollments ...protocol.Enrollment) []mask.Tag {
 	parts := make([]mask.Part, len(enrollments))
 	for index, enrollment := range enrollments {
-		parts[index] = mask.Part{Enrollment: enrollment.Header.Digest(), Encapsulations: enrollment.Encapsulations}
+		parts[index] = mask.Part{Enrollment: enrollment.Header.ComputeDigest(), Encapsulations: enrollment.Encapsulations}
 		for layerIndex := range enrollment.Header.Layers {
 			parts[index].Contexts = append(parts[index].Contexts, enrollment.Header.ComputeContext(layerIndex))
 		}

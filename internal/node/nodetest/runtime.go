@@ -24,11 +24,11 @@ type Runtime struct {
 	// OnCall, if set, observes each call.
 	OnCall func(request protocol.Message, timeout time.Duration)
 
-	mutex   sync.Mutex
-	now     time.Time
-	uptime  time.Duration
-	tasks   []func(Responder)
-	isAwake bool
+	mutex           sync.Mutex
+	now             time.Time
+	uptime          time.Duration
+	tasks           []func(Responder)
+	isStepRequested bool
 }
 
 // NewEnvironment returns an environment with a new Runtime whose clock shows now. It discards log records.
@@ -99,11 +99,11 @@ func (r *Runtime) addTask(task func(Responder)) {
 func (r *Runtime) Wake() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isAwake = true
+	r.isStepRequested = true
 }
 
-// Fail implements node.Runtime by panicking with err.
-func (r *Runtime) Fail(err error) { panic(err) }
+// Exit implements node.Runtime by panicking with err.
+func (r *Runtime) Exit(err error) { panic(err) }
 
 // RunUntilIdle steps machine and runs its tasks and calls, without moving the clock, until none is left.
 // It returns false if the machine is still busy after maxStepCount steps.
@@ -112,10 +112,10 @@ func (r *Runtime) RunUntilIdle(machine node.Machine, respond Responder) bool {
 	for range maxStepCount {
 		machine.Step()
 		r.mutex.Lock()
-		tasks, isAwake := r.tasks, r.isAwake
-		r.tasks, r.isAwake = nil, false
+		tasks, isStepRequested := r.tasks, r.isStepRequested
+		r.tasks, r.isStepRequested = nil, false
 		r.mutex.Unlock()
-		if len(tasks) == 0 && !isAwake {
+		if len(tasks) == 0 && !isStepRequested {
 			return true
 		}
 		for _, task := range tasks {

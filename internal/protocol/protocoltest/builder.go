@@ -65,8 +65,8 @@ func (b *Builder) AddGeneration(networkName string, start protocol.RoundID, keep
 		generation.Keepers = append(generation.Keepers, addCollector(fmt.Sprintf("keeper-%d", index)))
 	}
 	if len(b.Chain) > 0 {
-		generation.Previous = b.Chain.Latest().Digest()
-		for _, collector := range b.Chain.Latest().ListCollectors() {
+		generation.Previous = b.Chain.GetLatest().ComputeDigest()
+		for _, collector := range b.Chain.GetLatest().ListCollectors() {
 			generation.Endorsements = append(generation.Endorsements, generation.Endorse(b.Keys[collector.PublicKey]))
 		}
 	}
@@ -91,7 +91,7 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 		t.Fatal(err)
 	}
 	source := newRandom(id, "descriptor")
-	descriptor := protocol.Descriptor{Version: protocol.ProtocolVersion, TallyNodeCount: 1, ShardCount: 1, Round: id, Revision: 1, Measurement: *b.Measurement, Roster: b.Roster.Digest(), Noise: noise}
+	descriptor := protocol.Descriptor{Version: protocol.ProtocolVersion, TallyNodeCount: 1, ShardCount: 1, Round: id, Revision: 1, Measurement: *b.Measurement, Roster: b.Roster.ComputeDigest(), Noise: noise}
 	for _, distinct := range b.Measurement.Distincts {
 		descriptor.Sketches = append(descriptor.Sketches, sketch.Parameters{
 			Salt: [16]byte(readRandom(source, 16)), SampleRate: sketch.ChooseSampleRate(distinct.Bits, distinct.ExpectedTotal.Float()),
@@ -154,7 +154,7 @@ func (b *Builder) BuildPublication(t testing.TB, id protocol.RoundID, outcome Ou
 // SignResult returns a result with all signed parts but no totals, and does not check that it may be published.
 func (b *Builder) SignResult(round *protocol.Round, outcome Outcome) *protocol.Result {
 	source := newRandom(round.ID, "result")
-	proposal := &protocol.Proposal{Descriptor: round.Digest, Deadline: round.ReportDeadline().UnixMilli()}
+	proposal := &protocol.Proposal{Descriptor: round.Digest, Deadline: round.GetReportDeadline().UnixMilli()}
 	for index := range b.Roster.Relays {
 		inclusion, isExcluded := outcome.Excluded[index]
 		if !isExcluded {
@@ -168,7 +168,7 @@ func (b *Builder) SignResult(round *protocol.Round, outcome Outcome) *protocol.R
 	result := &protocol.Result{Version: round.GetFormatVersion(), Descriptor: round.Signed, Roster: b.Roster, Proposal: proposal}
 	for range round.Network.Keepers {
 		maskSum := vector.New(round.Shape)
-		copy(maskSum.Bytes(), readRandom(source, round.Shape.ByteCount()))
+		copy(maskSum.Bytes(), readRandom(source, round.Shape.GetByteCount()))
 		total.Add(maskSum)
 		result.Releases = append(result.Releases, &protocol.Release{MaskSum: maskSum.Bytes()})
 	}
@@ -180,7 +180,7 @@ func (b *Builder) SignResult(round *protocol.Round, outcome Outcome) *protocol.R
 // SignParts replaces the signatures on the proposal, votes and releases of result, which a test may have changed.
 func (b *Builder) SignParts(round *protocol.Round, result *protocol.Result) {
 	round.SignProposal(b.Keys[round.Network.Tally.PublicKey], result.Proposal)
-	digest := result.Proposal.Digest()
+	digest := result.Proposal.ComputeDigest()
 	result.Votes = nil
 	for index, keeper := range round.Network.Keepers {
 		result.Votes = append(result.Votes, round.SignVote(b.Keys[keeper.PublicKey], digest))
@@ -206,7 +206,7 @@ func buildTotal(round *protocol.Round, outcome Outcome, sliceCounts privacy.Slic
 	}
 	total, layout := vector.New(round.Shape), round.ComputeSumLayout()
 	for index, statistic := range round.Measurement.Statistics {
-		counts, sigma := make([]int64, statistic.BinCount()), round.Noise.Sigma(index, sliceCounts[statistic.Role])
+		counts, sigma := make([]int64, statistic.GetBinCount()), round.Noise.ComputeSigma(index, sliceCounts[statistic.Role])
 		copy(counts, outcome.Counts[statistic.Name])
 		for binIndex, count := range counts {
 			total.Counters()[layout.FirstCounters[index]+binIndex] = uint64(count + int64(drawNoise(sigma)))

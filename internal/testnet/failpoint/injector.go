@@ -72,8 +72,8 @@ func (i *Injector) SetConditions(conditions *control.Conditions) {
 	}
 }
 
-// passHolds calls proceed now, or once the hold that matches request is removed.
-func (i *Injector) passHolds(n *Node, request protocol.Message, proceed func()) {
+// runAfterHolds calls proceed now, or once the hold that matches request is removed.
+func (i *Injector) runAfterHolds(n *Node, request protocol.Message, proceed func()) {
 	if len(i.conditions.Load().Holds) == 0 || !i.delayRequest(n, request, proceed) {
 		proceed()
 	}
@@ -119,14 +119,14 @@ func (i *Injector) classifyRequest(request protocol.Message) (protocol.RoundID, 
 	case *protocol.Report:
 		return request.Round, control.StepReport
 	case *protocol.AdvanceRequest:
-		switch outline := request.Outline; {
-		case !outline.HasProposal() || outline.HasResult():
-		case outline.Votes == 0:
-			return outline.Times.ID, control.StepProposed
-		case i.hasAllKeepers(outline.Votes):
-			return outline.Times.ID, control.StepCertified
+		switch inventory := request.Inventory; {
+		case !inventory.HasProposal() || inventory.HasResult():
+		case inventory.Votes == 0:
+			return inventory.Times.ID, control.StepProposed
+		case i.hasAllKeepers(inventory.Votes):
+			return inventory.Times.ID, control.StepCertified
 		default:
-			return outline.Times.ID, control.StepFirstVote
+			return inventory.Times.ID, control.StepFirstVote
 		}
 	}
 	return 0, ""

@@ -80,7 +80,7 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 	if _, isParts := request.(*protocol.PartsRequest); isParts {
 		proceed()
 	} else {
-		n.injector.passHolds(n, request, proceed)
+		n.injector.runAfterHolds(n, request, proceed)
 	}
 }
 
@@ -150,7 +150,7 @@ func (s *server) Handle(peer identity.PublicKey, request protocol.Message, respo
 		retained := *report
 		retained.Vector, request = bytes.Clone(report.Vector), &retained
 	}
-	s.owner.injector.passHolds(s.owner, request, func() {
+	s.owner.injector.runAfterHolds(s.owner, request, func() {
 		if s.owner.injector.spec.KeepsRequests {
 			s.owner.history.addReceived(request, func() { s.Server.Handle(peer, request, func(protocol.Message) {}) })
 		}

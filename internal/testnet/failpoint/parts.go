@@ -20,7 +20,7 @@ type holderSets struct {
 
 // observeTags reports the relays whose enrollment every keeper holds with this response.
 func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.PartsRequest, response *protocol.PartsResponse) {
-	generation, relays := i.settings.Chain.Latest(), i.settings.Rosters[0].Content
+	generation, relays := i.settings.Chain.GetLatest(), i.settings.Rosters[0].Content
 	var event control.Event
 	keeperIndex, now := generation.FindKeeper(keeper), time.Now()
 	i.holders.mutex.Lock()
@@ -44,5 +44,5 @@ func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.Part
 }
 
 func (i *Injector) hasAllKeepers(keepers protocol.KeeperSet) bool {
-	return uint64(keepers) == 1<<len(i.settings.Chain.Latest().Keepers)-1
+	return uint64(keepers) == 1<<len(i.settings.Chain.GetLatest().Keepers)-1
 }

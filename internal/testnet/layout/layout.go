@@ -81,7 +81,7 @@ func (l *Layout) Write(nodes []workload.Node, relayIndexes []int) error {
 			relays.Relays[index].PublicKey = l.DeriveIdentity(relays.Relays[index].Name).Public()
 		}
 	})
-	if err := errors.Join(chain.Latest().Validate(), relays.Validate(), l.Measurement.Validate()); err != nil {
+	if err := errors.Join(chain.GetLatest().Validate(), relays.Validate(), l.Measurement.Validate()); err != nil {
 		return err
 	}
 	if _, err := privacy.Calibrate(l.Measurement, relays); err != nil {

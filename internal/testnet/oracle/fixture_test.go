@@ -21,8 +21,8 @@ import (
 
 const (
 	fixtureRound = protocol.RoundID(1_800_000_000)
-	// departedRelay is killed in the round.
-	departedRelay      = 3
+	// killedRelay is killed in the round.
+	killedRelay        = 3
 	fixtureKeeperCount = 2
 	fixtureWorkload    = `round_duration = "10s"
 report_grace = "2s"
@@ -79,13 +79,13 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-// buildResult returns the result without departedRelay, after damage has changed its unmasked total.
+// buildResult returns the result without killedRelay, after damage has changed its unmasked total.
 func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result {
 	result := &protocol.Result{Roster: f.relays, Proposal: new(protocol.Proposal)}
 	total := vector.New(f.round.Shape)
 	for index := range f.relays.Relays {
 		inclusion := protocol.NoReport
-		if index != departedRelay {
+		if index != killedRelay {
 			inclusion = protocol.Included
 			result.Proposal.Enrollments = append(result.Proposal.Enrollments, make([]byte, len(codec.Digest{}))...)
 			total.Add(f.counts[index])
@@ -93,7 +93,7 @@ func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result
 		}
 		result.Proposal.Inclusions = append(result.Proposal.Inclusions, inclusion)
 	}
-	counts := privacy.CountIncluded(f.relays, func(index int) bool { return index != departedRelay })
+	counts := privacy.CountIncluded(f.relays, func(index int) bool { return index != killedRelay })
 	result.Totals.IncludedCount, result.Totals.Guard.IncludedCount, result.Totals.Exit.IncludedCount = counts[0], counts[roster.Guard], counts[roster.Exit]
 	f.topUps = nil
 	for index := range fixtureKeeperCount + 1 {

@@ -38,8 +38,8 @@ func precedes(confirmed, instant time.Time) bool {
 
 func isCrash(action workload.Action) bool { return action == workload.Kill || action.LosesState() }
 
-// judgeFault returns what the promises imply for a relay that only the given fault selected.
-func (o *oracle) judgeFault(fault firedFault, times roundTimes, progress relayProgress) verdict {
+// classifyFault returns what the promises imply for a relay that only the given fault selected.
+func (o *oracle) classifyFault(fault firedFault, times roundTimes, progress relayProgress) verdict {
 	isSource := fault.Target == workload.Source
 	isInterruption := fault.Action == workload.Stop || fault.Action == workload.Pause || fault.Action == workload.Partition
 	isEnrolled := precedes(progress.enrolled, fault.began)
@@ -68,8 +68,8 @@ func (o *oracle) judgeFault(fault firedFault, times roundTimes, progress relayPr
 	return mustBeIncluded
 }
 
-// judgeRelay returns the verdict for a relay, given the faults that selected it or its source.
-func (o *oracle) judgeRelay(faults []firedFault, times roundTimes, progress relayProgress) (result verdict) {
+// classifyRelay returns the verdict for a relay, given the faults that selected it or its source.
+func (o *oracle) classifyRelay(faults []firedFault, times roundTimes, progress relayProgress) (result verdict) {
 	var sourceGap time.Duration
 	for _, fault := range faults {
 		if precedes(progress.reported, fault.began) {
@@ -85,7 +85,7 @@ func (o *oracle) judgeRelay(faults []firedFault, times roundTimes, progress rela
 		if slices.ContainsFunc(faults, func(other firedFault) bool { return other.Fault != fault.Fault && fault.overlaps(other, 0) }) {
 			result = max(result, mayBeIncluded)
 		} else {
-			result = max(result, o.judgeFault(fault, times, progress))
+			result = max(result, o.classifyFault(fault, times, progress))
 		}
 	}
 	if sourceGap > o.plan.GetSchedule().GetMaxSourceGap() {
@@ -94,8 +94,8 @@ func (o *oracle) judgeRelay(faults []firedFault, times roundTimes, progress rela
 	return result
 }
 
-// judgeRelays returns the verdict for each relay in a round.
-func (o *oracle) judgeRelays(times roundTimes, unmaskedFaults []firedFault) []verdict {
+// classifyRelays returns the verdict for each relay in a round.
+func (o *oracle) classifyRelays(times roundTimes, unmaskedFaults []firedFault) []verdict {
 	var least verdict
 	isConfirmationDurable := true
 	for _, fault := range unmaskedFaults {
@@ -117,7 +117,7 @@ func (o *oracle) judgeRelays(times roundTimes, unmaskedFaults []firedFault) []ve
 	}
 	verdicts := make([]verdict, len(progress))
 	for index := range verdicts {
-		verdicts[index] = max(least, o.judgeRelay(o.listOverlapping(o.plan.RelayFaults[index], times), times, progress[index]))
+		verdicts[index] = max(least, o.classifyRelay(o.listOverlapping(o.plan.RelayFaults[index], times), times, progress[index]))
 	}
 	return verdicts
 }

@@ -67,7 +67,7 @@ func TestVerdicts(t *testing.T) {
 	} {
 		for _, faults := range cases {
 			o := newFaultOracle(t, "", faults...)
-			if actual := o.judgeRelays(testTimes, o.listUnmaskedFaults(testTimes))[0]; actual != expected {
+			if actual := o.classifyRelays(testTimes, o.listUnmaskedFaults(testTimes))[0]; actual != expected {
 				t.Errorf("%v: verdict is %d, expected %d", faults, actual, expected)
 			}
 		}

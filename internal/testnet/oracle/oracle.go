@@ -88,7 +88,7 @@ func (o *oracle) checkRound(number int) RoundSummary {
 	summary.setLatencies(o.measureLatency(enrollTimes, times.enroll, times), o.measureLatency(reportTimes, times.end, times))
 	summary.Recovery = o.measureRecovery(number, id, times)
 	unmaskedFaults := o.listUnmaskedFaults(times)
-	verdicts := o.judgeRelays(times, unmaskedFaults)
+	verdicts := o.classifyRelays(times, unmaskedFaults)
 	if observed.State == record.StatePublished {
 		o.checkErasure(&summary, observed.KeyHolders)
 		summary.setFinalizeTime(times.closed.Sub(times.deadline))
@@ -113,7 +113,7 @@ func (o *oracle) verifyResult(id protocol.RoundID, data []byte) (*protocol.Round
 	if err != nil {
 		return nil, nil, err
 	}
-	if round.ID != id || round.Measurement.Digest() != o.plan.Measurement.Digest() || len(result.Roster.Relays) != len(o.plan.Relays) {
+	if round.ID != id || round.Measurement.ComputeDigest() != o.plan.Measurement.ComputeDigest() || len(result.Roster.Relays) != len(o.plan.Relays) {
 		return nil, nil, errors.New("the result has another round, measurement or roster than the workload")
 	}
 	return round, result, nil

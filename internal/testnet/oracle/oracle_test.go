@@ -34,7 +34,7 @@ func TestOracleCatchesWrongTotals(t *testing.T) {
 			total.Add(f.counts[9])
 			total.Add(f.noise[9])
 		}},
-		{"mask of a departed relay left in a sum", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.masks[departedRelay]) }},
+		{"mask of a departed relay left in a sum", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.masks[killedRelay]) }},
 		{"missing noise slice", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.noise[0]) }},
 		{"missing top-up of the tally", "true count", false, func(total vector.Vector) { total.Subtract(f.topUps[0]) }},
 		{"missing top-up of a keeper", "true count", false, func(total vector.Vector) { total.Subtract(f.topUps[fixtureKeeperCount]) }},
@@ -58,12 +58,12 @@ func TestOracleCatchesWrongSets(t *testing.T) {
 	for expected, change := range map[string]func([]protocol.Inclusion){
 		"": func([]protocol.Inclusion) {},
 		`no fault explains it: ["relay-5: no_report"]`: func(inclusions []protocol.Inclusion) { inclusions[5] = protocol.NoReport },
-		`cannot account for the round: ["relay-3"]`:    func(inclusions []protocol.Inclusion) { inclusions[departedRelay] = protocol.Included },
+		`cannot account for the round: ["relay-3"]`:    func(inclusions []protocol.Inclusion) { inclusions[killedRelay] = protocol.Included },
 	} {
 		inclusions := f.buildResult(func(vector.Vector) {}).Proposal.Inclusions
 		change(inclusions)
 		f.oracle.violations = nil
-		f.oracle.checkInclusions(new(RoundSummary), inclusions, f.oracle.judgeRelays(f.getTimes(), nil))
+		f.oracle.checkInclusions(new(RoundSummary), inclusions, f.oracle.classifyRelays(f.getTimes(), nil))
 		requireViolation(t, f.oracle.violations, expected)
 	}
 }

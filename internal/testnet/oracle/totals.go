@@ -47,7 +47,7 @@ func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, res
 	for statisticIndex := range round.Measurement.Statistics {
 		statistic := &round.Measurement.Statistics[statisticIndex]
 		sigma := round.ComputeSigma(&result.Totals, statisticIndex)
-		for _, bin := range statistic.BinNames() {
+		for _, bin := range statistic.ListBinNames() {
 			trueCount, published := counts.counters[counterIndex], result.Totals.Counters[counterIndex]
 			if expected := int64(trueCount + noise[counterIndex]); published != expected {
 				mismatchCount++

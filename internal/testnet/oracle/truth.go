@@ -38,7 +38,7 @@ func compileRules(m *measurement.Measurement) (rules [traffic.KindCount][]rule) 
 				rules[kind] = append(rules[kind], rule{statistic, firstCounter, buildPortBins(statistic)})
 			}
 		}
-		firstCounter += statistic.BinCount()
+		firstCounter += statistic.GetBinCount()
 	}
 	return rules
 }
@@ -47,7 +47,7 @@ func buildPortBins(statistic *measurement.Statistic) []int32 {
 	if statistic.GroupBy != "port" || len(statistic.Edges) > 0 {
 		return nil
 	}
-	bins := slices.Repeat([]int32{int32(statistic.BinCount() - 1)}, math.MaxUint16+1)
+	bins := slices.Repeat([]int32{int32(statistic.GetBinCount() - 1)}, math.MaxUint16+1)
 	for classIndex, class := range statistic.Classes {
 		for _, ports := range class.Members.Ranges {
 			for port := ports.Low; port <= ports.High; port++ {
@@ -96,7 +96,7 @@ func (r *rule) addEvent(event *traffic.Event, counters []uint64) {
 
 // countSegments generates the events of segments again and counts them.
 func (o *oracle) countSegments(segments []record.Segment) truth {
-	counterCount := o.plan.Measurement.CounterCount()
+	counterCount := o.plan.Measurement.GetCounterCount()
 	total := truth{counters: make([]uint64, counterCount)}
 	seenClients := make([]atomic.Uint64, o.plan.Traffic.ClientCount/64+1)
 	var mutex sync.Mutex

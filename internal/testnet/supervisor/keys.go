@@ -43,7 +43,7 @@ func (r *run) recordKeyHolders(round *roundState) {
 		return
 	}
 	for _, p := range r.listKeyHolders(round.times.ID) {
-		if rollbackTime := p.rollbackTime.Load(); rollbackTime == nil || rollbackTime.Before(round.times.EndTime()) {
+		if rollbackTime := p.rollbackTime.Load(); rollbackTime == nil || rollbackTime.Before(round.times.GetEndTime()) {
 			round.outcome.KeyHolders = append(round.outcome.KeyHolders, p.node)
 		}
 	}
@@ -52,7 +52,7 @@ func (r *run) recordKeyHolders(round *roundState) {
 // auditKeys requires that no running node keeps a key file of a closed round. A node that cannot catch up has until
 // the expiry.
 func (r *run) auditKeys(round *roundState) {
-	ctx, cancel := context.WithTimeout(r.ctx, max(time.Until(round.times.ExpiryTime()), 0)+abortTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, max(time.Until(round.times.GetExpiryTime()), 0)+abortTimeout)
 	defer cancel()
 	var holders []*process
 	if !pollUntil(ctx, pollInterval/4, func() bool {

@@ -33,7 +33,7 @@ func (r *run) repeatRequests(faultIndex int, targets []*process) {
 		}
 		pending := p.repeatRequests(ctx, &control.Repeat{FaultIndex: faultIndex, Action: fault.Action, Round: round.times.ID}, expected)
 		reachedCount.Add(int64(len(expected) - len(pending)))
-		if slices.ContainsFunc(pending, func(relayIndex int) bool { return !r.hasLastingFault(p, relayIndex) }) {
+		if slices.ContainsFunc(pending, func(relayIndex int) bool { return !r.hasFaultWithDuration(p, relayIndex) }) {
 			missedCount.Add(1)
 		}
 	})
@@ -50,7 +50,7 @@ func (r *run) repeatRequests(faultIndex int, targets []*process) {
 func (p *process) repeatRequests(ctx context.Context, repeat *control.Repeat, relayIndexes []int) (pending []int) {
 	pending = slices.Clone(relayIndexes)
 	var commanded *child
-	pollUntil(ctx, 5*tightPollInterval, func() bool {
+	pollUntil(ctx, 5*fastPollInterval, func() bool {
 		if running := p.getChild(); running != nil && running != commanded {
 			commanded = running
 			running.send(control.Command{Repeat: repeat})
@@ -64,8 +64,8 @@ func (p *process) repeatRequests(ctx context.Context, repeat *control.Repeat, re
 	return pending
 }
 
-// hasLastingFault reports whether a fault with a duration selects a relay, or for relayIndex -1 the node of p.
-func (r *run) hasLastingFault(p *process, relayIndex int) bool {
+// hasFaultWithDuration reports whether a fault with a duration selects a relay, or for relayIndex -1 the node of p.
+func (r *run) hasFaultWithDuration(p *process, relayIndex int) bool {
 	if relayIndex >= 0 {
 		return slices.ContainsFunc(r.plan.RelayFaults[relayIndex], func(index int) bool { return !r.plan.Faults[index].Action.IsInstant() })
 	}

@@ -73,7 +73,7 @@ type run struct {
 }
 
 // Run runs this host's share of plan. No process that it started is left when it returns. The program's main
-// function must call testnet.RunChildIfRequested.
+// function must call testnet.RunChildAndExitIfRequested.
 func Run(ctx context.Context, plan *workload.Plan, options Options) (err error) {
 	options.OutputDirectory, err = filepath.Abs(options.OutputDirectory)
 	if err != nil {
@@ -99,7 +99,7 @@ func Run(ctx context.Context, plan *workload.Plan, options Options) (err error) 
 		return err
 	}
 	r.progress.printLine("%s: %d relays, %d keepers, %d counters; starting %d processes",
-		plan.Name, len(plan.Relays), plan.Network.KeeperCount, plan.Measurement.CounterCount(), len(r.processes))
+		plan.Name, len(plan.Relays), plan.Network.KeeperCount, plan.Measurement.GetCounterCount(), len(r.processes))
 	if err := r.startNetwork(); err != nil {
 		return err
 	}

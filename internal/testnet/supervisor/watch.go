@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// tightPollInterval is the resolution of finalize_seconds, during the first tightPollDuration.
-	tightPollInterval = 2 * time.Millisecond
-	tightPollDuration = 5 * time.Second
+	// fastPollInterval is the resolution of finalize_seconds, during the first fastPollDuration.
+	fastPollInterval = 2 * time.Millisecond
+	fastPollDuration = 5 * time.Second
 	// pollInterval applies to the nodes of this host, and remotePollInterval to the others, which every host polls.
 	pollInterval       = 200 * time.Millisecond
 	remotePollInterval = time.Second
@@ -51,7 +51,7 @@ func (r *run) watchRound(round *roundState) {
 	if !sleepUntil(r.ctx, deadline) {
 		return
 	}
-	round.outcome = r.pollOutcome(round.times.ID, time.Now().Add(max(time.Until(round.times.ExpiryTime()), 0)+abortTimeout))
+	round.outcome = r.pollOutcome(round.times.ID, time.Now().Add(max(time.Until(round.times.GetExpiryTime()), 0)+abortTimeout))
 	round.outcome.IsTimed = isWatchedThroughout && round.outcome.Result != nil
 	if r.ctx.Err() != nil {
 		return
@@ -81,8 +81,8 @@ func (r *run) pollOutcome(id protocol.RoundID, deadline time.Time) record.Round 
 	tallies := r.listProcesses(workload.Tally)
 	for _, p := range tallies {
 		group.Go(func() {
-			tightEnd := time.Now().Add(tightPollDuration)
-			pollUntil(w.ctx, tightPollInterval, func() bool { return w.fetchResult(r.clients[p.node]) || time.Now().After(tightEnd) })
+			fastPollEnd := time.Now().Add(fastPollDuration)
+			pollUntil(w.ctx, fastPollInterval, func() bool { return w.fetchResult(r.clients[p.node]) || time.Now().After(fastPollEnd) })
 		})
 	}
 	forEach(r.layout.ListNodes(), func(node workload.Node) {

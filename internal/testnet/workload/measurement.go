@@ -41,7 +41,7 @@ func resizeStatistics(statistics []measurement.Statistic, counterCount int) []me
 	for _, statistic := range statistics[:lastIndex] {
 		if len(statistic.Values.Ranges) > 0 {
 			perPort = append(perPort, statistic)
-		} else if rest := remainingCount - statistic.BinCount(); rest == 0 || rest >= minPortBinCount {
+		} else if rest := remainingCount - statistic.GetBinCount(); rest == 0 || rest >= minPortBinCount {
 			resized, remainingCount = append(resized, statistic), rest
 		}
 	}

@@ -127,7 +127,7 @@ func TestMeasurementFollowsPrivacyAndGapKeys(t *testing.T) {
 
 func TestMeasurementHasRequestedCounterCount(t *testing.T) {
 	for _, count := range append(ListIndexes(40)[2:], 2000, 65536, 131072) {
-		if actual := parsePlan(t, fmt.Sprintf("%scounters = %d\n", header, count)).Measurement.CounterCount(); actual != count {
+		if actual := parsePlan(t, fmt.Sprintf("%scounters = %d\n", header, count)).Measurement.GetCounterCount(); actual != count {
 			t.Errorf("measurement has %d counters, expected %d", actual, count)
 		}
 	}

@@ -20,7 +20,7 @@ func (s *Server) beginHandshake(socket net.Conn) {
 		<-s.handshakeSlots
 		return
 	}
-	s.evictExpired(&s.suspended, 3*s.pollSchedule.Interval+suspensionSlack)
+	s.evictExpired(&s.suspended, 3*s.pollSchedule.Interval+suspensionMargin)
 	s.moveToGroup(connection, &s.handshakes)
 	s.running.Add(1)
 	go connection.identifyPeer()

@@ -42,8 +42,8 @@ const (
 	DefaultMaxHeldConnections = 12000
 	// maxUploadCount bounds the resumed relays that send at once. It fills 1 Gbit/s at round trips of 200 ms.
 	maxUploadCount = 1024
-	// A suspended connection is closed after three poll intervals and suspensionSlack.
-	suspensionSlack = time.Minute
+	// A suspended connection is closed after three poll intervals and suspensionMargin.
+	suspensionMargin = time.Minute
 )
 
 // limits holds the limits that follow from Options, or that tests lower.

@@ -84,7 +84,7 @@ func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
 	if _, precedesReport := request.(*protocol.TimeRequest); !precedesReport {
 		c.endUpload()
 	}
-	// The call is deferred because node.Runtime.Fail may end the handler's goroutine.
+	// The call is deferred because node.Runtime.Exit may end the handler's goroutine.
 	defer func() { c.endRequest(err) }()
 	respond := c.createResponder(header.RequestID, request)
 	handle := func() {

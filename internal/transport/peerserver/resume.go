@@ -32,7 +32,7 @@ func (s *Server) transferSocket(accepted *serverConnection, resumed *wire.Resump
 // which accounts for one socket beyond that. After stallInterval the oldest sockets are closed, as in admitConnection.
 func (s *Server) waitForRelayLimit() {
 	startTime := time.Now()
-	isExceeded := func() bool {
+	enforceLimit := func() (isExceeded bool) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.relays.Len() <= s.limits.maxRelayConnections {
@@ -40,7 +40,7 @@ func (s *Server) waitForRelayLimit() {
 		}
 		return time.Since(startTime) < s.limits.stallInterval || !s.evictOldest(&s.relays, s.limits.minRelayConnectionTime)
 	}
-	for isExceeded() {
+	for enforceLimit() {
 		time.Sleep(acceptRetryDelay)
 	}
 }

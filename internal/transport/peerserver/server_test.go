@@ -85,7 +85,7 @@ func TestOldestConnectionOfKeyIsClosed(t *testing.T) {
 	})
 }
 
-func TestRelayConnectionLimitSparesCollectors(t *testing.T) {
+func TestRelayConnectionLimitExemptsCollectors(t *testing.T) {
 	for _, minTime := range []time.Duration{0, time.Hour} {
 		_, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) { l.maxRelayConnections, l.minRelayConnectionTime = 1, minTime })
 		collector, kept := dialStream(t, transporttest.CollectorIndex, peer), dialStream(t, transporttest.FirstRelayIndex, peer)

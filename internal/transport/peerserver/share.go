@@ -28,7 +28,7 @@ const (
 	handshakeSlotDivisor = 8
 )
 
-var errAddressInDebt = errors.New("too many handshakes from this address have failed or exceeded the share of their key")
+var errAddressThrottled = errors.New("too many handshakes from this address have failed or exceeded the share of their key")
 
 // share is the state of the limits on one relay key or one source address. It outlives connections.
 type share struct {
@@ -114,7 +114,7 @@ func (s *Server) waitForAddress(source net.Addr) error {
 	delay := addressShare.charge(0)
 	defer addressShare.waiterCount.Add(-1)
 	if waiterCount := int(addressShare.waiterCount.Add(1)); delay > 0 && waiterCount > max(s.limits.maxHandshakes/handshakeSlotDivisor, 1) {
-		return errAddressInDebt
+		return errAddressThrottled
 	}
 	s.sleep(delay)
 	return nil

@@ -81,8 +81,8 @@ func (n *pipeNetwork) beginFrame(keyIndex int, payloadSize uint32) *wire.Stream 
 	return stream
 }
 
-// trickleFrame sends a frame of the largest size at 1 KB/s, and closes the result once the server has disconnected.
-func (n *pipeNetwork) trickleFrame(keyIndex int) <-chan struct{} {
+// sendFrameSlowly sends a frame of the largest size at 1 KB/s, and closes the result once the server has disconnected.
+func (n *pipeNetwork) sendFrameSlowly(keyIndex int) <-chan struct{} {
 	stream, disconnected := n.beginFrame(keyIndex, transporttest.RelayRequestLimit), make(chan struct{})
 	go func() {
 		defer close(disconnected)
@@ -93,14 +93,14 @@ func (n *pipeNetwork) trickleFrame(keyIndex int) <-chan struct{} {
 	return disconnected
 }
 
-func TestTricklingRelaysDelayNoReport(t *testing.T) {
+func TestSlowRelaysDelayNoReport(t *testing.T) {
 	for _, test := range []struct {
 		keyCount, connectionCount int
 		maxDelay                  time.Duration
 	}{{9, 1, 0}, {30, maxConnectionsPerKey, 0}, {60, 1, time.Second}} {
 		runOnPipes(t, func(n *pipeNetwork) {
 			for index := range test.keyCount * test.connectionCount {
-				n.trickleFrame(transporttest.FirstRelayIndex + 1 + index%test.keyCount)
+				n.sendFrameSlowly(transporttest.FirstRelayIndex + 1 + index%test.keyCount)
 			}
 			synctest.Wait()
 			if delay := n.timeReport(n.createClient(transporttest.FirstRelayIndex, 1)); delay > test.maxDelay {
@@ -112,7 +112,7 @@ func TestTricklingRelaysDelayNoReport(t *testing.T) {
 
 func TestSlowUploadIsClosedOnlyIfAnotherWaitsForIt(t *testing.T) {
 	runOnPipes(t, func(n *pipeNetwork) {
-		disconnected := n.trickleFrame(transporttest.FirstRelayIndex)
+		disconnected := n.sendFrameSlowly(transporttest.FirstRelayIndex)
 		select {
 		case <-disconnected:
 			t.Error("a slow upload was closed on an idle server")
@@ -135,7 +135,7 @@ func TestHugeFrameIsNotRead(t *testing.T) {
 	})
 }
 
-func TestChattyRelayGetsOneShareOverAllConnections(t *testing.T) {
+func TestFloodingRelayGetsOneShareOverAllConnections(t *testing.T) {
 	for vectorSize, cost := range map[int]int64{1: 1, transporttest.RelayRequestLimit - 200: largestRequestCost} {
 		runOnPipes(t, func(n *pipeNetwork) {
 			var answerCount atomic.Int64
@@ -187,7 +187,7 @@ func TestReconnectingPeerGetsFewHandshakesAndLocksNobodyOut(t *testing.T) {
 	}
 }
 
-func TestAddressInDebtKeepsFewHandshakeSlotsWaiting(t *testing.T) {
+func TestThrottledAddressKeepsFewHandshakeSlotsWaiting(t *testing.T) {
 	runOnPipes(t, func(n *pipeNetwork) {
 		source := &net.TCPAddr{IP: net.ParseIP("2001:db8::1")}
 		for range 2 * addressTokenBurst {
@@ -197,7 +197,7 @@ func TestAddressInDebtKeepsFewHandshakeSlotsWaiting(t *testing.T) {
 			go func() { assert.RequireNoError(t, n.waitForAddress(source)) }()
 		}
 		synctest.Wait()
-		if err := n.waitForAddress(&net.TCPAddr{IP: net.ParseIP("2001:db8::2")}); !errors.Is(err, errAddressInDebt) {
+		if err := n.waitForAddress(&net.TCPAddr{IP: net.ParseIP("2001:db8::2")}); !errors.Is(err, errAddressThrottled) {
 			t.Errorf("a further handshake from the same /64 got %v", err)
 		}
 	})

@@ -205,7 +205,7 @@ func TestRelaysThatAwaitAnswersDeferNoRequest(t *testing.T) {
 	checkReportEcho(t, client, server.peer, 10)
 }
 
-func TestUsedTokenIsRefusedAndHarmsNoConnection(t *testing.T) {
+func TestUsedTokenIsRefusedAndClosesNoConnection(t *testing.T) {
 	server := startHoldingServer(t)
 	client, _, prefaces := server.startRelay(t, 0, false)
 	used := <-prefaces

@@ -190,7 +190,7 @@ var binWeights = map[string]float64{"": 1, "web": 78, "443": 61, "80": 17, "othe
 func splitTotal(statistic *measurement.Statistic, total float64) []int64 {
 	var weights []float64
 	weightSum := 0.0
-	for index, bin := range statistic.BinNames() {
+	for index, bin := range statistic.ListBinNames() {
 		weight := binWeights[bin]
 		if len(statistic.Edges) > 0 {
 			weight = math.Exp(-math.Pow(float64(index)-3.5, 2) / 7)

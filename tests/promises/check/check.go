@@ -32,8 +32,8 @@ type Report struct {
 
 // RoundReport describes one of the rounds that the Setup selects.
 type RoundReport struct {
-	ID         string
-	Obligation Obligation
+	ID              string
+	ExpectedOutcome ExpectedOutcome
 	// RequiredRelays must be included if the round is published.
 	RequiredRelays []string
 	// Totals is nil if no collector served a result.
@@ -137,7 +137,7 @@ func (r Report) String() string {
 	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d longest_gap=%.1fs unavailable=%d statuses=%v statements=%v\n",
 		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.LongestGap.Seconds(), r.UnavailableCount, r.StatusCounts, r.StatementCounts)
 	for _, round := range r.Rounds {
-		text += fmt.Sprintf("%s obligation=%s required=%d", round.ID, round.Obligation, len(round.RequiredRelays))
+		text += fmt.Sprintf("%s expected=%s required=%d", round.ID, round.ExpectedOutcome, len(round.RequiredRelays))
 		if round.Totals != nil {
 			text += fmt.Sprintf(" included=%d excluded=%v noise: %s", len(round.Totals.Included), round.Totals.Excluded, round.Noise)
 		} else {

@@ -79,8 +79,8 @@ func addUnseenDaemon(seconds int) func(*record.Record) {
 	}
 }
 
-// fileUnderNextRound moves the last seconds of relay-0's events of round 0 to round 1.
-func fileUnderNextRound(seconds int) func(*record.Record) {
+// moveEventsToNextRound moves the last seconds of relay-0's events of round 0 to round 1.
+func moveEventsToNextRound(seconds int) func(*record.Record) {
 	return func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("relay-0", record.WrongClock, 10, 21))
 		for index := 20 - seconds; index < 20; index++ {
@@ -141,8 +141,8 @@ var editedRecords = []struct {
 		addUnseenDaemon(1)(r)
 		r.Welcomes = append(r.Welcomes, "unseen")
 	}},
-	{"wrong clock within the allowance", "", fileUnderNextRound(4)},
-	{"wrong clock beyond the allowance", "exact", fileUnderNextRound(5)},
+	{"wrong clock within the allowance", "", moveEventsToNextRound(4)},
+	{"wrong clock beyond the allowance", "exact", moveEventsToNextRound(5)},
 	{"implausible flag", "exact", func(r *record.Record) { getCounter(r, 0, 3).Implausible = true }},
 	{"mask left in the total", "exact", func(r *record.Record) { getCounter(r, 1, 100).Value = 1 << 62 }},
 	{"missing counter", "exact", func(r *record.Record) { r.Results[0].Totals.Counters = r.Results[0].Totals.Counters[1:] }},

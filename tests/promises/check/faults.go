@@ -48,8 +48,8 @@ func (l faultList) hasFault(node string, from, to time.Time, actions ...record.A
 	})
 }
 
-// hasOnset reports whether such a fault begins between from and to.
-func (l faultList) hasOnset(node string, from, to time.Time, actions ...record.Action) bool {
+// hasFaultStart reports whether such a fault begins between from and to.
+func (l faultList) hasFaultStart(node string, from, to time.Time, actions ...record.Action) bool {
 	return slices.ContainsFunc(l, func(fault record.Fault) bool {
 		return fault.Node == node && slices.Contains(actions, fault.Action) && fault.Begin.Before(to) && fault.Begin.After(from)
 	})

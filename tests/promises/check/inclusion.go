@@ -24,7 +24,7 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		closingTime = r.deadline
 	}
 	// A crash costs each round in which the relay has enrolled, and a clock step each round that is described.
-	return !faults.hasOnset(relay, getEarlier(preparedTime, r.enrollStart.Add(-time.Second)), closingTime, crashActions...) &&
+	return !faults.hasFaultStart(relay, getEarlier(preparedTime, r.enrollStart.Add(-time.Second)), closingTime, crashActions...) &&
 		!faults.hasFault(relay, r.enrollStart, closingTime, record.Duplicate) &&
 		!faults.hasFault(relay, preparedTime, closingTime, record.SourceCrash) &&
 		!faults.hasFault(relay, r.start.Add(-2*c.roundDuration), closingTime, record.WrongClock) &&

@@ -7,36 +7,36 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// Obligation is the outcome that the promises demand of a round, given the faults.
-type Obligation string
+// ExpectedOutcome is the outcome that the promises demand of a round, given the faults.
+type ExpectedOutcome string
 
-// The obligations.
+// The values of ExpectedOutcome.
 const (
-	MustPublish    Obligation = "published"
-	MustNotPublish Obligation = "no_result"
-	Either         Obligation = "either"
+	MustPublish    ExpectedOutcome = "published"
+	MustNotPublish ExpectedOutcome = "no_result"
+	Either         ExpectedOutcome = "either"
 )
 
 func (c *checker) checkRound(r round) RoundReport {
-	report := RoundReport{ID: r.id, Obligation: Either, Totals: c.totals[r.id], RequiredRelays: c.listRequiredRelays(r)}
+	report := RoundReport{ID: r.id, ExpectedOutcome: Either, Totals: c.totals[r.id], RequiredRelays: c.listRequiredRelays(r)}
 	closingTime, canClose := c.findClosingTime(r)
 	describedTime, isDescribed := c.findLastWindow(c.collectors, r)
 	lostKeepers := c.listLostKeepers(r)
 	if len(lostKeepers) > 0 || c.countPossibleRelays(r) < c.Setup.MinIncludedCount {
-		report.Obligation = MustNotPublish
+		report.ExpectedOutcome = MustNotPublish
 	} else if isDescribed && canClose && !c.hasKeeperDiskFault(describedTime, closingTime) && len(report.RequiredRelays) >= c.Setup.MinIncludedCount {
-		report.Obligation = MustPublish
+		report.ExpectedOutcome = MustPublish
 	}
 
 	if report.Totals == nil {
-		if report.Obligation == MustPublish {
+		if report.ExpectedOutcome == MustPublish {
 			c.addViolation("published", "round %s has no result, although every collector was back with its disk in time", r.id)
 		}
 		c.checkRoundWithoutResult(r, lostKeepers)
 		report.Reasons = c.listFinalReasons(r)
 		return report
 	}
-	if report.Obligation == MustNotPublish {
+	if report.ExpectedOutcome == MustNotPublish {
 		c.addViolation("unconfirmed-set", "round %s has a result, although keepers %q were lost or too few relays ran", r.id, lostKeepers)
 	}
 	for _, relay := range report.RequiredRelays {
@@ -47,7 +47,7 @@ func (c *checker) checkRound(r round) RoundReport {
 		c.checkAcknowledgmentDelays(relay, r)
 	}
 	limit := c.extendResultLimit(closingTime.Add(c.grace))
-	if served := c.firstResults[r.id].Time; report.Obligation == MustPublish && served.After(limit) && c.partyFaults.isFaultFree(closingTime, limit, c.collectors...) {
+	if served := c.firstResults[r.id].Time; report.ExpectedOutcome == MustPublish && served.After(limit) && c.partyFaults.isFaultFree(closingTime, limit, c.collectors...) {
 		c.addViolation("bounded-wait", "round %s was first served %s after its report deadline", r.id, served.Sub(r.deadline))
 	}
 	return report

@@ -17,8 +17,8 @@ import (
 // a commit across continents, because two nodes that propose at once delay each other.
 const shardHedgeDelay = time.Second
 
-// survey is one read of every shard, which may close them. The tally's mutex guards it.
-type survey struct {
+// scan is one read of every shard, which may close them. The tally's mutex guards it.
+type scan struct {
 	closes bool
 	// prefersOwnReplica makes this node the proposer of the shards that it stores. The closing then takes one round trip
 	// instead of two, but the node that takes the shard's reports has to prepare again.
@@ -38,9 +38,9 @@ type shardQuery struct {
 	response *protocol.ShardResponse
 }
 
-// snapshot is the outcome of a survey.
+// snapshot is the outcome of a scan.
 type snapshot struct {
-	*survey
+	*scan
 	duration time.Duration
 	// inclusions and enrollments are those of a proposal, without the relays that have only enrolled.
 	inclusions  []protocol.Inclusion
@@ -52,8 +52,8 @@ type snapshot struct {
 	shortfall error
 }
 
-// stepSurvey sends the requests that are due, and reports whether every shard has answered.
-func (t *Tally) stepSurvey(c *collection, s *survey, alarm *node.Alarm, timing ledger.Timing) (isAnswered bool) {
+// stepScan sends the requests that are due, and reports whether every shard has answered.
+func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledger.Timing) (isAnswered bool) {
 	isAnswered = true
 	siblings := t.listSiblings()
 	for index := range s.shards {
@@ -63,7 +63,7 @@ func (t *Tally) stepSurvey(c *collection, s *survey, alarm *node.Alarm, timing l
 		}
 		isAnswered = false
 		isWaiting := slices.ContainsFunc(query.retries[:], func(retry node.Retry) bool { return retry.IsRunning() && retry.LastError == nil })
-		if isWaiting && !alarm.HasElapsed(query.lastSent, shardHedgeDelay) {
+		if isWaiting && !alarm.PollElapsed(query.lastSent, shardHedgeDelay) {
 			continue
 		}
 		slots := c.round.ListShardNodes(index)
@@ -87,7 +87,7 @@ func (t *Tally) stepSurvey(c *collection, s *survey, alarm *node.Alarm, timing l
 			// A node that has failed before does not keep the next from being asked.
 			if retry.LastError == nil {
 				query.lastSent = alarm.Now
-				alarm.IsDue(alarm.Now.Add(shardHedgeDelay))
+				alarm.ScheduleStep(alarm.Now.Add(shardHedgeDelay))
 				break
 			}
 		}
@@ -95,10 +95,10 @@ func (t *Tally) stepSurvey(c *collection, s *survey, alarm *node.Alarm, timing l
 	return isAnswered
 }
 
-// buildSnapshot combines the responses of a complete survey, and releases them.
-func (c *collection) buildSnapshot(s *survey) (*snapshot, error) {
+// buildSnapshot combines the responses of a complete scan, and releases them.
+func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 	relayCount := len(c.roster.Relays)
-	result := &snapshot{survey: s, inclusions: make([]protocol.Inclusion, relayCount)}
+	result := &snapshot{scan: s, inclusions: make([]protocol.Inclusion, relayCount)}
 	digests, sum := make([]codec.Digest, relayCount), vector.New(c.round.Shape)
 	finalCount, closedCount := 0, 0
 	for index := range s.shards {
