@@ -99,6 +99,8 @@ type ShardRequest struct {
 	Shard      int          `cbor:"shard"`
 	// Closes makes the value final first.
 	Closes bool `cbor:"closes,omitempty"`
+	// Sender lets the receiver refuse a node that has been replaced.
+	Sender NodeInstallation `cbor:"sender"`
 }
 
 // ShardResponse answers ShardRequest.
@@ -123,6 +125,8 @@ type ProgressResponse struct {
 	Flags []byte `cbor:"flags,omitempty"`
 	// LastKeeperOutage is when an enrollment last waited for a keeper that did not answer, in Unix milliseconds.
 	LastKeeperOutage int64 `cbor:"last_keeper_outage,omitempty"`
+	// IsJoining is set while the node is no voter of one of the round's registers.
+	IsJoining bool `cbor:"is_joining,omitempty"`
 }
 
 // ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.

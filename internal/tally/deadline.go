@@ -75,6 +75,13 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	return end, isOver
 }
 
+// isThirdNodeUnreachable reports whether a node of round other than this one and the one in slot is unreachable.
+func (t *Tally) isThirdNodeUnreachable(round *protocol.Round, slot int) bool {
+	return slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
+		return sibling.Slot != slot && sibling.Slot < round.TallyNodeCount && !sibling.IsReachable
+	})
+}
+
 // computeDeadline gives relays a whole grace period after outageEnd, and lasts until extendedDeadline. It leaves half a
 // grace period to vote, release and publish before the round expires. After a late outage it leaves as little as a
 // twentieth, so that relays get a quarter, which bounds their delay before a retry.

@@ -69,6 +69,9 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			if sibling.poll.End(t.env, err, timing.SyncInterval); err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.adoptResponse(c, response)
+				if response.IsJoining && t.isThirdNodeUnreachable(c.round, slot) {
+					r.coordinator.lastJoinWait = t.env.Now()
+				}
 			}
 		})
 	}
@@ -128,7 +131,7 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 }
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
-	response := new(protocol.ProgressResponse)
+	response := &protocol.ProgressResponse{IsJoining: c.isJoining()}
 	if flags, digest := t.getSharedFlags(c); digest != request.Known {
 		response.Flags = flags
 	}

@@ -32,8 +32,8 @@ type coordinator struct {
 	snapshot *snapshot
 	// extendedDeadline is set when too few relays have reported by a deadline.
 	extendedDeadline time.Time
-	// lastJoinWait is when this node was last seen waiting to join a register. With an empty disk it waits for both
-	// peers, so the absence of a single node has then kept reports out.
+	// lastJoinWait is when this node was last seen waiting to join a register, or another one while a third was
+	// unreachable. With an empty disk a node waits for both peers, so the absence of one has then kept reports out.
 	lastJoinWait time.Time
 	// deadline is the one at which this node has begun to close the shards.
 	deadline time.Time

@@ -75,7 +75,7 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 			if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !retry.Begin(alarm) {
 				continue
 			}
-			request := &protocol.ShardRequest{Round: c.round.ID, Descriptor: c.round.Digest, Shard: index, Closes: s.closes}
+			request := &protocol.ShardRequest{Round: c.round.ID, Descriptor: c.round.Digest, Shard: index, Closes: s.closes, Sender: t.ledger.GetInstallation()}
 			requestNode(t, slot, request, timing.RequestTimeout, func(response *protocol.ShardResponse, err error) {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()

@@ -114,7 +114,9 @@ func (t *Tally) handleSibling(request protocol.Message, respond func(protocol.Me
 		}
 	case *protocol.ShardRequest:
 		withCollection(request.Round, request.Descriptor, func(c *collection) {
-			if request.Shard < 0 || request.Shard >= len(c.shards) || c.shards[request.Shard] == nil {
+			if refusal := t.ledger.CheckSibling(request.Sender); refusal != nil {
+				respond(refusal)
+			} else if request.Shard < 0 || request.Shard >= len(c.shards) || c.shards[request.Shard] == nil {
 				respond(protocol.Refuse(protocol.Rejected, "node %d does not store shard %d", t.env.NodeIndex, request.Shard))
 			} else {
 				c.shards[request.Shard].read(request.Closes, respond)
