@@ -158,7 +158,7 @@ func TestSourceThatAStepHasEndedIsNoSecondDaemon(t *testing.T) {
 	ended.hello.StepMilliseconds = 7000
 	f.advanceTo(10)
 	ended.stop()
-	f.requireCounts(noReport, 60)
+	f.requireCounts(70, 60)
 }
 
 func TestBatchModeTakesTimeWithoutSourceForEmpty(t *testing.T) {
