@@ -29,6 +29,8 @@ type link struct {
 	poll          *protocol.StatusRequest
 	heldRounds    []protocol.HeldRound
 	isStatusStale bool
+	// shardProbes holds the addresses that are due for a probe because the node in use is outside a round's shard.
+	shardProbes []string
 }
 
 // updateLinks keeps one link to the tally of each generation that has a round here or still to come.
@@ -91,6 +93,8 @@ func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
 		}
 		if l.isStatusStale || !slices.Equal(l.heldRounds, r.listHeldRounds(l)) {
 			probes = append(probes, l.Address)
+		} else {
+			probes, l.shardProbes = append(probes, l.shardProbes...), nil
 		}
 	}
 	for _, address := range probes {
@@ -126,6 +130,9 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 		default:
 			l.poll = nil
 		}
+		if err == nil {
+			r.applyRoundStatuses(l, address, status)
+		}
 		if address == l.Address && err != nil {
 			l.Leave(err)
 		} else if address == l.Address {
@@ -148,11 +155,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	}
 	for _, roundStatus := range status.Rounds {
 		switch round := r.findRound(int64(roundStatus.Round)); {
-		case round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey:
-		case !roundStatus.Closed:
-			if l.ChooseAddress(round.Round, 0) == l.Address {
-				r.applyRoundStatus(round, roundStatus, status.Incarnation)
-			}
+		case round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || !roundStatus.Closed:
 		case l.answeredAt.Before(round.Times.GetEndTime()):
 			r.giveUp(round, roundRejected, "the collectors have closed it")
 		default:
@@ -163,6 +166,24 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 		r.saveSchedule()
 	}
 	l.Admission = *cmp.Or(status.Admission, &protocol.Admission{})
+}
+
+// applyRoundStatuses applies the status of each open round whose requests go to address. A node outside the round's shard
+// learns of a report late, so a confirmation that its status lacks only causes a probe of the shard's node.
+func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Status) {
+	for _, roundStatus := range status.Rounds {
+		round := r.findRound(int64(roundStatus.Round))
+		if round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || roundStatus.Closed {
+			continue
+		}
+		isMissing := round.Phase == reported && !roundStatus.Reported || round.Phase == conflicted && !roundStatus.Conflicted
+		switch target := l.ChooseAddress(round.Round, round.submission.failureCount); {
+		case address == target:
+			r.applyRoundStatus(round, roundStatus, status.Incarnation)
+		case address == l.Address && isMissing && !slices.Contains(l.shardProbes, target):
+			l.shardProbes = append(l.shardProbes, target)
+		}
+	}
 }
 
 // applyRoundStatus spares the relay what the tally has, and makes it repeat what a restarted or replaced node lacks.

@@ -247,3 +247,21 @@ func TestAnswersPostponeTheHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayRepeatsLostReportWhileItPollsOutsideTheShard(t *testing.T) {
+	f, _ := newClusterFixture(t, 3)
+	// The round keeps the only node that the tally had when it was described.
+	descriptor := f.rounds[0].Descriptor
+	descriptor.TallyNodeCount, descriptor.ShardCount, descriptor.Revision = 1, 1, 2
+	f.rounds[0] = f.SignRound(t, descriptor)
+	f.tally.announce(f.rounds[0].Signed)
+	shard := f.tally.nodes[:1]
+	f.requireConfirmation(61, shard, 1)
+	// The outage moves the long poll to another node, and the next heartbeat is half a round later.
+	shard[0].err = nodetest.ErrUnreachable
+	f.advanceTo(72)
+	shard[0].restart()
+	clear(f.tally.reports)
+	f.tally.announce()
+	f.requireConfirmation(73, shard, 2)
+}
