@@ -35,8 +35,10 @@ type cluster struct {
 	processes []*process
 	// isCut[from][to] loses the messages in one direction.
 	isCut [nodeCount][nodeCount]bool
-	tasks []task
-	calls []*call
+	// isCutFromCollectors fails a slot's calls to the other collectors.
+	isCutFromCollectors [nodeCount]bool
+	tasks               []task
+	calls               []*call
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -130,6 +132,10 @@ func (p *process) Go(run func())            { p.cluster.tasks = append(p.cluster
 func (p *process) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	c := p.cluster
 	if peer.PublicKey != c.GetKeeperKey(0).Public() {
+		if c.isCutFromCollectors[p.slot] {
+			p.Go(func() { done(nil, nodetest.ErrUnreachable) })
+			return
+		}
 		response := &protocol.SyncResponse{Time: c.now.UnixMilli()}
 		p.Go(func() { done(response, nil) })
 		return

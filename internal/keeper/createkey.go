@@ -137,9 +137,15 @@ func (k *Keeper) findMajorityKey(times protocol.Times, answers []*protocol.Repli
 // end with a ballot or a wipe, so an offer that arrives late cannot give a second share to a node that has used one.
 func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []*protocol.ReplicaResponse, respond func(protocol.Message)) *protocol.Refusal {
 	times := probe.Times
+	hasUnreadySibling := slices.ContainsFunc(answers, func(answer *protocol.ReplicaResponse) bool {
+		return answer.Recipient == nil && answer.State.Key == codec.Digest{}
+	})
 	answers = slices.DeleteFunc(answers, func(answer *protocol.ReplicaResponse) bool { return answer.Recipient == nil })
 	if len(answers) == 0 {
 		return protocol.Refuse(protocol.Unavailable, "no other node is ready for a key of round %s", times.ID)
+	}
+	if hasUnreadySibling && k.shouldDeferKey(r, times) {
+		return protocol.Refuse(protocol.Unavailable, "waiting until every running node is ready for a key of round %s", times.ID)
 	}
 	if refusal := k.checkReplaceable(r, times, probe.Sender.Key); refusal != nil {
 		return refusal
@@ -164,6 +170,16 @@ func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []
 		respondUnlessRefused(respond, refusal, &protocol.RoundKeyResponse{PublicKey: offer.PublicKey})
 	})
 	return nil
+}
+
+// shouldDeferKey gives a sibling that answers, but is still catching up, one SyncInterval to become ready for its share.
+// A key with two shares does not survive the loss of a node until the third has joined. Close to the start there is no wait.
+func (k *Keeper) shouldDeferKey(r *replica, times protocol.Times) bool {
+	timing := k.ledger.GetTiming()
+	if r.deferralDeadline == 0 {
+		r.deferralDeadline = k.env.GetUptime() + timing.SyncInterval
+	}
+	return k.env.GetUptime() < r.deferralDeadline && times.ID.Time().Sub(k.env.Now()) > timing.SyncTimeout
 }
 
 // beginPartLog precedes the storing of a new key's share. A crash after the share would otherwise leave a node that

@@ -43,6 +43,8 @@ type replica struct {
 	recipient []byte
 	// offerDeadline is the uptime until which the node awaits the answers to its KeyOffer.
 	offerDeadline time.Duration
+	// deferralDeadline is the uptime until which a new key waits for a sibling that is not ready, or zero before any wait.
+	deferralDeadline time.Duration
 	// hasMergedChains is set once this run may answer that it holds an enrollment.
 	hasMergedChains bool
 
