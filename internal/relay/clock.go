@@ -37,7 +37,8 @@ type clockError struct {
 	StepNet   time.Duration `cbor:"step_net"`
 	// Offset is the largest proven distance from the collectors' time, or lead or step that a source has shown.
 	Offset time.Duration `cbor:"offset"`
-	// Lost is the collectors' time that the monotonic clock has missed, as in a revert to a memory snapshot.
+	// Lost is the collectors' time that the monotonic clock has missed, as in a revert to a memory snapshot, or that a
+	// source has skipped. It adds to the other errors.
 	Lost time.Duration `cbor:"lost"`
 }
 

@@ -101,6 +101,12 @@ func TestRoundNeedsCoverage(t *testing.T) {
 			d.kill()
 			f.startDaemon()
 		}, []int64{noReport, 60}},
+		"discarded tick before the start, and a gap that add up": {func(f *fixture, d *daemon) {
+			f.advanceTo(59.1)
+			d.disconnect()
+			d.hello.Acknowledged, d.open, d.isDisconnected = d.open, d.open+1, false
+			f.replaceDaemon(d, 80, 82)
+		}, []int64{noReport, noReport}},
 		"one lost tick": {func(f *fixture, d *daemon) {
 			f.advanceTo(20.1)
 			d.disconnect()
