@@ -90,3 +90,34 @@ multiplying the heap of `--verify-full`.
 |---|---|---|
 | All statistics | 1.84, 1.76 | 1.45, 1.47 |
 | One statistic | 1.66, 1.43 | 0.43, 0.42 |
+
+## Long paths with loss
+
+The target is 1.5 s at round trips of 100 to 200 ms with 1% loss. The closing has four sequential exchanges: keeper 0's vote, the other votes, the releases and the receipts. A transfer of 82 KB to or from six keepers
+almost surely loses a segment, which costs a further round trip, so the roofline is about seven round trips: 1.05 s at 150 ms and 1.4 s at 200.
+
+`tests/finalize` ran with `-full-vector -host ADDRESS` in a network namespace, whose TCP passed through the TUN emulator of [transport-libraries.md](transport-libraries.md): 1% loss each way, MTU 1,500, BBR, 4 busy cores.
+
+| Build, cumulative | Relays | Round trip, ms | Rounds | Seconds: median and range |
+|---|---|---|---|---|
+| Before | 1,000 | 150 | 12 | 4.65 (1.59 to 7.28) |
+| The proposal is a delta of the forecast, and goes to all keepers at once | 1,000 | 150 | 12 | 4.15 (2.20 to 6.46) |
+| BBR restarts before a large frame | 1,000 | 150 | 20 | 1.62 (1.15 to 2.56) |
+| The same | 1,000 | 100 | 8 | 1.26 (0.99 to 1.73) |
+| The same | 1,000 | 200 | 8 | 2.00 (1.75 to 2.73) |
+| The same, a later commit | 6,500 | 150 | 5 | 1.41 (1.32 to 1.80) |
+
+**The bytes were not the main cause.** `ss` showed one connection's estimate at 0.11 Mbit/s beside others at 30. All slow connections had left BBR's start-up phase, after which a low estimate recovers by a quarter in eight
+round trips. Selecting Reno and BBR again resets that state. The transport does so before a frame of 16 KiB or more, on a path of 10 ms or more, if the socket has no backlog and would pace the frame over more than a round trip.
+CUBIC is left alone and was not measured. No automated test covers the reset, because loopback has no such path.
+
+The first change is not resolved by itself, and the second was not measured without it. It takes 32 bytes per relay, and one transfer of the masked sum, off the critical path. A keeper holds the offered proposal only in memory, and takes no
+step without keeper 0's vote. It learns nothing that keeper 0, which may be dishonest, does not. A request that omits something is sent once; if the keeper has lost it, the next has the whole proposal.
+
+| Not built | Why not |
+|---|---|
+| Traffic that is linear in the keepers | A receipt says that a keeper stores a result, which verifies only with every release. |
+| The sum travels encrypted with the vote, and the release is its key | About one round trip, for new cryptography in the most sensitive step. |
+| No fetches while a round closes | They use other connections, and are what closes a round whose tally has failed. |
+| A result without its roster | Keepers assemble the result, so the roster is not on the critical path, and a result verifies with the network file alone. |
+| Fewer writes | All of the closing takes 0.1 s on one machine. |

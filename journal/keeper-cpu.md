@@ -75,3 +75,10 @@ release, its last commit is from 2023, and its initialization would cost every r
 Between bursts a keeper is woken separately by each poll, answer and timer. With 100 relays, where that dominates, polling at common
 multiples of the interval lowered a keeper's round from 354 to 217 ms, which is 22 us per relay at full size. At full size it gave 0.300,
 0.298 and 0.335 ms in the series above, within the variation. One thread saved 41 ms more with 100 relays, but would serialize the parts.
+
+## Protocol 2
+
+The gain is that of [CIRCL's KEM](layer-cryptography.md): 0.40 to 0.28 ms, against a target of 0.25 and a roofline of 0.21 with all cores busy.
+
+While a request to a keeper is running, the tally now waits for 128 parts or 40 ms, and a goroutine takes at least 32. I expected faster keepers to get requests of a few parts. The full-size runs do not
+resolve a gain (0.43 ms in one run before, 0.40 to 0.47 after), and the lengths of the requests were not measured. It stays because it bounds the rate of a keeper's writes.

@@ -85,3 +85,14 @@ It saves 30 us of collection and costs about 30 MiB of peak; the totals of runs 
 | Send only what changed in the descriptor | Below 15 us | Encrypting and encoding it take 11 us of that exchange's 107. The rest does not depend on its size. |
 | Batch verification | About 60 us, half of Ed25519 | It pays from about 16 signatures. Enrollments arrive 0.3 ms apart and would have to wait, reports would hold their vectors meanwhile, and it accepts more signatures than the present rule. |
 | Fewer calls of `Step`, fewer commits of the sum | 11 us and about 10 us | Too small for a further delay. |
+
+## Protocol 2
+
+A single node takes 0.95 ms (0.90 to 1.03) at full size, v0.1.0 0.97, and **the target of 0.6 is missed**. Segments halve the bytes and one signature is no longer verified, but the reading of the time is a fifth exchange.
+The roofline, without system calls, is 0.31 ms with all cores busy. `perf` with 2,000 relays on 4 cores gave 0.78 ms: system calls 0.26, the report's hash and signature 0.11, and no other item above 0.06.
+
+| Not built | Upper bound, ms | Why not |
+|---|---|---|
+| Unsigned reports, since TLS authenticates the relay | 0.11 | The signature is the only cryptographic check between the seal and the addition. The checksum is linear. |
+| No reading of the time before the seal | 0.10 | It is what detects a reverted snapshot. |
+| A descriptor without its unchanged measurement | 0.015 | The exchange costs the same, and a relay would need a second path to verify it. It saves a few KB per day. |

@@ -28,3 +28,13 @@ With real processes (600 relays and 3 tally nodes on 3 cores of a shared machine
 
 v0.1.0 retried after 50 ms and doubled, and dialed 5 or 6 times in an outage of 2 s. The interval now starts at 0.6 to 1.2 s: 2.8 dials in the same outage with 600 relays, and the last report 1.2 s
 after the tally's return. The price is that a single broken connection is replaced a second later. A report that was in flight when the tally died is sent again; none is sent to a tally that has it or would refuse it.
+
+## Fewer probes, and the order of the search
+
+Status requests were 78% of the relays' requests to three nodes, and each node used as much CPU as a single one: 0.85 to 1.2 ms per relay with 2,000 relays. The heartbeat now follows half a round without an answer of any
+kind, so a healthy relay in short rounds sends almost none. With 6,500 relays each of three nodes took 0.45 ms, and a single node 0.88 (one run each). The price is that a silent node can hide a descriptor for half a round, not a quarter.
+
+In one run at that size, a paused node raised the 99th percentile from 0.37 to 3.25 s. That is close to the limit, so the first probe now follows after 0.6 s; the tables above have 0.75. That was not measured again.
+
+The simulation then excluded a relay that left a node after a slow answer. Its next address was a replaced one from the network file, and it waited 10 s there, because the delay grew with the other node's round trip.
+The search now tries all members first, and its delay grows only with the number of unanswered probes.
