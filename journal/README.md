@@ -81,6 +81,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Baseline](baseline.md) | The first full-size run, and the steps from it |
 | [Benchmark and interfaces](benchmark-and-interfaces.md) | The benchmark's method, and the other commands' times |
 | [Collector speed](collector-speed.md) | The first profiles of the tally and the keepers |
+| [Layer cryptography](layer-cryptography.md) | CIRCL's X-Wing in place of the standard library's |
 | [Tally CPU](tally-cpu.md) | The tally's profile, change by change |
 | [Keeper CPU](keeper-cpu.md) | A keeper's profile and roofline |
 | [Relay CPU](relay-cpu.md) | A relay's profile and runtime settings |

@@ -50,5 +50,5 @@ edits of a few lines in `estimate.go`, and were not committed.
   whether the missing relay was the largest. Equal weights of 100 say as little as an absent column.
 - **Results of v0.1.0 give none if a relay is missing.** Their summaries lack the squares. Their results have the roster, but then a series would differ with `--verify-full`.
 
-The bold cases stay uncovered, and docs/results.md lists them. Wider factors would cover them only by widening every other interval.
+The bold cases stay uncovered, and docs/performance.md lists them. Wider factors would cover them only by widening every other interval.
 The first limit of the test for "30% of operators" was 98%, a guess that the result of 98.3% exceeded; it is now 99%.
