@@ -91,7 +91,9 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 // pollEnrollmentTime requires a source, because a forgotten copy of the relay would otherwise win every round.
 func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
 	hasSource := r.sources.countCovering() > 0 || r.options.SourceMode == BatchMode && r.sources.HasHadSource
-	return round.HasTicks || alarm.PollDeadline(round.GetEnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
+	// A checkpoint omits the vector of a round without ticks. In batch mode that round is still reported, as zero.
+	continuesChain := r.options.SourceMode == BatchMode && len(round.Chain) > 0
+	return round.HasTicks || continuesChain || alarm.PollDeadline(round.GetEnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
 }
 
 // pollSealTime reports whether the round has ended, is covered, and has passed a reading of the collectors' time.
