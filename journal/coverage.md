@@ -36,7 +36,8 @@ A round counts if its gaps and its clock error add up to at most `max_source_gap
 | Whole ticks that no source closed | A goodbye and a hello each claim up to a second that they did not run. Restarts of 1.8 s count as zero, however many. |
 | The same, without the goodbye's tick | Right on average, but three restarts of 0.5 s can count as 3 s. |
 | Arrival times, where a goodbye or hello arrives inside its own tick | Exact. But a workload of v0.1.0 stops a source for 2 s, which takes a few milliseconds more, and expects it to count. |
-| **Arrival times, less 250 ms once per round** | The error does not grow with the number of restarts. |
+| Arrival times, less 250 ms once per round | The error does not grow with the number of restarts. But the [promise check](promise-check.md) found a relay included with a gap of 4.016 s and `max_source_gap = "4s"`. |
+| **The same, but the 250 ms only without the key** | A declared limit is exact, and no file of v0.1.0 has the key. |
 
 While the relay is down or starting it takes no arrival time (doing so excluded a reboot of 1.85 s), and a reboot can still hide up to a second at each edge.
 

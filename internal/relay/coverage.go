@@ -12,8 +12,9 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// gapResolution is the precision of a round's total gap: the interval at which a source tries to connect.
-const gapResolution = 250 * time.Millisecond
+// defaultGapMargin is subtracted from a round's gap if the measurement omits max_source_gap, so that a daemon that
+// stops for the least default, 2 s, has time to connect. A declared value has no margin. See journal/coverage.md.
+const defaultGapMargin = 250 * time.Millisecond
 
 // SourceCountName is the state file with the most sources that have run at once. Deleting it resets that number,
 // also while the relay runs.
@@ -93,7 +94,10 @@ func (r *Relay) computeGap(round *roundState, now time.Time) (gap time.Duration)
 		}
 		from, missingCount = max(from, next.time), missingCount-next.change
 	}
-	return max(gap-gapResolution, 0)
+	if round.Measurement.Schedule.MaxSourceGap == 0 {
+		gap -= defaultGapMargin
+	}
+	return max(gap, 0)
 }
 
 // explainMissingTicks says why a round cannot be reported unless an absent source still delivers past ticks, or returns "".

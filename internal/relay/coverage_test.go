@@ -36,6 +36,18 @@ func (f *fixture) replaceDaemon(d *daemon, from, until float64) *daemon {
 	return f.startDaemon()
 }
 
+func TestDeclaredMaxSourceGapHasNoMargin(t *testing.T) {
+	for declared, expected := range map[time.Duration]int64{0: 58, 2 * time.Second: noReport} {
+		f := newFixture(t, relay.ContinuousMode)
+		descriptor := f.DraftDescriptor(t, roundID)
+		descriptor.Measurement.Schedule.MaxSourceGap = declared
+		f.rounds[0] = f.SignRound(t, descriptor)
+		f.announceRounds()
+		f.replaceDaemon(f.startDaemon(), 20.9, 23)
+		f.requireCounts(expected, 60)
+	}
+}
+
 func TestRoundNeedsCoverage(t *testing.T) {
 	runScenarios(t, map[string]scenario{
 		"no fault":                       {func(*fixture, *daemon) {}, []int64{60, 60}},
