@@ -46,7 +46,7 @@ so that "not counted" is true when it is said. Sources count as simultaneous onl
 
 ## Clocks
 
-The error is the largest of the steps' total, the offset at the seal, and that offset less the steps. Time that the monotonic clock has missed against the collectors' is added, like a gap.
+The error is the largest of the steps' total, the offset at the seal, and that offset less the steps. An offset ahead and one behind add up: the simulation found 5 s of other rounds' events with a limit of 3 s, after a step during a reboot. Time that the monotonic clock has missed against the collectors' is added, like a gap.
 The first version lacked that term, and 1 of 2,000 simulated schedules of clock, disk and daemon faults had a wrong total: a clock that was 3 s ahead made up for a revert of 4 s.
 The term also excludes relays from a round in which the collectors' agreed time jumps ahead by more than the allowance, which takes a majority of wrong clocks.
 

@@ -35,14 +35,20 @@ type clockError struct {
 	// StepTotal and StepNet are the sums of the sizes and of the signed values of the steps that touched the round.
 	StepTotal time.Duration `cbor:"step_total"`
 	StepNet   time.Duration `cbor:"step_net"`
-	// Offset is the largest proven distance from the collectors' time, or lead or step that a source has shown.
+	// Offset is the largest lead or step that a source has shown, or error that a checkpoint or a late descriptor implies.
 	Offset time.Duration `cbor:"offset"`
+	// Lead and Lag are the largest proven distances ahead of and behind the collectors' time. Their sum is a step, also
+	// if it fell between two runs.
+	Lead time.Duration `cbor:"lead,omitempty"`
+	Lag  time.Duration `cbor:"lag,omitempty"`
 	// Lost is the collectors' time that the monotonic clock has missed, as in a revert to a memory snapshot, or that a
 	// source has skipped. It adds to the other errors.
 	Lost time.Duration `cbor:"lost"`
 }
 
-func (e *clockError) computeSize() time.Duration { return max(e.StepTotal, e.Offset) + e.Lost }
+func (e *clockError) computeSize() time.Duration {
+	return max(e.StepTotal, e.Offset, e.Lead+e.Lag) + e.Lost
+}
 
 func (e *clockError) raiseOffset(size time.Duration) { e.Offset = max(e.Offset, size) }
 
@@ -118,12 +124,19 @@ func (r *Relay) chargeRounds(latestStart time.Time, size time.Duration, charge f
 
 // chargeOffset charges a round with the distance from the collectors' time, now and at the round's start. It returns the
 // greatest distance that the readings allow.
-func (r *Relay) chargeOffset(round *roundState) time.Duration {
-	leastNow, greatestNow := r.clock.computeOffset(0)
-	leastAtStart, greatestAtStart := r.clock.computeOffset(round.ClockError.StepNet)
-	round.ClockError.raiseOffset(max(leastNow, leastAtStart))
+func (r *Relay) chargeOffset(round *roundState) (greatestOffset time.Duration) {
+	e := &round.ClockError
+	for _, stepNet := range []time.Duration{0, e.StepNet} {
+		least, greatest := r.clock.computeOffset(stepNet)
+		if r.clock.wall.Add(-stepNet).Before(r.clock.earliest) {
+			e.Lag = max(e.Lag, least)
+		} else {
+			e.Lead = max(e.Lead, least)
+		}
+		greatestOffset = max(greatestOffset, greatest)
+	}
 	r.checkClockError(round)
-	return max(greatestNow, greatestAtStart)
+	return greatestOffset
 }
 
 // applyTimeReading decides on a reading that was requested after the round's end. It uses no earlier one: after a

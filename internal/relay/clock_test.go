@@ -73,6 +73,17 @@ func TestWrongClockOnlyExcludes(t *testing.T) {
 			f.startRelay()
 			f.advanceTo(80)
 		}, []int64{noReport}},
+		"ahead at the start, and behind after a reboot": {func(f *fixture, d *daemon) {
+			f.stepClockAt(-9, 1200*time.Millisecond)
+			f.stepClockAt(20, -1200*time.Millisecond)
+			f.advanceTo(30)
+			d.stop()
+			f.stopRelay()
+			f.advanceTo(31.5)
+			f.stepClock(-1500 * time.Millisecond)
+			f.startRelay()
+			f.startDaemon()
+		}, []int64{noReport}},
 		"two quick restarts without the tally": {func(f *fixture, _ *daemon) {
 			f.advanceTo(30)
 			f.isCutOff = true
