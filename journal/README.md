@@ -86,7 +86,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Keeper CPU](keeper-cpu.md) | A keeper's profile and roofline |
 | [Relay CPU](relay-cpu.md) | A relay's profile and runtime settings |
 | [Finalize](finalize.md) | From the report deadline to a verified result |
-| [Scale](scale.md) | Growth to 100,000 relays |
+| [Scale](scale.md) | Rooflines and bottlenecks up to 250,000 relays |
 
 ## Checks
 

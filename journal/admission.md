@@ -16,14 +16,14 @@ its accept queue, after which single relays backed off for up to 112 s ([scale.m
 
 - **Measurement.** While 1,024 requests are in progress, the interval between completions is the node's own, whether CPU, link or disk sets it. A saturated burst replaces 98% of the estimate. One without a backlog lowers it by 14%, so the
   node finds a capacity that has grown. An interval counts as at most 50 ms, so a pause does not pass for work.
-- **The time** is that interval times the node's share of the roster, or its connected relays if they are more, less the 1,024 that can wait.
-- **Before the first burst**, a node that holds its connections announces no delay. One that suspends them starts from both ends of a handshake, timed in memory and divided by its threads. That was 0.83 to 0.90 ms here, and
+- **The time** is that interval times the node's share of the roster among the nodes that answer, less the 1,024 that can wait.
+- **Before the first burst**, a node that holds its connections announces no delay. One that suspends them starts from both ends of a handshake, timed in memory before it accepts connections and divided by its threads. That was 0.83 to 0.90 ms here, and
   a suspended enrollment had cost 0.8 ms on separate machines. For 100,000 relays and 8 cores it gives 10.7 s per burst, against limits of 12 s for enrollments and about 10 s for 3.9 GB of reports on those machines' link.
 - **Handshakes are not measured.** The first version did, but a slow client holds a handshake slot as an overloaded server does, and needs no key for that.
-- **Dials in an outage** are one whole interval apart after the first. With a new random delay each time, they would arrive at twice the mean rate when the node returns.
+- **Dials in an outage** are one whole interval apart after the first. With a new random delay each time, they would arrive at twice the mean rate when the node returns. A relay without a request waits twice as long ([scale.md](scale.md)).
 
 Two hazards of a suspended relay were found by reading, and have no measurement. Its request for the time and its report took two resumptions; they now share one. And relays that waited for the keepers counted as a full queue, so
-a node deferred the probes that tell it from a dead one; the queue now counts requests in progress, and a probe's timeout includes the announced time.
+a node deferred the probes that tell it from a dead one; the queue now counts requests in progress, and a probe's timeout includes the announced time of a burst.
 
 **A small model of one node without enough sockets.** 3,000 relays and 3 keepers ran on two cores, and the tally on a third with 944 sockets. It was killed for 8 s in the second report burst. Both rounds were exact and included
 every relay. The last report came 3.3 s after the round's end without the outage, and 7.3 s after the tally's return with it, with 1.01 attempts per report. The machine was loaded, and no run had the former constants, which give no delay at this size.

@@ -39,7 +39,7 @@ ballast, the same roofline fell from 0.47 and 0.54 ms to those figures.
 | Batch verification of the parts' signatures | 43 to 21 us per signature from 16 per batch on; 39 at 2, 32 at 4, 26 at 8. At full size, 98% of the parts arrive in requests of 32 or more. |
 | Expand a mask directly into a partial sum; the tag is the change in that sum's residue | 22.1 to 17.3 us, and one locked addition per range instead of per part |
 | Residue with a running coefficient and eight rows per pass | Add and residue from 7.2 to 5.7 us. With the previous row, the worker went from 149 to 140 us. |
-| `GOGC` 400 instead of 150 in the parent | Collection and page faults from 11 to 3 us (that run also had four threads). Peak memory doubles, to about 110 of the allowed 256 MiB. |
+| `GOGC` 400 instead of 150 in the parent | Collection and page faults from 11 to 3 us (that run also had four threads). Peak memory doubles, to about 110 of the allowed 256 MiB. [Since replaced](scale.md) by 100 and a ballast. |
 
 In three alternating runs at full size, a keeper took 0.393, 0.364 and 0.402 ms before, and 0.303, 0.343 and 0.326 ms after. The
 later code also has the changes to finalizing and forwarding of the same time. That meets the target on this host, but the same

@@ -1,139 +1,84 @@
-# Growth from 650 relays, on separate machines
+# Growth to 250,000 relays, on separate machines
 
-**Problem.** The target is 100,000 relays with a turnaround of at most 30 s, or twice the limit of the tally's link, and at most
-2 GiB per collector. The first ten runs did not reach that size; [the later ones](#with-suspended-connections) did. The machines had a hard limit of 20,000 open files per process and refused
-`ulimit -n 110000`. That leaves the tally 18,464 relay connections, so the largest regular run had 18,000 relays.
+**Problem.** One tally's link and CPU bound the network, and a failure at the peak nearly lost relays. This entry follows the bottleneck through the sizes; [performance.md](../docs/performance.md) has the current figures.
 
-**Method.** 27 rented virtual machines of 8 cores (AMD EPYC, Linux, TCP BBR, MTU 60,000): one for the tally, one for each of 6 keepers,
-and 20 for the relays. Traffic passed through tunnels on the machines' own cores, which drop packets in bursts, and processors can differ by a
-factor of 2. The workloads were `hundred-thousand.toml` with fewer relays and shorter rounds: 2,000 counters, the sketch, 20 million events,
-100 relays per process, and 3% killed in each of two rounds. At 650 relays, events, clients and relays per process were a tenth of that.
-The commit was 8f75520 unless a change is named. Every run is listed, and a pair of figures is the two rounds.
+**Method.** `kalcount-testnet host` and `check` ran on virtual machines of 8 cores (AMD EPYC, Linux, BBR, MTU 60,000, 20,000 open files), one per collector node and one per 4,000 to 5,000 relays, whose state was in memory.
+Traffic passes through a tunnel on the machines' own cores, and machines differ by up to a factor of 2. Every round below was published, exact and, in protocol 2, had every running relay. Times are seconds. Causes are model-labelled.
 
-**The link.** Plain TCP carried 429 MB/s into the tally's machine (80 connections, 7 samples of 1 s, 373 to 509) and 486 MB/s out of it
-(6 connections). A relay sends 90.7 KB per round, so the limit is 1.3 s at 6,500 relays, 3.6 s at 18,000 and 21 s at 100,000.
+## Rooflines
+
+A relay uploads 7 KB to enroll and on average 39 KB to report. A plain TCP server, with one connection per upload, took 13,000 enrollments or 5,000 reports per second; the latter is the link's 195 MB/s. That was one machine; the tally on another took 320 MB/s.
+A keeper needs 0.23 ms of CPU per enrollment, and with its tunnel handles 25,000 per second. A machine of 5,000 relays needs 3.5 s to create their enrollments, which a real relay does on its own.
+
+| Relays | Tally nodes | Enrollment | Reports | Finalize | Sum |
+|---|---|---|---|---|---|
+| 6,500 | 3 | 0.3, keepers | 0.4, links | 0.2 | 0.9 |
+| 100,000 | 1 | 7.7, link | 19.4, link; 11.8 at 320 MB/s | 1 | 28; 20.5 |
+| 100,000 | 3 | 4, keepers | 6.5, links | 1 | 11.5 |
+| 100,000 | 6 | 4, keepers and the relays' machines | 3.2, links | 1 | 8.2 |
+| 250,000 | 12 | 10, keepers | 4.0, links | 2.5 | 16.5 |
+
+Finalize is as measured, and includes a client's download and verification of 110 bytes per relay. **Whether one node can reach 25 s depends on the machine.** Beyond 3 tally nodes the keepers bound enrollment, because every keeper sees every relay.
+
+## What each change gained
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| Bursts followed the [announced time](admission.md), with half of the cores idle | The handshake was timed at the first announcement, while all relays connected, and by the bursts' length read about twice too long | It is timed before the node accepts connections. | 6 nodes: 21.6 and 24.8 to 12.5 and 11.8. The second run also had fewer heartbeats and cheaper layers. |
+| Each of 6 nodes had 36,000 connections for 16,700 relays | Relays kept polling every node that they had probed at the start, and the announcement counted connections | It counts the roster's share among the nodes that answer. A suspended connection without a call is closed. | Reports: 5.1 and 4.8 to 6.5 and 4.3; their 99th percentile 4.9 and 4.6 to 4.2 and 4.1. |
+| Relays left a silent node only after 11.5 s | A probe's timeout included the announced time for reconnections | The two changes above | Last report: 20.8 to 14.6 |
+| | That time includes handshakes, which a probe does not wait for | The timeout includes only the longer burst. | The 99th percentile fell from 12.8 to 8.3, but the last report took 15.2, on other machines. |
+| Recovery from an outage of 8 s took 72 s | All 100,000 relays came within 30 s, and the node completes about 2,600 handshakes with reports per second. A relay whose dial was dropped waited another 30 s. | Relays without a request wait one more interval. | 71.9 to 33.6 |
+| A keeper peaked at 2.5 GiB | Its heap could grow by 400% | 100%, with the tally's ballast | 816 MiB, after one round instead of two; at 100,000 relays 683 to 363. CPU per relay stayed at 0.23 ms. |
+| Single relays recorded 1,500 dials in a second | A redial loop ran between its deadline and its context's timer | It checks the deadline. | No packet had been sent. |
+
+**A wrong guess.** I took the late failover for the timeout of an unconfirmed request, 15 s. The relays' dials showed a constant 11.5 s instead, and no random delay after it: in real time a comparison with a slightly later
+reading of the clock had skipped that delay, while the simulation applied it. Skipping it is now the rule, since the requests are already spread.
 
 ## Runs
 
-Times are seconds. CPU is milliseconds per relay and round, and memory is the peak in MiB. The tally's figures include serving each result to 27 machines.
-Every round was published with exact counters.
+A cell has each round. Commit 1564bd2 has all changes above. Its rounds were shortened or lengthened by a few seconds, or to about a minute, to save machine time.
 
-| Run | Relays | Grace | Enroll | Report | Finalize | Turnaround | Tally CPU | Keeper CPU | Tally memory | Keeper memory | Excluded without a fault |
-|---|---|---|---|---|---|---|---|---|---|---|---|
-| 1 | 650 | 3 | 0.31, 0.21 | 0.26, 0.22 | 0.13, 0.13 | 0.71, 0.56 | 2.75 | 1.37 | 53 | 32 | 0 |
-| 2 | 6,500 | 5 | 1.09, 1.13 | 3.60, 3.15 | 0.26, 0.27 | 4.95, 4.55 | 1.53 | 0.55 | 264 | 53 | 0 |
-| 3 | 18,000 | 10 | 2.32, 2.33 | 9.27, 9.41 | 0.51, 0.48 | 12.1, 12.2 | 1.47 | 0.44 | 604 | 95 | **84**, 0 |
-| 4, profiled | 25,000 | 12 | 28.4, 55.9 | 26.2, 27.3 | 15.0, 15.7 | 69.5, 98.8 | 9.30 | 0.55 | 754 | 131 | **609, 766** |
-| 5, low-water mark | 18,000 | 10 | 2.20, 2.23 | 8.23, 7.26 | 0.42, 0.39 | 10.9, 9.9 | 1.48 | 0.42 | 583 | 99 | **160**, 0 |
-| 6 | 18,000 | 20 | 2.12, 2.12 | 14.8, 7.01 | 0.50, 0.48 | 17.4, 9.6 | 1.40 | 0.43 | 632 | 97 | 0 |
-| 7, low-water mark | 18,000 | 20 | 2.31, 3.53 | 14.5, 6.55 | 0.48, 0.43 | 17.3, 10.5 | 1.49 | 0.44 | 671 | 102 | 0 |
-| 8, the same with a random delay | 18,000 | 10 | 1.98, 1.96 | 6.77, 4.16 | 0.58, 0.38 | 9.3, 6.5 | 1.44 | 0.41 | 608 | 103 | 0 |
-| 9, low-water mark | 6,500 | 5 | 0.88, 0.86 | 1.95, 1.96 | 0.23, 0.24 | 3.07, 3.07 | 1.42 | 0.49 | 260 | 62 | 0 |
-| 10, commit 371b059 | 18,000 | 20 | 4.77, 1.88 | 6.31, 6.08 | 0.48, 0.47 | 11.6, 8.4 | 1.61 | 0.44 | 489 | 100 | 0 |
+| Figure | 6028007 | With the first three changes and that for recovery | 1564bd2 | Target |
+|---|---|---|---|---|
+| Turnaround, 6,500 relays, 3 nodes per collector | 2.23, 1.95, on 6 relay machines | | 1.62, 1.60, 1.45, 1.41, 1.71, on 13 | 1.5 |
+| 100,000 on 1 node | 41.1, 36.9 | | 27.9, 25.3 | 25 |
+| On 3 | 26.7, 24.4 | | 30.2, 22.7 | |
+| On 6 | 21.6, 24.8 | 12.4, 10.8 | 19.2, 14.4 | 10 |
+| Last report, when one of the 6 fails in the burst | 20.8, paused | 14.6, paused | 15.2, destroyed | 15 |
+| Recovery of the only node after 8 s | 71.9 | 33.6 | 22.2 | 30 |
+| 250,000 on 12 | | 24.3, 21.8 | 25.2 | 30 |
+| Its peak memory, tally / keeper, MiB | | 1,669 / 2,534 | 2,191 / 816 | 2,048 |
 
-Runs 3, 4 and 5 failed the check for their exclusions. Runs 6 and 7 have a longer grace period to show when the last report arrives, and do not
-replace those verdicts. Run 1 failed its `min_included_fraction` of 0.97, which was a mistake in the workload: 3% of 650 rounds up to 20 relays.
+The last column had newly rented machines, so its differences are not those of the code alone. Its single node had the faster link. In its run with 6 nodes, the host of one withheld up to 5 of its 8 cores.
+The other nodes finished round 2's enrollments after 4.9 s instead of 8.4. In that run's first round 6% of the relays enrolled at a second node. The shorter timeout for probes may have added to that; no run separates the two.
 
-Run 10 passed the check. It adds the report spread (e5003c7) and the bound on unwritten enrollments (98265ea) to the low-water mark. It is a single run on
-27 newly rented machines of the same kind, with no control run and no new measurement of the link, and 36 commits separate it from 8f75520.
-Its differences from run 7 therefore cannot be assigned to these two changes alone. In its first round, 99% of the enrollments took at most 2.24 s; the cause of the 4.77 s maximum is unknown.
+| Reports at 1564bd2, worst round | Per second, until the last | Median | 99th percentile | Maximum |
+|---|---|---|---|---|
+| 1 node, 100,000 relays | 7,100 | 7.2 | 13.6 | 13.7 |
+| 3 nodes | 8,900 | 3.7 | 7.9 | 11.0 |
+| 6 nodes | 14,500 | 2.1 | 5.4 | 6.7 |
+| 12 nodes, 250,000 relays | 36,900 | 2.9 | 5.7 | 6.6 |
 
-Up to 18,000 relays, CPU, memory, enroll and finalize grow linearly or less. The time of the last report does not, and the turnaround at 18,000 misses twice the link's limit.
+## What is missed
 
-## Incomplete reports held the budget
-
-In run 3 the tally's machine was nearly idle for 2 s while its kernel held about 500 MB of received data. The 16 MiB budget admits about 100 reports, and a
-report took its share once its header had arrived. After packet loss, the shares collected at relays that waited for a retransmission.
-
-A relay's frame now waits, with `SO_RCVLOWAT` for at most 3 s in these runs and now a minute, until the kernel holds its payload or 96 KiB of it. At 18,000 relays the median report
-time fell from 3.9 to 6.5 s (runs 3 and 6) to 2.5 to 2.7 s (runs 5 and 7). The maximum did not change. On loopback, three alternating runs of
-`BenchmarkReportBurst` gave 133 to 162 us per report before and 142 to 163 us after. A larger budget was not tried: it would spend the memory that the budget saves.
-
-## The last reports
-
-In runs 1 to 7 and 9 all relays sent at the same instant, and the link dropped what it could not queue. One relay machine counted 7,001 retransmission timeouts by the end of run 3.
-In run 5 no confirmed report took a second attempt, and the tally was almost idle during the tail. The last reports came in groups, near 5, 8 and 14.5 s,
-which fits TCP's exponential backoff; no packet trace was taken. As a test, run 8 delayed each report by a uniform random time below 4 s in a scratch copy.
-The last report then came after 6.8 and 4.2 s. A fixed delay would add to the turnaround of every small network.
-
-A relay then delayed its report by a uniform random time below a spread, which at that commit was the vector bytes of the noise's honest count of relays, less 350 MB, at 170 MB/s,
-and at most half the grace period. That is zero in a small network and about 3 s at 18,000 relays. The 350 MB and 170 MB/s are constants, and do not follow the tally's actual link.
-In run 10 the last report came after 6.3 and 6.1 s, against 14.5 and 6.6 s in run 7. The median was 2.4 and 2.0 s, the 99th percentile 4.9 and 4.3 s,
-and no confirmed report took a second attempt. Both rounds would have fitted a 10 s grace period, but none was run with it.
-A tail of about 3 s past the spread remains, and the turnaround of 11.6 and 8.4 s still misses twice the link's limit, 7.2 s.
-
-## Above the limit on open files
-
-Run 4 had more relays than connections, so they took turns. The tally's machine used over 7 of its 8 cores for almost the whole run, and TLS handshakes were 55% of
-the tally's profile. Whatever closes a relay's connection, the relay reconnects within seconds to hold its status request, even when it has nothing to send.
-Totals stayed exact, but 2.5 to 3.3% of the running relays were excluded. Taking turns is therefore no way to reach 100,000. The systemd unit sets `LimitNOFILE=524288`.
-
-## Memory
-
-Before the bound, the tally peaked at 583 to 671 MiB with 18,000 relays. In run 3 it held 348 MiB with idle connections, and peaked during enrollment, not during reports.
-Enrollments waited in memory for the log without a bound, and the disk wrote 234 MB/s, less than the link delivers.
-
-Once 512 records are unwritten (`maxUnwrittenCount`), the handler now appends them itself before it returns. In run 10 the peak was 489 MiB. Samples of the resident set, one per second, showed
-338 MiB with idle connections, up to 412 MiB during reports and up to 478 MiB during enrollment. The tally's CPU per relay was 1.61 ms, against 1.40 to 1.49 ms before.
-
-**Extrapolation to 100,000 relays, not measured.** Today's code ran at one size only. Scaling run 10's peak in proportion gives 2.7 GiB. The slope from run 9,
-which had no bound, is 20 KiB per relay and gives 2.1 GiB. Both are above the target; before the bound the estimate was 2.8 to 3.5 GiB. Idle connections alone scale to 1.8 GiB.
-A keeper extrapolates to about 400 MiB.
-
-## Other dimensions
-
-Each ran on one machine of 8 cores, with 1,000 relays and 3% killed in each of two rounds. All passed the check with exact counters.
-
-| Workload | Enroll | Report | Finalize | Turnaround | Tally CPU | Keeper CPU | Tally memory | Keeper memory | Distinct error |
-|---|---|---|---|---|---|---|---|---|---|
-| `sixteen-keepers` | 2.56, 2.36 | 0.21, 0.19 | 0.40, 0.36 | 3.17, 2.90 | 3.34 | 1.43 | 136 | 48 | 1.4%, 0.6% |
-| `many-counters` | 3.15, 3.41 | 1.60, 0.60 | 0.69, 0.49 | 5.43, 4.50 | 4.21 | 1.69 | 135 | 89 | 2.9%, 4.8% |
-| `many-clients` | 1.01, 1.21 | 0.34, 0.21 | 0.17, 0.10 | 1.52, 1.51 | 1.83 | 1.04 | 70 | 33 | 1.8%, 1.2% |
-
-The declared standard error in round 2 was 1.8%, 1.9% and 1.6% of the true count, so the 4.8% is 2.6 standard errors.
-
-`many-clients` failed to start twice with `address already in use`. The machine's ephemeral ports began at 16,384 and included the tally's port, which 1,000 relays had been dialing
-before the tally started. The test network now chooses ports below 16,300, and the third run had that change.
-
-## With suspended connections
-
-[suspended-connections.md](suspended-connections.md) has the design. The method is the same, with rounds of 90 s and 45 s each for the enroll window and the grace period. I lengthened
-those from 40 and 35 s before the workload's first run. Each run had newly rented machines. "Stolen" is the tally's cores that the host gave to others.
-
-| Run | Relays | Change | Link, MB/s | Stolen | Enroll | Report | Finalize | Turnaround | Tally memory | Excluded without a fault |
-|---|---|---|---|---|---|---|---|---|---|---|
-| 11, profiled | 100,000 | 8ce6312, enrollments over 7 s | | 0.2 | 24.9 | 25.5 | 0.75 | 51.1 | 1,744 | 0 |
-| 12 | 100,000 | No polls in bursts, enrollments over 11 s | | up to 2 | | | | No result: 6 of 20 relay machines were not connected in time | 1,676 | |
-| 13 | 100,000 | a20005f, fewer segments, spread reconnections | 608 | 1 to 3 | 112, 25.0, 31.7 | 41.8, 30.5, 30.4 | 3.0, 0.56, 0.59 | 157, 56.0, 62.7 | 1,929 | **2**, 0, 0 |
-| 14 | 650 | A few commits later; the machines of run 13, with 4 for relays | 608 | | 0.13, 0.14 | 0.80, 0.66 | 0.09, 0.10 | 1.02, 0.90 | 64 | 0 |
-| 15, grace 5 | 6,500 | The same | 608 | | 0.96, 0.97 | 4.06, 3.93 | 0.12, 0.13 | 5.14, 5.02 | 183 | **295, 477** |
-| 16, grace 5 | 6,500 | The same, `burst-restart` | 608 | | 1.27, 1.44 | 7.9, 4.8 | 3.04, 0.53 | Recovery 5.2 | | **48, 496** |
-| 17, grace 20 | 25,000 | The same | 608 | | 9.93, 7.31 | 15.6, 6.45 | 0.18, 0.19 | 25.7, 14.0 | 553 | 0 |
-| 18 | 100,000 | bc7b6be, retransmission timeout of at most 2 s, enrollments over 14 s | 479 | up to 1.9 | 15.1, 14.8, 14.9 | 30.1, 23.3, 23.2 | 1.08, 0.96, 1.17 | 46.3, 39.0, 39.2 | 1,863 | 0 |
-
-Runs 12, 13, 15 and 16 failed their checks. Every published total was exact. In round 3 of runs 13 and 18 the tally was killed, and all relays were back before the deadline.
-
-**Overload costs more than it saves.** When enrollments arrive faster than the tally takes them, its accept queue overflows, and repeated SYN segments then use a third of the packets that the
-tunnel carries. The median stays near 11 s, but single connections back off for up to 112 s. In run 18 the tally took 6,700 enrollments per second with 2.7 cores in user space and 2.7 in the
-kernel and the tunnel, dropped no SYN, and the last enrollment followed the 99th percentile by 0.1 to 0.4 s. Reports ran at 365 MB/s. The limit on these machines is thus about 12 s for enrollment and 19 s for reports.
-The delays are constants that fit this link. The tally's nodes now [announce their own](admission.md).
-
-**Were runs 15 and 16 a regression?** Run 9 had taken 1.95 s, from 20 relay machines. Six variants ran in turn on the machines of run 15, two rounds each, with a grace period of 7 s:
-
-| Variant | Last report, s | Last enrollment, s |
+| Row | Profile | Options |
 |---|---|---|
-| 17c7b31 | 4.1 and 5.6, with 181 and 17 relays excluded | 1.8, 1.6 |
-| Current, without delayed acknowledgments | 5.4, 4.4 | 1.7, 1.8 |
-| Current | 5.0, 4.7 | 1.9, 1.8 |
-| With a retransmission timeout of at most 1 s, and linear timeouts for thin streams | 3.0, 4.1 | 1.7, 1.4 |
-| All connections suspended, and so paced | 3.9, 2.6 | 3.4, 5.6 |
-| Both | 3.9, 3.9 | 3.2, 2.9 |
+| 6,500 relays | 99% of the reports are confirmed within 0.48 s, and the last after 0.7 to 0.84. | The tail fits one retransmission timeout; it was not traced. |
+| 3 and 6 nodes | A burst ends with its slowest node. The keepers and the relays' machines need 4 s for the enrollments. A relay that waits for the keepers probes its node, which more than doubled one node's requests. | The measured interval includes those probes, so 3 nodes paced enrollments at 2,700 per second each, with half of their cores idle. Probing less would slow the failover; not tried. |
+| Memory at 250,000 | All relays started at once and tried several nodes. In the first run node 0 had 70,000 connections for 21,000 relays, and a node keeps their state for minutes. The other nodes peaked at 1,614 MiB. | Closing an idle connection instead of suspending it would cost a slow relay a handshake. Not built. |
+| One node | 6.1 of 8 cores are busy in both bursts, 2.8 of them in the kernel and the tunnel. Reports run at the link's rate. Enrollments reach 7,000 to 8,000 per second, since the node also forwards and logs each. | An announcement shorter than the link allows lowered the reports from 5,600 to 4,500 per second: a relay that waits in the queue reads the time twice. Only smaller reports or more nodes help. |
+| Recovery, in one of two runs | 3.7 s pass while the tally replays 700 MB of enrollments. Each relay then dials once within the announced 27 s. | A shorter interval would do when half of the relays have reported, and overload the node when none has. An index beside the log would save about 3 s for a second file to keep consistent. Neither was built. |
 
-They were not: the burst overflows this network with either release. I kept the bound on the timeout, at 2 s so that it stays above real round trips, and not the linear timeouts, which add load to a congested link. Their gains are not
-separate. Pacing held connections would cost the tally a further exchange per relay, to save seconds of a grace period that is 10 minutes by default. Run 15 was not repeated after the change.
+## Protocol 1
 
-## The restart in the report burst
+With 27 such machines, v0.1.0 took 5.0 s at 6,500 relays and 39 s at 100,000, in 1.9 GiB. These findings still shape the transport.
 
-On one machine the recovery took 1.7 to 2.9 s, and I had blamed the handshakes. A timeline of dials and confirmations showed instead that the new tally needed 1 s to start, and that its commits stalled for another second. Both fell
-2.5 s after the round's end, when 3,500 relays save their unconfirmed reports to the same disk. With a grace period of 9 s, which moves those writes, recovery took 1.40, 1.48 and 1.41 s against 2.89, 2.05 and 2.19 s.
-The saves stay, because a tally outage is when they matter, and real relays do not share the tally's disk.
+| Finding | Decision |
+|---|---|
+| At 18,000 relays the tally idled for 2 s while its kernel held 500 MB. Reports that waited for a retransmission held the whole memory budget. | A frame waits in the kernel until it has arrived. The median report fell from 3.9 to 6.5 s to about 2.6. A larger budget would spend the memory that it saves. |
+| Simultaneous reports overflowed the link, and TCP's backoff delayed the last until 14.5 s. | Random delays, at first from constants and now [announced](admission.md). The retransmission timeout is at most 2 s. Linear timeouts were left out, because they add load to a congested link. |
+| With 25,000 relays and 18,464 sockets, relays took turns. Handshakes were 55% of the profile, and 3% of the running relays were excluded. | [Suspended connections](suspended-connections.md). |
+| Enrollments waited in memory for a slower disk. | A handler writes them itself once 512 wait: 583 to 671 MiB fell to 489. |
+| Enrollments faster than the tally's rate overflowed its accept queue. Repeated SYN segments took a third of the link, and single relays backed off for 112 s. | Overload costs more than it saves, so a node that suspends connections never starts with no delay. |
+| A slow recovery on one machine was blamed on handshakes. A timeline showed 3,500 relays saving their reports to the tally's disk. | No change: real relays do not share that disk. |
