@@ -37,6 +37,22 @@ Many scenarios lose their round on purpose. The 48 combinations of a fault and a
 | With 16 sockets for 80 relays, or 160 descriptors for 200, a wiped tally excluded 5 and 12 healthy relays. | Probably a lack of CPU, as with v0.1.0: about 20 other networks shared the cores. | Not fixed. The first passes on quiet cores; the second was not repeated. |
 | A relay that receives nothing over a round's end is excluded, although its report would arrive. | It must read the collectors' time before it seals. | Intended. `relay_misses_its_confirmation` now drops answers only after that reading. |
 
+### The whole check
+
+Each ran once with `-extended -first-seed 1000 -seeds 24 -rounds 8 -concurrency 120`, on a tmpfs and 24 cores that other tests shared.
+
+| Commit | Scenarios | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|---|
+| 8f604da | all 357 | 1,007 | 793 | 3,856 | 1 | 12, in 3 scenarios |
+| c0f8a76 without fc80377 | 70: those three, all seeds, and those of clocks, gaps, copies and old disks | 320 | 308 | 2,281 | 0 | 0 |
+
+- **The wrong total** (seed 1012): a relay was included with a gap of 4.016 s. A declared `max_source_gap` now has [no margin](coverage.md#measuring-a-gap).
+- Nine violations: another program took the port of a stopped keeper, which could not start again.
+- Two: nodes reported `redundancy_lost` for a moment, probably rightly. The test process, which holds the links' proxies, had made no read of one of them for 7 s.
+
+A temporary model of v0.1.0's source in the simulation gave 6 wrong totals in 4,200 schedules of relays' clock steps and restarts. In one the relay had seen the step before the round's descriptor,
+which is fixed. In five the clock was corrected while the relay was down or paused. Charging every such downtime would exclude healthy relays, and judging ranges of empty ticks would show load.
+
 ## Findings with v0.1.0 that still shape the scenarios
 
 | Finding | Scenario |
