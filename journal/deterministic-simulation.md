@@ -89,8 +89,8 @@ Each ran once, with all profiles, at about 0.32 s of one loaded core per schedul
 | 200,000 | 8ce341e | 20,000 | 63,485 | 54,196 | 91,551 | 0 | 4 |
 
 Three of the four were the simulation's: it wiped every copy of a result, expected a node to rejoin within 5 s while messages were lost, and expected a round too soon after a tally's return.
-**The fourth is open** (seed 209,330). After the tally had lost its majority, a replaced node waited for an absent peer. The coordinator was the third node, which cannot see that wait, so it
-did not move the deadline when the peer returned, and excluded one healthy relay.
+The fourth was the product's (seed 209,330). After the tally had lost its majority, a replaced node waited for an absent peer. The coordinator was the third node, which cannot see that wait, so it
+did not move the deadline when the peer returned, and excluded one healthy relay. Nodes now tell each other that they are joining.
 
 ## What it cannot show
 
