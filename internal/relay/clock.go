@@ -94,6 +94,9 @@ func (r *Relay) observeClock() time.Time {
 func (r *Relay) chargeStep(now time.Time, step time.Duration) {
 	r.env.Logger.Warn("the wall clock has stepped", "step", step)
 	r.interruptedAt = now
+	if step <= -time.Second {
+		r.saveUncountedTick(now.Add(-step).Unix())
+	}
 	latest := clockStep{r.env.GetUptime(), step.Abs()}
 	r.clock.steps = append(slices.DeleteFunc(r.clock.steps, func(earlier clockStep) bool { return earlier.size <= latest.size }), latest)
 	r.chargeRounds(now.Add(max(-step, 0)), step.Abs(), func(e *clockError, size time.Duration) { e.StepTotal, e.StepNet = e.StepTotal+size, e.StepNet+step })

@@ -227,3 +227,24 @@ func TestSlowReadingOfTheTimeIsRepeated(t *testing.T) {
 		t.Errorf("the relay read the time %d times, expected 2", count)
 	}
 }
+
+// The daemon waits in the first tick of the second round, which is not described yet, and files 18 s of events there.
+func TestCrashDoesNotForgetABackwardStep(t *testing.T) {
+	for restartSecond, firstOutcome := range map[float64]int64{50: conflict, 62: noReport} {
+		f := newFixture(t, relay.ContinuousMode)
+		f.tally.announce(f.rounds[0].Signed)
+		f.advanceBy(timeStep)
+		d := f.startDaemon()
+		f.stepClockAt(30, 18*time.Second)
+		f.stepClockAt(42.2, -18*time.Second)
+		f.advanceTo(45)
+		f.relay = nil
+		d.disconnect()
+		f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed)
+		f.advanceTo(restartSecond)
+		f.startRelay()
+		f.advanceBy(5 * timeStep)
+		d.isDisconnected = false
+		f.requireCounts(firstOutcome, noReport)
+	}
+}

@@ -83,7 +83,7 @@ func (s *Session) acknowledge() (hasReplied bool) {
 		}
 		reason, through := r.explainUncounted(s.source, s.acknowledged+1)
 		s.acknowledged = min(s.source.Cursor, through)
-		if round == nil {
+		if round == nil && r.options.SourceMode == BatchMode {
 			r.saveUncountedTick(s.acknowledged)
 		}
 		s.reply(tick.Ack{Tick: s.acknowledged, Counted: reason == "", Reason: reason})

@@ -127,9 +127,9 @@ func (r *Relay) computeOldestTick(now time.Time) int64 {
 func (r *Relay) skipTicks(source *sourceState, last int64) {
 	if last > source.Cursor {
 		r.giveUpTicks(source.Cursor+1, last, "are lost")
-		// A source that has discarded the current tick files the rest of that time under the next one.
+		// A source that has discarded ticks up to the current one or beyond files that time under the next one.
 		if round := r.findRound(last + 1); round != nil {
-			round.ClockError.Lost += min(max(time.Unix(last+1, 0).Sub(r.env.Now()), 0), time.Second)
+			round.ClockError.Lost += min(max(time.Unix(last+1, 0).Sub(r.env.Now()), 0), 2*round.getAllowance())
 			r.checkClockError(round)
 		}
 		r.advanceCursor(source, last)

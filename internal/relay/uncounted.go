@@ -2,13 +2,13 @@ package relay
 
 import "github.com/kalvane/kalcount/internal/codec"
 
-// uncountedTickName is the state file with the latest tick that the relay has acknowledged outside its rounds.
+// uncountedTickName is the state file with the latest tick whose round no later run may begin to count.
 const uncountedTickName = "uncounted-tick"
 
-// saveUncountedTick precedes the acknowledgment of ticks up to last that are in no held round. No enrollment fences
-// them, and in batch mode no gap shows them either, so a run that follows a crash would report their round without them.
+// saveUncountedTick records what neither an enrollment nor a gap would show to a run that follows a crash: that a batch
+// up to last was acknowledged outside the held rounds, or that a source may wait in tick last after a backward step.
 func (r *Relay) saveUncountedTick(last int64) {
-	if r.options.SourceMode != BatchMode || last <= r.uncountedTick {
+	if last <= r.uncountedTick {
 		return
 	}
 	if r.recordStorageOutcome(r.env.Store.Write(uncountedTickName, codec.Encode(last))) {
