@@ -87,10 +87,28 @@ Each ran once, with all profiles, at about 0.32 s of one loaded core per schedul
 |---|---|---|---|---|---|---|---|
 | 40,000 | 703b79e | 6,000 | 18,792 | 16,094 | 27,104 | 0 | 0 |
 | 200,000 | 8ce341e | 20,000 | 63,485 | 54,196 | 91,551 | 0 | 4 |
+| 400,000 | 1564bd2 | 25,000 | 79,144 | 67,693 | 113,928 | 1 | 9 |
+| 500,000 | 651e7d5 | 20,000 | 63,472 | 54,198 | 91,445 | 0 | 2 |
+| 600,000 | c0f8a76 | 40,000 | 126,047 | 107,374 | 182,031 | 1 | 8 |
 
-Three of the four were the simulation's: it wiped every copy of a result, expected a node to rejoin within 5 s while messages were lost, and expected a round too soon after a tally's return.
+At 8ce341e, three of the four were the simulation's: it wiped every copy of a result, expected a node to rejoin within 5 s while messages were lost, and expected a round too soon after a tally's return.
 The fourth was the product's (seed 209,330). After the tally had lost its majority, a replaced node waited for an absent peer. The coordinator was the third node, which cannot see that wait, so it
 did not move the deadline when the peer returned, and excluded one healthy relay. Nodes now tell each other that they are joining.
+
+Both wrong totals were the relay's, and are fixed. In seed 409,380 a source discarded its open tick and filed the rest of that second under the next round, on top of a clock error just inside the allowance.
+In seed 617,034 a source waited out a backward step in a round that had no descriptor yet, and a crash erased the relay's memory of the step. Seven further violations at 1564bd2 had three causes, all fixed.
+
+These are open. A seed repeats only at the commit of its row.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 417,767 | A healthy relay is excluded | `step_ms` carries no time, so a late hello charges a later round too |
+| 505,673 | Rounds are lost with one tally node down | The successor's entry had one address, and no relay had reached it yet |
+| 612,497 | A relay is in conflict after a clean reboot | It dropped a stored round whose descriptor did not verify with its network file; not examined further |
+| 615,504 | A replaced tally node exceeds the call rate | It keeps trying to join registers that refuse it |
+| 639,644 | Two disks give a key at the vote | A keeper grew between two revisions, and its new nodes keep the shares of the superseded one until they learn of the vote |
+| 513,780, 635,088 | The check finds no cause for "round key lost" | Not examined |
+| 611,845, 615,500, 639,630 | A healthy relay is excluded, or a round is lost | Not examined |
 
 ## What it cannot show
 
