@@ -90,6 +90,7 @@ Each ran once, with all profiles, at about 0.32 s of one loaded core per schedul
 | 400,000 | 1564bd2 | 25,000 | 79,144 | 67,693 | 113,928 | 1 | 9 |
 | 500,000 | 651e7d5 | 20,000 | 63,472 | 54,198 | 91,445 | 0 | 2 |
 | 600,000 | c0f8a76 | 40,000 | 126,047 | 107,374 | 182,031 | 1 | 8 |
+| 700,000 | 1468729 | 100,000 | 315,470 | 269,657 | 453,960 | 0 | 11 |
 
 At 8ce341e, three of the four were the simulation's: it wiped every copy of a result, expected a node to rejoin within 5 s while messages were lost, and expected a round too soon after a tally's return.
 The fourth was the product's (seed 209,330). After the tally had lost its majority, a replaced node waited for an absent peer. The coordinator was the third node, which cannot see that wait, so it
@@ -109,6 +110,10 @@ These are open. A seed repeats only at the commit of its row.
 | 639,644 | Two disks give a key at the vote | A keeper grew between two revisions, and its new nodes keep the shares of the superseded one until they learn of the vote |
 | 513,780, 635,088 | The check finds no cause for "round key lost" | Not examined |
 | 611,845, 615,500, 639,630 | A healthy relay is excluded, or a round is lost | Not examined |
+| 721,995, 735,603, 744,818 | A healthy relay is excluded | Not examined |
+| 728,023, 765,041, 778,148 | A round is not described, or not published | Not examined |
+| 749,340, 767,205, 795,597 | A tally node exceeds the call rate | Not examined; probably as 615,504 |
+| 756,864, 767,050 | The check finds no cause for a clause of a reason | Not examined |
 
 ## What it cannot show
 
