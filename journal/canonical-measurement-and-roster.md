@@ -16,6 +16,20 @@ where `"18-24"` could as well be a label.
 **`rejected_events` takes the largest bound of any event count.** A bound of 1 would give less noise. But a source that omits one field has all
 its streams rejected, and the statistic would then publish the stream count with 1/30,000 of the sensitivity that the default declares.
 
+A type that is only summed declares no such bound, and v0.1.0 fell back on 1. Since roles filter events, one relay with a stale role feeds this counter in ordinary operation. With only
+`exit_bytes` measured, its stream count was published with a sigma of about 160, which protects a user with one stream.
+
+| Option | Finding |
+|---|---|
+| Refuse such a file unless it sets the bound | Exact, but a valid file of v0.1.0 would stop its collectors at the upgrade. |
+| Do not count those events | A misspelled summed field would be silent again. |
+| Clip per relay | Needs an unmasked count at the relay. |
+| The sum's bound | Sound for events that add at least 1, but 400 million makes the counter useless. |
+| The sum's bound, up to the shipped 30,000 events (chosen) | Leaves the shipped file, and any that counts each summed type, unchanged. Other files get a new digest. |
+
+A type that only a distinct count reads has no bound to derive from, and relies on those of the other statistics. Assuming 30,000 there would hide misspellings in every small
+measurement with a distinct count, whose events are typically connections, at 12 per user.
+
 **Durations are a struct.** The TOML library stores a bare integer in any integer type without calling `UnmarshalText`, so with a named
 integer type `round_duration = 24` would have meant 24 ns.
 

@@ -75,8 +75,8 @@ A second model, which had written none of the code, derived the requirement from
 No test of a keeper or the tally had a top-up. They now show that a forecast, a retry, a restart, a padded list of inclusions and a change of coordinator give no other sum, and that a keeper stores none without its noise.
 The released binary links no test code. `mask.TopUp.Seed` is in it, but nothing there sets it.
 
-Three gaps in the statement of the guarantee are now in the manual: a tally that forgets its proposal, a minority ballot on a keeper's disk, and the bound of `rejected_events`. The last is the weakest point,
-because role filtering lets a stale roster feed that counter. A safe derived bound would change the digests of approved files, and for a type that only a distinct count reads there is none.
+Three gaps in the statement of the guarantee are now in the manual: a tally that forgets its proposal, a minority ballot on a keeper's disk, and the bound of `rejected_events`. The last has since got
+[a larger default](canonical-measurement-and-roster.md).
 
 ## Weak points
 

@@ -94,6 +94,27 @@ func TestParseLaysOutBinsAndAppliesDefaults(t *testing.T) {
 	}
 }
 
+func TestRejectedEventsBoundCoversTypesThatNoStatisticCounts(t *testing.T) {
+	const uncountedType = "event = \"other\"\nsum"
+	statistics := sampleText[strings.Index(sampleText, "[[statistic]]"):strings.Index(sampleText, "[[distinct]]")]
+	for name, test := range map[string]struct {
+		replacements []string
+		expected     uint64
+	}{
+		"sum of a counted type":          {nil, 12},
+		"large sum of an uncounted type": {[]string{"event = \"stream\"\nsum", uncountedType}, 30_000},
+		"small sum of an uncounted type": {[]string{"event = \"stream\"\nsum", uncountedType, "400_000_000", "500"}, 500},
+		"no statistic":                   {[]string{statistics, ""}, 30_000},
+		"declared bound":                 {[]string{statistics, "[rejected_events]\nuser_bound = 1\n"}, 1},
+	} {
+		m := mustParseSample(t, test.replacements...)
+		if bound := m.Statistics[len(m.Statistics)-1].UserBound; bound != test.expected {
+			t.Errorf("%s: user_bound is %d, expected %d", name, bound, test.expected)
+		}
+		checkRoundTrip(t, m)
+	}
+}
+
 func TestDefaultHasTheDocumentedSize(t *testing.T) {
 	m := Default()
 	if count := m.GetCounterCount(); count < 1900 || count > 2000 {

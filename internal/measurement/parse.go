@@ -167,16 +167,25 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 	return measurement, nil
 }
 
-// deriveRejectedEventsBound returns the largest bound on a user's events of one type. A defective
-// source can have all of them rejected, and rejected_events then counts what that statistic protects.
-func deriveRejectedEventsBound(statistics []Statistic) uint64 {
-	bound := uint64(1)
-	for index := range statistics {
-		if len(statistics[index].Sum) == 0 {
-			bound = max(bound, statistics[index].UserBound)
+// assumedEventBound is a user's most events of one type if no statistic counts them: the largest such bound in DefaultTOML.
+const assumedEventBound = 30_000
+
+// deriveRejectedEventsBound returns the largest bound on a user's events of one type. A defective source or a wrong
+// role can have all of them rejected, and rejected_events then counts what that type's statistics protect.
+func deriveRejectedEventsBound(statistics []Statistic) (bound uint64) {
+	isCounted := map[string]bool{}
+	for _, statistic := range statistics {
+		isCounted[statistic.Event] = isCounted[statistic.Event] || len(statistic.Sum) == 0
+	}
+	for _, statistic := range statistics {
+		if len(statistic.Sum) == 0 {
+			bound = max(bound, statistic.UserBound)
+		} else if !isCounted[statistic.Event] {
+			// An event that adds to a sum adds at least 1.
+			bound = max(bound, min(statistic.UserBound, assumedEventBound))
 		}
 	}
-	return bound
+	return cmp.Or(bound, assumedEventBound)
 }
 
 func (t *statisticTable) buildStatistic() (Statistic, *keyError) {
