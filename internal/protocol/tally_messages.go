@@ -97,10 +97,27 @@ type ShardRequest struct {
 	Round      RoundID      `cbor:"round"`
 	Descriptor codec.Digest `cbor:"descriptor"`
 	Shard      int          `cbor:"shard"`
-	// Closes makes the value final first.
-	Closes bool `cbor:"closes,omitempty"`
+	// Closes makes the value final first, if its records begin with Known.
+	Closes bool         `cbor:"closes,omitempty"`
+	Known  RecordPrefix `cbor:"known"`
 	// Sender lets the receiver refuse a node that has been replaced.
 	Sender NodeInstallation `cbor:"sender"`
+}
+
+// RecordPrefix identifies the records that a shard had when it was last read. The zero value stands for none.
+type RecordPrefix struct {
+	Length int          `cbor:"length"`
+	Digest codec.Digest `cbor:"digest"`
+}
+
+// NewRecordPrefix identifies the Records of a ShardResponse.
+func NewRecordPrefix(records []byte) RecordPrefix {
+	return RecordPrefix{len(records), codec.HashBytes(records)}
+}
+
+// IsPrefixOf is false for the records of a shard that has lost some since p was read.
+func (p RecordPrefix) IsPrefixOf(records []byte) bool {
+	return p.Length <= 0 || p.Length <= len(records) && p == NewRecordPrefix(records[:p.Length])
 }
 
 // ShardResponse answers ShardRequest.

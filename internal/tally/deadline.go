@@ -43,7 +43,7 @@ func (t *Tally) findConnectedSince(generation *network.Generation) (since time.T
 func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, isOver bool) {
 	c := r.collection
 	end, isOver = t.findConnectedSince(c.round.Network)
-	end = findLatest(end, c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.coordinator.lastJoinWait)
+	end = findLatest(end, c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
 	siblings := t.listSiblings()
 	var unreachable []int
 	var nodeEvents []time.Time

@@ -35,6 +35,8 @@ type coordinator struct {
 	// lastJoinWait is when this node was last seen waiting to join a register, or another one while a third was
 	// unreachable. With an empty disk a node waits for both peers, so the absence of one has then kept reports out.
 	lastJoinWait time.Time
+	// lastRecordLoss is when a scan last found that a shard has lost records. Their relays need time to report again.
+	lastRecordLoss time.Time
 	// deadline is the one at which this node has begun to close the shards.
 	deadline time.Time
 	update   node.Retry
@@ -79,8 +81,8 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	}
 }
 
-// chooseScan begins the scan that is due, if any. Included sets only grow, so a snapshot that meets the thresholds
-// allows the closing whatever its age.
+// chooseScan begins the scan that is due, if any. A shard closes only with all records of the snapshot, so one that
+// meets the thresholds allows the closing whatever its age.
 func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, recordCount := state.snapshot, c.recordCount.Load()
@@ -109,6 +111,11 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 		}
 	}
 	state.scan = &scan{closes: closes, prefersOwnReplica: closes || latest == nil, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
+	if latest != nil {
+		for index := range latest.shards {
+			state.scan.shards[index].known = latest.shards[index].known
+		}
+	}
 }
 
 func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing ledger.Timing) {
@@ -122,6 +129,9 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 	defer t.mutex.Unlock()
 	if state.scan == s {
 		state.scan, state.snapshot = nil, latest
+		if latest.hasLostRecords {
+			state.lastRecordLoss = t.env.Now()
+		}
 	}
 	t.env.Wake()
 }

@@ -36,6 +36,8 @@ type shardQuery struct {
 	retries  [3]node.Retry
 	lastSent time.Time
 	response *protocol.ShardResponse
+	// known is what the previous scan has read, and after buildSnapshot what this one has.
+	known protocol.RecordPrefix
 }
 
 // snapshot is the outcome of a scan.
@@ -48,6 +50,8 @@ type snapshot struct {
 	// isFinal is set if no relay can report any more, and sum is allocated if every shard is closed.
 	isFinal bool
 	sum     vector.Vector
+	// hasLostRecords is set if a shard lacks a record of the previous scan, as after the loss of two of its disks.
+	hasLostRecords bool
 	// shortfall says why the included set cannot be proposed.
 	shortfall error
 }
@@ -75,7 +79,7 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 			if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !retry.Begin(alarm) {
 				continue
 			}
-			request := &protocol.ShardRequest{Round: c.round.ID, Descriptor: c.round.Digest, Shard: index, Closes: s.closes, Sender: t.ledger.GetInstallation()}
+			request := &protocol.ShardRequest{Round: c.round.ID, Descriptor: c.round.Digest, Shard: index, Closes: s.closes, Known: query.known, Sender: t.ledger.GetInstallation()}
 			requestNode(t, slot, request, timing.RequestTimeout, func(response *protocol.ShardResponse, err error) {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()
@@ -102,8 +106,10 @@ func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 	digests, sum := make([]codec.Digest, relayCount), vector.New(c.round.Shape)
 	finalCount, closedCount := 0, 0
 	for index := range s.shards {
-		response := s.shards[index].response
-		s.shards[index].response = nil
+		query := &s.shards[index]
+		response := query.response
+		result.hasLostRecords = result.hasLostRecords || !query.known.IsPrefixOf(response.Records)
+		query.response, query.known = nil, protocol.NewRecordPrefix(response.Records)
 		isClosed, err := readRecords(response.Records, relayCount, func(relayIndex int, record relayRecord) {
 			result.inclusions[relayIndex], digests[relayIndex] = record.inclusion, record.enrollment
 			if record.isFinal() {

@@ -50,7 +50,9 @@ type operation struct {
 	record     relayRecord
 	// report is the relay's vector if record includes it, unless that has gone into waitingSum.
 	report vector.Vector
+	// closes applies if the shard still has the records of known.
 	closes bool
+	known  protocol.RecordPrefix
 	// done runs under the shard's mutex. Without an error, the shard's fields show the operation's outcome.
 	done    func(error)
 	release func()
@@ -144,7 +146,7 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 		if !isAdded {
 			known = s.records[o.relayIndex]
 		}
-		closes = closes || o.closes
+		closes = closes || o.closes && o.known.IsPrefixOf(current.ReadLog())
 		if isClosed || o.record == (relayRecord{}) || known.isFinal() || known == o.record {
 			continue
 		}
@@ -221,8 +223,8 @@ func (s *shard) finishCommit(committed register.Value, err error) {
 }
 
 // read answers a ShardRequest.
-func (s *shard) read(closes bool, respond func(protocol.Message)) {
-	s.submit(&operation{closes: closes, done: func(err error) {
+func (s *shard) read(request *protocol.ShardRequest, respond func(protocol.Message)) {
+	s.submit(&operation{closes: request.Closes, known: request.Known, done: func(err error) {
 		if err != nil {
 			respond(refuseAfterCommitError(err))
 			return

@@ -119,7 +119,7 @@ func (t *Tally) handleSibling(request protocol.Message, respond func(protocol.Me
 			} else if request.Shard < 0 || request.Shard >= len(c.shards) || c.shards[request.Shard] == nil {
 				respond(protocol.Refuse(protocol.Rejected, "node %d does not store shard %d", t.env.NodeIndex, request.Shard))
 			} else {
-				c.shards[request.Shard].read(request.Closes, respond)
+				c.shards[request.Shard].read(request, respond)
 			}
 		})
 	case *protocol.ProgressRequest:

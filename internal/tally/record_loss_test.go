@@ -1,0 +1,32 @@
+package tally_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Node 0 coordinates and keeps running. The other nodes restart with empty disks between two of its polls.
+func TestShardThatLosesRecordsWaitsForItsRelays(t *testing.T) {
+	for name, leadTime := range map[string]time.Duration{"before the first scan": 3 * time.Second, "after the first scan": 100 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			c := newReportingCluster(t, 5)
+			c.sendReports(0xff)
+			c.advanceTo(c.round.GetReportDeadline().Add(-leadTime))
+			for slot := 1; slot < len(c.nodes); slot++ {
+				c.startNode(slot, nodetest.NewStore())
+				// The keepers of this test serve no evidence by themselves.
+				assert.RequireNoError(t, c.nodes[slot].tally.GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}))
+			}
+			c.advanceTo(c.round.GetReportDeadline().Add(3 * time.Second))
+			if len(c.proposals) > 0 {
+				t.Fatal("the tally has proposed less than a grace period after the loss of a shard's records")
+			}
+			c.sendReports(0xff)
+			c.requireTotal(0xff)
+		})
+	}
+}
