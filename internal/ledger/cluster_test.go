@@ -31,6 +31,8 @@ type clusterNode struct {
 	// A node with hangsAtFetch answers nothing from its first FetchRequest on.
 	hangsAtFetch, hasHung bool
 	keeperStatus          protocol.KeeperStatus
+	// heldCalls collects the callbacks of the calls to a node that has hung.
+	heldCalls []func(protocol.Message, error)
 	// answer replaces the confirmation of a TimeRequest, and requestCount counts those requests.
 	answer       protocol.Message
 	requestCount int
@@ -47,7 +49,9 @@ func (r silentRuntime) Call(peer network.Collector, request protocol.Message, ti
 	_, isFetch := request.(*protocol.FetchRequest)
 	_, isTimeRequest := request.(*protocol.TimeRequest)
 	target.hasHung = target.hasHung || isFetch && target.hangsAtFetch
-	if !target.hasHung && (!isTimeRequest || !target.isSilent) {
+	if target.hasHung {
+		target.heldCalls = append(target.heldCalls, done)
+	} else if !isTimeRequest || !target.isSilent {
 		r.Runtime.Call(peer, request, timeout, done)
 	}
 }

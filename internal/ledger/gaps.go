@@ -32,7 +32,7 @@ func (l *Ledger) updateGaps(now time.Time) {
 	}
 	last, ownKey, hasChanged := l.entries[len(l.entries)-1], l.env.Key.Public(), false
 	for _, collector := range l.GetChain().At(now.Unix()).ListCollectors() {
-		_, isDown := l.listFailingNodes(collector.PublicKey)
+		_, isDown := l.listFailingNodes(collector.PublicKey, last.Times.GetEndTime())
 		if collector.PublicKey == ownKey {
 			isDown = len(l.peersByCollector[ownKey]) == 0 && l.env.GetUptime() < now.Sub(last.Times.GetEndTime())
 		}

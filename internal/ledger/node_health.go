@@ -22,7 +22,7 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 	isTally := l.GetChain().At(now.Unix()).Tally.PublicKey == ownKey
 	for _, key := range l.peerKeys {
 		endpoints := l.listEndpoints(key)
-		failing, isDown := l.listFailingNodes(key)
+		failing, isDown := l.listFailingNodes(key, time.Time{})
 		nodes := node.CollectorNodes{Name: endpoints[0].Name, PublicKey: key, IsOwn: key == ownKey, Unreachable: []string{}, IsDown: isDown}
 		for _, endpoint := range endpoints {
 			nodes.Addresses = append(nodes.Addresses, endpoint.Address)

@@ -35,12 +35,9 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 			continue
 		}
 		draft := l.getDraftObservation(entry.ID)
-		// After a pause of this node, a peer's latest failure can be old.
-		isRecent := func(p *peer) bool {
-			return !p.failedAt.Before(expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace))
-		}
 		for index, collector := range entry.Network.ListCollectors() {
-			if failing, isDown := l.listFailingNodes(collector.PublicKey); isDown && slices.ContainsFunc(failing, isRecent) && collector.PublicKey != l.env.Key.Public() {
+			failing, isDown := l.listFailingNodes(collector.PublicKey, expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace))
+			if isDown && len(failing) > 0 && collector.PublicKey != l.env.Key.Public() {
 				draft.Unanswered.Add(index)
 			}
 		}

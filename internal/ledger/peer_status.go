@@ -34,7 +34,9 @@ func (p *peer) getStatus(now time.Time, timing Timing) PeerStatus {
 }
 
 // ListNodes returns the status of each node of the collector with the given key in the order of slots, without this node.
-func (l *Ledger) ListNodes(key identity.PublicKey) []PeerStatus {
+func (l *Ledger) ListNodes(key identity.PublicKey) []PeerStatus { return l.appendNodes(nil, key) }
+
+func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, timing := l.env.Now(), l.computeTiming()
@@ -42,7 +44,7 @@ func (l *Ledger) ListNodes(key identity.PublicKey) []PeerStatus {
 	if !l.arePeersCurrent {
 		l.updatePeers(now)
 	}
-	nodes := slices.Grow([]PeerStatus(nil), len(l.peersByCollector[key]))
+	nodes = slices.Grow(nodes, len(l.peersByCollector[key]))
 	for _, p := range l.peersByCollector[key] {
 		nodes = append(nodes, p.getStatus(now, timing))
 	}
@@ -53,7 +55,8 @@ func (l *Ledger) ListNodes(key identity.PublicKey) []PeerStatus {
 // what a majority of its nodes do, and holds the round keys that any reachable one lists. RequestSequence and
 // Keeper.IsSettled are those of the reachable node that was asked last among the settled ones.
 func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
-	nodes := l.ListNodes(key)
+	// The tally calls this for every keeper and round in each Step, so the usual number of nodes stays on the stack.
+	nodes := l.appendNodes(make([]PeerStatus, 0, network.ReplicaCount), key)
 	if len(nodes) == 0 {
 		return PeerStatus{}
 	} else if len(nodes) == 1 {
@@ -97,16 +100,16 @@ func listApprovedByMajority(nodes []PeerStatus, listApproved func(protocol.Keepe
 	return approved
 }
 
-// listFailingNodes returns the nodes of a collector whose latest poll has failed, and whether the collector cannot
-// work without them. One node of three or more may fail.
-func (l *Ledger) listFailingNodes(key identity.PublicKey) (failing []*peer, isDown bool) {
+// listFailingNodes returns the nodes of a collector whose latest poll has failed at or after since, and whether the
+// collector cannot work without them. One node of three or more may fail. After a pause of this node, that poll can be old.
+func (l *Ledger) listFailingNodes(key identity.PublicKey, since time.Time) (failing []*peer, isDown bool) {
 	nodeCount := len(l.peersByCollector[key])
 	if key == l.env.Key.Public() {
 		nodeCount++
 	}
 	usableCount, failingUsableCount := network.CountUsableNodes(nodeCount), 0
 	for _, p := range l.peersByCollector[key] {
-		if p.sync.LastError != nil {
+		if p.sync.LastError != nil && !p.failedAt.Before(since) {
 			failing = append(failing, p)
 			if p.Slot < usableCount {
 				failingUsableCount++
@@ -121,7 +124,7 @@ func (l *Ledger) ListDownCollectors(generation *network.Generation) (names []str
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, collector := range generation.ListCollectors() {
-		if failing, isDown := l.listFailingNodes(collector.PublicKey); isDown && len(failing) > 0 && collector.PublicKey != l.env.Key.Public() {
+		if failing, isDown := l.listFailingNodes(collector.PublicKey, time.Time{}); isDown && len(failing) > 0 && collector.PublicKey != l.env.Key.Public() {
 			names = append(names, collector.Name)
 		}
 	}

@@ -86,3 +86,28 @@ func TestObservationNeedsItsCollectorsSignature(t *testing.T) {
 		}
 	}
 }
+
+// Two nodes of keeper-1 fail a poll that precedes a pause of all nodes. One of the failures is delivered after the pause.
+func TestReasonOmitsFailuresFromBeforeAPause(t *testing.T) {
+	c := newCluster(t, 3)
+	round := c.peers.BuildRound(t, roundID)
+	for _, n := range c.nodes {
+		assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
+	}
+	failed, hung := c.findNode("keeper-1/0"), c.findNode("keeper-1/1")
+	failed.isDown, hung.hasHung = true, true
+	c.runFor(2 * time.Second)
+
+	c.now, failed.isDown, hung.hasHung = round.Times.GetExpiryTime().Add(-time.Second), false, false
+	for _, n := range c.nodes {
+		n.runtime.SetTime(c.now)
+	}
+	for _, done := range hung.heldCalls {
+		done(nil, nodetest.ErrUnreachable)
+	}
+	c.runFor(4 * time.Second)
+	c.requireReason("expired; no vote from keeper-0, keeper-1, keeper-2")
+	if rounds, _ := c.nodes[0].ListRounds(); rounds[0].GapReason != "" {
+		t.Errorf("gap reason is %q, expected none", rounds[0].GapReason)
+	}
+}

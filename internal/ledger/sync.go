@@ -68,7 +68,9 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		}
 		p.sync.End(l.env, err, timing.SyncInterval)
 		if err != nil {
-			p.failedSample, p.failedAt, p.nextSync = sample, l.env.Now(), time.Time{}
+			// After a pause of this node, the outcome of a poll arrives later than its timeout.
+			delay := max(l.env.GetUptime()-sentAt-timing.SyncTimeout, 0)
+			p.failedSample, p.failedAt, p.nextSync = sample, l.env.Now().Add(-delay), time.Time{}
 			l.updateClock()
 			return
 		}
@@ -83,7 +85,9 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			return
 		}
 		now := l.env.Now()
-		if !wasReachable || p.ReachableSince.After(now) {
+		// A sibling that restarts between two polls has lost its relays' connections, and perhaps its disk.
+		hasRestarted := p.PublicKey == l.clock.ownKey && p.cursor.Incarnation != 0 && p.cursor.Incarnation != response.Cursor.Incarnation
+		if !wasReachable || hasRestarted || p.ReachableSince.After(now) {
 			p.ReachableSince = now
 		}
 		p.Keeper, p.RequestSequence = response.Keeper, sequence
