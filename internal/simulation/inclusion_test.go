@@ -30,16 +30,33 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 	return isKept || s.isEnrollWindowFaultFree(start) && !intervals.overlaps(unavailable|clockWrong, enrollAt, start+maxClockSkew)
 }
 
-// hasEnoughSources reports whether the relay's daemons were away for less than max_source_gap or, in batch mode, one has run.
+// hasEnoughSources reports whether the relay's gaps and its clock skew add up to at most max_source_gap or, in batch mode,
+// whether a daemon has run.
 func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration) bool {
 	if r.isBatch {
 		return slices.ContainsFunc(r.welcomeTimes, func(at time.Duration) bool { return start <= at && at < end-time.Second })
 	}
-	var downtime time.Duration
+	downtime := s.computeClockSkew(r.host)
 	for _, interval := range r.listIntervals().filter(sourceAbsent, start-maxClockSkew, end+maxClockSkew) {
-		downtime += min(interval.to, end+maxClockSkew) - max(interval.from, start-maxClockSkew)
+		// A hello names only the tick of a daemon's start. Within that tick, the gap lasts until the relay reads the hello.
+		gapEnd := interval.to
+		if index := slices.IndexFunc(r.welcomeTimes, func(at time.Duration) bool { return at >= gapEnd }); index >= 0 && r.welcomeTimes[index] < floorTime(gapEnd, time.Second)+time.Second+maxClockSkew {
+			gapEnd = r.welcomeTimes[index]
+		}
+		downtime += min(gapEnd, end+maxClockSkew) - max(interval.from, start-maxClockSkew)
 	}
 	return downtime <= s.schedule.GetMaxSourceGap()
+}
+
+// computeClockSkew returns the most by which a relay's clock, without its steps, can be ahead of and behind the collectors' time.
+func (s *simulator) computeClockSkew(relay *host) time.Duration {
+	var skews []time.Duration
+	for _, h := range s.hosts {
+		if h == relay || h.role != relayRole {
+			skews = append(skews, h.clockOffset-h.clockOffset.Round(time.Second))
+		}
+	}
+	return slices.Max(skews) - slices.Min(skews)
 }
 
 // hasHadTimeToReport reports whether the relay was available for reportTime at the beginning or the end of the grace period.

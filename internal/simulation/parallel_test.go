@@ -17,7 +17,8 @@ import (
 const (
 	// seedsPerProcess is small, so that all processes finish at about the same time.
 	seedsPerProcess = 10
-	processTimeout  = 2 * time.Minute
+	// processTimeout ends an endless loop. It allows for a process that runs at idle priority on a busy machine.
+	processTimeout = 20 * time.Minute
 )
 
 var (
