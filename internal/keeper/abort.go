@@ -29,9 +29,9 @@ func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *proto
 	return cause, k.checkReady(r) == nil
 }
 
-// mayBeCertified reports whether the keeper has voted and could still release.
+// mayBeCertified reports whether the keeper may have voted, and could still release.
 func (k *Keeper) mayBeCertified(r *replica, entry *ledger.Entry) bool {
-	return (r.hasSigned || k.hasOwnVote(entry)) && !k.isKeyLost(r, entry)
+	return (r.hasChosenBallot() || k.hasOwnVote(entry)) && !k.isKeyLost(r, entry)
 }
 
 func (k *Keeper) abortIfDue(r *replica, entry *ledger.Entry, alarm *node.Alarm) {

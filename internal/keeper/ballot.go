@@ -16,18 +16,22 @@ type record struct {
 	// Placement is nil if the round runs on one node.
 	Placement  *protocol.Placement `cbor:"placement,omitempty"`
 	IsAborting bool                `cbor:"aborting,omitempty"`
+	// HasLostKey is protocol.ReplicaState.HasLostKey as of the record's creation.
+	HasLostKey bool `cbor:"lost_key,omitempty"`
 }
 
 func formatRecordName(id protocol.RoundID) string { return ballotDirectory + "/" + id.String() }
 
 func (r *replica) hasBallot() bool { return r.record != nil && r.record.Proposal != codec.Digest{} }
 
+func (r *replica) hasChosenBallot() bool { return r.hasBallot() && r.record.IsChosen() }
+
 func (r *replica) isAborting() bool { return r.record != nil && r.record.IsAborting }
 
 // updateRecord saves the record after change, and then erases the round's keys. No message shows the record before both
 // are done. After a crash in between, restoreRecord erases them.
 func (k *Keeper) updateRecord(r *replica, change func(*record)) {
-	updated := record{Ballot: protocol.Ballot{Evidence: protocol.Evidence{Round: r.times.ID}}}
+	updated := record{Ballot: protocol.Ballot{Evidence: protocol.Evidence{Round: r.times.ID}}, HasLostKey: k.hasLostKey(r)}
 	if r.record != nil {
 		updated = *r.record
 	}
@@ -76,25 +80,29 @@ func (k *Keeper) abstain(r *replica) {
 	k.eraseRoundKeys(r.times.ID)
 }
 
-func (k *Keeper) storeBallot(r *replica, ballot *protocol.Ballot) {
-	k.mergeEvidence(&ballot.Evidence)
-	k.updateRecord(r, func(updated *record) { updated.Ballot = *ballot })
-}
-
-// isChosen reports whether the keeper has signed its vote for ballot, which a majority has therefore stored.
-func (k *Keeper) isChosen(ballot *protocol.Ballot) bool {
-	entry := k.ledger.Get(ballot.Evidence.Round)
-	return k.hasOwnVote(entry) && entry.Inventory.Proposal == ballot.Proposal
-}
-
-// copyBallot stores a sibling's ballot in place of a share. Any member also copies the ballot that is chosen.
-func (k *Keeper) copyBallot(r *replica, ballot *protocol.Ballot) {
-	if !r.isMember || r.hasBallot() && r.record.Proposal == ballot.Proposal {
+// copyBallot stores the ballot of a current sibling. Any member copies one that is chosen. Another becomes chosen if
+// this node gives up its share for it.
+func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
+	if r.hasChosenBallot() || r.record != nil && !ballot.IsChosen() {
 		return
 	}
-	if k.isChosen(ballot) || k.findKey(r.times).isShare() && k.checkNoOverlappingVote(r.times) == nil {
-		k.storeBallot(r, ballot)
+	k.mergeEvidence(&ballot.Evidence)
+	if k.refreshReplica(r); !r.isMember {
+		return
 	}
+	if !ballot.IsChosen() {
+		key := k.findKey(r.times)
+		if key.digest != r.describedKey || ballot.Evidence.Proposal.Descriptor != r.descriptor || k.checkNoOverlappingVote(r.times) != nil {
+			return
+		}
+		own, err := k.keys.DeriveSumKey(key.Times, k.env.NodeIndex, ballot.Proposal)
+		if err != nil {
+			k.recordKeyError(key.Times, err)
+			return
+		}
+		ballot.SumKey = ballot.SumKey.Merge(own)
+	}
+	k.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
 }
 
 func (k *Keeper) checkNoOverlappingVote(times protocol.Times) *protocol.Refusal {
@@ -108,14 +116,21 @@ func (k *Keeper) checkNoOverlappingVote(times protocol.Times) *protocol.Refusal 
 	return nil
 }
 
-// signIfMajority signs the vote if sibling, the state of a current incarnation, has the same ballot as this node.
+// signIfMajority completes the sum key if sibling, the state of a current incarnation, has the same ballot as this node.
+// It signs the vote once the sibling has done so too, so that the sum survives the loss of either.
 func (k *Keeper) signIfMajority(r *replica, sibling *protocol.ReplicaState) {
-	if r.hasBallot() && r.record.Proposal == sibling.Ballot && !r.isAborting() && !sibling.IsAborting {
+	if !r.hasBallot() || r.record.Proposal != sibling.Ballot || sibling.SumKey == nil {
+		return
+	}
+	if !r.record.IsChosen() {
+		k.updateRecord(r, func(updated *record) { updated.SumKey = updated.SumKey.Merge(sibling.SumKey) })
+	}
+	if sibling.SumKey.IsComplete() && !r.isAborting() && !sibling.IsAborting {
 		k.signVote(r)
 	}
 }
 
-// signVote requires that a majority of the round's nodes have stored the ballot of r.
+// signVote requires that a majority of the round's nodes have stored the ballot of r, and can decrypt its sum.
 func (k *Keeper) signVote(r *replica) {
 	if r.hasSigned {
 		return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -37,8 +38,10 @@ type cluster struct {
 	isCut [nodeCount][nodeCount]bool
 	// isCutFromCollectors fails a slot's calls to the other collectors.
 	isCutFromCollectors [nodeCount]bool
-	tasks               []task
-	calls               []*call
+	// clockOffsets holds how far each slot's wall clock is ahead of now.
+	clockOffsets [nodeCount]time.Duration
+	tasks        []task
+	calls        []*call
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -122,7 +125,7 @@ func (c *cluster) setIsolated(slot int, isIsolated bool) {
 	}
 }
 
-func (p *process) Now() time.Time           { return p.cluster.now }
+func (p *process) Now() time.Time           { return p.cluster.now.Add(p.cluster.clockOffsets[p.slot]) }
 func (p *process) GetUptime() time.Duration { return p.cluster.now.Sub(p.startTime) }
 func (p *process) Random() uint64           { return p.cluster.random.Uint64() }
 func (p *process) Wake()                    { p.isStepRequested = true }
@@ -308,9 +311,8 @@ func (c *cluster) requireRelease(slot int, proposal *protocol.Proposal) {
 	assert.RequireNoError(c.t, errors.Join(err, c.round.VerifyRelease(0, proposal.ComputeDigest(), release)))
 }
 
-// canRebuildKey reports whether the present disks of the given slots together hold the key.
-func (c *cluster) canRebuildKey(slots ...int) bool {
-	var contents [][]byte
+// listKeyFiles returns the contents of the key files on the present disks of the given slots.
+func (c *cluster) listKeyFiles(slots ...int) (contents [][]byte) {
 	for _, slot := range slots {
 		names, _ := c.nodes[slot].keys.List(nodetest.KeyDirectory)
 		for _, name := range names {
@@ -318,7 +320,23 @@ func (c *cluster) canRebuildKey(slots ...int) bool {
 			contents = append(contents, content)
 		}
 	}
-	return nodetest.CanRebuildKey(contents...)
+	return contents
+}
+
+// canRebuildKey reports whether the present disks of the given slots together hold a key.
+func (c *cluster) canRebuildKey(slots ...int) bool {
+	return nodetest.CanRebuildKey(c.listKeyFiles(slots...)...)
+}
+
+// listBallots returns the ballots on the present disks of the given slots.
+func (c *cluster) listBallots(slots ...int) (ballots []protocol.Ballot) {
+	for _, slot := range slots {
+		var ballot protocol.Ballot
+		if content, err := c.nodes[slot].state.Read("ballots/" + roundID.String()); err == nil && codec.Decode(content, &ballot) == nil && ballot.MaskSum != nil {
+			ballots = append(ballots, ballot)
+		}
+	}
+	return ballots
 }
 
 // isKeyReportedLost applies the tally's rule to the statuses of the given slots.

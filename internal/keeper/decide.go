@@ -158,14 +158,15 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	} else if len(a.response.Missing) > 0 {
 		return a.checkSiblingsLackParts(r)
 	}
-	maskSum, err := a.sumMasks(log, round, a.keeperIndex, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
+	ballot := protocol.Ballot{Evidence: protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}, Proposal: digest}
+	ballot.MaskSum, err = a.sumMasks(log, round, a.keeperIndex, digest, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
+	if err == nil && !a.isSingle(r) {
+		ballot.SumKey, err = a.keys.DeriveSumKey(round.Times, a.env.NodeIndex, digest)
+	}
 	if err != nil {
 		return a.refuseAfterKeyError(round.Times, err)
 	}
-	evidence := protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}
-	a.updateRecord(r, func(updated *record) {
-		updated.Ballot = protocol.Ballot{Evidence: evidence, Proposal: digest, MaskSum: maskSum}
-	})
+	a.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
 	return nil
 }
 
@@ -178,7 +179,7 @@ func (a *advance) release() {
 		return
 	}
 	checkSum := func() *protocol.Refusal {
-		if !r.hasBallot() || r.record.Proposal != entry.Inventory.Proposal {
+		if !r.hasChosenBallot() || r.record.Proposal != entry.Inventory.Proposal {
 			return protocol.Refuse(protocol.Unavailable, "node %d lacks the certified sum of round %s", a.env.NodeIndex, entry.ID)
 		}
 		return a.checkRelease(r, a.findUndecidedEntry())
@@ -190,7 +191,9 @@ func (a *advance) release() {
 	consent := &protocol.ReplicaRequest{Times: r.times, Evidence: &protocol.Evidence{Round: entry.ID, Votes: entry.Votes}, IsRelease: true}
 	a.requestMajority(r, a.isSingle(r), consent, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		if refusal = cmp.Or(refusal, checkSum()); refusal == nil {
-			a.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)
+			maskSum, err := r.record.DecryptSum()
+			a.env.ExitOnError(err)
+			a.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, maskSum)
 			a.response.AcceptsReleases = entry.IsAssemblable()
 		}
 		a.finish(refusal)
@@ -214,7 +217,7 @@ func (k *Keeper) checkRelease(r *replica, entry *ledger.Entry) *protocol.Refusal
 }
 
 func (k *Keeper) acceptBallot(r *replica, request *protocol.ReplicaRequest) *protocol.Refusal {
-	k.copyBallot(r, request.Ballot)
+	k.copyBallot(r, *request.Ballot)
 	if !r.hasBallot() || r.record.Proposal != request.Ballot.Proposal || r.isAborting() {
 		return protocol.Refuse(protocol.Unavailable, "node %d has no share of round %s to give up for this ballot", k.env.NodeIndex, r.times.ID)
 	}

@@ -72,7 +72,7 @@ func (k *Keeper) reconcileReplica(r *replica, entry *ledger.Entry) {
 	}
 	for _, s := range r.listCurrentSiblings() {
 		if s.ballot != nil && s.ballot.Proposal == s.state.Ballot {
-			k.copyBallot(r, s.ballot)
+			k.copyBallot(r, *s.ballot)
 			k.signIfMajority(r, s.state)
 		}
 	}
@@ -101,10 +101,7 @@ func (k *Keeper) joinRound(r *replica, entry *ledger.Entry) {
 	}
 	var ballot *protocol.Ballot
 	for _, s := range siblings {
-		isSupporting := func(state *protocol.ReplicaState) bool {
-			return state.Ballot == s.state.Ballot || state.Key == k.getDescribedKey(entry)
-		}
-		if s.state.Ballot != (codec.Digest{}) && (r.countSiblings(isSupporting) == len(siblings) || k.isChosen(s.ballot)) {
+		if s.ballot != nil && s.ballot.IsChosen() {
 			ballot = s.ballot
 		}
 	}
@@ -155,21 +152,30 @@ func (k *Keeper) storeShare(r *replica, times protocol.Times, publicKey []byte, 
 	return err
 }
 
-// isKeyLost reports whether the keeper can neither vote nor release: a majority of the round's members hold no share
-// of the described key, and no known one holds a ballot.
+// hasLostKey reports whether the node is a member that lacks the described key for another cause than the protocol's
+// rules, which erase it for a ballot, an abort and the expiry.
+func (k *Keeper) hasLostKey(r *replica) bool {
+	if r.record != nil {
+		return r.record.HasLostKey
+	}
+	return r.isMember && k.findKey(r.times).digest != r.describedKey && !k.isExpired(r)
+}
+
+// isKeyLost reports whether the keeper can neither vote nor release: no known node can decrypt a sum, and a majority of
+// the round's members have lost the described key or, after the vote, hold nothing.
 func (k *Keeper) isKeyLost(r *replica, entry *ledger.Entry) bool {
-	isAbstaining := func(state *protocol.ReplicaState) bool {
-		return state.IsMember && state.Key != k.getDescribedKey(entry)
+	isEmpty := func(state *protocol.ReplicaState) bool {
+		return state.IsMember && state.Key != k.getDescribedKey(entry) && state.Ballot == codec.Digest{} && (state.HasLostKey || k.hasOwnVote(entry))
 	}
 	own := k.getState(r, r.times)
-	if r.hasBallot() || r.countSiblings(func(state *protocol.ReplicaState) bool { return state.Ballot != codec.Digest{} }) > 0 {
+	if r.hasChosenBallot() || r.countSiblings(func(state *protocol.ReplicaState) bool { return state.SumKey.IsComplete() }) > 0 {
 		return false
 	}
 	if k.isSingle(r) {
 		return own.Key != k.getDescribedKey(entry)
 	}
-	count := r.countSiblings(isAbstaining)
-	if isAbstaining(&own) {
+	count := r.countSiblings(isEmpty)
+	if isEmpty(&own) {
 		count++
 	}
 	return count >= node.ComputeMajority(keyshare.NodeCount) && !r.isOutside()

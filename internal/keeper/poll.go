@@ -102,6 +102,8 @@ func (k *Keeper) recordPollResponse(r *replica, entry *ledger.Entry, s *sibling,
 	s.state, s.sealed = &response.State, nil
 	if response.Ballot != nil {
 		s.ballot = response.Ballot
+	} else if s.ballot != nil && s.ballot.Proposal == s.state.Ballot && s.state.SumKey.IsComplete() {
+		s.ballot.SumKey = s.state.SumKey
 	}
 	if bytes.Equal(poll.Recipient, r.recipient) {
 		s.sealed = response.Sealed

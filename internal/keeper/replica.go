@@ -138,9 +138,9 @@ func (k *Keeper) checkMember(r *replica) *protocol.Refusal {
 
 // getState returns the node's state for a message about the key with the given times.
 func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
-	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, Key: k.findKey(times).digest}
+	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, Key: k.findKey(times).digest, HasLostKey: k.hasLostKey(r)}
 	if r.record != nil {
-		state.IsSingle, state.Ballot, state.IsAborting = r.record.Placement == nil, r.record.Proposal, r.record.IsAborting
+		state.IsSingle, state.Ballot, state.SumKey, state.IsAborting = r.record.Placement == nil, r.record.Proposal, r.record.SumKey, r.record.IsAborting
 	}
 	return state
 }

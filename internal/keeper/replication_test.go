@@ -227,13 +227,16 @@ func TestCutOffNodeErasesKeyWhenItLearnsOfBallot(t *testing.T) {
 	}
 }
 
-func TestSingleBallotDoesNotBlockTheOthers(t *testing.T) {
+func TestSingleBallotNeitherBlocksTheOthersNorGivesItsSum(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.setIsolated(0, true)
 	if answer := c.sendRequest(0, c.buildAdvance(c.buildProposal(7), 0)); answer != nil {
 		t.Fatalf("the isolated node answers %v", answer)
 	}
 	c.requireRelease(1, c.buildProposal())
+	if ballots := c.listBallots(0, 1, 2); len(ballots) != nodeCount || nodetest.CanDecryptSum(ballots[0], ballots, c.listKeyFiles(0, 1, 2)...) {
+		t.Errorf("the disks hold %d ballots, expected %d that do not give the sum for the other set", len(ballots), nodeCount)
+	}
 	c.setIsolated(0, false)
 	c.runFor(recoveryTime)
 	c.nodes[1].isStopped = true

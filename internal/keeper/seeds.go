@@ -93,16 +93,16 @@ func (p *partLog) requeueParts() {
 	}
 }
 
-// sumMasks returns the sum of this keeper's masks over enrollments, all of which are in log.
-func (k *Keeper) sumMasks(log *partLog, round *protocol.Round, keeperIndex int, enrollments []codec.Digest, topUp *mask.TopUp) ([]byte, error) {
-	sum, err := k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments, topUp)
+// sumMasks returns the sum of this keeper's masks over the enrollments of proposal, all of which are in log.
+func (k *Keeper) sumMasks(log *partLog, round *protocol.Round, keeperIndex int, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) ([]byte, error) {
+	sum, err := k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), proposal, enrollments, topUp)
 	if err != nil || len(sum.Missing) == 0 {
 		return sum.Vector, err
 	}
 	if err := k.reloadParts(log, round, keeperIndex, sum.Missing); err != nil {
 		return nil, err
 	}
-	sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), enrollments, topUp)
+	sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), proposal, enrollments, topUp)
 	if err == nil && len(sum.Missing) > 0 {
 		err = fmt.Errorf("the masks of enrollment %s cannot be recovered", sum.Missing[0])
 	}

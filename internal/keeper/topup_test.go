@@ -33,7 +33,7 @@ func TestKeeperStoresAndReleasesOnlyOneSumWithTopUp(t *testing.T) {
 			f.round.SignProposal(f.GetTallyKey(), proposal)
 			plain := f.SumMasks(t, f.round, f.index, proposal.ListEnrollments())
 			topUp := &mask.TopUp{Proposal: proposal.ComputeDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{0: 1}}
-			expected, err := f.RoundKeys[f.index].Sum(f.round.Times, mask.Scope{Descriptor: f.round.Digest, KeeperIndex: f.index, Shape: f.round.Shape}, proposal.ListEnrollments(), topUp)
+			expected, err := f.RoundKeys[f.index].Sum(f.round.Times, mask.Scope{Descriptor: f.round.Digest, KeeperIndex: f.index, Shape: f.round.Shape}, topUp.Proposal, proposal.ListEnrollments(), topUp)
 			assert.RequireNoError(t, err)
 
 			// The forecast of all relays needs no top-up.

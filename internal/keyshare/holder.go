@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
 )
 
@@ -18,6 +19,8 @@ var (
 	ErrLost = errors.New("round key is lost")
 	// ErrIncomplete reports that a node has its share, and needs that of another node to rebuild the key.
 	ErrIncomplete = errors.New("round key needs the share of another node")
+
+	errNoShare = errors.New("this node holds no share of the round key")
 )
 
 // Holder is the memory of one node for one round's key. Its methods return the bytes that the node must store, which
@@ -100,7 +103,7 @@ func (h *Holder) Seal(recipient []byte) ([]byte, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.known == (pieces{}) {
-		return nil, errors.New("this node holds no share of the round key")
+		return nil, errNoShare
 	}
 	key, err := hpke.MLKEM768X25519().NewPublicKey(recipient)
 	if err != nil {
@@ -153,4 +156,30 @@ func (h *Holder) GetAccumulator() (*mask.Accumulator, error) {
 		return nil, ErrIncomplete
 	}
 	return h.accumulator, nil
+}
+
+// Sum is mask.Accumulator.Sum for the enrollments of proposal. With a split key, the vector is encrypted to the SumKey
+// of proposal.
+func (h *Holder) Sum(scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
+	accumulator, err := h.GetAccumulator()
+	if err != nil {
+		return mask.Sum{}, err
+	}
+	sum := accumulator.Sum(scope, enrollments, topUp)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.known != (pieces{}) && len(sum.Missing) == 0 {
+		sum.Vector = new(h.known.deriveSumKey(proposal)).encrypt(sum.Vector)
+	}
+	return sum, nil
+}
+
+// DeriveSumKey returns the pieces of the SumKey of proposal that the share of slot gives, also if the key is whole.
+func (h *Holder) DeriveSumKey(slot int, proposal codec.Digest) (*SumKey, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.known == (pieces{}) {
+		return nil, errNoShare
+	}
+	return DeriveSumKey(h.known.encodeShare(slot), proposal)
 }

@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 func sealFor(t *testing.T, sender, receiver *keyshare.Holder) []byte {
@@ -95,4 +97,30 @@ func TestWholeKeyIsNeverSealed(t *testing.T) {
 	assert.RequireNoError(t, err)
 	_, err = holder.Seal(recipient)
 	assert.RequireError(t, err, "no share")
+}
+
+func TestSumNeedsTheSharesOfTwoSlotsForItsProposal(t *testing.T) {
+	holder, proposal := new(keyshare.Holder), codec.Digest{1}
+	_, _, err := holder.GenerateSplit(0)
+	assert.RequireNoError(t, err)
+	scope := mask.Scope{Shape: vector.Shape{CounterCount: 4}}
+	sum, err := holder.Sum(scope, proposal, nil, nil)
+	assert.RequireNoError(t, err)
+	expected := vector.New(scope.Shape).Bytes()
+	if bytes.Contains(sum.Vector, expected[:8]) {
+		t.Error("the sum of a split key is not encrypted")
+	}
+	for first := range keyshare.NodeCount {
+		for second := range keyshare.NodeCount {
+			for _, secondProposal := range []codec.Digest{proposal, {2}} {
+				own, ownErr := holder.DeriveSumKey(first, proposal)
+				other, otherErr := holder.DeriveSumKey(second, secondProposal)
+				assert.RequireNoError(t, errors.Join(ownErr, otherErr))
+				actual, err := own.Merge(other).Decrypt(sum.Vector)
+				if isExpected := first != second && secondProposal == proposal; bytes.Equal(actual, expected) != isExpected {
+					t.Errorf("slots %d and %d, second proposal %.2s: error is %v, expected the sum: %t", first, second, secondProposal, err, isExpected)
+				}
+			}
+		}
+	}
 }

@@ -48,11 +48,13 @@ type RoundKeys interface {
 	CombineShares(info RoundKeyInfo, sealed [][]byte) error
 	// SavePlacement durably and atomically replaces the placement beside a share.
 	SavePlacement(times protocol.Times, placement protocol.Placement) error
+	// DeriveSumKey is keyshare.Holder.DeriveSumKey.
+	DeriveSumKey(times protocol.Times, slot int, proposal codec.Digest) (*keyshare.SumKey, error)
 
 	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
 	Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
-	// Sum is mask.Accumulator.Sum.
-	Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
+	// Sum is keyshare.Holder.Sum.
+	Sum(times protocol.Times, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
 	// PrepareSum is mask.Accumulator.PrepareSum.
 	PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error
 }

@@ -20,7 +20,20 @@ type Ballot struct {
 	// can be finished from the ballot alone.
 	Evidence Evidence     `cbor:"evidence"`
 	Proposal codec.Digest `cbor:"proposal"`
-	MaskSum  []byte       `cbor:"mask_sum"`
+	// MaskSum is encrypted to the key of which SumKey holds pieces. That is nil if the round runs on one node.
+	MaskSum []byte           `cbor:"mask_sum"`
+	SumKey  *keyshare.SumKey `cbor:"sum_key,omitempty"`
+}
+
+// IsChosen reports whether a majority of the round's nodes have given up the key for b. Only then is its sum readable.
+func (b *Ballot) IsChosen() bool { return b.SumKey == nil || b.SumKey.IsComplete() }
+
+// DecryptSum returns the sum of masks of a ballot that is chosen.
+func (b *Ballot) DecryptSum() ([]byte, error) {
+	if b.SumKey == nil {
+		return b.MaskSum, nil
+	}
+	return b.SumKey.Decrypt(b.MaskSum)
 }
 
 // ReplicaState is what one node of a keeper holds of a round. Every message between the nodes carries the sender's.
@@ -33,6 +46,10 @@ type ReplicaState struct {
 	IsSingle bool
 	// Key is the digest of the public key whose share the node holds, and Ballot that of its ballot's proposal.
 	Key, Ballot codec.Digest
+	// SumKey is that of the ballot.
+	SumKey *keyshare.SumKey
+	// HasLostKey is set for a member that lacks the described key, and has not erased it by the protocol's rules.
+	HasLostKey bool
 	// IsAborting is set once the node has promised to support no release.
 	IsAborting bool
 }

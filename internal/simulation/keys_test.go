@@ -79,12 +79,17 @@ func (s *simulator) checkErasure(round *observedRound, keeperIndex int) {
 	if nodetest.CanRebuildKey(contents...) {
 		s.reportViolation("erasure", "the disks of %s give the key of %s after its vote", keeper.name, round)
 	}
+	s.checkStoredSums(keeper, round.ID)
 }
 
-// checkWrittenKey repeats checkErasure when a node stores a key or share of a round in which its keeper has signed.
 func (p *process) checkWrittenKey(name string) {
 	id, expiry := parseKeyName(name)
 	p.earliestKeyExpiry = min(p.earliestKeyExpiry, expiry)
+	p.recheckErasure(id)
+}
+
+// recheckErasure repeats checkErasure when a node stores a key, share or ballot of a round in which its keeper has signed.
+func (p *process) recheckErasure(id protocol.RoundID) {
 	if round := p.simulator.observations.findRound(id); round != nil {
 		index := round.Network.FindKeeper(p.key.Public())
 		if _, hasVoted := round.votes[index]; hasVoted || index >= 0 && round.aborts.Has(index) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
@@ -88,6 +89,8 @@ type collector struct {
 	mayLoseState bool
 	// keyChanges holds the changes of the key files at a keeper's nodes, in order.
 	keyChanges []keyChange
+	// readableProposals holds, by descriptor, the proposal whose sum of masks a keeper's disks have given.
+	readableProposals map[codec.Digest]codec.Digest
 }
 
 // relayIdentity is one entry of the roster.

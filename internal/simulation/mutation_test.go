@@ -46,7 +46,8 @@ var mutations = []mutation{
 
 	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},
 	{"ballot is not saved", "majority", "node (crash|power)", "liveness", "keeper/ballot.go", "k.env.SaveOrExit(formatRecordName(r.times.ID), &updated)", ""},
-	{"ballot is overwritten", "equivocation", "", "one set", "keeper/ballot.go", "k.isChosen(ballot) ||", "r.hasBallot() || k.isChosen(ballot) ||"},
+	{"ballot keeps the share", "equivocation", "", "erasure", "keeper/ballot.go", "r.record, r.isMember = &updated, true\n\tk.eraseRoundKeys(r.times.ID)", "r.record, r.isMember = &updated, true"},
+	{"ballot has the whole sum key", "equivocation", "", "one sum", "keyshare/holder.go", "h.known.encodeShare(slot), proposal", "h.known.encode(), proposal"},
 	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
 		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},
 	{"keeper joins through one peer", "equivocation", "", "one set", "keeper/join.go", "len(siblings) < keyshare.NodeCount-1 ||", "len(siblings) == 0 ||"},

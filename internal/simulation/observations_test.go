@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -185,6 +186,9 @@ func (p *process) observeWrite(name string, content file) {
 	case isKeyFile(name):
 		p.simulator.observations.keyFiles = append(p.simulator.observations.keyFiles, content[0])
 		p.checkWrittenKey(name)
+	case strings.HasPrefix(name, ballotDirectory):
+		p.checkStoredReports(name, content)
+		p.checkWrittenBallot(content[0])
 	default:
 		p.checkStoredReports(name, content)
 	}

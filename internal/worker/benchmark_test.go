@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -79,7 +80,7 @@ func measureKeeperRound(b *testing.B, isPrepared bool) {
 			assert.RequireNoError(b, keys.PrepareSum(testTimes, scope, included))
 		}
 		start := time.Now()
-		_, err = keys.Sum(testTimes, scope, included, nil)
+		_, err = keys.Sum(testTimes, scope, codec.Digest{}, included, nil)
 		assert.RequireNoError(b, err)
 		sumTime += time.Since(start)
 		start = time.Now()

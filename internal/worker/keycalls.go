@@ -2,6 +2,7 @@ package worker
 
 import (
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -25,6 +26,15 @@ func getBytes(response *keyResponse, err error) ([]byte, error) {
 	return response.Bytes, nil
 }
 
+// DeriveSumKey implements node.RoundKeys.
+func (k *RoundKeys) DeriveSumKey(times protocol.Times, slot int, proposal codec.Digest) (*keyshare.SumKey, error) {
+	response, err := k.callWorker(times, keyRequest{Operation: operationDeriveSumKey, Placement: &protocol.Placement{Slot: slot}, Proposal: proposal})
+	if err != nil {
+		return nil, err
+	}
+	return response.SumKey, nil
+}
+
 // Add implements node.RoundKeys.
 func (k *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
 	response, err := k.callWorker(times, keyRequest{Operation: operationAdd, Scope: scope, Parts: parts})
@@ -35,8 +45,8 @@ func (k *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 }
 
 // Sum implements node.RoundKeys.
-func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
-	response, err := k.callWorker(times, keyRequest{Operation: operationSum, Scope: scope, TopUp: topUp, enrollments: enrollments})
+func (k *RoundKeys) Sum(times protocol.Times, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
+	response, err := k.callWorker(times, keyRequest{Operation: operationSum, Scope: scope, Proposal: proposal, TopUp: topUp, enrollments: enrollments})
 	if err != nil {
 		return mask.Sum{}, err
 	}

@@ -83,6 +83,10 @@ func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err erro
 		response.Bytes, err = s.holder.GetRecipient()
 	case operationSeal:
 		response.Bytes, err = s.holder.Seal(request.PublicKey)
+	case operationDeriveSumKey:
+		response.SumKey, err = s.holder.DeriveSumKey(info.Placement.Slot, request.Proposal)
+	case operationSum:
+		response.Sum, err = s.holder.Sum(request.Scope, request.Proposal, request.enrollments, request.TopUp)
 	default:
 		err = s.handleMasks(request, response)
 	}
@@ -96,8 +100,6 @@ func (s *keyServer) handleMasks(request *keyRequest, response *keyResponse) erro
 	accumulator, err := s.holder.GetAccumulator()
 	switch {
 	case err != nil:
-	case request.Operation == operationSum:
-		response.Sum = accumulator.Sum(request.Scope, request.enrollments, request.TopUp)
 	case request.Operation == operationPrepareSum:
 		accumulator.PrepareSum(request.Scope, request.enrollments)
 		// The vote waits until the kernel has freed every page of this process.

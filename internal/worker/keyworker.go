@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -43,6 +44,7 @@ const (
 	operationGetRecipient
 	operationSeal
 	operationCombine
+	operationDeriveSumKey
 )
 
 // keyRequest holds the arguments of a keyOperation.
@@ -55,6 +57,7 @@ type keyRequest struct {
 	Sealed    [][]byte
 	Scope     mask.Scope
 	Parts     []mask.Part
+	Proposal  codec.Digest
 	TopUp     *mask.TopUp
 	// enrollments crosses the pipe as JoinedEnrollments, unless it equals that of the previous Sum or PrepareSum.
 	enrollments        []codec.Digest
@@ -73,6 +76,7 @@ type keyResponse struct {
 	Bytes   []byte
 	Tags    []mask.Tag
 	Sum     mask.Sum
+	SumKey  *keyshare.SumKey
 }
 
 // failure is an error on the pipe.

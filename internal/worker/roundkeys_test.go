@@ -64,7 +64,7 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 		})
 	}
 	group.Wait()
-	sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[1:]), nil)
+	sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts[1:]), nil)
 	assert.RequireNoError(t, err)
 	if !bytes.Equal(sum.Vector, expectedSum.Bytes()) {
 		t.Error("the sum differs from the sum of the masks")
@@ -83,12 +83,12 @@ func TestSumsAfterPrepareSumCoverTheirOwnSets(t *testing.T) {
 			seed.Expand(masks)
 			expected.Add(masks)
 		}
-		if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:count]), nil); err != nil || !bytes.Equal(sum.Vector, expected.Bytes()) {
+		if sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts[:count]), nil); err != nil || !bytes.Equal(sum.Vector, expected.Bytes()) {
 			t.Errorf("the sum over %d parts differs from the sum of their masks; error %v", count, err)
 		}
 	}
 	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
-	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts[:1]), nil); err != nil || len(sum.Missing) != 1 {
+	if sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts[:1]), nil); err != nil || len(sum.Missing) != 1 {
 		t.Errorf("a new worker lacks %d parts of the repeated set, expected 1; error %v", len(sum.Missing), err)
 	}
 }
@@ -117,7 +117,7 @@ func TestKilledWorkerIsReplaced(t *testing.T) {
 	expectedTags, err := keys.Add(testTimes, smallScope, parts)
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
-	if sum, err := keys.Sum(testTimes, smallScope, listEnrollments(parts), nil); err != nil || len(sum.Missing) != 2 {
+	if sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts), nil); err != nil || len(sum.Missing) != 2 {
 		t.Errorf("%d parts are missing, expected 2; error %v", len(sum.Missing), err)
 	}
 	if tags, err := keys.Add(testTimes, smallScope, parts); err != nil || !slices.Equal(tags, expectedTags) {
@@ -144,9 +144,14 @@ func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
 		})
 	}
 	started.Wait()
+	workerPID := getWorkerPID(keys)
 	assert.RequireNoError(t, keys.Erase(testTimes))
-	checkNoChildren(t)
+	// An Add may be starting another worker, which finds no file.
+	if _, err := syscall.Wait4(workerPID, nil, syscall.WNOHANG, nil); !errors.Is(err, syscall.ECHILD) {
+		t.Errorf("wait4 for the key's worker returned %v, expected ECHILD", err)
+	}
 	finished.Wait()
+	checkNoChildren(t)
 	checkListed(t, keys)
 	assert.RequireNoError(t, keys.Erase(testTimes))
 	if content, err := os.ReadFile(link); err != nil || !bytes.Equal(content, make([]byte, publicRecordSize+secretRecordSize)) {

@@ -219,7 +219,7 @@ func (p *Peers) AddParts(t testing.TB, round *protocol.Round, keeperIndex int, e
 
 // SumMasks returns a keeper's sum of masks over enrollments whose parts have been added.
 func (p *Peers) SumMasks(t testing.TB, round *protocol.Round, keeperIndex int, enrollments []codec.Digest) []byte {
-	sum, err := p.RoundKeys[keeperIndex].Sum(round.Times, buildMaskScope(round, keeperIndex), enrollments, nil)
+	sum, err := p.RoundKeys[keeperIndex].Sum(round.Times, buildMaskScope(round, keeperIndex), codec.Digest{}, enrollments, nil)
 	if err != nil || len(sum.Missing) > 0 {
 		t.Fatalf("Sum returned error %v and %d missing enrollments", err, len(sum.Missing))
 	}

@@ -89,6 +89,23 @@ func CanRebuildKey(contents ...[]byte) bool {
 	return false
 }
 
+// CanDecryptSum reports whether ballot gives its sum, with the help of other ballots and of the contents of key files.
+func CanDecryptSum(ballot protocol.Ballot, others []protocol.Ballot, contents ...[]byte) bool {
+	canDecryptWith := func(pieces *keyshare.SumKey) bool {
+		combined := protocol.Ballot{MaskSum: ballot.MaskSum, SumKey: ballot.SumKey.Merge(pieces)}
+		_, err := combined.DecryptSum()
+		return err == nil
+	}
+	return ballot.SumKey == nil || canDecryptWith(ballot.SumKey) ||
+		slices.ContainsFunc(others, func(other protocol.Ballot) bool { return other.SumKey != nil && canDecryptWith(other.SumKey) }) ||
+		slices.ContainsFunc(contents, func(content []byte) bool {
+			var file keyFile
+			decodeErr := codec.Decode(content, &file)
+			pieces, err := keyshare.DeriveSumKey(file.Secret, ballot.Proposal)
+			return decodeErr == nil && err == nil && canDecryptWith(pieces)
+		})
+}
+
 func compareTimes(a, b protocol.Times) int {
 	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.End, b.End), cmp.Compare(a.Expiry, b.Expiry))
 }
@@ -194,8 +211,7 @@ func (r *RoundKeys) GetRecipient(times protocol.Times) ([]byte, error) {
 
 // SealShare implements node.RoundKeys.
 func (r *RoundKeys) SealShare(times protocol.Times, recipient []byte) ([]byte, error) {
-	defer r.lock()()
-	holder, err := r.ensureHolder(times, false)
+	holder, err := r.findHolder(times)
 	if err != nil {
 		return nil, err
 	}
@@ -227,9 +243,22 @@ func (r *RoundKeys) SavePlacement(times protocol.Times, placement protocol.Place
 	return r.writeFile(file)
 }
 
-func (r *RoundKeys) findAccumulator(times protocol.Times) (*mask.Accumulator, error) {
+// DeriveSumKey implements node.RoundKeys.
+func (r *RoundKeys) DeriveSumKey(times protocol.Times, slot int, proposal codec.Digest) (*keyshare.SumKey, error) {
+	holder, err := r.findHolder(times)
+	if err != nil {
+		return nil, err
+	}
+	return holder.DeriveSumKey(slot, proposal)
+}
+
+func (r *RoundKeys) findHolder(times protocol.Times) (*keyshare.Holder, error) {
 	defer r.lock()()
-	holder, err := r.ensureHolder(times, false)
+	return r.ensureHolder(times, false)
+}
+
+func (r *RoundKeys) findAccumulator(times protocol.Times) (*mask.Accumulator, error) {
+	holder, err := r.findHolder(times)
 	if err != nil {
 		return nil, err
 	}
@@ -246,12 +275,12 @@ func (r *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 }
 
 // Sum implements node.RoundKeys.
-func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
-	accumulator, err := r.findAccumulator(times)
+func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
+	holder, err := r.findHolder(times)
 	if err != nil {
 		return mask.Sum{}, err
 	}
-	return accumulator.Sum(scope, enrollments, topUp), nil
+	return holder.Sum(scope, proposal, enrollments, topUp)
 }
 
 // PrepareSum implements node.RoundKeys.

@@ -1,0 +1,57 @@
+package keeper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func TestVoteSurvivesLossOfAnyNodeAfterAnyTask(t *testing.T) {
+	for lostSlot := range nodeCount {
+		for taskCount, isIdle := 0, false; !isIdle; taskCount++ {
+			c := newEnrolledCluster(t, uint64(taskCount))
+			c.startRequest(c.nodes[0], c.buildAdvance(c.buildProposal(), 0), func(protocol.Message) {})
+			isIdle = c.runTasks(taskCount)
+			c.nodes[lostSlot].isStopped = true
+			// The restarts leave the others only their disks.
+			for _, slot := range []int{(lostSlot + 1) % nodeCount, (lostSlot + 2) % nodeCount} {
+				c.restartNode(slot, c.nodes[slot].disk)
+			}
+			c.runFor(recoveryTime)
+			c.requireRelease((lostSlot+1+taskCount%2)%nodeCount, c.buildProposal())
+		}
+	}
+}
+
+func TestVoteNeedsTwoNodesThatCanDecryptTheSum(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.nodes[2].isStopped, c.isCut[1][0] = true, true
+	c.sendRequest(0, c.buildAdvance(c.buildProposal(), 0))
+	ballots := c.listBallots(0, 1)
+	if len(ballots) != 2 || nodetest.CanDecryptSum(ballots[0], nil) || !nodetest.CanDecryptSum(ballots[1], nil) {
+		t.Fatalf("the disks hold %d ballots, expected an unreadable one at node 0 and a readable one at node 1", len(ballots))
+	}
+	if votes := c.nodes[1].GetLedger().Get(roundID).Inventory.Votes; votes != 0 {
+		t.Errorf("node 1 has the votes %#b, expected none while it alone can decrypt the sum", votes)
+	}
+}
+
+func TestSiblingsThatExpireFirstHaveNotLostTheKey(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) - 3*clockTick)
+	c.isCut[1][2], c.isCut[2][1] = true, true
+	c.clockOffsets[0] = -300 * time.Millisecond
+	c.restartNode(0, c.nodes[0].disk)
+	c.runFor(3 * clockTick)
+	c.sendRequest(0, c.buildAdvance(nil, 0))
+	if cause := c.getAbortCause(0); cause != "" || hasProblem(c.nodes[0].GetHealth(), node.RoundKeyLost) {
+		t.Errorf("just before its expiry, node 0 has the abort cause %q or reports the key as lost", cause)
+	}
+	c.runFor(2 * clockTick)
+	if cause := c.getAbortCause(0); cause != protocol.AbortExpired {
+		t.Errorf("abort cause is %q, expected %q", cause, protocol.AbortExpired)
+	}
+}
