@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -20,14 +21,15 @@ func newHostCommand() *cobra.Command {
 	var flags commonFlags
 	var placement supervisor.Placement
 	var startTime int64
+	var journalPath string
 	command := &cobra.Command{
 		Use:   "host --hosts A,B,... --index I --start UNIX_TIME",
 		Short: "Run one machine's share of a workload, and write its record",
 		Long: "Run one machine's share of a workload, and write its record.\n\n" +
 			"Give every machine the same workload, --hosts, --start and --base-port. The keys of the nodes follow from\n" +
 			"the workload's seed and are not secret, so use a private network.\n\n" +
-			"On a machine that has collector nodes and no relays, the same command restarts them during the run, with the\n" +
-			"state that --output-dir still holds.",
+			"During the run, the same command restarts the machine's nodes with the state that --output-dir still holds,\n" +
+			"and continues the record in --journal. A machine with relays needs that journal.",
 		Example: "  kalcount-testnet host --workload w.toml --hosts a.example.org,b.example.org,c.example.org --index 1 --start 1800000000 --output-dir out",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -49,6 +51,7 @@ func newHostCommand() *cobra.Command {
 			}
 			return supervisor.Run(command.Context(), plan, supervisor.Options{
 				OutputDirectory: flags.outputDirectory, Placement: placement, Progress: command.OutOrStdout(), WritesProfiles: flags.writesProfiles,
+				JournalPath: cmp.Or(journalPath, filepath.Join(flags.outputDirectory, supervisor.JournalFile)),
 				Finish: func(observed *record.Record, _ string) error {
 					path := filepath.Join(flags.outputDirectory, supervisor.RecordFile)
 					fmt.Fprintln(command.OutOrStdout(), "Writing", path)
@@ -62,6 +65,7 @@ func newHostCommand() *cobra.Command {
 	command.Flags().IntVar(&placement.HostIndex, "index", 0, "index of this machine in --hosts")
 	command.Flags().IntVar(&placement.BasePort, "base-port", defaultBasePort, "first of the ports, 100 for each 49 collector nodes")
 	command.Flags().Int64Var(&startTime, "start", 0, "Unix time by which all machines are ready; round 1 is the first to enroll from then on")
+	command.Flags().StringVar(&journalPath, "journal", "", "file that keeps the record across restarts (default: "+supervisor.JournalFile+" in --output-dir)")
 	requireFlags(command, "hosts", "index", "start")
 	return command
 }

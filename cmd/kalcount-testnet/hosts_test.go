@@ -83,9 +83,9 @@ func TestHostsRunWithoutAControlChannel(t *testing.T) {
 	assert.RequireError(t, c.checkRecords(0), "host 1 of 2 is missing")
 }
 
-func TestCollectorMachinesAreRestartedReplacedAndLost(t *testing.T) {
+func TestMachinesAreRestartedReplacedAndLost(t *testing.T) {
 	t.Parallel()
-	const lostTally, replacedKeeper, restartedKeeper, relayHost = 0, 3, 7, 9
+	const lostTally, replacedKeeper, restartedKeeper, restartedRelays, relayHost = 0, 3, 7, 9, 10
 	c := newCluster(t, "machines", relayHost+1)
 	markerPath := filepath.Join(c.getHostDirectory(restartedKeeper), "network", "marker")
 	for index := range c.hostCount {
@@ -97,6 +97,9 @@ func TestCollectorMachinesAreRestartedReplacedAndLost(t *testing.T) {
 			case replacedKeeper:
 				c.runHostUntil(index, 6*time.Second)
 				_ = os.RemoveAll(c.getHostDirectory(index))
+			case restartedRelays:
+				// Round 2 ends 20 s after c.start, and its deadline is 4 s later.
+				c.runHostUntil(index, 23*time.Second)
 			case restartedKeeper:
 				c.runHostUntil(index, 18*time.Second)
 				_ = os.WriteFile(markerPath, nil, 0o600)
@@ -106,8 +109,9 @@ func TestCollectorMachinesAreRestartedReplacedAndLost(t *testing.T) {
 	}
 	c.hosts.Wait()
 	assert.RequireNoError(t, c.checkRecords(workload.ListIndexes(c.hostCount)[1:]...))
-	if summary := readSummary(t, c.directory); !slices.Equal(summary.LostHosts, []int{lostTally}) || summary.Rounds[1].IncludedCount != 12 {
-		t.Errorf("summary is %+v, expected host 0 as lost and 12 relays in round 2", summary)
+	if summary := readSummary(t, c.directory); !slices.Equal(summary.LostHosts, []int{lostTally}) ||
+		summary.Rounds[1].IncludedCount != 12 || summary.Rounds[1].ServingNodeCount != 8 {
+		t.Errorf("summary is %+v, expected host 0 as lost, and 12 relays and 8 serving nodes in round 2", summary)
 	}
 	if _, err := os.Stat(markerPath); err != nil {
 		t.Errorf("the restart did not keep the machine's files: %v", err)

@@ -75,11 +75,11 @@ func formatOptional[Value any](format string, value *Value) string {
 }
 
 func printRounds(output io.Writer, summary *oracle.Summary) {
-	table := newTable(output, "round\tstate\tincluded\texcluded\tevents\texact\tenroll\treport\tfinalize\tturnaround")
+	table := newTable(output, "round\tstate\tincluded\texcluded\tevents\texact\tservers\tenroll\treport\tfinalize\tturnaround")
 	defer table.Flush()
 	for _, round := range summary.Rounds {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s", round.ID, round.State, round.IncludedCount, round.ExcludedCount,
-			results.FormatInteger(int64(round.EventCount)), formatOptional("%t", round.Exact))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%d", round.ID, round.State, round.IncludedCount, round.ExcludedCount,
+			results.FormatInteger(int64(round.EventCount)), formatOptional("%t", round.Exact), round.ServingNodeCount)
 		for _, seconds := range []*float64{round.EnrollSeconds, round.ReportSeconds, round.FinalizeSeconds, round.TurnaroundSeconds} {
 			fmt.Fprintf(table, "\t%s", formatOptional("%.3fs", seconds))
 		}

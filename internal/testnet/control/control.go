@@ -37,7 +37,7 @@ type Command struct {
 	// BeginFault and EndFault hold the index of a fault on sources.
 	BeginFault *int `json:",omitempty"`
 	EndFault   *int `json:",omitempty"`
-	// Sample asks for the usage, and Finish for the traffic record of a source process.
+	// Sample asks for the usage, and Finish for the rest of the traffic record of a source process.
 	Sample bool `json:",omitempty"`
 	Finish bool `json:",omitempty"`
 }
@@ -77,6 +77,8 @@ type SourceSpec struct {
 	SocketPaths  []string
 	// IsEndless continues the traffic after the workload's last round.
 	IsEndless bool
+	// DownSince is the time at which the machine failed, or zero.
+	DownSince time.Time
 }
 
 // Conditions are the faults that a node process applies to itself.
@@ -112,17 +114,14 @@ type Hold struct {
 
 // Event is an answer to a command, or with ID 0 an observation.
 type Event struct {
-	ID            int                   `json:",omitempty"`
-	Usage         *record.Usage         `json:",omitempty"`
-	Segments      []record.Segment      `json:",omitempty"`
-	Displacements []record.Displacement `json:",omitempty"`
+	ID    int           `json:",omitempty"`
+	Usage *record.Usage `json:",omitempty"`
+	record.Observations
 	// IsConnected reports that every relay of the process has had an answer from the tally.
 	IsConnected bool `json:",omitempty"`
 	// Reached reports that every node of the process has a request in this hold.
-	Reached       *Hold                 `json:",omitempty"`
-	Confirmations []record.Confirmation `json:",omitempty"`
-	Dial          *record.Dial          `json:",omitempty"`
-	Repeated      *Repetition           `json:",omitempty"`
+	Reached  *Hold       `json:",omitempty"`
+	Repeated *Repetition `json:",omitempty"`
 }
 
 // Writer writes messages. It is safe for concurrent use.
@@ -139,6 +138,11 @@ func (w *Writer) Send(message any) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	_ = w.encoder.Encode(message)
+}
+
+// SendObservations writes an Event that is no answer.
+func (w *Writer) SendObservations(observations record.Observations) {
+	w.Send(Event{Observations: observations})
 }
 
 // Receive calls handle for each message until input ends or is malformed.

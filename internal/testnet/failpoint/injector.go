@@ -41,7 +41,7 @@ type holdState struct {
 // NewInjector returns an injector without faults for the nodes of spec. It writes observations to events.
 func NewInjector(spec *control.NodeSpec, settings *node.Settings, events *control.Writer) *Injector {
 	i := &Injector{spec: spec, settings: settings, events: events, holds: map[control.Hold]*holdState{}}
-	i.holders.byRound = map[protocol.RoundID][]protocol.KeeperSet{}
+	i.holders.byRound = map[protocol.RoundID][]holderSet{}
 	i.workerSlots = make(chan struct{}, spec.WorkerCount)
 	i.conditions.Store(new(control.Conditions))
 	return i

@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 )
 
 // Node wraps the runtime and the server of one node.
@@ -71,8 +72,9 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 		if n.injector.spec.KeepsRequests {
 			n.history.addSent(request, func() { n.Runtime.Call(peer, request, timeout, func(protocol.Message, error) {}) })
 		}
+		sentAt := truetime.Now()
 		n.Runtime.Call(peer, request, timeout, func(response protocol.Message, err error) {
-			n.observeResponse(peer.PublicKey, request, response)
+			n.observeResponse(peer.PublicKey, request, response, sentAt)
 			done(response, err)
 		})
 	}
@@ -87,11 +89,11 @@ func (n *Node) Call(peer network.Collector, request protocol.Message, timeout ti
 // ObserveDial records a relay's attempt to connect.
 func (n *Node) ObserveDial() {
 	if n.relayIndex >= 0 && !n.injector.spec.IsCopy {
-		n.injector.events.Send(control.Event{Dial: &record.Dial{Relay: n.relayIndex, Time: time.Now()}})
+		n.injector.events.SendObservations(record.Observations{Dials: []record.Dial{{Relay: n.relayIndex, Time: truetime.Now()}}})
 	}
 }
 
-func (n *Node) observeResponse(peer identity.PublicKey, request, response protocol.Message) {
+func (n *Node) observeResponse(peer identity.PublicKey, request, response protocol.Message, sentAt time.Time) {
 	i := n.injector
 	switch response := response.(type) {
 	case *protocol.Status:
@@ -107,7 +109,9 @@ func (n *Node) observeResponse(peer identity.PublicKey, request, response protoc
 			}
 		}
 	case *protocol.PartsResponse:
-		i.observeTags(peer, request.(*protocol.PartsRequest), response)
+		i.observeTags(peer, request.(*protocol.PartsRequest), response, sentAt)
+	case *protocol.AdvanceResponse:
+		i.observeDecisions(peer, response)
 	case *protocol.Confirmation:
 		switch request := request.(type) {
 		case *protocol.EnrollRequest:
@@ -130,8 +134,8 @@ func (n *Node) observeConfirmedReport(round protocol.RoundID) {
 
 func (n *Node) sendConfirmation(confirmation record.Confirmation) {
 	if !n.injector.spec.IsCopy {
-		confirmation.Relay, confirmation.Time = n.relayIndex, time.Now()
-		n.injector.events.Send(control.Event{Confirmations: []record.Confirmation{confirmation}})
+		confirmation.Relay, confirmation.Time = n.relayIndex, truetime.Now()
+		n.injector.events.SendObservations(record.Observations{Confirmations: []record.Confirmation{confirmation}})
 	}
 }
 

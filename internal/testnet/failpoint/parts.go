@@ -4,10 +4,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 )
 
 // holderSets tracks, on a tally node, the keepers that hold each relay's enrollment. A relay cannot tell when all do,
@@ -15,17 +16,23 @@ import (
 type holderSets struct {
 	mutex sync.Mutex
 	// byRound holds one set per relay index.
-	byRound map[protocol.RoundID][]protocol.KeeperSet
+	byRound map[protocol.RoundID][]holderSet
+}
+
+type holderSet struct {
+	protocol.KeeperSet
+	// forwardedAt is the time at which the first request with an answer was sent.
+	forwardedAt time.Time
 }
 
 // observeTags reports the relays whose enrollment every keeper holds with this response.
-func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.PartsRequest, response *protocol.PartsResponse) {
+func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.PartsRequest, response *protocol.PartsResponse, sentAt time.Time) {
 	generation, relays := i.settings.Chain.GetLatest(), i.settings.Rosters[0].Content
-	var event control.Event
-	keeperIndex, now := generation.FindKeeper(keeper), time.Now()
+	var held []record.Confirmation
+	keeperIndex, now := generation.FindKeeper(keeper), truetime.Now()
 	i.holders.mutex.Lock()
 	if i.holders.byRound[request.Round] == nil {
-		i.holders.byRound[request.Round] = make([]protocol.KeeperSet, len(relays.Relays))
+		i.holders.byRound[request.Round] = make([]holderSet, len(relays.Relays))
 	}
 	sets := i.holders.byRound[request.Round]
 	for position, tag := range response.Tags {
@@ -33,13 +40,32 @@ func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.Part
 		if tag.IsConflict || tag.Refusal != "" || sets[relayIndex].Has(keeperIndex) {
 			continue
 		}
-		if sets[relayIndex].Add(keeperIndex); i.hasAllKeepers(sets[relayIndex]) {
-			event.Confirmations = append(event.Confirmations, record.Confirmation{Relay: relayIndex, Round: request.Round, IsHeldByAll: true, Time: now})
+		set := &sets[relayIndex]
+		if set.KeeperSet == 0 {
+			set.forwardedAt = sentAt
+		}
+		if set.Add(keeperIndex); i.hasAllKeepers(set.KeeperSet) {
+			held = append(held, record.Confirmation{Relay: relayIndex, Round: request.Round, IsHeldByAll: true, ForwardedAt: set.forwardedAt, Time: now})
 		}
 	}
 	i.holders.mutex.Unlock()
-	if len(event.Confirmations) > 0 {
-		i.events.Send(event)
+	if len(held) > 0 {
+		i.events.SendObservations(record.Observations{Confirmations: held})
+	}
+}
+
+// observeDecisions reports the keeper's own vote and its release, if response has them.
+func (i *Injector) observeDecisions(keeper identity.PublicKey, response *protocol.AdvanceResponse) {
+	var decisions []record.Decision
+	inventory, keeperIndex := response.Inventory, i.settings.Chain.GetLatest().FindKeeper(keeper)
+	if inventory.Votes.Has(keeperIndex) {
+		decisions = append(decisions, record.Decision{Keeper: keeperIndex, Round: inventory.Times.ID, Digest: inventory.Proposal})
+	}
+	if response.Release != nil {
+		decisions = append(decisions, record.Decision{Keeper: keeperIndex, Round: inventory.Times.ID, IsRelease: true, Digest: codec.HashBytes(response.Release.MaskSum)})
+	}
+	if len(decisions) > 0 {
+		i.events.SendObservations(record.Observations{Decisions: decisions})
 	}
 }
 

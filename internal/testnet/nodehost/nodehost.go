@@ -25,6 +25,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/failpoint"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/internal/transport"
 	"github.com/kalvane/kalcount/internal/unixsocket"
@@ -100,7 +101,7 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 			if err != nil {
 				return err
 			}
-			time.AfterFunc(time.Until(spec.CopySourceEnd), func() { _ = source.Close(ctx) })
+			time.AfterFunc(spec.CopySourceEnd.Sub(truetime.Now()), func() { _ = source.Close(ctx) })
 		}
 	}
 	go func() {

@@ -91,6 +91,9 @@ func (o *oracle) classifyRelay(faults []firedFault, times roundTimes, progress r
 	if sourceGap > o.plan.GetSchedule().GetMaxSourceGap() {
 		result = max(result, mayBeIncluded) // checkCoverage has the exact limit.
 	}
+	if result == mayBeIncluded && !progress.reported.IsZero() {
+		return mustBeIncluded // A confirmation binds the tally, whatever the relay has been through.
+	}
 	return result
 }
 
@@ -107,11 +110,13 @@ func (o *oracle) classifyRelays(times roundTimes, unmaskedFaults []firedFault) [
 	}
 	progress := make([]relayProgress, len(o.plan.Relays))
 	if isConfirmationDurable {
-		for _, confirmation := range slices.Backward(o.confirmations[protocol.RoundID(times.start.Unix())]) {
+		for _, confirmation := range o.confirmations[protocol.RoundID(times.start.Unix())] {
+			first := &progress[confirmation.Relay].enrolled
 			if confirmation.IsReport {
-				progress[confirmation.Relay].reported = confirmation.Time
-			} else {
-				progress[confirmation.Relay].enrolled = confirmation.Time
+				first = &progress[confirmation.Relay].reported
+			}
+			if !precedes(*first, confirmation.Time) {
+				*first = confirmation.Time
 			}
 		}
 	}

@@ -33,7 +33,8 @@ var testTimes = roundTimes{getTestTime(-10), getTestTime(0), getTestTime(20), ge
 func newFaultOracle(t *testing.T, networkKeys string, faults ...testFault) *oracle {
 	t.Helper()
 	text := fmt.Sprintf("round_duration = '20s'\nreport_grace = '12s'\npublish_timeout = '5s'\nnetwork = { relays = 10 %s }\nfaults = [\n", networkKeys)
-	observed := &record.Record{FirstRound: fixtureRound, Confirmations: []record.Confirmation{{Round: fixtureRound, Time: getTestTime(-9)}}}
+	observed := &record.Record{FirstRound: fixtureRound, HostCount: 1}
+	observed.Confirmations = []record.Confirmation{{Round: fixtureRound, Time: getTestTime(-9)}}
 	for _, fault := range faults {
 		text += "{ round = 1, phase = 'counting', " + fault.keys + " },\n"
 		observed.Faults = append(observed.Faults, record.FaultSpan{Began: getTestTime(fault.began), Ended: getTestTime(fault.ended)})
@@ -130,7 +131,7 @@ func TestOracleCatchesUsableKeys(t *testing.T) {
 		{", keeper_nodes = 3", `["keeper-0" "keeper-0-node-2"] hold`, []workload.Node{first, other, second}},
 	} {
 		o := newFaultOracle(t, test.networkKeys)
-		o.checkErasure(new(RoundSummary), test.holders)
+		o.checkErasure(new(RoundSummary), fixtureRound, &record.Round{KeyHolders: test.holders})
 		requireViolation(t, o.violations, test.expected)
 	}
 }

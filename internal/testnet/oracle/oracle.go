@@ -33,7 +33,7 @@ func Check(plan *workload.Plan, observed *record.Record) (*Summary, error) {
 	if observed.Workload != codec.HashBytes(plan.Text) || len(observed.Rounds) != plan.RoundCount || len(observed.Faults) != len(plan.Faults) {
 		return nil, errors.New("the record is from a run of another workload")
 	}
-	o := newOracle(plan, observed)
+	o := newOracle(addMachineFaults(*plan, *observed))
 	summary := &Summary{Name: plan.Name, LostHosts: observed.LostHosts}
 	for index := range observed.Rounds {
 		summary.Rounds = append(summary.Rounds, o.checkRound(index+1))
@@ -89,8 +89,10 @@ func (o *oracle) checkRound(number int) RoundSummary {
 	summary.Recovery = o.measureRecovery(number, id, times)
 	unmaskedFaults := o.listUnmaskedFaults(times)
 	verdicts := o.classifyRelays(times, unmaskedFaults)
+	o.checkDecisions(&summary, id, unmaskedFaults)
 	if observed.State == record.StatePublished {
-		o.checkErasure(&summary, observed.KeyHolders)
+		o.checkErasure(&summary, id, observed)
+		summary.ServingNodeCount = len(slices.DeleteFunc(o.plan.Network.ListNodes(), func(node workload.Node) bool { return !slices.Contains(observed.Servers, node) }))
 		summary.setFinalizeTime(times.closed.Sub(times.deadline))
 		summary.Exact = new(false)
 		if round, result, err := o.verifyResult(id, observed.Result); err != nil {
@@ -117,20 +119,6 @@ func (o *oracle) verifyResult(id protocol.RoundID, data []byte) (*protocol.Round
 		return nil, nil, errors.New("the result has another round, measurement or roster than the workload")
 	}
 	return round, result, nil
-}
-
-// checkErasure requires that no keeper's disks hold a usable round key after its vote: neither the key file of a
-// single node, nor the shares of two nodes.
-func (o *oracle) checkErasure(summary *RoundSummary, holders []workload.Node) {
-	var names []string
-	for _, node := range holders {
-		if o.plan.Network.KeeperNodeCount == 1 || containSiblings([]workload.Node{node}, holders) {
-			names = append(names, node.GetName())
-		}
-	}
-	if len(names) > 0 {
-		o.addViolation(summary, "%q hold a usable round key after their vote", names)
-	}
 }
 
 // meetThresholds reports whether the relays that must be included suffice for a result.

@@ -39,6 +39,8 @@ type RoundSummary struct {
 	EnrollLatency         *Latency  `json:"enroll_latency"`
 	ReportLatency         *Latency  `json:"report_latency"`
 	Recovery              *Recovery `json:"recovery,omitempty"`
+	// ServingNodeCount is the number of collector nodes that have served the published bytes.
+	ServingNodeCount int `json:"serving_node_count"`
 	// EventCount is the number of events that the included relays' sources sent.
 	EventCount uint64   `json:"event_count"`
 	Excluded   []string `json:"excluded,omitempty"`
@@ -88,22 +90,25 @@ func (r *RoundSummary) setFinalizeTime(duration time.Duration) {
 // findFirstConfirmations maps relay indexes to the time of their first confirmed report, or to the time from which
 // their enrollment was both confirmed and held by every keeper.
 func (o *oracle) findFirstConfirmations(id protocol.RoundID, isReport bool) map[int]time.Time {
-	confirmed, held := map[int]time.Time{}, map[int]time.Time{}
+	confirmed, held := map[int]record.Confirmation{}, map[int]record.Confirmation{}
 	for _, confirmation := range o.confirmations[id] {
-		times := confirmed
+		earliest := confirmed
 		if confirmation.IsHeldByAll {
-			times = held
+			earliest = held
 		}
-		if first, isKnown := times[confirmation.Relay]; confirmation.IsReport == isReport && (!isKnown || confirmation.Time.Before(first)) {
-			times[confirmation.Relay] = confirmation.Time
-		}
-	}
-	for relayIndex, confirmedAt := range confirmed {
-		if held[relayIndex].After(confirmedAt) {
-			confirmed[relayIndex] = held[relayIndex]
+		if first, isKnown := earliest[confirmation.Relay]; confirmation.IsReport == isReport && (!isKnown || confirmation.Time.Before(first.Time)) {
+			earliest[confirmation.Relay] = confirmation
 		}
 	}
-	return confirmed
+	times := map[int]time.Time{}
+	for relayIndex, first := range confirmed {
+		times[relayIndex] = first.Time
+		// A node that began after the confirmation has only repeated the work of one whose record is lost.
+		if all := held[relayIndex]; all.Time.After(first.Time) && all.ForwardedAt.Before(first.Time.Add(signalTime)) {
+			times[relayIndex] = all.Time
+		}
+	}
+	return times
 }
 
 func (o *oracle) measureLatency(confirmed map[int]time.Time, phaseStart time.Time, times roundTimes) *Latency {

@@ -26,7 +26,12 @@ func Merge(plan *workload.Plan, records []*Record) (*Record, error) {
 			len(other.Rounds) != len(merged.Rounds) || len(other.Faults) != len(merged.Faults) {
 			return nil, fmt.Errorf("the records of hosts %d and %d are from different runs", merged.HostIndex, other.HostIndex)
 		}
-		merged.add(other)
+		merged.Add(&other.Observations)
+		merged.AddFaults(other.Faults)
+		merged.Processes = append(merged.Processes, other.Processes...)
+		for index, outcome := range other.Rounds {
+			merged.AddOutcome(index, outcome, fmt.Sprint("host ", other.HostIndex))
+		}
 	}
 	for hostIndex := range merged.HostCount {
 		if slices.ContainsFunc(records, func(r *Record) bool { return r.HostIndex == hostIndex }) {
@@ -40,14 +45,21 @@ func Merge(plan *workload.Plan, records []*Record) (*Record, error) {
 	return merged, nil
 }
 
-func (r *Record) add(other *Record) {
-	r.Segments = append(r.Segments, other.Segments...)
-	r.Displacements = append(r.Displacements, other.Displacements...)
-	r.Confirmations = append(r.Confirmations, other.Confirmations...)
-	r.Dials = append(r.Dials, other.Dials...)
-	r.Processes = append(r.Processes, other.Processes...)
-	r.Violations = append(r.Violations, other.Violations...)
-	for index, span := range other.Faults {
+// Add appends the observations of other.
+func (o *Observations) Add(other *Observations) {
+	o.Segments = append(o.Segments, other.Segments...)
+	o.Displacements = append(o.Displacements, other.Displacements...)
+	o.Confirmations = append(o.Confirmations, other.Confirmations...)
+	o.Dials = append(o.Dials, other.Dials...)
+	o.Decisions = append(o.Decisions, other.Decisions...)
+	o.KeyFiles = append(o.KeyFiles, other.KeyFiles...)
+	o.MachineFaults = append(o.MachineFaults, other.MachineFaults...)
+	o.Violations = append(o.Violations, other.Violations...)
+}
+
+// AddFaults extends each fault's span to cover the corresponding one of spans.
+func (r *Record) AddFaults(spans []FaultSpan) {
+	for index, span := range spans {
 		own := &r.Faults[index]
 		if own.Began.IsZero() || !span.Began.IsZero() && span.Began.Before(own.Began) {
 			own.Began = span.Began
@@ -56,10 +68,12 @@ func (r *Record) add(other *Record) {
 			own.Ended = span.Ended
 		}
 	}
-	for index, round := range other.Rounds {
-		if !r.Rounds[index].add(round) {
-			r.Violations = append(r.Violations, fmt.Sprintf("round %d: host %d saw another outcome than an earlier host", index+1, other.HostIndex))
-		}
+}
+
+// AddOutcome merges what observer saw of the round with the given index, and adds a violation if the two differ.
+func (r *Record) AddOutcome(index int, outcome Round, observer string) {
+	if !r.Rounds[index].add(outcome) {
+		r.Violations = append(r.Violations, fmt.Sprintf("round %d: %s saw another outcome than the others", index+1, observer))
 	}
 }
 
@@ -71,7 +85,7 @@ func (r *Round) add(other Round) bool {
 		}
 		return true
 	}
-	r.KeyHolders = append(r.KeyHolders, other.KeyHolders...)
+	r.KeyHolders, r.Servers = append(r.KeyHolders, other.KeyHolders...), append(r.Servers, other.Servers...)
 	if other.IsTimed && !r.IsTimed || other.IsTimed == r.IsTimed && other.ClosedAt.Before(r.ClosedAt) {
 		r.ClosedAt, r.IsTimed = other.ClosedAt, other.IsTimed
 	}

@@ -30,16 +30,24 @@ type Record struct {
 	Chain                network.Chain
 	FirstRound           protocol.RoundID
 	// Rounds has one element per round of the workload, and Faults one per fault.
-	Rounds        []Round
-	Faults        []FaultSpan
-	Segments      []Segment
-	Confirmations []Confirmation
-	Dials         []Dial
-	Displacements []Displacement
-	Processes     []ProcessUsage
-	Violations    []string
+	Rounds []Round
+	Faults []FaultSpan
+	Observations
+	Processes []ProcessUsage
 	// LostHosts lists the hosts whose records Merge was not given.
 	LostHosts []int `json:"-"`
+}
+
+// Observations holds the parts of a record that only grow.
+type Observations struct {
+	Segments      []Segment      `json:",omitempty"`
+	Displacements []Displacement `json:",omitempty"`
+	Confirmations []Confirmation `json:",omitempty"`
+	Dials         []Dial         `json:",omitempty"`
+	Decisions     []Decision     `json:",omitempty"`
+	KeyFiles      []KeyFile      `json:",omitempty"`
+	MachineFaults []MachineFault `json:",omitempty"`
+	Violations    []string       `json:",omitempty"`
 }
 
 // Round is the outcome of a round as an outside client saw it.
@@ -54,6 +62,8 @@ type Round struct {
 	IsTimed  bool
 	// KeyHolders lists the keeper nodes whose disk had a key file of the round after it was published.
 	KeyHolders []workload.Node
+	// Servers lists the nodes that have served the result, once or more each.
+	Servers []workload.Node
 }
 
 // IsFinal reports whether the round is published or aborted.
@@ -62,6 +72,29 @@ func (r *Round) IsFinal() bool { return r.State == StatePublished || r.State == 
 // FaultSpan holds the time at which a fault began and at which its targets were back. Either may be zero.
 type FaultSpan struct {
 	Began, Ended time.Time
+}
+
+// MachineFault is a crash of a host, with the action Kill, or a period in which its wall clock was ahead by Amount.
+type MachineFault struct {
+	Host   int
+	Action workload.Action
+	Amount time.Duration
+	FaultSpan
+}
+
+// Decision is a keeper's vote or release that a tally node has received. Digest is that of the proposal or of the sum.
+type Decision struct {
+	Keeper    int
+	Round     protocol.RoundID
+	IsRelease bool
+	Digest    codec.Digest
+}
+
+// KeyFile is a key file that a restarted host has found on a keeper's disk, before it started the node.
+type KeyFile struct {
+	Node  workload.Node
+	Round protocol.RoundID
+	Time  time.Time
 }
 
 // Segment is a range [Start, End) of a relay's events of one round of the workload, all of which the client filed
@@ -87,7 +120,9 @@ type Confirmation struct {
 	Round    protocol.RoundID
 	IsReport bool
 	// IsHeldByAll marks no answer, but the time at which a tally node learned that every keeper holds the enrollment.
-	IsHeldByAll bool `json:",omitempty"`
+	// ForwardedAt is then the time at which that node first sent it to a keeper.
+	IsHeldByAll bool      `json:",omitempty"`
+	ForwardedAt time.Time `json:",omitzero"`
 	Time        time.Time
 	// AttemptCount is, for a report, the number of times that the relay's process has tried to send it.
 	AttemptCount int `json:",omitempty"`

@@ -11,9 +11,9 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/failpoint"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -46,21 +46,33 @@ type source struct {
 	line          []byte
 }
 
-func newSource(h *host, relayIndex int, socketPath string) *source {
-	return &source{host: h, relayIndex: relayIndex, socketPath: socketPath}
+func newSource(h *host, relayIndex int, socketPath string, downSince time.Time) *source {
+	return &source{host: h, relayIndex: relayIndex, socketPath: socketPath, downSince: downSince}
+}
+
+func (s *source) readWallClock() time.Time {
+	return time.Now().Add(time.Duration(s.clockOffset.Load()))
+}
+
+// updateLatestRound precedes each step of the source's clock. For a step of the machine's, it runs once per slot.
+func (s *source) updateLatestRound() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latestRound = max(s.latestRound, s.findRound(min(s.readWallClock().Unix(), truetime.Now().Unix())))
 }
 
 // open starts a new run of the source.
 func (s *source) open() {
 	s.mutex.Lock()
 	s.recordDowntime()
+	s.downSince = time.Time{}
 	s.mutex.Unlock()
 	var history *replayer
 	if plan := s.host.plan; slices.ContainsFunc(plan.RelayFaults[s.relayIndex], func(index int) bool { return plan.Faults[index].Action == workload.Replay }) {
 		history = newReplayer()
 	}
 	opened, err := client.Open(s.socketPath, client.Options{
-		Now: func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) },
+		Now: s.readWallClock,
 		Dial: func(ctx context.Context, path string) (net.Conn, error) {
 			connection, err := s.link.Dial(ctx, func() (net.Conn, error) { return unixsocket.Dial(ctx, path) })
 			if err == nil && history != nil {
@@ -84,7 +96,7 @@ func (s *source) sendEvents(round int, start, end uint64) {
 	if s.client == nil || s.isPaused || start == end {
 		return
 	}
-	earliest := s.findRound(time.Now().Unix())
+	earliest := s.findRound(truetime.Now().Unix())
 	var filed protocol.RoundID
 	for index := start; index < end; index++ {
 		event := s.host.model.Generate(s.relayIndex, round, index)
@@ -92,7 +104,7 @@ func (s *source) sendEvents(round int, start, end uint64) {
 		tick, err := s.client.Send(s.line)
 		// An event that the client discards or refuses happened: a relay that reports without it is wrong.
 		if err != nil && !errors.Is(err, client.ErrDiscarded) {
-			tick = time.Now().Unix()
+			tick = truetime.Now().Unix()
 		}
 		if s.replayer != nil {
 			s.replayer.addEvent(tick, s.line)
@@ -106,7 +118,7 @@ func (s *source) sendEvents(round int, start, end uint64) {
 			s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Round: round, Start: index, End: index + 1, Filed: filed})
 		}
 	}
-	if actual := s.findRound(time.Now().Unix()); filed < earliest || filed > actual {
+	if actual := s.findRound(truetime.Now().Unix()); filed < earliest || filed > actual {
 		s.addDisplacement(actual, filed, time.Second)
 	}
 }
@@ -122,23 +134,25 @@ func (s *source) addDisplacement(actual, filed protocol.RoundID, duration time.D
 	s.displacements[len(s.displacements)-1].Duration += duration
 }
 
-// recordDowntime ends the time without a client. The traffic has continued unseen, as with a daemon that has restarted
+// recordDowntime records the time without a client so far. The traffic has continued unseen, as with a daemon that has restarted
 // with a wrong socket path. The caller holds s.mutex.
 func (s *source) recordDowntime() {
-	for now := time.Now(); !s.downSince.IsZero() && s.downSince.Before(now); {
+	for now := truetime.Now(); !s.downSince.IsZero() && s.downSince.Before(now); {
 		round := s.findRound(s.downSince.Unix())
 		roundEnd := round.Time().Add(s.host.plan.RoundDuration.Duration)
-		s.addDisplacement(round, 0, min(roundEnd.Sub(s.downSince), now.Sub(s.downSince)))
-		s.downSince = roundEnd
+		duration := min(roundEnd.Sub(s.downSince), now.Sub(s.downSince))
+		s.addDisplacement(round, 0, duration)
+		s.downSince = s.downSince.Add(duration)
 	}
-	s.downSince = time.Time{}
 }
 
-func (s *source) appendRecord(answer *control.Event) {
+// moveRecord moves the segments and displacements so far to observations.
+func (s *source) moveRecord(observations *record.Observations) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recordDowntime()
-	answer.Segments, answer.Displacements = append(answer.Segments, s.segments...), append(answer.Displacements, s.displacements...)
+	observations.Add(&record.Observations{Segments: s.segments, Displacements: s.displacements})
+	s.segments, s.displacements = nil, nil
 }
 
 func (s *source) getReplayer() *replayer {
@@ -169,17 +183,17 @@ func (s *source) applyFaults() {
 		isActive[fault.Action] = true
 		clockOffset += fault.Amount.Duration
 	}
-	shownRound := s.findRound(time.Now().Add(time.Duration(s.clockOffset.Swap(int64(clockOffset)))).Unix())
+	s.updateLatestRound()
+	s.clockOffset.Store(int64(clockOffset))
 	// A killed source gets no goodbye through, because its link is down before it closes.
 	s.link.SetPartitioned(isActive[workload.Kill] || isActive[workload.Pause] || isActive[workload.Partition])
 	isDown := isActive[workload.Kill] || isActive[workload.Stop]
 
 	s.mutex.Lock()
 	running := s.client
-	s.latestRound = max(s.latestRound, min(shownRound, s.findRound(time.Now().Unix())))
 	s.isPaused = isActive[workload.Pause]
 	if isDown && running != nil {
-		s.client, s.downSince = nil, time.Now()
+		s.client, s.downSince = nil, truetime.Now()
 	}
 	s.mutex.Unlock()
 	switch {

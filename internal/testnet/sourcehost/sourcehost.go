@@ -11,7 +11,9 @@ import (
 
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/traffic"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -28,6 +30,9 @@ type host struct {
 	sources   []*source
 	events    *control.Writer
 	isEndless bool
+	// recordMutex keeps the answer to Finish behind all records. resumeTime is zero, or the start of the traffic after an outage.
+	recordMutex sync.Mutex
+	resumeTime  time.Time
 }
 
 // Run serves the supervisor's commands until standard input ends.
@@ -64,11 +69,19 @@ func (h *host) handleCommand(command *control.Command, answer *control.Event) er
 	case command.Sample:
 		answer.Usage = control.MeasureUsage()
 	case command.Finish:
-		for _, s := range h.sources {
-			s.appendRecord(answer)
-		}
+		h.sendRecord()
 	}
 	return nil
+}
+
+func (h *host) sendRecord() {
+	h.recordMutex.Lock()
+	defer h.recordMutex.Unlock()
+	var observations record.Observations
+	for _, s := range h.sources {
+		s.moveRecord(&observations)
+	}
+	h.events.SendObservations(observations)
 }
 
 // openSources returns once every relay has welcomed its source.
@@ -78,9 +91,12 @@ func (h *host) openSources(spec *control.SourceSpec) (err error) {
 		return err
 	}
 	h.model, h.isEndless = traffic.NewModel(h.plan), spec.IsEndless
+	if !spec.DownSince.IsZero() {
+		h.resumeTime = truetime.Now()
+	}
 	var group sync.WaitGroup
 	for position, relayIndex := range spec.RelayIndexes {
-		s := newSource(h, relayIndex, spec.SocketPaths[position])
+		s := newSource(h, relayIndex, spec.SocketPaths[position], spec.DownSince)
 		h.sources = append(h.sources, s)
 		group.Go(func() {
 			for s.open(); !s.client.GetStatus().Connected; {
@@ -107,12 +123,23 @@ func (h *host) forEachSelected(faultIndex int, apply func(*source, *workload.Fau
 func (h *host) generateTraffic(firstRound protocol.RoundID) {
 	secondCount := int(h.plan.RoundDuration.Duration / time.Second)
 	for slot := 0; h.isEndless || slot < h.plan.RoundCount*secondCount*slotCount; slot++ {
-		time.Sleep(time.Until(firstRound.Time().Add(time.Duration(slot) * slotDuration)))
+		slotTime := firstRound.Time().Add(time.Duration(slot) * slotDuration)
+		if slotTime.Before(h.resumeTime) {
+			continue
+		}
+		time.Sleep(slotTime.Sub(truetime.Now()))
 		round, second := slot/slotCount/secondCount+1, uint64(slot/slotCount%secondCount)
 		for position := slot % slotCount; position < len(h.sources); position += slotCount {
 			s := h.sources[position]
 			eventCount := h.model.CountEvents(s.relayIndex)
 			s.sendEvents(round, eventCount*second/uint64(secondCount), eventCount*(second+1)/uint64(secondCount))
+		}
+		for _, s := range h.sources {
+			s.updateLatestRound()
+		}
+		// The record of a round precedes its reports, so that it outlives the machine whenever they do.
+		if (slot+1)%(secondCount*slotCount) == 0 {
+			h.sendRecord()
 		}
 	}
 }

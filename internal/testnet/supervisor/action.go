@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -34,7 +35,7 @@ func (p *process) beginFault(faultIndex int) (end func() error, err error) {
 			p.end(fault.Action == workload.Stop || fault.Action == workload.Corrupt && p.role == workload.Relay)
 		}
 		if fault.Action == workload.Rollback {
-			p.rollbackTime.Store(new(time.Now()))
+			p.rollbackTime.Store(new(truetime.Now()))
 		}
 		for _, name := range p.nodeNames {
 			fileErr = errors.Join(fileErr, damageFiles(fault.Action, p.run.layout.GetPath(name, ""), p.run.getSnapshotPath(faultIndex, name)))
@@ -43,7 +44,7 @@ func (p *process) beginFault(faultIndex int) (end func() error, err error) {
 	return func() error {
 		return p.update(func() {
 			if p.hasStorageFault() {
-				p.storageFaultTime = time.Now()
+				p.storageFaultTime = truetime.Now()
 			}
 			p.active = slices.DeleteFunc(p.active, func(other *workload.Fault) bool { return other == fault })
 		})
@@ -84,7 +85,7 @@ func (p *process) startCopy(faultIndex int) (end func() error, err error) {
 	r, suffix := p.run, fmt.Sprintf("-copy-%d", faultIndex+1)
 	spec := control.NodeSpec{RelayIndexes: p.startCommand.Nodes.RelayIndexes, WorkerCount: 1, IsCopy: p.role == workload.Relay}
 	schedule := r.plan.GetSchedule()
-	spec.CopySourceEnd = findRoundEnrollingAfter(schedule, time.Now()).Time().Add(-schedule.EnrollWindow - copySourceMargin)
+	spec.CopySourceEnd = findRoundEnrollingAfter(schedule, truetime.Now()).Time().Add(-schedule.EnrollWindow - copySourceMargin)
 	for position, name := range p.nodeNames {
 		spec.ConfigPaths = append(spec.ConfigPaths, r.layout.GetPath(name+suffix, config.FileName))
 		if spec.IsCopy {

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -26,7 +27,7 @@ func (r *run) auditRounds() {
 		if round.outcome.IsFinal() {
 			return
 		}
-		if later := r.pollOutcome(round.times.ID, time.Now().Add(abortTimeout)); later.State != record.StateAbsent {
+		if later := r.pollOutcome(round.times.ID, truetime.Now().Add(abortTimeout)); later.State != record.StateAbsent {
 			round.outcome = later
 			r.recordKeyHolders(round)
 		}
@@ -73,8 +74,12 @@ func (r *run) auditNode(p *process, round *roundState, mustCatchUp bool) {
 		}
 		return err == nil || errors.Is(err, errOutcomeChanged)
 	})
-	if errors.Is(err, errOutcomeChanged) || err != nil && mustCatchUp {
+	if errors.Is(err, errOutcomeChanged) || err != nil && mustCatchUp && r.ctx.Err() == nil {
 		r.addViolation("round %d is %s, but %s: %v", round.number, round.outcome.State, p.name, err)
+	} else if err == nil && round.outcome.State == record.StatePublished {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		round.outcome.Servers = append(round.outcome.Servers, p.node)
 	}
 }
 

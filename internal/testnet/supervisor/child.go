@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 )
 
 var errExited = errors.New("the process has exited")
@@ -41,7 +42,7 @@ func startChild(environment []string, logPath string, observe func(*control.Even
 	}
 	defer logFile.Close()
 	command := exec.Command(executable)
-	command.Env, command.Stderr, command.SysProcAttr = append(os.Environ(), environment...), logFile, newProcessAttributes()
+	command.Env, command.Stderr, command.SysProcAttr = append(append(os.Environ(), environment...), truetime.FormatVariable()), logFile, newProcessAttributes()
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {

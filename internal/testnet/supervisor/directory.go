@@ -50,9 +50,6 @@ func (r *run) createNetwork(basePort int) (err error) {
 		DeriveKey:          func(name string) [32]byte { return workload.DeriveSeed(r.plan.Seed, "key", name) },
 	}
 	nodes, relayIndexes := r.createProcesses()
-	if r.options.Placement.IsLate && len(relayIndexes) > 0 {
-		return errors.New("the start time has passed, and this machine has relays: only a machine with collector nodes alone can join a run")
-	}
 	if err := checkThreadLimit(len(r.processes), len(relayIndexes)); err != nil {
 		return err
 	}
@@ -64,14 +61,22 @@ func (r *run) createNetwork(basePort int) (err error) {
 		}
 		r.clients[node] = client
 	}
-	return r.writeFiles(nodes, relayIndexes)
+	if err := r.writeFiles(nodes, relayIndexes); err != nil {
+		return err
+	}
+	return r.openJournal()
+}
+
+func (r *run) computeRunDigest() codec.Digest {
+	placement := r.options.Placement
+	return codec.HashValue([]any{r.plan.Text, placement.Hosts, placement.HostIndex, placement.BasePort, placement.FirstRound})
 }
 
 // writeFiles keeps the files, and the nodes' state, if an earlier process has written them for the same run on several
 // machines. The digest of the run is written last, so a directory with that digest is complete.
 func (r *run) writeFiles(nodes []workload.Node, relayIndexes []int) error {
 	placement, path := r.options.Placement, filepath.Join(r.layout.Directory, runDigestFile)
-	digest := codec.HashValue([]any{r.plan.Text, placement.Hosts, placement.HostIndex, placement.BasePort, placement.FirstRound})
+	digest := r.computeRunDigest()
 	if stored, _ := os.ReadFile(path); placement.FirstRound != 0 && bytes.Equal(stored, digest[:]) {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -44,8 +45,8 @@ func (r *run) fireFault(faultIndex int) {
 	if fault.Action == workload.Rollback && !waitForChannel(r.ctx, r.snapshots[faultIndex]) {
 		return
 	}
-	span := &r.record.Faults[faultIndex]
-	span.Began = time.Now()
+	began := truetime.Now()
+	r.setFaultSpan(faultIndex, began, time.Time{})
 	var mutex sync.Mutex
 	var endFunctions []func() error
 	forEach(targets, func(p *process) {
@@ -60,9 +61,9 @@ func (r *run) fireFault(faultIndex int) {
 		return
 	}
 	r.faults.Go(func() {
-		if sleepUntil(r.ctx, span.Began.Add(fault.Duration.Duration)) {
+		if sleepUntil(r.ctx, began.Add(fault.Duration.Duration)) {
 			forEach(endFunctions, func(end func() error) { r.failIfError(end()) })
-			span.Ended = time.Now()
+			r.setFaultSpan(faultIndex, began, truetime.Now())
 			r.progress.printLine("fault ended: %s", fault)
 		}
 	})

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -117,7 +116,7 @@ func (r *run) waitForHolds(t *trigger, phaseStart time.Time) {
 	if t.phase == workload.Enrolling {
 		duration = schedule.EnrollWindow
 	}
-	ctx, cancel := context.WithDeadline(r.ctx, phaseStart.Add(duration/2))
+	ctx, cancel := withDeadline(r.ctx, phaseStart.Add(duration/2))
 	defer cancel()
 	for _, hold := range t.holds {
 		if hold.process.isResponsive() {

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -49,10 +49,22 @@ func (r *run) recordKeyHolders(round *roundState) {
 	}
 }
 
+// recordKeyFiles notes the key files that the disks have kept while this host was down.
+func (r *run) recordKeyFiles() {
+	for number := 1; number <= r.plan.RoundCount; number++ {
+		id := r.getRoundID(number)
+		for _, p := range r.listKeyHolders(id) {
+			r.addObservations(func(o *record.Observations) {
+				o.KeyFiles = append(o.KeyFiles, record.KeyFile{Node: p.node, Round: id, Time: truetime.Now()})
+			})
+		}
+	}
+}
+
 // auditKeys requires that no running node keeps a key file of a closed round. A node that cannot catch up has until
 // the expiry.
 func (r *run) auditKeys(round *roundState) {
-	ctx, cancel := context.WithTimeout(r.ctx, max(time.Until(round.times.GetExpiryTime()), 0)+abortTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, max(round.times.GetExpiryTime().Sub(truetime.Now()), 0)+abortTimeout)
 	defer cancel()
 	var holders []*process
 	if !pollUntil(ctx, pollInterval/4, func() bool {

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/record"
@@ -16,12 +17,8 @@ func (r *run) collectRecord() {
 			r.record.Processes = append(r.record.Processes, p.usage)
 		}
 		if running := p.getChild(); running != nil && p.role == workload.Source {
-			answer, err := running.call(r.ctx, control.Command{Finish: true})
+			_, err := running.call(r.ctx, control.Command{Finish: true})
 			r.failIfError(err)
-			if err == nil {
-				r.record.Segments = append(r.record.Segments, answer.Segments...)
-				r.record.Displacements = append(r.record.Displacements, answer.Displacements...)
-			}
 		}
 	}
 	r.mutex.Lock()
@@ -33,6 +30,7 @@ func (r *run) collectRecord() {
 	keepsResults := slices.ContainsFunc(r.listProcesses(workload.Tally, workload.Keeper), func(p *process) bool {
 		return p.role == workload.Tally || p.node == workload.Node{Collector: 1}
 	})
+	r.takeFragment()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, round := range r.rounds {
@@ -41,6 +39,7 @@ func (r *run) collectRecord() {
 		}
 		r.record.Rounds = append(r.record.Rounds, round.outcome)
 	}
+	r.addEarlierFragments()
 	r.isRecordComplete = true
 }
 
@@ -50,12 +49,11 @@ func (r *run) recordEvent(event *control.Event) {
 	if r.isRecordComplete || len(r.rounds) == 0 {
 		return
 	}
-	if event.Dial != nil {
-		r.record.Dials = append(r.record.Dials, *event.Dial)
-	}
 	for _, confirmation := range event.Confirmations {
 		r.recordConfirmation(confirmation)
 	}
+	event.Confirmations = nil
+	r.fragment.Add(&event.Observations)
 }
 
 // recordConfirmation ignores the rounds outside the workload. The caller holds r.mutex.
@@ -64,7 +62,7 @@ func (r *run) recordConfirmation(confirmation record.Confirmation) {
 	if index < 0 || index >= len(r.rounds) {
 		return
 	}
-	r.record.Confirmations = append(r.record.Confirmations, confirmation)
+	r.fragment.Confirmations = append(r.fragment.Confirmations, confirmation)
 	key := confirmationKey{index, confirmation.Relay, confirmation.IsReport}
 	if r.confirmed[key] {
 		return
@@ -83,7 +81,12 @@ type confirmationKey struct {
 }
 
 func (r *run) addViolation(format string, arguments ...any) {
+	r.addObservations(func(o *record.Observations) { o.Violations = append(o.Violations, fmt.Sprintf(format, arguments...)) })
+}
+
+// setFaultSpan records when a fault began and ended.
+func (r *run) setFaultSpan(faultIndex int, began, ended time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.record.Violations = append(r.record.Violations, fmt.Sprintf(format, arguments...))
+	r.record.Faults[faultIndex] = record.FaultSpan{Began: began, Ended: ended}
 }

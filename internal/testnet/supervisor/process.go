@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -149,7 +150,7 @@ func (p *process) start(conditions *control.Conditions) error {
 func (p *process) watchExit(started *child) {
 	<-started.exited
 	p.mutex.Lock()
-	isCurrent, isStorageFailing, isStorageRepaired := p.child == started, p.hasStorageFault(), time.Since(p.storageFaultTime) < storageExitDelay
+	isCurrent, isStorageFailing, isStorageRepaired := p.child == started, p.hasStorageFault(), truetime.Now().Sub(p.storageFaultTime) < storageExitDelay
 	if isCurrent {
 		p.child = nil
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -68,7 +69,7 @@ func (r *run) showStatus() {
 			select {
 			case <-round.closed:
 			default:
-				if len(parts) == 0 || time.Now().After(r.getPhaseTime(round.number, workload.Enrolling)) {
+				if len(parts) == 0 || truetime.Now().After(r.getPhaseTime(round.number, workload.Enrolling)) {
 					parts = append(parts, fmt.Sprintf("round %d: %s", round.number, r.describeRound(round)))
 				}
 			}
@@ -81,7 +82,9 @@ func (r *run) showStatus() {
 }
 
 func (r *run) describeRound(round *roundState) string {
-	getRemaining := func(phase workload.Phase) time.Duration { return time.Until(r.getPhaseTime(round.number, phase)) }
+	getRemaining := func(phase workload.Phase) time.Duration {
+		return r.getPhaseTime(round.number, phase).Sub(truetime.Now())
+	}
 	switch {
 	case getRemaining(workload.Enrolling) > 0:
 		return fmt.Sprintf("enrollment opens in %.0fs", getRemaining(workload.Enrolling).Seconds())

@@ -5,16 +5,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/testnet/control"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
 // repeatRequests fires a replay or a resubmission. It has fired once it has reached a target, and every target without
 // another fault: a killed relay, for one, has no report to resubmit.
 func (r *run) repeatRequests(faultIndex int, targets []*process) {
-	fault, began := &r.plan.Faults[faultIndex], time.Now()
+	fault, began := &r.plan.Faults[faultIndex], truetime.Now()
 	round := r.rounds[fault.Round-1]
 	ctx, cancel := context.WithCancel(r.ctx)
 	var timeout sync.WaitGroup
@@ -22,7 +22,7 @@ func (r *run) repeatRequests(faultIndex int, targets []*process) {
 	defer cancel()
 	timeout.Go(func() {
 		waitForChannel(ctx, round.closed)
-		sleepUntil(ctx, time.Now().Add(abortTimeout))
+		sleepUntil(ctx, truetime.Now().Add(abortTimeout))
 		cancel()
 	})
 	var reachedCount, missedCount atomic.Int64
@@ -38,7 +38,7 @@ func (r *run) repeatRequests(faultIndex int, targets []*process) {
 		}
 	})
 	if reachedCount.Load() > 0 && missedCount.Load() == 0 {
-		r.record.Faults[faultIndex].Began, r.record.Faults[faultIndex].Ended = began, began
+		r.setFaultSpan(faultIndex, began, began)
 		r.progress.printLine("fault: %s", fault)
 	} else if missedCount.Load() > 0 && r.ctx.Err() == nil {
 		r.addViolation("fault %d did not reach every target without another fault: %s", faultIndex+1, fault)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -54,7 +55,12 @@ func (r *run) startProcesses(roles ...workload.Target) {
 func (r *run) startNetwork() error {
 	if r.options.Placement.IsLate {
 		r.record.FirstRound = r.options.Placement.FirstRound
-		r.startProcesses(workload.Keeper, workload.Tally)
+		r.recordKeyFiles()
+		r.startProcesses(workload.Keeper, workload.Tally, workload.Relay)
+		for _, p := range r.listProcesses(workload.Source) {
+			p.startCommand.Sources.DownSince = r.getOutageStart()
+		}
+		r.startProcesses(workload.Source)
 		return context.Cause(r.ctx)
 	}
 	r.startProcesses(workload.Keeper, workload.Relay)
@@ -64,7 +70,7 @@ func (r *run) startNetwork() error {
 	// the workload's first round, so that no round without traffic precedes that.
 	expectedRound := firstRound
 	if firstRound == 0 {
-		expectedRound = findRoundEnrollingAfter(schedule, time.Now().Add(connectTime+connectTimePerRelay*time.Duration(len(r.plan.Relays))))
+		expectedRound = findRoundEnrollingAfter(schedule, truetime.Now().Add(connectTime+connectTimePerRelay*time.Duration(len(r.plan.Relays))))
 	}
 	if len(r.listProcesses(workload.Tally)) > 0 {
 		sleepUntil(r.ctx, expectedRound.Time().Add(-schedule.EnrollWindow-schedule.RoundDuration))
@@ -81,7 +87,7 @@ func (r *run) startNetwork() error {
 	if r.ctx.Err() != nil {
 		return context.Cause(r.ctx)
 	}
-	earliestRound := max(findRoundEnrollingAfter(schedule, time.Now().Add(scheduleTime)), describedRound)
+	earliestRound := max(findRoundEnrollingAfter(schedule, truetime.Now().Add(scheduleTime)), describedRound)
 	if firstRound != 0 && firstRound < earliestRound {
 		return fmt.Errorf("the nodes were not ready before the enroll window of round %s: choose a later start", firstRound)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -23,6 +24,7 @@ import (
 const (
 	SummaryFile      = "summary.json"
 	RecordFile       = "record.json"
+	JournalFile      = "journal.jsonl"
 	ResultDirectory  = "results"
 	networkDirectory = "network"
 	logDirectory     = "logs"
@@ -33,7 +35,9 @@ const (
 // Options configures Run.
 type Options struct {
 	OutputDirectory string
-	Placement       Placement
+	// JournalPath is the file from which a host continues after a restart. It is empty for a run on one machine.
+	JournalPath string
+	Placement   Placement
 	// Progress receives the progress display.
 	Progress io.Writer
 	// WritesProfiles makes the collectors and one relay process write CPU profiles to the output directory. It is
@@ -63,11 +67,16 @@ type run struct {
 	// files of a rollback are saved.
 	faults    sync.WaitGroup
 	snapshots []chan struct{}
+	// journal is nil without a JournalPath, and earlier holds the fragments of this host's earlier processes.
+	journal *record.Journal
+	earlier []record.Fragment
 
 	// mutex guards the fields below, rounds until they are scheduled, and the results in their outcomes.
-	mutex            sync.Mutex
-	created          []*process
-	record           *record.Record
+	mutex   sync.Mutex
+	created []*process
+	record  *record.Record
+	// fragment holds the observations that neither the journal nor record has yet.
+	fragment         record.Fragment
 	confirmed        map[confirmationKey]bool
 	isRecordComplete bool
 }
@@ -129,6 +138,9 @@ func (r *run) stop() {
 	r.cancel(nil)
 	r.faults.Wait()
 	forEach(r.created, (*process).retire)
+	if r.journal != nil {
+		_ = r.journal.Close() // Every fragment has been synced.
+	}
 	for _, client := range r.clients {
 		client.Close()
 	}
@@ -138,9 +150,13 @@ func (r *run) getPhaseTime(round int, phase workload.Phase) time.Time {
 	return r.record.FirstRound.Time().Add(r.plan.ComputePhaseOffset(round, phase))
 }
 
+func (r *run) getRoundID(number int) protocol.RoundID {
+	return protocol.RoundID(r.getPhaseTime(number, workload.Counting).Unix())
+}
+
 // computeLastReturn returns the scheduled end of the last fault, or the present if that is later.
 func (r *run) computeLastReturn() time.Time {
-	last := time.Now()
+	last := truetime.Now()
 	for _, fault := range r.plan.Faults {
 		if fault.Duration != nil {
 			last = last.Add(max(r.getPhaseTime(fault.Round, fault.Phase).Add(fault.GetOffset()+fault.Duration.Duration).Sub(last), 0))
@@ -153,14 +169,17 @@ func (r *run) computeLastReturn() time.Time {
 func (r *run) runRounds() {
 	r.mutex.Lock()
 	for index := range r.plan.RoundCount {
-		id := protocol.RoundID(r.getPhaseTime(index+1, workload.Counting).Unix())
+		id := r.getRoundID(index + 1)
 		r.rounds = append(r.rounds, &roundState{number: index + 1, times: protocol.ComputeTimes(id, r.plan.GetSchedule()), closed: make(chan struct{})})
 	}
 	r.mutex.Unlock()
 	r.scheduleFaults()
+	if r.journal != nil {
+		defer r.startJournal()()
+	}
 	forEach(r.listProcesses(workload.Source), func(p *process) { r.failIfError(p.callRunning(control.Command{Round: r.record.FirstRound})) })
 	r.progress.printLine("all nodes are connected; round 1 starts in %.1fs; the tally serves %s",
-		time.Until(r.record.FirstRound.Time()).Seconds(), r.getTallyURL())
+		r.record.FirstRound.Time().Sub(truetime.Now()).Seconds(), r.getTallyURL())
 
 	var background sync.WaitGroup
 	background.Go(r.showStatus)
@@ -174,7 +193,7 @@ func (r *run) runRounds() {
 		forEach(r.processes, func(p *process) {
 			// The tally announces an outcome to the relays a tenth of the grace period after it.
 			if p.role == workload.Tally {
-				sleepUntil(r.ctx, time.Now().Add(r.plan.GetSchedule().ReportGrace/5))
+				sleepUntil(r.ctx, truetime.Now().Add(r.plan.GetSchedule().ReportGrace/5))
 			}
 			p.sampleUsage(&p.usage.Final)
 		})

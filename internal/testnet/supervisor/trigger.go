@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -30,7 +31,7 @@ func (r *run) scheduleFaults() {
 	r.snapshots = make([]chan struct{}, len(r.plan.Faults))
 	for index := range r.plan.Faults {
 		fault := &r.plan.Faults[index]
-		isPast := r.options.Placement.IsLate && r.getPhaseTime(fault.Round, fault.Phase).Add(fault.GetOffset()).Before(time.Now())
+		isPast := r.options.Placement.IsLate && r.getPhaseTime(fault.Round, fault.Phase).Add(fault.GetOffset()).Before(truetime.Now())
 		if isPast || len(r.listTargets(fault)) == 0 {
 			continue
 		}
@@ -81,11 +82,11 @@ func (r *run) waitForPhase(t *trigger) (time.Time, bool) {
 	case t.phase == workload.Published:
 		round := r.rounds[t.round-1]
 		isPublished := waitForChannel(r.ctx, round.closed) && round.outcome.State == record.StatePublished
-		return time.Now(), isPublished
+		return truetime.Now(), isPublished
 	case len(t.holds) > 0 && (t.phase == workload.Voting || t.phase == workload.Releasing):
 		select {
 		case <-t.holds[0].reached.done:
-			return time.Now(), true
+			return truetime.Now(), true
 		case <-r.rounds[t.round-1].closed:
 			return time.Time{}, false
 		}

@@ -4,11 +4,18 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 )
+
+// withDeadline is context.WithDeadline for a true time.
+func withDeadline(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, deadline.Sub(truetime.Now()))
+}
 
 // sleepUntil reports whether instant came before ctx ended.
 func sleepUntil(ctx context.Context, instant time.Time) bool {
-	waitContext, cancel := context.WithDeadline(ctx, instant)
+	waitContext, cancel := withDeadline(ctx, instant)
 	defer cancel()
 	<-waitContext.Done()
 	return ctx.Err() == nil
@@ -26,7 +33,7 @@ func waitForChannel(ctx context.Context, channel <-chan struct{}) bool {
 // pollUntil reports whether condition held before ctx ended. It evaluates condition at least once.
 func pollUntil(ctx context.Context, interval time.Duration, condition func() bool) bool {
 	for !condition() {
-		if !sleepUntil(ctx, time.Now().Add(interval)) {
+		if !sleepUntil(ctx, truetime.Now().Add(interval)) {
 			return false
 		}
 	}

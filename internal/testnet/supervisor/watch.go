@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/testnet/record"
+	"github.com/kalvane/kalcount/internal/testnet/truetime"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -47,17 +48,23 @@ func (r *run) watchRound(round *roundState) {
 	r.progress.printLine("round %d (%s): counting, %d enrollments confirmed", round.number, round.times.ID, round.enrolledCount.Load())
 	r.checkKeysExist(round)
 	deadline := r.getPhaseTime(round.number, workload.Voting)
-	isWatchedThroughout := time.Now().Before(deadline)
+	isWatchedThroughout := truetime.Now().Before(deadline)
 	if !sleepUntil(r.ctx, deadline) {
 		return
 	}
-	round.outcome = r.pollOutcome(round.times.ID, time.Now().Add(max(time.Until(round.times.GetExpiryTime()), 0)+abortTimeout))
+	round.outcome = r.pollOutcome(round.times.ID, truetime.Now().Add(max(round.times.GetExpiryTime().Sub(truetime.Now()), 0)+abortTimeout))
 	round.outcome.IsTimed = isWatchedThroughout && round.outcome.Result != nil
 	if r.ctx.Err() != nil {
 		return
 	}
 	r.progress.printLine("round %d (%s): %s, %d reports confirmed %s", round.number, round.times.ID, round.outcome.State, round.reportedCount.Load(), round.outcome.Reason)
 	r.recordKeyHolders(round)
+	if r.journal != nil {
+		// The nodes may fail before the audit, and must then serve the same bytes as now.
+		r.journalOutcome(round)
+		forEach(r.listProcesses(workload.Tally, workload.Keeper), func(p *process) { r.auditNode(p, round, false) })
+		r.journalOutcome(round)
+	}
 }
 
 // outcomeWatch collects what the collectors' nodes say of one round. Its context ends with the first final outcome.
@@ -75,14 +82,14 @@ type outcomeWatch struct {
 // passes. Only a host with a tally node downloads the result, so that the others put no load on the collectors.
 func (r *run) pollOutcome(id protocol.RoundID, deadline time.Time) record.Round {
 	w := &outcomeWatch{run: r, id: id, outcome: record.Round{State: record.StateAbsent}}
-	w.ctx, w.cancel = context.WithDeadline(r.ctx, deadline)
+	w.ctx, w.cancel = withDeadline(r.ctx, deadline)
 	defer w.cancel()
 	var group sync.WaitGroup
 	tallies := r.listProcesses(workload.Tally)
 	for _, p := range tallies {
 		group.Go(func() {
-			fastPollEnd := time.Now().Add(fastPollDuration)
-			pollUntil(w.ctx, fastPollInterval, func() bool { return w.fetchResult(r.clients[p.node]) || time.Now().After(fastPollEnd) })
+			fastPollEnd := truetime.Now().Add(fastPollDuration)
+			pollUntil(w.ctx, fastPollInterval, func() bool { return w.fetchResult(r.clients[p.node]) || truetime.Now().After(fastPollEnd) })
 		})
 	}
 	forEach(r.layout.ListNodes(), func(node workload.Node) {
@@ -90,7 +97,7 @@ func (r *run) pollOutcome(id protocol.RoundID, deadline time.Time) record.Round 
 		if r.layout.FindHost(node, len(r.layout.Hosts)) == r.options.Placement.HostIndex {
 			interval = pollInterval
 		}
-		for sleepUntil(w.ctx, time.Now().Add(interval/2+rand.N(interval))) {
+		for sleepUntil(w.ctx, truetime.Now().Add(interval/2+rand.N(interval))) {
 			switch entry, err := findRound(w.ctx, r.clients[node], id); {
 			case err != nil:
 			case entry.State == record.StatePublished && len(tallies) > 0:
@@ -104,7 +111,7 @@ func (r *run) pollOutcome(id protocol.RoundID, deadline time.Time) record.Round 
 	})
 	group.Wait()
 	if !w.outcome.IsFinal() {
-		w.outcome.ClosedAt = time.Now()
+		w.outcome.ClosedAt = truetime.Now()
 	}
 	return w.outcome
 }
@@ -130,7 +137,7 @@ func (w *outcomeWatch) setOutcome(outcome record.Round) {
 		// The oracle reports a result that does not verify. It is verified here because that is part of finalize.
 		_, _, _ = protocol.VerifyResult(w.run.record.Chain, outcome.Result)
 	}
-	outcome.ClosedAt = time.Now()
+	outcome.ClosedAt = truetime.Now()
 	if outcome.Result != nil {
 		outcome.ResultDigest = codec.HashBytes(outcome.Result)
 	}
