@@ -2,7 +2,6 @@ package erasure
 
 import (
 	"bufio"
-	"fmt"
 	"net"
 	"os/exec"
 	"slices"
@@ -73,12 +72,8 @@ func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount in
 		assert.RequireNoError(t, collector.Start())
 	}
 	assert.RequireNoError(t, f.Tally.WaitUntilListening(waitTimeout))
-	var basePort int
-	_, err := fmt.Sscanf(f.Tally.URL, "http://127.0.0.1:%d", &basePort)
-	assert.RequireNoError(t, err)
-	for index, node := range f.Relays {
-		// The harness reserves 100 ports, of which the collectors use the first three of each half.
-		address := fmt.Sprint("127.0.0.1:", basePort+20+index)
+	for _, node := range f.Relays {
+		address := f.AllocateAddress()
 		assert.RequireNoError(t, node.SetConfigValue("metrics_listen", address))
 		assert.RequireNoError(t, node.SetConfigValue("log_level", "debug"))
 		f.relays = append(f.relays, &relay{Node: node, traffic: insertRecorder(t, f.Network, node), metricsURL: "http://" + address + "/metrics"})

@@ -33,11 +33,10 @@ type Network struct {
 	Keepers []*Node
 	Relays  []*Node
 
-	// clonePort is the HTTP port of a cloned tally node.
-	clonePort int
+	addresses *addressBlock
 }
 
-// NewNetwork writes a network on free ports and starts nothing. When the test ends, its processes
+// NewNetwork writes a network on its own loopback subnet and starts nothing. When the test ends, its processes
 // are killed and its directory is removed; the directory of a failed test is kept and logged.
 func NewNetwork(t testing.TB, options Options) *Network {
 	t.Helper()
@@ -55,11 +54,9 @@ func NewNetwork(t testing.TB, options Options) *Network {
 			t.Error(err)
 		}
 	})
-	nodeCount := max(options.TallyNodeCount, 1) + options.KeeperCount*max(options.KeeperNodeCount, 1)
-	basePort := reservePorts(t, nodeCount+1)
-	network.clonePort = basePort + nodeCount
+	network.addresses = reserveAddresses(t)
 	arguments := []string{
-		"init", "--dir", network.Directory, "--base-port", strconv.Itoa(basePort),
+		"init", "--dir", network.Directory, "--base-port", strconv.Itoa(network.addresses.basePort),
 		"--relays", strconv.Itoa(options.RelayCount), "--keepers", strconv.Itoa(options.KeeperCount),
 		"--round-duration", options.RoundDuration.String(), "--report-grace", options.ReportGrace.String(),
 		"--publish-timeout", options.PublishTimeout.String(),
@@ -74,6 +71,9 @@ func NewNetwork(t testing.TB, options Options) *Network {
 	}
 	if output, err := exec.Command(network.Binaries.Testnet, arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("kalcount-testnet init: %v\n%s", err, output)
+	}
+	if err := network.rewriteHosts(); err != nil {
+		t.Fatal(err)
 	}
 
 	network.Tally = network.loadCollector(t, "tally", "tally", options.TallyNodeCount)
@@ -108,7 +108,7 @@ func (n *Network) loadCollector(t testing.TB, role, name string, nodeCount int) 
 		if err != nil {
 			t.Fatal(err)
 		}
-		node.URL, node.ListenAddress = fmt.Sprint("http://", config["http_listen"]), fmt.Sprint(config["listen"])
+		node.URL, node.ListenAddress = fmt.Sprint(urlPrefix, config["http_listen"]), fmt.Sprint(config["listen"])
 		node.Siblings, nodes[index] = nodes, node
 	}
 	return nodes[0]
@@ -116,6 +116,14 @@ func (n *Network) loadCollector(t testing.TB, role, name string, nodeCount int) 
 
 // GetNetworkFile returns the path of the file that pins the collectors.
 func (n *Network) GetNetworkFile() string { return filepath.Join(n.Directory, "network.toml") }
+
+// listCollectorEntries returns the tables of the tally and the keepers in a network file.
+func listCollectorEntries(document map[string]any) (entries []map[string]any) {
+	for _, entry := range append([]any{document["tally"]}, document["keeper"].([]any)...) {
+		entries = append(entries, entry.(map[string]any))
+	}
+	return entries
+}
 
 // ListCollectors returns every node of the tally, and then of each keeper.
 func (n *Network) ListCollectors() []*Node {

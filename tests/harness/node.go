@@ -8,13 +8,17 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-const stopTimeout = 30 * time.Second
+const (
+	stopTimeout = 30 * time.Second
+	urlPrefix   = "http://"
+)
 
 var stoppedState = regexp.MustCompile(`(?m)^State:\s+T`)
 
@@ -31,15 +35,18 @@ type Node struct {
 	Siblings []*Node
 
 	binary          string
-	original        *Node // of a cloned tally node
+	original        *Node // of a collector's cloned node
 	linkMode        atomic.Int32
 	proxies         []*proxy
 	resumptionCount atomic.Int64
 	flippedBitCount atomic.Int64
 	clockOffset     atomic.Int64
+	restoreCount    atomic.Int64
+	mayExit         atomic.Bool
 
 	mutex           sync.Mutex
-	openFileLimit   int // 0 keeps the limit of the test process
+	openFileLimit   int    // 0 keeps the limit of the test process
+	fileSizeLimit   string // "" keeps it too
 	process         *process
 	unexpectedExits []string
 }
@@ -60,6 +67,21 @@ func (n *Node) GetEventSocket() string { return filepath.Join(n.Directory, "even
 // GetLogFile returns the path of the file that holds the output of all the node's processes.
 func (n *Node) GetLogFile() string { return n.Directory + ".log" }
 
+func (n *Node) getHTTPAddress() string { return strings.TrimPrefix(n.URL, urlPrefix) }
+
+// NewCommand returns a kalcount command that reads the clock of the node's machine.
+func (n *Node) NewCommand(arguments ...string) *exec.Cmd {
+	return n.newProcessCommand(append([]string{n.binary}, arguments...))
+}
+
+func (n *Node) newProcessCommand(commandLine []string) *exec.Cmd {
+	command := exec.Command(commandLine[0], commandLine[1:]...)
+	command.Env = append(os.Environ(), clockFileVariable+"="+n.getClockFile())
+	// Pdeathsig ends the process if the test process dies without running its cleanups.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
 // SetOpenFileLimit sets the soft and hard RLIMIT_NOFILE of the node's process, for its next start.
 func (n *Node) SetOpenFileLimit(fileCount int) {
 	n.mutex.Lock()
@@ -79,15 +101,15 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(n.binary, n.Role, "--config", n.GetConfigFile())
+	commandLine := []string{n.binary, n.Role, "--config", n.GetConfigFile()}
 	if n.openFileLimit > 0 {
-		script := fmt.Sprintf(`ulimit -n %d && exec "$@"`, n.openFileLimit)
-		command = exec.Command("sh", append([]string{"-c", script, "sh"}, command.Args...)...)
+		commandLine = append([]string{"prlimit", fmt.Sprint("--nofile=", n.openFileLimit)}, commandLine...)
 	}
+	if n.fileSizeLimit != "" {
+		commandLine = append([]string{"prlimit", "--fsize=" + n.fileSizeLimit + ":"}, commandLine...)
+	}
+	command := n.newProcessCommand(commandLine)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = append(os.Environ(), clockFileVariable+"="+n.getClockFile())
-	// Pdeathsig ends the node if the test process dies without running its cleanups.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
@@ -100,7 +122,7 @@ func (n *Node) reapProcess(command *exec.Cmd, started *process) {
 	started.exitError = command.Wait()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if !started.exitExpected.Load() {
+	if !started.exitExpected.Load() && !n.mayExit.Load() {
 		n.unexpectedExits = append(n.unexpectedExits, command.ProcessState.String())
 	}
 	n.process = nil

@@ -6,77 +6,92 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 )
 
 const (
-	// portRangeVariable names the environment variable that replaces defaultPortRange. That lies below
-	// the ephemeral range, so that no outbound connection takes the port of a node that is down.
+	// portRangeVariable names the environment variable that replaces defaultPortRange, which lies below
+	// the ephemeral range.
 	portRangeVariable, defaultPortRange = "KALCOUNT_TEST_PORTS", "10000-29999"
-	// listenPortOffset is the distance from a node's HTTP port to its TLS port in `kalcount-testnet init`.
-	listenPortOffset = 50
-	blockSize        = 2 * listenPortOffset
-	// A block has three slots, each for slotSize nodes.
-	slotSize = 16
+	// blockSize is the number of ports of `kalcount-testnet init`. No node uses the last.
+	blockSize               = 100
+	reservationAttemptCount = 100
 )
 
-// lockOffsets holds, by slot, the port whose listener reserves it against other test processes.
-var lockOffsets = []int{48, 49, 98}
+// addressBlock is a block of ports on the loopback subnet 127.A.B.0/24, with A from 1. A program that
+// uses 127.0.0.1 therefore cannot take the port of a node that is down, whichever port it chooses.
+type addressBlock struct {
+	subnet   string
+	basePort int
+	// allocatedCount is the number of hosts after the first that AllocateAddress has returned.
+	allocatedCount atomic.Int32
+}
 
-// reservePorts returns the base port of free HTTP and TLS ports for nodeCount nodes, until the test ends.
-func reservePorts(t testing.TB, nodeCount int) int {
+// reserveAddresses selects a block whose ports are free, and listens on its last one until the test ends.
+func reserveAddresses(t testing.TB) *addressBlock {
 	portRange := cmp.Or(os.Getenv(portRangeVariable), defaultPortRange)
 	var firstPort, lastPort int
-	if _, err := fmt.Sscanf(portRange, "%d-%d", &firstPort, &lastPort); err != nil || lastPort < firstPort {
-		t.Fatalf("%s is %q, expected FIRST-LAST", portRangeVariable, portRange)
+	if _, err := fmt.Sscanf(portRange, "%d-%d", &firstPort, &lastPort); err != nil || lastPort-firstPort+1 < blockSize {
+		t.Fatalf("%s is %q, expected FIRST-LAST with at least %d ports", portRangeVariable, portRange, blockSize)
 	}
-	slotCount := (nodeCount + slotSize - 1) / slotSize
-	for _, block := range rand.Perm((lastPort - firstPort + 1) / blockSize) {
-		blockPort := firstPort + block*blockSize
-		for slot := 0; slot+slotCount <= len(lockOffsets); slot++ {
-			var lockPorts, nodePorts []int
-			for _, offset := range lockOffsets[slot : slot+slotCount] {
-				lockPorts = append(lockPorts, blockPort+offset)
-			}
-			basePort := blockPort + slot*slotSize
-			for index := range nodeCount {
-				nodePorts = append(nodePorts, basePort+index, basePort+index+listenPortOffset)
-			}
-			unlock, isLocked := listenOnPorts(lockPorts)
-			if !isLocked {
-				continue
-			}
-			if release, isFree := listenOnPorts(nodePorts); isFree {
-				release()
-				t.Cleanup(unlock)
-				return basePort
-			}
-			unlock()
+	var err error
+	for range reservationAttemptCount {
+		block := &addressBlock{
+			subnet:   fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)),
+			basePort: firstPort + rand.IntN((lastPort-firstPort+1)/blockSize)*blockSize,
 		}
+		var lock net.Listener
+		if lock, err = block.listenOnPort(block.basePort + blockSize - 1); err != nil {
+			continue
+		}
+		if err = block.probePorts(); err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+			return block
+		}
+		_ = lock.Close()
 	}
-	t.Fatalf("no free ports for %d nodes in %s", nodeCount, portRange)
-	return 0
+	t.Fatalf("no block of %d free ports in %s: %v", blockSize, portRange, err)
+	return nil
 }
 
-// listenOnPorts listens on all of ports or on none.
-func listenOnPorts(ports []int) (closeListeners func(), isListening bool) {
-	var listeners []net.Listener
-	closeListeners = func() {
-		for _, listener := range listeners {
-			_ = listener.Close()
-		}
-	}
-	for _, port := range ports {
-		listener, err := listenOnLoopback(port)
+// probePorts fails if a program listens on one of the nodes' ports on every interface.
+func (b *addressBlock) probePorts() error {
+	for offset := range blockSize - 1 {
+		listener, err := b.listenOnPort(b.basePort + offset)
 		if err != nil {
-			closeListeners()
-			return nil, false
+			return err
 		}
-		listeners = append(listeners, listener)
+		_ = listener.Close()
 	}
-	return closeListeners, true
+	return nil
 }
 
-func listenOnLoopback(port int) (net.Listener, error) {
-	return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+func (b *addressBlock) listenOnPort(port int) (net.Listener, error) {
+	return net.Listen("tcp", fmt.Sprint(b.subnet, "1:", port))
+}
+
+// AllocateAddress returns a free HOST:PORT on a further host of the network's subnet.
+func (n *Network) AllocateAddress() string {
+	return fmt.Sprint(n.addresses.subnet, 1+n.addresses.allocatedCount.Add(1), ":", n.addresses.basePort)
+}
+
+// rewriteHosts moves the collectors from 127.0.0.1 to the first host of the network's subnet.
+func (n *Network) rewriteHosts() error {
+	paths, err := filepath.Glob(filepath.Join(n.Directory, "*", "config.toml"))
+	if err != nil {
+		return err
+	}
+	for _, path := range append(paths, n.GetNetworkFile()) {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(content), "127.0.0.1:", n.addresses.subnet+"1:")), 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
 }

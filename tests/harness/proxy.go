@@ -79,15 +79,14 @@ func (n *Network) insertProxies(t testing.TB) error {
 	for _, client := range n.ListNodes() {
 		path := filepath.Join(client.Directory, "proxied-network.toml")
 		err := rewriteTOML(n.GetNetworkFile(), path, func(document map[string]any) error {
-			entries := append([]any{document["tally"]}, document["keeper"].([]any)...)
+			entries := listCollectorEntries(document)
 			for index, collector := range append([]*Node{n.Tally}, n.Keepers...) {
 				var addresses []string
 				for _, server := range collector.Siblings {
-					addresses = append(addresses, startProxy(t, client, server))
+					addresses = append(addresses, n.startProxy(t, client, server))
 				}
-				entry := entries[index].(map[string]any)
-				delete(entry, "address")
-				entry["addresses"] = addresses
+				delete(entries[index], "address")
+				entries[index]["addresses"] = addresses
 			}
 			return nil
 		})
@@ -102,11 +101,11 @@ func (n *Network) insertProxies(t testing.TB) error {
 }
 
 // startProxy returns the address at which client reaches server. That is the server's own if client never calls it.
-func startProxy(t testing.TB, client, server *Node) string {
+func (n *Network) startProxy(t testing.TB, client, server *Node) string {
 	if server == client || (client.Role == "relay" && server.Role == "keeper") {
 		return server.ListenAddress
 	}
-	listener, err := listenOnLoopback(0)
+	listener, err := n.addresses.listenOnPort(0)
 	if err != nil {
 		t.Fatal(err)
 	}

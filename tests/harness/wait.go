@@ -26,7 +26,7 @@ func WaitUntil(timeout time.Duration, condition string, isSatisfied func() bool)
 func (n *Node) WaitUntilListening(timeout time.Duration) error {
 	network, address := "unix", n.GetEventSocket()
 	if n.URL != "" {
-		network, address = "tcp", n.URL[len("http://"):]
+		network, address = "tcp", n.getHTTPAddress()
 	}
 	return WaitUntil(timeout, n.Name+" listens on "+address, func() bool {
 		connection, err := net.Dial(network, address)

@@ -143,7 +143,7 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	case replace:
 		entry.Action = record.Wipe
 		node.Kill()
-		return func() error { return errors.Join(r.network.ReplaceNode(node), restartNode()) }, node.Wipe()
+		return func() error { return errors.Join(node.Replace(""), restartNode()) }, node.Wipe()
 	case record.OldState:
 		node.Kill()
 		return restartNode, node.RestoreState()

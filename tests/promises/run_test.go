@@ -53,7 +53,7 @@ func runScenario(t *testing.T, s scenario) check.Report {
 	relayCount := s.getRelayCount()
 	r := &run{t: t, scenario: s, sources: make([]*probe.Source, relayCount)}
 	r.network = harness.NewNetwork(t, harness.Options{
-		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: true, TallyNodeCount: s.tallyNodeCount, KeeperNodeCount: s.keeperNodeCount,
+		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: !s.changesAddresses(), TallyNodeCount: s.tallyNodeCount, KeeperNodeCount: s.keeperNodeCount,
 		RoundDuration: s.scaleSeconds(roundSeconds), ReportGrace: s.scaleSeconds(graceSeconds), PublishTimeout: s.scaleSeconds(timeoutSeconds),
 		Measurement: record.FormatMeasurement(relayCount, s.getTickBinsPerRelay(), s.scaleSeconds(maxSourceGapSeconds)),
 	})

@@ -106,3 +106,8 @@ func newScenario(name string, expected []expectation, faults ...fault) scenario 
 func (s scenario) hasClockFault() bool {
 	return slices.ContainsFunc(s.faults, func(planned fault) bool { return clockOffsets[planned.action] != 0 })
 }
+
+// changesAddresses reports whether a collector signs a list of its addresses, which would bypass the links' proxies.
+func (s scenario) changesAddresses() bool {
+	return slices.ContainsFunc(s.faults, func(planned fault) bool { return planned.action == replace })
+}

@@ -88,7 +88,7 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 
 // moveRelay leaves the old relay running. Its undo shuts the new machine down, and returns the daemon.
 func (r *run) moveRelay(index int, hasOldDaemon bool, restartSource func() error) (undo func() error, err error) {
-	restored, err := r.network.RestoreBackup(r.network.Relays[index])
+	restored, err := r.network.CloneFromBackup(r.network.Relays[index])
 	if err != nil {
 		return restartSource, err
 	}
