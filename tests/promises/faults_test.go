@@ -30,12 +30,12 @@ const resubmissionCount = 50
 // the events of both, so a result that includes the relay is a wrong total.
 const duplicateWithSource record.Action = "duplicate_with_source"
 
-// replace destroys a collector's node, and starts the output of `kalcount node replace` in its place.
-const replace record.Action = "replace"
-
 // move restores a backup of a running relay on another machine, and moves the daemon there. With
 // moveWithTraffic both machines have a daemon. The checker assumes record.Duplicate.
 const move, moveWithTraffic record.Action = "move", "move_with_traffic"
+
+// moveDirectory stops the daemon and the relay, and starts both on a copy of the directory, for good.
+const moveDirectory record.Action = "move_directory"
 
 // crashToWrongSocket kills the daemon, and restarts it with a wrong socket path.
 const crashToWrongSocket record.Action = "crash_to_wrong_socket"
@@ -61,11 +61,15 @@ type fault struct {
 	duration float64
 }
 
-// getTarget returns what the fault acts on. The faults of one target run one after another.
-func (f fault) getTarget() string {
-	switch f.action {
-	case record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, move, moveWithTraffic:
+var sourceActions = []record.Action{record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, move, moveWithTraffic, moveDirectory}
+
+// getTarget returns what f acts on. The faults of one target run one after another.
+func (s scenario) getTarget(f fault) string {
+	if slices.Contains(sourceActions, f.action) {
 		return f.node + " source"
+	}
+	if s.hasAction(awaitStatus) {
+		return record.GetCollectorName(f.node)
 	}
 	if _, isLinkFault := linkModes[f.action]; isLinkFault {
 		return f.node + " link"
@@ -79,11 +83,12 @@ func (f fault) getTarget() string {
 func (r *run) injectFaults() {
 	faultsByTarget := map[string][]fault{}
 	for _, planned := range r.scenario.faults {
-		faultsByTarget[planned.getTarget()] = append(faultsByTarget[planned.getTarget()], planned)
+		target := r.scenario.getTarget(planned)
+		faultsByTarget[target] = append(faultsByTarget[target], planned)
 	}
 	var group sync.WaitGroup
 	for _, faults := range faultsByTarget {
-		slices.SortFunc(faults, func(a, b fault) int { return cmp.Compare(a.offset, b.offset) })
+		slices.SortStableFunc(faults, func(a, b fault) int { return cmp.Compare(a.offset, b.offset) })
 		group.Go(func() {
 			for _, planned := range faults {
 				r.injectFault(planned)
@@ -97,6 +102,12 @@ func (r *run) injectFault(planned fault) {
 	node := r.network.FindNode(planned.node)
 	begin := r.setup.FirstRound.Add(r.scenario.scaleSeconds(planned.offset))
 	time.Sleep(time.Until(begin))
+	if runCommand, isCommand := operatorCommands[planned.action]; isCommand {
+		if err := runCommand(node); err != nil {
+			r.writer.AppendFailure("runbook", "%s at %s at %v s: %v", planned.action, planned.node, planned.offset, err)
+		}
+		return
+	}
 	entry := record.Fault{Node: planned.node, Action: planned.action, Begin: time.Now()}
 	undo, err := r.applyAction(node, &entry)
 	if planned.duration != permanent {
@@ -117,11 +128,9 @@ func (r *run) injectFault(planned fault) {
 // applyAction begins the fault and returns the function that ends it. It sets entry.Action to what
 // the checker must assume.
 func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() error, err error) {
-	restartNode := func() error {
-		if err := node.Start(); err != nil {
-			return err
-		}
-		return node.WaitUntilListening(startupTimeout)
+	restartNode := func() error { return startNode(node) }
+	if slices.Contains(sourceActions, entry.Action) {
+		return r.applySourceAction(slices.Index(r.network.Relays, node), entry)
 	}
 	if offset, isClockFault := clockOffsets[entry.Action]; isClockFault {
 		entry.Action = record.WrongClock
@@ -140,10 +149,6 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 	case record.Wipe:
 		node.Kill()
 		return restartNode, node.Wipe()
-	case replace:
-		entry.Action = record.Wipe
-		node.Kill()
-		return func() error { return errors.Join(node.Replace(""), restartNode()) }, node.Wipe()
 	case record.OldState:
 		node.Kill()
 		return restartNode, node.RestoreState()
@@ -168,7 +173,7 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		entry.Action = record.Pause
 		return node.Resume, errors.Join(node.Pause(), node.SaveSnapshot())
 	}
-	return r.applySourceAction(slices.Index(r.network.Relays, node), entry)
+	return r.applyOperatorAction(node, entry)
 }
 
 // duplicateNode restarts node cleanly just after its clones. A clone of the tally serves the relays
@@ -207,5 +212,5 @@ func (r *run) duplicateNode(node *harness.Node, cloneCount int, hasSource bool) 
 	for _, clone := range clones {
 		err = errors.Join(err, clone.WaitUntilListening(startupTimeout))
 	}
-	return undo, errors.Join(err, node.Start(), node.WaitUntilListening(startupTimeout))
+	return undo, errors.Join(err, startNode(node))
 }

@@ -9,7 +9,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -51,12 +53,15 @@ func TestPromises(t *testing.T) {
 	reports := make([]check.Report, len(scenarios))
 	capacity := semaphore.NewWeighted(*concurrency)
 	var group sync.WaitGroup
+	var scenarioCount atomic.Int64
+	stopMeasuring := measureStalls()
 	for index, s := range scenarios {
 		cost := min(s.computeCost(), *concurrency)
 		requireNoError(t, capacity.Acquire(t.Context(), cost))
 		group.Go(func() {
 			defer capacity.Release(cost)
 			t.Run(s.name, func(t *testing.T) {
+				scenarioCount.Add(1)
 				report := runScenario(t, s)
 				for _, detail := range listUnmetExpectations(s, report) {
 					report.Violations = append(report.Violations, record.Failure{Promise: "expected", Detail: detail})
@@ -78,8 +83,27 @@ func TestPromises(t *testing.T) {
 		total.FaultCount += report.FaultCount
 		total.WrongTotalCount += report.WrongTotalCount
 	}
-	t.Logf("total: rounds=%d published=%d faults=%d wrong_totals=%d violations=%d failed=%t",
-		len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount, len(total.Violations), t.Failed())
+	t.Logf("total: scenarios=%d rounds=%d published=%d faults=%d wrong_totals=%d violations=%d longest_stall=%.1fs failed=%t",
+		scenarioCount.Load(), len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount, len(total.Violations), stopMeasuring().Seconds(), t.Failed())
+}
+
+// measureStalls measures the longest delay of a timer in the test process, which holds the daemons and the links'
+// proxies. It excuses no violation, and only shows whether the machine was overloaded.
+func measureStalls() (stop func() time.Duration) {
+	const interval = 100 * time.Millisecond
+	results := make(chan time.Duration)
+	go func() {
+		for longest := time.Duration(0); ; {
+			begin := time.Now()
+			select {
+			case results <- longest:
+				return
+			case <-time.After(interval):
+				longest = max(longest, time.Since(begin)-interval)
+			}
+		}
+	}()
+	return func() time.Duration { return <-results }
 }
 
 // listScenarios returns the scenarios that the flags select, the longest first.
@@ -87,6 +111,7 @@ func listScenarios() []scenario {
 	scenarios := slices.Concat(
 		addSuspendedVariants(slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listLinkScenarios(), listHistoryScenarios())),
 		replicaScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
+		runbookScenarios, listRejoinScenarios(), diskScenarios, listAlertScenarios(), listReplicatedVariants(), listForwardedVariants(),
 		[]scenario{newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
 	)
 	if !*isExtended {
@@ -131,8 +156,8 @@ func listUnmetExpectations(s scenario, report check.Report) (details []string) {
 			}
 		}
 	}
-	if s.keeperNodeCount > 1 && slices.ContainsFunc(s.faults, func(f fault) bool { return f.duration == permanent }) && report.RedundancyCheckCount == 0 {
-		addDetail("no answer of /healthz had to show a lost node")
+	if s.keeperNodeCount > 1 && slices.ContainsFunc(s.faults, func(f fault) bool { return f.duration == permanent && clockOffsets[f.action] == 0 }) && report.RedundancyCheckCount == 0 {
+		addDetail("no answer of /healthz or /metrics had to show a lost node")
 	}
 	return details
 }

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 
@@ -16,6 +15,11 @@ var collectorNames = (&record.Setup{KeeperCount: keeperCount}).ListCollectors()
 func newReplicatedScenario(name string, expected []expectation, faults ...[]fault) scenario {
 	s := newScenario(name, expected, slices.Concat(faults...)...)
 	s.tallyNodeCount, s.keeperNodeCount = replicaCount, replicaCount
+	return s
+}
+
+func (s scenario) setTallyNodeCount(nodeCount int) scenario {
+	s.tallyNodeCount = nodeCount
 	return s
 }
 
@@ -75,17 +79,31 @@ var replicaScenarios = []scenario{
 		name: "five_tally_nodes", roundCount: 3, tallyNodeCount: 5, expected: threePublished,
 		faults: []fault{{3, "tally-node-3", record.Wipe, 1}, {20.02, "tally-node-4", record.Pause, 12}, {40.02, "tally", record.Wipe, 1}, {59, "tally-node-2", record.Kill, permanent}},
 	},
+	newReplicatedScenario("two_tallies_ask_replicated_keepers", []expectation{expectUndecided(0, 1, 2, 3, 4, 5, 6, 7), published, published},
+		// Each tally proposes round 0 while the keepers' nodes fail in the vote.
+		[]fault{{12, "tally", record.Duplicate, 22}}, failEachCollector(29.99, 2, record.Pause, 3)[1:],
+	).setTallyNodeCount(1),
+	newReportBurstScenario(0, 20.15), newReportBurstScenario(1, 20.25), newReportBurstScenario(2, 20.35),
 	newConfirmedReportScenario(0), newConfirmedReportScenario(1), newConfirmedReportScenario(2),
 }
 
 // newConfirmedReportScenario destroys a node of the tally, and every relay, once their reports are confirmed.
 func newConfirmedReportScenario(nodeIndex int) scenario {
 	s := newScenario(fmt.Sprint("confirmed_reports_outlive_node_", nodeIndex), []expectation{published}, failNodes(25, "tally", record.Wipe, permanent, nodeIndex)...)
-	s.tallyNodeCount = replicaCount
 	for index := range defaultRelayCount {
 		s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Wipe, permanent})
 	}
-	return s
+	return s.setTallyNodeCount(replicaCount)
+}
+
+// newReportBurstScenario destroys a node of the tally, and half of the relays, while reports are being confirmed.
+func newReportBurstScenario(nodeIndex int, offset float64) scenario {
+	s := newScenario(fmt.Sprint("confirmed_reports_in_the_burst_outlive_node_", nodeIndex), []expectation{expectUndecided(1, 2, 3, 4)},
+		failNodes(offset, "tally", record.Wipe, permanent, nodeIndex)...)
+	for index := 1; index <= 4; index++ {
+		s.faults = append(s.faults, fault{offset, record.FormatRelayName(index), record.Wipe, permanent})
+	}
+	return s.setTallyNodeCount(replicaCount)
 }
 
 // listPhaseScenarios returns each fault of one node of every collector in each phase. It recurs in each round
@@ -129,9 +147,9 @@ func (r *run) checkCollectorStatuses() {
 			if planned.duration != permanent || lost.GetProcessID() != 0 || sibling.GetProcessID() == 0 {
 				continue
 			}
-			output, err := exec.Command(r.network.Binaries.Kalcount, "status", "--config", sibling.GetConfigFile()).CombinedOutput()
+			output, err := sibling.RunCommand("status")
 			expected := fmt.Sprintf("(redundancy_lost): %s node %d ", record.GetCollectorName(lost.Name), slices.Index(lost.Siblings, lost))
-			if err == nil || !strings.Contains(string(output), expected) {
+			if err == nil || !strings.Contains(output, expected) {
 				r.writer.AppendFailure("redundancy", "kalcount status at %s returned %v, expected an error and %q in:\n%s", sibling.Name, err, expected, output)
 			}
 		}

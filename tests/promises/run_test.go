@@ -46,12 +46,12 @@ type run struct {
 	cleanupMutex sync.Mutex
 	cleanups     []func()
 	// sources holds each relay's first daemon. Only that relay's source faults access an element during the run.
-	sources []*probe.Source
+	sources []daemon
 }
 
 func runScenario(t *testing.T, s scenario) check.Report {
 	relayCount := s.getRelayCount()
-	r := &run{t: t, scenario: s, sources: make([]*probe.Source, relayCount)}
+	r := &run{t: t, scenario: s, sources: make([]daemon, relayCount)}
 	r.network = harness.NewNetwork(t, harness.Options{
 		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: !s.changesAddresses(), TallyNodeCount: s.tallyNodeCount, KeeperNodeCount: s.keeperNodeCount,
 		RoundDuration: s.scaleSeconds(roundSeconds), ReportGrace: s.scaleSeconds(graceSeconds), PublishTimeout: s.scaleSeconds(timeoutSeconds),
@@ -83,8 +83,17 @@ func requireNoError(t *testing.T, err error) {
 
 func (r *run) recordRun() {
 	r.configureNodes()
-	requireNoError(r.t, r.network.StartAll())
-	for _, node := range r.network.ListNodes() {
+	nodes := r.network.ListNodes()
+	for _, planned := range r.scenario.faults {
+		if node := r.network.FindNode(planned.node); planned.action == record.Unlisted {
+			requireNoError(r.t, r.network.UnlistNode(node))
+			nodes = slices.DeleteFunc(nodes, func(other *harness.Node) bool { return other == node })
+		}
+	}
+	for _, node := range nodes {
+		requireNoError(r.t, node.Start())
+	}
+	for _, node := range nodes {
 		requireNoError(r.t, node.WaitUntilListening(startupTimeout))
 	}
 	stopProbes := r.startProbes()
@@ -104,8 +113,12 @@ func (r *run) recordRun() {
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
 	r.writer.Append(record.Record{Setup: &r.setup})
+	initialSamples := r.scrapeMetrics()
 	r.injectFaults()
 	r.waitForOutcomes()
+	if r.scenario.checksAlerts {
+		r.checkAlerts(initialSamples)
+	}
 	r.checkCollectorStatuses()
 }
 

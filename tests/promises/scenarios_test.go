@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/check"
+	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
 // scenario is a list of faults. In seconds from the first start, enroll windows open at -10, 10 and 30,
@@ -32,11 +33,20 @@ type scenario struct {
 	tallyNodeCount, keeperNodeCount int
 	// daemons holds, by relay index, the sources that differ from defaultDaemons.
 	daemons map[int]daemonPlan
+	// forwarding replaces each daemon by one that uses `kalcount send`, unless it is empty.
+	forwarding forwardingMode
+	// checksAlerts evaluates the alert rules on the final metrics, of which expectedAlerts must fire.
+	checksAlerts   bool
+	expectedAlerts []string
 	// isSuspended sets max_held_connections = 1.
 	isSuspended bool
 	// tallyOpenFileLimit is the tally's RLIMIT_NOFILE, unless it is zero.
 	tallyOpenFileLimit int
 }
+
+type forwardingMode string
+
+const throughPipe, throughLog forwardingMode = "piped", "logged"
 
 // daemonPlan describes a relay's sources at the start of a scenario. Source faults act on the first.
 type daemonPlan struct {
@@ -109,5 +119,9 @@ func (s scenario) hasClockFault() bool {
 
 // changesAddresses reports whether a collector signs a list of its addresses, which would bypass the links' proxies.
 func (s scenario) changesAddresses() bool {
-	return slices.ContainsFunc(s.faults, func(planned fault) bool { return planned.action == replace })
+	return s.hasAction(record.Unlisted, replace, replaceElsewhere, replacePaused, restore)
+}
+
+func (s scenario) hasAction(actions ...record.Action) bool {
+	return slices.ContainsFunc(s.faults, func(planned fault) bool { return slices.Contains(actions, planned.action) })
 }

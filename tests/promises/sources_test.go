@@ -2,6 +2,8 @@ package promises
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/probe"
@@ -11,6 +13,13 @@ import (
 // goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
 const goodbyeTimeout = time.Minute
 
+// daemon is a probe.Source or a probe.Forwarder.
+type daemon interface {
+	Crash()
+	Stop(timeout time.Duration) bool
+	Replay()
+}
+
 // hasReleasedSource selects the relays whose daemons follow the rules of v0.1.0.
 func hasReleasedSource(relayIndex int) bool { return relayIndex%2 == 1 }
 
@@ -18,14 +27,38 @@ func hasReleasedSource(relayIndex int) bool { return relayIndex%2 == 1 }
 func (r *run) describeRelay(index int, socket string) probe.Relay {
 	return probe.Relay{
 		Index: index, RelayCount: len(r.sources), Socket: socket,
-		HasReleasedSource: hasReleasedSource(index), GetClockOffset: r.network.Relays[index].GetClockOffset,
+		HasReleasedSource: hasReleasedSource(index), EndsLastTick: index%4 == 3, GetClockOffset: r.network.Relays[index].GetClockOffset,
 	}
 }
 
-func (r *run) startSource(index int, socket string) *probe.Source {
+func (r *run) startSource(index int, socket string) daemon {
+	if r.scenario.forwarding != "" {
+		return r.startForwarder(index, socket)
+	}
 	source := probe.StartSource(r.describeRelay(index, socket), r.scenario.getTickBinsPerRelay(), r.writer)
 	r.addCleanup(source.Crash)
 	return source
+}
+
+// startForwarder runs `kalcount send` on the relay's clock. A followed log is outside the network's directory, because it holds raw events.
+func (r *run) startForwarder(index int, socket string) daemon {
+	relay, eventLog := r.network.Relays[index], ""
+	if r.scenario.forwarding == throughLog {
+		eventLog = filepath.Join(r.t.TempDir(), "events.jsonl")
+	}
+	output, err := os.OpenFile(relay.Directory+"-send.log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	requireNoError(r.t, err)
+	defer output.Close()
+	send := relay.NewCommand()
+	send.Stderr = output
+	forwarder, err := probe.StartForwarder(r.describeRelay(index, socket), r.scenario.getTickBinsPerRelay(), send, eventLog, r.writer)
+	requireNoError(r.t, err)
+	// A daemon that starts before any fault reaches its relay.
+	if r.setup.FirstRound.IsZero() && socket == relay.GetEventSocket() {
+		forwarder.RecordWelcome()
+	}
+	r.addCleanup(forwarder.Crash)
+	return forwarder
 }
 
 func (r *run) getWrongSocket(index int) string {
@@ -80,10 +113,29 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 		hasOldDaemon := entry.Action == moveWithTraffic
 		entry.Action = record.Duplicate
 		return r.moveRelay(index, hasOldDaemon, restartSource)
-	default:
-		panic("unknown action " + entry.Action)
+	case moveDirectory:
+		entry.Action = record.SourceStop
+		stopSource()
+		return r.moveDirectory(index)
 	}
 	return restartSource, nil
+}
+
+// moveDirectory stops the relay, whose daemon has stopped. Its undo starts both on the new machine.
+func (r *run) moveDirectory(index int) (undo func() error, err error) {
+	relay := r.network.Relays[index]
+	stop := record.Fault{Node: relay.Name, Action: record.Stop, Begin: time.Now()}
+	return func() error {
+		moved, err := r.network.CloneNode(relay)
+		if err != nil {
+			return err
+		}
+		r.addCleanup(moved.Kill)
+		err = startNode(moved)
+		r.sources[index], stop.End = r.startSource(index, moved.GetEventSocket()), time.Now()
+		r.writer.Append(record.Record{Faults: []record.Fault{stop}})
+		return err
+	}, relay.Stop()
 }
 
 // moveRelay leaves the old relay running. Its undo shuts the new machine down, and returns the daemon.
@@ -93,7 +145,7 @@ func (r *run) moveRelay(index int, hasOldDaemon bool, restartSource func() error
 		return restartSource, err
 	}
 	r.addCleanup(restored.Kill)
-	err = errors.Join(restored.Start(), restored.WaitUntilListening(startupTimeout))
+	err = startNode(restored)
 	if !hasOldDaemon {
 		r.sources[index].Stop(goodbyeTimeout)
 	}

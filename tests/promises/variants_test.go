@@ -2,11 +2,13 @@ package promises
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// A variant keeps the faults and expectations of its scenario, and changes only the tally's limits or the time scale.
+// A variant keeps the faults and expectations of its scenario, and changes only the network, the sources or the time scale.
 
 const heldConnectionsKey = "max_held_connections"
 
@@ -24,6 +26,40 @@ func (s scenario) doubleTimes() scenario {
 func addSuspendedVariants(scenarios []scenario) (variants []scenario) {
 	for _, s := range scenarios {
 		variants = append(variants, s, s.suspendConnections())
+	}
+	return variants
+}
+
+// selectScenarios returns the scenarios whose names begin with one of prefixes.
+func selectScenarios(scenarios []scenario, prefixes ...string) []scenario {
+	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
+		return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(s.name, prefix) })
+	})
+}
+
+// listReplicatedVariants returns scenarios of relays with three nodes per collector, of which one is destroyed in round 0.
+func listReplicatedVariants() (variants []scenario) {
+	for index, s := range selectScenarios(slices.Concat(relayScenarios, volunteerScenarios), "clean_restarts", "relay_crashes", "relay_copies", "relays_move", "sources_and_relays", "relay_enrolls") {
+		s.name, s.tallyNodeCount, s.keeperNodeCount = s.name+"_replicated", replicaCount, replicaCount
+		s.faults = slices.Concat(s.faults, failEachCollector(5.5, index, record.Wipe, permanent))
+		variants = append(variants, s)
+	}
+	return variants
+}
+
+// listForwardedVariants returns scenarios of relays whose daemons use `kalcount send`. The restarts of a log's daemon are left to tests/logs.
+func listForwardedVariants() (variants []scenario) {
+	scenarios := slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listClockScenarios())
+	for _, s := range slices.Concat(
+		selectScenarios(scenarios, "clean_restarts", "relay_crashes", "relay_old_disks", "relay_restarts", "source", "daemons_miss", "gaps", "relays_move", "disk_reverted", "collectors_down"),
+		slices.DeleteFunc(selectScenarios(scenarios, "clock_"), func(s scenario) bool { return strings.HasPrefix(s.name, "clock_of_") }),
+	) {
+		for _, mode := range []forwardingMode{throughPipe, throughLog} {
+			if variant := s; mode == throughPipe || !s.hasAction(record.SourceStop, record.WrongSocket, move, moveDirectory) {
+				variant.name, variant.forwarding = s.name+"_"+string(mode), mode
+				variants = append(variants, variant)
+			}
+		}
 	}
 	return variants
 }

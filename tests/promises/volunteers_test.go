@@ -3,6 +3,7 @@ package promises
 import (
 	"testing"
 
+	"github.com/kalvane/kalcount/tests/promises/check"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -44,6 +45,18 @@ var volunteerScenarios = []scenario{
 		// The operator changes their mind.
 		fault{24, "relay-4", move, 3},
 	),
+	newScenario("relays_move_their_directories", []expectation{expectExcluded(4), expectUndecided(5), published},
+		// While counting, in an enroll window, with a sealed report, and beyond the allowance.
+		fault{4, "relay-1", moveDirectory, 2}, fault{13, "relay-2", moveDirectory, 2}, fault{20.5, "relay-3", moveDirectory, 2}, fault{3, "relay-4", moveDirectory, 6},
+		// The old machine boots again without its daemon.
+		fault{24, "relay-5", moveDirectory, 2}, fault{27, "relay-5", record.Kill, 0},
+	),
+	{
+		// Each relay has learned that it has two daemons, and one is retired.
+		name: "daemons_are_retired", roundCount: 3, daemons: map[int]daemonPlan{1: {count: 2}, 2: {count: 2}},
+		expected: []expectation{published, {check.MustPublish, []int{1}, []int{2}}, expectExcluded(1)},
+		faults:   []fault{{23, "relay-1", record.SourceStop, permanent}, {23, "relay-2", record.SourceStop, permanent}, {25, "relay-2", resetSources, 0}, {45, "relay-2", record.Stop, 1}},
+	},
 	newScenario("disk_reverted_after_a_run_without_the_tally", []expectation{expectExcluded(1, 2), published},
 		// Each machine is shut down for a snapshot, runs while the tally is down, and is reverted with its daemon.
 		fault{1, "relay-1", record.SourceStop, 2}, fault{2, "relay-1", record.Stop, 0.8}, fault{8, "relay-1", record.SourceCrash, 1}, fault{8, "relay-1", record.Rollback, 0.5},
@@ -89,7 +102,14 @@ func listClockScenarios() (scenarios []scenario) {
 			newScenario("clock_of_"+node+"_stays_behind", threePublished, fault{5, node, "clock_7s_behind", permanent}, fault{24, node, record.Stop, 1}),
 		)
 	}
-	return scenarios
+	return append(scenarios,
+		newReplicatedScenario("clock_of_nodes_jumps", threePublished,
+			failEachCollector(5, 0, "clock_34d_ahead", 1), failEachCollector(29.5, 1, "clock_34d_ahead", 1), failEachCollector(39, 2, "clock_3h_behind", 3)),
+		newReplicatedScenario("clock_of_nodes_stays_ahead", threePublished, failEachCollector(5, 0, "clock_1d_ahead", permanent), failEachCollector(24, 0, record.Kill, 1)),
+		newReplicatedScenario("clock_of_nodes_stays_behind", threePublished, failEachCollector(5, 0, "clock_3h_behind", permanent), failEachCollector(24, 0, record.Wipe, 1)),
+		newReplicatedScenario("clock_of_a_replicated_keeper", threePublished,
+			failNodes(5, "keeper-0", "clock_1d_ahead", permanent, 0, 1, 2), failEachCollector(24, 0, record.Kill, permanent)),
+	)
 }
 
 // TestCheckFindsWrongTotal is the control. A relay in batch mode takes a daemon's absence for zero traffic, as its

@@ -40,7 +40,7 @@ func (c *checker) isEnrollmentImpossible(from, to time.Time) bool {
 func (c *checker) checkAcknowledgmentDelays(relay string, r round) {
 	nodes := append(c.Setup.ListNodes(c.collectors...), relay)
 	for _, tick := range c.Ticks {
-		if tick.Relay != relay || !r.containsTick(tick.Tick) {
+		if tick.Relay != relay || tick.IsForwarded || !r.containsTick(tick.Tick) {
 			continue
 		}
 		tickEnd := time.Unix(tick.Tick+1, 0)

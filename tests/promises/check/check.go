@@ -20,7 +20,7 @@ type Report struct {
 	WrongTotalCount int
 	// LongestGap is the most time whose events a result lacks of one included relay.
 	LongestGap time.Duration
-	// RedundancyCheckCount is the number of answers of /healthz that had to show a lost node.
+	// RedundancyCheckCount is the number of answers of /healthz and /metrics that had to show a lost node.
 	RedundancyCheckCount int
 	// UnavailableCount is the number of responses with status 503 for a result that was served before.
 	UnavailableCount int
@@ -76,6 +76,7 @@ func VerifyRecord(input *record.Record) Report {
 	}
 	c.partyFaults = c.listPartyFaults()
 	c.checkOneResult()
+	c.checkResultDelays()
 	c.checkListings()
 	c.checkDescribedRounds()
 	c.checkCatchUp()
@@ -84,7 +85,7 @@ func VerifyRecord(input *record.Record) Report {
 	c.checkStatements()
 	c.checkReasons()
 	c.checkErasure()
-	c.checkRedundancy()
+	c.checkHealths()
 	c.checkEarlyAcknowledgments()
 	noise := c.checkTotals()
 	for index := range input.Setup.RoundCount {

@@ -41,7 +41,8 @@ func excludeAfterOutage(collector string, hasRestarted bool, beginSeconds, endSe
 		if hasRestarted {
 			r.Faults = append(r.Faults, newFault("relay-7", record.Stop, 15, 16))
 		}
-		r.Results[0].Time, r.Results[1].Time = getTime(endSeconds+1), getTime(endSeconds+1)
+		delayResult(r, 0, endSeconds+1)
+		delayResult(r, 1, endSeconds+1)
 		excludeAfterFault(newFault(collector, record.Kill, beginSeconds, endSeconds))(r)
 	}
 }
@@ -102,10 +103,30 @@ func editReplicated(edit func(*record.Record), faults ...record.Fault) func(*rec
 
 func abortSecondRound(r *record.Record) { withdrawSecondRound(r, "aborted", "expired") }
 
-func delayFirstResult(r *record.Record) { r.Results[0].Time = getTime(55) }
+func delayFirstResult(r *record.Record) { delayResult(r, 0, 55) }
 
-func addHealth(body string) func(*record.Record) {
-	return func(r *record.Record) { r.Healths = []record.Health{{Node: "tally", Time: getTime(50), Body: body}} }
+// delayResult makes every node serve a round no earlier than at seconds.
+func delayResult(r *record.Record, roundIndex, seconds int) {
+	for index, result := range r.Results {
+		if result.Round == getRoundID(roundIndex) {
+			r.Results[index].Time = getLater(result.Time, getTime(seconds))
+		}
+	}
+}
+
+// addHealth adds an answer of the tally at 50 s.
+func addHealth(path string, missingNodeCount int, problems ...string) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Healths = []record.Health{{Node: "tally", Time: getTime(50), Path: path, Problems: problems, MissingNodeCount: missingNodeCount}}
+	}
+}
+
+// addHealthInOutage adds that answer while keeper-1 is down after round 1 has ended.
+func addHealthInOutage(problems ...string) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("keeper-1", record.Kill, 39, 56))
+		addHealth(record.HealthPath, 0, problems...)(r)
+	}
 }
 
 // keepShares leaves the share of round 0 on nodes after its result.
@@ -247,9 +268,18 @@ var editedRecords = []struct {
 	{"one share left", "", editReplicated(keepShares("keeper-1"))},
 	{"two shares left", "erasure", editReplicated(keepShares("keeper-1", "keeper-1-node-2"))},
 	{"other bytes at one node", "one-result", editReplicated(func(r *record.Record) { r.Results[len(r.Results)-1].Digest = "other" })},
-	{"lost node reported", "", editReplicated(addHealth("redundancy_lost"), newFault("tally-node-1", record.Kill, 35, 90))},
-	{"lost node not reported", "redundancy", editReplicated(addHealth("ok"), newFault("tally-node-1", record.Kill, 35, 90))},
-	{"returned node reported", "redundancy", editReplicated(addHealth("redundancy_lost"), newFault("tally-node-1", record.Kill, 25, 35))},
+	{"lost node reported", "", editReplicated(addHealth(record.HealthPath, 0, "redundancy_lost"), newFault("tally-node-1", record.Kill, 35, 90))},
+	{"lost node not reported", "redundancy", editReplicated(addHealth(record.HealthPath, 0), newFault("tally-node-1", record.Kill, 35, 90))},
+	{"returned node reported", "redundancy", editReplicated(addHealth(record.HealthPath, 0, "redundancy_lost"), newFault("tally-node-1", record.Kill, 25, 35))},
+	{"lost node in the metrics", "", editReplicated(addHealth(record.MetricsPath, 1, "redundancy_lost"), newFault("tally-node-1", record.Kill, 35, 90))},
+	{"lost node counted as reachable", "redundancy", editReplicated(addHealth(record.MetricsPath, 0, "redundancy_lost"), newFault("tally-node-1", record.Kill, 35, 90))},
+	{"outage reported", "", addHealthInOutage("collector_unreachable", "no_descriptor")},
+	{"outage not reported", "outage-reported", addHealthInOutage()},
+	{"one node reported as an outage", "false-alarm", editReplicated(addHealth(record.HealthPath, 0, "collector_unreachable"), newFault("keeper-1", record.Kill, 35, 90))},
+	{"problem without a fault", "false-alarm", addHealth(record.MetricsPath, 0, "no_descriptor")},
+	{"round lost while a collector has grown", "published", editReplicated(abortSecondRound, newFault("keeper-1-node-1", record.Unlisted, -99, 95), newFault("keeper-1-node-2", record.Unlisted, -99, 95))},
+	{"relay with a full disk excluded", "included", excludeAfterFault(newFault("relay-7", record.DiskFull, 3, 35))},
+	{"round lost to a full disk past the expiry", "", abortAfterFault("expired", newFault("keeper-1", record.DiskFull, 30, 85))},
 	{"result without a keeper", "unconfirmed-set", func(r *record.Record) { r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36)) }},
 	{"round never closed", "bounded-wait", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("keeper-1", record.Wipe, 35, 36))
@@ -269,6 +299,9 @@ var editedRecords = []struct {
 
 	{"different result bytes", "one-result", func(r *record.Record) { r.Results[5].Digest = "other" }},
 	{"different totals", "one-result", func(r *record.Record) { r.Results[5].TotalsDigest = "other" }},
+	{"different CSV", "one-result", func(r *record.Record) { r.Results[len(r.Results)-1].CSVDigest = "other" }},
+	{"one node serves a result late", "every-node", func(r *record.Record) { r.Results[2].Time = getTime(42) }},
+	{"summary does not verify", "verifiable", func(r *record.Record) { r.Commands[4].Error = "exit status 1" }},
 	{"result of an aborted round", "one-outcome", func(r *record.Record) { r.Listings[1].Rounds[0].State = "aborted" }},
 	{"published round reopened", "one-outcome", func(r *record.Record) {
 		r.Listings = append(r.Listings, record.Listing{Node: "tally", Time: getTime(101)})

@@ -76,6 +76,6 @@ func (c *checker) findErasureCause(scan record.KeyScan, file string, r round) st
 // canReadAgreedTime reports whether node ran between from and to. After a start it first waits for the
 // others' time, for up to two settle times.
 func (c *checker) canReadAgreedTime(node string, from, to time.Time) bool {
-	return !c.nodeFaults.hasFault(node, from, to, record.Pause) && !c.nodeFaults.hasFault(node, from, to, restartActions...) &&
+	return !c.nodeFaults.hasFault(node, from, to, record.Pause, record.DiskFull) && !c.nodeFaults.hasFault(node, from, to, restartActions...) &&
 		(!c.nodeFaults.hasFault(node, from.Add(-2*c.settle), from, restartActions...) || c.nodeFaults.isFaultFree(from, to, c.Setup.ListNodes(c.collectors...)...))
 }

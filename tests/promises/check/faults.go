@@ -64,6 +64,9 @@ func (l faultList) isDown(node string, from, to time.Time) bool {
 
 // isDisruptive reports whether fault affects whether its node runs and is connected.
 func isDisruptive(fault record.Fault) bool {
+	if fault.Action == record.DiskFull {
+		return !record.IsRelayName(fault.Node)
+	}
 	return !slices.Contains(gapActions, fault.Action) && fault.Action != record.Replay && fault.Action != record.WrongClock
 }
 
@@ -89,15 +92,16 @@ func (l faultList) listWindowStarts(earliest, latest time.Time) []time.Time {
 
 // listPartyFaults returns the faults of relays and of whole collectors. A replicated collector has a
 // fault only while two of its nodes have one; a node counts as faulty for the settle time after its
-// fault. If either has lost its disk, both faults count whole, because such a node joins through all others.
+// fault, but not while it is unlisted. If either has lost its disk, both faults count whole, because such a node joins through all others.
 func (c *checker) listPartyFaults() (faults faultList) {
-	for _, fault := range c.nodeFaults {
+	nodeFaults := slices.DeleteFunc(slices.Clone(c.nodeFaults), func(fault record.Fault) bool { return fault.Action == record.Unlisted })
+	for _, fault := range nodeFaults {
 		collector := record.GetCollectorName(fault.Node)
 		if !slices.Contains(c.collectors, collector) || len(c.Setup.ListNodes(collector)) == 1 {
 			faults = append(faults, fault)
 			continue
 		}
-		for _, other := range c.nodeFaults {
+		for _, other := range nodeFaults {
 			begin, end := getLater(fault.Begin, other.Begin), getEarlier(fault.End, other.End).Add(c.settle)
 			if other.Node == fault.Node || record.GetCollectorName(other.Node) != collector || !isDisruptive(fault) || !isDisruptive(other) || !begin.Before(end) {
 				continue

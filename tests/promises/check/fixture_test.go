@@ -44,7 +44,7 @@ func newStatement(relay string, offsetSeconds int, isCounted bool) record.Statem
 }
 
 // newValidRecord returns the record of a correct network that publishes two rounds with no fault.
-// Results 0 and 1 hold their totals, and the last three listings and six results are final.
+// Results 0 and 1 hold their totals, the next four are the keepers' first downloads, and the last three listings and six results are final.
 func newValidRecord() *record.Record {
 	random := rand.New(rand.NewPCG(1, 2))
 	r := &record.Record{Setup: &record.Setup{
@@ -77,17 +77,22 @@ func newValidRecord() *record.Record {
 		}
 		r.Results = append(r.Results, record.Result{Node: "tally", Round: totals.Round, Time: getTime(20*roundIndex + 31), Digest: fmt.Sprint(roundIndex), Totals: totals})
 	}
+	for _, keeper := range r.Setup.ListCollectors()[1:] {
+		for _, first := range r.Results[:2] {
+			r.Results = append(r.Results, record.Result{Node: keeper, Round: first.Round, Time: first.Time, Digest: first.Digest})
+		}
+	}
 	r.Batches = []record.Batch{{Relay: "relay-0", Begin: getTime(18), End: getTime(20), Succeeded: true}}
 	r.Results[0].Totals.Counters[fixtureBatchCounter].Value += allBatchEvents * record.Unit
 	for _, collector := range r.Setup.ListCollectors() {
 		listing := record.Listing{Node: collector, Time: getTime(100), Final: true}
 		for roundIndex := range 2 {
 			listing.Rounds = append(listing.Rounds, api.Round{ID: getRoundID(roundIndex), Start: getTime(20 * roundIndex), State: "published"})
-			r.Results = append(r.Results, record.Result{Node: collector, Round: getRoundID(roundIndex), Time: getTime(100), Final: true, Digest: fmt.Sprint(roundIndex)})
+			r.Results = append(r.Results, record.Result{Node: collector, Round: getRoundID(roundIndex), Time: getTime(100), Final: true, Digest: fmt.Sprint(roundIndex), CSVDigest: "csv"})
 		}
 		r.Listings = append(r.Listings, listing)
 	}
-	r.Commands = []record.Command{{Name: "verify"}, {Name: "results", MatchesTotals: true}, {Name: "series", MatchesTotals: true}, {Name: "verify-altered", Error: "exit status 1"}}
+	r.Commands = []record.Command{{Name: "verify"}, {Name: "results", MatchesTotals: true}, {Name: "series", MatchesTotals: true}, {Name: "verify-altered", Error: "exit status 1"}, {Name: "verify-summary"}}
 	r.Misses = []record.Miss{{Node: "tally", Round: getRoundID(0), StatusCode: 503}}
 	r.Statuses = []record.Status{newStatus("relay-1", 10, "will count.")}
 	r.KeyScans = []record.KeyScan{{Node: "keeper-0", Time: getTime(5), Files: []string{getKeyFileName(0)}}, {Node: "keeper-0", Time: getTime(35)}}
@@ -132,7 +137,7 @@ func getNoise(counter api.Counter) int64 {
 	return (counter.Value+record.Unit/2)%record.Unit - record.Unit/2
 }
 
-// replicateCollectors gives each collector three nodes, which make the same final read.
+// replicateCollectors gives each collector three nodes, which serve the same.
 func replicateCollectors(r *record.Record) {
 	r.Setup.TallyNodeCount, r.Setup.KeeperNodeCount = 3, 3
 	listings, results := r.Listings, r.Results
@@ -142,10 +147,8 @@ func replicateCollectors(r *record.Record) {
 			r.Listings = append(r.Listings, listing)
 		}
 		for _, result := range results {
-			if result.Final {
-				result.Node = record.FormatNodeName(result.Node, nodeIndex)
-				r.Results = append(r.Results, result)
-			}
+			result.Node, result.Totals = record.FormatNodeName(result.Node, nodeIndex), nil
+			r.Results = append(r.Results, result)
 		}
 	}
 }

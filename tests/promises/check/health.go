@@ -2,32 +2,65 @@ package check
 
 import (
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// checkRedundancy checks that a node reports redundancy_lost once exactly one other node of its collector has
-// been down for two settle times, and does not once all collectors' nodes have been up for as long.
-func (c *checker) checkRedundancy() {
-	allNodes := c.Setup.ListNodes(c.collectors...)
+// checkHealths checks each answer of /healthz and /metrics against the faults from two settle times before it.
+func (c *checker) checkHealths() {
 	for _, health := range c.Healths {
 		from, to := health.Time.Add(-2*c.settle), health.Time.Add(c.settle)
-		if from.Before(c.Setup.FirstRound) {
-			continue
+		if !from.Before(c.Setup.FirstRound) && c.nodeFaults.isFaultFree(from, to, health.Node) {
+			c.checkRedundancy(health, from, to)
+			c.checkOutageReported(health, from, to)
+			c.checkFalseAlarms(health, from, to)
 		}
-		isReported := strings.Contains(health.Body, "redundancy_lost")
-		if isReported && c.nodeFaults.isFaultFree(from, to, allNodes...) {
-			c.addViolation("redundancy", "%s reports redundancy_lost in round %s, although every node has been up for %s", health.Node, c.findRoundAt(health.Time).id, 2*c.settle)
+	}
+}
+
+func (c *checker) addHealthViolation(promise string, health record.Health, fact string) {
+	c.addViolation(promise, "%s answers %s with the problems %q and %d missing nodes in round %s, although %s for %s",
+		health.Node, health.Path, health.Problems, health.MissingNodeCount, c.findRoundAt(health.Time).id, fact, 2*c.settle)
+}
+
+// checkRedundancy checks that a node reports redundancy_lost while exactly one other node of its collector is
+// down, and does not while all collectors' nodes are up.
+func (c *checker) checkRedundancy(health record.Health, from, to time.Time) {
+	isReported := slices.Contains(health.Problems, "redundancy_lost")
+	if (isReported || health.MissingNodeCount != 0) && c.nodeFaults.isFaultFree(from, to, c.Setup.ListNodes(c.collectors...)...) {
+		c.addHealthViolation("redundancy", health, "every node has been up")
+	}
+	siblings := c.Setup.ListNodes(record.GetCollectorName(health.Node))
+	upNodes := slices.DeleteFunc(slices.Clone(siblings), func(node string) bool { return c.nodeFaults.isDown(node, from, to) })
+	if len(upNodes) == len(siblings)-1 && c.nodeFaults.isFaultFree(from, to, upNodes...) {
+		c.report.RedundancyCheckCount++
+		if !isReported || (health.Path == record.MetricsPath && health.MissingNodeCount != 1) {
+			c.addHealthViolation("redundancy", health, "another of its collector's nodes has been down")
 		}
-		siblings := c.Setup.ListNodes(record.GetCollectorName(health.Node))
-		upNodes := slices.DeleteFunc(slices.Clone(siblings), func(node string) bool { return c.nodeFaults.isDown(node, from, to) })
-		if len(upNodes) == len(siblings)-1 && slices.Contains(upNodes, health.Node) && c.nodeFaults.isFaultFree(from, to, upNodes...) {
-			c.report.RedundancyCheckCount++
-			if !isReported {
-				c.addViolation("redundancy", "%s answers /healthz with %q in round %s, although another of its collector's nodes has been down for %s",
-					health.Node, health.Body, c.findRoundAt(health.Time).id, 2*c.settle)
-			}
+	}
+}
+
+// checkOutageReported checks that a node reports collector_unreachable while another collector lacks a majority.
+func (c *checker) checkOutageReported(health record.Health, from, to time.Time) {
+	for _, collector := range c.collectors {
+		if collector != record.GetCollectorName(health.Node) && c.isMajorityDown(collector, from, to) && !slices.Contains(health.Problems, "collector_unreachable") {
+			c.addHealthViolation("outage-reported", health, collector+" has lacked a majority")
 		}
+	}
+}
+
+// checkFalseAlarms checks that a node reports no collector as unreachable while each has a majority. As long as no
+// whole collector or collector's clock has ever failed, only relays can cause any problem but redundancy_lost.
+func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
+	if !c.partyFaults.isFaultFree(from, to, c.collectors...) {
+		return
+	}
+	hasEarlierFault := !c.partyFaults.isFaultFree(time.Time{}, to, c.collectors...) ||
+		slices.ContainsFunc(c.Setup.ListNodes(c.collectors...), func(node string) bool { return c.nodeFaults.hasFault(node, time.Time{}, to, record.WrongClock) })
+	if slices.ContainsFunc(health.Problems, func(kind string) bool {
+		return kind == "collector_unreachable" || (!hasEarlierFault && !slices.Contains([]string{"redundancy_lost", "too_few_relays", "round_overdue"}, kind))
+	}) {
+		c.addHealthViolation("false-alarm", health, "every collector has had a majority")
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -13,7 +14,12 @@ import (
 // checkOneResult compares all downloads of each round, and indexes them for the other checks.
 func (c *checker) checkOneResult() {
 	results := slices.SortedStableFunc(slices.Values(c.Results), func(a, b record.Result) int { return a.Time.Compare(b.Time) })
+	csvDigests := map[string]string{}
 	for _, result := range results {
+		csvDigests[result.Round] = cmp.Or(csvDigests[result.Round], result.CSVDigest)
+		if result.CSVDigest != "" && result.CSVDigest != csvDigests[result.Round] {
+			c.addViolation("one-result", "round %s: %s served another totals.csv than an earlier node", result.Round, result.Node)
+		}
 		first, isKnown := c.firstResults[result.Round]
 		if !isKnown {
 			c.firstResults[result.Round] = result
@@ -39,6 +45,23 @@ func (c *checker) checkOneResult() {
 			})
 			if !isServed && c.nodeFaults.isFaultFree(listing.Time, never, node) && c.firstResults[roundID].Time.Add(c.settle).Before(listing.Time) {
 				c.addViolation("durable", "round %s is published, but %s did not serve it in the final read", roundID, node)
+			}
+		}
+	}
+}
+
+// checkResultDelays checks that each node without a fault serves a result within two settle times of the first that
+// does, if every collector has a majority.
+func (c *checker) checkResultDelays() {
+	for roundID, first := range c.firstResults {
+		from, limit := first.Time.Add(-2*c.settle), first.Time.Add(2*c.settle)
+		for _, node := range c.Setup.ListNodes(c.collectors...) {
+			listing, _ := c.findFinalListing(node)
+			if listing.Time.After(limit) && c.nodeFaults.isFaultFree(from, limit, node) && c.partyFaults.isFaultFree(first.Time, limit, c.collectors...) &&
+				!slices.ContainsFunc(c.Results, func(result record.Result) bool {
+					return result.Node == node && result.Round == roundID && !result.Time.After(limit)
+				}) {
+				c.addViolation("every-node", "%s did not serve round %s within %s of %s", node, roundID, 2*c.settle, first.Node)
 			}
 		}
 	}
@@ -141,7 +164,7 @@ func (c *checker) checkCommands() {
 			}
 		} else if command.Error != "" {
 			c.addViolation("verifiable", "round %s from %s: kalcount %s: %s", command.Round, command.Node, command.Name, command.Error)
-		} else if command.Name != record.VerifyCommand && !command.MatchesTotals {
+		} else if (command.Name == record.ResultsCommand || command.Name == record.SeriesCommand) && !command.MatchesTotals {
 			c.addViolation("verifiable", "round %s from %s: kalcount %s differs from totals.json", command.Round, command.Node, command.Name)
 		}
 	}

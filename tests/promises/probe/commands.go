@@ -22,7 +22,7 @@ type seriesRow struct {
 }
 
 // runRoundCommands runs `kalcount verify` and `kalcount results` on one round. For the latest one, it
-// also runs `kalcount verify` on an altered result.
+// also runs `kalcount verify` on its summary and on an altered result.
 func (r *Reader) runRoundCommands(roundID string, resultBytes []byte, totals api.Totals) []record.Command {
 	verify, _ := r.runCommand(record.VerifyCommand, roundID, resultBytes, "verify", "/dev/stdin")
 	results, output := r.runCommand(record.ResultsCommand, roundID, nil, "results", "--url", r.URL, "--round", roundID, "--format", "json")
@@ -34,7 +34,10 @@ func (r *Reader) runRoundCommands(roundID string, resultBytes []byte, totals api
 	altered := slices.Clone(resultBytes)
 	altered[rand.IntN(len(altered))] ^= 1 << rand.IntN(8)
 	verifyAltered, _ := r.runCommand(record.VerifyAlteredCommand, roundID, altered, "verify", "/dev/stdin")
-	return []record.Command{verify, results, verifyAltered}
+	// Without a summary, the input is empty and the command fails.
+	summary, _ := api.FetchBytes(r.URL + "/v1/rounds/" + roundID + "/summary")
+	verifySummary, _ := r.runCommand(record.VerifySummaryCommand, roundID, summary, "verify", "/dev/stdin")
+	return []record.Command{verify, results, verifyAltered, verifySummary}
 }
 
 // runSeriesCommands compares the series of all rounds up to the latest served one, which `kalcount

@@ -36,6 +36,7 @@ type Reader struct {
 	recordedTotal map[string]bool
 	// latestServed is the ID of the latest round whose result the collector has served.
 	latestServed string
+	isMetricsDue bool
 }
 
 // Run polls the collector until ctx ends. It then makes the final read, which also runs `kalcount
@@ -89,18 +90,6 @@ func (r *Reader) requestServedResult() {
 	}
 }
 
-func (r *Reader) readHealth() {
-	health := record.Health{Node: r.Node, Time: r.getTime()}
-	body, err := api.FetchBytes(r.URL + "/healthz")
-	if statusError, isStatus := errors.AsType[*api.StatusError](err); isStatus {
-		body = statusError.Body
-	} else if err != nil {
-		return
-	}
-	health.Body = string(body)
-	r.Writer.Append(record.Record{Healths: []record.Health{health}})
-}
-
 func (r *Reader) scanKeys() {
 	scan := record.KeyScan{Node: r.Node, Time: r.getTime()}
 	entries, err := os.ReadDir(r.KeyDirectory)
@@ -138,6 +127,11 @@ func (r *Reader) downloadResult(roundID string, isFinal bool) {
 	}
 	line := record.Record{Results: []record.Result{result}}
 	if isFinal {
+		csvBytes, err := api.FetchBytes(prefix + "/totals.csv")
+		if err != nil {
+			return
+		}
+		line.Results[0].CSVDigest = fmt.Sprintf("%x", sha256.Sum256(csvBytes))
 		line.Commands = r.runRoundCommands(roundID, resultBytes, totals)
 	}
 	r.Writer.Append(line)

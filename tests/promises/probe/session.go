@@ -143,6 +143,9 @@ func (s *session) sendTicks() {
 			lines = fmt.Appendf(lines, `["end",%d]`+"\n", s.lastClosed)
 		}
 	}
+	if s.isClosing && s.relay.EndsLastTick {
+		lines = fmt.Appendf(lines, `["end",%d]`+"\n", max(s.getOpenTick().number, s.lastClosed+1))
+	}
 	if s.isClosing {
 		lines, s.isGoodbyeSent = append(lines, `["goodbye"]`+"\n"...), true
 	}

@@ -28,6 +28,8 @@ type Relay struct {
 	// once it is closed, and keeps its ID when the clock steps. Otherwise a source writes a tick's events
 	// when the tick opens, so that a fault always finds an open tick.
 	HasReleasedSource bool
+	// EndsLastTick closes the last tick with `end`, so that the goodbye finds none open.
+	EndsLastTick bool
 	// GetClockOffset returns the error of the machine's wall clock in addition to any real step, unless it is nil.
 	GetClockOffset func() time.Duration
 }
@@ -150,19 +152,23 @@ func (s *Source) handleEvents() {
 	}
 	latest := s.sessions[len(s.sessions)-1]
 	open := latest.openTick(now.Add(offset).Unix())
-	entry := record.Tick{
-		Relay: record.FormatRelayName(s.relay.Index), Source: latest.id, Time: now, Tick: open.number,
-		Bin: int(now.Unix())%s.binsPerRelay*s.relay.RelayCount + s.relay.Index,
-	}
+	entry := record.Tick{Source: latest.id, Time: now, Tick: open.number}
 	if !s.lastEventTime.IsZero() {
 		entry.Interval = now.Sub(s.lastEventTime)
 	}
 	s.lastEventTime = now
+	open.lines = append(open.lines, generateEvents(s.relay, s.binsPerRelay, entry, s.writer)...)
+}
+
+// generateEvents returns the lines of the events of one second, and records them as entry.
+func generateEvents(relay Relay, binsPerRelay int, entry record.Tick, writer *record.Writer) (lines []byte) {
+	entry.Relay, entry.Bin = record.FormatRelayName(relay.Index), int(entry.Time.Unix())%binsPerRelay*relay.RelayCount+relay.Index
 	for range eventsPerTick {
 		// Random values keep a lost event from cancelling a repeated one.
 		value := record.Unit * (1 + mathrand.Int64N(1<<20))
 		entry.Sum += value
-		open.lines = record.AppendEvent(open.lines, record.TickStatistic, entry.Bin, value)
+		lines = record.AppendEvent(lines, record.TickStatistic, entry.Bin, value)
 	}
-	s.writer.Append(record.Record{Ticks: []record.Tick{entry}})
+	writer.Append(record.Record{Ticks: []record.Tick{entry}})
+	return lines
 }

@@ -5,10 +5,13 @@ import (
 	"strings"
 )
 
-const nodeSeparator = "-node-"
+const relayPrefix, nodeSeparator = "relay-", "-node-"
 
 // FormatRelayName returns the name of the relay with the given index.
-func FormatRelayName(index int) string { return fmt.Sprint("relay-", index) }
+func FormatRelayName(index int) string { return fmt.Sprint(relayPrefix, index) }
+
+// IsRelayName reports whether node names a relay.
+func IsRelayName(node string) bool { return strings.HasPrefix(node, relayPrefix) }
 
 // FormatNodeName returns the name of a collector's node. Node 0 has the collector's name.
 func FormatNodeName(collector string, index int) string {

@@ -64,6 +64,8 @@ type Tick struct {
 	Tick int64 `json:"tick"`
 	Bin  int   `json:"bin"`
 	Sum  int64 `json:"sum"`
+	// IsForwarded is set if `kalcount send` files the events and gets their acknowledgments.
+	IsForwarded bool `json:"is_forwarded,omitempty"`
 }
 
 // Acknowledgment is an ack or bye that newly covers FirstTick to LastTick. Time is after its receipt.
@@ -119,6 +121,10 @@ const (
 	CorruptResponseLengths Action = "corrupt_response_lengths"
 	// SlowLink delivers every byte, at a rate at which a report takes seconds.
 	SlowLink Action = "slow_link"
+	// DiskFull fails the node's writes. It may exit, and is then restarted.
+	DiskFull Action = "disk_full"
+	// Unlisted lasts from the zero time until `kalcount node add` has created the node, and that listens.
+	Unlisted Action = "unlisted"
 )
 
 // Fault lasts from before the action until the node is started or reconnected. A zero End means never.
@@ -147,6 +153,8 @@ type Result struct {
 	Digest       string      `json:"digest"`
 	TotalsDigest string      `json:"totals_digest"`
 	Totals       *api.Totals `json:"totals,omitempty"`
+	// CSVDigest is that of totals.csv, in the final read.
+	CSVDigest string `json:"csv_digest,omitempty"`
 }
 
 // Miss is an HTTP status other than 200 for a result that the same node has served before.
@@ -156,11 +164,21 @@ type Miss struct {
 	StatusCode int    `json:"status_code"`
 }
 
-// Health is one answer of a collector node's /healthz. Time is before the request.
+// The paths of a Health.
+const (
+	HealthPath  = "/healthz"
+	MetricsPath = "/metrics"
+)
+
+// Health is one answer of a collector's node on Path. Time is before the request.
 type Health struct {
 	Node string    `json:"node"`
 	Time time.Time `json:"time"`
-	Body string    `json:"body"`
+	Path string    `json:"path"`
+	// Problems holds their kinds.
+	Problems []string `json:"problems,omitempty"`
+	// MissingNodeCount is the number of its own collector's nodes that /metrics lists but does not count as reachable.
+	MissingNodeCount int `json:"missing_node_count,omitempty"`
 }
 
 // Status is the first line of one run of `kalcount status` on a relay. Time is before the run.
@@ -183,10 +201,11 @@ type Statement struct {
 }
 
 // The names of commands. SeriesCommand is `results --from --to`, and VerifyAlteredCommand is `verify`
-// on a result with one bit flipped.
+// on a result with one bit flipped. VerifySummaryCommand is `verify` on a summary.
 const (
 	VerifyCommand        = "verify"
 	VerifyAlteredCommand = "verify-altered"
+	VerifySummaryCommand = "verify-summary"
 	ResultsCommand       = "results"
 	SeriesCommand        = "series"
 )
