@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"bufio"
+	"fmt"
 	"net"
 	"os/exec"
 	"slices"

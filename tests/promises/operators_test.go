@@ -73,7 +73,7 @@ func startSecondProcess(node *harness.Node) error {
 	}
 	timer := time.AfterFunc(statusTimeout, func() { _ = command.Process.Kill() })
 	if err := command.Wait(); !timer.Stop() || err == nil {
-		return fmt.Errorf("a second process returned %v, expected a refusal within %s: %s", err, statusTimeout, &output)
+		return fmt.Errorf("a second process ended with %s, expected a refusal within %s: %s", command.ProcessState, statusTimeout, &output)
 	}
 	return nil
 }

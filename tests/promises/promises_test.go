@@ -156,7 +156,7 @@ func listUnmetExpectations(s scenario, report check.Report) (details []string) {
 			}
 		}
 	}
-	if s.keeperNodeCount > 1 && slices.ContainsFunc(s.faults, func(f fault) bool { return f.duration == permanent && clockOffsets[f.action] == 0 }) && report.RedundancyCheckCount == 0 {
+	if s.keeperNodeCount > 1 && slices.ContainsFunc(s.faults, func(f fault) bool { return f.duration == permanent && clockOffsets[f.action] == 0 }) && report.LostNodeCheckCount == 0 {
 		addDetail("no answer of /healthz or /metrics had to show a lost node")
 	}
 	return details

@@ -2,9 +2,10 @@ package promises
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
-	"strings"
 
+	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -142,15 +143,18 @@ func listPhaseScenarios() (scenarios []scenario) {
 // checkCollectorStatuses checks that `kalcount status` fails at each sibling of a destroyed node, and names that node.
 func (r *run) checkCollectorStatuses() {
 	for _, planned := range r.scenario.faults {
-		lost := r.network.FindNode(planned.node)
+		lost, kind := r.network.FindNode(planned.node), "redundancy_lost"
+		if slices.ContainsFunc(lost.Siblings, func(other *harness.Node) bool { return other != lost && other.GetProcessID() == 0 }) {
+			kind = "collector_unreachable"
+		}
 		for _, sibling := range lost.Siblings {
 			if planned.duration != permanent || lost.GetProcessID() != 0 || sibling.GetProcessID() == 0 {
 				continue
 			}
 			output, err := sibling.RunCommand("status")
-			expected := fmt.Sprintf("(redundancy_lost): %s node %d ", record.GetCollectorName(lost.Name), slices.Index(lost.Siblings, lost))
-			if err == nil || !strings.Contains(output, expected) {
-				r.writer.AppendFailure("redundancy", "kalcount status at %s returned %v, expected an error and %q in:\n%s", sibling.Name, err, expected, output)
+			expected := regexp.MustCompile(fmt.Sprintf(`\(%s\): (.*; )?%s node %d `, kind, record.GetCollectorName(lost.Name), slices.Index(lost.Siblings, lost)))
+			if err == nil || !expected.MatchString(output) {
+				r.writer.AppendFailure("redundancy", "kalcount status at %s: failed is %t, expected a failure and %q in:\n%s", sibling.Name, err != nil, expected, output)
 			}
 		}
 	}

@@ -20,8 +20,8 @@ type Report struct {
 	WrongTotalCount int
 	// LongestGap is the most time whose events a result lacks of one included relay.
 	LongestGap time.Duration
-	// RedundancyCheckCount is the number of answers of /healthz and /metrics that had to show a lost node.
-	RedundancyCheckCount int
+	// LostNodeCheckCount is the number of answers of /healthz and /metrics that had to show a lost node.
+	LostNodeCheckCount int
 	// UnavailableCount is the number of responses with status 503 for a result that was served before.
 	UnavailableCount int
 	// StatusCounts is the number of relay statuses compared with a result, by whether they said that the round will count.

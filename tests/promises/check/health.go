@@ -34,7 +34,7 @@ func (c *checker) checkRedundancy(health record.Health, from, to time.Time) {
 	siblings := c.Setup.ListNodes(record.GetCollectorName(health.Node))
 	upNodes := slices.DeleteFunc(slices.Clone(siblings), func(node string) bool { return c.nodeFaults.isDown(node, from, to) })
 	if len(upNodes) == len(siblings)-1 && c.nodeFaults.isFaultFree(from, to, upNodes...) {
-		c.report.RedundancyCheckCount++
+		c.report.LostNodeCheckCount++
 		if !isReported || (health.Path == record.MetricsPath && health.MissingNodeCount != 1) {
 			c.addHealthViolation("redundancy", health, "another of its collector's nodes has been down")
 		}
@@ -44,8 +44,11 @@ func (c *checker) checkRedundancy(health record.Health, from, to time.Time) {
 // checkOutageReported checks that a node reports collector_unreachable while another collector lacks a majority.
 func (c *checker) checkOutageReported(health record.Health, from, to time.Time) {
 	for _, collector := range c.collectors {
-		if collector != record.GetCollectorName(health.Node) && c.isMajorityDown(collector, from, to) && !slices.Contains(health.Problems, "collector_unreachable") {
-			c.addHealthViolation("outage-reported", health, collector+" has lacked a majority")
+		if collector != record.GetCollectorName(health.Node) && c.isMajorityDown(collector, from, to) {
+			c.report.LostNodeCheckCount++
+			if !slices.Contains(health.Problems, "collector_unreachable") {
+				c.addHealthViolation("outage-reported", health, collector+" has lacked a majority")
+			}
 		}
 	}
 }
