@@ -102,7 +102,7 @@ func TestOverflowingTickIsNeverClosed(t *testing.T) {
 		s.expectLines("EOF")
 		time.Sleep(reconnectInterval)
 		s.acceptHello(100, 100)
-		s.expectLines(`["tick",101]`, `["goodbye"]`)
+		s.expectLines(`["tick",101]`, `["goodbye",{"at_ms":100000}]`)
 		s.writeReply(tick.Bye{Counted: true})
 		s.expectError(<-closed, ErrDiscarded)
 		s.expectCounts(0, 0, 0, 3)

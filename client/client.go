@@ -115,7 +115,7 @@ func Open(socketPath string, options Options) (*Client, error) {
 		clock:        newClock(options.Now),
 		status:       Status{Reason: "the relay has not answered"},
 	}
-	c.streams = []*stream{newStream(c.clock.tick, options.Batch)}
+	c.streams = []*stream{newStream(c.clock.milliseconds, options.Batch)}
 	c.goroutines.Go(func() { c.runClock(ctx) })
 	c.goroutines.Go(func() { c.runSessions(ctx) })
 
@@ -172,6 +172,7 @@ func (c *Client) Close(ctx context.Context) error {
 		if !c.isForwarder() {
 			c.advanceClock()
 		}
+		c.markCovered(0)
 		c.stopCause = ErrClosed
 		c.getRecordingStream().finished = true
 		c.wakeWriter()

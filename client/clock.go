@@ -22,8 +22,8 @@ type clock struct {
 	// origin is the wall clock's time at uptime 0, as of its last step.
 	origin time.Time
 
-	// The last reading: its tick, the time since openedAt, and that time at the start of the tick.
-	tick               int64
+	// The last reading: its tick, its Unix milliseconds, the time since openedAt, and that time at the start of the tick.
+	tick, milliseconds int64
 	uptime, tickUptime time.Duration
 }
 
@@ -36,8 +36,8 @@ func newClock(readWallClock func() time.Time) clock {
 func (c *clock) getUptime() time.Duration { return time.Since(c.openedAt) }
 
 // update takes a reading. steadyTick is the tick that the wall clock would show had it not stepped since the last one,
-// and stepSize is zero if it has not.
-func (c *clock) update() (steadyTick int64, stepSize time.Duration) {
+// and step is zero if it has not.
+func (c *clock) update() (steadyTick int64, step time.Duration) {
 	var now time.Time
 	for isAtomic := false; !isAtomic; {
 		before := c.getUptime()
@@ -45,12 +45,18 @@ func (c *clock) update() (steadyTick int64, stepSize time.Duration) {
 		isAtomic = c.uptime-before <= maxReadDuration
 	}
 	c.tick, c.tickUptime = toTick(now), c.uptime-time.Duration(now.Nanosecond())
+	c.milliseconds = c.tick*1000 + int64(now.Nanosecond()/1e6)
 	steady := c.origin.Add(c.uptime)
 	if now.Sub(steady).Abs() < minClockStep {
 		return c.tick, 0
 	}
 	c.origin = now.Add(-c.uptime)
-	return toTick(steady), now.Sub(steady).Abs()
+	return toTick(steady), now.Sub(steady)
+}
+
+// computeTimeBefore returns the last reading without step, in Unix milliseconds of a valid tick.
+func (c *clock) computeTimeBefore(step time.Duration) int64 {
+	return min(max(c.milliseconds-step.Milliseconds(), 1), tick.MaxTick*1000)
 }
 
 // toTick returns the tick of now, limited so that its neighbors are valid ticks too.
@@ -61,10 +67,11 @@ func toTick(now time.Time) int64 {
 // advanceClock closes the ticks that have passed, in a stall too. After a clock step it replaces the stream, so that
 // skipped time is a gap and no tick stays ahead of the clock. The caller holds c.mutex.
 func (c *Client) advanceClock() {
-	steadyTick, stepSize := c.clock.update()
+	steadyTick, step := c.clock.update()
 	c.openTick(steadyTick)
-	if stepSize > 0 {
-		c.replaceStream(c.options.Batch, stepSize)
+	if step != 0 {
+		c.markCovered(step)
+		c.replaceStream(c.options.Batch, step)
 	}
 }
 

@@ -16,7 +16,7 @@ func TestClockStepEndsTheSourceAtItsOldTime(t *testing.T) {
 			s.sendEvent("a", 100)
 			s.clockOffset.Add(stepSeconds * int64(time.Second))
 			s.sendEvent("b", 100+stepSeconds)
-			if s.acceptGoodbye(100+stepSeconds, `["tick",100]`, "a") == firstSource {
+			if s.acceptGoodbye(100+stepSeconds, `["tick",100]`, "a", `["goodbye",{"at_ms":100500}]`) == firstSource {
 				s.Error("the source ID did not change")
 			}
 			time.Sleep(time.Second / 2)
@@ -31,10 +31,10 @@ func TestIdleSourceLeavesNoTickAheadAfterStepAndReturn(t *testing.T) {
 		time.Sleep(time.Second / 2)
 		s.clockOffset.Add(int64(24 * time.Hour))
 		time.Sleep(time.Second)
-		s.acceptGoodbye(86_501, `["tick",100]`, `["end",100]`, `["tick",101]`)
+		s.acceptGoodbye(86_501, `["tick",100]`, `["end",100]`, `["tick",101]`, `["goodbye",{"at_ms":101000}]`)
 		s.clockOffset.Add(int64(-24 * time.Hour))
 		time.Sleep(time.Second)
-		s.acceptGoodbye(102, `["tick",86501]`, `["end",86501]`, `["tick",86502]`)
+		s.acceptGoodbye(102, `["tick",86501]`, `["end",86501]`, `["tick",86502]`, `["goodbye",{"at_ms":86502000}]`)
 	})
 }
 
@@ -46,7 +46,7 @@ func TestSmallClockStepsAddUp(t *testing.T) {
 		s.expectLines(`["tick",100]`, `["end",100]`)
 		s.clockOffset.Add(int64(900 * time.Millisecond))
 		s.sendEvent("b", 102)
-		s.acceptGoodbye(102, `["tick",101]`, "a")
+		s.acceptGoodbye(102, `["tick",101]`, "a", `["goodbye",{"at_ms":100500}]`)
 	})
 }
 
@@ -70,10 +70,10 @@ func TestClockStepExpiresNoTick(t *testing.T) {
 		s.clockOffset.Add(int64(2 * DefaultRetention))
 		time.Sleep(time.Second)
 		s.startRelay()
-		s.stepMilliseconds = (2 * DefaultRetention).Milliseconds()
+		s.stepMilliseconds, s.steppedAt = (2 * DefaultRetention).Milliseconds(), 1_901_000
 		s.acceptHello(100, 99)
-		s.stepMilliseconds = 0
-		s.acceptGoodbye(1901, `["tick",100]`, "a", `["end",100]`, `["tick",101]`)
+		s.stepMilliseconds, s.steppedAt = 0, 0
+		s.acceptGoodbye(1901, `["tick",100]`, "a", `["end",100]`, `["tick",101]`, `["goodbye",{"at_ms":101000}]`)
 		s.writeReply(tick.Ack{Tick: 1900, Counted: true})
 		s.expectCounts(0, 1, 0, 0)
 	})

@@ -14,7 +14,7 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 		return false
 	}
 	s, previousUptime := c.getRecordingStream(), c.clock.uptime
-	steadyTick, stepSize := c.clock.update()
+	steadyTick, step := c.clock.update()
 	hasLagged = c.clock.uptime-previousUptime > c.options.MaxLag
 	if hasLagged {
 		c.loseTicks(steadyTick)
@@ -22,10 +22,10 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	} else if s.isBatch {
 		c.openTick(steadyTick)
 	}
-	if isBatch := s.isBatch || c.clock.uptime-c.lastHeartbeat > c.options.MaxLag; stepSize > 0 || isBatch != s.isBatch {
-		c.replaceStream(isBatch, stepSize)
+	if isBatch := s.isBatch || c.clock.uptime-c.lastHeartbeat > c.options.MaxLag; step != 0 || isBatch != s.isBatch {
+		c.replaceStream(isBatch, step)
 	}
-	if hasLagged && stepSize > 0 {
+	if hasLagged && step != 0 {
 		c.loseTicks(c.clock.tick) // The backlog goes in this tick.
 	}
 	return hasLagged
@@ -45,6 +45,7 @@ func (c *Client) RecordHeartbeat() {
 	if c.getRecordingStream().isBatch {
 		c.replaceStream(false, 0)
 	}
+	c.markCovered(0)
 }
 
 // ReportLoss declares that events of the current tick, or of an unacknowledged one, never reached Send.

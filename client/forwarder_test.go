@@ -25,14 +25,14 @@ func TestForwarderCoversOnlyTheTimeBetweenHeartbeats(t *testing.T) {
 		s.expectLines(`["tick",100]`, `["end",100]`)
 		s.client.RecordHeartbeat()
 		s.isBatch = false
-		s.acceptGoodbye(101, `["tick",101]`)
+		s.acceptGoodbye(101, `["tick",101]`, `["goodbye"]`)
 		s.forwardFor(2 * time.Second)
 		s.expectLines()
 		s.client.RecordHeartbeat()
 		s.sendEvent("a", 103)
 		s.forwardFor(2500 * time.Millisecond)
 		s.isBatch = true
-		s.acceptGoodbye(105, `["tick",101]`, `["end",102]`, `["tick",103]`, "a")
+		s.acceptGoodbye(105, `["tick",101]`, `["end",102]`, `["tick",103]`, "a", `["goodbye",{"at_ms":103000}]`)
 	})
 }
 

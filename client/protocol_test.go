@@ -23,7 +23,7 @@ func TestTicksCloseAtTheBoundary(t *testing.T) {
 		s.expectCounts(1, 2, 0, 0)
 
 		closed := s.startClose()
-		s.expectLines(`["tick",101]`, "c", `["goodbye"]`)
+		s.expectLines(`["tick",101]`, "c", `["goodbye",{"at_ms":101000}]`)
 		s.writeReply(tick.Bye{Counted: true})
 		s.expectError(<-closed, nil)
 		s.expectCounts(0, 3, 0, 0)
@@ -148,7 +148,7 @@ func TestCloseResendsGoodbyeAndReportsUncountedEvents(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.startRelay()
 		s.acceptHello(100, 99)
-		s.expectLines(`["tick",100]`, "a", `["goodbye"]`)
+		s.expectLines(`["tick",100]`, "a", `["goodbye",{"at_ms":100000}]`)
 		s.writeReply(tick.Bye{Reason: "no round"})
 		s.expectError(<-closed, ErrUncounted)
 		s.expectCounts(0, 0, 1, 0)

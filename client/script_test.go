@@ -22,12 +22,12 @@ type script struct {
 	client *Client
 	// isBatch is the expected Hello.Batch.
 	isBatch bool
-	// stepMilliseconds is that of the expected hello.
-	stepMilliseconds int64
-	isDown           atomic.Bool
-	clockOffset      atomic.Int64
-	dialCount        atomic.Int64
-	writeCount       atomic.Int64
+	// stepMilliseconds and steppedAt are those of the expected hello.
+	stepMilliseconds, steppedAt int64
+	isDown                      atomic.Bool
+	clockOffset                 atomic.Int64
+	dialCount                   atomic.Int64
+	writeCount                  atomic.Int64
 
 	mutex      sync.Mutex
 	connection net.Conn
@@ -127,7 +127,9 @@ func (s *script) expectHello(start, acknowledged int64) string {
 	lines := append([]string{""}, s.takeLines()...)
 	m, _ := tick.Parse([]byte(lines[len(lines)-1]))
 	hello, _ := m.(tick.Hello)
-	if hello != (tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true, Batch: s.isBatch, StepMilliseconds: s.stepMilliseconds}) {
+	expected := tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true, Batch: s.isBatch}
+	expected.StartMilliseconds, expected.StepMilliseconds, expected.SteppedAtMilliseconds = start*1000+hello.StartMilliseconds%1000, s.stepMilliseconds, s.steppedAt
+	if hello != expected {
 		s.Fatalf("last line is %#v, expected a hello with start %d and acknowledged %d", m, start, acknowledged)
 	}
 	return hello.Source
@@ -148,10 +150,10 @@ func (s *script) writeReply(m tick.Message) {
 	synctest.Wait()
 }
 
-// acceptGoodbye answers a goodbye that follows the expected lines, and returns the ID of the source that succeeds it at start.
+// acceptGoodbye answers a goodbye that is the last of the expected lines, and returns the ID of the source that succeeds it at start.
 func (s *script) acceptGoodbye(start int64, expected ...string) string {
 	s.Helper()
-	s.expectLines(append(expected, `["goodbye"]`)...)
+	s.expectLines(expected...)
 	s.writeReply(tick.Bye{Counted: true})
 	s.mutex.Lock()
 	s.lines = slices.DeleteFunc(s.lines, func(line string) bool { return line == "EOF" }) // It races with the hello.

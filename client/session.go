@@ -98,12 +98,15 @@ func (c *Client) runSession(ctx context.Context) error {
 		c.mutex.Unlock()
 		return ErrClosed
 	}
+	if c.stopCause == nil && !c.isForwarder() {
+		c.advanceClock() // The hello must report every step that the relay may have missed.
+	}
 	s := c.streams[0]
 	s.announced = true
 	current := &session{stream: s, cancel: cancel, next: s.released + 1}
 	c.session = current
 	hello := tick.Hello{Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch}
-	hello.StepMilliseconds = s.stepMilliseconds
+	hello.StartMilliseconds, hello.StepMilliseconds, hello.SteppedAtMilliseconds = s.startedAt, s.stepTotal, s.steppedAt
 	c.mutex.Unlock()
 
 	writerDone := make(chan struct{})
@@ -213,7 +216,7 @@ func (s *session) appendOutput(output []byte) []byte {
 			s.next, s.begun, s.offset = last+1, false, 0
 		case s.stream.finished:
 			s.saidGoodbye = true
-			return appendControl(output, tick.Goodbye{})
+			return appendControl(output, tick.Goodbye{AtMilliseconds: s.stream.coveredUntil})
 		default:
 			return output
 		}
@@ -223,7 +226,7 @@ func (s *session) appendOutput(output []byte) []byte {
 
 // appendControl appends a Begin, End or Goodbye line.
 func appendControl(output []byte, m tick.Message) []byte {
-	const maxLineBytes = 32
+	const maxLineBytes = 48
 	return tick.Append(growZeroing(output, maxLineBytes), m)
 }
 

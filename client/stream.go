@@ -25,12 +25,13 @@ type stream struct {
 	announced    bool     // a hello may have reached the relay
 	finished     bool     // goodbye follows the open tick
 	lastRejected tick.EventError
-	// stepMilliseconds is tick.Hello.StepMilliseconds.
-	stepMilliseconds int64
+	// These are the fields of tick.Hello and tick.Goodbye, in milliseconds.
+	startedAt, stepTotal, steppedAt, coveredUntil int64
 }
 
-func newStream(start int64, isBatch bool) *stream {
-	return &stream{source: rand.Text(), start: start, released: start - 1, open: start, isBatch: isBatch}
+func newStream(startedAt int64, isBatch bool) *stream {
+	start := startedAt / 1000
+	return &stream{source: rand.Text(), start: start, released: start - 1, open: start, isBatch: isBatch, startedAt: startedAt}
 }
 
 func (s *stream) getOpenBatch(created time.Duration, eventIndex int64) *batch {
@@ -66,13 +67,24 @@ func (c *Client) openTick(current int64) {
 	}
 }
 
+// markCovered records that the recording stream, unless it is a batch, covers the time up to the clock's last reading,
+// had the clock not made step.
+func (c *Client) markCovered(step time.Duration) {
+	if s := c.getRecordingStream(); !s.isBatch {
+		s.coveredUntil = c.clock.computeTimeBefore(step)
+	}
+}
+
 // replaceStream says goodbye after the open tick, and continues under a new source ID at the clock's last reading.
-func (c *Client) replaceStream(isBatch bool, stepSize time.Duration) {
+func (c *Client) replaceStream(isBatch bool, step time.Duration) {
 	for _, s := range c.streams {
-		s.stepMilliseconds += stepSize.Milliseconds()
+		if step != 0 {
+			s.stepTotal += step.Abs().Milliseconds()
+			s.steppedAt = max(s.steppedAt, c.clock.milliseconds, c.clock.computeTimeBefore(step))
+		}
 	}
 	c.getRecordingStream().finished = true
-	c.streams = append(c.streams, newStream(c.clock.tick, isBatch))
+	c.streams = append(c.streams, newStream(c.clock.milliseconds, isBatch))
 	c.wakeWriter()
 }
 

@@ -49,16 +49,19 @@ class Stream:
     def __init__(self) -> None:
         self.source_id = secrets.token_hex(16)
         self.clock_origin = read_clock_origin()
-        self.start = self.compute_tick()
+        self.started_at = self.compute_time()
+        self.start = int(self.started_at)
         self.open = self.start  # The tick of new events; earlier ticks are closed.
         self.released = self.start - 1  # The last acknowledged or discarded tick.
         self.ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
         self.is_finished = False  # A goodbye follows the open tick.
         self.step_seconds = 0.0  # The total size of the steps that have ended this stream and later ones.
+        self.stepped_at = 0.0  # The latest time that the clock showed before or after one of them.
+        self.closed_at = 0.0
 
-    def compute_tick(self) -> int:
-        """Return the current tick, had the clock not stepped since the stream began."""
-        return int(self.clock_origin + time.monotonic())
+    def compute_time(self) -> float:
+        """Return the current time, had the clock not stepped since the stream began."""
+        return self.clock_origin + time.monotonic()
 
 
 class Source:
@@ -95,6 +98,7 @@ class Source:
         if self._streams:
             self._advance_clock()
             self._streams[-1].is_finished = True
+            self._streams[-1].closed_at = time.time()
         self._closing.set()
         try:
             await asyncio.wait_for(self._task, timeout_seconds)
@@ -126,14 +130,16 @@ class Source:
             if step_seconds < MIN_STEP_SECONDS:
                 stream.open = max(stream.open, int(now))
             else:
-                stream.open = max(stream.open, stream.compute_tick())
+                stream.closed_at = stream.compute_time()
+                stream.open = max(stream.open, int(stream.closed_at))
                 stream.is_finished = True
                 for ended in self._streams:
                     ended.step_seconds += step_seconds
+                    ended.stepped_at = max(ended.stepped_at, time.time(), stream.closed_at)
                 self._streams.append(Stream())
         for stream in self._streams:
             # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
-            self._discard_ticks(stream, min(stream.compute_tick() - RETENTION_SECONDS, stream.open))
+            self._discard_ticks(stream, min(int(stream.compute_time()) - RETENTION_SECONDS, stream.open))
             while self._buffered_bytes > BUFFER_BYTES and stream.ticks:
                 self._discard_ticks(stream, next(iter(stream.ticks)))
 
@@ -164,10 +170,12 @@ class Source:
             "version": 1,
             "source": stream.source_id,
             "start": stream.start,
+            "start_ms": int(stream.started_at * 1000),
             "acknowledged": stream.released,
             "warnings": True,
             "batch": self._is_batch,
             "step_ms": int(stream.step_seconds * 1000),
+            "stepped_at_ms": int(stream.stepped_at * 1000),
         }
         writer.write(encode_line(["hello", hello]))
         writing: asyncio.Task[None] | None = None
@@ -221,7 +229,7 @@ class Source:
                 with contextlib.suppress(OSError):  # The reader reconnects.
                     await writer.drain()
             elif stream.is_finished:
-                writer.write(lines + encode_line(["goodbye"]))
+                writer.write(lines + encode_line(["goodbye", {"at_ms": int(stream.closed_at * 1000)}]))
                 return
             else:
                 with contextlib.suppress(asyncio.TimeoutError):

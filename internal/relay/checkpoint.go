@@ -20,9 +20,8 @@ const (
 type checkpointRecord struct {
 	Relay identity.PublicKey `cbor:"relay"`
 	// Time is the wall clock in Unix milliseconds.
-	Time int64 `cbor:"time"`
-	// Offset is the proven lead of Time over the collectors' time, and negative for a clock that is behind.
-	Offset time.Duration `cbor:"offset,omitempty"`
+	Time  int64       `cbor:"time"`
+	Clock clockRecord `cbor:"clock"`
 	// UncheckedTime is the total uptime of the latest runs that never heard the collectors' time.
 	UncheckedTime time.Duration `cbor:"unchecked_time,omitempty"`
 	Rounds        []roundRecord `cbor:"rounds"`
@@ -52,21 +51,14 @@ func (r *Relay) saveReport(round *roundState) {
 // writeCheckpoint saves a sealed round as its report, never as a vector that a later run could go on counting into.
 func (r *Relay) writeCheckpoint() error {
 	now := r.observeClock()
-	record := checkpointRecord{Relay: r.env.Key.Public(), Time: now.UnixMilli(), Sources: r.sources}
-	if record.Offset, _ = r.clock.computeOffset(0); r.clock.wall.Before(r.clock.earliest) {
-		record.Offset = -record.Offset
-	}
-	if r.clock.earliest.IsZero() {
+	record := checkpointRecord{Relay: r.env.Key.Public(), Time: now.UnixMilli(), Clock: r.clock.clockRecord, Sources: r.sources}
+	if !r.clock.isChecked {
 		record.UncheckedTime = r.clock.uncheckedTime + r.env.GetUptime()
 	}
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() {
 			r.saveReport(round)
 			continue
-		}
-		// The next run cannot tell whether the clock was corrected in between.
-		if !now.Before(round.ID.Time()) {
-			r.chargeOffset(round)
 		}
 		saved := roundRecord{Descriptor: round.Signed}
 		if round.masked.IsAllocated() && round.HasTicks {
@@ -88,6 +80,7 @@ func (r *Relay) writeCheckpoint() error {
 // restore loads sealed rounds first, then checkpointed ones, then mere descriptors: each takes precedence over
 // the next for the same round.
 func (r *Relay) restore() {
+	r.env.LoadOrExit(clockName, &r.clock.clockRecord)
 	r.observeClock()
 	schedule := r.loadSchedule()
 	r.updateChain()
@@ -111,6 +104,10 @@ func (r *Relay) restore() {
 // restoreRound returns nil for a round that the relay holds already or can no longer use.
 func (r *Relay) restoreRound(record *roundRecord) *roundState {
 	verified, err := protocol.VerifyDescriptor(r.chain, record.Descriptor)
+	// A successor may have taken over the round since. Its descriptor continues the round's chain of enrollments.
+	for length := len(r.chain) - 1; err != nil && length > 0; length-- {
+		verified, err = protocol.VerifyDescriptor(r.chain[:length], record.Descriptor)
+	}
 	if err != nil || !verified.IsCurrentVersion() {
 		r.env.Logger.Warn("dropping a stored round of another network file or of protocol 1", "error", err)
 		return nil
@@ -140,7 +137,7 @@ func (r *Relay) resume() {
 		return
 	}
 	now := r.env.Now()
-	r.sources, r.clock.uncheckedTime = record.Sources, record.UncheckedTime
+	r.sources, r.clock.clockRecord, r.clock.uncheckedTime = record.Sources, record.Clock, record.UncheckedTime
 	for _, source := range r.sources.Known {
 		// The source was connected, and can have run until now.
 		if source.EndedAt == 0 {
@@ -150,15 +147,12 @@ func (r *Relay) resume() {
 	for index := range record.Rounds {
 		r.resumeRound(&record.Rounds[index])
 	}
-	if step := now.Sub(time.UnixMilli(record.Time)); step < 0 {
-		r.chargeStep(now, step)
-	} else {
-		// The apparent downtime may be the correction of an offset that no reading will show. Only the ticks of the
-		// unchecked runs had that offset.
-		r.chargeRounds(time.UnixMilli(record.Time), min(step, record.UncheckedTime), (*clockError).raiseOffset)
+	if downtime := now.Sub(time.UnixMilli(record.Time)); downtime < 0 {
+		r.moveOffset(now, downtime)
+	} else if record.UncheckedTime > 0 {
+		// No reading will show an offset of the unchecked runs. Only their ticks can have had it.
+		r.addCorrection(correction{Through: record.Time, Size: min(downtime, record.UncheckedTime), IsSuspected: true})
 	}
-	// The sources filed their ticks by a clock with that offset until an unknown moment of the downtime.
-	r.chargeRounds(now.Add(max(record.Offset, 0)), record.Offset.Abs(), (*clockError).raiseOffset)
 	r.env.DeleteOrExit(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")
 }

@@ -211,12 +211,20 @@ func TestSourceKilledWithOpenTickAheadOfClockCostsItsRound(t *testing.T) {
 	f.requireCounts(noReport, 0)
 }
 
-func TestSlowReadingOfTheTimeIsRepeated(t *testing.T) {
+func TestHealthShowsAWrongClock(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.startDaemon()
 	f.stepClockAt(-9, 3*time.Second)
 	f.advanceTo(20)
 	f.requireHealth("synchronize the clock", node.ClockSkew)
+}
+
+func TestSlowReadingOfTheTimeIsRepeated(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	// Both clocks gain 3 s, so only a reading shows the offset.
+	f.advanceTo(-9)
+	f.clockOffset += 3 * time.Second
 	// The first reading leaves an offset from 0 to 3 s.
 	f.advanceTo(56)
 	f.tally.nodes[0].latency = 4 * time.Second

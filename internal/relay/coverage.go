@@ -12,9 +12,9 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// defaultGapMargin is subtracted from a round's gap if the measurement omits max_source_gap, so that a daemon that
-// stops for the least default, 2 s, has time to connect. A declared value has no margin. See journal/coverage.md.
-const defaultGapMargin = 250 * time.Millisecond
+// minDefaultGapLimit replaces a smaller default of max_source_gap in the comparison with a round's gap, so that a daemon
+// that stops for the least default, 2 s, has time to start. See journal/coverage.md.
+const minDefaultGapLimit = 2250 * time.Millisecond
 
 // SourceCountName is the state file with the most sources that have run at once. Deleting it resets that number,
 // also while the relay runs.
@@ -95,7 +95,7 @@ func (r *Relay) computeGap(round *roundState, now time.Time) (gap time.Duration)
 		from, missingCount = max(from, next.time), missingCount-next.change
 	}
 	if round.Measurement.Schedule.MaxSourceGap == 0 {
-		gap -= defaultGapMargin
+		gap -= max(minDefaultGapLimit-round.getAllowance(), 0)
 	}
 	return max(gap, 0)
 }
@@ -108,7 +108,7 @@ func (r *Relay) explainMissingTicks(round *roundState, now time.Time) string {
 			return fmt.Sprintf("a source disconnected without a goodbye, and its ticks after %s are missing", formatTick(source.Cursor))
 		}
 	}
-	if gap := r.computeGap(round, now); gap > round.getAllowance()-round.ClockError.computeSize() {
+	if r.computeSpareAllowance(round, now) < 0 {
 		return fmt.Sprintf("gaps between sources and clock errors exceed max_source_gap (%s); %s", round.getAllowance(), r.adviseOnSources())
 	}
 	return ""
@@ -135,12 +135,15 @@ func (r *Relay) adviseOnSources() string {
 	return "keep the relay daemon connected to the event socket or, to feed this relay by hand, set source_mode = \"batch\" in its config.toml"
 }
 
+func (r *Relay) hasWaitingSource(round *roundState) bool {
+	return slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.source != nil && round.overlaps(s.acknowledged+1, s.source.Cursor) })
+}
+
 // checkBlockedSources gives up a round whose missing ticks have kept a connected source waiting for its answer. Until a
 // source needs that answer, the absent one may still return.
 func (r *Relay) checkBlockedSources(round *roundState, alarm *node.Alarm) {
-	isWaiting := func(s *Session) bool { return s.source != nil && round.overlaps(s.acknowledged+1, s.source.Cursor) }
 	switch reason := r.explainMissingTicks(round, alarm.Now); {
-	case reason == "" || !slices.ContainsFunc(r.sessions, isWaiting):
+	case reason == "" || !r.hasWaitingSource(round):
 		round.blockedAt = time.Time{}
 	case round.blockedAt.Before(r.interruptedAt) || round.blockedAt.After(alarm.Now):
 		round.blockedAt = alarm.Now

@@ -36,6 +36,30 @@ func (f *fixture) replaceDaemon(d *daemon, from, until float64) *daemon {
 	return f.startDaemon()
 }
 
+// replaceDaemonInDowntime is replaceDaemon while the relay is stopped, for sources that state their times.
+func (f *fixture) replaceDaemonInDowntime(d *daemon, from, until float64) {
+	f.advanceTo(from)
+	f.stopRelay()
+	d.goodbye.AtMilliseconds = f.readClock().UnixMilli()
+	f.replaceDaemon(d, from, until).hello.StartMilliseconds = startTick*1000 + int64(until*1000)
+	f.advanceTo(until + 5)
+	f.startRelay()
+}
+
+func TestDefaultMaxSourceGapOfALongRoundHasNoMargin(t *testing.T) {
+	for until, isExpectedReported := range map[float64]bool{23.8: true, 24: false} {
+		f := newFixture(t, relay.ContinuousMode)
+		f.Measurement.Schedule.RoundDuration = 300 * time.Second
+		f.rounds[0] = f.SignRound(t, f.DraftDescriptor(t, roundID))
+		f.offerDescriptor(f.rounds[0].Signed)
+		f.replaceDaemon(f.startDaemon(), 20.9, until)
+		f.advanceTo(309)
+		if isReported := f.readReport(0).IsAllocated(); isReported != isExpectedReported {
+			t.Errorf("with a gap from 20.9 to %v s, isReported is %t, expected %t", until, isReported, isExpectedReported)
+		}
+	}
+}
+
 func TestDeclaredMaxSourceGapHasNoMargin(t *testing.T) {
 	for declared, expected := range map[time.Duration]int64{0: 58, 2 * time.Second: noReport} {
 		f := newFixture(t, relay.ContinuousMode)
@@ -86,6 +110,12 @@ func TestRoundNeedsCoverage(t *testing.T) {
 			f.advanceTo(22.9)
 			f.startRelay()
 		}, []int64{58, 60}},
+		"gap within the allowance while the relay is down, whose times the sources state": {func(f *fixture, d *daemon) {
+			f.replaceDaemonInDowntime(d, 20.1, 22.1)
+		}, []int64{58, 60}},
+		"the same beyond the allowance, in as many ticks": {func(f *fixture, d *daemon) {
+			f.replaceDaemonInDowntime(d, 20.1, 22.4)
+		}, []int64{noReport, 60}},
 		"reboot, and a restart before the relay is up": {func(f *fixture, d *daemon) {
 			f.advanceTo(20)
 			d.stop()

@@ -28,6 +28,7 @@ type daemon struct {
 	session     *relay.Session
 	// isDisconnected is set for a daemon that runs with a wrong socket path.
 	isDisconnected, isStopping, hasEnded bool
+	goodbye                              tick.Goodbye
 	replies                              []tick.Message
 }
 
@@ -74,7 +75,7 @@ func (d *daemon) advance() {
 		return
 	}
 	for d.next < d.open || d.next == d.open && d.isStopping {
-		text, ending := formatLine(tick.Begin(d.next))+strings.Repeat(streamEvent, d.eventCounts[d.next]), goodbye
+		text, ending := formatLine(tick.Begin(d.next))+strings.Repeat(streamEvent, d.eventCounts[d.next]), formatLine(d.goodbye)
 		if d.next++; d.next <= d.open {
 			for d.next < d.open && d.eventCounts[d.next] == 0 {
 				d.next++

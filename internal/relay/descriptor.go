@@ -60,7 +60,7 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 		if isSame || old.Phase.isSealed() || r.sources.hasReached(old.ID) && !verified.Supersedes(old.Round) {
 			return false
 		}
-		progress.Chain, progress.HasTicks, progress.ClockError = old.Chain, old.HasTicks, old.ClockError
+		progress.Chain, progress.HasTicks = old.Chain, old.HasTicks
 		r.dropRound(old)
 	} else if len(r.rounds) >= protocol.MaxHeldRoundCount {
 		r.dropRound(r.rounds[0])
@@ -69,8 +69,6 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 	if round.HasTicks || r.sources.hasReached(round.ID) {
 		r.giveUp(round, countsIncomplete, "revision %d of its descriptor arrived after its start", round.Revision)
 	}
-	r.chargeEarlierSteps(round)
-	r.checkClockError(round)
 	return true
 }
 

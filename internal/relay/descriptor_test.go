@@ -124,6 +124,22 @@ func TestRelayFollowsSuccessorWhoseDescriptorHasTheSameBody(t *testing.T) {
 	f.requireCounts(60, 60)
 }
 
+func TestRestartBeforeTheSuccessorsDescriptorKeepsTheChain(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.advanceTo(58)
+	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
+	f.tally.news.Successors = f.Chain[1:]
+	f.offerDescriptor(f.rounds[0].Signed)
+	if len(f.tally.chains[roundID+60]) == 0 {
+		t.Fatal("the relay has not enrolled under the predecessor's descriptor")
+	}
+	f.restartCleanly()
+	f.rounds[1] = f.SignRound(t, f.rounds[1].Descriptor)
+	f.offerDescriptor(f.rounds[1].Signed)
+	f.requireCounts(60, 60)
+}
+
 func TestRelayLimitsHeldRounds(t *testing.T) {
 	f := newFixture(t, relay.BatchMode)
 	descriptor := f.rounds[0].Descriptor

@@ -137,7 +137,7 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 			l.Leave(err)
 		} else if address == l.Address {
 			l.RecordAnswer(address)
-			r.recordCollectorTime(status.Time, sentAt, false)
+			r.recordCollectorTime(status.Time, sentAt, statusTimeTolerance)
 			r.applyStatus(l, status)
 		}
 	})

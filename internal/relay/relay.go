@@ -7,7 +7,6 @@
 package relay
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -90,14 +89,13 @@ func (r *Relay) Step() time.Time {
 		r.interruptedAt = alarm.Now
 	}
 	r.updateChain()
-	// A wall clock that may be ahead of the collectors' time must not make the relay forget its chains.
-	lead := max(r.clock.wall.Sub(cmp.Or(r.clock.earliest, r.clock.wall)), 0)
+	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains.
 	for _, round := range slices.Clone(r.rounds) {
-		if alarm.PollDeadline(round.Times.GetExpiryTime().Add(lead)) {
+		if alarm.PollDeadline(round.Times.GetExpiryTime().Add(max(r.clock.Offset, 0))) {
 			r.dropRound(round)
 		}
 	}
-	r.retractCursors(alarm.Now)
+	r.retractFutureTimes(alarm.Now)
 	r.checkOverlapReset()
 	r.updateLinks(alarm.Now)
 	for _, round := range r.rounds {

@@ -20,8 +20,9 @@ type roundProgress struct {
 	// Chain ends in the latest enrollment that this run, or the one whose checkpoint it resumed, has signed.
 	Chain protocol.Chain `cbor:"chain"`
 	// HasTicks is set once a source has closed or lost a tick of the round, empty or not.
-	HasTicks   bool       `cbor:"has_ticks"`
-	ClockError clockError `cbor:"clock_error"`
+	HasTicks bool `cbor:"has_ticks"`
+	// SourceLead is the most by which a source's ticks have run ahead of the wall clock. It adds to the clock error.
+	SourceLead time.Duration `cbor:"source_lead"`
 }
 
 // roundState is the relay's state for one round ID.
@@ -73,6 +74,9 @@ func (r *Relay) findRound(tick int64) *roundState {
 }
 
 func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
+	if proven, _ := r.computeClockError(round); round.HasTicks && proven > round.getAllowance() {
+		r.giveUp(round, countsIncomplete, "this machine's clock was wrong by more than max_source_gap (%s); keep it synchronized", round.getAllowance())
+	}
 	if round.Phase.isCounting() {
 		r.checkBlockedSources(round, alarm)
 	}
@@ -93,7 +97,8 @@ func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
 	hasSource := r.sources.countCovering() > 0 || r.options.SourceMode == BatchMode && r.sources.HasHadSource
 	// A checkpoint omits the vector of a round without ticks. In batch mode that round is still reported, as zero.
 	continuesChain := r.options.SourceMode == BatchMode && len(round.Chain) > 0
-	return round.HasTicks || continuesChain || alarm.PollDeadline(round.GetEnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
+	return round.HasTicks || continuesChain || r.hasWaitingSource(round) ||
+		alarm.PollDeadline(round.GetEnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
 }
 
 // pollSealTime reports whether the round has ended, is covered, and has passed a reading of the collectors' time.

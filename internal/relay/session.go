@@ -130,7 +130,7 @@ func (s *Session) handleControl(message tick.Message) {
 	hello, isHello := message.(tick.Hello)
 	begin, isBegin := message.(tick.Begin)
 	end, isEnd := message.(tick.End)
-	_, isGoodbye := message.(tick.Goodbye)
+	goodbye, isGoodbye := message.(tick.Goodbye)
 	switch isActive := s.source != nil && !s.isByeDue; {
 	case isHello && s.source == nil:
 		s.handleHello(hello)
@@ -139,7 +139,7 @@ func (s *Session) handleControl(message tick.Message) {
 	case isEnd && isActive && s.isTickOpen && int64(end) >= s.openTick:
 		s.endTick(int64(end))
 	case isGoodbye && isActive:
-		s.handleGoodbye()
+		s.handleGoodbye(goodbye)
 	default:
 		s.refuse(false, "control line %T is out of sequence: expected hello, then tick and end in turn, then goodbye", message)
 	}
@@ -170,9 +170,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 	if !source.HasSaidGoodbye {
 		source.EndedAt = 0
 	}
-	if size := time.Duration(min(hello.StepMilliseconds, tick.MaxTick)) * time.Millisecond; size > 0 {
-		r.chargeRounds(now, size, (*clockError).raiseOffset)
-	}
+	r.recordReportedSteps(hello, now)
 	r.skipTicks(source, hello.Acknowledged)
 	s.reply(r.buildWelcome(source, now))
 	r.env.Wake()
@@ -180,7 +178,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 
 func (s *Session) beginTick(first int64) {
 	r := s.relay
-	// The source repeats ticks that retractCursors has taken back, or goes on after its goodbye.
+	// The source repeats ticks that retractFutureTimes has taken back, or goes on after its goodbye.
 	if first > s.source.Cursor {
 		s.source.HasSaidGoodbye, s.source.EndedAt = false, 0
 	}
@@ -223,12 +221,12 @@ func (s *Session) discardTick() {
 	s.isTickOpen, s.lineIndex, s.round, s.classifier = false, 0, nil, nil
 }
 
-func (s *Session) handleGoodbye() {
+func (s *Session) handleGoodbye(goodbye tick.Goodbye) {
 	if s.isTickOpen {
 		s.endTick(s.openTick)
 	}
 	s.source.HasSaidGoodbye, s.isByeDue = true, true
-	s.source.EndedAt = cmp.Or(s.source.EndedAt, s.relay.env.Now().UnixMilli())
+	s.source.EndedAt = cmp.Or(goodbye.AtMilliseconds, s.source.EndedAt, s.relay.env.Now().UnixMilli())
 	s.relay.env.Wake()
 }
 

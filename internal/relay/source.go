@@ -9,8 +9,12 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-// maxSourceCount limits the sources that the relay remembers, each until its rounds are closed.
-const maxSourceCount = 16384
+const (
+	// maxSourceCount limits the sources that the relay remembers, each until its rounds are closed.
+	maxSourceCount = 16384
+	// syncTolerance is the most ticks by which the cursor of a source without a backlog trails the clock.
+	syncTolerance = 2
+)
 
 // sourceState is one run of a program that sends events. Every field is a time or a connection state.
 type sourceState struct {
@@ -18,13 +22,15 @@ type sourceState struct {
 	Start int64  `cbor:"start"`
 	// Cursor is the latest tick that has been applied or is known to be lost.
 	Cursor int64 `cbor:"cursor"`
+	// SyncedTick is the latest tick in which the relay has seen the source without a backlog.
+	SyncedTick int64 `cbor:"synced_tick"`
 	// LateThrough is the latest tick that arrived after its round was sealed.
 	LateThrough    int64 `cbor:"late_through"`
 	HasSaidGoodbye bool  `cbor:"has_said_goodbye"`
 	// IsBatch is set for a source that feeds a relay in continuous mode by hand. It covers no time.
 	IsBatch bool `cbor:"is_batch"`
-	// StartedAt is the time of the first hello if that came in tick Start and did not wait for the relay, or else the tick's start.
-	// EndedAt is that of the goodbye or, without one, of the latest disconnection. Both are Unix milliseconds.
+	// StartedAt and EndedAt are the Unix milliseconds that hello and goodbye state, or else those of their arrival. A late
+	// line that states no time covers its whole tick. Without a goodbye, EndedAt is the time of the latest disconnection.
 	StartedAt int64 `cbor:"started_at"`
 	EndedAt   int64 `cbor:"ended_at"`
 
@@ -106,9 +112,12 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 	if len(t.Known) >= maxSourceCount {
 		return nil, fmt.Errorf("the limit of %d sources in the open rounds is reached", maxSourceCount)
 	}
-	admitted := &sourceState{ID: hello.Source, Start: hello.Start, Cursor: hello.Start - 1, StartedAt: hello.Start * 1000}
+	r.recordOverlap(hello, now)
+	admitted := &sourceState{ID: hello.Source, Start: hello.Start, Cursor: hello.Start - 1, SyncedTick: hello.Acknowledged + 1, StartedAt: hello.Start * 1000}
 	admitted.IsBatch = hello.Batch && r.options.SourceMode == ContinuousMode
-	if now.Unix() == hello.Start && r.interruptedAt.Unix() < hello.Start {
+	if hello.StartMilliseconds/1000 == hello.Start {
+		admitted.StartedAt = hello.StartMilliseconds
+	} else if now.Unix() == hello.Start && r.interruptedAt.Unix() < hello.Start {
 		admitted.StartedAt = now.UnixMilli()
 	}
 	t.Known, t.HasHadSource = append(t.Known, admitted), true
@@ -128,10 +137,7 @@ func (r *Relay) skipTicks(source *sourceState, last int64) {
 	if last > source.Cursor {
 		r.giveUpTicks(source.Cursor+1, last, "are lost")
 		// A source that has discarded ticks up to the current one or beyond files that time under the next one.
-		if round := r.findRound(last + 1); round != nil {
-			round.ClockError.Lost += min(max(time.Unix(last+1, 0).Sub(r.env.Now()), 0), 2*round.getAllowance())
-			r.checkClockError(round)
-		}
+		r.recordLead(last+1, last+1, time.Unix(last+1, 0).Sub(r.env.Now()))
 		r.advanceCursor(source, last)
 	}
 }
@@ -145,9 +151,13 @@ func (r *Relay) giveUpTicks(first, last int64, cause string) {
 }
 
 // advanceCursor marks a source's ticks up to and including last as consumed. A tick that has not begun by the wall
-// clock shows that the source's clock is ahead, or that it was before a step.
+// clock shows that the source's clock was ahead at some time after SyncedTick.
 func (r *Relay) advanceCursor(source *sourceState, last int64) {
 	now := r.observeClock()
+	if first := min(source.SyncedTick, now.Unix()); last > now.Unix() {
+		// If the relay has missed that moment, the source may have filed events under its open tick since.
+		r.recordLead(max(first, source.Start), last+min(now.Unix()-first, 1), time.Unix(last, 0).Sub(time.Unix(first, 0)))
+	}
 	for _, round := range r.rounds {
 		if !round.overlaps(source.Cursor+1, last) {
 			continue
@@ -158,26 +168,8 @@ func (r *Relay) advanceCursor(source *sourceState, last int64) {
 		if last >= round.Times.End-1 {
 			r.env.Wake()
 		}
-		round.HasTicks, round.ClockError.Offset = true, max(round.ClockError.Offset, time.Unix(last, 0).Sub(now))
-		r.checkClockError(round)
+		round.HasTicks = true
 	}
 	source.Cursor = last
 	r.learnOverlap(now)
-}
-
-// retractCursors moves back what a clock that was ahead has left of the sources that are gone. It would otherwise cover,
-// or cost, every round until that time.
-func (r *Relay) retractCursors(now time.Time) {
-	r.sources.ForgottenThrough = min(r.sources.ForgottenThrough, now.Unix())
-	limit := now
-	if count := len(r.rounds); count > 0 {
-		limit = now.Add(r.rounds[count-1].getAllowance())
-	}
-	for _, source := range r.sources.Known {
-		source.EndedAt = min(source.EndedAt, now.UnixMilli())
-		if source.session == nil && source.Cursor > limit.Unix() {
-			r.giveUpTicks(now.Unix()+1, source.Cursor, "came ahead of their time")
-			source.Cursor = now.Unix()
-		}
-	}
 }

@@ -6,7 +6,7 @@ import "github.com/kalvane/kalcount/internal/codec"
 const uncountedTickName = "uncounted-tick"
 
 // saveUncountedTick records what neither an enrollment nor a gap would show to a run that follows a crash: that a batch
-// up to last was acknowledged outside the held rounds, or that a source may wait in tick last after a backward step.
+// up to last was acknowledged outside the held rounds.
 func (r *Relay) saveUncountedTick(last int64) {
 	if last <= r.uncountedTick {
 		return

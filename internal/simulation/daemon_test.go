@@ -42,9 +42,8 @@ type daemon struct {
 	sources []*source
 	// clockDifference is the wall clock minus the monotonic clock at the latest reading, plus a constant.
 	clockDifference time.Duration
-	// checkedConnection is the source's connection at that reading, or nil.
-	checkedConnection *connection
-	isGoClient        bool
+	// latestTick is the latest second that the clock has shown under the current ID.
+	latestTick int64
 	// reachableAt is when the daemon is pointed at the relay's socket.
 	reachableAt, stalledUntil time.Duration
 	// isHandling is false while a batch daemon waits for a relay that counts, and after any daemon's stop.
@@ -53,6 +52,7 @@ type daemon struct {
 }
 
 func (h *host) startDaemons() {
+	h.hasReleasedClients = h.simulator.drawChance(0.35)
 	for index := range h.daemons {
 		h.startDaemon(index, 0, nil)
 	}
@@ -71,7 +71,7 @@ func (h *host) startDaemon(index int, delay time.Duration, configure func(*daemo
 		}
 		d := &daemon{host: h, index: index, clockDifference: h.clockOffset + h.revertedTime, reachableAt: s.now, stalledUntil: s.now, isHandling: !h.identity.isBatch}
 		d.onExit = func() { h.startDaemon(index, s.drawDuration(0, 4*time.Second), nil) }
-		h.daemons[index], d.isGoClient = d, s.drawChance(0.5)
+		h.daemons[index] = d
 		if configure != nil {
 			configure(d)
 		}
@@ -96,8 +96,8 @@ func (d *daemon) scheduleBoundary() {
 	})
 }
 
-// advanceTick reads the clocks. After a forward step or a large backward step, the daemon continues under a new ID.
-// The Go client does so after every step, as the event protocol requires. Another client does so if no relay has seen the step.
+// advanceTick reads the clocks. The current client continues under a new ID after every step, and that of v0.1.0 only
+// after a backward one beyond maxWaitedStep.
 func (d *daemon) advanceTick() {
 	h, current := d.host, d.getSource()
 	if d.isStopping || h.simulator.now < d.stalledUntil {
@@ -105,20 +105,19 @@ func (d *daemon) advanceTick() {
 	}
 	now, difference := h.readClock().Unix(), h.clockOffset+h.revertedTime
 	step := difference - d.clockDifference
-	wasConnected := current.connection != nil && current.connection == d.checkedConnection
-	d.clockDifference, d.checkedConnection = difference, current.connection
-	if step > 0 || step < 0 && (d.isGoClient || !wasConnected) || now < current.getOpenTick().first-maxWaitedStep {
-		if d.isGoClient {
-			current.advanceTo(h.readClock().Add(-step).Unix())
-		}
-		for _, ended := range d.sources {
-			ended.stepSize += step.Abs()
-		}
-		current.sendGoodbye()
-		d.startSource()
-	} else {
+	d.clockDifference, d.latestTick = difference, max(d.latestTick, now)
+	if step == 0 || h.hasReleasedClients && now >= d.latestTick-maxWaitedStep {
 		current.advanceTo(now)
+		return
 	}
+	if !h.hasReleasedClients {
+		current.advanceTo(h.readClock().Add(-step).Unix())
+		for _, ended := range d.sources {
+			ended.stepSize, ended.steppedAt = ended.stepSize+step.Abs(), max(ended.steppedAt, h.readClock().Add(max(-step, 0)).UnixMilli())
+		}
+	}
+	current.sendGoodbye(h.readClock().Add(-step))
+	d.startSource()
 }
 
 // handleEvents runs once per second. It draws the events from eventRandom only, and sends once whatever it draws.
@@ -147,7 +146,9 @@ func (d *daemon) handleEvents() {
 		d.advanceTick()
 		event.source, event.tick = d.getSource(), d.getSource().getOpenTick()
 		event.tick.lines = append(event.tick.lines, lines...)
-		event.source.send(lines)
+		if !h.hasReleasedClients {
+			event.source.send(lines)
+		}
 	}
 }
 
@@ -176,7 +177,7 @@ func (d *daemon) stop() {
 	}
 	d.advanceTick()
 	d.beginExit()
-	d.getSource().sendGoodbye()
+	d.getSource().sendGoodbye(d.host.readClock())
 	if d.reachableAt == never {
 		d.kill()
 	} else if !d.host.identity.isBatch {

@@ -22,7 +22,7 @@ func (h *host) wipeDisk(downtime time.Duration) {
 // replaceDisk changes the disk of a stopped host.
 func (h *host) replaceDisk(image diskImage, effect effect) {
 	h.simulator.writeLog(h.name, "disk is replaced by %v", image.listNames(""))
-	h.disk.image = image
+	h.disk.image, h.isOffsetSeen = image, false
 	h.addInterval(effect, h.simulator.now, h.downUntil)
 }
 

@@ -49,6 +49,13 @@ type host struct {
 	areDaemonsRetired bool
 	// revertedUntil is the time of the latest revert to a memory snapshot.
 	revertedUntil time.Duration
+	// hasReleasedClients makes every daemon use the client of v0.1.0.
+	hasReleasedClients bool
+	// steppedAt is the time of the latest clock step, and stepWitness the process that sees it when it reads its clocks.
+	// isOffsetSeen is set once the relay has seen that step or has read the collectors' time.
+	steppedAt    time.Duration
+	stepWitness  *process
+	isOffsetSeen bool
 }
 
 func (s *simulator) addHost(name string, role role, key identity.PrivateKey, settings *node.Settings) *host {
@@ -125,16 +132,4 @@ func (h *host) pause(duration time.Duration) {
 	s.writeLog(h.name, "is paused")
 	h.pausedUntil = max(h.pausedUntil, s.now+duration)
 	h.addInterval(unavailable, s.now, h.pausedUntil)
-}
-
-// stepClock adds step to the host's wall clock, and takes it back after duration.
-func (h *host) stepClock(step, duration time.Duration) {
-	s := h.simulator
-	apply := func(step time.Duration) {
-		s.writeLog(h.name, "clock steps by %s", step)
-		h.clockOffset += step
-	}
-	apply(step)
-	s.runAfter(duration, func() { apply(-step) })
-	h.addClockInterval(step, duration)
 }

@@ -29,8 +29,10 @@ type mutation struct {
 var mutations = []mutation{
 	{"coverage ignores gaps", "relays", "", "exact", "relay/coverage.go", "return max(gap, 0)", "return 0"},
 	{"coverage forgets the number of sources", "relays", "daemon", "exact", "relay/coverage.go", "r.options.SourceCount, r.overlap.sourceCount, 1", "r.options.SourceCount, 1"},
-	{"coverage ignores clock steps", "relays", "clock", "exact", "relay/clock.go", "max(e.StepTotal, e.Offset, e.Lead+e.Lag)", "e.Offset"},
-	{"coverage ignores the collectors' time", "relays", "clock|snapshot", "exact", "relay/clock.go", "max(e.StepTotal, e.Offset, e.Lead+e.Lag)", "e.StepTotal"},
+	{"coverage ignores clock steps", "relays", "clock", "exact", "relay/clock.go", "step.Abs() >= minClockStep", "false"},
+	{"coverage ignores the collectors' time", "relays", "clock|snapshot", "exact", "relay/clock.go", "change.Abs() > tolerance", "false"},
+	{"coverage ignores corrections", "relays", "clock", "exact", "relay/clock.go", "proven += entry.Size", ""},
+	{"coverage ignores reported steps", "relays", "clock", "exact", "relay/sourceclock.go", "reported.Size > 0 &&", "false &&"},
 	{"relay counts a replayed tick", "relays", "", "exact", "relay/session.go", "s.openTick > s.source.Cursor &&", ""},
 
 	{"fencing lets the last chain win", "relays", "", "exact", "protocol/chain.go", "return c, false", "return offered, true"},

@@ -5,19 +5,18 @@ import (
 	"time"
 )
 
-var relayFaults = []fault{
+var relayFaults = append([]fault{
 	newRelayFault("relay crash", nil, func(h *host) { h.stop(h.simulator.drawOutage(), false) }),
 	newRelayFault("relay clean restart", nil, func(h *host) { h.stop(h.simulator.drawOutage(), true) }),
 	newRelayFault("relay crash at a write", nil, func(h *host) { h.scheduleDiskFault(&h.disk.crashCountdown, 3) }),
 	newRelayFault("relay storage error", nil, func(h *host) { h.scheduleDiskFault(&h.disk.errorCountdown, 3) }),
 	newRelayFault("relay pause", nil, func(h *host) { h.pause(h.simulator.drawOutage()) }),
 	newRelayFault("relay partition", nil, func(h *host) { h.isolate(h.simulator.drawOutage()) }),
-	newRelayFault("relay clock step", nil, func(h *host) { h.stepClock(h.simulator.drawClockStep(), h.simulator.drawClockFaultDuration()) }),
 	newRelayFault("relay reboot", isContinuous, func(h *host) { h.reboot(0) }),
 	newRelayFault("relay reboot with a clock step", isContinuous, func(h *host) { h.reboot(h.simulator.drawClockStep()) }),
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
 	newRelayFault("relay crash after a late enrollment", isContinuous, (*host).crashAfterLateEnrollment),
-	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
+	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil && h.hasClockWitness() }, (*host).revertMemory),
 	newRelayFault("relay disk wipe", canLoseDisk, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
 	newRelayFault("relay old disk", canLoseDisk, (*host).revertState),
 	newRelayFault("relay corrupt disk", canLoseDisk, (*host).corruptFile),
@@ -34,7 +33,7 @@ var relayFaults = []fault{
 		d.host.identity.reservedUntil = never
 		d.kill()
 	}),
-}
+}, relayClockFaults...)
 
 // copyFaults need a tally that both machines can reach, because the only evidence of the second is its notice.
 var copyFaults = []fault{newRelayFault("relay copy with traffic", canRunCopy, (*host).runCopy)}

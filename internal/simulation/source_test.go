@@ -20,7 +20,8 @@ type recordedTick struct {
 	isCounted bool
 }
 
-// source is one ID of a daemon. It follows the rules of docs/event-protocol.md.
+// source is one ID of a daemon. It follows docs/event-protocol.md, or its version of v0.1.0: then it states no times, and
+// writes a tick only once it is closed.
 type source struct {
 	daemon              *daemon
 	name                string
@@ -30,6 +31,9 @@ type source struct {
 	connection             *connection
 	isStopping, hasStopped bool
 	stepSize               time.Duration
+	// startedAt and steppedAt are the Unix milliseconds of the hello.
+	startedAt, steppedAt int64
+	goodbye              tick.Goodbye
 	// reads lists each second in which a relay has read from the welcomed source.
 	reads []sourceRead
 }
@@ -55,7 +59,10 @@ func (d *daemon) startSource() {
 	s, start := d.host.simulator, d.host.readClock().Unix()
 	s.sourceCount++
 	src := &source{daemon: d, name: fmt.Sprint("source-", s.sourceCount), start: start, acknowledged: start - 1}
-	d.sources = append(d.sources, src)
+	if !d.host.hasReleasedClients {
+		src.startedAt = d.host.readClock().UnixMilli()
+	}
+	d.sources, d.latestTick = append(d.sources, src), start
 	src.writeLog("starts at tick %s", convertTick(start))
 	src.openTick(start)
 	src.connect()
@@ -71,13 +78,24 @@ func (s *source) getOpenTick() *recordedTick { return s.ticks[len(s.ticks)-1] }
 
 func (s *source) openTick(first int64) {
 	s.ticks = append(s.ticks, &recordedTick{first: first, last: first})
-	s.send(tick.Append(nil, tick.Begin(first)))
+	if !s.daemon.host.hasReleasedClients {
+		s.send(tick.Append(nil, tick.Begin(first)))
+	}
+}
+
+// closeTick sends the line that closes the open tick, after whatever of the tick the client has held back.
+func (s *source) closeTick(line tick.Message) {
+	var data []byte
+	if open := s.getOpenTick(); s.daemon.host.hasReleasedClients {
+		data = append(tick.Append(nil, tick.Begin(open.first)), open.lines...)
+	}
+	s.send(tick.Append(data, line))
 }
 
 func (s *source) advanceTo(next int64) {
 	if open := s.getOpenTick(); next > open.first && !s.isStopping {
 		open.last = next - 1
-		s.send(tick.Append(nil, tick.End(open.last)))
+		s.closeTick(tick.End(open.last))
 		s.openTick(next)
 	}
 }
@@ -93,39 +111,46 @@ func (s *source) connect() {
 	index := slices.Index(d.sources, s)
 	switch p, now := d.host.process, d.host.simulator.now; {
 	case s.hasStopped || s.connection != nil:
-	case d.isGoClient && index > 0 && !d.sources[index-1].hasStopped:
+	case index > 0 && !d.sources[index-1].hasStopped:
 		// The end of the preceding source connects this one.
 	case p == nil || now < d.reachableAt || now < d.stalledUntil:
 		d.host.simulator.runAfter(reconnectInterval, s.connect)
 	default:
+		d.advanceTick()
 		s.connection = &connection{source: s, process: p}
 		p.connections = append(p.connections, s.connection)
-		hello := tick.Hello{Version: tick.Version, Source: s.name, Start: s.start, Acknowledged: s.acknowledged, Batch: d.host.identity.isBatch}
-		hello.StepMilliseconds = s.stepSize.Milliseconds()
+		hello := tick.Hello{Version: tick.Version, Source: s.name, Start: s.start, Acknowledged: s.acknowledged}
+		hello.Batch = d.host.identity.isBatch && !d.host.hasReleasedClients
+		hello.StartMilliseconds, hello.StepMilliseconds, hello.SteppedAtMilliseconds = s.startedAt, s.stepSize.Milliseconds(), s.steppedAt
 		s.connection.write(tick.Append(nil, hello))
 	}
 }
 
-func (s *source) handleWelcome(welcome tick.Welcome) {
-	s.writeLog("is welcomed: next %s, counting %t %s", convertTick(welcome.Next), welcome.Counting, welcome.Reason)
-	s.connection.isWelcomed = true
-	var data []byte
+// encodeBacklog returns the lines of the unacknowledged ticks.
+func (s *source) encodeBacklog() (data []byte) {
+	open := s.getOpenTick()
 	for _, recorded := range s.ticks {
-		if recorded.last <= s.acknowledged {
+		if recorded.last <= s.acknowledged || recorded == open && s.daemon.host.hasReleasedClients && !s.isStopping {
 			continue
 		}
 		data = tick.Append(data, tick.Begin(max(recorded.first, s.acknowledged+1)))
 		if recorded.first > s.acknowledged {
 			data = append(data, recorded.lines...)
 		}
-		if recorded != s.getOpenTick() {
+		if recorded != open {
 			data = tick.Append(data, tick.End(recorded.last))
 		}
 	}
 	if s.isStopping {
-		data = tick.Append(data, tick.Goodbye{})
+		data = tick.Append(data, s.goodbye)
 	}
-	s.send(data)
+	return data
+}
+
+func (s *source) handleWelcome(welcome tick.Welcome) {
+	s.writeLog("is welcomed: next %s, counting %t %s", convertTick(welcome.Next), welcome.Counting, welcome.Reason)
+	s.connection.isWelcomed = true
+	s.send(s.encodeBacklog())
 	s.daemon.advanceTick()
 	s.advanceTo(welcome.Next)
 	s.daemon.handleWelcome(s.connection, welcome)
@@ -161,11 +186,14 @@ func (s *source) handleReply(message tick.Message) {
 	}
 }
 
-func (s *source) sendGoodbye() {
+func (s *source) sendGoodbye(at time.Time) {
 	if !s.isStopping {
+		if !s.daemon.host.hasReleasedClients {
+			s.goodbye.AtMilliseconds = at.UnixMilli()
+		}
 		s.writeLog("says goodbye in tick %s", convertTick(s.getOpenTick().first))
 		s.isStopping = true
-		s.send(tick.Append(nil, tick.Goodbye{}))
+		s.closeTick(s.goodbye)
 	}
 }
 

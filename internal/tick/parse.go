@@ -2,12 +2,16 @@ package tick
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"strconv"
 )
+
+// maxMilliseconds is the last millisecond of MaxTick.
+const maxMilliseconds = MaxTick*1000 + 999
 
 // Parse decodes one control line, with or without its newline. It accepts JSON whitespace and
 // ignores unknown object fields. Its errors never quote the line, which could hold an event.
@@ -66,7 +70,9 @@ func parseJSON(line []byte) (Message, error) {
 	case "refused":
 		m, err = decodeArgument(arguments, Refused{})
 	case "goodbye":
-		m, err = Goodbye{}, checkArgumentCount(arguments, 0)
+		if m = (Goodbye{}); len(arguments) > 0 {
+			m, err = decodeArgument(arguments, Goodbye{})
+		}
 	default:
 		return nil, errors.New("control line has an unknown message name")
 	}
@@ -76,17 +82,10 @@ func parseJSON(line []byte) (Message, error) {
 	return m, nil
 }
 
-func checkArgumentCount(arguments []json.RawMessage, expected int) error {
-	if len(arguments) != expected {
-		return fmt.Errorf("argument count is %d, expected %d", len(arguments), expected)
-	}
-	return nil
-}
-
 // decodeArgument decodes the only element of arguments over the initial value m.
 func decodeArgument[M Message](arguments []json.RawMessage, m M) (Message, error) {
-	if err := checkArgumentCount(arguments, 1); err != nil {
-		return nil, err
+	if len(arguments) != 1 {
+		return nil, fmt.Errorf("argument count is %d, expected 1", len(arguments))
 	}
 	if string(arguments[0]) == "null" || json.Unmarshal(arguments[0], &m) != nil {
 		return nil, errors.New("the argument or one of its fields has the wrong JSON type")
@@ -100,10 +99,12 @@ func validate(m Message) error {
 		if len(m.Source) == 0 || len(m.Source) > MaxSourceBytes {
 			return fmt.Errorf("source has %d bytes, expected 1 to %d", len(m.Source), MaxSourceBytes)
 		}
-		if err := checkRange("start", m.Start, MaxTick); err != nil {
-			return err
-		}
-		return checkRange("acknowledged", m.Acknowledged, MaxTick)
+		return cmp.Or(
+			checkRange("start", m.Start, MaxTick), checkRange("acknowledged", m.Acknowledged, MaxTick),
+			checkRange("start_ms", m.StartMilliseconds, maxMilliseconds), checkRange("stepped_at_ms", m.SteppedAtMilliseconds, maxMilliseconds),
+		)
+	case Goodbye:
+		return checkRange("at_ms", m.AtMilliseconds, maxMilliseconds)
 	case Welcome:
 		return checkRange("next", m.Next, MaxTick)
 	case Begin:

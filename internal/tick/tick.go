@@ -32,6 +32,8 @@ type Hello struct {
 	Source string `json:"source"`
 	// Start is the source's first tick.
 	Start int64 `json:"start"`
+	// StartMilliseconds is the Unix time, within tick Start, from which the source covers time. Zero leaves it to the relay.
+	StartMilliseconds int64 `json:"start_ms,omitempty"`
 	// Acknowledged is the last tick that the source can no longer send, because it was
 	// acknowledged or discarded. It is Start-1 at first.
 	Acknowledged int64 `json:"acknowledged"`
@@ -43,6 +45,8 @@ type Hello struct {
 	// StepMilliseconds is the total size of the clock steps that have ended this ID and its successors. It tells a relay
 	// of the steps in its downtime.
 	StepMilliseconds int64 `json:"step_ms,omitempty"`
+	// SteppedAtMilliseconds is the latest Unix time that the clock showed before or after one of those steps. Zero means now.
+	SteppedAtMilliseconds int64 `json:"stepped_at_ms,omitempty"`
 }
 
 // Welcome is the relay's answer to Hello.
@@ -64,7 +68,10 @@ type Begin int64
 type End int64
 
 // Goodbye closes the open tick, if any, and ends the source, which covers no later time.
-type Goodbye struct{}
+type Goodbye struct {
+	// AtMilliseconds is the Unix time until which the source has covered time. Zero leaves it to the relay.
+	AtMilliseconds int64 `json:"at_ms"`
+}
 
 // Ack acknowledges every tick up to and including Tick.
 type Ack struct {
@@ -123,7 +130,13 @@ func (m Bye) appendLine(buffer []byte) []byte        { return appendObject(buffe
 func (m EventError) appendLine(buffer []byte) []byte { return appendObject(buffer, "error", m) }
 func (m Warning) appendLine(buffer []byte) []byte    { return appendObject(buffer, "warning", m) }
 func (m Refused) appendLine(buffer []byte) []byte    { return appendObject(buffer, "refused", m) }
-func (Goodbye) appendLine(buffer []byte) []byte      { return append(buffer, `["goodbye"]`...) }
+
+func (m Goodbye) appendLine(buffer []byte) []byte {
+	if m.AtMilliseconds == 0 {
+		return append(buffer, `["goodbye"]`...)
+	}
+	return appendObject(buffer, "goodbye", m)
+}
 
 func (m Begin) appendLine(buffer []byte) []byte {
 	return appendTick(buffer, beginPrefix, int64(m), "]")

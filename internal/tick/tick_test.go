@@ -7,11 +7,11 @@ import (
 )
 
 var encodings = map[string]Message{
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9}]`:                 Hello{Version, "a", 10, 9, false, false, 0},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"warnings":true}]`: Hello{Version, "a", 10, 9, true, false, 0},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9}]`:                 Hello{Version: Version, Source: "a", Start: 10, Acknowledged: 9},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"warnings":true}]`: Hello{Version, "a", 10, 0, 9, true, false, 0, 0},
 	`["welcome",{"next":10,"counting":true,"reason":""}]`:                              Welcome{10, true, "", false},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"batch":true}]`:    Hello{Version, "a", 10, 9, false, true, 0},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"step_ms":7000}]`:  Hello{Version, "a", 10, 9, false, false, 7000},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"batch":true}]`:    Hello{Version, "a", 10, 0, 9, false, true, 0, 0},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"step_ms":7000}]`:  Hello{Version, "a", 10, 0, 9, false, false, 7000, 0},
 	`["welcome",{"next":10,"counting":false,"reason":"r","needs_source":true}]`:        Welcome{10, false, "r", true},
 	`["tick",0]`:            Begin(0),
 	`["tick",1800000000]`:   Begin(1800000000),
@@ -23,6 +23,9 @@ var encodings = map[string]Message{
 	`["error",{"tick":10,"line":0,"cause":"c"}]`:          EventError{10, 0, "c"},
 	`["warning",{"tick":10,"line":0,"cause":"c"}]`:        Warning{10, 0, "c"},
 	`["refused",{"cause":"c","retry":true}]`:              Refused{"c", true},
+
+	`["hello",{"version":1,"source":"a","start":1,"start_ms":1250,"acknowledged":0,"stepped_at_ms":9000}]`: Hello{Version, "a", 1, 1250, 0, false, false, 0, 9000},
+	`["goodbye",{"at_ms":10250}]`: Goodbye{10250},
 }
 
 func TestEncodings(t *testing.T) {
@@ -49,7 +52,9 @@ func TestParseRejectsInvalidLines(t *testing.T) {
 		`["tick",1]x`:               "not a JSON array",
 		`["192.0.2.7"]`:             "unknown message name",
 		`["tick"]`:                  "argument count is 0",
-		`["goodbye",1]`:             "argument count is 1",
+		`["goodbye",{},1]`:          "argument count is 2",
+		`["goodbye",1]`:             "wrong JSON type",
+		`["goodbye",{"at_ms":-1}]`:  "at_ms is missing or outside",
 		`["tick",1.5]`:              "wrong JSON type",
 		`["tick","192.0.2.7"]`:      "wrong JSON type",
 		`["bye",null]`:              "wrong JSON type",

@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// maxWaitedStep is the largest backward step, in ticks, after which a source that reports no steps keeps its ID.
+const maxWaitedStep = 60
+
+// recordReportedSteps takes from a hello what the source knows of the time in which the relay was down or paused. A source
+// does not know the offset, so a step counts as a correction in full. Each ID that the steps have ended repeats them.
+func (r *Relay) recordReportedSteps(hello tick.Hello, now time.Time) {
+	c := &r.clock
+	for index, entry := range c.Corrections {
+		if entry.IsSuspected {
+			uncovered := time.UnixMilli(max(hello.Start*1000, hello.StartMilliseconds)).Sub(time.UnixMilli(entry.Through))
+			c.Corrections[index].Size = min(entry.Size, max(uncovered, 0))
+		}
+	}
+	reported := correction{
+		Through: c.computeLatestTime(time.UnixMilli(cmp.Or(hello.SteppedAtMilliseconds, now.UnixMilli()))),
+		Size:    time.Duration(min(hello.StepMilliseconds, maxCorrectionSize.Milliseconds())) * time.Millisecond,
+	}
+	isRecorded := func(entry correction) bool { return entry.Through == reported.Through && entry.Size >= reported.Size }
+	if reported.Size > 0 && !slices.ContainsFunc(c.Corrections, isRecorded) {
+		r.addCorrection(reported)
+		r.saveClock()
+	}
+}
+
+// recordOverlap takes a new ID that begins before the end of an ID that has said goodbye for a backward step, unless it
+// can be another daemon's. The clock may have stepped forward again at any time since.
+func (r *Relay) recordOverlap(hello tick.Hello, now time.Time) {
+	for _, ended := range r.sources.Known {
+		overlap := ended.Cursor - hello.Acknowledged - 1
+		if !ended.HasSaidGoodbye || ended.IsBatch || hello.Batch || overlap <= 1 {
+			continue
+		}
+		isSurplus := r.options.SourceMode == ContinuousMode && r.computeRequiredSourceCount() <= r.sources.countSources(func(s *sourceState) bool {
+			return !s.IsBatch && s.Start < ended.Cursor && (!s.HasSaidGoodbye || s.Cursor >= ended.Cursor)
+		})
+		known, _ := r.clock.computeError((ended.Cursor - syncTolerance) * 1000)
+		if size := time.Unix(ended.Cursor, 0).Sub(time.Unix(hello.Acknowledged+2, 0)); (isSurplus || overlap > maxWaitedStep) && size > known {
+			r.addCorrection(correction{Through: r.clock.computeLatestTime(now), Size: size - known})
+			r.saveClock()
+		}
+	}
+}
+
+// recordLead charges the rounds of the ticks from first to last with a source's lead over the wall clock.
+func (r *Relay) recordLead(first, last int64, lead time.Duration) {
+	for _, round := range r.rounds {
+		if round.overlaps(first, last) {
+			round.SourceLead = max(round.SourceLead, min(lead, maxCorrectionSize))
+			r.env.Wake()
+		}
+	}
+}
+
+// retractFutureTimes moves back what a clock that was ahead has left: the cursors of the sources that are gone and, once
+// the sources show that none files under a later tick, the corrections. Either would cost every round until that time.
+func (r *Relay) retractFutureTimes(now time.Time) {
+	r.sources.ForgottenThrough = min(r.sources.ForgottenThrough, now.Unix())
+	cursorLimit, correctionLimit, missingCount := now, r.clock.computeLatestTime(now), r.computeRequiredSourceCount()
+	if count := len(r.rounds); count > 0 {
+		cursorLimit = now.Add(r.rounds[count-1].getAllowance())
+	}
+	for _, source := range r.sources.Known {
+		source.EndedAt = min(source.EndedAt, now.UnixMilli())
+		if source.session == nil && source.Cursor > cursorLimit.Unix() {
+			r.giveUpTicks(max(now.Unix()+1, source.Start), source.Cursor, "came ahead of their time")
+			source.Cursor = now.Unix()
+		}
+		if source.isLive() && source.Cursor >= now.Unix()-syncTolerance {
+			source.SyncedTick, missingCount = now.Unix(), missingCount-1
+		}
+		correctionLimit = max(correctionLimit, source.computeLastTick()*1000)
+	}
+	isAhead := func(entry correction) bool { return entry.Through > correctionLimit }
+	if (missingCount <= 0 || r.options.SourceMode == BatchMode) && slices.ContainsFunc(r.clock.Corrections, isAhead) {
+		for index, entry := range r.clock.Corrections {
+			r.clock.Corrections[index].Through = min(entry.Through, correctionLimit)
+		}
+		r.saveClock()
+	}
+}

@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// deferredStepInterval is the time after which a deferred clock step is tried again.
+const deferredStepInterval = 100 * time.Millisecond
+
+var relayClockFaults = []fault{
+	newRelayFault("relay clock step", nil, func(h *host) { h.stepClock(h.simulator.drawClockStep(), h.simulator.drawClockFaultDuration()) }),
+	newRelayFault("relay clock steps in a row", nil, func(h *host) { h.scheduleClockSteps(h.simulator.drawClockFaultDuration()) }),
+	newRelayFault("relay clock steps around a clean restart", nil, func(h *host) { h.stepAroundOutage(func(d time.Duration) { h.stop(d, true) }) }),
+	newRelayFault("relay clock steps around a crash", nil, func(h *host) { h.stepAroundOutage(func(d time.Duration) { h.stop(d, false) }) }),
+	newRelayFault("relay clock steps around a pause", nil, func(h *host) { h.stepAroundOutage(h.pause) }),
+	newRelayFault("relay clock steps around a partition", nil, func(h *host) { h.stepAroundOutage(h.isolate) }),
+}
+
+// scheduleClockSteps makes the clock wrong one to three times within period. The errors add up while they overlap.
+func (h *host) scheduleClockSteps(period time.Duration) {
+	s := h.simulator
+	h.addInterval(0, s.now, s.now+period)
+	for range 1 + s.random.IntN(3) {
+		delay := s.drawDuration(0, period)
+		step := drawElement(s, []time.Duration{s.drawClockStep(), s.drawSeconds(-2, -1, 1, 2)})
+		s.runFaultStep(delay, func() { h.stepClock(step, s.drawDuration(0, period-delay)) })
+	}
+}
+
+// stepAroundOutage puts steps in an outage, and sometimes just before and after it.
+func (h *host) stepAroundOutage(interrupt func(time.Duration)) {
+	s := h.simulator
+	duration, margin := s.drawDuration(time.Second, s.schedule.RoundDuration), s.drawSeconds(0, 0, 1, 3)
+	h.scheduleClockSteps(duration + 2*margin)
+	s.runFaultStep(margin, func() { interrupt(duration) })
+}
+
+// stepClock adds step to the host's wall clock, and takes it back after duration. It omits the first of these and defers
+// the second while the present offset has no witness.
+func (h *host) stepClock(step, duration time.Duration) {
+	if h.hasClockWitness() {
+		h.applyClockStep(step)
+		h.addClockInterval(step, duration)
+		h.simulator.runAfter(duration, func() { h.correctClock(step) })
+	}
+}
+
+func (h *host) correctClock(step time.Duration) {
+	if h.hasClockWitness() {
+		h.applyClockStep(-step)
+		return
+	}
+	h.simulator.statistics["intervals by which a clock step was deferred"]++
+	if h.downUntil < never {
+		h.addClockInterval(step, deferredStepInterval)
+		h.simulator.runFaultStep(deferredStepInterval, func() { h.correctClock(step) })
+	}
+}
+
+func (h *host) applyClockStep(step time.Duration) {
+	s := h.simulator
+	s.writeLog(h.name, "clock steps by %s", step)
+	h.clockOffset += step
+	h.steppedAt, h.stepWitness, h.isOffsetSeen = s.now, h.process, false
+	if s.now < h.revertedUntil {
+		h.stepWitness = nil
+	}
+}
+
+// hasClockWitness reports whether a relay's wrong clock would leave evidence if it stepped now: the relay has seen the offset
+// and has kept its disk, or a daemon is running that reports steps, or one whose ID shows an offset beyond maxWaitedStep.
+// Otherwise the relay's inputs equal those with a right clock. See journal/clock-error.md.
+func (h *host) hasClockWitness() bool {
+	if h.role != relayRole || h.clockOffset.Abs() <= maxClockSkew || h.isOffsetSeen {
+		return true
+	}
+	return slices.ContainsFunc(h.daemons, func(d *daemon) bool {
+		return d != nil && !d.isStopping && d.reachableAt < never && (!h.hasReleasedClients || h.clockOffset.Abs() > 2*maxWaitedStep*time.Second)
+	})
+}
+
+// observeTimeReadings returns a callback that notes a reading of the collectors' time, and then calls done.
+func (p *process) observeTimeReadings(done func(protocol.Message, error)) func(protocol.Message, error) {
+	sentAt := p.simulator.now
+	return func(response protocol.Message, err error) {
+		switch response.(type) {
+		case *protocol.Status, *protocol.TimeResponse:
+			p.isOffsetSeen = p.isOffsetSeen || sentAt > p.steppedAt && p.simulator.now-sentAt < time.Second/4
+		}
+		done(response, err)
+	}
+}
