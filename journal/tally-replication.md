@@ -59,13 +59,32 @@ running relays repeat what the status no longer shows. The price of the rule is 
 
 The drafts of descriptors count as older on every disk. A forgotten draft costs at most a second descriptor of one revision, and all nodes choose the same of two.
 
-## A replaced node that still runs
+## Two runs in one slot
 
-A proposer counts its own replica. A replaced node and its successor could therefore each commit with another peer: the [simulation](deterministic-simulation.md) found two proposals
-and lost confirmed reports. Stopping a node that learns of its replacement would only narrow that. Each request now states the sender's slot, address and membership version.
-A replica refuses a version that it does not know, and an address that its latest record has replaced. The successor joins through both peers, so both refuse the predecessor from then on.
-A node stops counting the predecessor's answers at the same moment. A successor at the same address is not told apart, so its predecessor must have been stopped.
-Nor is a predecessor fenced that is cut off from all other nodes together with one peer: a successor whose disk is older than the round then joins through the other peer alone.
+A proposer counts its own replica. A replaced node that still runs or resumes, or a copy of a disk, could therefore commit with one peer while its successor commits with the other. The
+[simulation](deterministic-simulation.md) found two proposals and lost confirmed reports. Stopping a node that learns of its replacement would only narrow that.
+
+| Option | Finding |
+|---|---|
+| Refuse an address that the membership has replaced | Built first. It misses every second run at the same address, which is the default of `node replace`. |
+| The latest start wins | Not built. A copy that no address leads to would evict the node that relays reach. |
+| As in a keeper: a node joins only after a poll has reached it | Not built. A poll that was queued during a pause passes that test, and the test does not keep a predecessor from closing shards. |
+| Peers record each join, and accept requests only from the run that answers at the slot's address | Chosen. |
+
+**The record is what makes it safe.** A replica stores the ballot of each slot's latest join, and every message carries those three ballots. A replica refuses any other run of the sender's
+slot, a run that reads of a later join in its own slot stops voting until it has joined again through both peers, and a joiner ignores the answer of a run that another answer shows to be evicted.
+A proposer needs no check of responses: it stores its own promise first, so either its ballot is below the join's, or its request names the successor.
+
+**The address only decides who may join**, so that two runs do not evict each other for ever. A request from an unknown run makes the peer poll the slot's address at once, which delays a restart by
+one round trip and one retry. If another run answers, the peer tells the sender. That node then shows the problem, refuses relays and takes no step in any round. Its join may not go on with the other peer alone.
+
+An exhaustive search of one register with 3 ballots and one replacement, in which any request can reach either run at any time, loses no report: 1.5 million states with an empty
+disk, and 4.5 million with a copy. It loses one if a replica does not refuse the predecessor, or if requests carry no joins. The register's random schedules catch both, and a joiner that counts an evicted run's answer.
+
+What remains needs a second fault: a successor whose disk is a copy, or older than the round, joins through one peer if the other is silent. If that other peer still reaches the predecessor
+at the address, both pairs can commit. Two runs from one memory snapshot are not told apart.
+
+A replaced node used to retry its joins from 5 ms on, in up to 25 registers: over 400 calls per second, in 4 of 140,000 schedules. An attempt that too few nodes have granted now waits at least 100 ms.
 
 ## Two proposers
 

@@ -72,11 +72,11 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 			Action:      "Wait a moment; if this persists, restore the connections to the keepers.",
 		})
 	}
-	if l.IsReplaced() {
+	if l.IsReplaced() || l.IsSuperseded() {
 		problems = append(problems, node.Problem{
 			Kind:        node.SettingsInvalid,
 			Description: fmt.Sprintf("Another node has replaced this one in slot %d.", l.env.NodeIndex),
-			Action:      "Stop this node and delete its directory, which holds the collector's identity key.",
+			Action:      "Stop this node and delete its directory, which holds the collector's identity key. If it is the right one, stop the other.",
 		})
 	}
 	return problems

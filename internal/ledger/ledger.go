@@ -39,6 +39,7 @@ type Ledger struct {
 	// env has clock as its runtime.
 	env   *node.Environment
 	clock *agreedClock
+	runID uint64
 	// The generations in chainState change only while mutex and all roundMutexes are held.
 	chainState atomic.Pointer[chainState]
 
@@ -81,6 +82,7 @@ func Open(env *node.Environment) *Ledger {
 	clock, agreedEnv := newAgreedClock(env.Runtime, env.Key.Public()), *env
 	agreedEnv.Runtime = clock
 	l := &Ledger{env: &agreedEnv, clock: clock, incarnation: env.Random() | 1, draftObservations: map[protocol.RoundID]*protocol.Observation{}}
+	l.runID = l.incarnation
 	settings := env.GetSettings()
 	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {

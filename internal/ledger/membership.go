@@ -42,23 +42,25 @@ func (l *Ledger) putMembership(record protocol.CollectorMembership) {
 	l.env.Wake()
 }
 
-// findCollector returns the entry of the latest generation that lists key, with the addresses of the network file.
-func (l *Ledger) findCollector(key identity.PublicKey) (network.Collector, bool) {
+// findCollector returns the entry of the latest generation that lists key, with the addresses of the network file, or the
+// zero value.
+func (l *Ledger) findCollector(key identity.PublicKey) network.Collector {
 	for _, generation := range slices.Backward(l.GetChain()) {
-		if index := generation.FindCollector(key); index >= 0 {
-			return generation.ListCollectors()[index], true
+		for _, collector := range generation.ListCollectors() {
+			if collector.PublicKey == key {
+				return collector
+			}
 		}
 	}
-	return network.Collector{}, false
+	return network.Collector{}
 }
 
 // adoptInstalledMembership adopts the installed record or, without any record, the addresses of the network file.
 func (l *Ledger) adoptInstalledMembership() {
 	key := l.env.Key.Public()
 	l.adoptMemberships(protocol.CollectorMembership{Collector: key, Membership: l.env.GetSettings().Membership})
-	own, _ := l.findCollector(key)
 	known := l.findMembership(key)
-	if addresses := own.ListAddresses(); len(addresses) > 1 && (known == nil || known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses)) {
+	if addresses := l.findCollector(key).ListAddresses(); len(addresses) > 1 && (known == nil || known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses)) {
 		l.putMembership(protocol.CollectorMembership{Collector: key, Membership: network.SignMembership(l.env.Key, 0, addresses)})
 	}
 }
@@ -78,46 +80,19 @@ func (l *Ledger) ListOwnNodes() []network.Collector {
 }
 
 func (l *Ledger) listEndpoints(key identity.PublicKey) (endpoints []network.Collector) {
-	collector, _ := l.findCollector(key)
+	collector := l.findCollector(key)
 	for _, address := range collector.WithMembership(l.findMembership(key)).ListAddresses() {
 		endpoints = append(endpoints, collector.At(address))
 	}
 	return endpoints
 }
 
-// GetInstallation returns what this node's own files say about it. The address is empty if they lack its slot.
-func (l *Ledger) GetInstallation() protocol.NodeInstallation {
-	installation, membership := protocol.NodeInstallation{Slot: l.env.NodeIndex}, l.env.GetSettings().Membership
-	own, _ := l.findCollector(l.env.Key.Public())
-	if addresses := own.WithMembership(membership).ListAddresses(); installation.Slot < len(addresses) {
-		installation.Address = addresses[installation.Slot]
-	}
-	if membership != nil {
-		installation.Version = membership.Version
-	}
-	return installation
-}
-
-// isReplacedBy reports whether latest, which may be nil, gives the slot of installation another address or none.
-func isReplacedBy(installation protocol.NodeInstallation, latest *network.Membership) bool {
+// IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
+func (l *Ledger) IsReplaced() bool {
+	latest, slot := l.GetMembership(), l.env.NodeIndex
 	if latest == nil || latest.Version == 0 {
 		return false
 	}
-	slot := installation.Slot
-	return slot < 0 || slot >= len(latest.Addresses) || installation.Address != "" && installation.Address != latest.Addresses[slot]
-}
-
-// IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
-func (l *Ledger) IsReplaced() bool { return isReplacedBy(l.GetInstallation(), l.GetMembership()) }
-
-// CheckSibling refuses a node of this collector that has been replaced, or whose record this node does not know yet.
-// A node that has accepted a successor therefore refuses its predecessor.
-func (l *Ledger) CheckSibling(sibling protocol.NodeInstallation) *protocol.Refusal {
-	switch latest := l.GetMembership(); {
-	case sibling.Version > 0 && (latest == nil || latest.Version < sibling.Version):
-		return protocol.Refuse(protocol.Unavailable, "node %d does not know version %d of the membership yet", l.env.NodeIndex, sibling.Version)
-	case isReplacedBy(sibling, latest):
-		return protocol.Refuse(protocol.Unavailable, "version %d of the membership has replaced the node at %.80q in slot %d", latest.Version, sibling.Address, sibling.Slot)
-	}
-	return nil
+	installed := l.findCollector(l.env.Key.Public()).WithMembership(l.env.GetSettings().Membership).ListAddresses()
+	return slot >= len(latest.Addresses) || slot < len(installed) && installed[slot] != latest.Addresses[slot]
 }

@@ -27,14 +27,8 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	expected := []string{"keeper-1/0", "new/1", "keeper-1/2"}
 	settings.Membership = network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)
 	replacement := c.startNode(keeper.At("new/1"), 1, settings, nodetest.NewStore())
-	sibling, predecessor, successor := c.findNode("keeper-1/0"), c.findNode("keeper-1/1").GetInstallation(), replacement.GetInstallation()
-	if sibling.CheckSibling(predecessor) != nil || sibling.CheckSibling(successor) == nil {
-		t.Error("a node without the record does not accept exactly the predecessor")
-	}
 	c.runFor(2 * time.Second)
-	if sibling.CheckSibling(predecessor) == nil || sibling.CheckSibling(successor) != nil || sibling.CheckSibling(c.findNode("keeper-1/2").GetInstallation()) != nil {
-		t.Error("a node with the record does not refuse exactly the predecessor")
-	}
+	c.requireHolder(replacement, c.findNode("keeper-1/1"))
 	old := c.findNode("tally/2")
 	restarted := c.startNode(c.peers.Chain[0].Tally.At(old.address), 2, old.settings, old.store)
 	if actual := restarted.listAddresses(keeper); !slices.Equal(actual, expected) {
@@ -42,20 +36,6 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	}
 	if !c.findNode("keeper-1/1").IsReplaced() || c.findNode("keeper-1/0").IsReplaced() || replacement.IsReplaced() {
 		t.Error("IsReplaced does not hold for exactly the former node of slot 1")
-	}
-}
-
-func TestNodeThatAcceptsASuccessorNoLongerListsItsPredecessor(t *testing.T) {
-	c := newCluster(t, 3)
-	c.runFor(time.Second)
-	sibling, keeper := c.findNode("keeper-1/0"), c.peers.Chain[0].Keepers[1]
-	membership := network.SignMembership(c.peers.GetKeeperKey(1), 1, []string{"keeper-1/0", "new/1", "keeper-1/2"})
-	sibling.HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: membership}})
-	if refusal := sibling.CheckSibling(protocol.NodeInstallation{Slot: 1, Address: "new/1", Version: 1}); refusal != nil {
-		t.Fatalf("the successor is refused: %v", refusal)
-	}
-	if actual, expected := sibling.listAddresses(keeper), membership.Addresses[1:]; !slices.Equal(actual, expected) {
-		t.Errorf("before its next Step the node lists %q, expected %q", actual, expected)
 	}
 }
 

@@ -33,6 +33,8 @@ type peer struct {
 	failedAt     time.Time
 	// avoidedUntil is the uptime until which Request prefers the collector's other nodes.
 	avoidedUntil time.Duration
+	// holder is used for siblings only.
+	holder slotHolder
 }
 
 // maxFetchesPerPeer lets the transfer of one result overlap with the verification and the writes of others.

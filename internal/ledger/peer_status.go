@@ -40,10 +40,6 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, timing := l.env.Now(), l.computeTiming()
-	// CheckSibling accepts a successor before the next Step. Its predecessor must not count in a majority from then on.
-	if !l.arePeersCurrent {
-		l.updatePeers(now)
-	}
 	nodes = slices.Grow(nodes, len(l.peersByCollector[key]))
 	for _, p := range l.peersByCollector[key] {
 		nodes = append(nodes, p.getStatus(now, timing))

@@ -109,12 +109,14 @@ func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome b
 	return call.isDone, call.selectError()
 }
 
+func isRefusal(err error) bool { return errors.As(err, new(*protocol.Refusal)) }
+
 // selectError prefers a refusal, which says more than a lost connection, and among refusals one that may be retried.
 func (c *hedgedCall) selectError() error {
 	rank := func(err error) int {
 		if protocol.HasRefusalCode(err, protocol.Unavailable) {
 			return 2
-		} else if _, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+		} else if isRefusal(err) {
 			return 1
 		}
 		return 0
@@ -132,7 +134,7 @@ func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 		}
 		if !l.sendToNextNode(call) {
 			call.sentAt = uptime
-			call.isDone = slices.ContainsFunc(call.errs, func(err error) bool { _, isRefusal := errors.AsType[*protocol.Refusal](err); return isRefusal })
+			call.isDone = slices.ContainsFunc(call.errs, isRefusal)
 		}
 		if call.isDone {
 			err := fmt.Errorf("%w; %d other nodes are silent", call.selectError(), len(call.targets)-len(call.errs))

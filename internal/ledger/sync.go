@@ -52,9 +52,10 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	if membership := l.findMembership(l.env.Key.Public()); membership != nil {
 		request.Membership = &protocol.CollectorMembership{Collector: l.env.Key.Public(), Membership: membership}
 	}
-	if p.lacksAnnouncement {
-		request.ChangedSlot = &l.env.NodeIndex
+	if p.PublicKey == l.env.Key.Public() {
+		request.Sibling, request.HasChange = new(l.GetRun()), p.lacksAnnouncement
 	}
+	claims := slices.Clone(p.holder.claims)
 	p.isSyncRequested, p.lacksAnnouncement = false, false
 	sample, sentAt := clockSample{collector: p.PublicKey, localOrigin: l.clock.readLocalOrigin()}, l.env.GetUptime()
 	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
@@ -81,6 +82,10 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		p.clockSample, p.ClockOffset = &sample, clampTime(sample.localOrigin, sample.earliest, sample.latest).Sub(sample.localOrigin)
 		l.updateClock()
 		l.adoptMemberships(response.Memberships...)
+		if request.Sibling != nil && p.holder.recordAnswer(claims, response) {
+			// A restart between two polls is an outage too.
+			p.ReachableSince = l.env.Now()
+		}
 		if request.Cursor != p.cursor {
 			return
 		}
@@ -132,15 +137,19 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	if request.Membership != nil {
 		l.adoptMemberships(*request.Membership)
 	}
-	for _, p := range l.peersByCollector[l.env.Key.Public()] {
-		if request.ChangedSlot != nil && p.Slot == *request.ChangedSlot {
-			p.isSyncRequested = true
-			l.env.Wake()
-		}
-	}
 	response := &protocol.SyncResponse{
 		Cursor: protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
 		Time:   l.clock.Runtime.Now().UnixMilli(),
+	}
+	if sibling := request.Sibling; sibling != nil {
+		refusal := l.checkSibling(*sibling)
+		response.RunID, response.IsSuperseded = l.runID, refusal != nil && refusal.Code == protocol.Conflict
+		for _, p := range l.peersByCollector[l.env.Key.Public()] {
+			if request.HasChange && p.Slot == sibling.Slot {
+				p.isSyncRequested = true
+				l.env.Wake()
+			}
+		}
 	}
 	if request.Cursor == response.Cursor {
 		return response

@@ -32,6 +32,9 @@ func (r *Retry) Begin(alarm *Alarm) bool {
 	return true
 }
 
+// CancelDelay lets the next attempt begin at once.
+func (r *Retry) CancelDelay() { r.delay = 0 }
+
 // IsRunning reports whether an attempt has begun and not ended.
 func (r *Retry) IsRunning() bool { return r.isRunning }
 

@@ -20,8 +20,17 @@ type SyncRequest struct {
 	Cursor SyncCursor `cbor:"cursor"`
 	// Membership is the sender's, so that a node at a new address makes itself known.
 	Membership *CollectorMembership `cbor:"membership,omitempty"`
-	// ChangedSlot, if set, is the slot of the sender, a sibling that has evidence which the receiver should fetch at once.
-	ChangedSlot *int `cbor:"changed_slot,omitempty"`
+	// Sibling is set if the sender is a node of the same collector.
+	Sibling *NodeRun `cbor:"sibling,omitempty"`
+	// HasChange is set if that sibling has evidence which the receiver should fetch at once.
+	HasChange bool `cbor:"has_change,omitempty"`
+}
+
+// NodeRun identifies one process among the nodes of a collector. ID is random, and not 0.
+type NodeRun struct {
+	_    struct{} `cbor:",toarray"`
+	Slot int
+	ID   uint64
 }
 
 // CollectorMembership is the record of the collector with the given key.
@@ -45,6 +54,10 @@ type SyncResponse struct {
 	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
 	// Time is the sender's wall clock in Unix milliseconds. The collectors' agreed time derives from it.
 	Time int64 `cbor:"time"`
+	// RunID is the sender's NodeRun.ID, in an answer to a sibling. IsSuperseded tells the sibling that another run answers
+	// at the address of its slot.
+	RunID        uint64 `cbor:"run_id,omitempty"`
+	IsSuperseded bool   `cbor:"superseded,omitempty"`
 }
 
 // KeeperStatus lists the digests of the files that a keeper approves and of the public round keys that it holds.

@@ -5,6 +5,7 @@ import (
 	"reflect"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
 )
 
 // The messages in this file travel only between the nodes of the tally.
@@ -58,13 +59,9 @@ type RegisterDelta struct {
 	Tail  []byte       `cbor:"tail"`
 }
 
-// NodeInstallation is the slot and the address that a node has by its own files. Version is that of its installed membership, or 0.
-type NodeInstallation struct {
-	_       struct{} `cbor:",toarray"`
-	Slot    int
-	Address string
-	Version uint64
-}
+// RegisterJoins holds, for each of a register's slots in order, the highest ballot of a join that is known to be granted.
+// Only the run with that ballot's Proposer votes for the slot.
+type RegisterJoins [network.ReplicaCount]RegisterBallot
 
 // RegisterRequest asks a replica to promise Version.Ballot and, if Value is set, to accept Value as Version.
 type RegisterRequest struct {
@@ -75,14 +72,18 @@ type RegisterRequest struct {
 	Known      RegisterVersion `cbor:"known"`
 	KnownPages PagePosition    `cbor:"known_pages"`
 	// IsJoin marks the read by which the sender becomes a voter. A replica that is not yet a voter answers no other.
-	IsJoin bool `cbor:"join,omitempty"`
-	// Sender tells a node from one that it has replaced, and that would form a second majority with its own replica.
-	Sender NodeInstallation `cbor:"sender"`
+	IsJoin bool          `cbor:"join,omitempty"`
+	Sender NodeRun       `cbor:"sender"`
+	Joins  RegisterJoins `cbor:"joins"`
 }
 
-// RegisterResponse answers RegisterRequest. The request has succeeded if Promise is its ballot and LacksPages is not set.
+// RegisterResponse answers RegisterRequest. The request has succeeded if Promise is its ballot, Joins names its
+// sender, and LacksPages is not set.
 type RegisterResponse struct {
-	Slot     int             `cbor:"slot"`
+	Slot int `cbor:"slot"`
+	// Proposer is that of the responder's own ballots.
+	Proposer uint64          `cbor:"proposer"`
+	Joins    RegisterJoins   `cbor:"joins"`
 	Promise  RegisterBallot  `cbor:"promise"`
 	Accepted RegisterVersion `cbor:"accepted"`
 	// Value is set in the answer to a request without one, if Accepted is later than its Known.
@@ -100,8 +101,7 @@ type ShardRequest struct {
 	// Closes makes the value final first, if its records begin with Known.
 	Closes bool         `cbor:"closes,omitempty"`
 	Known  RecordPrefix `cbor:"known"`
-	// Sender lets the receiver refuse a node that has been replaced.
-	Sender NodeInstallation `cbor:"sender"`
+	Sender NodeRun      `cbor:"sender"`
 }
 
 // RecordPrefix identifies the records that a shard had when it was last read. The zero value stands for none.

@@ -86,7 +86,7 @@ const (
 	Rejected RefusalCode = "rejected"
 	// EnrollFirst means that the tally holds no confirmed enrollment for the report.
 	EnrollFirst RefusalCode = "enroll_first"
-	// Conflict means that another run of the relay has counted in the round.
+	// Conflict means that another run of the relay has counted in the round, or holds the slot of a collector's node.
 	Conflict RefusalCode = "conflict"
 )
 

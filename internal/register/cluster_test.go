@@ -31,6 +31,8 @@ type cluster struct {
 	drawDelay func(from, to int) time.Duration
 	// taskDelay is the time that a node takes to start a task, such as a write.
 	taskDelay func() time.Duration
+	// reachesPredecessor reports whether a request goes to the target's predecessor, if it has one.
+	reachesPredecessor func(from, to int) bool
 	// onStart is called for each run of a node.
 	onStart func(*run)
 
@@ -49,7 +51,9 @@ type testNode struct {
 	// clockOffset is added to the node's wall clock.
 	clockOffset time.Duration
 	// run is nil while the node is down.
-	run                     *run
+	run *run
+	// predecessor is an earlier run that has not ended, or nil. Its joins are refused.
+	predecessor             *run
 	writeCount, writtenSize int
 }
 
@@ -65,10 +69,11 @@ type run struct {
 
 func newCluster(seed uint64, nodeCount int, oneWayDelay, taskDelay time.Duration) *cluster {
 	c := &cluster{
-		random:    rand.New(rand.NewPCG(seed, 0)),
-		drawDelay: func(_, _ int) time.Duration { return oneWayDelay },
-		taskDelay: func() time.Duration { return taskDelay },
-		onStart:   func(*run) {},
+		random:             rand.New(rand.NewPCG(seed, 0)),
+		drawDelay:          func(_, _ int) time.Duration { return oneWayDelay },
+		taskDelay:          func() time.Duration { return taskDelay },
+		onStart:            func(*run) {},
+		reachesPredecessor: func(_, _ int) bool { return false },
 	}
 	for range nodeCount {
 		c.nodes = append(c.nodes, &testNode{store: nodetest.NewStore(), isDiskOlder: true})
@@ -107,7 +112,7 @@ func (c *cluster) startNode(slot int) {
 	env := &node.Environment{Runtime: r, NodeIndex: slot, Store: r, Logger: slog.New(slog.DiscardHandler)}
 	r.register = register.Open(env, register.Options{
 		Name: "test", Slots: []int{0, 1, 2}[:len(c.nodes)],
-		GetSender: func() protocol.NodeInstallation { return protocol.NodeInstallation{} },
+		Sender: protocol.NodeRun{Slot: slot},
 		FindNode: func(slot int) (network.Collector, bool) {
 			return network.Collector{Address: strconv.Itoa(slot)}, c.nodes[slot].run != nil
 		},
@@ -130,6 +135,13 @@ func (c *cluster) wipeNode(slot int) {
 	n.run, n.store, n.isDiskOlder = nil, nodetest.NewStore(), false
 }
 
+// replaceNode starts a run with store, and leaves the present one running.
+func (c *cluster) replaceNode(slot int, store *nodetest.Store) {
+	n := c.nodes[slot]
+	n.predecessor, n.store, n.isDiskOlder = n.run, store, false
+	c.startNode(slot)
+}
+
 // update returns the outcome of one update, or an error if it has none within a minute.
 func (c *cluster) update(slot int, change register.Change) (committed register.Value, err error) {
 	isDone := false
@@ -143,7 +155,7 @@ func (c *cluster) update(slot int, change register.Change) (committed register.V
 // schedule drops task if the run has ended by then.
 func (r *run) schedule(delay time.Duration, task func()) {
 	r.cluster.schedule(delay, func() {
-		if r.cluster.nodes[r.slot].run == r {
+		if n := r.cluster.nodes[r.slot]; n.run == r || n.predecessor == r {
 			task()
 		}
 	})
@@ -191,7 +203,13 @@ func (r *run) Call(peer network.Collector, request protocol.Message, timeout tim
 		return
 	}
 	c.schedule(delay, func() {
-		if receiver := c.nodes[target].run; receiver != nil {
+		receiver := c.nodes[target].run
+		if predecessor := c.nodes[target].predecessor; predecessor != nil && c.reachesPredecessor(r.slot, target) {
+			receiver = predecessor
+		}
+		if r == c.nodes[r.slot].predecessor && request.(*protocol.RegisterRequest).IsJoin {
+			finish(delay, protocol.Refuse(protocol.Conflict, "another run holds the slot"), nil)
+		} else if receiver != nil {
 			receiver.register.Handle(nodetest.CopyMessage(request).(*protocol.RegisterRequest), func(answer protocol.Message) {
 				if delay := c.drawDelay(target, r.slot); delay >= 0 {
 					finish(delay, nodetest.CopyMessage(answer), nil)

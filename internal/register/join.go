@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -24,11 +25,11 @@ func (r *Register) join() {
 	request.IsJoin = true
 	nodes, start, startUptime := r.selectNodes(false, true), r.env.Now(), r.env.GetUptime()
 	peerCount := len(r.Slots) - 1
-	node.RequestFromAll(r.env, nodes.endpoints, request, r.getTimeout(), func(responses []*protocol.RegisterResponse, errs []error) {
-		answerCount := 0
+	node.RequestFromAll(r.env, nodes.endpoints, r.attachJoins(*request), r.getTimeout(), func(responses []*protocol.RegisterResponse, errs []error) {
+		isPreempted, answerCount := r.recordPromises(request, responses), 0
 		for index, response := range responses {
 			if errs[index] == nil {
-				errs[index] = nodes.checkResponse(index, response)
+				errs[index] = cmp.Or(nodes.checkResponse(index, response), r.checkResponder(response))
 			}
 			if errs[index] == nil {
 				answerCount++
@@ -37,11 +38,15 @@ func (r *Register) join() {
 			}
 		}
 		r.recordDuration(r.env.GetUptime()-startUptime, answerCount == peerCount, nodes.reachableCount == peerCount)
+		// A peer that has found another run in this slot is not silent, and may form a majority with that run.
+		if slices.ContainsFunc(errs, func(err error) bool { return protocol.HasRefusalCode(err, protocol.Conflict) }) {
+			answerCount = 0
+		}
 		version, latest, err := selectLatest(request.Known, known, responses)
-		switch isPreempted := r.recordPromises(request, responses); {
+		switch {
 		case !r.recordJoinAnswers(answerCount, start):
-			r.failAttempt(fmt.Errorf("%d of %d other nodes have answered the join of register %s: %w",
-				answerCount, peerCount, r.Name, cmp.Or(errors.Join(errs...), errors.New("a node has no address"))))
+			r.failAttempt(fmt.Errorf("too few of the %d other nodes have answered the join of register %s: %w",
+				peerCount, r.Name, cmp.Or(errors.Join(errs...), errors.New("a node has no address"))))
 		case isPreempted:
 			r.failAttempt(errPreempted)
 		case err != nil:
@@ -65,7 +70,7 @@ func (r *Register) recordJoinAnswers(answerCount int, start time.Time) (isSuffic
 		r.partialJoinStart = start
 		return false
 	}
-	return (isDiskOlder || r.hasJoined) && r.env.Now().Sub(r.partialJoinStart) >= partialJoinDelay
+	return (isDiskOlder || r.hasJoined) && !r.isEvicted && r.env.Now().Sub(r.partialJoinStart) >= partialJoinDelay
 }
 
 // becomeVoter needs no durable write first: each later grant waits for one, and a node that restarts joins again.
@@ -76,7 +81,8 @@ func (r *Register) becomeVoter(ballot protocol.RegisterBallot, version protocol.
 		r.promise = ballot
 	}
 	r.accepted, r.value, r.hasJoined = version, latest, true
-	r.isVoter, r.isAttempting, r.failureCount = true, false, 0
+	r.isVoter, r.isAttempting, r.failureCount = r.isCurrentRun(r.joins), false, 0
+	r.isEvicted = !r.isVoter
 	r.revision++
 	r.deferUntilStored(func(bool) {})
 	r.endDeletedUpdate()

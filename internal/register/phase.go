@@ -52,7 +52,7 @@ func (n nodeList) checkResponse(index int, response *protocol.RegisterResponse) 
 // fails the attempt. A higher promise counts as a response, so that a preempted proposer does not wait for a silent node.
 func (r *Register) runPhase(nodes nodeList, request *protocol.RegisterRequest, value Value, neededCount int, succeed func([]*protocol.RegisterResponse)) {
 	start, timeout := r.env.GetUptime(), r.getTimeout()
-	node.RequestQuorum(phaseRuntime{r.env, r, value}, nodes.endpoints, request, timeout, neededCount, nodes.checkResponse, func(responses []*protocol.RegisterResponse, err error) {
+	node.RequestQuorum(phaseRuntime{r.env, r, value}, nodes.endpoints, r.attachJoins(*request), timeout, neededCount, nodes.checkResponse, func(responses []*protocol.RegisterResponse, err error) {
 		if r.recordPromises(request, responses) {
 			err = errPreempted
 		}
@@ -90,17 +90,18 @@ func (r *Register) recordDuration(duration time.Duration, hasSucceeded, areNodes
 	}
 }
 
-// recordPromises remembers the ballots that responses promise, and reports whether one differs from that of request.
+// recordPromises remembers the ballots and joins in responses, and reports whether one of them has passed request.
 func (r *Register) recordPromises(request *protocol.RegisterRequest, responses []*protocol.RegisterResponse) (isPreempted bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, response := range responses {
 		if response != nil {
 			r.observeBallot(response.Promise)
+			r.mergeJoins(response.Joins)
 		}
 	}
 	return slices.ContainsFunc(responses, func(response *protocol.RegisterResponse) bool {
-		return response != nil && response.Promise != request.Version.Ballot
+		return response != nil && (response.Promise != request.Version.Ballot || !r.isCurrentRun(response.Joins))
 	})
 }
 
@@ -124,7 +125,9 @@ func (p phaseRuntime) Call(peer network.Collector, message protocol.Message, tim
 	request := message.(*protocol.RegisterRequest)
 	send(request, func(answer protocol.Message, err error) {
 		if response, isResponse := answer.(*protocol.RegisterResponse); isResponse && response.LacksPages {
-			send(&protocol.RegisterRequest{Name: request.Name, Version: request.Version, Value: p.value.encodeDelta(response.Pages), Sender: request.Sender}, done)
+			repeated := *request
+			repeated.Value = p.value.encodeDelta(response.Pages)
+			send(&repeated, done)
 		} else {
 			done(answer, err)
 		}

@@ -20,6 +20,10 @@ var plantedBugs = map[string]struct{ file, original, replacement, schedules, rul
 	"grant precedes its write":       {"register.go", "isGranted && r.deferUntilStored(", "isGranted && !r.deferUntilStored(func(bool) {}) && r.deferUntilStored(", "wipes", "safety"},
 	"preparation asks no peer":       {"proposer.go", "node.ComputeMajority(len(r.Slots))-1", "0", "wipes", "safety"},
 	"one acceptance commits":         {"proposer.go", "request, next, node.ComputeMajority(len(r.Slots))", "request, next, 1", "wipes", "safety"},
+	"promise is ignored":             {"register.go", "case !isSenderCurrent || ballot != r.promise:", "case isSenderCurrent && ballot != r.promise && request.Value != nil:\nresponse.Promise = ballot\nif request.Version.Compare(r.accepted) > 0 {\nr.accepted = request.Version\nr.value, _ = r.value.applyDelta(request.Value)\n}\ncase !isSenderCurrent || ballot != r.promise:", "wipes", "safety"},
+	"predecessor is not fenced":      {"fence.go", "if ballot.Compare(r.joins[index]) <= 0 {", "if ballot == (protocol.RegisterBallot{}) {", "predecessors", "safety"},
+	"requests carry no joins":        {"fence.go", "request.Joins = r.joins", "", "predecessors", "safety"},
+	"predecessor answers a join":     {"fence.go", "index >= 0 && r.joins[index] !=", "index < -1 && r.joins[index] !=", "predecessors", "safety"},
 	"empty nodes do not answer":      {"register.go", "!r.isVoter && !request.IsJoin", "!r.isVoter && (!request.IsJoin || !r.IsDiskOlder())", "lost_majority", "liveness"},
 }
 

@@ -17,6 +17,9 @@ const (
 	minBackoff        = 5 * time.Millisecond
 	maxBackoff        = 500 * time.Millisecond
 	backoffPhaseCount = 4
+	// minRetryDelay replaces minBackoff after an attempt that too few nodes have granted. It bounds the requests of a node
+	// whose peers refuse at once, which has up to 13 registers per open round.
+	minRetryDelay = 100 * time.Millisecond
 	// maxBackoffCount bounds the backoffs for which one attempt waits, so that two proposers cannot starve a third.
 	maxBackoffCount = 2
 )
@@ -94,13 +97,13 @@ func (r *Register) backOffAfterPreemption() {
 		r.backoffCount++
 	}
 	if r.backoffCount <= maxBackoffCount {
-		r.startBackoff()
+		r.startBackoff(minBackoff)
 	}
 }
 
 // startBackoff delays the next attempt, so that another proposer can prepare and commit undisturbed.
-func (r *Register) startBackoff() {
-	backoff := max(backoffPhaseCount*r.latency, min(max(backoffPhaseCount*r.latency, minBackoff)<<min(r.failureCount, 10), maxBackoff))
+func (r *Register) startBackoff(minimum time.Duration) {
+	backoff := max(backoffPhaseCount*r.latency, min(max(backoffPhaseCount*r.latency, minimum)<<min(r.failureCount, 10), maxBackoff))
 	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.Random()%uint64(backoff))
 }
 
@@ -113,15 +116,15 @@ func (r *Register) observeBallot(ballot protocol.RegisterBallot) {
 
 // newPromiseRequest returns a request for a new ballot, and the value that its Known names.
 func (r *Register) newPromiseRequest() (*protocol.RegisterRequest, Value) {
-	sender := r.GetSender()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	version := protocol.RegisterVersion{Ballot: protocol.RegisterBallot{Counter: uint64(r.env.GetUptime().Milliseconds()) + r.counterOffset, Proposer: r.proposerID}}
 	r.observeBallot(version.Ballot)
-	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd(), Sender: sender}, r.value
+	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd(), Sender: r.Sender}, r.value
 }
 
-// prepare stores this node's promise before it asks the peers. A peer that joins then learns of the ballot from this node.
+// prepare stores this node's promise before it asks the peers. A peer that joins then learns of the ballot from this node,
+// or has joined here before, so that the request to the peers evicts its predecessor.
 func (r *Register) prepare(change Change) {
 	request, known := r.newPromiseRequest()
 	r.runPhase(r.selectNodes(true, false), request, Value{}, 1, func(own []*protocol.RegisterResponse) {
@@ -141,7 +144,7 @@ func (r *Register) commit(change Change, version protocol.RegisterVersion, base 
 	if isChanged || version.Sequence == 0 {
 		version.Sequence++
 	}
-	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeDelta(base.getEnd()), Sender: r.GetSender()}
+	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeDelta(base.getEnd()), Sender: r.Sender}
 	r.runPhase(r.selectNodes(true, true), request, next, node.ComputeMajority(len(r.Slots)), func([]*protocol.RegisterResponse) {
 		r.mutex.Lock()
 		done := r.takeUpdate()
@@ -173,12 +176,12 @@ func selectLatest(version protocol.RegisterVersion, known Value, responses []*pr
 
 // failAttempt gives up the ballot. The update continues after a preemption, and otherwise ends with err.
 func (r *Register) failAttempt(err error) {
-	done := func(Value, error) {}
+	done, minimum := func(Value, error) {}, minBackoff
 	r.mutex.Lock()
 	if !errors.Is(err, errPreempted) {
-		done = r.takeUpdate()
+		done, minimum = r.takeUpdate(), minRetryDelay
 	}
-	r.startBackoff()
+	r.startBackoff(minimum)
 	r.version, r.base, r.isAttempting = protocol.RegisterVersion{}, Value{}, false
 	r.failureCount++
 	r.endDeletedUpdate()

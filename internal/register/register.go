@@ -3,11 +3,13 @@
 // commits in one round trip and one write per node.
 //
 // A node cannot tell whether its disk is current, so after opening a register it votes only once it has joined: it has
-// read both peers under a new ballot. See journal/tally-replication.md.
+// read both peers under a new ballot. The peers record that ballot, and every message carries the recorded ballots, so an
+// earlier run in the same slot votes no more. See journal/tally-replication.md.
 package register
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,8 +34,9 @@ type Options struct {
 	// lacks no vote unless it was reverted, so the node joins with one peer if the other stays silent. It must not call
 	// the register.
 	IsDiskOlder func() bool
-	// GetSender returns the Sender of this node's requests. The receiver must check it before it calls Handle.
-	GetSender func() protocol.NodeInstallation
+	// Sender is that of this node's requests. The receiver calls Handle only for the run that holds the slot, because two
+	// runs would evict each other for ever. It refuses with protocol.Conflict a run that is known not to.
+	Sender protocol.NodeRun
 }
 
 // Register is one node's replica and proposer. It is safe for concurrent use, and holds no lock while it calls the
@@ -48,9 +51,10 @@ type Register struct {
 
 	mutex sync.Mutex
 	replica
-	// isVoter is set once this run has joined.
-	isVoter   bool
-	isDeleted bool
+	// isVoter is set from this run's join until it learns of a later one in its slot.
+	// isEvicted is set from then until the next join: the disk may lack the other run's votes.
+	isVoter, isEvicted bool
+	isDeleted          bool
 	// revision counts the changes of replica, and storedRevision those that are durable.
 	revision, storedRevision uint64
 	isStoring                bool
@@ -66,6 +70,7 @@ type replica struct {
 	promise  protocol.RegisterBallot
 	accepted protocol.RegisterVersion
 	value    Value
+	joins    protocol.RegisterJoins
 	// hasJoined is set once a run has joined with this disk.
 	hasJoined bool
 }
@@ -75,6 +80,9 @@ func Open(env *node.Environment, options Options) *Register {
 	r := &Register{env: env, Options: options, isVoter: len(options.Slots) == 1}
 	r.proposerID, r.timeout = env.Random(), minTimeout
 	r.replica = r.loadReplica()
+	if r.isVoter {
+		r.joins[0].Proposer = r.proposerID
+	}
 	r.observeBallot(r.promise)
 	r.observeBallot(protocol.RegisterBallot{Counter: uint64(max(env.Now().UnixMilli(), 0))})
 	return r
@@ -111,21 +119,29 @@ func (r *Register) Handle(request *protocol.RegisterRequest, respond func(protoc
 }
 
 func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.Message, isGranted bool) {
-	r.observeBallot(request.Version.Ballot)
+	senderIndex, ballot := slices.Index(r.Slots, request.Sender.Slot), request.Version.Ballot
+	if senderIndex < 0 {
+		return protocol.Refuse(protocol.Rejected, "slot %d does not store register %s", request.Sender.Slot, r.Name), false
+	}
+	r.observeBallot(ballot)
+	r.mergeJoins(request.Joins)
 	if r.isDeleted || !r.isVoter && !request.IsJoin {
 		return protocol.Refuse(protocol.Unavailable, "node %d is no voter of register %s", r.env.NodeIndex, r.Name), false
 	}
-	ballot := request.Version.Ballot
-	if ballot.Compare(r.promise) > 0 {
+	if request.IsJoin && ballot.Compare(r.promise) >= 0 {
+		r.recordJoin(senderIndex, ballot)
+	}
+	isSenderCurrent := r.joins[senderIndex].Proposer == ballot.Proposer
+	if isSenderCurrent && ballot.Compare(r.promise) > 0 {
 		r.promise = ballot
 		r.revision++
 		if ballot.Proposer != r.proposerID {
 			r.backOffAfterPreemption()
 		}
 	}
-	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, Promise: r.promise, Accepted: r.accepted}
+	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, Proposer: r.proposerID, Joins: r.joins, Promise: r.promise, Accepted: r.accepted}
 	switch {
-	case ballot != r.promise:
+	case !isSenderCurrent || ballot != r.promise:
 		return response, false
 	case request.Value == nil && r.accepted.Compare(request.Known) > 0:
 		response.Value = r.value.encodeDelta(request.KnownPages)

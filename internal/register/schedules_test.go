@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/register"
 )
 
@@ -58,7 +59,9 @@ func (h *history) scheduleAppend(r *run) {
 			return next, true
 		}, func(committed register.Value, err error) {
 			if log := committed.ReadLog(); err == nil {
-				h.commitCounts[r.slot]++
+				if r == h.nodes[r.slot].run {
+					h.commitCounts[r.slot]++
+				}
 				h.checkOutcome(len(log) == 0 || bytes.Equal(committed.Head, computeHead(log)), "the head does not belong to the log")
 				h.checkOutcome(isRead || bytes.Contains(log, name), "the value lacks the update's entry")
 				h.checkOutcome(bytes.HasPrefix(log, known), "the value lacks an entry that was committed before the update")
@@ -81,6 +84,7 @@ func (h *history) checkOutcome(isValid bool, violation string) {
 // waitForEveryNode ends the faults, and requires that every node then commits.
 func (h *history) waitForEveryNode() error {
 	h.drawDelay = func(_, _ int) time.Duration { return h.drawDuration(20 * time.Millisecond) }
+	h.reachesPredecessor = func(_, _ int) bool { return false }
 	h.startAllNodes()
 	h.commitCounts = [3]int{}
 	if !h.runUntil(time.Minute, func() bool { return slices.Min(h.commitCounts[:]) > 1 }) && h.violation == nil {
@@ -90,10 +94,11 @@ func (h *history) waitForEveryNode() error {
 }
 
 // runWithWipes loses, delays and reorders messages and crashes any nodes. It wipes a disk once the previous one has
-// been refilled.
-func runWithWipes(seed uint64) error {
+// been refilled. If keepsPredecessors is set, the run of the old disk continues, and some links lead to it.
+func runWithWipes(seed uint64, keepsPredecessors bool) error {
 	h := newHistory(seed)
-	var isCut, isSlow [3][3]bool
+	var isCut, isSlow, isOutdated [3][3]bool
+	h.reachesPredecessor = func(from, to int) bool { return isOutdated[from][to] }
 	h.drawDelay = func(from, to int) time.Duration {
 		switch {
 		case isCut[from][to] || h.random.IntN(200) == 0:
@@ -125,10 +130,16 @@ func runWithWipes(seed uint64) error {
 			h.startNode(slot)
 			h.startNode(other)
 		default:
-			if wiped < 0 {
+			if wiped >= 0 {
+				isOutdated[slot][other] = !isOutdated[slot][other]
+				break
+			}
+			if wiped, h.commitCounts[slot] = slot, 0; keepsPredecessors {
+				h.replaceNode(slot, nodetest.NewStore())
+				isOutdated[other][slot] = true
+			} else {
 				h.wipeNode(slot)
 				h.startNode(slot)
-				wiped, h.commitCounts[slot] = slot, 0
 			}
 		}
 	}
@@ -179,7 +190,12 @@ func runWithLostMajority(seed uint64) error {
 }
 
 func TestRandomSchedules(t *testing.T) {
-	for name, runSchedule := range map[string]func(uint64) error{"wipes": runWithWipes, "old disks": runWithOldDisks, "lost majority": runWithLostMajority} {
+	for name, runSchedule := range map[string]func(uint64) error{
+		"wipes":         func(seed uint64) error { return runWithWipes(seed, false) },
+		"predecessors":  func(seed uint64) error { return runWithWipes(seed, true) },
+		"old disks":     runWithOldDisks,
+		"lost majority": runWithLostMajority,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range *scheduleCount {

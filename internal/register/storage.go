@@ -19,6 +19,7 @@ const (
 type storedReplica struct {
 	Promise   protocol.RegisterBallot  `cbor:"promise"`
 	Accepted  protocol.RegisterVersion `cbor:"accepted"`
+	Joins     protocol.RegisterJoins   `cbor:"joins,omitzero"`
 	HasJoined bool                     `cbor:"has_joined"`
 	Head      []byte                   `cbor:"head"`
 	Pages     protocol.PagePosition    `cbor:"pages"`
@@ -64,7 +65,7 @@ func (r *Register) loadReplica() replica {
 			value.pages[index], digest = page{record[len(digest):], digest}, codec.Digest(record)
 		}
 	}
-	return replica{stored.Promise, stored.Accepted, value, stored.HasJoined}
+	return replica{stored.Promise, stored.Accepted, value, stored.Joins, stored.HasJoined}
 }
 
 // deferUntilStored reports whether the replica has changes that are not durable, and if so calls done once they are, or
@@ -102,7 +103,7 @@ func (r *Register) writeLatestReplica() (_ []func(bool), isStored bool) {
 	}
 	if value := latest.value; isChanged {
 		r.writePages(value)
-		r.env.SaveOrExit(replicaDirectory+"/"+r.Name, storedReplica{latest.promise, latest.accepted, latest.hasJoined, value.Head, value.getEnd(), value.tail})
+		r.env.SaveOrExit(replicaDirectory+"/"+r.Name, storedReplica{latest.promise, latest.accepted, latest.joins, latest.hasJoined, value.Head, value.getEnd(), value.tail})
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

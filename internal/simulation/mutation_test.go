@@ -44,7 +44,8 @@ var mutations = []mutation{
 	{"register commits on one node", "minority", "", "confirmation", "register/proposer.go", "next, node.ComputeMajority(len(r.Slots))", "next, 1"},
 	{"register prepares with its own value", "minority", "", "confirmation", "register/proposer.go", "append(own, others...)", "append(own, others[:0]...)"},
 	{"register joins through one peer", "majority", "informed peer", "liveness", "register/join.go", "case !r.recordJoinAnswers(answerCount, start):", "case !r.recordJoinAnswers(answerCount, start) && answerCount == 0:"},
-	{"register accepts a replaced node", "majority", "predecessor", "confirmation", "ledger/membership.go", "case isReplacedBy(sibling, latest):", "case false:"},
+	{"register ignores promises", "minority", "competing", "confirmation", "register/register.go", "isSenderCurrent && ballot.Compare(r.promise) > 0 {",
+		"isSenderCurrent && (ballot.Compare(r.promise) > 0 || request.Value != nil) {"},
 
 	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},
 	{"ballot is not saved", "majority", "node (crash|power)", "liveness", "keeper/ballot.go", "k.env.SaveOrExit(formatRecordName(r.times.ID), &updated)", ""},

@@ -29,7 +29,7 @@ var (
 		"replacement":  (*host).replace,
 	}
 
-	nodeFaults = slices.Concat(listNodeFaults(availabilityFaults, false), listNodeFaults(diskFaults, true), []fault{
+	nodeFaults = slices.Concat(listNodeFaults(availabilityFaults, false), listNodeFaults(diskFaults, true), tallyFaults, []fault{
 		{"collector clock step", (*simulator).stepCollectorClock},
 		{"loss of a relay and the node that confirmed its report", (*simulator).loseConfirmingNode},
 		{"wipe of a node and loss of the next", (*simulator).loseNodesInTurn},

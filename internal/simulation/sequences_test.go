@@ -141,11 +141,15 @@ func (s *simulator) splitTallySlot() bool {
 	predecessor, itsPeer := tally.nodes[order[0]], tally.nodes[order[1]]
 	s.relays[len(s.relays)-1].host.stop(delay, false)
 	s.runFaultStep(delay-rejoinTime, func() {
-		if tally.membershipVersion > 0 {
+		if tally.membershipVersion > 0 || tally.nodes[predecessor.slot] != predecessor {
 			return
 		}
 		predecessor.isolate(rejoinTime)
-		predecessor.addSuccessor()
+		if s.drawChance(0.5) {
+			predecessor.addSuccessor()
+		} else {
+			predecessor.addSuccessorAtSameAddress(false, s.drawDuration(0, 3*time.Second))
+		}
 	})
 	s.addPartition(duration, func(caller, callee *host, _ bool) bool {
 		isSplitOff := func(h *host) bool { return h == predecessor || h == itsPeer }

@@ -30,6 +30,8 @@ type clusterNode struct {
 	tally   *tally.Tally
 	// cannotDial fails the calls of this node, and none to it.
 	cannotDial bool
+	// onCall, unless nil, sees each request of this node.
+	onCall func(protocol.Message)
 	// announcedRelayCount is the argument of the latest AnnounceAdmission.
 	announcedRelayCount int
 }
@@ -65,6 +67,9 @@ func (c *cluster) stopNode(slot int) { c.nodes[slot].tally = nil }
 
 // Call implements node.Runtime.
 func (n *clusterNode) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	if n.onCall != nil {
+		n.onCall(request)
+	}
 	if n.cannotDial {
 		n.Go(func() { done(nil, nodetest.ErrUnreachable) })
 		return

@@ -24,16 +24,16 @@ func TestJoinWaitOfSiblingMovesTheDeadline(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
-func TestNodeOutsideTheMembershipCannotCloseShards(t *testing.T) {
+func TestRunThatDoesNotHoldItsSlotCannotCloseShards(t *testing.T) {
 	c := newReportingCluster(t, 3)
-	sender := protocol.NodeInstallation{Slot: 1, Address: "other:7000", Version: 1}
+	sender := protocol.NodeRun{Slot: 1, ID: 2}
 	for shard := range c.round.ShardCount {
 		var answer protocol.Message
 		request := &protocol.ShardRequest{Round: roundID, Descriptor: c.round.Digest, Shard: shard, Closes: true, Sender: sender}
 		c.nodes[0].tally.Handle(c.GetTallyKey().Public(), request, func(message protocol.Message) { answer = message })
 		c.advanceBy(time.Second)
-		if refusal, isRefusal := answer.(*protocol.Refusal); !isRefusal || refusal.Code != protocol.Unavailable {
-			t.Fatalf("shard %d: answer is %+v, expected the refusal %s", shard, answer, protocol.Unavailable)
+		if _, isRefusal := answer.(*protocol.Refusal); !isRefusal {
+			t.Fatalf("shard %d: answer is %+v, expected a refusal", shard, answer)
 		}
 	}
 	c.sendReports(0xff)

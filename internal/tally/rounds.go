@@ -111,6 +111,9 @@ func (t *Tally) findCollection(id protocol.RoundID) *collection {
 
 // findShard returns the shard that takes the requests of the relay peer, and the index of peer in the roster.
 func (t *Tally) findShard(peer identity.PublicKey, id protocol.RoundID) (*shard, int, *protocol.Refusal) {
+	if t.isSuperseded.Load() {
+		return nil, 0, protocol.Refuse(protocol.Unavailable, "another process has replaced this one as node %d", t.env.NodeIndex)
+	}
 	c := t.findCollection(id)
 	if c == nil {
 		if entry := t.ledger.Get(id); entry != nil && !entry.NeedsMasks() {

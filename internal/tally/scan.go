@@ -79,7 +79,7 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 			if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !retry.Begin(alarm) {
 				continue
 			}
-			request := &protocol.ShardRequest{Round: c.round.ID, Descriptor: c.round.Digest, Shard: index, Closes: s.closes, Known: query.known, Sender: t.ledger.GetInstallation()}
+			request := &protocol.ShardRequest{Round: c.round.ID, Descriptor: c.round.Digest, Shard: index, Closes: s.closes, Known: query.known, Sender: t.ledger.GetRun()}
 			requestNode(t, slot, request, timing.RequestTimeout, func(response *protocol.ShardResponse, err error) {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()

@@ -50,7 +50,7 @@ func (t *Tally) openRegister(name string, slots []int, isDiskOlder func() bool) 
 		sibling := findSibling(t.listSiblings(), slot)
 		return sibling.Collector, sibling.IsReachable
 	}
-	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, IsDiskOlder: isDiskOlder, GetSender: t.ledger.GetInstallation})
+	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, IsDiskOlder: isDiskOlder, Sender: t.ledger.GetRun()})
 }
 
 // recordFirstUse dates a new disk once the time is confirmed.

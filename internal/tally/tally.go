@@ -35,6 +35,8 @@ type Tally struct {
 	buffers     operationBuffers
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64
+	// isSuperseded is set while another run holds this node's slot. The node then only follows the rounds and serves them.
+	isSuperseded atomic.Bool
 	// collections lists those of rounds. drafts is nil on a node that has never been one of the coordinators.
 	collections atomic.Pointer[[]*collection]
 	drafts      atomic.Pointer[register.Register]
@@ -70,12 +72,17 @@ func (t *Tally) Step() time.Time {
 	alarm := node.NewAlarm(now, time.Minute)
 	t.ledger.Step(alarm)
 	t.recordFirstUse()
+	if isSuperseded := t.ledger.IsSuperseded(); t.isSuperseded.Swap(isSuperseded) != isSuperseded && isSuperseded {
+		t.env.Logger.Error("another process answers at the address of this node's slot, so this one takes no part in rounds", "slot", t.env.NodeIndex)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.updateRounds()
 	timing := t.ledger.GetTiming()
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
-	t.stepDescriber(alarm, timing)
+	if !t.isSuperseded.Load() {
+		t.stepDescriber(alarm, timing)
+	}
 	t.stepAnnouncer(alarm, timing)
 	return t.ledger.ConvertToWallClock(alarm.Next)
 }
@@ -87,12 +94,16 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 		return r.collection != nil
 	}
 	if r.collection != nil {
-		t.forwardParts(r.collection, entry, alarm, timing)
 		t.stepProgress(r, entry, alarm, timing)
-		t.stepCoordinator(r, entry, alarm, timing)
-		r.collection.stepRegisters(alarm)
 	}
-	t.advanceKeepers(r, entry, alarm, timing)
+	if !t.isSuperseded.Load() {
+		if r.collection != nil {
+			t.forwardParts(r.collection, entry, alarm, timing)
+			t.stepCoordinator(r, entry, alarm, timing)
+			r.collection.stepRegisters(alarm)
+		}
+		t.advanceKeepers(r, entry, alarm, timing)
+	}
 	if !entry.IsClosed() {
 		return true
 	}

@@ -1,0 +1,55 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// requireHolder requires that, of two runs in slot 1 of keeper-1, the siblings accept only holder, and that only the other
+// reports its replacement.
+func (c *cluster) requireHolder(holder, other *clusterNode) {
+	c.t.Helper()
+	for _, address := range []string{"keeper-1/0", "keeper-1/2"} {
+		sibling := c.findNode(address)
+		if refusal := sibling.CheckSibling(holder.GetRun()); refusal != nil {
+			c.t.Errorf("%s refuses the holder: %v", address, refusal)
+		}
+		if refusal := sibling.CheckSibling(other.GetRun()); refusal == nil || refusal.Code != protocol.Conflict {
+			c.t.Errorf("%s answers the other run with %v, expected %s", address, refusal, protocol.Conflict)
+		}
+	}
+	if holder.IsSuperseded() || len(holder.listProblems(node.SettingsInvalid)) != 0 || !other.IsSuperseded() || len(other.listProblems(node.SettingsInvalid)) != 1 {
+		c.t.Errorf("the holder reports %q and the other run %q, expected only the latter's replacement", holder.listProblems(node.SettingsInvalid), other.listProblems(node.SettingsInvalid))
+	}
+}
+
+func TestSlotBelongsToTheRunAtItsAddress(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	original := c.findNode("keeper-1/1")
+	second := c.startNode(c.peers.Chain[0].Keepers[1].At("unlisted"), 1, original.settings, nodetest.NewStore())
+	if c.findNode("keeper-1/0").CheckSibling(second.GetRun()) == nil {
+		t.Error("a sibling accepts a run that it has never polled")
+	}
+	c.runFor(2 * time.Second)
+	c.requireHolder(original, second)
+	original.address, second.address = second.address, original.address
+	c.runFor(4 * time.Second)
+	c.requireHolder(second, original)
+}
+
+func TestRestartedSiblingIsAcceptedWithoutWaitingForAPoll(t *testing.T) {
+	c := newCluster(t, 3)
+	old := c.findNode("keeper-1/1")
+	old.isDown = true
+	c.runFor(20 * time.Second)
+	restarted := c.startNode(c.peers.Chain[0].Keepers[1].At(old.address), 1, old.settings, old.store)
+	c.runFor(0)
+	if refusal := c.findNode("keeper-1/0").CheckSibling(restarted.GetRun()); refusal != nil || restarted.IsSuperseded() {
+		t.Errorf("the restarted node is refused with %v, or superseded", refusal)
+	}
+}

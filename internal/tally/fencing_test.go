@@ -1,0 +1,38 @@
+package tally_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// The predecessor is the first coordinator. It is paused while its successor joins, and then only makes calls.
+func TestPredecessorAtTheSameAddressStops(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x0f)
+	predecessor := c.nodes[0]
+	c.startNode(0, nodetest.NewStore())
+	c.advanceBy(2 * time.Second)
+	c.sendReports(0x70)
+	c.nodes = append(c.nodes, predecessor)
+	c.advanceBy(3 * time.Second)
+	nodetest.RequireRefusal(t, c.sendToNode(3, 7, c.contributions[7].Report), "has replaced this one")
+	for index, n := range c.nodes {
+		isReported := slices.ContainsFunc(n.tally.GetHealth().Problems, func(problem node.Problem) bool { return problem.Kind == node.SettingsInvalid })
+		if isReported != (n == predecessor) {
+			t.Errorf("run %d reports its replacement: %t", index, isReported)
+		}
+	}
+	predecessor.onCall = func(request protocol.Message) {
+		switch request.(type) {
+		case *protocol.SyncRequest, *protocol.FetchRequest, *protocol.ProgressRequest:
+		default:
+			t.Errorf("the predecessor sends %T", request)
+		}
+	}
+	c.requireTotal(0x7f)
+}
