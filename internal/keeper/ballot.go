@@ -91,13 +91,13 @@ func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 		return
 	}
 	if !ballot.IsChosen() {
-		key := k.findKey(r.times)
-		if key.digest != r.describedKey || ballot.Evidence.Proposal.Descriptor != r.descriptor || k.checkNoOverlappingVote(r.times) != nil {
+		key := k.findDescribedKey(r)
+		if !key.isShare() || ballot.Evidence.Proposal.Descriptor != r.descriptor || k.checkNoOverlappingVote(r.times) != nil {
 			return
 		}
-		own, err := k.keys.DeriveSumKey(key.Times, k.env.NodeIndex, ballot.Proposal)
+		own, err := k.keys.DeriveSumKey(key.KeyID, k.env.NodeIndex, ballot.Proposal)
 		if err != nil {
-			k.recordKeyError(key.Times, err)
+			k.recordKeyError(key.KeyID, err)
 			return
 		}
 		ballot.SumKey = ballot.SumKey.Merge(own)

@@ -55,3 +55,17 @@ func TestSiblingsThatExpireFirstHaveNotLostTheKey(t *testing.T) {
 		t.Errorf("abort cause is %q, expected %q", cause, protocol.AbortExpired)
 	}
 }
+
+func TestNodeThatLacksTheDescriptorCopiesTheBallot(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	round := c.draftRound(0)
+	stateWithoutDescriptor := c.nodes[2].state.Clone()
+	c.nodes[2].isStopped = true
+	c.adoptRound(0, round)
+	c.enrollRelays(0)
+	c.requireRelease(0, c.buildProposal())
+	c.nodes[0].isStopped = true
+	c.startNode(2, disk{stateWithoutDescriptor, c.nodes[2].keys})
+	c.runFor(recoveryTime)
+	c.requireRelease(2, c.buildProposal())
+}

@@ -29,9 +29,9 @@ type interruptingKeys struct {
 	interrupt func()
 }
 
-func (k interruptingKeys) Erase(times protocol.Times) error {
+func (k interruptingKeys) Erase(id node.KeyID) error {
 	k.interrupt()
-	return k.RoundKeys.Erase(times)
+	return k.RoundKeys.Erase(id)
 }
 
 func TestKeeperSurvivesReassignmentWhileItAborts(t *testing.T) {

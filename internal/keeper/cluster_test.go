@@ -233,21 +233,31 @@ func (c *cluster) buildKeyRequest() *protocol.RoundKeyRequest {
 	return &protocol.RoundKeyRequest{Round: roundID, Measurement: c.Measurement.ComputeDigest()}
 }
 
-// describeRound has a slot supply the key and sign the next revision of the descriptor.
-func (c *cluster) describeRound(slot int) {
+// draftRound has a slot supply the key and sign the next revision of the descriptor.
+func (c *cluster) draftRound(slot int) *protocol.Round {
 	c.t.Helper()
 	descriptor := c.DraftDescriptor(c.t, roundID)
 	if c.round != nil {
 		descriptor.Revision = c.round.Revision + 1
 	}
-	descriptor.RoundKeys[0] = nodetest.RequireAnswer[protocol.RoundKeyResponse](c.t, c.sendRequest(slot, c.buildKeyRequest())).PublicKey
-	c.round = c.SignRound(c.t, descriptor)
-	draft := protocol.SignedDescriptor{Body: c.round.Signed.Body, Signatures: c.round.Signed.Signatures[:1]}
+	descriptor.RoundKeys[0] = c.requireKey(slot)
+	round := c.SignRound(c.t, descriptor)
+	draft := protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: round.Signed.Signatures[:1]}
 	signature := nodetest.RequireAnswer[protocol.DescribeResponse](c.t, c.sendRequest(slot, &protocol.DescribeRequest{Draft: draft})).Signature
-	assert.RequireNoError(c.t, c.round.VerifyDescriptorSignature(c.Chain[0].Keepers[0], signature))
-	c.sendRequest(slot, &protocol.AdvanceRequest{Inventory: protocol.Inventory{Times: c.round.Times}, Evidence: protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}})
-	c.contributions = nodetest.BuildContributions(c.t, c.round)
+	assert.RequireNoError(c.t, round.VerifyDescriptorSignature(c.Chain[0].Keepers[0], signature))
+	return round
+}
+
+// adoptRound makes round the cluster's round, and sends its descriptor to a slot.
+func (c *cluster) adoptRound(slot int, round *protocol.Round) {
+	c.round, c.contributions = round, nodetest.BuildContributions(c.t, round)
+	c.sendRequest(slot, &protocol.AdvanceRequest{Inventory: protocol.Inventory{Times: round.Times}, Evidence: protocol.Evidence{Round: roundID, Descriptor: &round.Signed}})
 	c.runFor(2 * clockTick)
+}
+
+func (c *cluster) describeRound(slot int) {
+	c.t.Helper()
+	c.adoptRound(slot, c.draftRound(slot))
 }
 
 func (c *cluster) buildPartsRequest(contributions ...*nodetest.Contribution) *protocol.PartsRequest {

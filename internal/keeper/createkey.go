@@ -6,14 +6,13 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// handleRoundKey returns the same key to every request for the same times while a majority of the reachable nodes
-// hold it, so a revision of the descriptor invalidates no key that could still be used.
+// handleRoundKey answers with a key that a majority of the round's nodes hold, and creates one if the reachable nodes
+// have none. A new key replaces no other, since any may be described: a node keeps them all until its ballot.
 func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.RoundKeyRequest, respond func(protocol.Message)) *protocol.Refusal {
 	if _, refusal := k.authorizeTally(peer, request.Round); refusal != nil {
 		return refusal
@@ -34,160 +33,149 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 	if refusal := k.checkSchedulable(times); refusal != nil {
 		return refusal
 	}
-	r, key := k.getReplica(times), k.findKey(times)
+	r, key := k.getReplica(times), k.selectKey(func(key heldKey) bool { return key.Times == times && key.isWhole() })
+	var refusal *protocol.Refusal
 	switch {
-	case key.isStored() && !key.isShare():
-	case k.splitsKeys():
-		r.hasWholeKey = false
-		return k.probeSiblings(r, times, keysBySlot{}, respond)
+	case key.isStored():
+	case !k.isSingle(r) && k.maySplitKey(times.ID):
+		return k.probeSiblings(r, times, respond)
+	case !k.isSingle(r):
+		refusal = protocol.Refuse(protocol.Unavailable, "round %s may run on node 0 alone", times.ID)
 	case k.env.NodeIndex != 0:
-		return protocol.Refuse(protocol.Unavailable, "node %d holds no keys while the keeper has fewer than three nodes", k.env.NodeIndex)
+		refusal = protocol.Refuse(protocol.Unavailable, "node %d holds no keys while the keeper has fewer than three nodes", k.env.NodeIndex)
 	default:
-		if refusal := k.createKey(r, times, nil); refusal != nil {
-			return refusal
-		}
+		key, refusal = k.createKey(r, k.reserveKey(times), nil)
 	}
-	respond(&protocol.RoundKeyResponse{PublicKey: k.findKey(times).PublicKey})
+	respondUnlessRefused(respond, refusal, &protocol.RoundKeyResponse{PublicKey: key.PublicKey})
 	return nil
 }
 
-func (k *Keeper) createKey(r *replica, times protocol.Times, placement *protocol.Placement) *protocol.Refusal {
-	info, err := k.keys.Create(times, placement)
+func (k *Keeper) createKey(r *replica, id node.KeyID, placement *protocol.Placement) (heldKey, *protocol.Refusal) {
+	info, err := k.keys.Create(id, placement)
 	if err != nil {
-		// The key may be on disk all the same, where nothing else would erase it.
-		k.eraseKey(times)
-		return protocol.Refuse(protocol.Unavailable, "create the key for round %s: %v", times.ID, err)
+		// The key may be on disk all the same.
+		k.eraseKey(id)
+		return heldKey{}, protocol.Refuse(protocol.Unavailable, "create the key for round %s: %v", id.Times.ID, err)
 	}
 	k.adoptKey(r, info)
-	return nil
+	return heldKey{RoundKeyInfo: info, digest: codec.HashBytes(info.PublicKey)}, nil
 }
 
-// foundKey is what a probe has found at one node. It is zero for a node without a key.
-type foundKey struct {
-	digest        codec.Digest
-	isReplaceable bool
+// keyProbe collects the siblings' keys for the RoundKeyRequests that wait for it.
+type keyProbe struct {
+	times        protocol.Times
+	responders   []func(protocol.Message)
+	answers      []*protocol.ReplicaResponse
+	pendingCount int
+	// deadline is the uptime from which a new key does not wait for a silent sibling, which then joins later.
+	deadline time.Duration
 }
 
-type keysBySlot [keyshare.NodeCount]foundKey
-
-func (f *keysBySlot) record(state *protocol.ReplicaState, isReplaceable bool) {
-	if state.Key != (codec.Digest{}) {
-		f[state.Placement.Slot] = foundKey{state.Key, isReplaceable}
+func (p *keyProbe) respond(message protocol.Message) {
+	for _, respond := range p.responders {
+		respond(message)
 	}
 }
 
-// probeSiblings looks for a key that a majority holds. It creates one only after every sibling that is not known to
-// be down has answered or failed, so that each gets its share at once. The answers are not simultaneous, and may miss a
-// majority that is just forming, so it replaces keys only if the previous probe has found the same.
-func (k *Keeper) probeSiblings(r *replica, times protocol.Times, previous keysBySlot, respond func(protocol.Message)) *protocol.Refusal {
-	siblings := k.listSiblings()
+// probeSiblings asks the siblings that are not known to be down, unless a probe is under way.
+func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(protocol.Message)) *protocol.Refusal {
+	if r.probe != nil && r.probe.times == times {
+		r.probe.responders = append(r.probe.responders, respond)
+		return nil
+	}
+	siblings, timing := k.listSiblings(), k.ledger.GetTiming()
 	if reachable := slices.DeleteFunc(slices.Clone(siblings), func(status ledger.PeerStatus) bool { return status.LastError != nil }); len(reachable) > 0 {
 		siblings = reachable
 	}
-	if len(siblings) == 0 {
-		return protocol.Refuse(protocol.Unavailable, "node %d knows no other node of its keeper yet", k.env.NodeIndex)
+	if len(siblings) == 0 || r.probe != nil {
+		return protocol.Refuse(protocol.Unavailable, "node %d knows no other node of its keeper yet, or is creating another key", k.env.NodeIndex)
 	}
+	probe := &keyProbe{times: times, responders: []func(protocol.Message){respond}, pendingCount: len(siblings), deadline: k.env.GetUptime() + timing.SyncInterval}
+	r.probe = probe
 	request := &protocol.ReplicaRequest{Times: times, Sender: k.getState(r, times), IsProbe: true}
-	var answers []*protocol.ReplicaResponse
-	var found keysBySlot
-	found.record(&request.Sender, k.checkReplaceable(r, times, request.Sender.Key) == nil)
-	pendingCount := len(siblings)
 	for _, status := range siblings {
-		node.Request(k.env, status.Collector, request, k.ledger.GetTiming().SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
+		node.Request(k.env, status.Collector, request, timing.SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
 			k.decisionMutex.Lock()
 			defer k.decisionMutex.Unlock()
-			if pendingCount--; pendingCount < 0 {
+			if r.probe != probe {
 				return
 			}
-			if err == nil && k.acceptResponse(r, status.Slot, &response.State) == nil {
-				answers = append(answers, response)
-				found.record(&response.State, response.Recipient != nil)
+			if probe.pendingCount--; err == nil && k.acceptResponse(r, status.Slot, &response.State) == nil {
+				probe.answers = append(probe.answers, response)
 			}
-			var refusal *protocol.Refusal
-			switch publicKey := k.findMajorityKey(times, answers); {
-			case publicKey != nil:
-				pendingCount = 0
-				respond(&protocol.RoundKeyResponse{PublicKey: publicKey})
-			case pendingCount > 0:
-			case found != previous:
-				refusal = k.probeSiblings(r, times, found, respond)
-			default:
-				refusal = k.offerKey(r, request, answers, respond)
-			}
-			if refusal != nil {
-				respond(refusal)
-			}
+			k.advanceProbe(r)
 		})
 	}
+	k.env.Wake()
 	return nil
 }
 
-func (k *Keeper) findMajorityKey(times protocol.Times, answers []*protocol.ReplicaResponse) []byte {
-	seen := []codec.Digest{k.findKey(times).digest}
-	for _, answer := range answers {
-		if len(answer.PublicKey) > 0 && (answer.State.IsSingle || slices.Contains(seen, answer.State.Key)) {
-			return answer.PublicKey
+// advanceProbe ends r.probe once it has found a key that a majority holds, or has waited for a new key's receivers.
+func (k *Keeper) advanceProbe(r *replica) {
+	probe := r.probe
+	publicKey := k.findMajorityKey(probe)
+	receivers := slices.DeleteFunc(slices.Clone(probe.answers), func(answer *protocol.ReplicaResponse) bool { return answer.Recipient == nil })
+	if publicKey == nil && probe.pendingCount > 0 && (len(receivers) == 0 || k.env.GetUptime() < probe.deadline) {
+		return
+	}
+	r.probe = nil
+	if publicKey != nil {
+		probe.respond(&protocol.RoundKeyResponse{PublicKey: publicKey})
+	} else if refusal := k.offerKey(r, probe, receivers); refusal != nil {
+		probe.respond(refusal)
+	}
+}
+
+func (k *Keeper) findMajorityKey(probe *keyProbe) []byte {
+	var seen []codec.Digest
+	for _, answer := range probe.answers {
+		for _, publicKey := range answer.PublicKeys {
+			if digest := codec.HashBytes(publicKey); k.findKey(probe.times, digest).isShare() || slices.Contains(seen, digest) {
+				return publicKey
+			}
 		}
-		seen = append(seen, answer.State.Key)
+		seen = append(seen, answer.State.Keys...)
 	}
 	return nil
 }
 
 // offerKey creates a key and seals it to the workers that answered probe. They were running before the key existed and
 // end with a ballot or a wipe, so an offer that arrives late cannot give a second share to a node that has used one.
-func (k *Keeper) offerKey(r *replica, probe *protocol.ReplicaRequest, answers []*protocol.ReplicaResponse, respond func(protocol.Message)) *protocol.Refusal {
-	times := probe.Times
-	hasUnreadySibling := slices.ContainsFunc(answers, func(answer *protocol.ReplicaResponse) bool {
-		return answer.Recipient == nil && answer.State.Key == codec.Digest{}
-	})
-	answers = slices.DeleteFunc(answers, func(answer *protocol.ReplicaResponse) bool { return answer.Recipient == nil })
-	if len(answers) == 0 {
+func (k *Keeper) offerKey(r *replica, probe *keyProbe, receivers []*protocol.ReplicaResponse) *protocol.Refusal {
+	times := probe.times
+	if len(receivers) == 0 {
 		return protocol.Refuse(protocol.Unavailable, "no other node is ready for a key of round %s", times.ID)
 	}
-	if hasUnreadySibling && k.shouldDeferKey(r, times) {
-		return protocol.Refuse(protocol.Unavailable, "waiting until every running node is ready for a key of round %s", times.ID)
-	}
-	if refusal := k.checkReplaceable(r, times, probe.Sender.Key); refusal != nil {
+	if refusal := k.checkSchedulable(times); refusal != nil {
 		return refusal
 	}
-	k.beginPartLog(times)
-	placement := r.placement
-	if refusal := k.createKey(r, times, &placement); refusal != nil {
+	id := k.reserveKey(times)
+	k.beginPartLog(times.ID)
+	key, refusal := k.createKey(r, id, new(r.placement))
+	if refusal != nil {
 		return refusal
 	}
-	offer := &protocol.KeyOffer{PublicKey: k.findKey(times).PublicKey}
-	for _, answer := range answers {
-		sealed, err := k.keys.SealShare(times, answer.Recipient)
-		if err != nil {
-			return k.refuseAfterKeyError(times, err)
+	offer := &protocol.KeyOffer{PublicKey: key.PublicKey}
+	for _, receiver := range receivers {
+		var err error
+		if offer.Sealed[receiver.State.Placement.Slot], err = k.keys.SealShare(id, receiver.Recipient); err != nil {
+			k.eraseKey(id)
+			return protocol.Refuse(protocol.Unavailable, "seal a share for round %s: %v", times.ID, err)
 		}
-		slot := answer.State.Placement.Slot
-		offer.Replaced[slot], offer.Sealed[slot] = answer.State.Key, sealed
 	}
-	r.offerDeadline = k.env.GetUptime() + k.ledger.GetTiming().SyncTimeout
 	k.requestMajority(r, false, &protocol.ReplicaRequest{Times: times, Offer: offer}, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
-		r.offerDeadline = 0
-		respondUnlessRefused(respond, refusal, &protocol.RoundKeyResponse{PublicKey: offer.PublicKey})
+		// Failed offers would otherwise accumulate workers. No descriptor rests on a share that is in no draft.
+		if refusal != nil && k.findKey(times, key.digest).KeyID == id && key.digest != r.draftKey && key.digest != r.describedKey {
+			k.eraseKey(id)
+		}
+		respondUnlessRefused(probe.respond, refusal, &protocol.RoundKeyResponse{PublicKey: key.PublicKey})
 	})
 	return nil
 }
 
-// shouldDeferKey gives a sibling that answers, but is still catching up, one SyncInterval to become ready for its share.
-// A key with two shares does not survive the loss of a node until the third has joined. Close to the start there is no wait.
-func (k *Keeper) shouldDeferKey(r *replica, times protocol.Times) bool {
-	timing := k.ledger.GetTiming()
-	if r.deferralDeadline == 0 {
-		r.deferralDeadline = k.env.GetUptime() + timing.SyncInterval
-	}
-	return k.env.GetUptime() < r.deferralDeadline && times.ID.Time().Sub(k.env.Now()) > timing.SyncTimeout
-}
-
 // beginPartLog precedes the storing of a new key's share. A crash after the share would otherwise leave a node that
 // needs both siblings before it holds a part.
-func (k *Keeper) beginPartLog(times protocol.Times) {
-	k.reserveKey(times)
-	k.openPartLog(times.ID).markComplete()
-}
+func (k *Keeper) beginPartLog(id protocol.RoundID) { k.openPartLog(id).markComplete() }
 
 func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refusal, response protocol.Message) {
 	if refusal != nil {
@@ -196,51 +184,28 @@ func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refu
 	respond(response)
 }
 
-// checkReplaceable refuses a new key unless the node still holds the one with the digest expected, which may be zero,
-// and is not offering it. Of two nodes that create keys at the same time, at most one therefore reaches a majority.
-func (k *Keeper) checkReplaceable(r *replica, times protocol.Times, expected codec.Digest) *protocol.Refusal {
-	if k.findKey(times).digest != expected || k.env.GetUptime() < r.offerDeadline {
-		return protocol.Refuse(protocol.Unavailable, "another node is creating the key for round %s", times.ID)
+// answerProbe does not wait for the node's catch-up, and nor does acceptOffer: a share commits it to nothing.
+func (k *Keeper) answerProbe(request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
+	sharesKey := false
+	for _, key := range k.listStoredKeys(request.Times) {
+		response.PublicKeys, sharesKey = append(response.PublicKeys, key.PublicKey), sharesKey || request.Sender.HasKey(key.digest)
 	}
-	if k.isShareNeeded(r, times) {
-		return protocol.Refuse(protocol.Unavailable, "another node may still hold the described key for round %s", times.ID)
+	if !sharesKey && k.checkRoundTimes(request.Times) == nil {
+		response.Recipient = k.getRecipient(request.Times, codec.Digest{})
 	}
-	return k.checkSchedulable(times)
-}
-
-// isShareNeeded reports whether the node has a share of a key that may be described, and whose second share a sibling
-// may hold. Giving that up costs the round unless a revision follows in time, so one lost message is no reason.
-func (k *Keeper) isShareNeeded(r *replica, times protocol.Times) bool {
-	key := k.findKey(times)
-	if !key.isShare() || key.digest != r.describedKey && key.digest != r.draftKey {
-		return false
-	}
-	return slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool {
-		s := &r.siblings[status.Slot]
-		if r.isAnswering(s) {
-			return s.state.Key == key.digest
-		}
-		return s.poll.LastError == nil || k.env.GetUptime()-s.lastAnswer < 2*k.ledger.GetTiming().SyncTimeout
-	})
-}
-
-func (k *Keeper) answerProbe(r *replica, times protocol.Times, response *protocol.ReplicaResponse) {
-	if k.checkReplaceable(r, times, k.findKey(times).digest) == nil {
-		response.Recipient = k.getRecipient(times)
-	}
-	response.PublicKey = k.findKey(times).PublicKey
 }
 
 func (k *Keeper) acceptOffer(r *replica, times protocol.Times, offer *protocol.KeyOffer) *protocol.Refusal {
 	slot := k.env.NodeIndex
-	if len(offer.Sealed[slot]) == 0 {
-		return protocol.Refuse(protocol.Unavailable, "the offer has no share for node %d", slot)
+	id, found := k.findReceiver(times, codec.HashBytes(offer.PublicKey))
+	if !found || len(offer.Sealed[slot]) == 0 {
+		return protocol.Refuse(protocol.Unavailable, "the offer has no share that node %d awaits", slot)
 	}
-	if refusal := k.checkReplaceable(r, times, offer.Replaced[slot]); refusal != nil {
+	if refusal := k.checkRoundTimes(times); refusal != nil {
 		return refusal
 	}
-	k.beginPartLog(times)
-	if err := k.storeShare(r, times, offer.PublicKey, offer.Sealed[slot:slot+1]); err != nil {
+	k.beginPartLog(times.ID)
+	if err := k.storeShare(r, id, offer.PublicKey, offer.Sealed[slot:slot+1]); err != nil {
 		return protocol.Refuse(protocol.Unavailable, "store a share for round %s: %v", times.ID, err)
 	}
 	return nil

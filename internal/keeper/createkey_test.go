@@ -1,24 +1,182 @@
 package keeper_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-func TestKeyCreationWaitsBrieflyForNodeThatIsCatchingUp(t *testing.T) {
-	for _, catchesUp := range []bool{true, false} {
-		c := newCluster(t, 1, nodeCount)
-		c.isCutFromCollectors[2] = true
-		c.restartNode(2, newDisk())
-		c.runFor(2 * clockTick)
-		nodetest.RequireRefusal(t, c.sendRequest(0, c.buildKeyRequest()), "every running node is ready")
-		c.isCutFromCollectors[2] = !catchesUp
-		c.runFor(clockTick)
-		nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, c.buildKeyRequest()))
-		if survives := c.canRebuildKey(1, 2); survives != catchesUp {
-			t.Errorf("canRebuildKey(1, 2) = %t with catchesUp = %t, expected them to be equal", survives, catchesUp)
+func (c *cluster) requireKey(slot int) []byte {
+	c.t.Helper()
+	return nodetest.RequireAnswer[protocol.RoundKeyResponse](c.t, c.sendRequest(slot, c.buildKeyRequest())).PublicKey
+}
+
+// holdsShare reports whether the disk of a slot has a share of the key with the given public half.
+func (c *cluster) holdsShare(slot int, publicKey []byte) bool {
+	return bytes.Contains(bytes.Join(c.listKeyFiles(slot), nil), publicKey)
+}
+
+func TestNodeThatIsCatchingUpGetsItsShareAtOnce(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.isCutFromCollectors[2] = true
+	c.restartNode(2, newDisk())
+	c.runFor(2 * clockTick)
+	if publicKey := c.requireKey(0); !c.holdsShare(2, publicKey) {
+		t.Error("node 2 has no share")
+	}
+}
+
+func TestNodeThatMissesTheOfferJoinsWithoutDescriptorOrDelay(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.nodes[2].isStopped = true
+	c.runFor(2 * clockTick)
+	// The others still take it for down.
+	c.startNode(2, c.nodes[2].disk)
+	if publicKey := c.requireKey(0); !c.holdsShare(2, publicKey) {
+		t.Error("node 2 has no share before the clock advances")
+	}
+}
+
+func TestKeyCreationWaitsOneIntervalForSilentNode(t *testing.T) {
+	c, answerCount := newCluster(t, 1, nodeCount), 0
+	c.nodes[2].isPaused = true
+	for slot := range 2 {
+		c.startRequest(c.nodes[slot], c.buildKeyRequest(), func(answer protocol.Message) {
+			nodetest.RequireAnswer[protocol.RoundKeyResponse](t, answer)
+			answerCount++
+		})
+	}
+	if c.runFor(clockTick); answerCount != 2 {
+		t.Errorf("%d nodes have answered after one interval, expected 2", answerCount)
+	}
+}
+
+func TestEveryKeyOfConcurrentRequestsReachesEveryNode(t *testing.T) {
+	for seed := range uint64(100) {
+		c := newCluster(t, seed, nodeCount)
+		c.nodes[2].isStopped = seed%2 == 0
+		var publicKeys [][]byte
+		for range 5 {
+			for _, p := range c.nodes {
+				c.startRequest(p, c.buildKeyRequest(), func(answer protocol.Message) {
+					if response, isKey := answer.(*protocol.RoundKeyResponse); isKey {
+						publicKeys = append(publicKeys, response.PublicKey)
+					}
+				})
+			}
+		}
+		if c.runUntilIdle(); len(publicKeys) == 0 {
+			t.Errorf("seed %d: no request has got a key", seed)
+		}
+		for slot, p := range c.nodes {
+			for _, publicKey := range publicKeys {
+				if !p.isStopped && !c.holdsShare(slot, publicKey) {
+					t.Errorf("seed %d: node %d has no share of a key in an answer", seed, slot)
+				}
+			}
+			if count := len(c.listKeyFiles(slot)); count > 2*nodeCount {
+				t.Errorf("seed %d: node %d has %d keys, expected at most %d", seed, slot, count, 2*nodeCount)
+			}
 		}
 	}
+}
+
+func TestFailedOffersLeaveNoKeys(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.nodes[2].isStopped = true
+	c.startRequest(c.nodes[0], c.buildKeyRequest(), func(answer protocol.Message) { nodetest.RequireRefusal(t, answer, "no other node consents") })
+	for len(c.listKeyFiles(0)) == 0 {
+		c.runTasks(1)
+	}
+	c.restartNode(1, c.nodes[1].disk)
+	c.runFor(6 * recoveryTime)
+	if count := len(c.listKeyFiles(0, 1)); count != 0 {
+		t.Errorf("the disks hold %d shares, expected none", count)
+	}
+}
+
+// newRevisingCluster returns a cluster whose described key has shares at node 1 and at node 0, which is stopped.
+func newRevisingCluster(t *testing.T) *cluster {
+	c := newCluster(t, 1, nodeCount)
+	c.nodes[2].isStopped = true
+	c.describeRound(0)
+	c.nodes[0].isStopped = true
+	c.startNode(2, c.nodes[2].disk)
+	if c.runFor(3 * clockTick); !c.isKeyReportedLost(1, 2) {
+		t.Fatal("a key with one reachable share is not reported lost")
+	}
+	return c
+}
+
+// The tally drafts a revision, which is signed before node 0 returns, or after that, or never.
+func TestRoundSurvivesWhicheverRevisionPrevails(t *testing.T) {
+	for _, signing := range []string{"before", "after", "never"} {
+		for lostSlot := range nodeCount {
+			c := newRevisingCluster(t)
+			revision := c.draftRound(2)
+			if signing == "before" {
+				c.adoptRound(2, revision)
+			}
+			c.startNode(0, c.nodes[0].disk)
+			c.runFor(3 * clockTick)
+			c.nodes[lostSlot].isStopped = true
+			slot := (lostSlot + 1) % nodeCount
+			if signing == "after" {
+				c.adoptRound(slot, revision)
+			}
+			c.runFor(3 * clockTick)
+			c.enrollRelays(slot)
+			c.requireRelease(slot, c.buildProposal())
+			if c.canRebuildKey(0, 1, 2) {
+				t.Errorf("signing %q, lost slot %d: the disks hold a key after the vote", signing, lostSlot)
+			}
+		}
+	}
+}
+
+// newGrownCluster returns a cluster that has described the round on one node, and then got two more.
+func newGrownCluster(t *testing.T, reachesFirstNode bool) *cluster {
+	c := newCluster(t, 1, 1)
+	c.describeRound(0)
+	c.enrollRelays(0)
+	c.nodes[0].isStopped = !reachesFirstNode
+	c.setAddressCount(nodeCount)
+	c.startNode(1, newDisk())
+	c.startNode(2, newDisk())
+	c.runFor(recoveryTime)
+	c.nodes[0].isStopped = true
+	c.restartNode(1, c.nodes[1].disk)
+	c.restartNode(2, newDisk())
+	c.runFor(recoveryTime)
+	return c
+}
+
+// Node 0 would keep its whole key through the others' vote, or they their shares through its vote.
+func TestNewNodesSplitNoKeyForRoundOfFirstNode(t *testing.T) {
+	for _, reachesFirstNode := range []bool{true, false} {
+		c := newGrownCluster(t, reachesFirstNode)
+		c.sendRequest(1, c.buildAdvance(nil, 0))
+		c.runFor(recoveryTime)
+		for slot := 1; slot < nodeCount; slot++ {
+			nodetest.RequireRefusal(t, c.sendRequest(slot, c.buildKeyRequest()), "node 0 alone")
+		}
+		if c.isKeyReportedLost(1, 2) {
+			t.Error("the new nodes report the key as lost")
+		}
+		c.runFor(c.round.Times.GetEndTime().Sub(c.now))
+		nodetest.RequireRefusal(t, c.sendRequest(1, c.buildAdvance(nil, 0)), "has not joined")
+		c.startNode(0, c.nodes[0].disk)
+		c.runFor(recoveryTime)
+		c.requireRelease(0, c.buildProposal())
+		if c.canRebuildKey(0, 1, 2) {
+			t.Error("the disks hold a key after the vote")
+		}
+	}
+}
+
+func TestNewNodesSplitLaterKeysWithoutFirstNode(t *testing.T) {
+	c := newGrownCluster(t, true)
+	nodetest.RequireRefusal(t, c.sendRequest(2, &protocol.RoundKeyRequest{Round: roundID + 60, Measurement: c.Measurement.ComputeDigest()}), "")
 }

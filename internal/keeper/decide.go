@@ -52,7 +52,7 @@ func (k *Keeper) prepareVote(id protocol.RoundID, keeperIndex int, forecast []by
 		return
 	}
 	_, _ = entry.Round.GetThresholds(entry.Roster.Roster)
-	_ = k.keys.PrepareSum(entry.Times, newMaskScope(entry.Round, keeperIndex), codec.SplitDigests(forecast))
+	_ = k.keys.PrepareSum(k.findRoundKey(entry.Round, keeperIndex).KeyID, newMaskScope(entry.Round, keeperIndex), codec.SplitDigests(forecast))
 }
 
 // advance is an AdvanceRequest on its way through vote and release. Each of its steps ends in finish, or in the next.
@@ -127,9 +127,10 @@ func (a *advance) decide() {
 // offered one. It lists in the response the enrollments whose parts it needs first, if any.
 func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	r, round, proposal, digest := a.replica, entry.Round, entry.Proposal, entry.Inventory.Proposal
-	if hasKey := a.hasKey(round, a.keeperIndex); !hasKey && a.isSingle(r) {
+	key := a.findRoundKey(round, a.keeperIndex)
+	if !key.isStored() && a.isSingle(r) {
 		return nil
-	} else if !hasKey {
+	} else if !key.isStored() {
 		return protocol.Refuse(protocol.Unavailable, "node %d cannot cast a ballot in round %s", a.env.NodeIndex, round.ID)
 	}
 	if offered := a.request.Evidence.Proposal; proposal == nil && a.keeperIndex == 0 && offered != nil {
@@ -159,12 +160,12 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 		return a.checkSiblingsLackParts(r)
 	}
 	ballot := protocol.Ballot{Evidence: protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}, Proposal: digest}
-	ballot.MaskSum, err = a.sumMasks(log, round, a.keeperIndex, digest, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
-	if err == nil && !a.isSingle(r) {
-		ballot.SumKey, err = a.keys.DeriveSumKey(round.Times, a.env.NodeIndex, digest)
+	ballot.MaskSum, err = a.sumMasks(key.KeyID, log, round, a.keeperIndex, digest, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
+	if err == nil && key.isShare() {
+		ballot.SumKey, err = a.keys.DeriveSumKey(key.KeyID, a.env.NodeIndex, digest)
 	}
 	if err != nil {
-		return a.refuseAfterKeyError(round.Times, err)
+		return a.refuseAfterKeyError(key.KeyID, err)
 	}
 	a.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
 	return nil

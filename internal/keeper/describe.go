@@ -9,17 +9,23 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// checkSchedulable refuses a round that has begun, is far ahead, overlaps another or is already being decided.
-// Overlapping rounds would spend the privacy budget twice on the same events. The caller holds decisionMutex.
+// checkSchedulable is checkRoundTimes for a node that knows what its keeper may have signed before a restart.
 func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
+	isCaughtUp, refusal := k.ledger.IsCaughtUp(times.ID), k.checkRoundTimes(times)
+	if refusal == nil && !isCaughtUp {
+		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
+	}
+	return refusal
+}
+
+// checkRoundTimes refuses a round that has begun, is far ahead, overlaps another or is already being decided.
+// Overlapping rounds would spend the privacy budget twice on the same events. The caller holds decisionMutex.
+func (k *Keeper) checkRoundTimes(times protocol.Times) *protocol.Refusal {
 	start := times.ID.Time()
 	leadTime, roundDuration := start.Sub(k.env.Now()), times.GetEndTime().Sub(start)
 	if leadTime <= 0 || leadTime/protocol.MaxRoundsAhead > roundDuration {
 		return protocol.Refuse(protocol.Rejected, "round %s starts in %s by this keeper's clock, expected within %d rounds",
 			times.ID, leadTime.Round(time.Millisecond), protocol.MaxRoundsAhead)
-	}
-	if !k.ledger.IsCaughtUp(times.ID) {
-		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
 	entry, r := k.ledger.Get(times.ID), k.findReplica(times.ID)
 	if entry != nil && (!entry.NeedsMasks() || entry.Inventory.HasProposal() || entry.Inventory.Aborts != 0) || r != nil && r.record != nil {
@@ -57,7 +63,7 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 		return refusal
 	}
 	consent := &protocol.ReplicaRequest{Times: round.Times, Draft: &request.Draft}
-	k.requestMajority(k.getReplica(round.Times), !k.findKey(round.Times).isShare(), consent, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+	k.requestMajority(k.getReplica(round.Times), k.findRoundKey(round, round.Network.FindKeeper(k.env.Key.Public())).isWhole(), consent, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		if refusal != nil {
 			respond(refusal)
 		} else {
@@ -104,7 +110,7 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	return nil
 }
 
-// checkDraftKey refuses a draft unless it is schedulable and lists this node's key, which the node then keeps for it.
+// checkDraftKey refuses a draft unless it is schedulable and lists a key of this node, which the node then keeps for it.
 // The caller holds decisionMutex.
 func (k *Keeper) checkDraftKey(round *protocol.Round) *protocol.Refusal {
 	if refusal := k.checkSchedulable(round.Times); refusal != nil {
@@ -112,10 +118,7 @@ func (k *Keeper) checkDraftKey(round *protocol.Round) *protocol.Refusal {
 	}
 	keeperIndex := round.Network.FindKeeper(k.env.Key.Public())
 	if keeperIndex >= 0 && k.hasKey(round, keeperIndex) {
-		if r := k.getReplica(round.Times); r.draftKey != round.RoundKeyDigests[keeperIndex] {
-			r.draftKey = round.RoundKeyDigests[keeperIndex]
-			r.forgetAnswers()
-		}
+		k.getReplica(round.Times).draftKey = round.RoundKeyDigests[keeperIndex]
 		return nil
 	}
 	code := protocol.Rejected

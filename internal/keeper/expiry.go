@@ -70,7 +70,7 @@ type erasingRuntime struct {
 func (r erasingRuntime) Exit(err error) {
 	for _, key := range r.keeper.listKeys() {
 		if !r.keeper.env.Now().Before(key.Times.GetExpiryTime()) {
-			_ = r.keeper.keys.Erase(key.Times) // The next start tries again.
+			_ = r.keeper.keys.Erase(key.KeyID) // The next start tries again.
 		}
 	}
 	r.Runtime.Exit(err)

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -36,44 +35,17 @@ func (r *replica) isOutside() bool {
 	return r.countSiblings(func(state *protocol.ReplicaState) bool { return state.IsSingle }) > 0
 }
 
-func (r *replica) dropSealedShares() {
-	r.recipient = nil
-	for slot := range r.siblings {
-		r.siblings[slot].sealed = nil
-	}
-}
-
-// lacksKey reports whether the node has neither a share of the described key nor a record, and may still obtain one.
-func (k *Keeper) lacksKey(r *replica, entry *ledger.Entry) bool {
-	return entry != nil && r.record == nil && k.findKey(r.times).digest != k.getDescribedKey(entry)
-}
-
-// mayTakeShare reports whether a node that lacks the key gets a share. Both siblings must hold theirs: the node's
-// predecessor may have stored a ballot with either.
-func (k *Keeper) mayTakeShare(r *replica, entry *ledger.Entry) bool {
-	holderCount := r.countSiblings(func(state *protocol.ReplicaState) bool { return state.Key == k.getDescribedKey(entry) })
-	return holderCount == keyshare.NodeCount-1 && !k.isExpired(r) && !k.hasOwnVote(entry)
-}
-
-// needsShare reports whether the node asks its siblings for their shares, to obtain its own or to rebuild the key.
-func (k *Keeper) needsShare(r *replica, entry *ledger.Entry) bool {
-	if k.lacksKey(r, entry) {
-		return k.mayTakeShare(r, entry)
-	}
-	return k.findKey(r.times).isIncomplete
-}
-
 // reconcileReplica takes every step that the siblings' answers allow. entry is nil or undecided.
 func (k *Keeper) reconcileReplica(r *replica, entry *ledger.Entry) {
-	if k.lacksKey(r, entry) {
-		k.joinRound(r, entry)
-	} else if key := k.findKey(r.times); key.isIncomplete {
-		k.combineShares(r, key.PublicKey)
+	k.combineShares(r, k.selectNeededKey(r, entry))
+	if entry != nil && r.record == nil && !k.findDescribedKey(r).isStored() && !k.mayTakeShare(r, entry, r.describedKey) {
+		k.joinWithoutShare(r)
 	}
 	for _, s := range r.listCurrentSiblings() {
-		if s.ballot != nil && s.ballot.Proposal == s.state.Ballot {
+		// A ballot can bring a new descriptor, which clears the siblings' states.
+		if state := s.state; state != nil && s.ballot != nil && s.ballot.Proposal == state.Ballot {
 			k.copyBallot(r, *s.ballot)
-			k.signIfMajority(r, s.state)
+			k.signIfMajority(r, state)
 		}
 	}
 	if k.hasOwnVote(entry) {
@@ -88,15 +60,11 @@ func (k *Keeper) mayJoin(r *replica) bool {
 	return k.pollCount.Load() > r.initialPollCount && !k.ledger.IsReplaced()
 }
 
-// joinRound makes the node a member once both siblings have recorded its incarnation. Whatever its predecessor has
+// joinWithoutShare makes the node a member once both siblings have recorded its incarnation. Whatever its predecessor has
 // helped to decide, one of them knows, and neither accepts anything more from the predecessor.
-func (k *Keeper) joinRound(r *replica, entry *ledger.Entry) {
+func (k *Keeper) joinWithoutShare(r *replica) {
 	siblings := r.listCurrentSiblings()
 	if len(siblings) < keyshare.NodeCount-1 || r.isOutside() || slices.ContainsFunc(siblings, r.lacksBallot) {
-		return
-	}
-	if k.mayTakeShare(r, entry) {
-		k.combineShares(r, entry.Round.RoundKeys[k.findOwnIndex(entry)])
 		return
 	}
 	var ballot *protocol.Ballot
@@ -116,63 +84,27 @@ func (k *Keeper) joinRound(r *replica, entry *ledger.Entry) {
 	}
 }
 
-// combineShares rebuilds the key with the given public half, if the siblings have sent enough.
-func (k *Keeper) combineShares(r *replica, publicKey []byte) {
-	digest := codec.HashBytes(publicKey)
-	var sealed [][]byte
-	for _, s := range r.listCurrentSiblings() {
-		if s.state.Key == digest && s.sealed != nil {
-			sealed = append(sealed, s.sealed)
-		}
-	}
-	isNew := k.findKey(r.times).digest != digest
-	if len(sealed) == 0 || isNew && len(sealed) < keyshare.NodeCount-1 {
-		return
-	}
-	r.dropSealedShares()
-	if err := k.storeShare(r, r.times, publicKey, sealed); err != nil {
-		k.env.Logger.Warn("cannot rebuild the round key yet", "round", r.times.ID, "error", err)
-	} else if isNew {
-		k.env.Logger.Info("joined the round with a share of its key", "round", r.times.ID)
-	}
-}
-
-// storeShare is node.RoundKeys.CombineShares with the bookkeeping for both outcomes.
-func (k *Keeper) storeShare(r *replica, times protocol.Times, publicKey []byte, sealed [][]byte) error {
-	placement := r.placement
-	info := node.RoundKeyInfo{Times: times, PublicKey: publicKey, Placement: &placement}
-	err := k.keys.CombineShares(info, sealed)
-	switch {
-	case err == nil:
-		k.adoptKey(r, info)
-	case errors.Is(err, node.ErrRoundKeyLost) || k.findKey(times).digest != codec.HashBytes(publicKey):
-		// It is unknown which share the disk holds.
-		k.eraseKey(times)
-	}
-	return err
-}
-
 // hasLostKey reports whether the node is a member that lacks the described key for another cause than the protocol's
 // rules, which erase it for a ballot, an abort and the expiry.
 func (k *Keeper) hasLostKey(r *replica) bool {
 	if r.record != nil {
 		return r.record.HasLostKey
 	}
-	return r.isMember && k.findKey(r.times).digest != r.describedKey && !k.isExpired(r)
+	return r.isMember && r.descriptor != codec.Digest{} && !k.findDescribedKey(r).isStored() && !k.isExpired(r)
 }
 
 // isKeyLost reports whether the keeper can neither vote nor release: no known node can decrypt a sum, and a majority of
 // the round's members have lost the described key or, after the vote, hold nothing.
 func (k *Keeper) isKeyLost(r *replica, entry *ledger.Entry) bool {
 	isEmpty := func(state *protocol.ReplicaState) bool {
-		return state.IsMember && state.Key != k.getDescribedKey(entry) && state.Ballot == codec.Digest{} && (state.HasLostKey || k.hasOwnVote(entry))
+		return state.IsMember && !state.HasKey(r.describedKey) && state.Ballot == codec.Digest{} && (state.HasLostKey || k.hasOwnVote(entry))
 	}
 	own := k.getState(r, r.times)
 	if r.hasChosenBallot() || r.countSiblings(func(state *protocol.ReplicaState) bool { return state.SumKey.IsComplete() }) > 0 {
 		return false
 	}
 	if k.isSingle(r) {
-		return own.Key != k.getDescribedKey(entry)
+		return !own.HasKey(r.describedKey)
 	}
 	count := r.countSiblings(isEmpty)
 	if isEmpty(&own) {

@@ -42,8 +42,9 @@ type Keeper struct {
 	partLogs     []*partLog
 
 	wasClockConfirmed atomic.Bool
-	// pollCount is the number of SyncRequests that have reached this process.
-	pollCount atomic.Uint64
+	// pollCount is the number of SyncRequests and ReplicaRequests that have reached this process.
+	pollCount       atomic.Uint64
+	firstSplitRound atomic.Int64
 }
 
 // New restores a node from its store. It erases every round key that has been used.
@@ -54,6 +55,7 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	guarded.Runtime = erasingRuntime{env.Runtime, k}
 	k.ledger = ledger.Open(&guarded)
 	k.env = k.ledger.GetEnvironment()
+	k.restoreFirstSplitRound()
 	k.restoreReplicas()
 	k.eraseKeys(k.isKeyUsed)
 	k.deleteOrphanedPartLogs()
@@ -92,6 +94,9 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 	for _, r := range k.replicas {
 		entry := k.refreshReplica(r)
 		k.applyKeyDeadline(r, alarm)
+		if r.probe != nil && k.pollUptimeDeadline(alarm, r.probe.deadline) {
+			k.advanceProbe(r)
+		}
 		if entry != nil && !k.isUndecided(entry) {
 			continue
 		}
@@ -104,6 +109,7 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 			k.recoverSeeds(entry)
 		}
 	}
+	k.updateFirstSplitRound()
 	k.summarizeReplicas()
 }
 

@@ -24,8 +24,8 @@ func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsReq
 	if entry == nil || entry.Roster == nil || entry.Round.Digest != request.Descriptor {
 		return protocol.Refuse(protocol.Unavailable, "keeper does not hold descriptor %s and its roster", request.Descriptor)
 	}
-	key := k.findKey(entry.Times)
-	if !k.hasKey(entry.Round, keeperIndex) || key.isIncomplete {
+	key := k.findRoundKey(entry.Round, keeperIndex)
+	if !key.isStored() || key.isIncomplete {
 		return protocol.Refuse(protocol.Unavailable, "keeper does not hold its key for round %s", request.Round)
 	}
 	if key.isShare() {
@@ -43,8 +43,8 @@ func (k *Keeper) handleParts(peer identity.PublicKey, request *protocol.PartsReq
 		k.replicateParts(entry, answer)
 	}
 	var err error
-	if answer.tags, err = k.computeTags(entry.Round, keeperIndex, parts); err != nil {
-		answer.tagRefusal = k.refuseAfterKeyError(entry.Times, err)
+	if answer.tags, err = k.computeTags(key.KeyID, entry.Round, keeperIndex, parts); err != nil {
+		answer.tagRefusal = k.refuseAfterKeyError(key.KeyID, err)
 	}
 	answer.finishTask()
 	return nil

@@ -13,12 +13,12 @@ import (
 // sibling is what polls have told a replica of another node.
 type sibling struct {
 	poll node.Retry
-	// nextPoll and lastAnswer are uptimes. lastAnswer starts as that of the replica's creation.
-	nextPoll, lastAnswer time.Duration
-	// state is the latest answer since the descriptor changed, or nil. ballot and sealed are set once they were needed.
+	// nextPoll is an uptime.
+	nextPoll time.Duration
+	// state is the latest answer since the descriptor changed, or nil. ballot and share are set once they were needed.
 	state  *protocol.ReplicaState
 	ballot *protocol.Ballot
-	sealed []byte
+	share  *protocol.SealedShare
 	parts  partSync
 }
 
@@ -38,7 +38,7 @@ func (r *replica) lacksBallot(s *sibling) bool {
 // pollSiblings keeps one poll per sibling going. Polls are how a node joins, rebuilds its key, and obtains the parts
 // and the ballot that it has missed. entry is nil until the round is described.
 func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm) {
-	if entry == nil && !k.findKey(r.times).isShare() || r.isSuperseded || !r.isMember && !k.mayJoin(r) {
+	if r.isSuperseded || !r.isMember && !k.mayJoin(r) {
 		return
 	}
 	for _, status := range k.listSiblings() {
@@ -52,11 +52,11 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerStatus) {
 	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
 	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), Cursor: s.parts.cursor}
-	if !r.isMember {
+	if !r.isMember && entry != nil {
 		poll.Inventory = &entry.Inventory
 	}
-	if k.needsShare(r, entry) {
-		if recipient := k.getRecipient(r.times); !bytes.Equal(recipient, r.recipient) {
+	if poll.Key = k.selectNeededKey(r, entry); poll.Key != (codec.Digest{}) {
+		if recipient := k.getRecipient(r.times, poll.Key); !bytes.Equal(recipient, r.recipient) {
 			r.dropSealedShares()
 			r.recipient = recipient
 		}
@@ -83,9 +83,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		if err == nil {
 			err = k.acceptResponse(r, status.Slot, &response.State)
 		}
-		if s.poll.End(k.env, err, timing.SyncInterval); err == nil {
-			s.lastAnswer = k.env.GetUptime()
-		}
+		s.poll.End(k.env, err, timing.SyncInterval)
 		// An answer about an earlier descriptor may precede the present key.
 		if entry := k.refreshReplica(r); err == nil && r.descriptor == descriptor && (entry == nil || k.isUndecided(entry)) {
 			k.recordPollResponse(r, entry, s, poll, response)
@@ -98,25 +96,25 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 }
 
 func (k *Keeper) recordPollResponse(r *replica, entry *ledger.Entry, s *sibling, poll *protocol.ReplicaPoll, response *protocol.ReplicaResponse) {
-	neededShare := k.needsShare(r, entry)
-	s.state, s.sealed = &response.State, nil
+	previousKey := k.selectNeededKey(r, entry)
+	s.state, s.share = &response.State, nil
 	if response.Ballot != nil {
 		s.ballot = response.Ballot
 	} else if s.ballot != nil && s.ballot.Proposal == s.state.Ballot && s.state.SumKey.IsComplete() {
 		s.ballot.SumKey = s.state.SumKey
 	}
 	if bytes.Equal(poll.Recipient, r.recipient) {
-		s.sealed = response.Sealed
+		s.share = response.Share
 	}
 	if r.lacksBallot(s) && !poll.NeedsBallot {
 		s.nextPoll = 0
 	}
-	if !neededShare && k.needsShare(r, entry) {
+	if needed := k.selectNeededKey(r, entry); needed != previousKey && needed != (codec.Digest{}) {
 		r.pollNow()
 	}
 }
 
-// forgetAnswers discards what the siblings have answered, which may precede the key of a new draft or descriptor.
+// forgetAnswers discards what the siblings have answered, which may precede the key of a new descriptor.
 func (r *replica) forgetAnswers() {
 	for slot := range r.siblings {
 		r.siblings[slot].state, r.siblings[slot].nextPoll = nil, 0
@@ -139,10 +137,11 @@ func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, respon
 	if poll.NeedsBallot && r.hasBallot() && !k.isSingle(r) {
 		response.Ballot = &r.record.Ballot
 	}
-	if poll.Recipient != nil && k.findKey(request.Times).isShare() {
-		var err error
-		if response.Sealed, err = k.keys.SealShare(request.Times, poll.Recipient); err != nil {
-			k.recordKeyError(request.Times, err)
+	if key := k.findKey(request.Times, poll.Key); key.isShare() {
+		if sealed, err := k.keys.SealShare(key.KeyID, poll.Recipient); err != nil {
+			k.recordKeyError(key.KeyID, err)
+		} else {
+			response.Share = &protocol.SealedShare{PublicKey: key.PublicKey, Sealed: sealed}
 		}
 	}
 }

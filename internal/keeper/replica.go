@@ -39,12 +39,10 @@ type replica struct {
 
 	// siblings is indexed by slot. The element of this node is unused.
 	siblings [keyshare.NodeCount]sibling
-	// recipient is the key to which sibling.sealed is sealed.
+	// recipient is the key to which sibling.share is sealed.
 	recipient []byte
-	// offerDeadline is the uptime until which the node awaits the answers to its KeyOffer.
-	offerDeadline time.Duration
-	// deferralDeadline is the uptime until which a new key waits for a sibling that is not ready, or zero before any wait.
-	deferralDeadline time.Duration
+	// probe is set while the node asks its siblings for their keys.
+	probe *keyProbe
 	// hasMergedChains is set once this run may answer that it holds an enrollment.
 	hasMergedChains bool
 
@@ -70,9 +68,6 @@ func (k *Keeper) getReplica(times protocol.Times) *replica {
 	index, found := k.searchReplicas(times.ID)
 	if !found {
 		r := &replica{times: times, placement: protocol.Placement{Slot: k.env.NodeIndex}, initialPollCount: k.pollCount.Load()}
-		for slot := range r.siblings {
-			r.siblings[slot].lastAnswer = k.env.GetUptime()
-		}
 		k.chooseIncarnation(r, 0)
 		k.replicas = slices.Insert(k.replicas, index, r)
 	}
@@ -92,25 +87,35 @@ func (k *Keeper) chooseIncarnation(r *replica, previous uint64) {
 func (k *Keeper) refreshReplica(r *replica) *ledger.Entry {
 	entry := k.ledger.Get(r.times.ID)
 	if entry != nil && k.isUndecided(entry) && entry.Round.Digest != r.descriptor {
-		r.times, r.descriptor, r.describedKey = entry.Times, entry.Round.Digest, k.getDescribedKey(entry)
-		key := k.findKey(r.times)
-		r.hasWholeKey, r.isMember = !key.isShare() && key.digest == r.describedKey, r.record != nil || key.digest == r.describedKey
+		r.times, r.descriptor, r.describedKey = entry.Times, entry.Round.Digest, entry.Round.RoundKeyDigests[k.findOwnIndex(entry)]
+		key := k.findDescribedKey(r)
+		r.hasWholeKey, r.isMember = key.isWhole(), r.record != nil || key.isStored()
 		r.forgetAnswers()
 		k.findPartLog(r.times.ID).requeueParts()
 	}
 	return entry
 }
 
+// findDescribedKey returns the key of the descriptor that refreshReplica has last seen, or the zero value.
+func (k *Keeper) findDescribedKey(r *replica) heldKey { return k.findKey(r.times, r.describedKey) }
+
 // adoptKey records a key or share that the node has stored. A key for a revision makes no member until it is described:
 // the node has not asked both siblings about the present one.
 func (k *Keeper) adoptKey(r *replica, info node.RoundKeyInfo) {
 	k.putKey(info, false)
 	r.hasWholeKey = info.Placement == nil
+	// A whole key beside a share is that of a superseded revision, which a vote of the other two nodes would not erase.
+	for _, key := range k.listKeys() {
+		if !r.hasWholeKey && key.Times.ID == r.times.ID && key.isWhole() {
+			k.eraseKey(key.KeyID)
+		}
+	}
 	if r.descriptor == (codec.Digest{}) {
 		r.times = info.Times
 	}
-	r.isMember = r.descriptor == codec.Digest{} || k.findKey(r.times).digest == r.describedKey
+	r.isMember = r.isMember || r.descriptor == codec.Digest{} || k.findDescribedKey(r).isStored()
 	k.findPartLog(r.times.ID).requeueParts()
+	r.pollNow()
 	k.env.Wake()
 }
 
@@ -120,12 +125,7 @@ func (k *Keeper) isSingle(r *replica) bool {
 	if r.record != nil {
 		return r.record.Placement == nil
 	}
-	return r.hasWholeKey || !k.findKey(r.times).isShare() && !k.splitsKeys()
-}
-
-// splitsKeys reports whether this node holds a share of each new key.
-func (k *Keeper) splitsKeys() bool {
-	return len(k.ledger.ListOwnNodes()) >= keyshare.NodeCount && k.env.NodeIndex < keyshare.NodeCount
+	return r.hasWholeKey || !k.holdsKey(r.times.ID, heldKey.isShare) && !k.splitsKeys()
 }
 
 // checkMember refuses unless this node counts in the round.
@@ -136,9 +136,12 @@ func (k *Keeper) checkMember(r *replica) *protocol.Refusal {
 	return protocol.Refuse(protocol.Unavailable, "node %d has not joined round %s", k.env.NodeIndex, r.times.ID)
 }
 
-// getState returns the node's state for a message about the key with the given times.
+// getState returns the node's state for a message about the keys with the given times.
 func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
-	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, Key: k.findKey(times).digest, HasLostKey: k.hasLostKey(r)}
+	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasLostKey: k.hasLostKey(r)}
+	for _, key := range k.listStoredKeys(times) {
+		state.Keys = append(state.Keys, key.digest)
+	}
 	if r.record != nil {
 		state.IsSingle, state.Ballot, state.SumKey, state.IsAborting = r.record.Placement == nil, r.record.Proposal, r.record.SumKey, r.record.IsAborting
 	}

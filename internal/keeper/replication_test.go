@@ -1,7 +1,6 @@
 package keeper_test
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -119,88 +118,6 @@ func TestAbsentNodeGetsShareLater(t *testing.T) {
 	c.runFor(roundID.Time().Sub(c.now))
 	c.nodes[0].isStopped = true
 	c.requireRelease(2, c.buildProposal())
-}
-
-func TestConcurrentRequestsGetOneKey(t *testing.T) {
-	for seed := range uint64(100) {
-		c := newCluster(t, seed, nodeCount)
-		c.nodes[2].isStopped = seed%2 == 0
-		var keys [][]byte
-		for attempt := 0; attempt < 2 || len(keys) == 0; attempt++ {
-			if attempt == 10 {
-				t.Fatalf("seed %d: no key after %d attempts", seed, attempt)
-			}
-			for _, p := range c.nodes {
-				c.startRequest(p, c.buildKeyRequest(), func(answer protocol.Message) {
-					if response, isKey := answer.(*protocol.RoundKeyResponse); isKey {
-						keys = append(keys, response.PublicKey)
-					}
-				})
-			}
-			c.runUntilIdle()
-		}
-		if keys = slices.CompactFunc(keys, bytes.Equal); len(keys) != 1 {
-			t.Errorf("seed %d: the nodes answer with %d keys", seed, len(keys))
-		}
-	}
-}
-
-func TestKeyOnOneReachableNodeIsReplacedBeforeTheStart(t *testing.T) {
-	c := newCluster(t, 1, nodeCount)
-	c.nodes[2].isStopped = true
-	c.describeRound(0)
-	c.nodes[0].isStopped = true
-	c.startNode(2, c.nodes[2].disk)
-	c.runFor(recoveryTime)
-	if !c.isKeyReportedLost(1, 2) {
-		t.Fatal("a key with one reachable share is not reported lost")
-	}
-	c.describeRound(2)
-	c.enrollRelays(1)
-	c.startNode(0, c.nodes[0].disk)
-	c.runFor(recoveryTime)
-	c.nodes[1].isStopped = true
-	c.requireRelease(0, c.buildProposal())
-}
-
-func TestDescribedKeySurvivesShortOutageOfItsSecondHolder(t *testing.T) {
-	c := newCluster(t, 1, nodeCount)
-	c.nodes[2].isStopped = true
-	c.describeRound(0)
-	c.nodes[0].isStopped = true
-	c.startNode(2, c.nodes[2].disk)
-	c.runFor(3 * clockTick)
-	for slot := 1; slot < nodeCount; slot++ {
-		nodetest.RequireRefusal(t, c.sendRequest(slot, c.buildKeyRequest()), "round")
-	}
-	if c.isKeyReportedLost(1, 2) {
-		t.Error("the key is reported lost after 3 s")
-	}
-	c.startNode(0, c.nodes[0].disk)
-	c.runFor(recoveryTime)
-	c.enrollRelays(2)
-	c.requireRelease(1, c.buildProposal())
-}
-
-// A stale request makes the new nodes create a split key that no descriptor lists.
-func TestUndescribedKeyMakesNoMember(t *testing.T) {
-	c := newCluster(t, 1, 1)
-	c.describeRound(0)
-	c.enrollRelays(0)
-	c.setAddressCount(nodeCount)
-	c.startNode(1, newDisk())
-	c.startNode(2, newDisk())
-	c.runFor(recoveryTime)
-	c.nodes[0].isStopped = true
-	c.restartNode(1, c.nodes[1].disk)
-	c.restartNode(2, c.nodes[2].disk)
-	c.runFor(recoveryTime)
-	nodetest.RequireRefusal(t, c.sendRequest(1, c.buildKeyRequest()), "")
-	c.runFor(c.round.Times.GetEndTime().Sub(c.now))
-	nodetest.RequireRefusal(t, c.sendRequest(1, c.buildAdvance(nil, 0)), "has not joined")
-	c.startNode(0, c.nodes[0].disk)
-	c.runFor(recoveryTime)
-	c.requireRelease(0, c.buildProposal())
 }
 
 func TestCrashedWorkerGetsKeyAgain(t *testing.T) {

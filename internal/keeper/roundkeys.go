@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -23,6 +22,8 @@ func (h heldKey) isStored() bool { return h.PublicKey != nil }
 
 func (h heldKey) isShare() bool { return h.Placement != nil }
 
+func (h heldKey) isWhole() bool { return h.isStored() && !h.isShare() }
+
 // restoreKeys erases the keys of another slot, which come from a copy of that node's disk.
 func (k *Keeper) restoreKeys() {
 	infos, err := k.keys.List()
@@ -32,7 +33,7 @@ func (k *Keeper) restoreKeys() {
 		if k.isOwnPlacement(info.Placement) {
 			k.putKey(info, info.Placement != nil)
 		} else {
-			k.env.ExitOnError(k.keys.Erase(info.Times))
+			k.env.ExitOnError(k.keys.Erase(info.KeyID))
 		}
 	}
 }
@@ -52,8 +53,8 @@ func (k *Keeper) updateKeys(update func([]heldKey) []heldKey) {
 	k.heldKeys.Store(&keys)
 }
 
-func removeKey(keys []heldKey, times protocol.Times) []heldKey {
-	return slices.DeleteFunc(keys, func(key heldKey) bool { return key.Times == times })
+func removeKey(keys []heldKey, id node.KeyID) []heldKey {
+	return slices.DeleteFunc(keys, func(key heldKey) bool { return key.KeyID == id })
 }
 
 func (k *Keeper) putKey(info node.RoundKeyInfo, isIncomplete bool) {
@@ -61,27 +62,41 @@ func (k *Keeper) putKey(info node.RoundKeyInfo, isIncomplete bool) {
 	if key.isStored() {
 		key.digest = codec.HashBytes(info.PublicKey)
 	}
-	k.updateKeys(func(keys []heldKey) []heldKey { return append(removeKey(keys, info.Times), key) })
+	k.updateKeys(func(keys []heldKey) []heldKey { return append(removeKey(keys, info.KeyID), key) })
 }
 
-// findKey returns the key with the given times, or the zero value.
-func (k *Keeper) findKey(times protocol.Times) heldKey {
+// selectKey returns the first key for which isSelected holds, or the zero value.
+func (k *Keeper) selectKey(isSelected func(heldKey) bool) heldKey {
 	for _, key := range k.listKeys() {
-		if key.Times == times {
+		if isSelected(key) {
 			return key
 		}
 	}
 	return heldKey{}
 }
 
-// hasKey reports whether the node holds the key that the descriptor lists for its keeper, or a share of it.
-func (k *Keeper) hasKey(round *protocol.Round, keeperIndex int) bool {
-	return k.findKey(round.Times).digest == round.RoundKeyDigests[keeperIndex]
+// findKey returns the stored key with the given times and digest, or the zero value.
+func (k *Keeper) findKey(times protocol.Times, digest codec.Digest) heldKey {
+	return k.selectKey(func(key heldKey) bool { return key.isStored() && key.Times == times && key.digest == digest })
 }
 
-// getDescribedKey returns the digest of this keeper's key in an entry for which isUndecided holds.
-func (k *Keeper) getDescribedKey(entry *ledger.Entry) codec.Digest {
-	return entry.Round.RoundKeyDigests[k.findOwnIndex(entry)]
+// findRoundKey returns the key that the descriptor lists for this keeper, or the zero value.
+func (k *Keeper) findRoundKey(round *protocol.Round, keeperIndex int) heldKey {
+	return k.findKey(round.Times, round.RoundKeyDigests[keeperIndex])
+}
+
+func (k *Keeper) listStoredKeys(times protocol.Times) []heldKey {
+	return slices.DeleteFunc(slices.Clone(k.listKeys()), func(key heldKey) bool { return !key.isStored() || key.Times != times })
+}
+
+// holdsKey reports whether a round has a stored key for which isOfKind holds.
+func (k *Keeper) holdsKey(id protocol.RoundID, isOfKind func(heldKey) bool) bool {
+	return k.selectKey(func(key heldKey) bool { return key.Times.ID == id && isOfKind(key) }).isStored()
+}
+
+// hasKey reports whether the node holds the key that the descriptor lists for its keeper, or a share of it.
+func (k *Keeper) hasKey(round *protocol.Round, keeperIndex int) bool {
+	return k.findRoundKey(round, keeperIndex).isStored()
 }
 
 func (k *Keeper) hasKeyForRound(id protocol.RoundID) bool {
@@ -99,16 +114,16 @@ func (k *Keeper) isKeyUsed(times protocol.Times) bool {
 func (k *Keeper) eraseKeys(isSelected func(protocol.Times) bool) {
 	for _, key := range k.listKeys() {
 		if isSelected(key.Times) {
-			k.eraseKey(key.Times)
+			k.eraseKey(key.KeyID)
 		}
 	}
 }
 
 // eraseKey holds keyMutex throughout, so that a key that is stored meanwhile is listed afterwards.
-func (k *Keeper) eraseKey(times protocol.Times) {
+func (k *Keeper) eraseKey(id node.KeyID) {
 	k.updateKeys(func(keys []heldKey) []heldKey {
-		k.env.ExitOnError(k.keys.Erase(times))
-		return removeKey(keys, times)
+		k.env.ExitOnError(k.keys.Erase(id))
+		return removeKey(keys, id)
 	})
 }
 
@@ -116,40 +131,57 @@ func (k *Keeper) eraseRoundKeys(id protocol.RoundID) {
 	k.eraseKeys(func(times protocol.Times) bool { return times.ID == id })
 }
 
-// reserveKey lists a key that the node is about to obtain. The caller holds decisionMutex.
-func (k *Keeper) reserveKey(times protocol.Times) {
-	if k.findKey(times).Times != times {
-		k.putKey(node.RoundKeyInfo{Times: times}, false)
+// reserveKey lists a key that the node is about to obtain, under an unused ID. The caller holds decisionMutex.
+func (k *Keeper) reserveKey(times protocol.Times) node.KeyID {
+	id := node.KeyID{Times: times}
+	for slices.ContainsFunc(k.listKeys(), func(key heldKey) bool { return key.KeyID == id }) {
+		id.Index++
 	}
+	k.putKey(node.RoundKeyInfo{KeyID: id}, false)
+	return id
 }
 
-// getRecipient returns the key to which the other nodes seal their shares. The caller holds decisionMutex.
-func (k *Keeper) getRecipient(times protocol.Times) []byte {
-	k.reserveKey(times)
-	recipient, err := k.keys.GetRecipient(times)
+// findReceiver returns the worker that awaits a share of the key with the given digest: that of the node's own share,
+// or else the one without a key.
+func (k *Keeper) findReceiver(times protocol.Times, digest codec.Digest) (id node.KeyID, found bool) {
+	key := k.findKey(times, digest)
+	if !key.isStored() {
+		key = k.selectKey(func(key heldKey) bool { return key.Times == times && !key.isStored() })
+	}
+	return key.KeyID, key.Times == times
+}
+
+// getRecipient returns the key to which the other nodes seal their shares of the key with the given digest, which is
+// zero for a new key. The caller holds decisionMutex.
+func (k *Keeper) getRecipient(times protocol.Times, digest codec.Digest) []byte {
+	id, found := k.findReceiver(times, digest)
+	if !found {
+		id = k.reserveKey(times)
+	}
+	recipient, err := k.keys.GetRecipient(id)
 	if err != nil {
-		k.recordKeyError(times, err)
+		k.recordKeyError(id, err)
 	}
 	return recipient
 }
 
 // recordKeyError stops listing a key that has turned out to be lost, so that the tally learns of the loss, and has
 // one that is incomplete rebuilt.
-func (k *Keeper) recordKeyError(times protocol.Times, err error) {
+func (k *Keeper) recordKeyError(id node.KeyID, err error) {
 	switch {
 	case errors.Is(err, node.ErrRoundKeyLost):
-		k.eraseKeys(func(other protocol.Times) bool { return other == times })
+		k.eraseKey(id)
 	case errors.Is(err, node.ErrRoundKeyIncomplete):
 		k.updateKeys(func(keys []heldKey) []heldKey {
 			for index, key := range keys {
-				keys[index].isIncomplete = key.isIncomplete || key.Times == times
+				keys[index].isIncomplete = key.isIncomplete || key.KeyID == id
 			}
 			return keys
 		})
 	}
 }
 
-func (k *Keeper) refuseAfterKeyError(times protocol.Times, err error) *protocol.Refusal {
-	k.recordKeyError(times, err)
-	return protocol.Refuse(protocol.Unavailable, "round %s: %v", times.ID, err)
+func (k *Keeper) refuseAfterKeyError(id node.KeyID, err error) *protocol.Refusal {
+	k.recordKeyError(id, err)
+	return protocol.Refuse(protocol.Unavailable, "round %s: %v", id.Times.ID, err)
 }

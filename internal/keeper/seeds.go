@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -18,7 +19,7 @@ func newMaskScope(round *protocol.Round, keeperIndex int) mask.Scope {
 }
 
 // computeTags adds the masks of the parts that are not refused to the round's accumulator.
-func (k *Keeper) computeTags(round *protocol.Round, keeperIndex int, parts []checkedPart) ([]mask.Tag, error) {
+func (k *Keeper) computeTags(id node.KeyID, round *protocol.Round, keeperIndex int, parts []checkedPart) ([]mask.Tag, error) {
 	accepted := make([]mask.Part, 0, len(parts))
 	for _, part := range parts {
 		if part.err == nil {
@@ -29,7 +30,7 @@ func (k *Keeper) computeTags(round *protocol.Round, keeperIndex int, parts []che
 			accepted = append(accepted, mask.Part{Enrollment: part.digest, Contexts: contexts, Encapsulations: part.Encapsulations})
 		}
 	}
-	computed, err := k.keys.Add(round.Times, newMaskScope(round, keeperIndex), accepted)
+	computed, err := k.keys.Add(id, newMaskScope(round, keeperIndex), accepted)
 	if err != nil {
 		return nil, err
 	}
@@ -45,10 +46,10 @@ func (k *Keeper) computeTags(round *protocol.Round, keeperIndex int, parts []che
 }
 
 // reloadParts adds the masks of stored parts to the accumulator. It skips those of other descriptors.
-func (k *Keeper) reloadParts(log *partLog, round *protocol.Round, keeperIndex int, digests []codec.Digest) error {
+func (k *Keeper) reloadParts(id node.KeyID, log *partLog, round *protocol.Round, keeperIndex int, digests []codec.Digest) error {
 	for batch := range slices.Chunk(digests, reloadBatchLength) {
 		parts := slices.DeleteFunc(log.load(batch), func(part checkedPart) bool { return part.Header.Descriptor != round.Digest })
-		if _, err := k.computeTags(round, keeperIndex, parts); err != nil {
+		if _, err := k.computeTags(id, round, keeperIndex, parts); err != nil {
 			return err
 		}
 	}
@@ -59,7 +60,8 @@ func (k *Keeper) reloadParts(log *partLog, round *protocol.Round, keeperIndex in
 // node can vote without delay. The vote repeats whatever fails here.
 func (k *Keeper) recoverSeeds(entry *ledger.Entry) {
 	keeperIndex := k.findOwnIndex(entry)
-	if !k.hasKey(entry.Round, keeperIndex) || k.findKey(entry.Times).isIncomplete || !entry.Round.IsCurrentVersion() {
+	key := k.findRoundKey(entry.Round, keeperIndex)
+	if !key.isStored() || key.isIncomplete || !entry.Round.IsCurrentVersion() {
 		return
 	}
 	log := k.openPartLog(entry.ID)
@@ -74,8 +76,8 @@ func (k *Keeper) recoverSeeds(entry *ledger.Entry) {
 	digests := log.unrecovered
 	log.unrecovered, log.isRecovering = nil, true
 	k.env.Go(func() {
-		if err := k.reloadParts(log, entry.Round, keeperIndex, digests); err != nil {
-			k.recordKeyError(entry.Times, err)
+		if err := k.reloadParts(key.KeyID, log, entry.Round, keeperIndex, digests); err != nil {
+			k.recordKeyError(key.KeyID, err)
 		}
 		log.mutex.Lock()
 		log.isRecovering = false
@@ -94,15 +96,15 @@ func (p *partLog) requeueParts() {
 }
 
 // sumMasks returns the sum of this keeper's masks over the enrollments of proposal, all of which are in log.
-func (k *Keeper) sumMasks(log *partLog, round *protocol.Round, keeperIndex int, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) ([]byte, error) {
-	sum, err := k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), proposal, enrollments, topUp)
+func (k *Keeper) sumMasks(id node.KeyID, log *partLog, round *protocol.Round, keeperIndex int, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) ([]byte, error) {
+	sum, err := k.keys.Sum(id, newMaskScope(round, keeperIndex), proposal, enrollments, topUp)
 	if err != nil || len(sum.Missing) == 0 {
 		return sum.Vector, err
 	}
-	if err := k.reloadParts(log, round, keeperIndex, sum.Missing); err != nil {
+	if err := k.reloadParts(id, log, round, keeperIndex, sum.Missing); err != nil {
 		return nil, err
 	}
-	sum, err = k.keys.Sum(round.Times, newMaskScope(round, keeperIndex), proposal, enrollments, topUp)
+	sum, err = k.keys.Sum(id, newMaskScope(round, keeperIndex), proposal, enrollments, topUp)
 	if err == nil && len(sum.Missing) > 0 {
 		err = fmt.Errorf("the masks of enrollment %s cannot be recovered", sum.Missing[0])
 	}

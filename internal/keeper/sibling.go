@@ -71,8 +71,8 @@ func (k *Keeper) savePlacement(r *replica) {
 		if key.Times.ID != r.times.ID || !key.isShare() {
 			continue
 		}
-		if err := k.keys.SavePlacement(key.Times, r.placement); errors.Is(err, node.ErrRoundKeyLost) {
-			k.eraseKey(key.Times)
+		if err := k.keys.SavePlacement(key.KeyID, r.placement); errors.Is(err, node.ErrRoundKeyLost) {
+			k.eraseKey(key.KeyID)
 		} else {
 			k.env.ExitOnError(err)
 		}
@@ -167,14 +167,16 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 		return protocol.Refuse(protocol.Unavailable, "round %s is decided", entry.ID)
 	}
 	r := k.getReplica(request.Times)
+	k.pollCount.Add(1)
 	k.refreshReplica(r)
 	isCurrent := k.mergePlacement(r, request.Sender.Placement, true) && !r.isSuperseded
 	if isCurrent {
 		k.signIfMajority(r, &request.Sender)
 		k.mergeEvidence(request.Evidence)
 	}
-	// The latest poll of the sender's slot has shown another process, or the sender waits to be told of one.
-	if slot := request.Sender.Placement.Slot; slot >= 0 && slot < keyshare.NodeCount && r.siblings[slot].state != nil && (!isCurrent || !r.isCurrent(r.siblings[slot].state)) {
+	// The latest poll of the sender's slot has shown another process or other keys, or the sender waits to be told of its successor.
+	if slot := request.Sender.Placement.Slot; slot >= 0 && slot < keyshare.NodeCount &&
+		(!isCurrent || !r.isCurrent(r.siblings[slot].state) || request.Times == r.times && !slices.Equal(request.Sender.Keys, r.siblings[slot].state.Keys)) {
 		r.siblings[slot].nextPoll = 0
 		k.env.Wake()
 	}
@@ -186,7 +188,7 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	case request.Poll != nil:
 		k.answerPoll(r, request, response)
 	case request.IsProbe:
-		k.answerProbe(r, request.Times, response)
+		k.answerProbe(request, response)
 	case k.getState(r, request.Times).IsSingle:
 		refusal = protocol.Refuse(protocol.Unavailable, "round %s runs on one node", request.Times.ID)
 	case request.Offer != nil:

@@ -32,7 +32,7 @@ func (k *Keeper) summarizeReplicas() {
 }
 
 func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
-	result := summary{key: k.getDescribedKey(entry), isSingle: k.isSingle(r), hasBallot: r.hasBallot()}
+	result := summary{key: r.describedKey, isSingle: k.isSingle(r), hasBallot: r.hasBallot()}
 	result.isOutside = result.isSingle && k.env.NodeIndex != 0 || !r.isMember && r.isOutside()
 	if result.isOutside {
 		return result
@@ -46,21 +46,21 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 		}
 	}
 	for _, state := range states {
-		if state.Key != result.key && state.Ballot == (codec.Digest{}) {
+		if !state.HasKey(result.key) && state.Ballot == (codec.Digest{}) {
 			result.emptySlots = append(result.emptySlots, state.Placement.Slot)
 		}
 	}
-	// Before the start, a key that needs a node which is down is worth replacing. After it, the node may return.
+	// Before the start, a key that needs a node which is down is worth a revision. After it, the node may return.
 	majority := node.ComputeMajority(keyshare.NodeCount)
 	isUnusable := len(states) >= majority && len(states)+failingCount == keyshare.NodeCount && len(states)-len(result.emptySlots) < majority
-	result.needsNewKey = k.isKeyLost(r, entry) || isUnusable && !k.isShareNeeded(r, r.times) && k.env.Now().Before(entry.ID.Time())
+	result.needsNewKey = k.isKeyLost(r, entry) || isUnusable && k.maySplitKey(entry.ID) && k.env.Now().Before(entry.ID.Time())
 	return result
 }
 
 // getStatus lists the keys of the keeper as a whole, so one node without a share does not make a key look lost.
 func (k *Keeper) getStatus() protocol.KeeperStatus {
 	status := k.ledger.DescribeApprovals()
-	status.IsSettled = k.env.NodeIndex == 0
+	status.IsSettled, status.FirstSplitRound = k.env.NodeIndex == 0, k.getFirstSplitRound()
 	if k.splitsKeys() {
 		status.IsSettled = slices.ContainsFunc(k.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.IsReachable })
 	}

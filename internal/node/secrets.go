@@ -21,9 +21,16 @@ var (
 	ErrRoundKeyIncomplete = keyshare.ErrIncomplete
 )
 
+// KeyID names a round key at one node.
+type KeyID struct {
+	Times protocol.Times
+	// Index separates the node's keys with the same times. Another node may have another for the same key.
+	Index int
+}
+
 // RoundKeyInfo is the public part of a round key.
 type RoundKeyInfo struct {
-	Times     protocol.Times
+	KeyID
 	PublicKey []byte
 	// Placement is stored beside a share. It is nil for a key that is not split.
 	Placement *protocol.Placement
@@ -35,26 +42,26 @@ type RoundKeyInfo struct {
 type RoundKeys interface {
 	// List returns the keys on disk, ordered by round. It erases those that are corrupt.
 	List() ([]RoundKeyInfo, error)
-	// Create durably stores a fresh key, or with a placement its share of one. It replaces any with these times.
-	Create(times protocol.Times, placement *protocol.Placement) (RoundKeyInfo, error)
+	// Create durably stores a fresh key, or with a placement its share of one. It replaces any with that id.
+	Create(id KeyID, placement *protocol.Placement) (RoundKeyInfo, error)
 	// Erase durably removes a key and everything derived from it, from disk and memory. A missing key is no error.
-	Erase(times protocol.Times) error
+	Erase(id KeyID) error
 
 	// GetRecipient is keyshare.Holder.GetRecipient. It stores nothing, but needs an Erase like a key.
-	GetRecipient(times protocol.Times) ([]byte, error)
+	GetRecipient(id KeyID) ([]byte, error)
 	// SealShare is keyshare.Holder.Seal.
-	SealShare(times protocol.Times, recipient []byte) ([]byte, error)
+	SealShare(id KeyID, recipient []byte) ([]byte, error)
 	// CombineShares is keyshare.Holder.Combine. It durably stores a share that is new, with info.Placement.
 	CombineShares(info RoundKeyInfo, sealed [][]byte) error
 	// SavePlacement durably and atomically replaces the placement beside a share.
-	SavePlacement(times protocol.Times, placement protocol.Placement) error
+	SavePlacement(id KeyID, placement protocol.Placement) error
 	// DeriveSumKey is keyshare.Holder.DeriveSumKey.
-	DeriveSumKey(times protocol.Times, slot int, proposal codec.Digest) (*keyshare.SumKey, error)
+	DeriveSumKey(id KeyID, slot int, proposal codec.Digest) (*keyshare.SumKey, error)
 
 	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
-	Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
+	Add(id KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
 	// Sum is keyshare.Holder.Sum.
-	Sum(times protocol.Times, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
+	Sum(id KeyID, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
 	// PrepareSum is mask.Accumulator.PrepareSum.
-	PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error
+	PrepareSum(id KeyID, scope mask.Scope, enrollments []codec.Digest) error
 }

@@ -68,6 +68,8 @@ type KeeperStatus struct {
 	RoundKeys    []codec.Digest `cbor:"round_keys"`
 	// IsSettled is set once RoundKeys speaks for the keeper, so that a key that it lacks is lost.
 	IsSettled bool `cbor:"settled,omitempty"`
+	// FirstSplitRound tells the keeper's other nodes that its node 0 has no whole key for that round or a later one.
+	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 }
 
 // FetchRequest asks a collector for the Evidence that the holder of Inventory lacks.

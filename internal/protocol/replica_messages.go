@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
 )
@@ -44,8 +46,9 @@ type ReplicaState struct {
 	IsMember bool
 	// IsSingle is set if the round runs on this node alone.
 	IsSingle bool
-	// Key is the digest of the public key whose share the node holds, and Ballot that of its ballot's proposal.
-	Key, Ballot codec.Digest
+	// Keys holds the digests of the public keys whose shares the node holds, and Ballot that of its ballot's proposal.
+	Keys   []codec.Digest
+	Ballot codec.Digest
 	// SumKey is that of the ballot.
 	SumKey *keyshare.SumKey
 	// HasLostKey is set for a member that lacks the described key, and has not erased it by the protocol's rules.
@@ -53,6 +56,9 @@ type ReplicaState struct {
 	// IsAborting is set once the node has promised to support no release.
 	IsAborting bool
 }
+
+// HasKey reports whether the node holds a share of the key with the given digest.
+func (s *ReplicaState) HasKey(digest codec.Digest) bool { return slices.Contains(s.Keys, digest) }
 
 // ReplicaRequest goes from a node of a keeper to another. Exactly one of the fields after Evidence is set.
 type ReplicaRequest struct {
@@ -62,7 +68,7 @@ type ReplicaRequest struct {
 	Evidence *Evidence `cbor:"evidence,omitempty"`
 
 	Poll *ReplicaPoll `cbor:"poll,omitempty"`
-	// IsProbe asks for ReplicaResponse.PublicKey and Recipient.
+	// IsProbe asks for ReplicaResponse.PublicKeys and Recipient.
 	IsProbe bool      `cbor:"probe,omitempty"`
 	Offer   *KeyOffer `cbor:"offer,omitempty"`
 	// The other fields ask for the node's consent to the keeper's answer or signature.
@@ -78,19 +84,24 @@ type ReplicaPoll struct {
 	// Inventory is set until the sender is a member, and asks for the evidence that it lacks.
 	Inventory   *Inventory `cbor:"outline,omitempty"`
 	NeedsBallot bool       `cbor:"needs_ballot,omitempty"`
-	// Recipient asks for the node's share, sealed to this key.
-	Recipient []byte `cbor:"recipient,omitempty"`
+	// Recipient asks for the node's share of the key with the digest Key, sealed to Recipient.
+	Recipient []byte       `cbor:"recipient,omitempty"`
+	Key       codec.Digest `cbor:"key,omitzero"`
 	// Cursor asks for the digests of the parts that the node has stored after it, and MissingParts for those parts.
 	Cursor       SyncCursor     `cbor:"cursor"`
 	MissingParts []codec.Digest `cbor:"missing_parts,omitempty"`
 }
 
-// KeyOffer carries a new round key to the nodes that have answered a probe. Its arrays are indexed by slot.
+// KeyOffer carries a new round key to the nodes that have answered a probe. Sealed is indexed by slot.
 type KeyOffer struct {
+	PublicKey []byte                     `cbor:"public_key"`
+	Sealed    [keyshare.NodeCount][]byte `cbor:"sealed"`
+}
+
+// SealedShare answers ReplicaPoll.Recipient.
+type SealedShare struct {
 	PublicKey []byte `cbor:"public_key"`
-	// Replaced holds the ReplicaState.Key of each answer. A node refuses the offer if its key has changed since.
-	Replaced [keyshare.NodeCount]codec.Digest `cbor:"replaced"`
-	Sealed   [keyshare.NodeCount][]byte       `cbor:"sealed"`
+	Sealed    []byte `cbor:"sealed"`
 }
 
 // AbortProposal asks a node to apply the abort rule.
@@ -104,15 +115,15 @@ type ReplicaResponse struct {
 	// State is the responder's after the request.
 	State ReplicaState `cbor:"state"`
 
-	PublicKey []byte `cbor:"public_key,omitempty"`
-	// Recipient is absent if the node would refuse a KeyOffer.
+	PublicKeys [][]byte `cbor:"public_keys,omitempty"`
+	// Recipient is absent if the node would refuse a KeyOffer, or shares a key with the sender.
 	Recipient []byte `cbor:"recipient,omitempty"`
 	// AreHeld has one element per part of the request, which is false if the node holds another chain of the relay.
 	AreHeld []bool `cbor:"held,omitempty"`
 
 	Evidence *Evidence    `cbor:"evidence,omitempty"`
 	Ballot   *Ballot      `cbor:"ballot,omitempty"`
-	Sealed   []byte       `cbor:"sealed,omitempty"`
+	Share    *SealedShare `cbor:"share,omitempty"`
 	Parts    []Enrollment `cbor:"parts,omitempty"`
 	// StoredParts lists the parts up to Cursor. HasMore is set if others follow.
 	StoredParts []codec.Digest `cbor:"stored_parts,omitempty"`

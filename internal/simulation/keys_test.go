@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,44 +31,13 @@ func (h *host) listKeyFiles(id protocol.RoundID) (contents [][]byte) {
 	return contents
 }
 
-// keyChange is a write of a round's key or share or, without content, its removal.
-type keyChange struct {
-	id      protocol.RoundID
-	content []byte
-}
-
-// recordKeyChange omits removals from the round's start on, which follow a ballot, an abort or the expiry.
-func (p *process) recordKeyChange(name string, content file) {
-	id, _ := parseKeyName(name)
-	if len(content) > 0 || p.simulator.now < convertTick(id)-maxClockSkew {
-		p.collector.keyChanges = append(p.collector.keyChanges, keyChange{id, slices.Concat(content...)})
-	}
-}
-
-// hasDiscardedKey reports whether a node of the keeper has stored another key after the described one, or removed its key.
-func (c *collector) hasDiscardedKey(round *observedRound) bool {
-	keeperIndex, isStored := round.Network.FindKeeper(c.key.Public()), false
-	return keeperIndex >= 0 && slices.ContainsFunc(c.keyChanges, func(change keyChange) bool {
-		isDescribed := bytes.Contains(change.content, round.RoundKeys[keeperIndex])
-		isStored = isStored || isDescribed
-		return isStored && !isDescribed && change.id == round.ID
-	})
-}
-
 // checkErasure checks invariant 8 for a keeper that has voted or aborted: the disks of its nodes together, offline
-// ones included, do not give the key, and nor does the disk of a node that it has replaced.
+// ones included, give no key of the round, described or not, and nor does the disk of a node that it has replaced.
 func (s *simulator) checkErasure(round *observedRound, keeperIndex int) {
 	keeper := s.findCollector(round.Network.Keepers[keeperIndex].PublicKey)
 	var contents [][]byte
 	for _, h := range keeper.hosts {
-		// Only a key in a descriptor masks anything. A node that is away cannot know that a revision has replaced its key.
-		publicKeys := round.describedKeys
-		if slices.ContainsFunc(s.listNodeIntervals(keeper).filter(unavailable, s.now-rejoinTime, s.now), func(interval *faultInterval) bool { return interval.index == h.slot }) {
-			publicKeys = round.RoundKeys
-		}
-		own := slices.DeleteFunc(h.listKeyFiles(round.ID), func(content []byte) bool {
-			return !slices.ContainsFunc(publicKeys, func(publicKey []byte) bool { return bytes.Contains(content, publicKey) })
-		})
+		own := h.listKeyFiles(round.ID)
 		if keeper.nodes[h.slot] == h {
 			contents = append(contents, own...)
 		} else if nodetest.CanRebuildKey(own...) {

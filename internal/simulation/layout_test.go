@@ -87,8 +87,6 @@ type collector struct {
 	replicatedAt time.Duration
 	// mayLoseState is false for a majority of the keepers, on which fencing relies.
 	mayLoseState bool
-	// keyChanges holds the changes of the key files at a keeper's nodes, in order.
-	keyChanges []keyChange
 	// readableProposals holds, by descriptor, the proposal whose sum of masks a keeper's disks have given.
 	readableProposals map[codec.Digest]codec.Digest
 }

@@ -134,22 +134,13 @@ func (s *simulator) isRecoverable(round *observedRound) bool {
 	isSecretLost := outages.overlaps(keysLost, enrollAt, closedAt) ||
 		outages.overlaps(keysLost, start-3*(end-start), start) && !s.isEnrollWindowFaultFree(start) ||
 		slices.ContainsFunc(s.collectors[1:], func(keeper *collector) bool {
-			return s.mayReplaceKeyInVain(keeper, round) || s.mayRejoinLate(keeper, enrollAt-(end-start), closedAt)
+			return s.mayRejoinLate(keeper, enrollAt-(end-start), closedAt)
 		}) ||
 		slices.ContainsFunc(outages.filter(stateLost|stateReverted, end, closedAt), isKeeperOutage)
 	// Two tallies can describe a round twice, or split the ballots of a keeper's nodes.
 	isContested := outages.overlaps(tallyDuplicated, enrollAt, start) || len(s.collectors[1].nodes) > 1 && outages.overlaps(tallyDuplicated, end, closedAt)
 	return round.isReplicated && !isSecretLost && !isContested && !s.isTimeUndecided(start, closedAt) &&
 		(!s.hasOutage(start, expiry-grace, expiry) || !s.hasOutage(start, end-grace, min(end+3*grace, expiry)))
-}
-
-// mayReplaceKeyInVain reports whether keeper has replaced the described key while two of its nodes had faults before the
-// start. It then needs a revision, which an outage in the enroll window can prevent.
-func (s *simulator) mayReplaceKeyInVain(keeper *collector, round *observedRound) bool {
-	start, end, _ := round.getTimes()
-	isOfKeeper := func(outage *faultInterval) bool { return outage.collector == keeper }
-	return len(keeper.nodes) > 1 && keeper.hasDiscardedKey(round) && !s.isEnrollWindowFaultFree(start) &&
-		slices.ContainsFunc(s.listOutages(start).filter(unavailable, start-3*(end-start), start), isOfKeeper)
 }
 
 // mayRejoinLate reports whether two nodes of keeper have lost their shares between from and to, and a degraded network

@@ -52,8 +52,6 @@ type observedRound struct {
 	// Round is the descriptor of the result or, without a result, the latest one.
 	*protocol.Round
 	roster *node.Roster
-	// describedKeys holds the public round keys of every revision, with repetitions.
-	describedKeys [][]byte
 	// isReplicated is set once a keeper has stored the descriptor.
 	isReplicated bool
 	// confirmed holds what the tally has confirmed to each relay, first.
@@ -174,9 +172,6 @@ func (c *call) observeOutcome(message protocol.Message, err error) {
 
 // observeWrite runs after a change of the disk. content is nil for a removal.
 func (p *process) observeWrite(name string, content file) {
-	if isKeyFile(name) {
-		p.recordKeyChange(name, content)
-	}
 	switch {
 	case len(content) == 0:
 		p.recordTrace("remove or create", name)

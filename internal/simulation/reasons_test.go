@@ -19,7 +19,7 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 		keeper := s.findCollector(round.Network.Keepers[index].PublicKey)
 		// Ballots for different proposals erase the shares too.
 		return s.listNodeIntervals(keeper).overlaps(keysLost|stateLost|stateReverted, -never, expiry) || s.isTimeUndecided(start, expiry) ||
-			s.intervals.overlaps(tallyDuplicated, -never, expiry) || s.mayReplaceKeyInVain(keeper, round)
+			s.intervals.overlaps(tallyDuplicated, -never, expiry)
 	}),
 	regexp.MustCompile(`^(.+) did not answer (.+)$`): func(s *simulator, round *observedRound, match []string) bool {
 		for subject := range strings.SplitSeq(match[1], ", ") {

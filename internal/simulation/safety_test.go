@@ -50,7 +50,6 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 	case isCurrent && !wasCurrent && round.result == nil:
 		round.Round, round.isReplicated = entry.Round, false
 	}
-	round.describedKeys = append(round.describedKeys, entry.Round.RoundKeys...)
 	round.isReplicated = round.isReplicated || p.role == keeperRole
 	if round.result == nil && (entry.Inventory.Votes != 0 || len(round.votes) == 0 && !round.Supersedes(entry.Round)) {
 		round.Round = entry.Round

@@ -37,7 +37,7 @@ func TestTallyRevisesLastRoundBeforeChangeOfRoundDuration(t *testing.T) {
 	f.settings.Measurements = append(f.settings.Measurements, node.ApproveMeasurement(&longer))
 	f.advanceTo((roundID + 20).Time())
 
-	assert.RequireNoError(t, f.RoundKeys[0].Erase(f.tally.GetLedger().Get(lastID).Times))
+	assert.RequireNoError(t, f.RoundKeys[0].Erase(node.KeyID{Times: f.tally.GetLedger().Get(lastID).Times}))
 	f.advanceTo(lastID.Time())
 	if revision := f.tally.GetLedger().Get(lastID).Round.Revision; revision != 2 {
 		t.Errorf("the round whose key was lost has revision %d, expected 2", revision)

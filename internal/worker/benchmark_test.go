@@ -65,26 +65,26 @@ func measureKeeperRound(b *testing.B, isPrepared bool) {
 	var cpu, faults float64
 	var sumTime, eraseTime time.Duration
 	for b.Loop() {
-		info, err := keys.Create(testTimes, nil)
+		info, err := keys.Create(testKeyID, nil)
 		assert.RequireNoError(b, err)
 		b.StopTimer()
 		parts, _ := createParts(b, info.PublicKey, relayCount)
 		initialCPU, initialFaults := readUsage(b)
 		b.StartTimer()
 		for batch := range slices.Chunk(parts, batchSize) {
-			_, err := keys.Add(testTimes, scope, batch)
+			_, err := keys.Add(testKeyID, scope, batch)
 			assert.RequireNoError(b, err)
 		}
 		included := listEnrollments(parts[:relayCount*97/100])
 		if isPrepared {
-			assert.RequireNoError(b, keys.PrepareSum(testTimes, scope, included))
+			assert.RequireNoError(b, keys.PrepareSum(testKeyID, scope, included))
 		}
 		start := time.Now()
-		_, err = keys.Sum(testTimes, scope, codec.Digest{}, included, nil)
+		_, err = keys.Sum(testKeyID, scope, codec.Digest{}, included, nil)
 		assert.RequireNoError(b, err)
 		sumTime += time.Since(start)
 		start = time.Now()
-		assert.RequireNoError(b, keys.Erase(testTimes))
+		assert.RequireNoError(b, keys.Erase(testKeyID))
 		eraseTime += time.Since(start)
 		finalCPU, finalFaults := readUsage(b)
 		cpu, faults = cpu+finalCPU-initialCPU, faults+finalFaults-initialFaults

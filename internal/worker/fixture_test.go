@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -27,7 +28,7 @@ const (
 
 var (
 	testNoiseSeed = [32]byte{7}
-	testTimes     = protocol.Times{ID: 1000, End: 2000, Expiry: 3000}
+	testKeyID     = node.KeyID{Times: protocol.Times{ID: 1000, End: 2000, Expiry: 3000}}
 	smallScope    = mask.Scope{Descriptor: codec.Digest{1}, Shape: vector.Shape{CounterCount: 5, SketchWordCount: 3}}
 )
 
@@ -60,7 +61,7 @@ func runParent(directory string) {
 	if err != nil {
 		panic(err)
 	}
-	info, err := keys.Create(testTimes, nil)
+	info, err := keys.Create(testKeyID, nil)
 	if err != nil {
 		panic(err)
 	}
@@ -75,7 +76,7 @@ func runParent(directory string) {
 func getWorkerPID(keys *RoundKeys) int {
 	keys.mutex.Lock()
 	defer keys.mutex.Unlock()
-	return keys.workers[testTimes].child.command.Process.Pid
+	return keys.workers[testKeyID].child.command.Process.Pid
 }
 
 func openKeys(t testing.TB, directory string) *RoundKeys {

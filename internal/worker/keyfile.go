@@ -20,7 +20,6 @@ import (
 // followed by placements, of which the last intact one counts. It is written in place under its final name, so a
 // crash leaves no temporary file, only a corrupt key that List erases.
 const (
-	keyFileNameFormat   = "%d-%d-%d.key"
 	timesSize           = 3 * 8
 	publicRecordSize    = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
 	secretRecordSize    = storage.RecordHeaderSize + keyshare.SecretSize
@@ -28,13 +27,18 @@ const (
 	placementRecordSize = storage.RecordHeaderSize + 1 + 8*keyshare.NodeCount
 )
 
-func formatKeyFileName(times protocol.Times) string {
-	return fmt.Sprintf(keyFileNameFormat, int64(times.ID), times.End, times.Expiry)
+// formatKeyFileName returns START-END-EXPIRY.key, or START-END-EXPIRY-INDEX.key from index 1 on.
+func formatKeyFileName(id node.KeyID) string {
+	name := fmt.Sprintf("%d-%d-%d", int64(id.Times.ID), id.Times.End, id.Times.Expiry)
+	if id.Index > 0 {
+		name += fmt.Sprint("-", id.Index)
+	}
+	return name + ".key"
 }
 
-func parseKeyFileName(name string) (times protocol.Times, isKeyFile bool) {
-	_, err := fmt.Sscanf(name, keyFileNameFormat, (*int64)(&times.ID), &times.End, &times.Expiry)
-	return times, err == nil && name == formatKeyFileName(times)
+func parseKeyFileName(name string) (id node.KeyID, isKeyFile bool) {
+	_, _ = fmt.Sscanf(name, "%d-%d-%d-%d", (*int64)(&id.Times.ID), &id.Times.End, &id.Times.Expiry, &id.Index)
+	return id, name == formatKeyFileName(id)
 }
 
 func encodeTimes(times protocol.Times) (data []byte) {
@@ -85,16 +89,16 @@ func readPlacement(file io.ReaderAt, size int64) (placement *protocol.Placement,
 }
 
 // readKeyInfo reads no byte of the secret or share.
-func readKeyInfo(file io.ReaderAt, size int64, times protocol.Times) (info node.RoundKeyInfo, err error) {
+func readKeyInfo(file io.ReaderAt, size int64, id node.KeyID) (info node.RoundKeyInfo, err error) {
 	payload, err := readKeyRecord(file, 0, publicRecordSize)
 	if err != nil {
 		return info, err
 	}
-	publicKey, hasTimes := bytes.CutPrefix(payload, encodeTimes(times))
+	publicKey, hasTimes := bytes.CutPrefix(payload, encodeTimes(id.Times))
 	if !hasTimes {
 		return info, fmt.Errorf("%w: the times in its file differ from those in the file name", node.ErrRoundKeyLost)
 	}
-	info = node.RoundKeyInfo{Times: times, PublicKey: publicKey}
+	info = node.RoundKeyInfo{KeyID: id, PublicKey: publicKey}
 	if size > publicRecordSize+secretRecordSize {
 		info.Placement, _, err = readPlacement(file, size)
 	}
@@ -102,8 +106,8 @@ func readKeyInfo(file io.ReaderAt, size int64, times protocol.Times) (info node.
 }
 
 // loadKey reads a key or share into holder. Only a worker process calls it.
-func loadKey(file io.ReaderAt, size int64, times protocol.Times, holder *keyshare.Holder) error {
-	info, err := readKeyInfo(file, size, times)
+func loadKey(file io.ReaderAt, size int64, id node.KeyID, holder *keyshare.Holder) error {
+	info, err := readKeyInfo(file, size, id)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func serveRoundKey() error {
 // loadFile also syncs the file, since its creator may have crashed before syncing.
 func (s *keyServer) loadFile() error {
 	err := useKeyFile(s.Path, os.O_RDONLY, func(file *os.File, size int64) error {
-		return errors.Join(file.Sync(), loadKey(file, size, s.Times, &s.holder))
+		return errors.Join(file.Sync(), loadKey(file, size, s.ID, &s.holder))
 	})
 	if s.AllowsEmpty && errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -67,7 +67,7 @@ func (s *keyServer) loadFile() error {
 }
 
 func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err error) {
-	info := node.RoundKeyInfo{Times: s.Times, PublicKey: request.PublicKey, Placement: request.Placement}
+	info := node.RoundKeyInfo{KeyID: s.ID, PublicKey: request.PublicKey, Placement: request.Placement}
 	var secret []byte
 	switch request.Operation {
 	case operationCreate:

@@ -27,8 +27,8 @@ var keyWorkerEnvironment = []string{"GOGC=400", "GOMAXPROCS=" + strconv.Itoa(min
 
 // startRequest is the first message to a key worker. The answer is a keyResponse, sent once the key is durable.
 type startRequest struct {
-	Times protocol.Times
-	Path  string
+	ID   node.KeyID
+	Path string
 	// AllowsEmpty starts a worker without a key if the file does not exist.
 	AllowsEmpty bool
 }

@@ -23,7 +23,7 @@ type RoundKeys struct {
 	mutex sync.Mutex
 	// directory is nil after Close.
 	directory *storage.LockedDirectory
-	workers   map[protocol.Times]*keyWorker
+	workers   map[node.KeyID]*keyWorker
 }
 
 var _ node.RoundKeys = (*RoundKeys)(nil)
@@ -39,15 +39,15 @@ func OpenRoundKeys(directory string) (*RoundKeys, error) {
 	if err := locked.Sync(); err != nil {
 		return nil, errors.Join(err, locked.Close())
 	}
-	return &RoundKeys{path: directory, directory: locked, workers: map[protocol.Times]*keyWorker{}}, nil
+	return &RoundKeys{path: directory, directory: locked, workers: map[node.KeyID]*keyWorker{}}, nil
 }
 
 // Close ends the workers and releases the directory. The keys stay on disk.
 func (k *RoundKeys) Close() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	for times := range k.workers {
-		k.stopWorker(times)
+	for id := range k.workers {
+		k.stopWorker(id)
 	}
 	directory := k.directory
 	if directory == nil {
@@ -67,8 +67,8 @@ func (k *RoundKeys) withLock(operation func() error) error {
 	return operation()
 }
 
-func (k *RoundKeys) getKeyPath(times protocol.Times) string {
-	return filepath.Join(k.path, formatKeyFileName(times))
+func (k *RoundKeys) getKeyPath(id node.KeyID) string {
+	return filepath.Join(k.path, formatKeyFileName(id))
 }
 
 // List implements node.RoundKeys. It starts the worker of each key, because only a worker can verify a secret.
@@ -78,26 +78,26 @@ func (k *RoundKeys) List() (keys []node.RoundKeyInfo, err error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		isListed := map[protocol.Times]bool{}
+		isListed := map[node.KeyID]bool{}
 		for _, entry := range entries {
-			times, isKeyFile := parseKeyFileName(entry.Name())
+			id, isKeyFile := parseKeyFileName(entry.Name())
 			if !isKeyFile {
 				continue
 			}
-			info, err := k.verifyKey(times)
+			info, err := k.verifyKey(id)
 			if errors.Is(err, node.ErrRoundKeyLost) {
-				err = k.eraseKey(times)
+				err = k.eraseKey(id)
 			} else {
-				keys, isListed[times] = append(keys, info), true
+				keys, isListed[id] = append(keys, info), true
 			}
 			if err != nil {
 				return err
 			}
 		}
 		// The caller will never erase a key that is not listed, so one whose file was deleted must not live on.
-		for times := range k.workers {
-			if !isListed[times] {
-				k.stopWorker(times)
+		for id := range k.workers {
+			if !isListed[id] {
+				k.stopWorker(id)
 			}
 		}
 		return nil
@@ -109,13 +109,13 @@ func (k *RoundKeys) List() (keys []node.RoundKeyInfo, err error) {
 	return keys, nil
 }
 
-func (k *RoundKeys) verifyKey(times protocol.Times) (info node.RoundKeyInfo, err error) {
+func (k *RoundKeys) verifyKey(id node.KeyID) (info node.RoundKeyInfo, err error) {
 	// A key whose worker cannot start for a transient reason is still listed, so that it is erased at its expiry.
-	if _, err := k.ensureWorker(times, false); errors.Is(err, node.ErrRoundKeyLost) {
+	if _, err := k.ensureWorker(id, false); errors.Is(err, node.ErrRoundKeyLost) {
 		return info, err
 	}
-	err = useKeyFile(k.getKeyPath(times), os.O_RDONLY, func(file *os.File, size int64) (err error) {
-		if info, err = readKeyInfo(file, size, times); err != nil {
+	err = useKeyFile(k.getKeyPath(id), os.O_RDONLY, func(file *os.File, size int64) (err error) {
+		if info, err = readKeyInfo(file, size, id); err != nil {
 			return fmt.Errorf("read %s: %w", file.Name(), err)
 		}
 		return nil
@@ -124,87 +124,87 @@ func (k *RoundKeys) verifyKey(times protocol.Times) (info node.RoundKeyInfo, err
 }
 
 // storeKey has the worker write the key file. It holds the mutex, so that no file appears after an erasure.
-func (k *RoundKeys) storeKey(times protocol.Times, request keyRequest) (response *keyResponse, err error) {
+func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response *keyResponse, err error) {
 	err = k.withLock(func() error {
-		worker, err := k.ensureWorker(times, request.Operation == operationCreate)
+		worker, err := k.ensureWorker(id, request.Operation == operationCreate)
 		if err != nil {
 			return err
 		}
 		if response, err = worker.call(request); err != nil {
 			// The next worker loads what the file really holds.
-			k.stopWorker(times)
+			k.stopWorker(id)
 			return err
 		}
 		return k.directory.Sync()
 	})
 	if err != nil {
-		return nil, fmt.Errorf("store key of round %s: %w", times.ID, err)
+		return nil, fmt.Errorf("store key of round %s: %w", id.Times.ID, err)
 	}
 	return response, nil
 }
 
 // Create implements node.RoundKeys.
-func (k *RoundKeys) Create(times protocol.Times, placement *protocol.Placement) (node.RoundKeyInfo, error) {
-	response, err := k.storeKey(times, keyRequest{Operation: operationCreate, Placement: placement})
+func (k *RoundKeys) Create(id node.KeyID, placement *protocol.Placement) (node.RoundKeyInfo, error) {
+	response, err := k.storeKey(id, keyRequest{Operation: operationCreate, Placement: placement})
 	if err != nil {
 		return node.RoundKeyInfo{}, err
 	}
-	return node.RoundKeyInfo{Times: times, PublicKey: response.Bytes, Placement: placement}, nil
+	return node.RoundKeyInfo{KeyID: id, PublicKey: response.Bytes, Placement: placement}, nil
 }
 
 // CombineShares implements node.RoundKeys.
 func (k *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error {
-	_, err := k.storeKey(info.Times, keyRequest{Operation: operationCombine, PublicKey: info.PublicKey, Placement: info.Placement, Sealed: sealed})
+	_, err := k.storeKey(info.KeyID, keyRequest{Operation: operationCombine, PublicKey: info.PublicKey, Placement: info.Placement, Sealed: sealed})
 	return err
 }
 
 // SavePlacement implements node.RoundKeys.
-func (k *RoundKeys) SavePlacement(times protocol.Times, placement protocol.Placement) error {
-	return k.withLock(func() error { return savePlacement(k.getKeyPath(times), placement) })
+func (k *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
+	return k.withLock(func() error { return savePlacement(k.getKeyPath(id), placement) })
 }
 
 // Erase implements node.RoundKeys.
-func (k *RoundKeys) Erase(times protocol.Times) error {
-	return k.withLock(func() error { return k.eraseKey(times) })
+func (k *RoundKeys) Erase(id node.KeyID) error {
+	return k.withLock(func() error { return k.eraseKey(id) })
 }
 
-func (k *RoundKeys) eraseKey(times protocol.Times) error {
-	if worker := k.workers[times]; worker != nil {
+func (k *RoundKeys) eraseKey(id node.KeyID) error {
+	if worker := k.workers[id]; worker != nil {
 		worker.child.kill() // The kernel tears the process down while the disk syncs.
 	}
-	defer k.stopWorker(times)
-	if err := errors.Join(eraseKeyFile(k.getKeyPath(times)), k.directory.Sync()); err != nil {
-		return fmt.Errorf("erase key of round %s: %w", times.ID, err)
+	defer k.stopWorker(id)
+	if err := errors.Join(eraseKeyFile(k.getKeyPath(id)), k.directory.Sync()); err != nil {
+		return fmt.Errorf("erase key of round %s: %w", id.Times.ID, err)
 	}
 	return nil
 }
 
 // stopWorker returns once the worker of a key, if there is one, has been reaped.
-func (k *RoundKeys) stopWorker(times protocol.Times) {
-	if worker := k.workers[times]; worker != nil {
+func (k *RoundKeys) stopWorker(id node.KeyID) {
+	if worker := k.workers[id]; worker != nil {
 		worker.child.kill()
 		<-worker.reaped
-		delete(k.workers, times)
+		delete(k.workers, id)
 	}
 }
 
-func (k *RoundKeys) ensureWorker(times protocol.Times, allowsEmpty bool) (*keyWorker, error) {
-	if worker := k.workers[times]; worker != nil && worker.isRunning() {
+func (k *RoundKeys) ensureWorker(id node.KeyID, allowsEmpty bool) (*keyWorker, error) {
+	if worker := k.workers[id]; worker != nil && worker.isRunning() {
 		return worker, nil
 	}
-	worker, err := startKeyWorker(startRequest{Times: times, Path: k.getKeyPath(times), AllowsEmpty: allowsEmpty})
+	worker, err := startKeyWorker(startRequest{ID: id, Path: k.getKeyPath(id), AllowsEmpty: allowsEmpty})
 	if err == nil {
-		k.workers[times] = worker
+		k.workers[id] = worker
 	}
 	return worker, err
 }
 
 // callWorker tries a second worker if the first one ends. If Erase ended it, the error wraps node.ErrRoundKeyLost.
-func (k *RoundKeys) callWorker(times protocol.Times, request keyRequest) (response *keyResponse, err error) {
+func (k *RoundKeys) callWorker(id node.KeyID, request keyRequest) (response *keyResponse, err error) {
 	for range 2 {
 		var worker *keyWorker
 		err = k.withLock(func() (err error) {
-			worker, err = k.ensureWorker(times, request.Operation == operationGetRecipient)
+			worker, err = k.ensureWorker(id, request.Operation == operationGetRecipient)
 			return err
 		})
 		if err == nil {
@@ -215,7 +215,7 @@ func (k *RoundKeys) callWorker(times protocol.Times, request keyRequest) (respon
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("key of round %s: %w", times.ID, err)
+		return nil, fmt.Errorf("key of round %s: %w", id.Times.ID, err)
 	}
 	return response, nil
 }

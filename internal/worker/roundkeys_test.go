@@ -31,7 +31,7 @@ func listEnrollments(parts []mask.Part) (digests []codec.Digest) {
 
 func createKey(t testing.TB) (*RoundKeys, node.RoundKeyInfo) {
 	keys := openKeys(t, filepath.Join(t.TempDir(), "round-keys"))
-	info, err := keys.Create(testTimes, nil)
+	info, err := keys.Create(testKeyID, nil)
 	assert.RequireNoError(t, err)
 	return keys, info
 }
@@ -58,13 +58,13 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 			expectedSum.Add(masks)
 		}
 		group.Go(func() {
-			if tags, err := keys.Add(testTimes, smallScope, parts[index:index+1]); err != nil || !slices.Equal(tags, []mask.Tag{{Residue: masks.ComputeResidue()}}) {
+			if tags, err := keys.Add(testKeyID, smallScope, parts[index:index+1]); err != nil || !slices.Equal(tags, []mask.Tag{{Residue: masks.ComputeResidue()}}) {
 				t.Errorf("part %d: tags %v, error %v", index, tags, err)
 			}
 		})
 	}
 	group.Wait()
-	sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts[1:]), nil)
+	sum, err := keys.Sum(testKeyID, smallScope, codec.Digest{}, listEnrollments(parts[1:]), nil)
 	assert.RequireNoError(t, err)
 	if !bytes.Equal(sum.Vector, expectedSum.Bytes()) {
 		t.Error("the sum differs from the sum of the masks")
@@ -74,28 +74,28 @@ func TestConcurrentAddsGiveTagsAndSum(t *testing.T) {
 func TestSumsAfterPrepareSumCoverTheirOwnSets(t *testing.T) {
 	keys, info := createKey(t)
 	parts, seeds := createParts(t, info.PublicKey, 3)
-	_, err := keys.Add(testTimes, smallScope, parts)
+	_, err := keys.Add(testKeyID, smallScope, parts)
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, keys.PrepareSum(testTimes, smallScope, listEnrollments(parts[:2])))
+	assert.RequireNoError(t, keys.PrepareSum(testKeyID, smallScope, listEnrollments(parts[:2])))
 	for _, count := range []int{2, 2, 0, 0, 3, 1} {
 		expected, masks := vector.New(smallScope.Shape), vector.New(smallScope.Shape)
 		for _, seed := range seeds[:count] {
 			seed.Expand(masks)
 			expected.Add(masks)
 		}
-		if sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts[:count]), nil); err != nil || !bytes.Equal(sum.Vector, expected.Bytes()) {
+		if sum, err := keys.Sum(testKeyID, smallScope, codec.Digest{}, listEnrollments(parts[:count]), nil); err != nil || !bytes.Equal(sum.Vector, expected.Bytes()) {
 			t.Errorf("the sum over %d parts differs from the sum of their masks; error %v", count, err)
 		}
 	}
 	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
-	if sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts[:1]), nil); err != nil || len(sum.Missing) != 1 {
+	if sum, err := keys.Sum(testKeyID, smallScope, codec.Digest{}, listEnrollments(parts[:1]), nil); err != nil || len(sum.Missing) != 1 {
 		t.Errorf("a new worker lacks %d parts of the repeated set, expected 1; error %v", len(sum.Missing), err)
 	}
 }
 
 func TestKeysSurviveRestart(t *testing.T) {
 	keys, later := createKey(t)
-	earlier, err := keys.Create(protocol.Times{ID: 900, End: 1000, Expiry: 1100}, nil)
+	earlier, err := keys.Create(node.KeyID{Times: protocol.Times{ID: 900, End: 1000, Expiry: 1100}, Index: 1}, nil)
 	assert.RequireNoError(t, err)
 	if _, err := OpenRoundKeys(keys.path); !errors.Is(err, storage.ErrLocked) {
 		t.Errorf("second OpenRoundKeys returned %v, expected ErrLocked", err)
@@ -106,7 +106,7 @@ func TestKeysSurviveRestart(t *testing.T) {
 		t.Errorf("List after Close returned %v", err)
 	}
 	checkListed(t, openKeys(t, keys.path), earlier, later)
-	if info, err := os.Stat(keys.getKeyPath(testTimes)); err != nil || info.Mode().Perm() != 0o600 {
+	if info, err := os.Stat(keys.getKeyPath(testKeyID)); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("key file: %v, %v", info, err)
 	}
 }
@@ -114,13 +114,13 @@ func TestKeysSurviveRestart(t *testing.T) {
 func TestKilledWorkerIsReplaced(t *testing.T) {
 	keys, info := createKey(t)
 	parts, _ := createParts(t, info.PublicKey, 2)
-	expectedTags, err := keys.Add(testTimes, smallScope, parts)
+	expectedTags, err := keys.Add(testKeyID, smallScope, parts)
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, syscall.Kill(getWorkerPID(keys), syscall.SIGKILL))
-	if sum, err := keys.Sum(testTimes, smallScope, codec.Digest{}, listEnrollments(parts), nil); err != nil || len(sum.Missing) != 2 {
+	if sum, err := keys.Sum(testKeyID, smallScope, codec.Digest{}, listEnrollments(parts), nil); err != nil || len(sum.Missing) != 2 {
 		t.Errorf("%d parts are missing, expected 2; error %v", len(sum.Missing), err)
 	}
-	if tags, err := keys.Add(testTimes, smallScope, parts); err != nil || !slices.Equal(tags, expectedTags) {
+	if tags, err := keys.Add(testKeyID, smallScope, parts); err != nil || !slices.Equal(tags, expectedTags) {
 		t.Errorf("tags are %v, expected %v; error %v", tags, expectedTags, err)
 	}
 }
@@ -129,14 +129,14 @@ func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
 	keys, info := createKey(t)
 	parts, _ := createParts(t, info.PublicKey, 4)
 	link := filepath.Join(t.TempDir(), "link")
-	assert.RequireNoError(t, os.Link(keys.getKeyPath(testTimes), link))
+	assert.RequireNoError(t, os.Link(keys.getKeyPath(testKeyID), link))
 	var started, finished sync.WaitGroup
 	for range 8 {
 		started.Add(1)
 		finished.Go(func() {
-			_, err := keys.Add(testTimes, smallScope, parts)
+			_, err := keys.Add(testKeyID, smallScope, parts)
 			for started.Done(); err == nil; {
-				_, err = keys.Add(testTimes, smallScope, parts)
+				_, err = keys.Add(testKeyID, smallScope, parts)
 			}
 			if !errors.Is(err, node.ErrRoundKeyLost) {
 				t.Errorf("Add returned %v, expected ErrRoundKeyLost", err)
@@ -145,7 +145,7 @@ func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
 	}
 	started.Wait()
 	workerPID := getWorkerPID(keys)
-	assert.RequireNoError(t, keys.Erase(testTimes))
+	assert.RequireNoError(t, keys.Erase(testKeyID))
 	// An Add may be starting another worker, which finds no file.
 	if _, err := syscall.Wait4(workerPID, nil, syscall.WNOHANG, nil); !errors.Is(err, syscall.ECHILD) {
 		t.Errorf("wait4 for the key's worker returned %v, expected ECHILD", err)
@@ -153,7 +153,7 @@ func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
 	finished.Wait()
 	checkNoChildren(t)
 	checkListed(t, keys)
-	assert.RequireNoError(t, keys.Erase(testTimes))
+	assert.RequireNoError(t, keys.Erase(testKeyID))
 	if content, err := os.ReadFile(link); err != nil || !bytes.Equal(content, make([]byte, publicRecordSize+secretRecordSize)) {
 		t.Errorf("the key file was not overwritten with zeros; error %v", err)
 	}
@@ -172,11 +172,11 @@ func TestListErasesCorruptKeys(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			keys, _ := createKey(t)
 			assert.RequireNoError(t, keys.Close())
-			content, err := os.ReadFile(keys.getKeyPath(testTimes))
+			content, err := os.ReadFile(keys.getKeyPath(testKeyID))
 			assert.RequireNoError(t, err)
-			assert.RequireNoError(t, os.WriteFile(keys.getKeyPath(testTimes), corrupt(content), 0o600))
+			assert.RequireNoError(t, os.WriteFile(keys.getKeyPath(testKeyID), corrupt(content), 0o600))
 			keys = openKeys(t, keys.path)
-			if _, err := keys.Add(testTimes, smallScope, nil); !errors.Is(err, node.ErrRoundKeyLost) {
+			if _, err := keys.Add(testKeyID, smallScope, nil); !errors.Is(err, node.ErrRoundKeyLost) {
 				t.Errorf("Add returned %v, expected ErrRoundKeyLost", err)
 			}
 			checkListed(t, keys)
@@ -187,9 +187,9 @@ func TestListErasesCorruptKeys(t *testing.T) {
 
 func TestRenamingDoesNotExtendExpiry(t *testing.T) {
 	keys, _ := createKey(t)
-	laterTimes := testTimes
-	laterTimes.Expiry++
-	assert.RequireNoError(t, os.Rename(keys.getKeyPath(testTimes), keys.getKeyPath(laterTimes)))
+	laterID := testKeyID
+	laterID.Times.Expiry++
+	assert.RequireNoError(t, os.Rename(keys.getKeyPath(testKeyID), keys.getKeyPath(laterID)))
 	checkListed(t, keys)
 	checkNoChildren(t)
 }
@@ -203,13 +203,13 @@ func TestDeletedDirectoryLosesKey(t *testing.T) {
 
 func FuzzLoadKey(f *testing.F) {
 	keys, _ := createKey(f)
-	content, err := os.ReadFile(keys.getKeyPath(testTimes))
+	content, err := os.ReadFile(keys.getKeyPath(testKeyID))
 	assert.RequireNoError(f, err)
 	f.Add(content)
-	f.Add(storage.AppendRecord(nil, encodeTimes(testTimes)))
+	f.Add(storage.AppendRecord(nil, encodeTimes(testKeyID.Times)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var holder keyshare.Holder
-		err := loadKey(bytes.NewReader(content), int64(len(content)), testTimes, &holder)
+		err := loadKey(bytes.NewReader(content), int64(len(content)), testKeyID, &holder)
 		if _, holderErr := holder.GetAccumulator(); (err == nil) == errors.Is(holderErr, node.ErrRoundKeyLost) {
 			t.Errorf("loadKey returned %v, but the holder has error %v", err, holderErr)
 		} else if err != nil && !errors.Is(err, node.ErrRoundKeyLost) && !errors.Is(err, storage.ErrUnknownVersion) {

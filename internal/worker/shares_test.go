@@ -15,15 +15,15 @@ import (
 
 func createShare(t *testing.T) (*RoundKeys, node.RoundKeyInfo) {
 	keys := openKeys(t, t.TempDir())
-	info, err := keys.Create(testTimes, &protocol.Placement{Incarnations: [3]uint64{1, 2, 3}})
+	info, err := keys.Create(testKeyID, &protocol.Placement{Incarnations: [3]uint64{1, 2, 3}})
 	assert.RequireNoError(t, err)
 	return keys, info
 }
 
 func transferShare(t *testing.T, sender, receiver *RoundKeys, info node.RoundKeyInfo) {
-	recipient, err := receiver.GetRecipient(testTimes)
+	recipient, err := receiver.GetRecipient(testKeyID)
 	assert.RequireNoError(t, err)
-	sealed, err := sender.SealShare(testTimes, recipient)
+	sealed, err := sender.SealShare(testKeyID, recipient)
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, receiver.CombineShares(info, [][]byte{sealed}))
 }
@@ -36,21 +36,21 @@ func reopenKeys(t *testing.T, keys *RoundKeys) *RoundKeys {
 func TestTwoNodesRebuildKeyAfterRestart(t *testing.T) {
 	first, firstInfo := createShare(t)
 	parts, _ := createParts(t, firstInfo.PublicKey, 2)
-	expectedTags, err := first.Add(testTimes, smallScope, parts)
+	expectedTags, err := first.Add(testKeyID, smallScope, parts)
 	assert.RequireNoError(t, err)
 	// The share replaces a key that was not split.
 	second, _ := createKey(t)
-	secondInfo := node.RoundKeyInfo{Times: testTimes, PublicKey: firstInfo.PublicKey, Placement: &protocol.Placement{Slot: 1}}
+	secondInfo := node.RoundKeyInfo{KeyID: testKeyID, PublicKey: firstInfo.PublicKey, Placement: &protocol.Placement{Slot: 1}}
 	transferShare(t, first, second, secondInfo)
 
 	first, second = reopenKeys(t, first), reopenKeys(t, second)
 	checkListed(t, first, firstInfo)
 	checkListed(t, second, secondInfo)
-	if _, err := second.Add(testTimes, smallScope, parts); !errors.Is(err, node.ErrRoundKeyIncomplete) {
+	if _, err := second.Add(testKeyID, smallScope, parts); !errors.Is(err, node.ErrRoundKeyIncomplete) {
 		t.Errorf("Add with one share returned %v, expected ErrRoundKeyIncomplete", err)
 	}
 	transferShare(t, first, second, secondInfo)
-	if tags, err := second.Add(testTimes, smallScope, parts); err != nil || !slices.Equal(tags, expectedTags) {
+	if tags, err := second.Add(testKeyID, smallScope, parts); err != nil || !slices.Equal(tags, expectedTags) {
 		t.Errorf("tags are %v, expected %v; error %v", tags, expectedTags, err)
 	}
 }
@@ -58,14 +58,14 @@ func TestTwoNodesRebuildKeyAfterRestart(t *testing.T) {
 func TestRecipientLeavesNoFileAndEndsWithErase(t *testing.T) {
 	sender, info := createShare(t)
 	receiver := openKeys(t, t.TempDir())
-	recipient, err := receiver.GetRecipient(testTimes)
+	recipient, err := receiver.GetRecipient(testKeyID)
 	assert.RequireNoError(t, err)
-	sealed, err := sender.SealShare(testTimes, recipient)
+	sealed, err := sender.SealShare(testKeyID, recipient)
 	assert.RequireNoError(t, errors.Join(err, sender.Close()))
-	if _, err := os.Stat(receiver.getKeyPath(testTimes)); !os.IsNotExist(err) {
+	if _, err := os.Stat(receiver.getKeyPath(testKeyID)); !os.IsNotExist(err) {
 		t.Errorf("Stat of the key file returned %v, expected no file", err)
 	}
-	assert.RequireNoError(t, receiver.Erase(testTimes))
+	assert.RequireNoError(t, receiver.Erase(testKeyID))
 	checkNoChildren(t)
 	if err := receiver.CombineShares(info, [][]byte{sealed}); !errors.Is(err, node.ErrRoundKeyLost) {
 		t.Errorf("CombineShares after Erase returned %v, expected ErrRoundKeyLost", err)
@@ -74,10 +74,10 @@ func TestRecipientLeavesNoFileAndEndsWithErase(t *testing.T) {
 
 func TestOnlyTheLastPlacementMayBeTorn(t *testing.T) {
 	keys, info := createShare(t)
-	path := keys.getKeyPath(testTimes)
+	path := keys.getKeyPath(testKeyID)
 	savePlacement := func(incarnation uint64) {
 		info.Placement.Incarnations[2] = incarnation
-		assert.RequireNoError(t, keys.SavePlacement(testTimes, *info.Placement))
+		assert.RequireNoError(t, keys.SavePlacement(testKeyID, *info.Placement))
 	}
 	savePlacement(4)
 	savePlacement(5)

@@ -99,7 +99,7 @@ func (p *Peers) GetRoundKey(t testing.TB, keeperIndex int, id protocol.RoundID) 
 			return info.PublicKey
 		}
 	}
-	info, err := p.RoundKeys[keeperIndex].Create(times, nil)
+	info, err := p.RoundKeys[keeperIndex].Create(node.KeyID{Times: times}, nil)
 	assert.RequireNoError(t, err)
 	return info.PublicKey
 }
@@ -212,14 +212,14 @@ func (p *Peers) AddParts(t testing.TB, round *protocol.Round, keeperIndex int, e
 			parts[index].Contexts = append(parts[index].Contexts, enrollment.Header.ComputeContext(layerIndex))
 		}
 	}
-	tags, err := p.RoundKeys[keeperIndex].Add(round.Times, buildMaskScope(round, keeperIndex), parts)
+	tags, err := p.RoundKeys[keeperIndex].Add(node.KeyID{Times: round.Times}, buildMaskScope(round, keeperIndex), parts)
 	assert.RequireNoError(t, err)
 	return tags
 }
 
 // SumMasks returns a keeper's sum of masks over enrollments whose parts have been added.
 func (p *Peers) SumMasks(t testing.TB, round *protocol.Round, keeperIndex int, enrollments []codec.Digest) []byte {
-	sum, err := p.RoundKeys[keeperIndex].Sum(round.Times, buildMaskScope(round, keeperIndex), codec.Digest{}, enrollments, nil)
+	sum, err := p.RoundKeys[keeperIndex].Sum(node.KeyID{Times: round.Times}, buildMaskScope(round, keeperIndex), codec.Digest{}, enrollments, nil)
 	if err != nil || len(sum.Missing) > 0 {
 		t.Fatalf("Sum returned error %v and %d missing enrollments", err, len(sum.Missing))
 	}

@@ -18,14 +18,14 @@ import (
 // KeyDirectory is the directory of a store in which RoundKeys has one file per key, named by keyNameFormat.
 const (
 	KeyDirectory  = "round-keys"
-	keyNameFormat = "%d-%d-%d"
+	keyNameFormat = "%d-%d-%d-%d"
 )
 
 // RoundKeys is a node.RoundKeys that runs in the calling process. The zero value has an empty store of its own.
 type RoundKeys struct {
 	mutex   sync.Mutex
 	store   node.Store
-	holders map[protocol.Times]*keyshare.Holder
+	holders map[node.KeyID]*keyshare.Holder
 }
 
 type keyFile struct {
@@ -43,7 +43,7 @@ func (r *RoundKeys) lock() func() {
 		r.store = NewStore()
 	}
 	if r.holders == nil {
-		r.holders = map[protocol.Times]*keyshare.Holder{}
+		r.holders = map[node.KeyID]*keyshare.Holder{}
 	}
 	return r.mutex.Unlock
 }
@@ -63,9 +63,9 @@ func (r *RoundKeys) DropWorkers() {
 // ListWholeKeys returns the times of the keys that are whole in memory, ordered by round.
 func (r *RoundKeys) ListWholeKeys() (whole []protocol.Times) {
 	defer r.lock()()
-	for times, holder := range r.holders {
+	for id, holder := range r.holders {
 		if _, err := holder.GetAccumulator(); err == nil {
-			whole = append(whole, times)
+			whole = append(whole, id.Times)
 		}
 	}
 	slices.SortFunc(whole, compareTimes)
@@ -110,12 +110,12 @@ func compareTimes(a, b protocol.Times) int {
 	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.End, b.End), cmp.Compare(a.Expiry, b.Expiry))
 }
 
-func formatKeyName(times protocol.Times) string {
-	return KeyDirectory + "/" + fmt.Sprintf(keyNameFormat, int64(times.ID), times.End, times.Expiry)
+func formatKeyName(id node.KeyID) string {
+	return KeyDirectory + "/" + fmt.Sprintf(keyNameFormat, int64(id.Times.ID), id.Times.End, id.Times.Expiry, id.Index)
 }
 
-func (r *RoundKeys) readFile(times protocol.Times) (file keyFile, err error) {
-	content, err := r.store.Read(formatKeyName(times))
+func (r *RoundKeys) readFile(id node.KeyID) (file keyFile, err error) {
+	content, err := r.store.Read(formatKeyName(id))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
 		return file, fmt.Errorf("%w: %w", node.ErrRoundKeyLost, err)
 	} else if err != nil {
@@ -126,27 +126,27 @@ func (r *RoundKeys) readFile(times protocol.Times) (file keyFile, err error) {
 
 // writeFile drops the holder after an error, so that the next one loads what the store holds.
 func (r *RoundKeys) writeFile(file keyFile) error {
-	err := r.store.Write(formatKeyName(file.Info.Times), codec.Encode(file))
+	err := r.store.Write(formatKeyName(file.Info.KeyID), codec.Encode(file))
 	if err != nil {
-		delete(r.holders, file.Info.Times)
+		delete(r.holders, file.Info.KeyID)
 	}
 	return err
 }
 
 // ensureHolder returns an empty holder if there is no file, provided that allowsEmpty is set.
-func (r *RoundKeys) ensureHolder(times protocol.Times, allowsEmpty bool) (*keyshare.Holder, error) {
-	if holder := r.holders[times]; holder != nil {
+func (r *RoundKeys) ensureHolder(id node.KeyID, allowsEmpty bool) (*keyshare.Holder, error) {
+	if holder := r.holders[id]; holder != nil {
 		return holder, nil
 	}
 	holder := new(keyshare.Holder)
-	file, err := r.readFile(times)
+	file, err := r.readFile(id)
 	if err == nil {
 		err = holder.Load(file.Info.PublicKey, file.Secret)
 	}
 	if err != nil && (!allowsEmpty || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, err
 	}
-	r.holders[times] = holder
+	r.holders[id] = holder
 	return holder, nil
 }
 
@@ -158,13 +158,13 @@ func (r *RoundKeys) List() (infos []node.RoundKeyInfo, err error) {
 		return nil, err
 	}
 	for _, name := range names {
-		var times protocol.Times
-		if _, err := fmt.Sscanf(name, keyNameFormat, (*int64)(&times.ID), &times.End, &times.Expiry); err != nil {
+		var id node.KeyID
+		if _, err := fmt.Sscanf(name, keyNameFormat, (*int64)(&id.Times.ID), &id.Times.End, &id.Times.Expiry, &id.Index); err != nil {
 			return nil, err
 		}
-		file, err := r.readFile(times)
+		file, err := r.readFile(id)
 		if errors.Is(err, node.ErrRoundKeyLost) {
-			err = r.store.Remove(formatKeyName(times))
+			err = r.store.Remove(formatKeyName(id))
 		} else {
 			infos = append(infos, file.Info)
 		}
@@ -172,14 +172,16 @@ func (r *RoundKeys) List() (infos []node.RoundKeyInfo, err error) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(infos, func(a, b node.RoundKeyInfo) int { return compareTimes(a.Times, b.Times) })
+	slices.SortFunc(infos, func(a, b node.RoundKeyInfo) int {
+		return cmp.Or(compareTimes(a.Times, b.Times), cmp.Compare(a.Index, b.Index))
+	})
 	return infos, nil
 }
 
 // Create implements node.RoundKeys.
-func (r *RoundKeys) Create(times protocol.Times, placement *protocol.Placement) (_ node.RoundKeyInfo, err error) {
+func (r *RoundKeys) Create(id node.KeyID, placement *protocol.Placement) (_ node.RoundKeyInfo, err error) {
 	defer r.lock()()
-	holder, file := new(keyshare.Holder), keyFile{Info: node.RoundKeyInfo{Times: times, Placement: placement}}
+	holder, file := new(keyshare.Holder), keyFile{Info: node.RoundKeyInfo{KeyID: id, Placement: placement}}
 	if placement == nil {
 		file.Info.PublicKey, file.Secret, err = holder.Generate()
 	} else {
@@ -188,21 +190,21 @@ func (r *RoundKeys) Create(times protocol.Times, placement *protocol.Placement) 
 	if err != nil {
 		return node.RoundKeyInfo{}, err
 	}
-	r.holders[times] = holder
+	r.holders[id] = holder
 	return file.Info, r.writeFile(file)
 }
 
 // Erase implements node.RoundKeys.
-func (r *RoundKeys) Erase(times protocol.Times) error {
+func (r *RoundKeys) Erase(id node.KeyID) error {
 	defer r.lock()()
-	delete(r.holders, times)
-	return r.store.Remove(formatKeyName(times))
+	delete(r.holders, id)
+	return r.store.Remove(formatKeyName(id))
 }
 
 // GetRecipient implements node.RoundKeys.
-func (r *RoundKeys) GetRecipient(times protocol.Times) ([]byte, error) {
+func (r *RoundKeys) GetRecipient(id node.KeyID) ([]byte, error) {
 	defer r.lock()()
-	holder, err := r.ensureHolder(times, true)
+	holder, err := r.ensureHolder(id, true)
 	if err != nil {
 		return nil, err
 	}
@@ -210,8 +212,8 @@ func (r *RoundKeys) GetRecipient(times protocol.Times) ([]byte, error) {
 }
 
 // SealShare implements node.RoundKeys.
-func (r *RoundKeys) SealShare(times protocol.Times, recipient []byte) ([]byte, error) {
-	holder, err := r.findHolder(times)
+func (r *RoundKeys) SealShare(id node.KeyID, recipient []byte) ([]byte, error) {
+	holder, err := r.findHolder(id)
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +223,7 @@ func (r *RoundKeys) SealShare(times protocol.Times, recipient []byte) ([]byte, e
 // CombineShares implements node.RoundKeys.
 func (r *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error {
 	defer r.lock()()
-	holder, err := r.ensureHolder(info.Times, false)
+	holder, err := r.ensureHolder(info.KeyID, false)
 	if err != nil {
 		return err
 	}
@@ -233,9 +235,9 @@ func (r *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error
 }
 
 // SavePlacement implements node.RoundKeys.
-func (r *RoundKeys) SavePlacement(times protocol.Times, placement protocol.Placement) error {
+func (r *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
 	defer r.lock()()
-	file, err := r.readFile(times)
+	file, err := r.readFile(id)
 	if err != nil {
 		return err
 	}
@@ -244,21 +246,21 @@ func (r *RoundKeys) SavePlacement(times protocol.Times, placement protocol.Place
 }
 
 // DeriveSumKey implements node.RoundKeys.
-func (r *RoundKeys) DeriveSumKey(times protocol.Times, slot int, proposal codec.Digest) (*keyshare.SumKey, error) {
-	holder, err := r.findHolder(times)
+func (r *RoundKeys) DeriveSumKey(id node.KeyID, slot int, proposal codec.Digest) (*keyshare.SumKey, error) {
+	holder, err := r.findHolder(id)
 	if err != nil {
 		return nil, err
 	}
 	return holder.DeriveSumKey(slot, proposal)
 }
 
-func (r *RoundKeys) findHolder(times protocol.Times) (*keyshare.Holder, error) {
+func (r *RoundKeys) findHolder(id node.KeyID) (*keyshare.Holder, error) {
 	defer r.lock()()
-	return r.ensureHolder(times, false)
+	return r.ensureHolder(id, false)
 }
 
-func (r *RoundKeys) findAccumulator(times protocol.Times) (*mask.Accumulator, error) {
-	holder, err := r.findHolder(times)
+func (r *RoundKeys) findAccumulator(id node.KeyID) (*mask.Accumulator, error) {
+	holder, err := r.findHolder(id)
 	if err != nil {
 		return nil, err
 	}
@@ -266,8 +268,8 @@ func (r *RoundKeys) findAccumulator(times protocol.Times) (*mask.Accumulator, er
 }
 
 // Add implements node.RoundKeys.
-func (r *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
-	accumulator, err := r.findAccumulator(times)
+func (r *RoundKeys) Add(id node.KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
+	accumulator, err := r.findAccumulator(id)
 	if err != nil {
 		return nil, err
 	}
@@ -275,8 +277,8 @@ func (r *RoundKeys) Add(times protocol.Times, scope mask.Scope, parts []mask.Par
 }
 
 // Sum implements node.RoundKeys.
-func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
-	holder, err := r.findHolder(times)
+func (r *RoundKeys) Sum(id node.KeyID, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
+	holder, err := r.findHolder(id)
 	if err != nil {
 		return mask.Sum{}, err
 	}
@@ -284,8 +286,8 @@ func (r *RoundKeys) Sum(times protocol.Times, scope mask.Scope, proposal codec.D
 }
 
 // PrepareSum implements node.RoundKeys.
-func (r *RoundKeys) PrepareSum(times protocol.Times, scope mask.Scope, enrollments []codec.Digest) error {
-	accumulator, err := r.findAccumulator(times)
+func (r *RoundKeys) PrepareSum(id node.KeyID, scope mask.Scope, enrollments []codec.Digest) error {
+	accumulator, err := r.findAccumulator(id)
 	if err == nil {
 		accumulator.PrepareSum(scope, enrollments)
 	}

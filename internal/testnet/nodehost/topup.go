@@ -31,10 +31,10 @@ func seedTopUps(keys node.RoundKeys) node.RoundKeys { return seededRoundKeys{key
 
 type seededRoundKeys struct{ node.RoundKeys }
 
-func (k seededRoundKeys) Sum(times protocol.Times, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
+func (k seededRoundKeys) Sum(id node.KeyID, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
 	if topUp != nil {
 		topUp = new(*topUp)
-		topUp.Seed = new(workload.DeriveTopUpSeed(readWorkloadSeed(), int64(times.ID), 1+scope.KeeperIndex))
+		topUp.Seed = new(workload.DeriveTopUpSeed(readWorkloadSeed(), int64(id.Times.ID), 1+scope.KeeperIndex))
 	}
-	return k.RoundKeys.Sum(times, scope, proposal, enrollments, topUp)
+	return k.RoundKeys.Sum(id, scope, proposal, enrollments, topUp)
 }

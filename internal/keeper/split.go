@@ -1,0 +1,73 @@
+package keeper
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// All keys of a round, whatever their revision, are either whole on slot 0 or split. Otherwise the nodes that vote with
+// one kind of key would not be those that must erase the other. After a keeper has grown, only slot 0 knows which rounds
+// have a whole key, so it announces the first round from which on none has.
+
+const firstSplitRoundName = "first-split-round"
+
+// splitsKeys reports whether this node holds a share of each key of a new round.
+func (k *Keeper) splitsKeys() bool {
+	return len(k.ledger.ListOwnNodes()) >= keyshare.NodeCount && k.env.NodeIndex < keyshare.NodeCount
+}
+
+// getFirstSplitRound returns the earliest announcement of slot 0 that this node has heard of, or 0.
+func (k *Keeper) getFirstSplitRound() protocol.RoundID {
+	return protocol.RoundID(k.firstSplitRound.Load())
+}
+
+func (k *Keeper) restoreFirstSplitRound() {
+	var id protocol.RoundID
+	k.env.LoadOrExit(firstSplitRoundName, &id)
+	k.firstSplitRound.Store(int64(id))
+}
+
+// updateFirstSplitRound stores the announcement, so that the other two nodes can create keys while slot 0 is down.
+// The caller holds decisionMutex.
+func (k *Keeper) updateFirstSplitRound() {
+	known := []protocol.RoundID{k.getFirstSplitRound()}
+	if k.env.NodeIndex == 0 && k.splitsKeys() {
+		known = append(known, k.findLastWholeKeyRound()+1)
+	}
+	for _, status := range k.listSiblings() {
+		known = append(known, status.Keeper.FirstSplitRound)
+	}
+	known = slices.DeleteFunc(known, func(id protocol.RoundID) bool { return id == 0 })
+	if len(known) > 0 && slices.Min(known) != k.getFirstSplitRound() {
+		k.env.SaveOrExit(firstSplitRoundName, slices.Min(known))
+		k.firstSplitRound.Store(int64(slices.Min(known)))
+	}
+}
+
+// findLastWholeKeyRound returns 0 if no round has a whole key. Once splitsKeys holds, the result never grows.
+func (k *Keeper) findLastWholeKeyRound() (last protocol.RoundID) {
+	for _, r := range k.replicas {
+		if k.isSingle(r) || k.holdsKey(r.times.ID, heldKey.isWhole) {
+			last = r.times.ID
+		}
+	}
+	return last
+}
+
+// maySplitKey reports whether this node knows that slot 0 does not run a round alone. Without an announcement, that
+// holds for a keeper that has had three addresses in the network file from the start.
+func (k *Keeper) maySplitKey(id protocol.RoundID) bool {
+	if k.env.NodeIndex == 0 || k.holdsKey(id, heldKey.isShare) {
+		return true
+	}
+	if first := k.getFirstSplitRound(); first != 0 {
+		return id >= first
+	}
+	return !slices.ContainsFunc(k.ledger.GetChain(), func(generation *network.Generation) bool {
+		index := generation.FindKeeper(k.env.Key.Public())
+		return index >= 0 && len(generation.Keepers[index].ListAddresses()) < keyshare.NodeCount
+	})
+}
