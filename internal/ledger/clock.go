@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
@@ -23,8 +24,8 @@ type agreedClock struct {
 	ownKey  identity.PublicKey
 	reading atomic.Pointer[clockReading]
 
-	mutex   sync.Mutex
-	samples []clockSample
+	mutex sync.Mutex
+	peers []peerClock
 	// isIsolated is set while no node of another collector answers. The local wall clock is then the only evidence.
 	isIsolated bool
 }
@@ -37,9 +38,15 @@ type clockReading struct {
 	isConfirmed bool
 }
 
+// peerClock is the outcome of the latest polls of another node.
+type peerClock struct {
+	collector identity.PublicKey
+	// sample is that of the latest answer. failure has only the localOrigin of the latest failed poll. Either may be nil.
+	sample, failure *clockSample
+}
+
 // clockSample bounds the origin of another node's wall clock.
 type clockSample struct {
-	collector        identity.PublicKey
 	earliest, latest time.Time
 	// localOrigin is the origin of this node's wall clock when it sent the request.
 	localOrigin time.Time
@@ -58,9 +65,9 @@ func (c *agreedClock) Now() time.Time { return c.reading.Load().origin.Add(c.Get
 func (c *agreedClock) readLocalOrigin() time.Time { return c.Runtime.Now().Add(-c.GetUptime()) }
 
 // isOutdated reports whether the wall clock has gained on the monotonic clock since the sample was taken. That is a
-// forward step, or a suspension of the machine during which the monotonic clock stopped.
+// forward step, or a suspension of the machine during which the monotonic clock stopped. A nil sample is outdated.
 func (s *clockSample) isOutdated(localOrigin time.Time) bool {
-	return localOrigin.Sub(s.localOrigin) > clockTolerance
+	return s == nil || localOrigin.Sub(s.localOrigin) > clockTolerance
 }
 
 // intersect narrows the sample by the previous one if they overlap, so that a slow response loses no precision.
@@ -70,10 +77,10 @@ func (s *clockSample) intersect(previous *clockSample) {
 	}
 }
 
-func (c *agreedClock) setSamples(samples []clockSample, isIsolated bool) {
+func (c *agreedClock) setSamples(peers []peerClock, isIsolated bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.samples, c.isIsolated = samples, isIsolated
+	c.peers, c.isIsolated = peers, isIsolated
 	c.evaluateSamples()
 }
 
@@ -87,22 +94,52 @@ func (c *agreedClock) read() *clockReading {
 	return c.reading.Load()
 }
 
-// evaluateSamples gives each collector one vote, the median of its nodes. The time is confirmed by the votes of three
-// collectors, or of two that agree.
+// collectorClocks holds the origins of a collector's nodes, and the number of those that have no poll's outcome yet.
+type collectorClocks struct {
+	origins                 []time.Time
+	pendingCount, nodeCount int
+}
+
+// computeVote returns the median of the nodes. One node of each replicated collector may be wrong, and may be the first
+// to answer, so such a collector has no vote until two nodes agree, three have answered, or the others have failed.
+func (c collectorClocks) computeVote(preferred time.Time) (vote time.Time, hasVote bool) {
+	if len(c.origins) == 0 {
+		return time.Time{}, false
+	}
+	vote = computeMedian(c.origins, preferred)
+	hasMajority := len(c.origins) > 2 || len(c.origins) == 2 && c.origins[1].Sub(c.origins[0]) <= clockTolerance
+	return vote, hasMajority || c.pendingCount == 0 || c.nodeCount < network.ReplicaCount
+}
+
+// listVotes returns one vote per collector that has one, in any order.
+func (c *agreedClock) listVotes(reading *clockReading) (votes []time.Time) {
+	clocksByCollector := map[identity.PublicKey]collectorClocks{c.ownKey: {origins: []time.Time{reading.localOrigin}, nodeCount: 1}}
+	for _, p := range c.peers {
+		clocks := clocksByCollector[p.collector]
+		clocks.nodeCount++
+		if !p.sample.isOutdated(reading.localOrigin) {
+			clocks.origins = append(clocks.origins, clampTime(reading.origin, p.sample.earliest, p.sample.latest))
+		} else if p.failure.isOutdated(reading.localOrigin) {
+			clocks.pendingCount++
+		}
+		clocksByCollector[p.collector] = clocks
+	}
+	for _, clocks := range clocksByCollector {
+		if vote, hasVote := clocks.computeVote(reading.origin); hasVote {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
+// evaluateSamples takes the median of the collectors' votes. The time is confirmed by three votes, or two that agree.
 func (c *agreedClock) evaluateSamples() {
 	previous := c.reading.Load()
 	next := &clockReading{origin: previous.origin, localOrigin: c.readLocalOrigin(), version: previous.version}
-	originsByCollector := map[identity.PublicKey][]time.Time{c.ownKey: {next.localOrigin}}
-	for _, sample := range c.samples {
-		if !sample.isOutdated(next.localOrigin) {
-			originsByCollector[sample.collector] = append(originsByCollector[sample.collector], clampTime(next.origin, sample.earliest, sample.latest))
-		}
+	votes, median := c.listVotes(next), next.origin
+	if len(votes) > 0 {
+		median = computeMedian(votes, next.origin)
 	}
-	votes := make([]time.Time, 0, len(originsByCollector))
-	for _, origins := range originsByCollector {
-		votes = append(votes, computeMedian(origins, next.origin))
-	}
-	median := computeMedian(votes, next.origin)
 	next.isConfirmed = len(votes) > 2 || len(votes) == 2 && votes[1].Sub(votes[0]) <= clockTolerance
 	if (next.isConfirmed || c.isIsolated && len(votes) == 1) && median.Sub(next.origin).Abs() > clockTolerance {
 		next.origin = median
@@ -132,14 +169,12 @@ func clampTime(value, earliest, latest time.Time) time.Time {
 
 // updateClock gives the clock the peers' latest samples.
 func (l *Ledger) updateClock() {
-	samples, isIsolated := make([]clockSample, 0, len(l.peers)), true
-	for _, p := range l.peers {
-		if p.clockSample != nil {
-			samples = append(samples, *p.clockSample)
-		}
+	peers, isIsolated := make([]peerClock, len(l.peers)), true
+	for index, p := range l.peers {
+		peers[index] = peerClock{p.PublicKey, p.clockSample, p.failedSample}
 		isIsolated = isIsolated && (p.PublicKey == l.clock.ownKey || p.sync.LastError != nil && !p.failedSample.isOutdated(l.clock.readLocalOrigin()))
 	}
-	l.clock.setSamples(samples, isIsolated)
+	l.clock.setSamples(peers, isIsolated)
 }
 
 // GetEnvironment returns the environment of Open with the collectors' agreed time as its clock. A role uses no other.

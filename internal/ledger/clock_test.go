@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
 
 const clockError = 34 * 24 * time.Hour
@@ -83,5 +85,36 @@ func TestIsolatedNodeFollowsItsWallClock(t *testing.T) {
 	c.runFor(2 * time.Second)
 	if now, _, isConfirmed := c.nodes[0].ReadClock(); isConfirmed || now.Sub(c.now) != time.Hour {
 		t.Errorf("time has offset %s and isConfirmed %t, expected 1h and false", now.Sub(c.now), isConfirmed)
+	}
+}
+
+// Node 0 of every collector has the same wrong clock, and those nodes answer each other first.
+func TestFirstNodesToAnswerCannotMoveTheAgreedTime(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCluster(t, 3)
+		c.runFor(time.Second)
+		for _, n := range c.nodes {
+			if n.hasHung = !strings.HasSuffix(n.address, "/0"); !n.hasHung {
+				n.runtime.StepWallClock(clockError)
+			}
+		}
+		observer := c.findNode("tally/0")
+		if restarts {
+			c.now = c.now.Add(clockError)
+			observer = c.startNode(c.peers.Chain[0].Tally.At(observer.address), 0, observer.settings, observer.store)
+			c.now = c.now.Add(-clockError)
+		}
+		c.runFor(time.Second)
+		if now, _, isConfirmed := observer.ReadClock(); isConfirmed || !restarts && !now.Equal(c.now) {
+			t.Errorf("restarts is %t: time has offset %s and isConfirmed %t, expected no confirmation", restarts, now.Sub(c.now), isConfirmed)
+		}
+		for _, n := range c.nodes {
+			for _, done := range n.heldCalls {
+				done(nil, nodetest.ErrUnreachable)
+			}
+			n.hasHung = false
+		}
+		c.runFor(2 * time.Second)
+		c.requireAgreedOffset(0)
 	}
 }

@@ -27,10 +27,9 @@ type peer struct {
 	isSynced bool
 	fetches  [maxFetchesPerPeer]fetch
 
-	// clockSample is that of the latest answer, or nil. failedSample has only the localOrigin of the latest failed poll.
-	clockSample  *clockSample
-	failedSample clockSample
-	failedAt     time.Time
+	// clockSample and failedSample are as in peerClock. Their targets do not change.
+	clockSample, failedSample *clockSample
+	failedAt                  time.Time
 	// avoidedUntil is the uptime until which Request prefers the collector's other nodes.
 	avoidedUntil time.Duration
 	// holder is used for siblings only.

@@ -57,7 +57,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	}
 	claims := slices.Clone(p.holder.claims)
 	p.isSyncRequested, p.lacksAnnouncement = false, false
-	sample, sentAt := clockSample{collector: p.PublicKey, localOrigin: l.clock.readLocalOrigin()}, l.env.GetUptime()
+	sample, sentAt := clockSample{localOrigin: l.clock.readLocalOrigin()}, l.env.GetUptime()
 	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -71,7 +71,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		if err != nil {
 			// After a pause of this node, the outcome of a poll arrives later than its timeout.
 			delay := max(l.env.GetUptime()-sentAt-timing.SyncTimeout, 0)
-			p.failedSample, p.failedAt, p.nextSync = sample, l.env.Now().Add(-delay), time.Time{}
+			p.failedSample, p.failedAt, p.nextSync = &sample, l.env.Now().Add(-delay), time.Time{}
 			l.updateClock()
 			return
 		}
@@ -80,8 +80,11 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		sample.earliest, sample.latest = peerTime.Add(-l.env.GetUptime()), peerTime.Add(time.Millisecond-sentAt)
 		sample.intersect(p.clockSample)
 		p.clockSample, p.ClockOffset = &sample, clampTime(sample.localOrigin, sample.earliest, sample.latest).Sub(sample.localOrigin)
+		// The peer must not vote for its collector alone if the same answer shows that there are other nodes.
+		if l.adoptMemberships(response.Memberships...); !l.arePeersCurrent {
+			l.updatePeers(l.env.Now())
+		}
 		l.updateClock()
-		l.adoptMemberships(response.Memberships...)
 		if request.Sibling != nil && p.holder.recordAnswer(claims, response) {
 			// A restart between two polls is an outage too.
 			p.ReachableSince = l.env.Now()

@@ -28,7 +28,7 @@ var profiles = []*profile{
 		s.planFaults(slices.Concat(relayFaults, copyFaults))
 	}},
 	{name: "minority", weight: 7, replicationProbability: 1, hasChanges: true, keepsMajorities: true, plan: func(s *simulator) {
-		s.planFaults(nodeFaults, nodeFaults, slices.Concat(relayFaults, copyFaults, copyFaults))
+		s.planFaults(nodeFaults, slices.Concat(nodeFaults, sharedClockFaults), slices.Concat(relayFaults, copyFaults, copyFaults))
 	}},
 	{name: "majority", weight: 8, replicationProbability: 0.5, hasChanges: true, plan: func(s *simulator) {
 		s.planFaults(nodeFaults, slices.Concat(nodeFaults, networkFaults, networkFaults), relayFaults)
