@@ -33,6 +33,27 @@ func (r *Relay) adoptSuccessors(successors []*network.Generation) (isChanged boo
 	return isChanged
 }
 
+// adoptOutdatedStatus takes the successors and the later descriptors from a status, which may be nil, of a node or a poll
+// that is no longer in use. They verify by themselves, and no other answer may arrive before the round's start.
+func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
+	if status == nil {
+		return
+	}
+	isChanged := r.adoptSuccessors(status.Successors)
+	for index, signed := range status.Descriptors[:min(len(status.Descriptors), len(status.Roles))] {
+		offered, err := protocol.ParseDescriptor(r.chain, signed)
+		if err != nil {
+			continue
+		}
+		if held := r.findRound(int64(offered.ID)); held == nil || !held.BelongsTo(r.chain) || offered.Supersedes(held.Round) {
+			isChanged = r.adoptDescriptors(status.Descriptors[index:index+1], status.Roles[index:]) || isChanged
+		}
+	}
+	if isChanged {
+		r.saveSchedule()
+	}
+}
+
 // adoptDescriptors takes descriptors with the relay's roles in each. It reports whether anything changed.
 func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.Role) (isChanged bool) {
 	for index, signed := range descriptors[:min(len(descriptors), len(roles))] {
@@ -77,6 +98,12 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)
 	return round
+}
+
+// isAbandoned reports whether a round's ticks wait for collectors from which a successor has taken the round. Those would
+// never answer its enrollment, so the sources would get no acknowledgment, also of later rounds, until its expiry.
+func (r *Relay) isAbandoned(round *roundState) bool {
+	return round.HasTicks && round.Phase.awaitsKeepers() && !round.BelongsTo(r.chain)
 }
 
 func (r *Relay) dropRound(round *roundState) {

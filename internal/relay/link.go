@@ -123,7 +123,10 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		switch {
-		case r.isStopped || !isProbe && l.poll != request:
+		case r.isStopped:
+			return
+		case !isProbe && l.poll != request:
+			r.adoptOutdatedStatus(status)
 			return
 		case isProbe:
 			l.EndProbe(address, err, !l.findWaitStart().IsZero())
@@ -139,6 +142,8 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 			l.RecordAnswer(address)
 			r.recordCollectorTime(status.Time, sentAt, statusTimeTolerance)
 			r.applyStatus(l, status)
+		} else {
+			r.adoptOutdatedStatus(status)
 		}
 	})
 	return request

@@ -91,7 +91,7 @@ func (r *Relay) Step() time.Time {
 	r.updateChain()
 	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains.
 	for _, round := range slices.Clone(r.rounds) {
-		if alarm.PollDeadline(round.Times.GetExpiryTime().Add(max(r.clock.Offset, 0))) {
+		if r.isAbandoned(round) || alarm.PollDeadline(round.Times.GetExpiryTime().Add(max(r.clock.Offset, 0))) {
 			r.dropRound(round)
 		}
 	}

@@ -1,0 +1,56 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+)
+
+// answerPollAfterFailure fails the relay's enrollment request, which makes it leave the node, and then answers its
+// running poll with descriptors. The node answers nothing else.
+func (f *fixture) answerPollAfterFailure(descriptors ...protocol.SignedDescriptor) {
+	f.t.Helper()
+	calls := f.runtime.calls
+	if len(calls) != 2 {
+		f.t.Fatalf("the relay has %d running calls, expected a poll and an enrollment", len(calls))
+	}
+	if _, isPoll := calls[0].request.(*protocol.StatusRequest); !isPoll {
+		calls[0], calls[1] = calls[1], calls[0]
+	}
+	f.runtime.calls, f.tally.nodes[0].isSilent = nil, true
+	calls[1].done(nil, nodetest.ErrUnreachable)
+	f.tally.announce(descriptors...)
+	calls[0].done(f.tally.answer(calls[0].node, calls[0].request, f.now), nil)
+}
+
+func TestRelayAdoptsLaterDescriptorsFromNodeThatItHasLeft(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	outdated, revised := f.rounds[0], f.rounds[0].Descriptor
+	revised.Revision++
+	f.rounds[0], f.tally.areKeepersDown = f.SignRound(t, revised), true
+	f.startDaemon()
+	f.tally.announce(f.rounds[0].Signed)
+	f.advanceTo(-1)
+	f.answerPollAfterFailure(outdated.Signed, f.rounds[1].Signed)
+	f.advanceTo(61)
+	f.tally.announce()
+	f.tally.nodes[0].isSilent, f.tally.areKeepersDown = false, false
+	f.requireCounts(60, 60)
+}
+
+func TestRoundThatASuccessorHasTakenOverWithholdsNoAcknowledgment(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.tally.areKeepersDown = true
+	d := f.startDaemon()
+	f.AddGeneration("test", roundID, nodetest.KeeperCount)
+	f.tally.news.Successors = f.Chain[1:]
+	f.tally.announce()
+	f.advanceTo(5)
+	f.advanceBy(time.Second / 2)
+	if d.hello.Acknowledged < startTick+3 {
+		t.Errorf("the latest acknowledged tick is %d, expected at least %d", d.hello.Acknowledged, startTick+3)
+	}
+}
