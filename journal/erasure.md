@@ -22,6 +22,8 @@ alignment, counts as a finding.
 | Initial vector and later states | The relay at that time |
 | Round key in five forms, seeds, masks | The keeper's worker during the round, and the key file |
 | Noise, mask sums, binary addresses, their hashes | A `dd` process that was given them; the product holds them too briefly |
+| A keeper's top-up seed and noise, and its sum without them | The release equals that sum less that noise |
+| The sum of a ballot that only one node has stored | The published result |
 | Files and traffic | The report is found in both |
 
 ## Finding: events outlived their tick
@@ -50,7 +52,7 @@ of secret in one of 22 memory captures. With all parts there are none.
 The padding that keeps the collector from shrinking the stack follows from the runtime's rule, and was not measured by itself.
 
 Two planted defects were caught too: replacing the live vector by a copy at each tick (21 findings), and unlinking a key file
-without overwriting it.
+without overwriting it. So were a ballot with its sum in the clear, and a worker that returns the top-up's seed.
 
 ## A wrong guess in the test
 

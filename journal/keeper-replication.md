@@ -37,6 +37,20 @@ third ballot value would forbid that, and would let one node that expires while 
 each need the consent of two members, and a member consents to only one. Consent to a release is the certificate, which the ledger saves
 anyway. The node that asks for an abort commits last.
 
+### A ballot that is not chosen
+
+A dishonest tally and keeper 0 can leave a ballot for another set on one node. While ballots held their sums in the clear, that disk and the released sum gave the masks in which the sets differ.
+
+| Option | Finding |
+|---|---|
+| The first node stores only the proposal, and erases its share | Two nodes that do so at once, and a restart of the third, lose the round. |
+| Agree on the proposal first, and keep the share until then | A second round trip, and a promise in every key file, which the searches do not cover. |
+| Store a share of the sum | A node that has restarted cannot compute its own, so the sender would have to deal them. |
+| **Encrypt the sum to a key with one piece per piece of the round key** | A node derives its two pieces from its share and the proposal, without the whole key. Any two ballots for one proposal give all three. |
+
+The worker encrypts, so a sum that is not chosen never reaches the main process. Every message between nodes carries the sender's pieces. A ballot with all three proves that it is chosen, so any member may copy it, and a joiner needs no other rule.
+The keeper votes only once two nodes have stored all three, which costs the first node a second write and no further round trip.
+
 ### Searches
 
 Exhaustive breadth-first searches of a model with one keeper and one round. Replaced processes keep running, and any acknowledgment can arrive at any time.
@@ -50,6 +64,10 @@ Exhaustive breadth-first searches of a model with one keeper and one round. Repl
 | Ballots and both consents; 1 proposal, 1 replacement | No release beside an abort | Holds, 13.5 million states |
 | Consents alone; 2 replacements | | Holds, 28.0 million states |
 | ... if a joiner takes over neither certificate nor consent, or a node that has not joined consents | | Release and abort |
+| Encrypted sums; 2 proposals, 1 replacement | One vote. No disk ever gives a second sum, nor do the present disks together after the vote. | Holds, 115,000 states |
+| ... if the first ballot is in the clear | | Two sums |
+| Encrypted sums; 1 proposal, 1 replacement and 1 loss | The vote stays reachable, with the sum on two nodes | Holds, 667,000 states |
+| ... if one node that can decrypt may sign | | The sum is lost with that node |
 
 ## Chains of enrollments
 
@@ -71,25 +89,51 @@ have enrolled, and the one that is refused has the relay excluded anyway.
 
 ## Creating the key
 
-Key creation needs no consensus for safety, because the descriptor names the key and its signature needs two holders. It must only converge, and not
-replace a key that is in use. Each node accepts a new share only in place of the key that it showed in the creator's probe. With simultaneous requests at all nodes:
+Key creation needs no consensus for safety, because the descriptor names the key and its signature needs two holders. The first design still kept one key per round, so a new key had to replace
+the previous one before anyone knew which would be described. It grew a rule per failure:
 
-| Rule | Random schedules with more than one key answered |
+| Rule | Result |
 |---|---|
-| Replace whatever one probe finds on no majority | 5 of 100 |
-| Replace only if two probes find the same keys, and no node is offering one | 1 of 2,000 |
-| The same, and an offer during the first probe counts as a difference | 0 of 8,000 |
+| Replace whatever one probe finds on no majority | 5 of 100 random schedules with simultaneous requests answer with several keys |
+| Replace only if two probes find the same keys, and no node is offering one | 1 of 2,000; 0 of 8,000 once an offer during the first probe counts as a difference |
+| Give up a described key after one failed poll of its second holder | Message loss alone costs a round in 5 of 400 schedules, because the revision comes too late |
+| ... after two poll timeouts, and wait for a sibling that is catching up | 0 of 400, but five schedules of a run of 100,000 lose a round to these timeouts or to a stale request. The simulation also had to excuse a replacement whose revision fails. |
 
-If only one reachable node has a share before the start, the keeper reports the key as lost, and the tally revises the descriptor. At first one failed poll
-sufficed for that, and message loss alone then cost a round in 5 of 400 simulated schedules with a degraded network, because the revision came too late. A node now keeps its share of a
-described key until the sibling that may hold the other has been silent for two poll timeouts: 0 of 400. Keeping both keys would also save the round in which the
-revision then fails and the absent node returns. That takes two nodes and a second collector down at once, and would put several keys of one round in every interface.
+The remaining case was a key with two shares, one of them out of reach before the start:
+
+| Option | Finding |
+|---|---|
+| The third node takes its share from the one reachable holder | Each holder can do so for another process of that slot, and the two pairs vote twice. |
+| Never replace a key | The least code, but the round is lost unless the holder returns or is replaced. Not built. |
+| The holder keeps its two pieces, and draws a new third | One share then serves both keys, but the third node must still choose between them. Not built. |
+| **A node keeps every share until its ballot** | Creators no longer exclude each other, and a failed revision costs nothing. The double probe, both timeouts and the wait are gone. The price is an index in each key's name, and an idle worker per unused key. |
+
+A node takes a share of every key that both siblings hold, described or not, and asks as soon as a sibling's message shows a new one. A node that misses the offer thus has its share three round trips after it is reachable.
+Creation waits one sync interval for a silent sibling. A creator erases a key whose offer has failed, unless a draft lists it.
+
+### Growth
+
+A keeper that grew could have a whole key on node 0 for one revision, and a split key for another. Whichever side voted, the other kept its key, and could have voted too.
+
+| Option | Finding |
+|---|---|
+| The voter has its siblings erase their keys first | Node 0 would need them for a round that it runs alone, and its own disk may be the one that is offline. |
+| New nodes split no key for a round that is already described | They cannot see a descriptor that the tally withholds. |
+| New nodes wait until node 0 holds no whole key | The rounds that are described meanwhile depend on node 0. |
+| **Node 0 announces the first round without a whole key, and the others store that** | All revisions of a round run on the same slots. |
+
+A keeper that has three addresses in the network file needs no announcement, so that it can start without node 0. Adding addresses by editing that file while node 0 is unreachable therefore escapes the rule; `kalcount node add` does not.
+The simulation now counts every key of a round on every disk after the vote. It used to ignore undescribed keys, and superseded ones on absent nodes.
 
 ## A wrong guess: replaced processes
 
 At first a node that learned of a greater incarnation of its slot joined again if any request had reached it within two poll timeouts. A replaced
 process passes that test for a while, so it and its successor evicted each other about once a second, and a second loss then cost the round in 4 of 300 simulated schedules. Now
 only a request can give a node a new incarnation, since requests go to the slot's address, and a node joins a round only after a poll has reached it. The same 300 schedules and 400 others lose no such round.
+
+## A wrong guess: lost keys
+
+A key counted as lost when two members lacked it. Two nodes that reached the expiry 60 ms before the third thus made it abort with `key_lost`. A node now says whether it has lost its share or erased it by a rule.
 
 ## Time
 

@@ -34,7 +34,7 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 	}
 	for keeperIndex, keeper := range f.Keepers {
 		for _, node := range keeper.Siblings {
-			p := &keeperProbe{Node: node, keyForms: keys[keeperIndex].listForms(), keyPath: f.getKeyPath(node)}
+			p := &keeperProbe{Node: node, keyForms: keys[keeperIndex].listForms()}
 			p.seeds, p.masks = describeShares(slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return s.keeperIndex != keeperIndex }))
 			p.stored = p.keyForms[:1]
 			if len(keeper.Siblings) > 1 {
@@ -42,7 +42,7 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 				slot := slices.Index(keeper.Siblings, node)
 				p.keyForms, p.stored = append(p.keyForms, pieces...), slices.Delete(slices.Clone(pieces), slot, slot+1)
 			}
-			p.openKeyFile(t)
+			f.openKeyFile(t, p)
 			p.expectConfined(t, "during the round", p.listSecrets())
 			probes = append(probes, p)
 		}
@@ -50,7 +50,8 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 	return probes
 }
 
-func (p *keeperProbe) openKeyFile(t *testing.T) {
+func (f *fixture) openKeyFile(t *testing.T, p *keeperProbe) {
+	p.keyPath, _ = f.waitForKeyFile(t, p.Node)
 	file, err := os.Open(p.keyPath)
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = file.Close() })

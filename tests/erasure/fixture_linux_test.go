@@ -64,11 +64,14 @@ type relay struct {
 const relayCount = 4
 
 func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount int) *fixture {
+	return startNetwork(t, harness.Options{RelayCount: relayCount, KeeperNodeCount: keeperNodeCount, Measurement: measurementText, PublishTimeout: publishTimeout})
+}
+
+// startNetwork sets the number of keepers, the round's duration and the grace period in options.
+func startNetwork(t *testing.T, options harness.Options) *fixture {
 	requirePtraceCapability(t)
-	f := &fixture{Network: harness.NewNetwork(t, harness.Options{
-		RelayCount: relayCount, KeeperCount: 2, KeeperNodeCount: keeperNodeCount, Measurement: measurementText,
-		RoundDuration: 6 * time.Second, ReportGrace: time.Second, PublishTimeout: publishTimeout,
-	})}
+	options.KeeperCount, options.RoundDuration, options.ReportGrace = 2, 6*time.Second, time.Second
+	f := &fixture{Network: harness.NewNetwork(t, options)}
 	for _, collector := range f.ListCollectors() {
 		assert.RequireNoError(t, collector.Start())
 	}

@@ -1,27 +1,21 @@
 package erasure
 
 import (
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/tests/harness"
 )
 
 const keeperNodeCount = 3
 
 // wipeAndRejoin wipes a node, and waits until it has a share and its worker every secret again.
-func (p *keeperProbe) wipeAndRejoin(t *testing.T) {
+func (f *fixture) wipeAndRejoin(t *testing.T, p *keeperProbe) {
 	p.Kill()
 	assert.RequireNoError(t, p.Wipe())
 	assert.RequireNoError(t, p.Start())
-	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, p.Name+" has a share again", func() bool {
-		info, err := os.Stat(p.keyPath)
-		return err == nil && info.Size() > 0
-	}))
-	p.openKeyFile(t)
+	f.openKeyFile(t, p)
 	p.expectConfined(t, "after it has joined", p.listSecrets())
 }
 
@@ -29,7 +23,7 @@ func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 2*time.Minute, keeperNodeCount)
 	probes := f.probeKeepers(t)
-	probes[1].wipeAndRejoin(t)
+	f.wipeAndRejoin(t, probes[1])
 	restartNode(t, probes[5].Node)
 	probes[5].expectConfined(t, "after a restart during the round", probes[5].listSecrets())
 	// The nodes that have sealed their shares for others have kept them from their main processes too.

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"bytes"
 	"crypto/sha3"
 	"encoding/binary"
 	"fmt"
@@ -23,8 +24,17 @@ import (
 
 type roundKeySecret [32]byte
 
-func (f *fixture) getKeyPath(keeper *harness.Node) string {
-	return filepath.Join(keeper.GetRoundKeyDirectory(), fmt.Sprintf("%d-%d-%d.key", int64(f.round.ID), f.round.Times.End, f.round.Times.Expiry))
+// waitForKeyFile returns the path and the contents of the file with a node's described key, or its share of that.
+func (f *fixture) waitForKeyFile(t *testing.T, node *harness.Node) (path string, content []byte) {
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, node.Name+" has stored its key or share", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(node.GetRoundKeyDirectory(), fmt.Sprint(int64(f.round.ID), "-*.key")))
+		return slices.ContainsFunc(paths, func(candidate string) bool {
+			path = candidate
+			content, _ = os.ReadFile(path)
+			return slices.ContainsFunc(f.round.RoundKeys, func(publicKey []byte) bool { return bytes.Contains(content, publicKey) })
+		})
+	}))
+	return path, content
 }
 
 // readKeySecrets returns the second record of the key file of each node of a keeper: the secret, or a share.
@@ -35,11 +45,7 @@ func (f *fixture) readKeySecrets(t *testing.T, keeper *harness.Node) (stored [][
 		size = keyshare.ShareSize
 	}
 	for _, node := range keeper.Siblings {
-		var content []byte
-		assert.RequireNoError(t, harness.WaitUntil(waitTimeout, node.Name+" has stored its key or share", func() bool {
-			content, _ = os.ReadFile(f.getKeyPath(node))
-			return len(content) >= offset+size
-		}))
+		_, content := f.waitForKeyFile(t, node)
 		stored = append(stored, content[offset:][:size])
 	}
 	return stored

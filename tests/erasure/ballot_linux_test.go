@@ -1,0 +1,97 @@
+package erasure
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/harness/api"
+)
+
+func (f *fixture) waitForResult(t *testing.T) *protocol.Result {
+	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
+	assert.RequireNoError(t, err)
+	encoded, err := api.FetchBytes(f.Tally.URL + "/v1/rounds/" + f.round.ID.String() + "/result")
+	assert.RequireNoError(t, err)
+	chain, err := config.LoadNetwork(f.GetNetworkFile())
+	assert.RequireNoError(t, err)
+	_, result, err := protocol.VerifyResult(chain, encoded)
+	assert.RequireNoError(t, err)
+	return result
+}
+
+// describeTopUp returns the secrets that would remove a keeper's top-up noise from the total. The keeper's release must
+// equal its masks less that noise, which is the positive control.
+func (f *fixture) describeTopUp(t *testing.T, result *protocol.Result, keeperIndex int, keySecret roundKeySecret, shares []share) []secret {
+	key, err := mask.NewRoundKey(keySecret)
+	assert.RequireNoError(t, err)
+	topUp, seed := f.round.ComputeTopUp(result.Roster, result.Proposal), key.DeriveNoiseSeed(result.Proposal.ComputeDigest())
+	if topUp == nil {
+		t.Fatal("the result has no top-up noise")
+	}
+	noise, sum := topUp.DrawNoise(f.round.Shape, seed), vector.New(f.round.Shape)
+	for _, s := range shares {
+		if s.keeperIndex == keeperIndex {
+			sum.Add(s.mask)
+		}
+	}
+	secrets := []secret{
+		newRandomSecret("the seed of the top-up", seed[:]),
+		newSecret("the top-up noise", 2*wordSize, wordSize, slices.Clone(noise.Bytes()[:portCount*wordSize])),
+		newRandomSecret("the sum of masks without the top-up", slices.Clone(sum.Bytes()[:portCount*wordSize])),
+	}
+	if sum.Subtract(noise); !bytes.Equal(sum.Bytes(), result.Releases[keeperIndex].MaskSum) {
+		t.Fatalf("the release of keeper %d is not the sum of its masks less the derived top-up", keeperIndex)
+	}
+	return secrets
+}
+
+// The last relay does not report, so that each collector adds one slice of noise.
+func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
+	t.Parallel()
+	f := startNetwork(t, harness.Options{
+		RelayCount: 8, KeeperNodeCount: keeperNodeCount, PublishTimeout: 2 * time.Minute,
+		Measurement: strings.Replace(measurementText, "[privacy]", "[privacy]\nnoise_fraction = 1\nmin_included_fraction = 0.85", 1),
+	})
+	probes, keys, included := f.probeKeepers(t), f.readRoundKeys(t), f.relays[:len(f.relays)-1]
+	voter, siblings := probes[0], probes[1:keeperNodeCount]
+	var shares []share
+	for index, r := range included {
+		if index == len(included)-1 {
+			for _, p := range siblings {
+				assert.RequireNoError(t, p.Pause())
+			}
+		}
+		f.reportEmptyRound(t, r)
+		shares = append(shares, f.recoverShares(t, keys, f.listEnrollments(t, r)[0])...)
+	}
+	voter.waitUntilKeyUnlinked(t)
+	withSingleBallot := slices.Concat(captureDisk(t, voter.Node), captureMemory(t, voter.Node))
+	if withSingleBallot.findRegion("state/ballots/"+f.round.ID.String()) == nil {
+		t.Fatalf("%s has erased its share without a ballot", voter.Name)
+	}
+	for _, p := range siblings {
+		assert.RequireNoError(t, p.Resume())
+	}
+
+	result := f.waitForResult(t)
+	released := newRandomSecret("the sum of the ballot", result.Releases[0].MaskSum)
+	expectPresent(t, "disk of the tally", captureDisk(t, f.Tally), released)
+	for index, p := range probes {
+		keeperIndex := index / keeperNodeCount
+		topUp := f.describeTopUp(t, result, keeperIndex, keys[keeperIndex], shares)
+		if p == voter {
+			expectAbsent(t, p.Name+" with the only ballot", withSingleBallot, append(topUp, released)...)
+		}
+		p.waitUntilKeyUnlinked(t)
+		expectAbsent(t, p.Name+" after the vote", slices.Concat(captureDisk(t, p.Node), captureMemory(t, p.Node)), topUp...)
+	}
+}
