@@ -10,6 +10,9 @@ list from its siblings, except one that gives its own index to another address, 
 The first version took the list from the ledger's polls. With the default schedule they are a minute apart: the test of a stopped node's return took 39 s, and a command
 at that node would meanwhile have signed a stale list. With the list in the one-second poll for files, the same test takes 9 s.
 
+A relay first took a tally's list only from that tally. If a successor's tally had grown from one node, and that node failed before the relays had reached it, they lost every round although two nodes ran.
+The previous tally, which polls the successor anyway, now passes its list on.
+
 **Approvals and the network file.**
 
 | Option | Finding |

@@ -72,6 +72,21 @@ func (l *Ledger) GetMembership() *network.Membership {
 	return l.findMembership(l.env.Key.Public())
 }
 
+// ListTallyMemberships returns the latest records of the tallies, from the first generation whose tally is this collector.
+// A relay learns a successor's addresses from them, and so depends on no single node of it.
+func (l *Ledger) ListTallyMemberships() (records []protocol.CollectorMembership) {
+	chain := l.GetChain()
+	chain = chain[max(slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.env.Key.Public() }), 0):]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, record := range l.memberships {
+		if slices.ContainsFunc(chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector }) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
 // ListOwnNodes returns this collector's nodes by slot, this one included, as the values for node.Runtime.Call.
 func (l *Ledger) ListOwnNodes() []network.Collector {
 	l.mutex.Lock()

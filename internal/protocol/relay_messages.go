@@ -50,9 +50,10 @@ type Status struct {
 	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
 	// Roles has the relay's roles in the roster of each of Descriptors.
 	Roles []roster.Role `cbor:"roles,omitempty"`
-	// Membership is the tally's, unless it has never had more than the one address in its network file.
-	Membership *network.Membership `cbor:"membership,omitempty"`
-	Rounds     []RoundStatus       `cbor:"rounds"`
+	// Memberships holds the records of this tally and of later generations' tallies. One that has only ever had the one
+	// address in its network file has none.
+	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
+	Rounds      []RoundStatus         `cbor:"rounds"`
 	// AwaitsApproval is set if the tally has open rounds, and the roster of none lists the relay.
 	AwaitsApproval bool `cbor:"awaits_approval,omitempty"`
 	// Admission is omitted while the node can take a request from all of its relays at once.

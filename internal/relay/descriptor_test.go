@@ -164,7 +164,7 @@ func FuzzStatus(f *testing.F) {
 		status := nodetest.CopyMessage(&protocol.Status{
 			Token: 2, Successors: base.Chain[1:], Descriptors: []protocol.SignedDescriptor{base.rounds[0].Signed},
 			Roles: []roster.Role{nodetest.GetRelayRoles(0)}, Rounds: []protocol.RoundStatus{{Round: roundID, NeedsEnrollment: true}},
-			Membership: network.SignMembership(base.GetTallyKey(), 1, base.Chain[0].Tally.ListAddresses()),
+			Memberships: listMembership(base.GetTallyKey().Public(), base.GetTallyKey(), base.Chain[0].Tally.ListAddresses()...),
 		}).(*protocol.Status)
 		if isSignedAgain {
 			var descriptor protocol.Descriptor

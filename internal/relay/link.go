@@ -155,8 +155,11 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	}
 	l.token, l.incarnation, l.answeredAt, l.awaitsApproval = status.Token, status.Incarnation, r.env.Now(), status.AwaitsApproval
 	isChanged := r.adoptSuccessors(status.Successors)
-	if status.Membership.Supersedes(r.memberships[l.tally.PublicKey]) && status.Membership.Verify(l.tally.PublicKey) == nil {
-		r.memberships[l.tally.PublicKey], isChanged = status.Membership, true
+	for _, record := range status.Memberships {
+		isTally := slices.ContainsFunc(r.chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector })
+		if isTally && record.Membership.Supersedes(r.memberships[record.Collector]) && record.Membership.Verify(record.Collector) == nil {
+			r.memberships[record.Collector], isChanged = record.Membership, true
+		}
 	}
 	for _, roundStatus := range status.Rounds {
 		switch round := r.findRound(int64(roundStatus.Round)); {

@@ -6,12 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 )
+
+// listMembership returns one record for collector, signed by signer.
+func listMembership(collector identity.PublicKey, signer identity.PrivateKey, addresses ...string) []protocol.CollectorMembership {
+	return []protocol.CollectorMembership{{Collector: collector, Membership: network.SignMembership(signer, 1, addresses)}}
+}
 
 // newClusterFixture returns a relay with a daemon whose network file has one address of a tally with nodeCount nodes,
 // and the nodes of its shard in order of preference. The relay holds only the first round.
@@ -22,7 +28,7 @@ func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNo
 		addresses = append(addresses, fmt.Sprintf("tally-%d.example:1", slot))
 	}
 	f.tally = newMockTally(addresses...)
-	f.tally.news.Membership = network.SignMembership(f.GetTallyKey(), 1, addresses)
+	f.tally.news.Memberships = listMembership(f.GetTallyKey().Public(), f.GetTallyKey(), addresses...)
 	for index, round := range f.rounds {
 		descriptor := round.Descriptor
 		descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
@@ -124,7 +130,7 @@ func TestStoredMembershipOutlivesTheAddressInTheNetworkFile(t *testing.T) {
 func TestRelayIgnoresMembershipOfAnotherKey(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	other := &mockNode{address: "other.example:1"}
-	f.tally.nodes, f.tally.news.Membership = append(f.tally.nodes, other), network.SignMembership(f.GetKeeperKey(0), 1, []string{other.address})
+	f.tally.nodes, f.tally.news.Memberships = append(f.tally.nodes, other), listMembership(f.GetTallyKey().Public(), f.GetKeeperKey(0), other.address)
 	f.announceRounds()
 	f.advanceTo(30)
 	if len(other.requests) > 0 {
@@ -264,4 +270,17 @@ func TestRelayRepeatsLostReportWhileItPollsOutsideTheShard(t *testing.T) {
 	clear(f.tally.reports)
 	f.tally.announce()
 	f.requireConfirmation(73, shard, 2)
+}
+
+func TestRelayLearnsTheSuccessorsNodesFromThePreviousTally(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
+	key, other := f.Chain[1].Tally.PublicKey, &mockNode{address: "other.example:1"}
+	f.tally.nodes = append(f.tally.nodes, other)
+	f.tally.news.Successors, f.tally.news.Memberships = f.Chain[1:], listMembership(key, f.Keys[key], other.address)
+	f.announceRounds()
+	f.advanceTo(30)
+	if len(other.requests) == 0 {
+		t.Error("the relay has sent no request to the node that only the previous tally has named")
+	}
 }

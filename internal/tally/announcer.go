@@ -30,7 +30,7 @@ type announcer struct {
 	token        uint64
 	rounds       []protocol.HeldRound
 	generation   *network.Generation
-	membership   *network.Membership
+	memberships  []protocol.CollectorMembership
 	clockVersion uint64
 	// newsCount is the sum over the collections, and retiredNewsCount the part of those that are discarded.
 	newsCount, retiredNewsCount uint64
@@ -154,18 +154,22 @@ func (t *Tally) updateToken(clockVersion uint64) {
 			rounds[index] = a.rounds[oldIndex]
 		}
 	}
-	generation, membership := t.ledger.GetChain().GetLatest(), t.ledger.GetMembership()
+	generation, memberships := t.ledger.GetChain().GetLatest(), t.ledger.ListTallyMemberships()
 	if clockVersion != a.clockVersion || newsCount != a.newsCount || !slices.Equal(rounds, a.rounds) ||
-		!hasSameEncoding(generation, a.generation) || !hasSameEncoding(membership, a.membership) {
+		!hasSameEncoding(generation, a.generation) || !slices.EqualFunc(memberships, a.memberships, hasSameMembership) {
 		a.token, a.dueCount = max(a.token+1, 1), len(a.waiting)
 		a.rounds, a.clockVersion, a.newsCount = rounds, clockVersion, newsCount
 	}
-	a.generation, a.membership = generation, membership
+	a.generation, a.memberships = generation, memberships
 }
 
 // hasSameEncoding also compares a generation's endorsements, since relays can adopt a successor only once it has them all.
 func hasSameEncoding[Content any](content, other *Content) bool {
 	return content == other || codec.HashValue(content) == codec.HashValue(other)
+}
+
+func hasSameMembership(record, other protocol.CollectorMembership) bool {
+	return hasSameEncoding(record.Membership, other.Membership)
 }
 
 // addPollingFlags marks the relays that wait for a status or have lately had one. A suspended relay gets its answer
