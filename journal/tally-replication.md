@@ -105,7 +105,9 @@ There is no election. Slots 0 to 2 store the drafts and each proposal. A node do
 (2 to 30 s) for it. Two coordinators find the same draft and the same proposal in the registers. Placing those registers by hashing would gain nothing: a round needs every shard, so
 it is lost with any two nodes of one anyway.
 
-The thresholds are checked on a committed read, taken with the forecast. Included sets only grow, so it still allows the closing at the deadline. That read also takes the ballots.
+The thresholds are checked on a committed read, taken with the forecast, which also takes the ballots. We first assumed that included sets only grow. A shard that lost two disks during the closing
+was then closed before its relays could report again. A shard now closes only if it still has the records of that read. For reports that came after the read, the coordinator abandons a closing
+when an outage moves the deadline, and a sibling's restart counts as one even between two polls.
 
 | At the deadline | Round trips between the tally's nodes | Writes in sequence |
 |---|---|---|

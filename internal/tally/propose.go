@@ -72,8 +72,13 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	if hasProposal || isClosed {
 		return
 	}
+	isDeadlineDue := isOutageOver && alarm.PollDeadline(deadline)
+	if s := state.scan; s != nil && s.closes && !s.isComplete && !isDeadlineDue {
+		// An outage has moved the deadline. The shards that are still open may have lost reports that no scan has seen.
+		state.scan = nil
+	}
 	if state.scan == nil {
-		t.chooseScan(r, deadline, isOutageOver && alarm.PollDeadline(deadline), alarm, timing)
+		t.chooseScan(r, deadline, isDeadlineDue, alarm, timing)
 	}
 	if s := state.scan; s != nil && !s.isComplete && t.stepScan(c, s, alarm, timing) {
 		s.isComplete = true

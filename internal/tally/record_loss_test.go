@@ -1,6 +1,7 @@
 package tally_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,4 +30,27 @@ func TestShardThatLosesRecordsWaitsForItsRelays(t *testing.T) {
 			c.requireTotal(0xff)
 		})
 	}
+}
+
+// The lost report was confirmed after the coordinator's latest scan, which has therefore no record to miss.
+func TestClosingEndsAtAnOutageOfAShard(t *testing.T) {
+	c := newReportingCluster(t, 4)
+	const lateRelay = 7
+	slots := c.listRunningSlots(lateRelay)
+	if slices.Contains(slots, 0) {
+		t.Fatalf("the shard of relay %d is on the nodes %v, expected others than the coordinator", lateRelay, slots)
+	}
+	c.sendReports(0xff &^ (1 << lateRelay))
+	c.advanceTo(c.round.GetReportDeadline().Add(-100 * time.Millisecond))
+	c.stopNode(slots[2])
+	c.sendReports(1 << lateRelay)
+	c.stopNode(slots[0])
+	c.stopNode(slots[1])
+	c.advanceBy(5 * time.Second)
+	for index, store := range []*nodetest.Store{nodetest.NewStore(), nodetest.NewStore(), c.nodes[slots[2]].store} {
+		c.startNode(slots[index], store)
+	}
+	c.advanceBy(5 * time.Second)
+	c.sendReports(1 << lateRelay)
+	c.requireTotal(0xff)
 }
