@@ -23,6 +23,8 @@ type generator struct {
 //	seed mod 5 = 3  corrupt files
 //	seed mod 5 = 4  corrupt links
 //	seed mod 7 > 4  wrong clocks at the relays and at one collector's node
+//	seed mod 11 > 7  daemons that use `kalcount send --continuous`
+//	seed mod 13 > 9  full disks
 func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 	g := generator{scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount, isSuspended: seed%4 == 2}, rand.New(rand.NewPCG(seed, 0)), faultRate}
 	setup := record.Setup{KeeperCount: keeperCount}
@@ -37,6 +39,12 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 	case 4:
 		recoverable = append(recoverable, linkCorruptions...)
 	}
+	if seed%11 > 7 {
+		g.forwarding = throughPipe
+	}
+	if seed%13 > 9 {
+		recoverable = append(recoverable, record.DiskFull)
+	}
 	g.addCollectorFaults(setup, seed%6 == 5, recoverable, diskLoss)
 
 	clockActions := slices.Sorted(maps.Keys(clockOffsets))
@@ -48,9 +56,9 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 		g.faults = append(g.faults, fault{-1, relay[0], saveSnapshot, 0})
 		plan := g.getDaemonPlan(index)
 		actions := slices.Concat(recoverable, diskLoss, []record.Action{record.Stop, record.Stop, record.Stop})
-		// `kalcount send` does not share its relay's wrong clock. A source of v0.1.0 does not state its clock's steps, so
+		// A batch of `kalcount send` does not share its relay's wrong clock. A source of v0.1.0 does not state its clock's steps, so
 		// no relay can know of two that both fall in its downtime; its clock is wrong only between the relay's faults.
-		if hasWrongClocks := seed%7 > 4 && !plan.sendsBatches; hasWrongClocks && hasReleasedSource(index) {
+		if hasWrongClocks := seed%7 > 4 && !plan.sendsBatches; hasWrongClocks && g.forwarding == "" && hasReleasedSource(index) {
 			actions = append(actions, clockActions...)
 		} else if hasWrongClocks {
 			g.addFaults(relay, 100, 8, 1, clockActions)
