@@ -47,6 +47,14 @@ func excludeAfterOutage(collector string, hasRestarted bool, beginSeconds, endSe
 	}
 }
 
+// excludeAfterTallyWipe excludes relay-7 as not enrolled, after the tally has lost the reports of round 0.
+func excludeAfterTallyWipe(endSeconds int) func(*record.Record) {
+	return func(r *record.Record) {
+		excludeAfterOutage("tally", false, 26, endSeconds)(r)
+		r.Faults[0].Action, r.Results[0].Totals.Excluded[0].Reason = record.Wipe, "not_enrolled"
+	}
+}
+
 func abortAfterFault(reason string, fault record.Fault) func(*record.Record) {
 	return func(r *record.Record) {
 		r.Faults = append(r.Faults, fault)
@@ -230,6 +238,8 @@ var editedRecords = []struct {
 		excludeAfterOutage("keeper-1", true, 31, 55)(r)
 	}},
 	{"relay excluded after a late tally", "", excludeAfterOutage("tally", false, 17, 55)},
+	{"relay excluded after a tally returns late without its disk", "", excludeAfterTallyWipe(55)},
+	{"relay excluded after a tally returns in time without its disk", "included", excludeAfterTallyWipe(50)},
 	{"relay excluded after a tally in time", "included", excludeAfterOutage("tally", false, 17, 50)},
 	{"relay excluded although it could report to the tally", "included", excludeAfterOutage("tally", false, 26, 55)},
 	{"relay excluded after a tally that returns after the expiry", "included", excludeAfterOutage("tally", false, 17, 61)},

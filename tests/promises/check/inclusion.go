@@ -44,7 +44,7 @@ func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
 }
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector
-// that the report needs lasted from its time, and ended in the last grace period, before the result was served,
+// that the report needs lasted from its time or took the tally's disk, and ended in the last grace period, before the result was served,
 // and less than the settle time before the tally stops waiting.
 func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 	// A report needs the keepers too, unless all of them have confirmed the relay's enrollment to this run of the tally.
@@ -53,12 +53,18 @@ func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 		neededCollectors = c.collectors
 	}
 	reportTime := getEarlier(r.end.Add(c.settle), r.deadline)
-	return slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: "no_report"}) &&
-		slices.ContainsFunc(c.partyFaults, func(fault record.Fault) bool {
-			return slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) &&
-				fault.End.After(r.expiry.Add(-c.grace)) && fault.End.Before(r.expiry) && !fault.End.After(c.firstResults[r.id].Time) &&
-				fault.End.Add(c.settle).After(c.computeReportLimit(r, fault.End))
-		})
+	hasReason := func(reason string) bool {
+		return slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: reason})
+	}
+	return slices.ContainsFunc(c.partyFaults, func(fault record.Fault) bool {
+		isCause := slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) && hasReason("no_report")
+		// The relay must then enroll and report again.
+		if fault.Node == "tally" && slices.Contains(diskActions, fault.Action) {
+			isCause = hasReason("no_report") || hasReason("not_enrolled")
+		}
+		return isCause && fault.End.After(r.expiry.Add(-c.grace)) && fault.End.Before(r.expiry) && !fault.End.After(c.firstResults[r.id].Time) &&
+			fault.End.Add(c.settle).After(c.computeReportLimit(r, fault.End))
+	})
 }
 
 // computeReportLimit returns the time until which the tally waits for reports after an outage that ends at
