@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
+	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
@@ -17,6 +20,20 @@ func (s *script) forwardFor(duration time.Duration) {
 			s.Fatal("MarkCaughtUp reported a lag")
 		}
 	}
+}
+
+func TestForwarderDoesNotLagWhileItWaitsForAPausedRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, _ := net.Pipe()
+		source, err := Open("", Options{MaxLag: 2 * time.Second, Dial: func(context.Context, string) (net.Conn, error) { return connection, nil }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer source.Abort()
+		if time.Sleep(time.Second); source.MarkCaughtUp() {
+			t.Error("MarkCaughtUp reported a lag a second after Open")
+		}
+	})
 }
 
 func TestForwarderCoversOnlyTheTimeBetweenHeartbeats(t *testing.T) {

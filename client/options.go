@@ -39,7 +39,7 @@ type Options struct {
 	// send any amount without loss. It is off by default because it lets the relay stall the
 	// caller, which a daemon must not allow. See journal/event-ticks.md.
 	BlockTimeout time.Duration
-	// ConnectTimeout bounds the wait in Open. Default: DefaultConnectTimeout.
+	// ConnectTimeout bounds the wait in Open, and so does a quarter of MaxLag, because that wait is lag. Default: DefaultConnectTimeout.
 	ConnectTimeout time.Duration
 	// OnRejected is called once for each line that the relay rejects, in order, from one goroutine.
 	// No acknowledgment is read until it returns, so it must not call Close or block.
@@ -82,6 +82,9 @@ func (o *Options) applyDefaults() error {
 	o.Retention = cmp.Or(o.Retention, DefaultRetention)
 	o.BufferBytes = cmp.Or(o.BufferBytes, DefaultBufferBytes)
 	o.ConnectTimeout = cmp.Or(o.ConnectTimeout, DefaultConnectTimeout)
+	if o.MaxLag > 0 {
+		o.ConnectTimeout = min(o.ConnectTimeout, o.MaxLag/4)
+	}
 	loggedCauses := causeLog{}
 	if o.OnRejected == nil {
 		o.OnRejected = loggedCauses.logRejection

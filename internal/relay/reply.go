@@ -82,6 +82,9 @@ func (s *Session) acknowledge() (hasReplied bool) {
 			return hasReplied
 		}
 		reason, through := r.explainUncounted(s.source, s.acknowledged+1)
+		if through == tick.MaxTick && r.mayLackDescriptor() {
+			return hasReplied
+		}
 		s.acknowledged = min(s.source.Cursor, through)
 		if round == nil && r.options.SourceMode == BatchMode {
 			r.saveUncountedTick(s.acknowledged)

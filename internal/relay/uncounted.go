@@ -1,9 +1,23 @@
 package relay
 
-import "github.com/kalvane/kalcount/internal/codec"
+import (
+	"errors"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
+)
 
 // uncountedTickName is the state file with the latest tick whose round no later run may begin to count.
 const uncountedTickName = "uncounted-tick"
+
+// mayLackDescriptor reports whether a relay in batch mode cannot ask its tally for later rounds. It then leaves their ticks
+// with the source, because a restored disk could report such a round without them, and no gap would show it.
+func (r *Relay) mayLackDescriptor() bool {
+	return r.options.SourceMode == BatchMode && !slices.ContainsFunc(r.links, func(l *link) bool {
+		return l.LastError == nil && !l.answeredAt.IsZero() || errors.Is(l.LastError, node.ErrKeyNotListed)
+	})
+}
 
 // saveUncountedTick records what neither an enrollment nor a gap would show to a run that follows a crash: that a batch
 // up to last was acknowledged outside the held rounds.

@@ -39,3 +39,17 @@ func TestUncountedBatchCostsItsRoundAfterACrash(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchOutlivesARunWithoutTheTallyAndARestoredDisk(t *testing.T) {
+	f := newFixture(t, relay.BatchMode)
+	snapshot := f.store.Clone()
+	f.isCutOff = true
+	f.startRelay()
+	f.advanceTo(5)
+	f.sendBatch(3)
+	f.store, f.isCutOff = snapshot, false
+	f.startRelay()
+	f.announceRounds()
+	f.sendBatch(4)
+	f.requireCounts(noReport, 0)
+}
