@@ -40,7 +40,12 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	machine := relay.New(d.environment, options)
 	// Closers run in reverse order: the listeners close, the relay writes its checkpoint, and then its tasks end.
 	d.addCloser(d.runtime.tasks.stop)
-	d.addCloser(machine.Shutdown)
+	d.addCloser(func() error {
+		prepared := make(chan struct{})
+		machine.PrepareShutdown(func() { close(prepared) })
+		<-prepared
+		return machine.Shutdown()
+	})
 	d.serveConnections(eventListener, machine.ServeConnection)
 	d.serveStatus(listeners, func() *status.Report { return d.buildReport(machine.GetHealth()) })
 	return machine, nil

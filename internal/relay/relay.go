@@ -7,6 +7,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -15,10 +16,14 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // stepInterval is the longest time between two Steps. A Step that is more than pauseThreshold late follows a pause.
 const stepInterval, pauseThreshold = time.Second, time.Second
+
+// lastReadingTimeout is the most by which an unreachable tally delays a clean stop.
+const lastReadingTimeout = time.Second
 
 // SourceMode says what time without a source means.
 type SourceMode uint8
@@ -111,6 +116,27 @@ func (r *Relay) Step() time.Time {
 	}
 	r.nextStep = alarm.Next
 	return alarm.Next
+}
+
+// PrepareShutdown reads the collectors' time if a round is counting, and calls done within lastReadingTimeout. A correction
+// during the downtime would leave no other trace of a revert to a memory snapshot since the latest reading.
+func (r *Relay) PrepareShutdown(done func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped || len(r.links) == 0 || !slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Phase.isCounting() }) {
+		r.env.Go(done)
+		return
+	}
+	l, sentAt := r.links[0], r.env.GetUptime()
+	address := cmp.Or(l.Address, l.ListAddresses()[0])
+	node.Request(r.env, l.tally.At(address), new(protocol.TimeRequest), lastReadingTimeout, func(response *protocol.TimeResponse, err error) {
+		defer done()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if err == nil && !r.isStopped {
+			r.recordCollectorTime(response.Time, sentAt, statusTimeTolerance)
+		}
+	})
 }
 
 // Shutdown ends all sessions and writes the checkpoint from which the next run resumes.

@@ -30,6 +30,20 @@ func TestClockErrorIsTheOffsetPlusItsCorrections(t *testing.T) {
 				f.stepClock(1500 * time.Millisecond)
 			}
 		}, []int64{noReport, 60}},
+		"revert that a reboot across the round's end corrects": {func(f *fixture, d *daemon) {
+			f.advanceTo(50)
+			f.isFrozen = true
+			f.advanceTo(55)
+			f.isFrozen = false
+			f.advanceTo(64)
+			d.stop()
+			f.relay.PrepareShutdown(func() {})
+			f.advanceBy(timeStep)
+			f.stopRelay()
+			f.stepClock(5 * time.Second)
+			f.startRelay()
+			f.startDaemon()
+		}, []int64{noReport}},
 		"more corrections than the record holds": {func(f *fixture, _ *daemon) {
 			f.stepClockAt(1, 1900*time.Millisecond)
 			f.stepClockAt(2, -1900*time.Millisecond)

@@ -50,7 +50,10 @@ func (h *host) stepClock(step, duration time.Duration) {
 
 func (h *host) correctClock(step time.Duration) {
 	if h.hasClockWitness() {
-		h.applyClockStep(-step)
+		// Other errors may remain, and be larger without this one.
+		if h.applyClockStep(-step); h.role == relayRole && h.clockOffset.Abs() > maxClockSkew {
+			h.addClockInterval(0, 0)
+		}
 		return
 	}
 	h.simulator.statistics["intervals by which a clock step was deferred"]++

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"sync"
 	"time"
 )
 
@@ -79,6 +80,9 @@ func (s *simulator) drawClockFaultDuration() time.Duration {
 	return drawElement(s, []time.Duration{s.drawOutage(), s.drawDuration(0, 2*s.schedule.RoundDuration)})
 }
 
+// stopTimeout is the time for which a reboot waits for a relay that has crashed or is paused while it stops.
+const stopTimeout = 1100 * time.Millisecond
+
 // reboot stops the daemons and then the relay. A step is invisible to both, and is corrected while they run.
 func (h *host) reboot(step time.Duration) {
 	s := h.simulator
@@ -92,7 +96,7 @@ func (h *host) reboot(step time.Duration) {
 		return
 	}
 	h.identity.reservedUntil = never
-	h.stopDaemons(func() {
+	powerOff := sync.OnceFunc(func() {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
 		if step != 0 {
@@ -103,7 +107,15 @@ func (h *host) reboot(step time.Duration) {
 		}
 		h.identity.reservedUntil = s.now
 	})
-	s.runFaultStep(goodbyeTimeout, func() {})
+	h.stopDaemons(func() {
+		if p := h.process; p != nil && s.now >= h.pausedUntil {
+			p.execute(func() { p.relay.PrepareShutdown(func() { s.runAfter(0, powerOff) }) })
+			s.runAfter(stopTimeout, powerOff)
+		} else {
+			powerOff()
+		}
+	})
+	s.runFaultStep(goodbyeTimeout+stopTimeout, func() {})
 }
 
 // revertMemory takes a snapshot of the running machine and reverts to it some seconds later. Nothing on the machine keeps a
