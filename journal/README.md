@@ -27,6 +27,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Event ticks](event-ticks.md) | Sources group events by the second |
 | [Event scanner](event-scanner.md) | An own JSON scanner, and what a missing field means |
 | [Coverage](coverage.md) | A round needs evidence that its sources ran |
+| [Clock error](clock-error.md) | The present offset plus every correction since the round's start |
 | [Fencing](fencing.md) | One chain of enrollments per relay and round |
 | [Log files](log-files.md) | A log is followed by heartbeats, without a stored position |
 | [Relay writes](relay-writes.md) | A report is saved only when it is overdue |

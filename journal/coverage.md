@@ -25,9 +25,8 @@ A round counts if its gaps and its clock error add up to at most `max_source_gap
 |---|---|
 | Gaps | The first four faults |
 | The remembered number of sources | The fifth |
-| Steps of the wall clock against the monotonic clock | The sixth, whose clock is right again at the seal |
-| A reading of the collectors' time after the round's end | The snapshot, and a clock that stays wrong |
-| A source's lead over the relay's clock, and taking back the cursor of one that has ended | A clock that jumps a day ahead and back, whose cursor covered later rounds with zeros |
+| The [clock error](clock-error.md) | The last three |
+| Taking back the cursor of a source that has ended | A clock that jumps a day ahead and back, whose cursor covered later rounds with zeros |
 
 ## Measuring a gap
 
@@ -37,34 +36,14 @@ A round counts if its gaps and its clock error add up to at most `max_source_gap
 | The same, without the goodbye's tick | Right on average, but three restarts of 0.5 s can count as 3 s. |
 | Arrival times, where a goodbye or hello arrives inside its own tick | Exact. But a workload of v0.1.0 stops a source for 2 s, which takes a few milliseconds more, and expects it to count. |
 | Arrival times, less 250 ms once per round | The error does not grow with the number of restarts. But the [promise check](promise-check.md) found a relay included with a gap of 4.016 s and `max_source_gap = "4s"`. |
-| **The same, but the 250 ms only without the key** | A declared limit is exact, and no file of v0.1.0 has the key. |
+| The same, but the 250 ms only without the key | A declared limit is exact while the relay runs. A line that waits for the relay hides up to a second, and the default of a day has a margin that nothing needs. |
+| **Times that the source states, and a default limit of at least 2.25 s** | Exact also while the relay is down or paused. The margin remains only in rounds under 225 s without the key, for v0.1.0's workload. |
 
-While the relay is down or starting it takes no arrival time (doing so excluded a reboot of 1.85 s), and a reboot can still hide up to a second at each edge.
+A source of v0.1.0 states no times, so its late hello or goodbye covers its whole tick, and can hide up to a second. Rounding the other way would make the limit exact, and exclude a reboot of 1.85 s
+that v0.1.0 promises to count; the arrival time did that too. The slack does not grow with the restarts in one downtime, because a daemon that cannot deliver its ticks leaves a whole gap.
 
 A gap is not final, because a daemon that has buffered its ticks may yet connect. The relay gives up only once a connected source has waited for its answer for half a grace period (1 to 10 s),
 so that "not counted" is true when it is said. Sources count as simultaneous only while they are connected together: by ticks alone, the two IDs of one daemon after a backward step would raise the number for good.
-
-## Clocks
-
-The error is the largest of the steps' total, the offset at the seal, and that offset less the steps. An offset ahead and one behind add up: the simulation found 5 s of other rounds' events with a limit of 3 s, after a step during a reboot. Time that the monotonic clock has missed against the collectors' is added, like a gap.
-The first version lacked that term, and 1 of 2,000 simulated schedules of clock, disk and daemon faults had a wrong total: a clock that was 3 s ahead made up for a revert of 4 s.
-The term also excludes relays from a round in which the collectors' agreed time jumps ahead by more than the allowance, which takes a majority of wrong clocks.
-
-| Option | Why not |
-|---|---|
-| Check the offset apart from the gaps | Twice the allowance could be missing. |
-| Add the offset to the steps | A step that stays is charged twice. |
-| Charge a round only with the part of a step that lies in it | A correction from its last second hides a shift of the whole round. So does one after its end, while the tally is down. |
-| Judge the offset at every status | It would exclude earlier, but a moment in which most collectors are wrong would exclude every relay. Statuses only feed `status`, the welcome and a clean stop, after which a correction leaves no trace. |
-| Accept any reading whose round trip allows a right clock | A pause of 4 s hides an offset of 3 s. |
-| Repeat until the round trip is short | A tally that is 2 s late in the burst would exclude everyone. One repetition was kept: with two, and 2.5 s per request, a report took over 9 s. |
-
-A relay that is stopped sees no step. In 2 of another 2,000 schedules a wrong clock was corrected in that time, after the round's end, and the round passed. A source's hello now carries the size of the steps that ended its ID.
-Taking any goodbye from the downtime for a step would have excluded a `kalcount send` that waits for its relay, and the system's monotonic clock shows only the net step within one boot.
-A source of v0.1.0 has no such field, so the checkpoint holds the offset at the stop, and the resume charges it to the rounds that started in the downtime; the [promise check](promise-check.md) found that case.
-A reboot has no source to tell. A run that never heard the collectors' time therefore passes its uptime on, and the next run charges the lesser of that and its apparent downtime. Charging the whole downtime excluded a relay that restarted twice within 3 s while cut off.
-
-The reading is requested at the round's end, so it overlaps the wait for the sealing grid. A source that takes a new ID after a forward step leaves a gap too, so that step is charged twice.
 
 ## Rejected options
 

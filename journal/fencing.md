@@ -62,4 +62,4 @@ outside a held round. Withholding the acknowledgment would need no file, but wou
 
 ## What remains
 
-Two runs from one memory snapshot share a chain, so only [the clock](coverage.md#clocks) tells them apart. A copy that never reaches the tally before the other's report is unknown to every collector.
+Two runs from one memory snapshot share a chain, so only [the clock](clock-error.md) tells them apart. A copy that never reaches the tally before the other's report is unknown to every collector.

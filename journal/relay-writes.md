@@ -14,7 +14,7 @@ report burst: the phase took 3.15 s, and 0.34 to 0.40 s without the write.
 The write is not needed for safety: a process makes at most one report from a vector, and a crash destroys the vector. A crash at
 any other moment of the day already excludes the relay by name, so the exposure grows by the milliseconds until confirmation.
 The second case needs two faults within two grace periods. Longer trouble triggers the write. A tally that is down at the round's end delays the seal itself,
-which needs [its time](coverage.md#clocks), so a crash in that outage costs the round.
+which needs [its time](clock-error.md), so a crash in that outage costs the round.
 On a relay's own disk the write would cost about a millisecond, so this mostly matters where many relays share a machine.
 
 ## The schedule

@@ -1,0 +1,70 @@
+# A round's clock error is the present offset plus every correction since its start
+
+## Problem
+
+Sources file events by the machine's wall clock, so a wrong clock moves events between rounds. The relay's bound on that had grown by one term per wrong total: the steps' total and net sum, the largest lead and lag,
+time that the monotonic clock had missed, a catch-all offset, a list of steps for late descriptors, two fields of the checkpoint and a file for backward steps. Most were combined by their maximum, so two small errors of
+different kinds could pass together, and a crash erased all but the last. Simulations kept finding new cases.
+
+## Rule
+
+The *offset* is the wall clock minus the collectors' time. A *correction* is a movement of the offset toward zero. A round's clock error is the size of the present offset plus all corrections since the round started,
+by either clock. The relay stores the offset and the corrections in one record, and computes the error when it needs it. A late descriptor, a restart and a crash are then no special cases.
+
+**Why that bounds the error.** Follow the offset from zero to its value at the round's start, through the round, and back to zero. That path falls as much as it rises, and each sum equals its movements toward zero, which is the rule's figure.
+
+- An event of the round is filed elsewhere only within a lag after the start, or within a lead before the end. Other events are missing without a gap only if the offset fell while nobody recorded them, as in a reboot or a revert to a snapshot.
+  The lag took a fall before it, the lead takes one after it, and the hidden gaps lie between. So the missing time is at most the measured gaps plus the falls.
+- An event of another round is filed under this one only within a lead before the start, or within a lag after the end. That is at most the rises.
+
+The path's length does not depend on the order of its parts. An offset that the relay learns late therefore costs what it would have cost at once.
+
+| Evidence | Enters the record as |
+|---|---|
+| A step against the monotonic clock; a checkpoint from the future | A movement of that size |
+| A reading of the collectors' time | The least movement that agrees with its round trip. A status must differ by over 0.5 s, or a change of the tally's node would add up. |
+| A source's `step_ms` | A correction of that size at `stepped_at_ms`. Without the time, a late hello excluded a healthy relay from a later round. |
+| An ID that begins before its predecessor's end | A correction of the overlap, as far as the record does not explain it |
+| Downtime after runs that never heard the collectors | A correction of at most their uptime, which shrinks as sources cover that downtime |
+| A tick ahead of the wall clock | The round's `SourceLead`, which adds to the error: the tick's distance from the last moment at which the source had no backlog |
+
+A correction from a day ahead would cost every round until that time, and rightly so while a source may wait there. It is moved back to the present once the required sources deliver current ticks.
+
+The relay reads the collectors' time before it seals, and before a clean stop. Without the second reading, a revert of 4 s and a reboot across the round's end gave a wrong total in the simulation.
+
+| Option | Why not |
+|---|---|
+| The largest lead plus the largest lag | It bounds misfiled events, but not hidden gaps: two reverts of 1.5 s with a correction between them count as 1.5 s. |
+| The total size of the steps | A step and its return count twice, and an offset without a step not at all. |
+| Check the offset apart from the gaps | Twice the allowance could be missing. |
+| Charge a round only with the part of a step that lies in it | A correction from its last second hides a shift of the whole round. So does one after its end, while the tally is down. |
+| Accept any reading whose round trip allows a right clock | A pause of 4 s hides an offset of 3 s. |
+| Repeat until the round trip is short | A tally that is 2 s late in the burst would exclude everyone. One repetition was kept: with two, and 2.5 s per request, a report took over 9 s. |
+| Match a source's steps with those that the relay saw | A seen step could explain away an unseen one. A source repeats a step only when it reconnects, so counting it twice is rare. |
+
+The rule overcharges in three ways: a forward step also leaves a gap, a step in the relay's downtime is both reported and read, and a jump of the collectors' agreed time counts as the relay's. That takes a majority of wrong clocks.
+
+## Steps that nobody sees
+
+A source of v0.1.0 reads only the wall clock. If that steps and steps back while the relay is down or paused, the source's lines equal those of a stall and a burst. Only their load differs, which must not decide inclusion.
+At most the outage's length is misfiled, and only if the outage reaches a round's boundary.
+
+Evidence remains, and now excludes the round, if the relay saw either step or the offset (also before a crash), if ticks are still ahead at its return, or if a step beyond 60 s changed the ID.
+One trace is not used: a tick that is closed during its own second. A source that merely closes early would lose rounds by it.
+
+The only rule for the rest is to charge a source that states no times with any backlog across a boundary. It was built and measured in the simulation's `relays` profile, where 35% of the relays have such sources:
+
+| Schedules | Without that rule | With it |
+|---|---|---|
+| 2,000 with only clock steps around restarts, crashes and pauses | 15 wrong totals | 1, from the unused trace |
+| 1,000 with only clean restarts and pauses | No healthy relay excluded | A healthy relay excluded in 81 |
+
+It is not adopted, because v0.1.0 promises that such a relay counts, and restarts are far more common than two steps inside one. With the shipped schedule both effects need an outage across midnight that exceeds
+`max_source_gap` (864 s) and not the source's `Retention` (900 s).
+
+The simulation leaves out exactly these schedules: a relay's clock that is wrong does not step again until it has a witness. A witness is a relay that has seen the step or read the collectors' time, and has kept its disk since;
+a running daemon with the current client; or, for an offset beyond 120 s, any running daemon. A daemon that will never reach the socket is none. A correction waits for the witness, and a new error or a revert is omitted.
+
+## Size
+
+The package did not shrink: the rule's own file has 162 lines against 167, but the evidence from sources of v0.1.0 and the reading before a stop are new, and add about 120.
