@@ -67,13 +67,19 @@ func (s *Selector) listShardMembers(round *protocol.Round) (shard []string) {
 	return shard
 }
 
-// ChooseAddress returns the node in use unless that is known to be outside the relay's shard in round, as after a change
-// of the number of nodes. It then takes the shard's nodes in turn, by the number of requests that have failed.
-func (s *Selector) ChooseAddress(round *protocol.Round, failureCount int) string {
+// ListRoundAddresses returns the node in use unless that is known to be outside the relay's shard in round, as after an
+// outage of the shard or a change of the number of nodes. It then returns the shard's nodes.
+func (s *Selector) ListRoundAddresses(round *protocol.Round) []string {
 	if shard := s.listShardMembers(round); !slices.Contains(shard, s.Address) && slices.Contains(s.members, s.Address) {
-		return shard[failureCount%len(shard)]
+		return shard
 	}
-	return s.Address
+	return []string{s.Address}
+}
+
+// ChooseAddress takes the nodes of ListRoundAddresses in turn, by the number of requests that have failed.
+func (s *Selector) ChooseAddress(round *protocol.Round, failureCount int) string {
+	addresses := s.ListRoundAddresses(round)
+	return addresses[failureCount%len(addresses)]
 }
 
 // ComputeRetryLimit returns the longest delay that keeps retries well inside the enroll window and the grace period.

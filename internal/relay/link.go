@@ -176,8 +176,8 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	l.Admission = *cmp.Or(status.Admission, &protocol.Admission{})
 }
 
-// applyRoundStatuses applies the status of each open round whose requests go to address. A node outside the round's shard
-// learns of a report late, so a confirmation that its status lacks only causes a probe of the shard's node.
+// applyRoundStatuses applies the status of each open round whose requests may go to address. A node outside the round's shard
+// learns of a report late, so a confirmation that its status lacks only causes probes of the shard's nodes.
 func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Status) {
 	for _, roundStatus := range status.Rounds {
 		round := r.findRound(int64(roundStatus.Round))
@@ -185,11 +185,11 @@ func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Sta
 			continue
 		}
 		isMissing := round.Phase == reported && !roundStatus.Reported || round.Phase == conflicted && !roundStatus.Conflicted
-		switch target := l.ChooseAddress(round.Round, round.submission.failureCount); {
-		case address == target:
+		switch targets := l.ListRoundAddresses(round.Round); {
+		case slices.Contains(targets, address):
 			r.applyRoundStatus(round, roundStatus, status.Incarnation)
-		case address == l.Address && isMissing && !slices.Contains(l.shardProbes, target):
-			l.shardProbes = append(l.shardProbes, target)
+		case address == l.Address && isMissing:
+			l.shardProbes = slices.Compact(slices.Sorted(slices.Values(append(l.shardProbes, targets...))))
 		}
 	}
 }

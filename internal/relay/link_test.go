@@ -284,3 +284,19 @@ func TestRelayLearnsTheSuccessorsNodesFromThePreviousTally(t *testing.T) {
 		t.Error("the relay has sent no request to the node that only the previous tally has named")
 	}
 }
+
+func TestRelayRepeatsLostReportWhileTheShardsFirstNodeIsDown(t *testing.T) {
+	f, shard := newClusterFixture(t, 5)
+	f.requireConfirmation(61, shard, 1, 0, 0)
+	for _, node := range shard {
+		node.err = nodetest.ErrUnreachable
+	}
+	f.advanceTo(75)
+	shard[1].restart()
+	clear(f.tally.reports)
+	f.tally.announce()
+	f.advanceTo(77)
+	if f.tally.reports[roundID] == nil {
+		t.Error("the relay has not repeated its report at the node of its shard that is running")
+	}
+}
