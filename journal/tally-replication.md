@@ -78,8 +78,14 @@ A proposer needs no check of responses: it stores its own promise first, so eith
 **The address only decides who may join**, so that two runs do not evict each other for ever. A request from an unknown run makes the peer poll the slot's address at once, which delays a restart by
 one round trip and one retry. If another run answers, the peer tells the sender. That node then shows the problem, refuses relays and takes no step in any round. Its join may not go on with the other peer alone.
 
-An exhaustive search of one register with 3 ballots and one replacement, in which any request can reach either run at any time, loses no report: 1.5 million states with an empty
-disk, and 4.5 million with a copy. It loses one if a replica does not refuse the predecessor, or if requests carry no joins. The register's random schedules catch both, and a joiner that counts an evicted run's answer.
+Exhaustive searches of one register, in which any request can reach any run of a slot at any time and every join goes through both peers. States were stored as 64-bit hashes.
+
+| Rules | Ballots, replacements | Result |
+|---|---|---|
+| All, with an empty disk or a copy | 3, 1 | Holds, 1.5 and 4.5 million states |
+| All, with empty disks | 4, 2 | Holds, 142 million states |
+| A replica does not refuse the predecessor, or requests carry no joins | 3, 1 | A confirmed report is lost |
+| A joiner counts an evicted run's answer | 4, 2 | A confirmed report is lost |
 
 What remains needs a second fault: a successor whose disk is a copy, or older than the round, joins through one peer if the other is silent. If that other peer still reaches the predecessor
 at the address, both pairs can commit. Two runs from one memory snapshot are not told apart.
@@ -96,7 +102,7 @@ phases before it prepares, and longer after each failure. Three proposers that n
 - Ballots were the greater of the wall clock and the highest known counter plus one. A node whose clock was behind was then overtaken during each wait. Counters now advance with
   the uptime from the highest known one.
 
-The schedules catch seven planted bugs, the slowest after 231 seeds. An eighth, a join that takes no promise from its peers, survived 5,000. We believe that it is harmless here,
+The schedules catch eleven planted bugs. A twelfth, a join that takes no promise from its peers, survived 5,000. We believe that it is harmless here,
 because a proposer accepts its own value before it sends it. The exhaustively searched model does not assume that order and fails without the promise, so the promise stays.
 
 ## Coordination
