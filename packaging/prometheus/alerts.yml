@@ -6,6 +6,10 @@ groups:
       - record: kalcount:replicated_node
         expr: max_over_time(kalcount_collector_nodes{own="true",set="listed"}[7d]) >= 3 and on (instance) up{job="kalcount"}
 
+      # How many nodes of its own collector a node does not reach.
+      - record: kalcount:unreachable_siblings
+        expr: kalcount_collector_nodes{own="true",set="listed"} - ignoring (set) kalcount_collector_nodes{own="true",set="reachable"}
+
       - alert: KalcountNodeDown
         expr: up{job="kalcount"} == 0 unless on (instance) kalcount:replicated_node
         for: 5m
@@ -26,9 +30,7 @@ groups:
           description: kalcount status names the node. Restart it, or run kalcount node replace.
 
       - alert: KalcountCollectorDown
-        expr: >-
-          count by (collector) (kalcount:replicated_node) unless on (collector)
-          (kalcount_collector_nodes{own="true",set="listed"} - ignoring (set) kalcount_collector_nodes{own="true",set="reachable"} <= 1)
+        expr: count by (collector) (kalcount:replicated_node) unless on (collector) kalcount:unreachable_siblings <= 1
         for: 5m
         labels:
           severity: critical
@@ -36,9 +38,12 @@ groups:
           summary: "Two or more nodes of {{ $labels.collector }} do not answer."
           description: Start them. A round is lost if they are still down at the round's expiry.
 
-      # Each of these costs a round unless an operator acts.
+      # Each of these costs a round unless an operator acts. A node that is partitioned from its siblings does not
+      # represent its collector: they raise KalcountRedundancyLost, or else KalcountCollectorDown fires.
       - alert: KalcountRoundAtRisk
-        expr: kalcount_problems{kind=~"collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
+        expr: >-
+          kalcount_problems{kind=~"collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
+          unless on (instance) kalcount:unreachable_siblings > 1
         for: 10m
         labels:
           severity: critical

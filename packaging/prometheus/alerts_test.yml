@@ -69,6 +69,26 @@ tests:
         eval_time: 2h
         exp_samples: [{labels: '{alertname="KalcountCollectorDown",collector="a"}', value: 1}]
 
+  - name: a partitioned node raises only a warning, and its siblings still report a risk
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kalcount",instance="a0"}', values: 1x60}
+      - {series: 'up{job="kalcount",instance="a1"}', values: 1x60}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="a",own="true",set="listed"}', values: 3x60}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="a",own="true",set="reachable"}', values: 1x60}
+      - {series: 'kalcount_problems{instance="a0",kind="collector_unreachable"}', values: 1x60}
+      - {series: 'kalcount_collector_nodes{instance="a1",collector="a",own="true",set="listed"}', values: 3x60}
+      - {series: 'kalcount_collector_nodes{instance="a1",collector="a",own="true",set="reachable"}', values: 2x60}
+      - {series: 'kalcount_problems{instance="a1",kind="redundancy_lost"}', values: 1x60}
+      - {series: 'kalcount_problems{instance="a1",kind="too_few_relays"}', values: 0x30 1x29}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="KalcountRedundancyLost",instance="a1"}', value: 1}]
+      - expr: count by (instance, kind) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 1h
+        exp_samples: [{labels: '{instance="a1",kind="too_few_relays"}', value: 1}]
+
   - name: staggered approvals raise no alert, and a forgotten one does
     interval: 5m
     input_series:
