@@ -24,7 +24,10 @@ type hedgedCall struct {
 	targets []*peer
 	sentAt  time.Duration
 	errs    []error
-	isDone  bool
+	// failed holds the targets that have failed the request and have not been sent it again, the latest at failedAt.
+	failed   []*peer
+	failedAt time.Time
+	isDone   bool
 }
 
 // choosePeer returns the best node of a collector that is not in targets, or nil. Nodes of this collector start at
@@ -84,9 +87,21 @@ func (l *Ledger) sendToNextNode(call *hedgedCall) bool {
 	if p == nil {
 		return false
 	}
+	l.sendToNode(call, p)
+	return true
+}
+
+// resendToRecoveredNode repeats the request at a node that has failed it and has since answered a poll.
+func (l *Ledger) resendToRecoveredNode(call *hedgedCall) {
+	if index := slices.IndexFunc(call.failed, func(p *peer) bool { return p.LastContact.After(call.failedAt) }); index >= 0 {
+		l.sendToNode(call, call.failed[index])
+		call.failed = slices.Delete(call.failed, index, index+1)
+	}
+}
+
+func (l *Ledger) sendToNode(call *hedgedCall, p *peer) {
 	call.targets, call.sentAt = append(call.targets, p), l.env.GetUptime()
 	call.send(p)
-	return true
 }
 
 // recordAnswer reports whether the answer of p, whose error is err, ends the call, and returns the call's error.
@@ -104,7 +119,7 @@ func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome b
 		call.isDone, p.avoidedUntil = true, 0
 		return true, nil
 	}
-	call.errs = append(call.errs, err)
+	call.errs, call.failed, call.failedAt = append(call.errs, err), append(call.failed, p), l.env.Now()
 	call.isDone = !l.sendToNextNode(call) && len(call.errs) >= len(call.targets)
 	return call.isDone, call.selectError()
 }
@@ -125,7 +140,7 @@ func (c *hedgedCall) selectError() error {
 }
 
 // hedgeCalls asks the next node for each call whose latest node is silent. A call that has no node left ends if one has
-// refused it, so that a silent node cannot keep the caller from asking the others again.
+// refused it, and otherwise returns to those that have failed. So a silent node cannot keep the others from being asked again.
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
@@ -134,7 +149,9 @@ func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 		}
 		if !l.sendToNextNode(call) {
 			call.sentAt = uptime
-			call.isDone = slices.ContainsFunc(call.errs, isRefusal)
+			if call.isDone = slices.ContainsFunc(call.errs, isRefusal); !call.isDone {
+				l.resendToRecoveredNode(call)
+			}
 		}
 		if call.isDone {
 			err := fmt.Errorf("%w; %d other nodes are silent", call.selectError(), len(call.targets)-len(call.errs))

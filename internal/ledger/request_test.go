@@ -62,6 +62,23 @@ func TestSilentNodeDoesNotHideARefusal(t *testing.T) {
 	}
 }
 
+func TestSilentNodeDoesNotHideTheReturnOfTheOthers(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(0)
+	restarted := []*clusterNode{c.findNode("keeper-0/0"), c.findNode("keeper-0/1")}
+	restarted[0].isDown, restarted[1].isDown, c.findNode("keeper-0/2").isSilent = true, true, true
+	var outcomes []error
+	ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
+		outcomes = append(outcomes, err)
+	})
+	c.runFor(time.Second)
+	restarted[0].isDown, restarted[1].isDown = false, false
+	c.runFor(3 * time.Second)
+	if len(outcomes) != 1 || outcomes[0] != nil {
+		t.Errorf("outcomes are %v, expected one success", outcomes)
+	}
+}
+
 func TestFetchDoesNotWaitForThePollTimeoutOfASilentNode(t *testing.T) {
 	c := newCluster(t, 1)
 	c.runFor(time.Second)

@@ -93,9 +93,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			return
 		}
 		now := l.env.Now()
-		// A sibling that restarts between two polls has lost its relays' connections, and perhaps its disk.
-		hasRestarted := p.PublicKey == l.clock.ownKey && p.cursor.Incarnation != 0 && p.cursor.Incarnation != response.Cursor.Incarnation
-		if !wasReachable || hasRestarted || p.ReachableSince.After(now) {
+		if !wasReachable || p.ReachableSince.After(now) {
 			p.ReachableSince = now
 		}
 		p.Keeper, p.RequestSequence = response.Keeper, sequence
