@@ -176,6 +176,11 @@ func (s *simulator) listOutages(start time.Duration) (outages intervalList) {
 				for _, interval := range group {
 					outage.effect, outage.to = outage.effect|interval.effect, max(outage.to, interval.to)
 				}
+				// If one node is away throughout, the others hold all that the collector needs, and their return ends the outage.
+				if outage.effect == unavailable && group[0].to == outage.to {
+					others := slices.DeleteFunc(slices.Clone(group), func(interval *faultInterval) bool { return interval.index == group[0].index })
+					outage.to = min(outage.to, slices.MaxFunc(others, func(a, b *faultInterval) int { return cmp.Compare(a.to, b.to) }).to+rejoinTime)
+				}
 				outages = append(outages, outage)
 			}
 		}

@@ -31,7 +31,7 @@ var profiles = []*profile{
 		s.planFaults(nodeFaults, slices.Concat(nodeFaults, sharedClockFaults), slices.Concat(relayFaults, copyFaults, copyFaults))
 	}},
 	{name: "majority", weight: 8, replicationProbability: 0.5, hasChanges: true, plan: func(s *simulator) {
-		s.planFaults(nodeFaults, slices.Concat(nodeFaults, networkFaults, networkFaults), relayFaults)
+		s.planFaults(nodeFaults, slices.Concat(nodeFaults, networkFaults, networkFaults, majorityReturnFaults), relayFaults)
 	}},
 	{name: "writes", weight: 1, replicationProbability: 1, keepsMajorities: true, plan: (*simulator).planCrashesAtWrite},
 	{name: "equivocation", weight: 2, replicationProbability: 0.9, plan: (*simulator).planEquivocation},
