@@ -63,7 +63,7 @@ It is not adopted, because v0.1.0 promises that such a relay counts, and restart
 `max_source_gap` (864 s) and not the source's `Retention` (900 s).
 
 The simulation leaves out exactly these schedules: a relay's clock that is wrong does not step again until it has a witness. A witness is a relay that has seen the step or read the collectors' time, and has kept its disk since;
-a running daemon with the current client; or, for an offset beyond 120 s, any running daemon. A daemon that will never reach the socket is none. A correction waits for the witness, and a new error or a revert is omitted.
+a running daemon with the current client; or, for an offset beyond 120 s, any running daemon, unless the clock is behind and the relay has lost the preceding ID with its state. A daemon that will never reach the socket is none. A correction waits for a witness or for the relay to run, and a new error or a revert is omitted.
 
 ## Size
 

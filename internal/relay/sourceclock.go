@@ -61,7 +61,7 @@ func (r *Relay) recordLead(first, last int64, lead time.Duration) {
 	}
 }
 
-// retractFutureTimes moves back what a clock that was ahead has left: the cursors of the sources that are gone and, once
+// retractFutureTimes moves back what a clock that was ahead has left: the cursors of the sources that have ended and, once
 // the sources show that none files under a later tick, the corrections. Either would cost every round until that time.
 func (r *Relay) retractFutureTimes(now time.Time) {
 	r.sources.ForgottenThrough = min(r.sources.ForgottenThrough, now.Unix())
@@ -71,7 +71,7 @@ func (r *Relay) retractFutureTimes(now time.Time) {
 	}
 	for _, source := range r.sources.Known {
 		source.EndedAt = min(source.EndedAt, now.UnixMilli())
-		if source.session == nil && source.Cursor > cursorLimit.Unix() {
+		if !source.isRunning() && source.Cursor > cursorLimit.Unix() {
 			r.giveUpTicks(max(now.Unix()+1, source.Start), source.Cursor, "came ahead of their time")
 			source.Cursor = now.Unix()
 		}

@@ -128,16 +128,34 @@ func TestCrashDoesNotForgetTheOffset(t *testing.T) {
 }
 
 // A daemon's next ID connects only after the bye, which waits for an enrollment in each round that the ticks have reached.
-func TestEndedSourceWithTicksAheadGetsItsBye(t *testing.T) {
+func TestEndedSourceWithTicksAheadCostsNoLaterRound(t *testing.T) {
 	f := newFixture(t, relay.ContinuousMode)
 	f.tally.areKeepersDown = true
 	f.offerDescriptor(f.rounds[0].Signed)
 	d := f.startDaemon()
+	f.advanceTo(5)
 	d.open += int64(day.Seconds())
+	d.stop()
+	f.advanceTo(10)
+	f.announceRounds()
+	f.tally.areKeepersDown = false
+	if f.advanceTo(12); !d.hasEnded {
+		t.Fatalf("replies are %+v, expected a bye", d.replies)
+	}
+	f.startDaemon()
+	f.requireCounts(noReport, 60)
+}
+
+func TestEndedSourceGetsItsByeInARoundThatIsDescribedLate(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	f.tally.areKeepersDown = true
+	f.offerDescriptor(f.rounds[0].Signed)
+	d := f.startDaemon()
+	f.advanceTo(65)
 	d.stop()
 	f.announceRounds()
 	f.tally.areKeepersDown = false
-	if f.advanceTo(-8); !d.hasEnded {
+	if f.advanceTo(68); !d.hasEnded {
 		t.Errorf("replies are %+v, expected a bye", d.replies)
 	}
 }

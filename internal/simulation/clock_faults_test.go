@@ -49,7 +49,13 @@ func (h *host) stepClock(step, duration time.Duration) {
 }
 
 func (h *host) correctClock(step time.Duration) {
-	if h.hasClockWitness() {
+	hasWitness := h.hasClockWitness()
+	if p := h.process; !hasWitness && p != nil && p != h.stepWitness && h.simulator.now >= h.pausedUntil {
+		// The relay sees the correction itself.
+		hasWitness = true
+		p.Wake()
+	}
+	if hasWitness {
 		// Other errors may remain, and be larger without this one.
 		if h.applyClockStep(-step); h.role == relayRole && h.clockOffset.Abs() > maxClockSkew {
 			h.addClockInterval(0, 0)
@@ -80,8 +86,14 @@ func (h *host) hasClockWitness() bool {
 	if h.role != relayRole || h.clockOffset.Abs() <= maxClockSkew || h.isOffsetSeen {
 		return true
 	}
+	hasKeptState := !h.identity.listIntervals().overlaps(stateLost|stateReverted, h.steppedAt, never)
 	return slices.ContainsFunc(h.daemons, func(d *daemon) bool {
-		return d != nil && !d.isStopping && d.reachableAt < never && (!h.hasReleasedClients || h.clockOffset.Abs() > 2*maxWaitedStep*time.Second)
+		if d == nil || d.isStopping || d.reachableAt == never {
+			return false
+		}
+		// An ID that begins far behind is evidence only beside its predecessor.
+		hasPredecessor := hasKeptState || len(d.sources) > 1 && !d.sources[len(d.sources)-2].hasStopped
+		return !h.hasReleasedClients || h.clockOffset.Abs() > 2*maxWaitedStep*time.Second && (h.clockOffset > 0 || hasPredecessor)
 	})
 }
 
