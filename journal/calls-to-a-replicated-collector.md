@@ -11,6 +11,7 @@
 The first two rows are reasoning; `TestSilentNodeDelaysOnlyOneRequest` shows the third. A node that loses such a race is avoided for one poll timeout. A hedged duplicate costs a keeper little, because every node processes every part anyway.
 
 One case needed a rule of its own: if one node refuses and another is silent, the call ends with the refusal. Waiting for the silent one would keep the caller from retrying at the node that has meanwhile caught up.
+Two lost connections and a silent node had the same effect, for the whole timeout. Such a call goes back to a failed node once that answers a poll. Ending it instead would restart work that is only slow.
 
 ## Finding the nodes
 

@@ -30,8 +30,8 @@ were missing from a published total. The simulation of protocol 2 was therefore 
 | Choice | Alternative | Why |
 |---|---|---|
 | One task queue behind `node.Runtime` | `testing/synctest` with real goroutines | It fakes time but not the order of goroutines, so a seed would not repeat. Not built. |
-| Real cryptography | Fake masks | Cancelling masks are under test. Signature verification takes 13% of the time, and HPKE 19%. |
-| Polls skip the codec and have the least latency, in 94% of the schedules | Every message is encoded | Up to 17 nodes poll each other all the time. With smaller layouts, this lowered the CPU time per schedule from 0.49 s to 0.30 s. The rest of the profile is flat. |
+| Real cryptography | Fake masks | Cancelling masks are under test. HPKE takes under a fifth of the time. |
+| Polls skip the codec and have the least latency, in 94% of the schedules | Every message is encoded | Up to 17 nodes poll each other all the time. With smaller layouts, this lowered the CPU time per schedule from 0.49 s to 0.30 s. The rest of the profile is flat: the largest parts are signature verification, 17%, and allocation, 15%. A cache of verifications would need a hook in the product. |
 | In half of the schedules, the repetition of a confirmed report is dropped | Kill the relay | A relay repairs the loss of its report, which hides it. A dead relay would cost the next round. |
 | Planted bugs through `go test -overlay` | Failpoints | The product has no hook. Each costs a compilation, so they are behind `-mutations`. |
 | Unit tests for fixed bugs | Regression seeds, or reverting each fix | One more random draw changes a schedule: five of seven checked seeds no longer reached their bugs. The test that reverted fixes pinned 111 snippets of source. |
@@ -45,7 +45,8 @@ No protocol can know these, or they are outside the threat model. They are left 
 - A second daemon that the relay has never seen overlap with the first, or whose record it has lost with its disk, while `source_count` is unset.
 - In batch mode, a run that never reaches the relay, and the crash of a run together with another fault of its relay.
 - Restored `round-keys/`, and lost state at a majority of the keepers.
-- Wrong clocks at two collectors at once, and the replacement of every address in the network file.
+- Wrong clocks at two collectors at once, beyond one node of each, and the replacement of every address in the network file.
+- A step of a relay's wrong clock [of which nothing has evidence](clock-error.md#steps-that-nobody-sees).
 - Gaps at a finer resolution than a tick: events occur in the middle of a second, and clocks step by whole seconds.
 
 Two guarantees have a scope. A confirmed report must be included, and only one proposal may leave the tally, if at most one of its nodes has lost its disk at a time, and no other node was away while one
@@ -53,27 +54,24 @@ ran on an old disk. Faults of two nodes count as simultaneous unless 5 s lie bet
 
 ## Planted bugs
 
-`mutation_test.go` plants 20: five in coverage, four in fencing and checkpoints, four in the register, and seven in a keeper's ballots, joins and chains. Each must show as a violation of a named rule,
-in schedules of one profile. All are caught, 19 of them within 400 schedules. The rarest, a register that prepares with its own value, showed in 1 of 400. Two fakes that break their contracts run in the default set.
+`mutation_test.go` plants 23: seven in coverage, four in fencing and checkpoints, four in the register, and eight in a keeper's ballots, joins and chains. Each must show as a violation of a named rule,
+in schedules of one profile. The rarest of the first 20, a register that prepares with its own value, showed in 1 of 400. Two fakes that break their contracts run in the default set.
 
 Five were not caught at first, and each showed a gap in the schedules. Independent faults almost never form "enroll late, acknowledge, crash with the daemon", "hide a write from one node, wipe the second,
 partition the third" or "replace a node, let both run, split their siblings", so those are now faults of their own.
 
-**Not caught:** a register that ignores its promises passed 800 schedules, and excluded one relay in 1,000 others. With 7 relays, two nodes rarely propose for one shard within a round trip.
+A register that ignores its promises passed 800 schedules: with 7 relays, two nodes rarely propose for one shard within a round trip. Competing proposers are now a fault too.
 
 ## Bugs found in protocol 2
 
 | Symptom | Cause and fix |
 |---|---|
-| Two proposals, and lost confirmed reports; 1 in 6,000 schedules | A replaced tally node that still ran counted its own replica. [Peers now refuse it](tally-replication.md#a-replaced-node-that-still-runs). |
+| Two proposals, and lost confirmed reports; 1 in 6,000 schedules | A replaced tally node that still ran counted its own replica. [Peers now refuse it](tally-replication.md#two-runs-in-one-slot). |
 | Wrong totals, from three causes | A clock that was ahead hid a revert to a memory snapshot. A clock was corrected while the relay was stopped. A run answered ticks as uncounted before it had enrolled. |
 | A lost round after two node losses in turn; 14 in 1,500 | A replaced keeper node that still ran evicted its successor. |
-| A lost round after message loss alone; 9 in 400 with that fault | One failed poll made a keeper replace a described key. It now waits for two poll timeouts. |
+| A lost round after message loss alone; 9 in 400 with that fault | One failed poll made a keeper replace a described key. Waiting for two poll timeouts only made that rare; see below. |
 | An excluded relay | Wiped tally nodes waited for an absent peer, whose return did not move the deadline. |
 | False reasons | An aborted round named a keeper that had voted as not having voted. A node that had been paused blamed a peer for an old failure. |
-
-Two limits remain. A source that stays in its tick after a backward clock step, against the event protocol, can put earlier events into a round if its relay was stopped during the step. And a round is lost if one node of a keeper
-has missed its share, a second is away before the start, and a further outage prevents the revision.
 
 The checks were wrong too, each time by demanding too much: they took a key that no descriptor lists, or that a revision had replaced while its node was away, for a usable one. They also
 expected "did not answer" only if most of a tally's nodes were silent, but two suffice to stop a register. And they gave a node no time
@@ -99,21 +97,34 @@ did not move the deadline when the peer returned, and excluded one healthy relay
 Both wrong totals were the relay's, and are fixed. In seed 409,380 a source discarded its open tick and filed the rest of that second under the next round, on top of a clock error just inside the allowance.
 In seed 617,034 a source waited out a backward step in a round that had no descriptor yet, and a crash erased the relay's memory of the step. Seven further violations at 1564bd2 had three causes, all fixed.
 
-These are open. A seed repeats only at the commit of its row.
+## The rarest violations
 
-| Seed | Violation | Cause |
-|---|---|---|
-| 417,767 | A healthy relay is excluded | `step_ms` carries no time, so a late hello charges a later round too |
-| 505,673 | Rounds are lost with one tally node down | The successor's entry had one address, and no relay had reached it yet |
-| 612,497 | A relay is in conflict after a clean reboot | It dropped a stored round whose descriptor did not verify with its network file; not examined further |
-| 615,504 | A replaced tally node exceeds the call rate | It keeps trying to join registers that refuse it |
-| 639,644 | Two disks give a key at the vote | A keeper grew between two revisions, and its new nodes keep the shares of the superseded one until they learn of the vote |
-| 513,780, 635,088 | The check finds no cause for "round key lost" | Not examined |
-| 611,845, 615,500, 639,630 | A healthy relay is excluded, or a round is lost | Not examined |
-| 721,995, 735,603, 744,818 | A healthy relay is excluded | Not examined |
-| 728,023, 765,041, 778,148 | A round is not described, or not published | Not examined |
-| 749,340, 767,205, 795,597 | A tally node exceeds the call rate | Not examined; probably as 615,504 |
-| 756,864, 767,050 | The check finds no cause for a clause of a reason | Not examined |
+A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and aed28f8. Every cause below is fixed, and each in the product has a unit test. None is open.
+
+| Seeds | Violation | Cause | Rule that replaces it |
+|---|---|---|---|
+| 721,995, 744,818 | A healthy relay is excluded | The coordinator took included sets to only grow, and closed a shard that had lost two disks since its last scan. In a unit test the same order lost the round. | A shard closes only with the records of that scan. Their loss moves the deadline, and an outage abandons a closing. |
+| 728,023, 778,148 | No round starts | Two nodes of a keeper created keys at once, and then waited for timeouts of the absent third. | [A node keeps every share until its ballot](keeper-replication.md#creating-the-key). |
+| 639,630, 756,864, 765,041 | A key is lost by message loss alone | A node replaced its share of a drafted key on a late request. | The same. It also removed two allowances from the checks. |
+| 513,780, 635,088, 1,017,117 | A false "round key lost" | A node whose clock was behind counted its siblings' erasure at the expiry as a loss. | [Those shares do not count](keeper-replication.md#a-wrong-guess-lost-keys). |
+| 639,644 | Two disks give a key at the vote | A keeper grew between two revisions. | [Node 0 announces the first split round](keeper-replication.md#growth). |
+| 767,050 | A false "did not answer" | A poll's failure was dated by its delivery, after a pause, and one recent failure vouched for old ones. | Each counted failure must be recent, and is dated at most by its timeout. Gap reasons had the same defect. |
+| 615,504, 749,340, 767,205, 795,597 | A tally node exceeds the call rate | A replaced node kept joining registers that refused it. | [A superseded run stops](tally-replication.md#two-runs-in-one-slot). |
+| 505,673 | Rounds are lost with one tally node down | No relay had reached the one address of the successor's tally. | The previous tally passes on its addresses. |
+| 611,845 | A relay is excluded three rounds after its faults | It awaited the enrollment of a round that a successor had taken over. That withheld a source's bye, for which the daemon's next ID waited. | The relay drops such a round at its first tick. |
+| 1,004,607 | A healthy relay is excluded | It ignored a descriptor from a node that it had just left, and got no other answer before the start. | Any status can deliver a later descriptor. |
+| 612,497 | A conflict after a clean reboot | The relay dropped a stored round that a successor had taken over, with its chain. | A stored round verifies under any prefix of the network file. |
+| 417,767, 1,016,954, 1,019,869, 1,057,593, 1,068,518 | An excluded relay, and three wrong totals | Clock steps across restarts, and a batch that was acknowledged before its descriptor had arrived. | [One bound on the clock error](clock-error.md). |
+| 615,500, 735,603, 1,025,180, 1,038,951 | A healthy relay is excluded | The check was wrong: gaps of 2.93 to 3.00 s plus a skew of up to 0.1 s exceed an allowance of 3 s. | The check adds the hosts' actual skew and the hello's latency. Narrowed to restarts, it had failed 2 of 1,500. |
+
+Each cause was then asked for others of its kind, with a fault of its own where the schedules had none:
+
+| Question | Finding |
+|---|---|
+| Can faults that must cost nothing agree with each other? | Yes. [One wrong clock in every collector](agreed-clock.md) lost rounds. Real processes found it first, and the new fault showed nothing in 200 schedules until polls had latencies of their own: then 19 of 300, and 0 of 500 with the fix. |
+| Does a collector work again once its majority is back? | The check had waited for its last node. Reading the code found [a call that waited for the silent one](calls-to-a-replicated-collector.md). The outage now ends with the majority's return if one node is away throughout. |
+
+Ending every outage with the majority's return was a wrong guess: 1 of 600 schedules failed, rightly. A key that was made while one node was away has two shares, and a restarted holder needs the other.
 
 ## What it cannot show
 
