@@ -28,6 +28,8 @@ type clusterNode struct {
 	settings *node.Settings
 	// A node that is down fails its calls. One that is silent never answers those that are not polls or fetches.
 	isDown, isSilent bool
+	// cannotDial fails the calls of this node, and none to it.
+	cannotDial bool
 	// A node with hangsAtFetch answers nothing from its first FetchRequest on.
 	hangsAtFetch, hasHung bool
 	keeperStatus          protocol.KeeperStatus
@@ -113,7 +115,11 @@ func (c *cluster) runFor(duration time.Duration) {
 	const interval = 100 * time.Millisecond
 	for end := c.now.Add(duration); ; c.now = c.now.Add(interval) {
 		for _, n := range slices.Repeat(c.nodes, 2) {
-			if !n.isDown && !n.runtime.RunUntilIdle(n, c.respond) {
+			respond := c.respond
+			if n.cannotDial {
+				respond = func(network.Collector, protocol.Message) protocol.Message { return nil }
+			}
+			if !n.isDown && !n.runtime.RunUntilIdle(n, respond) {
 				c.t.Fatalf("%s does not become idle", n.address)
 			}
 		}

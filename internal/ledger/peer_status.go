@@ -23,8 +23,9 @@ type PeerStatus struct {
 	LastContact, ReachableSince time.Time
 	// ClockOffset is a lower bound of how far the peer's wall clock is ahead of this node's, or if negative behind.
 	ClockOffset time.Duration
-	IsReachable bool
-	LastError   error
+	// IsCutOff is that of the latest answer. A node that cannot open connections still answers.
+	IsReachable, IsCutOff bool
+	LastError             error
 }
 
 func (p *peer) getStatus(now time.Time, timing Timing) PeerStatus {

@@ -47,7 +47,7 @@ func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer
 		if p.LastContact.IsZero() {
 			rank += 2
 		}
-		if uptime < p.avoidedUntil {
+		if uptime < p.avoidedUntil || p.IsCutOff {
 			rank++
 		}
 		if rank < bestRank && !slices.Contains(targets, p) {

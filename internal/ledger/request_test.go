@@ -51,6 +51,16 @@ func TestSilentNodeDelaysOnlyOneRequest(t *testing.T) {
 	}
 }
 
+func TestRequestAvoidsANodeThatCannotDial(t *testing.T) {
+	c := newCluster(t, 3)
+	cutOff := c.findNode("keeper-0/0")
+	cutOff.cannotDial, cutOff.isSilent = true, true
+	c.runFor(5 * time.Second)
+	if duration, err := c.requestFromKeeper(); err != nil || duration != 0 {
+		t.Errorf("request ended after %s with %v, expected success at once", duration, err)
+	}
+}
+
 func TestSilentNodeDoesNotHideARefusal(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(0)

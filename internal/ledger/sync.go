@@ -96,7 +96,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		if !wasReachable || p.ReachableSince.After(now) {
 			p.ReachableSince = now
 		}
-		p.Keeper, p.RequestSequence = response.Keeper, sequence
+		p.Keeper, p.RequestSequence, p.IsCutOff = response.Keeper, sequence, response.IsCutOff
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
@@ -142,10 +142,12 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		Cursor: protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
 		Time:   l.clock.Runtime.Now().UnixMilli(),
 	}
+	siblings := l.peersByCollector[l.env.Key.Public()]
+	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
 	if sibling := request.Sibling; sibling != nil {
 		refusal := l.checkSibling(*sibling)
 		response.RunID, response.IsSuperseded = l.runID, refusal != nil && refusal.Code == protocol.Conflict
-		for _, p := range l.peersByCollector[l.env.Key.Public()] {
+		for _, p := range siblings {
 			if request.HasChange && p.Slot == sibling.Slot {
 				p.isSyncRequested = true
 				l.env.Wake()

@@ -54,6 +54,8 @@ type SyncResponse struct {
 	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
 	// Time is the sender's wall clock in Unix milliseconds. The collectors' agreed time derives from it.
 	Time int64 `cbor:"time"`
+	// IsCutOff is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.
+	IsCutOff bool `cbor:"is_cut_off,omitempty"`
 	// RunID is the sender's NodeRun.ID, in an answer to a sibling. IsSuperseded tells the sibling that another run answers
 	// at the address of its slot.
 	RunID        uint64 `cbor:"run_id,omitempty"`

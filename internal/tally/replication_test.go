@@ -168,6 +168,16 @@ func TestNodeThatCannotDialRefusesRelays(t *testing.T) {
 	c.getRoundStatus(0, 0)
 }
 
+func TestCoordinatorThatCannotDialDelaysNoProposal(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x7f)
+	c.nodes[0].cannotDial = true
+	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
+	if len(c.proposals) != 1 {
+		t.Errorf("the keepers have %d proposals 1 s after the deadline, expected 1", len(c.proposals))
+	}
+}
+
 func TestReportSentToEveryNodeCountsOnce(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	confirmationCount := 0

@@ -153,7 +153,7 @@ type standby struct {
 	dueSince time.Time
 }
 
-// pollTakeover reports whether every earlier coordinator is unreachable, or has had its time since the task became due.
+// pollTakeover reports whether every earlier coordinator is unreachable or cut off, or has had its time since the task became due.
 func (s *standby) pollTakeover(t *Tally, isDue bool, alarm *node.Alarm, timing ledger.Timing) bool {
 	if !isDue {
 		s.dueSince = time.Time{}
@@ -166,7 +166,7 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, alarm *node.Alarm, timing l
 	delay := time.Duration(0)
 	for _, sibling := range t.listSiblings() {
 		// A sibling that this run has not polled yet may well be running.
-		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable || sibling.LastContact.IsZero() && sibling.LastError == nil) {
+		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable && !sibling.IsCutOff || sibling.LastContact.IsZero() && sibling.LastError == nil) {
 			delay += min(max(2*timing.SyncInterval, minTakeoverDelay), maxTakeoverDelay)
 		}
 	}
