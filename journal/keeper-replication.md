@@ -64,7 +64,7 @@ Exhaustive breadth-first searches of a model with one keeper and one round. Repl
 | Ballots and both consents; 1 proposal, 1 replacement | No release beside an abort | Holds, 13.5 million states |
 | Consents alone; 2 replacements | | Holds, 28.0 million states |
 | ... if a joiner takes over neither certificate nor consent, or a node that has not joined consents | | Release and abort |
-| Encrypted sums; 2 proposals, 1 replacement | One vote. No disk ever gives a second sum, nor do the present disks together after the vote. | Holds, 115,000 states |
+| Encrypted sums; 2 proposals, 2 replacements; each acknowledgment is sent as soon as it can be | One vote. No disk ever gives a second sum, nor do the present disks together after the vote. | Holds, 181,000 states |
 | ... if the first ballot is in the clear | | Two sums |
 | Encrypted sums; 1 proposal, 1 replacement and 1 loss | The vote stays reachable, with the sum on two nodes | Holds, 667,000 states |
 | ... if one node that can decrypt may sign | | The sum is lost with that node |

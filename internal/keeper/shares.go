@@ -46,14 +46,17 @@ func (r *replica) dropSealedShares() {
 func (k *Keeper) combineShares(r *replica, digest codec.Digest) {
 	var publicKey []byte
 	var sealed [][]byte
+	isNew := !k.findKey(r.times, digest).isStored()
 	for _, s := range r.listCurrentSiblings() {
 		if s.share != nil && codec.HashBytes(s.share.PublicKey) == digest {
 			publicKey, sealed = s.share.PublicKey, append(sealed, s.share.Sealed)
+		} else if isNew {
+			// The other sibling's worker may know only its own share.
+			return
 		}
 	}
-	isNew := !k.findKey(r.times, digest).isStored()
 	id, found := k.findReceiver(r.times, digest)
-	if !found || len(sealed) == 0 || isNew && len(sealed) < keyshare.NodeCount-1 {
+	if !found || len(sealed) == 0 {
 		return
 	}
 	r.dropSealedShares()

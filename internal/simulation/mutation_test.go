@@ -53,8 +53,8 @@ var mutations = []mutation{
 	{"ballot has the whole sum key", "equivocation", "", "one sum", "keyshare/holder.go", "h.known.encodeShare(slot), proposal", "h.known.encode(), proposal"},
 	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
 		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},
-	{"keeper joins through one peer", "equivocation", "", "one set", "keeper/join.go", "len(siblings) < keyshare.NodeCount-1 ||", "len(siblings) == 0 ||"},
-	{"keeper accepts a replaced sibling", "equivocation", "", "one set", "keeper/sibling.go", "return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]", "return true"},
+	{"keeper joins through one peer", "equivocation", "", "erasure", "keeper/shares.go", "holderCount == keyshare.NodeCount-1", "holderCount >= keyshare.NodeCount-2"},
+	{"keeper accepts a replaced sibling", "equivocation", "", "one sum", "keeper/sibling.go", "return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]", "return true"},
 	{"keeper holds a chain on one node", "minority", "late enrollment", "exact", "keeper/parts.go", "k.replicateParts(entry, answer)", ""},
 }
 
