@@ -49,7 +49,8 @@ A dishonest tally and keeper 0 can leave a ballot for another set on one node. W
 | **Encrypt the sum to a key with one piece per piece of the round key** | A node derives its two pieces from its share and the proposal, without the whole key. Any two ballots for one proposal give all three. |
 
 The worker encrypts, so a sum that is not chosen never reaches the main process. Every message between nodes carries the sender's pieces. A ballot with all three proves that it is chosen, so any member may copy it, and a joiner needs no other rule.
-The keeper votes only once two nodes have stored all three, which costs the first node a second write and no further round trip.
+The keeper votes only once two nodes have stored all three, which costs the first node a second write and no further round trip. Such a write takes 1.2 ms here.
+With 200 relays on a heavily loaded machine, the difference was within the noise: finalize took 116 to 321 ms before and 100 to 353 ms after, in 16 rounds each.
 
 ### Searches
 
