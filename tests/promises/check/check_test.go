@@ -286,6 +286,8 @@ var editedRecords = []struct {
 	{"outage reported", "", addHealthInOutage("collector_unreachable", "no_descriptor")},
 	{"outage not reported", "outage-reported", addHealthInOutage()},
 	{"one node reported as an outage", "false-alarm", editReplicated(addHealth(record.HealthPath, 0, "collector_unreachable"), newFault("keeper-1", record.Kill, 35, 90))},
+	{"description delayed by a node's failure", "", editReplicated(addHealth(record.HealthPath, 0, "no_descriptor"), newFault("keeper-1", record.Pause, 36, 90))},
+	{"description fails long after a node", "false-alarm", editReplicated(addHealth(record.HealthPath, 0, "no_descriptor"), newFault("keeper-1", record.Pause, 34, 90))},
 	{"problem without a fault", "false-alarm", addHealth(record.MetricsPath, 0, "no_descriptor")},
 	{"round lost while a collector has grown", "published", editReplicated(abortSecondRound, newFault("keeper-1-node-1", record.Unlisted, -99, 95), newFault("keeper-1-node-2", record.Unlisted, -99, 95))},
 	{"relay with a full disk excluded", "included", excludeAfterFault(newFault("relay-7", record.DiskFull, 3, 35))},

@@ -54,15 +54,22 @@ func (c *checker) checkOutageReported(health record.Health, from, to time.Time) 
 }
 
 // checkFalseAlarms checks that a node reports no collector as unreachable while each has a majority. As long as no
-// whole collector or collector's clock has ever failed, only relays can cause any problem but redundancy_lost.
+// whole collector or collector's clock has ever failed, only relays can cause a lasting problem but redundancy_lost.
 func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
 	if !c.partyFaults.isFaultFree(from, to, c.collectors...) {
 		return
 	}
 	hasEarlierFault := !c.partyFaults.isFaultFree(time.Time{}, to, c.collectors...) ||
 		slices.ContainsFunc(c.Setup.ListNodes(c.collectors...), func(node string) bool { return c.nodeFaults.hasFault(node, time.Time{}, to, record.WrongClock) })
+	possibleKinds := []string{"redundancy_lost", "too_few_relays", "round_overdue"}
+	// The tally truly reports a description that waits for a node that has just failed. Each of two calls can time out.
+	if slices.ContainsFunc(c.Setup.ListNodes(c.collectors...), func(node string) bool {
+		return c.nodeFaults.hasFaultStart(node, from.Add(-c.settle), to, append([]record.Action{record.DiskFull}, outageActions...)...)
+	}) {
+		possibleKinds = append(possibleKinds, "no_descriptor")
+	}
 	if slices.ContainsFunc(health.Problems, func(kind string) bool {
-		return kind == "collector_unreachable" || (!hasEarlierFault && !slices.Contains([]string{"redundancy_lost", "too_few_relays", "round_overdue"}, kind))
+		return kind == "collector_unreachable" || (!hasEarlierFault && !slices.Contains(possibleKinds, kind))
 	}) {
 		c.addHealthViolation("false-alarm", health, "every collector has had a majority")
 	}
