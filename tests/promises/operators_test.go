@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	replace, replaceElsewhere record.Action = "replace", "replace_elsewhere"
 	// replacePaused is replaceElsewhere of a node that is only paused, and resumes once its replacement runs.
 	replacePaused record.Action = "replace_paused"
+	// replaceAfterTypo is replaceElsewhere just after the same command with a wrong address, beside the other sibling.
+	replaceAfterTypo record.Action = "replace_after_typo"
 	// restore runs `kalcount restore` on the archive of the node's last saveBackup.
 	restore record.Action = "restore"
 )
@@ -57,8 +61,12 @@ var operatorCommands = map[record.Action]func(*harness.Node) error{
 // waitForHealthyStatus polls without backoff, so that the next fault follows the first such status at once.
 func waitForHealthyStatus(node *harness.Node) (err error) {
 	for deadline := time.Now().Add(statusTimeout); time.Now().Before(deadline); time.Sleep(statusInterval) {
-		if _, err = node.RunCommand("status"); err == nil {
-			break
+		var output string
+		output, err = node.RunCommand("status")
+		// The tally also shows the keepers' lost nodes.
+		keeperProblemCount := strings.Count(output, "\nProblem (redundancy_lost): keeper-")
+		if err == nil || (node.Role == "tally" && keeperProblemCount > 0 && keeperProblemCount == strings.Count(output, "\nProblem (")) {
+			return nil
 		}
 	}
 	return err
@@ -115,6 +123,13 @@ func (r *run) applyOperatorAction(node *harness.Node, entry *record.Fault) (undo
 		return startAfter(func() error { return node.Replace("") }), node.Wipe()
 	case replaceElsewhere:
 		return replaceAtNewAddress, node.Wipe()
+	case replaceAfterTypo:
+		index := slices.Index(node.Siblings, node)
+		return func() error {
+			_, err := node.Siblings[(index+2)%len(node.Siblings)].RunCommand("node", "replace",
+				"--index", strconv.Itoa(index), "--dir", node.Directory+"-typo", "--address", r.network.AllocateAddress())
+			return errors.Join(err, replaceAtNewAddress())
+		}, node.Wipe()
 	case restore:
 		return startAfter(func() error { return node.RestoreBackup(node) }), node.Wipe()
 	case replacePaused:

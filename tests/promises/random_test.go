@@ -12,8 +12,9 @@ import (
 // generator draws the faults of one random scenario.
 type generator struct {
 	scenario
-	random    *rand.Rand
-	faultRate float64
+	random        *rand.Rand
+	faultRate     float64
+	replacesNodes bool
 }
 
 // generateScenario draws faults for every node. The seed also selects the network and the rarer faults:
@@ -24,9 +25,10 @@ type generator struct {
 //	seed mod 5 = 4  corrupt links
 //	seed mod 7 > 4  wrong clocks at the relays and at one collector's node
 //	seed mod 11 > 7  daemons that use `kalcount send --continuous`
+//	seed mod 12 = 3  nodes that are replaced, and so no faults of links
 //	seed mod 13 > 9  full disks
 func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
-	g := generator{scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount, isSuspended: seed%4 == 2}, rand.New(rand.NewPCG(seed, 0)), faultRate}
+	g := generator{scenario: scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount, isSuspended: seed%4 == 2}, random: rand.New(rand.NewPCG(seed, 0)), faultRate: faultRate}
 	setup := record.Setup{KeeperCount: keeperCount}
 	if seed%2 == 1 {
 		g.tallyNodeCount, g.keeperNodeCount, setup.TallyNodeCount, setup.KeeperNodeCount = replicaCount, replicaCount, replicaCount, replicaCount
@@ -38,6 +40,9 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 		diskLoss = append(diskLoss, corruptSome, corruptSome)
 	case 4:
 		recoverable = append(recoverable, linkCorruptions...)
+	}
+	if g.replacesNodes = seed%12 == 3; g.replacesNodes {
+		recoverable = []record.Action{record.Kill, record.Stop, record.Pause}
 	}
 	if seed%11 > 7 {
 		g.forwarding = throughPipe
@@ -80,6 +85,10 @@ func (g *generator) addCollectorFaults(setup record.Setup, areNodesIndependent b
 		for _, node := range nodes {
 			g.faults = append(g.faults, fault{-1, node, saveSnapshot, 0})
 		}
+		if g.replacesNodes {
+			g.addFaults(nodes, 8, 12, settleSeconds+1, slices.Concat(recoverable, diskLoss, []record.Action{replace, replace, replace, loseState, loseRoundKeys}))
+			continue
+		}
 		if len(nodes) > 1 && !areNodesIndependent {
 			g.addFaults(nodes, 8, 12, settleSeconds+1, slices.Concat(recoverable, diskLoss))
 			continue
@@ -108,6 +117,10 @@ func (g *generator) addFaults(nodes []string, meanGap, maxDuration, minGap float
 			return
 		}
 		planned := fault{offset, nodes[g.random.IntN(len(nodes))], actions[g.random.IntN(len(actions))], g.random.Float64() * maxDuration}
+		// Only node 0 moves, so that a relay without a disk finds two current addresses in its network file.
+		if planned.action == replace && slices.Contains(collectorNames, planned.node) {
+			planned.action = replaceElsewhere
+		}
 		g.faults = append(g.faults, planned)
 		offset += planned.duration + minGap
 	}

@@ -119,7 +119,7 @@ func (s scenario) hasClockFault() bool {
 
 // changesAddresses reports whether a collector signs a list of its addresses, which would bypass the links' proxies.
 func (s scenario) changesAddresses() bool {
-	return s.hasAction(record.Unlisted, replace, replaceElsewhere, replacePaused, restore)
+	return s.hasAction(record.Unlisted, replace, replaceElsewhere, replacePaused, replaceAfterTypo, restore)
 }
 
 func (s scenario) hasAction(actions ...record.Action) bool {
