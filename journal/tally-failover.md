@@ -38,3 +38,30 @@ In one run at that size, a paused node raised the 99th percentile from 0.37 to 3
 
 The simulation then excluded a relay that left a node after a slow answer. Its next address was a replaced one from the network file, and it waited 10 s there, because the delay grew with the other node's round trip.
 The search now tries all members first, and its delay grows only with the number of unanswered probes.
+
+## A node of every collector
+
+On separate machines the 99th percentile of confirmation grew by 4.7 to 7.3 s when one node of each collector failed in the reports. The keepers were suspected, but their processors were 80% idle.
+The relays' dials showed that they left the silent node after 2.3 s, as designed. All 2,200 then went to the same node, whose 2 cores needed 3 s for a handshake, two enrollments and a report from each.
+
+| Change | Why |
+|---|---|
+| Shards: two per node at the target size | The two survivors share the failed node's relays. Choosing per relay instead would give a shard two proposers. |
+| Deferral: a counting round repeats its enrollment only after half a grace period | The node needs it a round later, and it doubled the enrollments ahead of the reports. |
+| Queue: the announced time counts from the request, not from its probe | It was added to the 0.6 s that the relay had already waited. |
+| Minimum: the probe timeout has the shortest round trip, not the latest | A probe in an earlier burst took 0.3 s, and added 1.3 s to the timeout. |
+
+The variants ran side by side, each with 6,500 relays on 4 machines of 8 cores and 21 collector machines of 2 cores, whose speeds differ. One node of each collector was paused 0.5 s after a round's end. A cell is the 99th percentile in seconds.
+
+| Variant | No fault | A fault in every second round | In every round |
+|---|---|---|---|
+| None | 1.07 to 1.26 | 5.81, 6.34, 6.08 | |
+| Minimum | 1.45 to 1.61 | 6.13, 6.69, 6.79 | |
+| Minimum, queue, deferral | 1.29 to 1.45 | 5.04, 5.87, 4.80 | |
+| Shards, deferral | 1.53 | | 4.65, 4.12, 3.65, 3.96, 3.54 |
+| Shards, deferral, queue | 1.57 | | 3.51, 3.73, 4.45, 3.43, 3.74 |
+| All four (chosen) | 1.37 to 1.60 | 4.12, 4.15, 4.03 | 3.39, 3.53, 3.47, 3.52, 3.52 |
+
+The growth is now 1.9 to 2.8 s. The minimum gains nothing unless a burst has just inflated the round trip, as before the 4.65 and the 4.45. Faults in every round cost less, because many relays still have a connection to their second node.
+A tally node's CPU time and upload did not change measurably with six shards. The simulation's rosters are too small for them, so it ran 1,200 schedules with six shards forced: no wrong total or lost round, and one restart that
+exceeded its limit of 400 calls per second while it rejoined the registers of six rounds.

@@ -37,7 +37,7 @@ node that is 40 reports per group, and replication adds 11% to the node's inboun
 200 to 400% (computed). One run of each on four saturated cores did not show that: with 2,000 relays a node sent 9.24 kB per relay with the interval and 9.30 kB without, because
 the load made the groups large by itself. Idle machines have not been measured.
 
-`ShardCount` is one shard per node up to 8,000 relays per node, and at most four beyond. More shards spread a failed node's relays over more replicas, and shrink the groups.
+`ShardCount` is one shard per node and 1,000 of its relays, up to four and less than the number of nodes. It was one per 4,000, which sent all relays of a [failed node](tally-failover.md#a-node-of-every-collector) to one other at the target size. More shards spread a failed node's relays over more replicas, and shrink the groups.
 
 ## One rule for new, restarted, old and empty disks
 

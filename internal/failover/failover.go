@@ -39,14 +39,15 @@ type Selector struct {
 	probes map[string]time.Time
 	// answeredAt is the time of the latest answer of any kind from the node in use.
 	answeredAt, heartbeatAt time.Time
-	roundTrip               time.Duration
+	// roundTrip is the shortest time in which the node in use has answered a probe. One in a burst takes far longer.
+	roundTrip time.Duration
 	// The search begins at the address with index searchStart. It probes the next once searchDelay has passed since searchedAt.
 	searchStart, attemptCount int
 	searchedAt, failedAt      time.Time
 	searchDelay               time.Duration
 }
 
-// computeProbeTimeout grows with the latest round trip, so that a tally whose nodes are all slow is not searched.
+// computeProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
 // It includes queueTime, because on a suspended connection a probe waits in the node's queue of uploads.
 func (s *Selector) computeProbeTimeout() time.Duration {
 	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime
@@ -57,7 +58,12 @@ func (s *Selector) computeProbeTimeout() time.Duration {
 func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) []string {
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
-	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, s.computeProbeTimeout())) {
+	timeout := s.computeProbeTimeout()
+	if !waitingSince.IsZero() {
+		// The queue has been draining since the request that the probe follows.
+		timeout -= min(max(probedAt.Sub(waitingSince), 0), s.queueTime)
+	}
+	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
 		s.Leave(errSilent)
 		// The relays' timeouts are already spread, as their requests were.
 		if s.LastError == nil {
@@ -123,7 +129,9 @@ func (s *Selector) EndProbe(address string, err error, isWaiting bool) {
 		s.delaySearch(err)
 	case err != nil && s.Address == address:
 		s.Leave(err)
-	case err == nil && (s.Address == "" || s.Address == address || isBetter):
+	case err == nil && s.Address == address:
+		s.answeredAt, s.roundTrip = now, min(s.roundTrip, roundTrip)
+	case err == nil && (s.Address == "" || isBetter):
 		s.Address, s.answeredAt, s.roundTrip, s.LastError = address, now, roundTrip, nil
 	}
 }

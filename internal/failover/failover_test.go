@@ -35,3 +35,21 @@ func TestSearchTriesMembersBeforeReplacedAddresses(t *testing.T) {
 		t.Errorf("the search probed %q within 3 s, expected %q", probed, expected)
 	}
 }
+
+func TestOneSlowAnswerDoesNotLengthenTheProbeTimeout(t *testing.T) {
+	peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
+	selector := failover.Selector{Env: env}
+	selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+	address := selector.ListAddresses()[0]
+	for _, roundTrip := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
+		selector.BeginProbe(address)
+		runtime.SetTime(runtime.Now().Add(roundTrip))
+		selector.EndProbe(address, nil, false)
+	}
+	selector.BeginProbe(address)
+	runtime.SetTime(runtime.Now().Add(1100 * time.Millisecond))
+	if selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, false); selector.Address != "" {
+		t.Errorf("the selector still uses %s after a probe has been unanswered for 1.1 s", selector.Address)
+	}
+}

@@ -73,6 +73,16 @@ func TestRelayLeavesASilentNodeWithoutAFurtherDelay(t *testing.T) {
 	f.requireConfirmation(61.7, shard, 0, 1, 0)
 }
 
+func TestProbeTimeoutCountsTheQueueFromTheRequest(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.advanceTo(5)
+	f.tally.news.Admission = &protocol.Admission{Enrollment: 600 * time.Millisecond}
+	f.tally.announce()
+	f.advanceTo(59.9)
+	shard[0].isSilent = true
+	f.requireConfirmation(61.7, shard, 0, 1, 0)
+}
+
 func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
 	f, shard := newClusterFixture(t, 3)
 	f.advanceTo(5)
@@ -85,4 +95,19 @@ func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
 	if count := countRequests[protocol.TimeRequest](shard[0]); count != 2 {
 		t.Errorf("the relay read the time %d times, expected 2", count)
 	}
+}
+
+func TestRepeatedEnrollmentYieldsToThePreviousRoundsReport(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.announceRounds()
+	f.advanceTo(59.9)
+	shard[0].isSilent = true
+	grace := f.rounds[0].Measurement.Schedule.ReportGrace.Seconds()
+	for expectedCount, second := range []float64{60, 60 + grace/2 - 0.2, 60 + grace/2 + 0.2} {
+		f.advanceTo(second)
+		if count := countRequests[protocol.EnrollRequest](shard[1]); count != expectedCount {
+			t.Errorf("the second node has %d enrollments at second %g, expected %d", count, second, expectedCount)
+		}
+	}
+	f.requireCounts(60, 60)
 }

@@ -54,6 +54,12 @@ func (round *roundState) computeRequestTimeout() time.Duration {
 	return max(round.Measurement.Schedule.ReportGrace, minRequestTimeout)
 }
 
+// pollRepetitionTime reports whether a counting round may repeat its enrollment, which a node needs only for the report.
+// It yields to the previous round's reports for half a grace period. See journal/tally-failover.md.
+func (round *roundState) pollRepetitionTime(alarm *node.Alarm) bool {
+	return alarm.Now.Before(round.ID.Time()) || alarm.PollDeadline(round.ID.Time().Add(round.Measurement.Schedule.ReportGrace/2+round.enrollDelay))
+}
+
 // selectRequest returns what the round needs of the tally next.
 func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind {
 	switch phase := round.Phase; {
@@ -62,7 +68,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 	case round.enrollment == nil:
 	case phase.isCounting() && round.timeRequestCount > 0 && round.pollClockReadingTime(alarm):
 		return timeRequest
-	case phase.awaitsKeepers() || round.submission.needsEnrollment && !phase.isGivenUp():
+	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
 		return enrollRequest
 	case phase == sealed:
 		return reportRequest

@@ -11,10 +11,10 @@ import (
 	"github.com/kalvane/kalcount/internal/register"
 )
 
-// A shard's replicas divide the load of its first node if that fails, so a node with more than relaysPerShard relays gets
-// several shards with different replicas. More than maxShardsPerNode would only make the group commits smaller.
+// A shard's replicas divide the load of its first node if that fails, so a node gets a shard per relaysPerShard relays,
+// each with different replicas. More than maxShardsPerNode would only make the group commits smaller.
 const (
-	relaysPerShard   = 4000
+	relaysPerShard   = 1000
 	maxShardsPerNode = 4
 )
 
