@@ -10,7 +10,8 @@ var networkFaults = []fault{
 	{"partition of many hosts", (*simulator).splitNetwork},
 	{"degraded network", (*simulator).degradeNetwork},
 	{"wipe of a tally node whose informed peer is away", (*simulator).hideTallyWrites},
-	{"predecessor and successor of a tally node with one peer each", (*simulator).splitTallySlot},
+	{"predecessor and successor of a tally node with one peer each", func(s *simulator) bool { return s.splitTallySlot(false) }},
+	{"two runs of a tally node at one address with one peer each", func(s *simulator) bool { return s.splitTallySlot(true) }},
 	{"duplicated tally", (*simulator).planDuplicateTally},
 }
 

@@ -131,10 +131,13 @@ func (s *simulator) hideTallyWrites() bool {
 
 // splitTallySlot replaces a node of the tally that keeps running without learning of it. Across the next report deadline,
 // it and its successor each reach another part of the tally. An absent relay keeps the tally from proposing earlier.
-func (s *simulator) splitTallySlot() bool {
+//
+// If keepsAddress is set, the successor gets the same address, which returns to the predecessor meanwhile. That needs a
+// tally without other faults: a run that has not voted before would be a node with an old disk while a peer is away.
+func (s *simulator) splitTallySlot(keepsAddress bool) bool {
 	tally := s.collectors[0]
 	delay := s.computeNextExpiry() - s.schedule.PublishTimeout - s.drawDuration(0, 2*time.Second) - s.now
-	if tally.replicatedAt > -never || tally.membershipVersion > 0 || delay < rejoinTime || s.now+delay > s.faultHorizon {
+	if tally.replicatedAt > -never || tally.membershipVersion > 0 || delay < rejoinTime || s.now+delay > s.faultHorizon || keepsAddress && len(s.listNodeIntervals(tally)) > 0 {
 		return false
 	}
 	order, splitAt, duration := s.random.Perm(len(tally.nodes)), s.now+delay, delay+s.schedule.ReportGrace
@@ -144,12 +147,18 @@ func (s *simulator) splitTallySlot() bool {
 		if tally.membershipVersion > 0 || tally.nodes[predecessor.slot] != predecessor {
 			return
 		}
+		run, isFaultFree := predecessor.process, !s.listNodeIntervals(tally).overlaps(anyEffect, -never, s.now)
 		predecessor.isolate(rejoinTime)
-		if s.drawChance(0.5) {
+		if !keepsAddress {
 			predecessor.addSuccessor()
-		} else {
-			predecessor.addSuccessorAtSameAddress(false, s.drawDuration(0, 3*time.Second))
+			return
 		}
+		predecessor.addSuccessorAtSameAddress(false, s.drawDuration(0, 3*time.Second))
+		s.runFaultStep(rejoinTime, func() {
+			if isFaultFree && predecessor.process == run {
+				predecessor.holdAddress(s.schedule.ReportGrace, unavailable)
+			}
+		})
 	})
 	s.addPartition(duration, func(caller, callee *host, _ bool) bool {
 		isSplitOff := func(h *host) bool { return h == predecessor || h == itsPeer }

@@ -10,6 +10,7 @@ var tallyFaults = []fault{
 	{"second run of a tally node at its address", func(s *simulator) bool { return s.injectTallyFault((*host).replaceAtSameAddress) }},
 	{"second run of a tally node without an address", func(s *simulator) bool { return s.injectTallyFault((*host).startUnlistedCopy) }},
 	{"competing proposers", (*simulator).planCompetingProposers},
+	{"tally node that misses the reports, and next node that loses them", (*simulator).planForgottenReports},
 }
 
 func (s *simulator) injectTallyFault(inject func(*host)) bool {
@@ -38,13 +39,13 @@ func (h *host) addSuccessorAtSameAddress(isCopy bool, downtime time.Duration) *h
 	} else {
 		successor.replaceDisk(diskImage{}, successor.getWipeEffect())
 	}
-	h.holdAddress(drawElement(s, []time.Duration{0, downtime}))
+	h.holdAddress(drawElement(s, []time.Duration{0, downtime}), unavailable)
 	return successor
 }
 
 // holdAddress routes the calls to the address of h, which has been replaced, to it for the given duration. Of the hosts
 // with one address, the last in the collector's list gets the calls.
-func (h *host) holdAddress(duration time.Duration) {
+func (h *host) holdAddress(duration time.Duration, effect effect) {
 	s, c := h.simulator, h.collector
 	route := func(holder *host) {
 		s.writeLog(holder.name, "gets the calls to %s", holder.address)
@@ -52,7 +53,7 @@ func (h *host) holdAddress(duration time.Duration) {
 	}
 	route(h)
 	s.runFaultStep(duration, func() { route(c.nodes[h.slot]) })
-	c.nodes[h.slot].addInterval(stateLost, s.now, s.now+duration)
+	c.nodes[h.slot].addInterval(effect, s.now, s.now+duration)
 }
 
 // replaceAtSameAddress leaves h running, paused or partitioned. The address may return to it for a while.
@@ -62,7 +63,7 @@ func (h *host) replaceAtSameAddress() {
 	drawElement(s, []func(time.Duration){h.pause, h.isolate, func(time.Duration) {}})(s.drawOutage())
 	if s.drawChance(0.3) {
 		delay := successor.downUntil - s.now + s.drawDuration(0, 3*time.Second)
-		s.runFaultStep(delay, func() { h.holdAddress(s.drawDuration(0, 3*time.Second)) })
+		s.runFaultStep(delay, func() { h.holdAddress(s.drawDuration(0, 3*time.Second), stateReverted) })
 	}
 }
 
@@ -79,20 +80,44 @@ func (h *host) startUnlistedCopy() {
 // reports of its shards at once. Its messages to and from its siblings are often retransmitted.
 func (s *simulator) planCompetingProposers() bool {
 	const leadTime = 3 * time.Second
+	return s.planTallyFaultBeforeEnd(leadTime, func(h *host) {
+		diverted := slices.DeleteFunc(slices.Clone(s.relays), func(*relayIdentity) bool { return s.drawChance(0.5) })
+		duration, delayProbability := leadTime+s.drawDuration(0, 2*time.Second), drawElement(s, []float64{0, 0.3, 0.5})
+		s.addPartition(duration, func(caller, callee *host, _ bool) bool {
+			isBetweenSiblings := caller.collector == callee.collector && (caller == h || callee == h)
+			return callee == h && slices.Contains(diverted, caller.identity) || isBetweenSiblings && s.drawChance(delayProbability)
+		})
+		h.addInterval(unavailable, s.now, s.now+duration)
+	})
+}
+
+// planForgottenReports crashes one node for the next round's reports. Once that must have rejoined, another restarts with an
+// empty disk or with the one that it had before those reports.
+func (s *simulator) planForgottenReports() bool {
+	return s.planTallyFaultBeforeEnd(2*maxClockSkew, func(first *host) {
+		first.stop(s.drawDuration(time.Second/2, time.Second), false)
+		second := drawElement(s, slices.DeleteFunc(slices.Clone(first.collector.nodes), func(h *host) bool { return h == first }))
+		image, effect := second.disk.image, stateReverted
+		if s.drawChance(0.5) {
+			image, effect = diskImage{}, stateLost
+		}
+		if delay := first.downUntil + rejoinTime + 2*time.Millisecond - s.now; s.now+delay < s.faultHorizon {
+			s.runFaultStep(delay, func() {
+				if s.selectMinority(second) == second {
+					second.stop(0, false)
+					second.replaceDisk(image, effect)
+				}
+			})
+		}
+	})
+}
+
+// planTallyFaultBeforeEnd calls injectTallyFault leadTime before the end of a round.
+func (s *simulator) planTallyFaultBeforeEnd(leadTime time.Duration, inject func(*host)) bool {
 	delay := floorTime(s.now+leadTime, s.schedule.RoundDuration) + s.schedule.RoundDuration - leadTime - s.now
 	if s.collectors[0].replicatedAt > -never || s.now+delay > s.faultHorizon {
 		return false
 	}
-	s.runFaultStep(delay, func() {
-		s.injectTallyFault(func(h *host) {
-			diverted := slices.DeleteFunc(slices.Clone(s.relays), func(*relayIdentity) bool { return s.drawChance(0.5) })
-			duration, delayProbability := leadTime+s.drawDuration(0, 2*time.Second), drawElement(s, []float64{0, 0.3, 0.5})
-			s.addPartition(duration, func(caller, callee *host, _ bool) bool {
-				isBetweenSiblings := caller.collector == callee.collector && (caller == h || callee == h)
-				return callee == h && slices.Contains(diverted, caller.identity) || isBetweenSiblings && s.drawChance(delayProbability)
-			})
-			h.addInterval(unavailable, s.now, s.now+duration)
-		})
-	})
+	s.runFaultStep(delay, func() { s.injectTallyFault(inject) })
 	return true
 }
