@@ -99,7 +99,7 @@ In seed 617,034 a source waited out a backward step in a round that had no descr
 
 ## The rarest violations
 
-A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and aed28f8. Every cause below is fixed, and each in the product has a unit test. None is open.
+A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and aed28f8. None is open: all but the last two rows are fixed in the product, each with a unit test.
 
 | Seeds | Violation | Cause | Rule that replaces it |
 |---|---|---|---|
@@ -114,7 +114,10 @@ A seed repeats only at its commit: that of its row above, and for seeds from 1,0
 | 611,845 | A relay is excluded three rounds after its faults | It awaited the enrollment of a round that a successor had taken over. That withheld a source's bye, for which the daemon's next ID waited. | The relay drops such a round at its first tick. |
 | 1,004,607 | A healthy relay is excluded | It ignored a descriptor from a node that it had just left, and got no other answer before the start. | Any status can deliver a later descriptor. |
 | 612,497 | A conflict after a clean reboot | The relay dropped a stored round that a successor had taken over, with its chain. | A stored round verifies under any prefix of the network file. |
-| 417,767, 1,016,954, 1,019,869, 1,057,593, 1,068,518 | An excluded relay, and three wrong totals | Clock steps across restarts, and a batch that was acknowledged before its descriptor had arrived. | [One bound on the clock error](clock-error.md). |
+| 417,767, 1,068,518 | A healthy relay is excluded | `step_ms` carried no time. An ended source that waited for its bye kept its cursor 3 hours ahead. | [One bound on the clock error](clock-error.md). |
+| 1,016,954 | A wrong total | A batch was acknowledged as uncounted while the tally, which had the descriptor, was unreachable. | The batch stays with its source meanwhile. |
+| 1,019,869 | A wrong total | A clock was corrected during a reboot, and the relay had not read the time since it went wrong. | The relay reads the time before a clean stop. If the tally is unreachable too, the next row applies. |
+| 1,057,593 | A wrong total, **not fixed** | A source of v0.1.0 was 3 hours behind, the disk was wiped, and the clock was corrected in the downtime. No evidence remains. | [Such steps](clock-error.md#steps-that-nobody-sees) are no longer generated. |
 | 615,500, 735,603, 1,025,180, 1,038,951 | A healthy relay is excluded | The check was wrong: gaps of 2.93 to 3.00 s plus a skew of up to 0.1 s exceed an allowance of 3 s. | The check adds the hosts' actual skew and the hello's latency. Narrowed to restarts, it had failed 2 of 1,500. |
 
 Each cause was then asked for others of its kind, with a fault of its own where the schedules had none:
