@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -30,6 +31,8 @@ type clusterNode struct {
 	isDown, isSilent bool
 	// cannotDial fails the calls of this node, and none to it.
 	cannotDial bool
+	// routes maps an address that this node dials to the one that its calls reach instead.
+	routes map[string]string
 	// A node with hangsAtFetch answers nothing from its first FetchRequest on.
 	hangsAtFetch, hasHung bool
 	keeperStatus          protocol.KeeperStatus
@@ -115,9 +118,11 @@ func (c *cluster) runFor(duration time.Duration) {
 	const interval = 100 * time.Millisecond
 	for end := c.now.Add(duration); ; c.now = c.now.Add(interval) {
 		for _, n := range slices.Repeat(c.nodes, 2) {
-			respond := c.respond
-			if n.cannotDial {
-				respond = func(network.Collector, protocol.Message) protocol.Message { return nil }
+			respond := func(peer network.Collector, request protocol.Message) protocol.Message {
+				if n.cannotDial {
+					return nil
+				}
+				return c.respond(peer.At(cmp.Or(n.routes[peer.Address], peer.Address)), request)
 			}
 			if !n.isDown && !n.runtime.RunUntilIdle(n, respond) {
 				c.t.Fatalf("%s does not become idle", n.address)

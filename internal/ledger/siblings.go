@@ -33,8 +33,8 @@ func (h *slotHolder) recordAnswer(claims []*claim, response *protocol.SyncRespon
 	for _, earlier := range claims {
 		earlier.isRefuted = true
 	}
-	h.claims = slices.DeleteFunc(h.claims, func(c *claim) bool { return c.runID == response.RunID })
-	isNew, h.runID, h.hasRefutedOwnRun = h.runID != response.RunID, response.RunID, response.IsSuperseded
+	h.claims = slices.DeleteFunc(h.claims, func(c *claim) bool { return c.runID == response.Run.ID })
+	isNew, h.runID, h.hasRefutedOwnRun = h.runID != response.Run.ID, response.Run.ID, response.IsSuperseded
 	return isNew
 }
 

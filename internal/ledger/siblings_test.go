@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,5 +53,24 @@ func TestRestartedSiblingIsAcceptedWithoutWaitingForAPoll(t *testing.T) {
 	c.runFor(0)
 	if refusal := c.findNode("keeper-1/0").CheckSibling(restarted.GetRun()); refusal != nil || restarted.IsSuperseded() {
 		t.Errorf("the restarted node is refused with %v, or superseded", refusal)
+	}
+}
+
+// A wrong name server or firewall rule leads both siblings' addresses to one node, on one machine only.
+func TestMisroutedPollsSupersedeNoSibling(t *testing.T) {
+	for _, destination := range []string{"tally/1", "tally/2"} {
+		c := newCluster(t, 3)
+		c.runFor(time.Second)
+		misrouted := c.findNode("tally/1")
+		misrouted.routes = map[string]string{"tally/0": destination, "tally/2": destination}
+		c.runFor(5 * time.Second)
+		for _, address := range []string{"tally/0", "tally/2"} {
+			if healthy := c.findNode(address); healthy.IsSuperseded() || misrouted.CheckSibling(healthy.GetRun()) != nil {
+				t.Errorf("with polls that reach %s, %s is superseded or refused", destination, address)
+			}
+		}
+		if problems := strings.Join(slices.Concat(misrouted.listProblems(node.RedundancyLost), misrouted.listProblems(node.CollectorUnreachable)), ""); !strings.Contains(problems, "has node_index") {
+			t.Errorf("with polls that reach %s, the problems are %q, expected the responder's node_index", destination, problems)
+		}
 	}
 }

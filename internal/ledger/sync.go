@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -61,6 +62,10 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
+		// The answer of another slot would refute the run that holds this one, and stop it.
+		if err == nil && request.Sibling != nil && response.Run.Slot != p.Slot {
+			err = fmt.Errorf("the node at that address has node_index %d", response.Run.Slot)
+		}
 		wasReachable := p.isReachable(l.env.Now(), timing)
 		if err != nil && p.sync.LastError == nil {
 			l.env.Logger.Warn("collector is unreachable", "collector", p.Name, "address", p.Address, "error", err)
@@ -146,7 +151,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
 	if sibling := request.Sibling; sibling != nil {
 		refusal := l.checkSibling(*sibling)
-		response.RunID, response.IsSuperseded = l.runID, refusal != nil && refusal.Code == protocol.Conflict
+		response.Run, response.IsSuperseded = l.GetRun(), refusal != nil && refusal.Code == protocol.Conflict
 		for _, p := range siblings {
 			if request.HasChange && p.Slot == sibling.Slot {
 				p.isSyncRequested = true

@@ -56,10 +56,10 @@ type SyncResponse struct {
 	Time int64 `cbor:"time"`
 	// IsCutOff is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.
 	IsCutOff bool `cbor:"is_cut_off,omitempty"`
-	// RunID is the sender's NodeRun.ID, in an answer to a sibling. IsSuperseded tells the sibling that another run answers
-	// at the address of its slot.
-	RunID        uint64 `cbor:"run_id,omitempty"`
-	IsSuperseded bool   `cbor:"superseded,omitempty"`
+	// Run is the sender, in an answer to a sibling. IsSuperseded tells the sibling that another run answers at the address
+	// of its slot.
+	Run          NodeRun `cbor:"run,omitzero"`
+	IsSuperseded bool    `cbor:"superseded,omitempty"`
 }
 
 // KeeperStatus lists the digests of the files that a keeper approves and of the public round keys that it holds.

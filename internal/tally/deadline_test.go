@@ -32,8 +32,13 @@ func TestRunThatDoesNotHoldItsSlotCannotCloseShards(t *testing.T) {
 		request := &protocol.ShardRequest{Round: roundID, Descriptor: c.round.Digest, Shard: shard, Closes: true, Sender: sender}
 		c.nodes[0].tally.Handle(c.GetTallyKey().Public(), request, func(message protocol.Message) { answer = message })
 		c.advanceBy(time.Second)
-		if _, isRefusal := answer.(*protocol.Refusal); !isRefusal {
-			t.Fatalf("shard %d: answer is %+v, expected a refusal", shard, answer)
+		// The first request causes the poll that refutes the sender's claim.
+		expected := protocol.Conflict
+		if shard == 0 {
+			expected = protocol.Unavailable
+		}
+		if refusal, isRefusal := answer.(*protocol.Refusal); !isRefusal || refusal.Code != expected {
+			t.Fatalf("shard %d: answer is %+v, expected the refusal %s", shard, answer, expected)
 		}
 	}
 	c.sendReports(0xff)
