@@ -29,6 +29,7 @@ The path's length does not depend on the order of its parts. An offset that the 
 | A tick ahead of the wall clock | The round's `SourceLead`, which adds to the error: the tick's distance from the last moment at which the source had no backlog |
 
 A correction from a day ahead would cost every round until that time, and rightly so while a source may wait there. It is moved back to the present once the required sources deliver current ticks.
+The first version gave two wrong totals in 7,000 schedules of clock faults: it moved a correction back after a hello, before the backlog was read, and it spared the round of a source's open tick.
 
 The relay reads the collectors' time before it seals, and before a clean stop. Without the second reading, a revert of 4 s and a reboot across the round's end gave a wrong total in the simulation.
 
@@ -64,6 +65,7 @@ It is not adopted, because v0.1.0 promises that such a relay counts, and restart
 
 The simulation leaves out exactly these schedules: a relay's clock that is wrong does not step again until it has a witness. A witness is a relay that has seen the step or read the collectors' time, and has kept its disk since;
 a running daemon with the current client; or, for an offset beyond 120 s, any running daemon, unless the clock is behind and the relay has lost the preceding ID with its state. A daemon that will never reach the socket is none. A correction waits for a witness or for the relay to run, and a new error or a revert is omitted.
+While such an error can affect a source of v0.1.0, its relay's disk is not wiped or restored.
 
 ## Size
 

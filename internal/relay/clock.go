@@ -126,14 +126,17 @@ func (r *Relay) applyTimeReading(round *roundState, milliseconds int64, sentAt t
 
 func limitOffset(offset time.Duration) time.Duration { return min(max(offset, -maxOffset), maxOffset) }
 
-// moveOffset applies a change that has happened by now. Its correction reaches as far as the earlier ones, one of which
-// may have been the real correction of an offset that the relay did not know yet.
+// moveOffset applies a change that has happened by now. An earlier correction that is still ahead may be a part of the same
+// step, or the real correction of an offset that the relay learns only now, so the new one extends it.
 func (r *Relay) moveOffset(now time.Time, change time.Duration) {
 	c, previous := &r.clock, r.clock.Offset
 	c.Offset = limitOffset(previous + limitOffset(change))
-	through := max(c.computeLatestTime(now), now.Add(previous-c.Offset).UnixMilli())
+	latest := c.computeLatestTime(now)
+	through := max(latest, now.Add(previous-c.Offset).UnixMilli())
 	for _, earlier := range c.Corrections {
-		through = max(through, earlier.Through)
+		if earlier.Through > latest {
+			through = max(through, earlier.Through+max(previous-c.Offset, 0).Milliseconds())
+		}
 	}
 	remaining := min(max(c.Offset, min(previous, 0)), max(previous, 0))
 	r.addCorrection(correction{Through: through, Size: (previous - remaining).Abs()})

@@ -172,6 +172,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 	}
 	r.recordReportedSteps(hello, now)
 	r.skipTicks(source, hello.Acknowledged)
+	source.hasDelivered = false
 	s.reply(r.buildWelcome(source, now))
 	r.env.Wake()
 }

@@ -91,6 +91,7 @@ func TestSessionRefusesLinesOutOfSequence(t *testing.T) {
 
 func TestSessionReportsUncountedTicks(t *testing.T) {
 	f := newDescribedFixture(t, relay.BatchMode)
+	f.advanceTo(-1)
 	session := f.connectSource(prologue)
 	requireOutput(t, session, `"counted":false,"reason":"the next round is`, false)
 	f.advanceTo(0)

@@ -37,6 +37,8 @@ type sourceState struct {
 	session *Session
 	// isEndedByStep is set if the latest hello said that a clock step has ended this ID.
 	isEndedByStep bool
+	// hasDelivered is set once a tick has followed the latest hello, so that Cursor is not that of an unread backlog.
+	hasDelivered bool
 }
 
 func (s *sourceState) isRunning() bool { return s.session != nil && !s.HasSaidGoodbye }
@@ -151,12 +153,11 @@ func (r *Relay) giveUpTicks(first, last int64, cause string) {
 }
 
 // advanceCursor marks a source's ticks up to and including last as consumed. A tick that has not begun by the wall
-// clock shows that the source's clock was ahead at some time after SyncedTick.
+// clock shows that the source's clock has reached the next one at some time after SyncedTick.
 func (r *Relay) advanceCursor(source *sourceState, last int64) {
 	now := r.observeClock()
 	if first := min(source.SyncedTick, now.Unix()); last > now.Unix() {
-		// If the relay has missed that moment, the source may have filed events under its open tick since.
-		r.recordLead(max(first, source.Start), last+min(now.Unix()-first, 1), time.Unix(last, 0).Sub(time.Unix(first, 0)))
+		r.recordLead(max(first, source.Start), last+1, time.Unix(last+1, 0).Sub(time.Unix(first, 0)))
 	}
 	for _, round := range r.rounds {
 		if !round.overlaps(source.Cursor+1, last) {
@@ -170,6 +171,6 @@ func (r *Relay) advanceCursor(source *sourceState, last int64) {
 		}
 		round.HasTicks = true
 	}
-	source.Cursor = last
+	source.Cursor, source.hasDelivered = last, true
 	r.learnOverlap(now)
 }

@@ -75,7 +75,7 @@ func (r *Relay) retractFutureTimes(now time.Time) {
 			r.giveUpTicks(max(now.Unix()+1, source.Start), source.Cursor, "came ahead of their time")
 			source.Cursor = now.Unix()
 		}
-		if source.isLive() && source.Cursor >= now.Unix()-syncTolerance {
+		if source.isLive() && source.hasDelivered && source.Cursor >= now.Unix()-syncTolerance {
 			source.SyncedTick, missingCount = now.Unix(), missingCount-1
 		}
 		correctionLimit = max(correctionLimit, source.computeLastTick()*1000)

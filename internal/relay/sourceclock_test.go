@@ -90,6 +90,20 @@ func TestStepsThatTheRelayMissedLeaveEvidence(t *testing.T) {
 			f.advanceTo(64)
 			f.startRelay()
 		}, []int64{noReport, noReport, 60}},
+		"correction in a short downtime, after the daemon has opened the next round's first tick": {func(f *fixture, _ *daemon) {
+			f.stepClockAt(50, 4*time.Second)
+			f.advanceTo(55)
+			f.stopRelay()
+			f.stepClockAt(56.6, -4*time.Second)
+			f.startRelay()
+		}, []int64{noReport, noReport, 60}},
+		"the same, with both steps in the downtime": {func(f *fixture, _ *daemon) {
+			f.advanceTo(56.1)
+			f.stopRelay()
+			f.stepClock(4 * time.Second)
+			f.stepClockAt(56.6, -4*time.Second)
+			f.startRelay()
+		}, []int64{noReport, noReport, 60}},
 		"ID that begins before its predecessor's end": {func(f *fixture, d *daemon) {
 			f.advanceTo(50)
 			f.stopRelay()

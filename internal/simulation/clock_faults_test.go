@@ -97,6 +97,12 @@ func (h *host) hasClockWitness() bool {
 	})
 }
 
+// needsClockRecord reports whether a wrong clock can affect the ticks of a client of v0.1.0. The relay's disk then has the
+// only evidence of a correction.
+func (h *host) needsClockRecord() bool {
+	return h.hasReleasedClients && h.identity.listIntervals().overlaps(clockWrong, h.simulator.now, never)
+}
+
 // observeTimeReadings returns a callback that notes a reading of the collectors' time, and then calls done.
 func (p *process) observeTimeReadings(done func(protocol.Message, error)) func(protocol.Message, error) {
 	sentAt := p.simulator.now
