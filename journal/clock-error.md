@@ -26,7 +26,7 @@ The path's length does not depend on the order of its parts. An offset that the 
 | A source's `step_ms` | A correction of that size at `stepped_at_ms`. Without the time, a late hello excluded a healthy relay from a later round. |
 | An ID that begins before its predecessor's end | A correction of the overlap, as far as the record does not explain it |
 | Downtime after runs that never heard the collectors | A correction of at most their uptime, which shrinks as sources cover that downtime |
-| A tick ahead of the wall clock | The round's `SourceLead`, which adds to the error: the tick's distance from the last moment at which the source had no backlog |
+| A tick ahead of the wall clock | The round's `SourceLead`, which adds to the error: the tick's distance from the present or, after an outage and across a boundary, from the last moment without a backlog |
 
 A correction from a day ahead would cost every round until that time, and rightly so while a source may wait there. It is moved back to the present once the required sources deliver current ticks.
 The first version gave two wrong totals in 7,000 schedules of clock faults: it moved a correction back after a hello, before the backlog was read, and it spared the round of a source's open tick.
@@ -51,7 +51,7 @@ A source of v0.1.0 reads only the wall clock. If that steps and steps back while
 At most the outage's length is misfiled, and only if the outage reaches a round's boundary.
 
 Evidence remains, and now excludes the round, if the relay saw either step or the offset (also before a crash), if ticks are still ahead at its return, or if a step beyond 60 s changed the ID.
-One trace is not used: a tick that is closed during its own second. A source that merely closes early would lose rounds by it.
+One trace is not used: a tick that is closed during its own second. A source that merely closes early would lose rounds by it, as that of the erasure tests did by a stricter charge of every lead.
 
 The only rule for the rest is to charge a source that states no times with any backlog across a boundary. It was built and measured in the simulation's `relays` profile, where 35% of the relays have such sources:
 
@@ -65,7 +65,7 @@ It is not adopted, because v0.1.0 promises that such a relay counts, and restart
 
 The simulation leaves out exactly these schedules: a relay's clock that is wrong does not step again until it has a witness. A witness is a relay that has seen the step or read the collectors' time, and has kept its disk since;
 a running daemon with the current client; or, for an offset beyond 120 s, any running daemon, unless the clock is behind and the relay has lost the preceding ID with its state. A daemon that will never reach the socket is none. A correction waits for a witness or for the relay to run, and a new error or a revert is omitted.
-While such an error can affect a source of v0.1.0, its relay's disk is not wiped or restored.
+Once a source of v0.1.0 has had a wrong clock, its relay's disk is not wiped or restored.
 
 ## Size
 

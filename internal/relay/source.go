@@ -152,13 +152,10 @@ func (r *Relay) giveUpTicks(first, last int64, cause string) {
 	}
 }
 
-// advanceCursor marks a source's ticks up to and including last as consumed. A tick that has not begun by the wall
-// clock shows that the source's clock has reached the next one at some time after SyncedTick.
+// advanceCursor marks a source's ticks up to and including last as consumed.
 func (r *Relay) advanceCursor(source *sourceState, last int64) {
 	now := r.observeClock()
-	if first := min(source.SyncedTick, now.Unix()); last > now.Unix() {
-		r.recordLead(max(first, source.Start), last+1, time.Unix(last+1, 0).Sub(time.Unix(first, 0)))
-	}
+	r.recordTicksAhead(source, last, now)
 	for _, round := range r.rounds {
 		if !round.overlaps(source.Cursor+1, last) {
 			continue

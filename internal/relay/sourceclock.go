@@ -51,6 +51,18 @@ func (r *Relay) recordOverlap(hello tick.Hello, now time.Time) {
 	}
 }
 
+// recordTicksAhead records the lead of a source whose tick last has not begun. If the relay has been interrupted since
+// SyncedTick, the lead may have begun then and shrunk since, which matters once it reaches across a round's boundary.
+func (r *Relay) recordTicksAhead(source *sourceState, last int64, now time.Time) {
+	if last <= now.Unix() {
+		return
+	}
+	r.recordLead(source.Cursor+1, last, time.Unix(last, 0).Sub(now))
+	if first := min(source.SyncedTick, now.Unix()); first <= r.interruptedAt.Unix() && r.findRound(first) != r.findRound(last+1) {
+		r.recordLead(max(first, source.Start), last+1, time.Unix(last+1, 0).Sub(time.Unix(first, 0)))
+	}
+}
+
 // recordLead charges the rounds of the ticks from first to last with a source's lead over the wall clock.
 func (r *Relay) recordLead(first, last int64, lead time.Duration) {
 	for _, round := range r.rounds {

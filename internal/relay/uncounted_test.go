@@ -42,14 +42,15 @@ func TestUncountedBatchCostsItsRoundAfterACrash(t *testing.T) {
 
 func TestBatchOutlivesARunWithoutTheTallyAndARestoredDisk(t *testing.T) {
 	f := newFixture(t, relay.BatchMode)
+	f.offerDescriptor(f.rounds[0].Signed)
 	snapshot := f.store.Clone()
 	f.isCutOff = true
 	f.startRelay()
-	f.advanceTo(5)
+	f.advanceTo(65)
 	f.sendBatch(3)
 	f.store, f.isCutOff = snapshot, false
 	f.startRelay()
 	f.announceRounds()
 	f.sendBatch(4)
-	f.requireCounts(noReport, 0)
+	f.requireCounts(noReport, noReport, 0)
 }

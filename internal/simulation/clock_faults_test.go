@@ -97,10 +97,10 @@ func (h *host) hasClockWitness() bool {
 	})
 }
 
-// needsClockRecord reports whether a wrong clock can affect the ticks of a client of v0.1.0. The relay's disk then has the
-// only evidence of a correction.
+// needsClockRecord reports whether a client of v0.1.0 has had a wrong clock, whose ticks it may still resend.
+// The relay's disk then has the only evidence of a correction.
 func (h *host) needsClockRecord() bool {
-	return h.hasReleasedClients && h.identity.listIntervals().overlaps(clockWrong, h.simulator.now, never)
+	return h.hasReleasedClients && h.identity.listIntervals().overlaps(clockWrong, -never, never)
 }
 
 // observeTimeReadings returns a callback that notes a reading of the collectors' time, and then calls done.
