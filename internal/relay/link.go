@@ -29,6 +29,8 @@ type link struct {
 	poll          *protocol.StatusRequest
 	heldRounds    []protocol.HeldRound
 	isStatusStale bool
+	// isRepeatingReading is set if the latest status has caused a probe for its time.
+	isRepeatingReading bool
 	// shardProbes holds the addresses that are due for a probe because the node in use is outside a round's shard.
 	shardProbes []string
 }
@@ -140,13 +142,22 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 			l.Leave(err)
 		} else if address == l.Address {
 			l.RecordAnswer(address)
-			r.recordCollectorTime(status.Time, sentAt, statusTimeTolerance)
+			r.recordStatusTime(l, status.Time, sentAt)
 			r.applyStatus(l, status)
 		} else {
 			r.adoptOutdatedStatus(status)
 		}
 	})
 	return request
+}
+
+// recordStatusTime probes once more if the clock may be less far behind than recorded. A slow answer or a long poll cannot
+// show that, and the recorded offset would exclude every later round before its own reading.
+func (r *Relay) recordStatusTime(l *link, milliseconds int64, sentAt time.Duration) {
+	r.recordCollectorTime(milliseconds, sentAt, statusTimeTolerance)
+	highestOffset := min(r.env.Now().Sub(time.UnixMilli(milliseconds)), 0)
+	l.isRepeatingReading = !l.isRepeatingReading && highestOffset > r.clock.Offset+statusTimeTolerance
+	l.isStatusStale = l.isStatusStale || l.isRepeatingReading
 }
 
 func (r *Relay) applyStatus(l *link, status *protocol.Status) {

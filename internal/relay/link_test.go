@@ -300,3 +300,31 @@ func TestRelayRepeatsLostReportWhileTheShardsFirstNodeIsDown(t *testing.T) {
 		t.Error("the relay has not repeated its report at the node of its shard that is running")
 	}
 }
+
+// A long poll bounds the offset from above only, and a round that is given up takes no reading of its own.
+func TestClockThatIsNoLongerBehindCostsNoFurtherRound(t *testing.T) {
+	t.Run("slewed", func(t *testing.T) {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.startDaemon()
+		f.stepClockAt(-9, -3*time.Second)
+		f.advanceTo(20)
+		// Both clocks gain 3 s.
+		f.clockOffset += 3 * time.Second
+		f.advanceTo(40)
+		f.announceRounds()
+		f.requireCounts(noReport, 60)
+	})
+	t.Run("corrected in a downtime, with a slow first status", func(t *testing.T) {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.stepClockAt(-9, -3*time.Second)
+		f.advanceTo(20)
+		f.stopRelay()
+		f.stepClock(3 * time.Second)
+		f.tally.nodes[0].latency = 4 * time.Second
+		f.startRelay()
+		f.startDaemon()
+		f.advanceTo(23.9)
+		f.tally.nodes[0].latency = 0
+		f.requireCounts(noReport, 60)
+	})
+}
