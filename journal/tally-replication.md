@@ -77,6 +77,8 @@ A proposer needs no check of responses: it stores its own promise first, so eith
 
 **The address only decides who may join**, so that two runs do not evict each other for ever. A request from an unknown run makes the peer poll the slot's address at once, which delays a restart by
 one round trip and one retry. If another run answers, the peer tells the sender. That node then shows the problem, refuses relays and takes no step in any round. Its join may not go on with the other peer alone.
+At first a node whose address had led elsewhere for a moment learned of its eviction only from the next request, when a peer could already be gone (1 lost round in 3,500 schedules with 3 to 5 nodes). Peers now send their
+records to a node that has returned.
 
 Exhaustive searches of one register, in which any request can reach any run of a slot at any time and every join goes through both peers. States were stored as 64-bit hashes.
 

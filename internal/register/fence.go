@@ -44,6 +44,16 @@ func (r *Register) attachJoins(request protocol.RegisterRequest) *protocol.Regis
 	return &request
 }
 
+// AnnounceJoins sends the recorded joins to the node in slot, if that stores the register. The caller does so when another run
+// may have had the slot's address meanwhile. The node then learns of its eviction while both peers can help it to join.
+func (r *Register) AnnounceJoins(slot int) {
+	if endpoint, _ := r.FindNode(slot); endpoint.Address != "" && slices.Contains(r.Slots, slot) && r.IsVoter() {
+		// No replica grants the zero ballot.
+		request := r.attachJoins(protocol.RegisterRequest{Name: r.Name, Sender: r.Sender})
+		r.env.Call(endpoint, request, r.getTimeout(), func(protocol.Message, error) {})
+	}
+}
+
 // checkResponder fails if another run has joined in the slot of the one that has answered a join, and may have votes that
 // the response lacks. The joins of all responses must have been merged.
 func (r *Register) checkResponder(response *protocol.RegisterResponse) error {

@@ -131,7 +131,7 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 	if request.IsJoin && ballot.Compare(r.promise) >= 0 {
 		r.recordJoin(senderIndex, ballot)
 	}
-	isSenderCurrent := r.joins[senderIndex].Proposer == ballot.Proposer
+	isSenderCurrent := ballot.Counter > 0 && r.joins[senderIndex].Proposer == ballot.Proposer
 	if isSenderCurrent && ballot.Compare(r.promise) > 0 {
 		r.promise = ballot
 		r.revision++

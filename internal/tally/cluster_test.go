@@ -28,10 +28,8 @@ type clusterNode struct {
 	cluster *cluster
 	store   *nodetest.Store
 	tally   *tally.Tally
-	// cannotDial fails the calls of this node, and none to it.
-	cannotDial bool
-	// onCall, unless nil, sees each request of this node.
-	onCall func(protocol.Message)
+	// isCallLost, unless nil, sees each request of this node, and selects those that fail.
+	isCallLost func(protocol.Message) bool
 	// announcedRelayCount is the argument of the latest AnnounceAdmission.
 	announcedRelayCount int
 }
@@ -67,10 +65,7 @@ func (c *cluster) stopNode(slot int) { c.nodes[slot].tally = nil }
 
 // Call implements node.Runtime.
 func (n *clusterNode) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	if n.onCall != nil {
-		n.onCall(request)
-	}
-	if n.cannotDial {
+	if n.isCallLost != nil && n.isCallLost(request) {
 		n.Go(func() { done(nil, nodetest.ErrUnreachable) })
 		return
 	}

@@ -27,12 +27,26 @@ func TestPredecessorAtTheSameAddressStops(t *testing.T) {
 			t.Errorf("run %d reports its replacement: %t", index, isReported)
 		}
 	}
-	predecessor.onCall = func(request protocol.Message) {
+	predecessor.isCallLost = func(request protocol.Message) bool {
 		switch request.(type) {
 		case *protocol.SyncRequest, *protocol.FetchRequest, *protocol.ProgressRequest:
 		default:
 			t.Errorf("the predecessor sends %T", request)
 		}
+		return false
 	}
 	c.requireTotal(0x7f)
+}
+
+// No request about the round's registers would reach the evicted node before the loss of its peer.
+func TestNodeWhoseAddressReturnsJoinsAgainAtOnce(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	original := c.nodes[0]
+	c.startNode(0, nodetest.NewStore())
+	c.advanceBy(2 * time.Second)
+	c.nodes[0] = original
+	c.advanceBy(3 * time.Second)
+	c.stopNode(1)
+	c.sendReports(0xff)
+	c.requireTotal(0xff)
 }

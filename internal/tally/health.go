@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/register"
 )
 
@@ -18,16 +19,21 @@ func (t *Tally) GetHealth() node.Health {
 	timing := t.ledger.GetTiming()
 	health := t.ledger.GetHealth(func(entry *ledger.Entry, progress *node.RoundProgress) {
 		r := t.findRound(entry.ID)
-		if r == nil {
+		if entry.Network.Tally.PublicKey != t.key {
 			progress.Detail = "run by another tally"
 			return
+		} else if r == nil {
+			// The next Step adds the round.
+			r = new(round)
 		}
 		progress.Detail = describeClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
 			flags, isReportDue := t.assessRelays(r, entry)
 			problems = append(problems, r.collection.checkParticipation(entry, flags, isReportDue, progress)...)
-			problems = append(problems, r.collection.checkReplicas(timing)...)
+		}
+		if t.isCollecting(entry) {
+			problems = append(problems, t.checkReplicas(r, entry.Round, timing)...)
 		}
 	})
 	health.Problems = slices.Concat(health.Problems, problems)
@@ -168,14 +174,27 @@ func (c *collection) isJoining() bool {
 	return slices.ContainsFunc(c.registers, func(replica *register.Register) bool { return !replica.IsVoter() })
 }
 
-// checkReplicas reports a node that still has no vote in a register a poll's timeout after it has opened them.
-func (c *collection) checkReplicas(timing ledger.Timing) []node.Problem {
-	if c.env.GetUptime()-c.openedAt < timing.SyncTimeout || !c.isJoining() {
-		return nil
+// checkReplicas reports each node that may lack its vote in a register of described, so that the loss of another node could
+// cost the round. Before the start, a node whose disk is older than the round needs only one peer, and has a poll's timeout.
+func (t *Tally) checkReplicas(r *round, described *protocol.Round, timing ledger.Timing) (problems []node.Problem) {
+	report := func(subject string) {
+		problems = append(problems, node.Problem{
+			Kind:        node.RedundancyLost,
+			Description: fmt.Sprintf("%s has not read its part of round %s from the tally's other nodes, so it cannot replace one of them.", subject, described.ID),
+			Action:      "Have every node of the tally running. A node with an empty disk needs both other replicas of each shard.",
+		})
 	}
-	return []node.Problem{{
-		Kind:        node.RedundancyLost,
-		Description: fmt.Sprintf("This node has not read its part of round %s from the tally's other nodes, so it cannot replace one of them.", c.round.ID),
-		Action:      "Have every node of the tally running. A node with an empty disk needs both other replicas of each shard.",
-	}}
+	c := r.collection
+	if described.TallyNodeCount > 1 && (c == nil || c.isJoining()) {
+		isUrgent := !t.isDiskOlderThan(described) || t.env.Now().After(described.ID.Time())
+		if isUrgent || c != nil && t.env.GetUptime()-c.openedAt >= timing.SyncTimeout {
+			report("This node")
+		}
+	}
+	for _, sibling := range t.listSiblings() {
+		if c != nil && r.progress.mayBeJoining(described, sibling) {
+			report(fmt.Sprintf("Node %d at %s", sibling.Slot, sibling.Address))
+		}
+	}
+	return problems
 }

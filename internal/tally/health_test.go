@@ -93,6 +93,26 @@ func TestHealthShowsNodeThatCannotRejoin(t *testing.T) {
 	requireProblem(t, c.nodes[0].tally.GetHealth(), node.RedundancyLost, "")
 }
 
+// An operator may stop another node as soon as the status of any node shows no problem.
+func TestEveryNodeShowsAJoinFromTheStartUntilItsEnd(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.startNode(0, nodetest.NewStore())
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.CatchingUp, "has not heard")
+	c.nodes[0].isCallLost = func(request protocol.Message) bool {
+		_, isRegister := request.(*protocol.RegisterRequest)
+		return isRegister
+	}
+	c.runUntilIdle()
+	for slot, subject := range []string{"This node", "Node 0 at", "Node 0 at"} {
+		requireProblem(t, c.nodes[slot].tally.GetHealth(), node.RedundancyLost, subject)
+	}
+	c.nodes[0].isCallLost = nil
+	c.advanceBy(time.Second)
+	for _, n := range c.nodes {
+		requireProblem(t, n.tally.GetHealth(), node.RedundancyLost, "")
+	}
+}
+
 func TestUnconfirmedRoundKeepsNoFilesAndStatesItsCounts(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0x3f)

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -47,6 +48,16 @@ type siblingProgress struct {
 	lastPoll time.Time
 	flags    []relayFlags
 	digest   codec.Digest
+	// joinedReturn is the node's ReachableSince as of the latest poll that it has answered as a voter of all its registers.
+	joinedReturn time.Time
+}
+
+var errJoining = errors.New("the node has not joined its registers")
+
+// mayBeJoining reports whether a node of described has returned since the enroll window opened, and has not answered as a voter since.
+func (p *progress) mayBeJoining(described *protocol.Round, sibling ledger.PeerStatus) bool {
+	return sibling.IsReachable && sibling.Slot < len(p.siblings) && sibling.ReachableSince.After(described.GetEnrollTime()) &&
+		!p.siblings[sibling.Slot].joinedReturn.Equal(sibling.ReachableSince)
 }
 
 // stepProgress polls the round's other nodes from the opening of the enroll window.
@@ -55,9 +66,11 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	if !entry.NeedsMasks() || !alarm.PollDeadline(c.round.GetEnrollTime()) {
 		return
 	}
+	statuses := t.listSiblings()
 	for slot := range state.siblings {
-		sibling := &state.siblings[slot]
-		if slot == t.env.NodeIndex || !alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || !sibling.poll.Begin(alarm) {
+		sibling, status := &state.siblings[slot], findSibling(statuses, slot)
+		isDue := alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || state.mayBeJoining(c.round, status)
+		if slot == t.env.NodeIndex || !isDue || !sibling.poll.Begin(alarm) {
 			continue
 		}
 		// The polls of all slots and rounds share a Step.
@@ -66,13 +79,19 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ProgressResponse, err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			if sibling.poll.End(t.env, err, timing.SyncInterval); err == nil && r.collection == c {
+			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.adoptResponse(c, response)
 				if response.IsJoining && t.isThirdNodeUnreachable(c.round, slot) {
 					r.coordinator.lastJoinWait = t.env.Now()
 				}
+				if response.IsJoining {
+					err = errJoining
+				} else {
+					sibling.joinedReturn = status.ReachableSince
+				}
 			}
+			sibling.poll.End(t.env, err, timing.SyncInterval)
 		})
 	}
 	isLate := alarm.PollDeadline(entry.Times.GetExpiryTime().Add(-c.round.Measurement.Schedule.ReportGrace)) && alarm.PollDeadline(c.round.GetReportDeadline())

@@ -159,11 +159,11 @@ func TestNodeWithoutMajorityShowsAndConfirmsNoReport(t *testing.T) {
 
 func TestNodeThatCannotDialRefusesRelays(t *testing.T) {
 	c := newReportingCluster(t, 3)
-	c.nodes[0].cannotDial = true
+	c.nodes[0].isCallLost = func(protocol.Message) bool { return true }
 	c.advanceBy(15 * time.Second)
 	nodetest.RequireRefusal(t, c.sendToNode(0, 0, new(protocol.StatusRequest)), "reaches no other node")
 	c.getRoundStatus(1, 0)
-	c.nodes[0].cannotDial = false
+	c.nodes[0].isCallLost = nil
 	c.advanceBy(15 * time.Second)
 	c.getRoundStatus(0, 0)
 }
@@ -171,7 +171,7 @@ func TestNodeThatCannotDialRefusesRelays(t *testing.T) {
 func TestCoordinatorThatCannotDialDelaysNoProposal(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.sendReports(0x7f)
-	c.nodes[0].cannotDial = true
+	c.nodes[0].isCallLost = func(protocol.Message) bool { return true }
 	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
 	if len(c.proposals) != 1 {
 		t.Errorf("the keepers have %d proposals 1 s after the deadline, expected 1", len(c.proposals))

@@ -53,6 +53,24 @@ func (t *Tally) openRegister(name string, slots []int, isDiskOlder func() bool) 
 	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, IsDiskOlder: isDiskOlder, Sender: t.ledger.GetRun()})
 }
 
+// announceJoins calls Register.AnnounceJoins for each sibling that has returned, or whose slot has a new holder.
+func (t *Tally) announceJoins() {
+	for _, sibling := range t.listSiblings() {
+		if sibling.ReachableSince.Equal(t.announcedReturns[sibling.Slot]) {
+			continue
+		}
+		t.announcedReturns[sibling.Slot] = sibling.ReachableSince
+		if drafts := t.drafts.Load(); drafts != nil {
+			drafts.AnnounceJoins(sibling.Slot)
+		}
+		for _, c := range *t.collections.Load() {
+			for _, replica := range c.registers {
+				replica.AnnounceJoins(sibling.Slot)
+			}
+		}
+	}
+}
+
 // recordFirstUse dates a new disk once the time is confirmed.
 func (t *Tally) recordFirstUse() {
 	if now, _, isConfirmed := t.ledger.ReadClock(); isConfirmed && t.firstUse.CompareAndSwap(0, now.UnixMilli()) {

@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/register"
@@ -48,6 +49,8 @@ type Tally struct {
 	discarding []string
 	describer  describer
 	announcer  announcer
+	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
+	announcedReturns [network.MaxTallyNodeCount]time.Time
 }
 
 // New restores a node of the tally from its store.
@@ -82,6 +85,7 @@ func (t *Tally) Step() time.Time {
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
 	if !t.isSuperseded.Load() {
 		t.stepDescriber(alarm, timing)
+		t.announceJoins()
 	}
 	t.stepAnnouncer(alarm, timing)
 	return t.ledger.ConvertToWallClock(alarm.Next)
