@@ -95,7 +95,7 @@ func Encapsulate(publicKey []byte, context Context, keeperIndex int) ([]byte, Se
 	if err != nil {
 		return nil, Seed{}, fmt.Errorf("encapsulate to keeper %d: %w", keeperIndex, err)
 	}
-	confirmation, seed := runKeySchedule(sharedSecret, context.encodeInfo(keeperIndex))
+	confirmation, seed := runKeySchedule([keySize]byte(sharedSecret), context.encodeInfo(keeperIndex))
 	return append(encapsulatedKey, confirmation...), seed, nil
 }
 
@@ -106,7 +106,7 @@ func (k RoundKey) Decapsulate(encapsulation []byte, context Context, keeperIndex
 	}
 	var sharedSecret [xwing.SharedKeySize]byte
 	k.key.DecapsulateTo(sharedSecret[:], encapsulation[:encapsulatedKeySize])
-	confirmation, seed := runKeySchedule(sharedSecret[:], context.encodeInfo(keeperIndex))
+	confirmation, seed := runKeySchedule(sharedSecret, context.encodeInfo(keeperIndex))
 	if !hmac.Equal(confirmation, encapsulation[encapsulatedKeySize:]) {
 		return Seed{}, errors.New("key confirmation failed")
 	}
