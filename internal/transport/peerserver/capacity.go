@@ -29,6 +29,9 @@ const (
 	// Without a backlog it moves by probingGain time constants towards zero, which finds a capacity that has grown.
 	saturatedGain, probingGain = 4, 0.15
 	calibrationCount           = 8
+	// maxQueueTime is the wait that requests on held connections may add to the backlog. It is below the time after which
+	// a relay probes a silent node.
+	maxQueueTime = 500 * time.Millisecond
 )
 
 // capacityMeter estimates the interval at which the server completes each kind of work when it is saturated, whether
@@ -89,8 +92,14 @@ func (m *capacityMeter) announce(relayCount int, isSuspending bool, calibrate fu
 	scale := func(interval float64) time.Duration {
 		return time.Duration(interval * float64(relayCount-m.saturationBacklog))
 	}
+	queueTime := maxQueueTime
+	if isSuspending {
+		queueTime = 0
+	}
 	return &protocol.Admission{
-		Enrollment: scale(m.intervals[enrollmentWork]), Report: scale(m.intervals[reportWork]), Reconnection: scale(handshakeInterval + m.intervals[reportWork]),
+		Enrollment:   max(scale(m.intervals[enrollmentWork])-queueTime, 0),
+		Report:       max(scale(m.intervals[reportWork])-queueTime, 0),
+		Reconnection: scale(handshakeInterval + m.intervals[reportWork]),
 	}
 }
 
