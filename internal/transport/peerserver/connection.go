@@ -59,12 +59,12 @@ func (c *serverConnection) waitForRequest() {
 	readOnWorker := func() {
 		c.setBusy(true)
 		c.startTask(func() {
-			if c.receiveRecordHeader() {
+			if c.receiveRecordHeader(records.ReceiveRecord) {
 				c.beginRequest()
 			}
 		})
 	}
-	if !deadline.IsZero() || records.HasBufferedInput() || !c.server.poller.notifyWhenReadable(records, readOnWorker) {
+	if !deadline.IsZero() || records.CountBufferedBytes() > 0 || !c.server.poller.notifyWhenReadable(records, readOnWorker) {
 		go c.readRequest(deadline)
 	}
 }
@@ -72,14 +72,14 @@ func (c *serverConnection) waitForRequest() {
 // readRequest is all that runs for an idle connection outside the poller.
 func (c *serverConnection) readRequest(deadline time.Time) {
 	_ = c.stream.Records.SetReadDeadline(deadline) // This fails only on a closed socket, which the read reports.
-	if c.receiveRecordHeader() {
+	if c.receiveRecordHeader(c.stream.Records.WaitForRecord) {
 		c.startTask(c.beginRequest)
 	}
 }
 
 // receiveRecordHeader waits for the start of a request. If the result is false, the caller is no longer the reader.
-func (c *serverConnection) receiveRecordHeader() bool {
-	if err := c.stream.Records.WaitForRecord(); err != nil {
+func (c *serverConnection) receiveRecordHeader(receive func() error) bool {
+	if err := receive(); err != nil {
 		c.endUpload()
 		c.setBusy(false)
 		c.handleIdleError(err)

@@ -14,8 +14,8 @@ func (s *Server) getStallTimeout() time.Duration { return s.getPollSchedule().In
 // so that a pause of this process does not count against the peer.
 func (c *serverConnection) limitReadTime(payloadSize int64, holdsSharedBudget bool) {
 	records := &c.stream.Records
-	extendDeadline := func() error {
-		return records.SetReadDeadline(time.Now().Add(c.server.limits.stallInterval / checksPerStallInterval))
+	extendDeadline := func() {
+		records.DeferReadDeadline(time.Now().Add(c.server.limits.stallInterval / checksPerStallInterval))
 	}
 	remainingCount, progress := checksPerStallInterval*(baseStallCount+payloadSize/bytesPerStallInterval), records.GetProgressCount()
 	records.OnTimeout = func() error {
@@ -25,7 +25,8 @@ func (c *serverConnection) limitReadTime(payloadSize int64, holdsSharedBudget bo
 		if remainingCount == 0 || isSlow && isBlockingOthers {
 			return errSlowSender
 		}
-		return extendDeadline()
+		extendDeadline()
+		return nil
 	}
-	_ = extendDeadline() // This fails only on a closed socket, which the read reports.
+	extendDeadline()
 }

@@ -30,7 +30,7 @@ func (c *serverConnection) beginRequest() {
 	case header.PayloadSize <= wire.RecordPayloadSize-wire.FrameHeaderSize:
 		// The payload is in memory already, so a status request need not wait behind reports.
 		c.serveRequest(header, 0)
-	case c.isRelay && countUnreadBytes(c.stream.Records.Conn) < computeAwaitedSize(header):
+	case c.isRelay && countUnreadBytes(c.stream.Records.Conn) < c.computeAwaitedSize(header):
 		go c.waitForPayload(header, cost)
 	default:
 		c.serveWithinBudget(header, cost)
@@ -51,14 +51,14 @@ func (c *serverConnection) serveWithinBudget(header wire.FrameHeader, cost int64
 func (c *serverConnection) waitForPayload(header wire.FrameHeader, cost int64) {
 	// This fails only on a closed socket, which the read reports.
 	_ = c.stream.Records.SetReadDeadline(time.Now().Add(baseStallCount * c.server.limits.stallInterval))
-	waitForBytes(c.stream.Records.Conn, computeAwaitedSize(header))
+	waitForBytes(c.stream.Records.Conn, c.computeAwaitedSize(header))
 	c.startTask(func() { c.serveWithinBudget(header, cost) })
 }
 
 // computeAwaitedSize returns a lower bound, at most maxAwaitedSize, for the bytes of a frame that follow its first
-// record. Ciphertext is longer than plaintext.
-func computeAwaitedSize(header wire.FrameHeader) int {
-	return int(min(header.PayloadSize-(wire.RecordPayloadSize-wire.FrameHeaderSize), maxAwaitedSize))
+// record and have not left the socket. Ciphertext is longer than plaintext.
+func (c *serverConnection) computeAwaitedSize(header wire.FrameHeader) int {
+	return int(min(header.PayloadSize-(wire.RecordPayloadSize-wire.FrameHeaderSize), maxAwaitedSize)) - c.stream.Records.CountBufferedBytes()
 }
 
 // waitForBudget leaves the payload in the kernel, where TCP flow control bounds it.

@@ -239,7 +239,7 @@ func TestIdleConnectionRetainsNoLargeBuffer(t *testing.T) {
 	server.mutex.Unlock()
 	assert.RequireNoError(t, server.Close())
 	capacity := reflect.ValueOf(stream.TLS).Elem().FieldByName("rawInput").FieldByName("buf").Cap()
-	if capacity > 2048 || stream.Records.HasBufferedInput() {
-		t.Errorf("the TLS input buffer has %d bytes, expected at most 2048; has a socket buffer: %t", capacity, stream.Records.HasBufferedInput())
+	if capacity > 2048 || stream.Records.CountBufferedBytes() > 0 {
+		t.Errorf("the TLS input buffer has %d bytes, expected at most 2048; %d bytes are buffered", capacity, stream.Records.CountBufferedBytes())
 	}
 }

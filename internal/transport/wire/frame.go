@@ -37,6 +37,12 @@ type Stream struct {
 	header  [FrameHeaderSize]byte
 }
 
+// computeWireSize returns the size of the records in which WriteFrame sends plaintextSize bytes.
+func computeWireSize(plaintextSize int) int {
+	recordCount := (plaintextSize + RecordPayloadSize - 1) / RecordPayloadSize
+	return plaintextSize + recordCount*(recordHeaderSize+recordOverhead)
+}
+
 // ReadHeader reads the header of the next frame.
 func (s *Stream) ReadHeader() (FrameHeader, error) {
 	_, err := io.ReadFull(s.TLS, s.header[:])
@@ -48,8 +54,7 @@ func (s *Stream) ReadHeader() (FrameHeader, error) {
 func (s *Stream) ReadPayload(header FrameHeader, decode func(payload []byte) error) error {
 	buffer := AcquireBuffer(int(header.PayloadSize))
 	defer ReleaseBuffer(buffer)
-	// Ciphertext is longer than plaintext, so this many bytes of the same frame are still to come.
-	s.Records.readAhead = len(*buffer) - RecordPayloadSize
+	s.Records.readAhead = computeWireSize(max(FrameHeaderSize+len(*buffer)-RecordPayloadSize, 0)) - s.Records.CountBufferedBytes()
 	_, err := io.ReadFull(payloadReader{s}, *buffer)
 	s.Records.readAhead = 0
 	if err != nil {

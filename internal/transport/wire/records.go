@@ -34,7 +34,7 @@ type RecordConn struct {
 	// record have been returned by Read.
 	header              [recordHeaderSize]byte
 	headerCount, offset int
-	// readAhead is the number of bytes that are known to follow and may be read into input.
+	// readAhead is the number of bytes that are expected to follow and may be read into input.
 	readAhead int
 	input     *[]byte
 	unread    []byte
@@ -48,8 +48,10 @@ type RecordConn struct {
 	GetStallTimeout func() time.Duration
 	stallTime       time.Duration
 	readDeadline    time.Time
-	hasRead         bool
-	hasWritten      atomic.Bool
+	// isDeadlineDeferred is set until readDeadline has been passed to the socket.
+	isDeadlineDeferred bool
+	hasRead            bool
+	hasWritten         atomic.Bool
 
 	// writeMutex is needed because crypto/tls also writes alerts from the goroutine that reads.
 	writeMutex sync.Mutex
@@ -97,8 +99,8 @@ func (c *RecordConn) Close() error {
 	return c.Conn.Close()
 }
 
-// HasBufferedInput reports whether bytes that have left the socket are yet to be read.
-func (c *RecordConn) HasBufferedInput() bool { return c.input != nil }
+// CountBufferedBytes returns the number of bytes that have left the socket and are yet to be read.
+func (c *RecordConn) CountBufferedBytes() int { return len(c.unread) }
 
 // IsBetweenRecords reports whether no byte of the next record has been received.
 func (c *RecordConn) IsBetweenRecords() bool { return c.headerCount == 0 }
@@ -113,6 +115,13 @@ func (c *RecordConn) WaitForRecord() error {
 		}
 	}
 	return nil
+}
+
+// ReceiveRecord is WaitForRecord for a socket that is readable. It reads the record's body in the same system call.
+func (c *RecordConn) ReceiveRecord() error {
+	c.readAhead = computeWireSize(RecordPayloadSize)
+	defer func() { c.readAhead = 0 }()
+	return c.WaitForRecord()
 }
 
 // Read returns bytes of one record. It reads the socket only if no part of the record's header is left to return.
@@ -146,8 +155,8 @@ func (c *RecordConn) readBuffered(target []byte) (count int, err error) {
 		if c.readAhead <= len(target) {
 			return c.readSocket(target)
 		}
-		c.input = AcquireBuffer(SocketBufferSize)
-		count, err = c.readSocket((*c.input)[:min(c.readAhead, SocketBufferSize)])
+		c.input = AcquireBuffer(min(c.readAhead, SocketBufferSize))
+		count, err = c.readSocket(*c.input)
 		c.unread = (*c.input)[:count]
 	}
 	count = copy(target, c.unread)

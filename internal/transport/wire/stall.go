@@ -50,8 +50,13 @@ func (c *RecordConn) awaitsUnverifiedLength() bool {
 
 // SetReadDeadline remembers deadline, which readWithStallTimeout replaces for a while. Only the reader calls it.
 func (c *RecordConn) SetReadDeadline(deadline time.Time) error {
-	c.readDeadline = deadline
+	c.readDeadline, c.isDeadlineDeferred = deadline, false
 	return c.Conn.SetReadDeadline(deadline)
+}
+
+// DeferReadDeadline is SetReadDeadline from the next read of the socket on, so a buffered frame needs no timer.
+func (c *RecordConn) DeferReadDeadline(deadline time.Time) {
+	c.readDeadline, c.isDeadlineDeferred = deadline, true
 }
 
 // SetDeadline sets the read deadline and the write deadline.
@@ -61,6 +66,9 @@ func (c *RecordConn) SetDeadline(deadline time.Time) error {
 
 // readWithStallTimeout reads the socket. It adds up intervals, so that a pause of this process does not count against the peer.
 func (c *RecordConn) readWithStallTimeout(target []byte) (int, error) {
+	if c.isDeadlineDeferred {
+		_ = c.SetReadDeadline(c.readDeadline) // This fails only on a closed socket, which the read reports.
+	}
 	if c.GetStallTimeout == nil || !c.awaitsUnverifiedLength() {
 		return c.Conn.Read(target)
 	}
