@@ -125,7 +125,8 @@ func (e *Enrollment) SharePart(keeperIndex int) Enrollment {
 		return e.ExtractPart(keeperIndex)
 	}
 	encapsulation := e.Encapsulations[keeperIndex*mask.EncapsulationSize:][:mask.EncapsulationSize]
-	return Enrollment{Header: e.Header, Signature: e.Signature, Encapsulations: encapsulation, Digests: appendPath(nil, e.Digests, keeperIndex)}
+	path := appendPath(make([]codec.Digest, 0, countPathDigests(keeperIndex, len(e.Digests))), e.Digests, keeperIndex)
+	return Enrollment{Header: e.Header, Signature: e.Signature, Encapsulations: encapsulation, Digests: path}
 }
 
 // Report is a relay's sealed, masked vector.

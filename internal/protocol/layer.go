@@ -14,7 +14,8 @@ import (
 // HashLayer returns the root for the concatenated encapsulations that mask.CreateLayer returned.
 func HashLayer(encapsulations []byte) codec.Digest { return computeRoot(hashLeaves(encapsulations)) }
 
-func hashLeaves(encapsulations []byte) (leaves []codec.Digest) {
+func hashLeaves(encapsulations []byte) []codec.Digest {
+	leaves := make([]codec.Digest, 0, len(encapsulations)/mask.EncapsulationSize)
 	for encapsulation := range slices.Chunk(encapsulations, mask.EncapsulationSize) {
 		leaves = append(leaves, codec.HashBytes(encapsulation))
 	}
@@ -22,7 +23,7 @@ func hashLeaves(encapsulations []byte) (leaves []codec.Digest) {
 }
 
 func hashPair(left, right codec.Digest) codec.Digest {
-	return codec.HashBytes(append(left[:], right[:]...))
+	return codec.HashBytes(append(append(make([]byte, 0, 2*len(left)), left[:]...), right[:]...))
 }
 
 func computeRoot(leaves []codec.Digest) codec.Digest {
