@@ -84,3 +84,12 @@ func TestTimeRequestAndReportShareOneResumption(t *testing.T) {
 	checkReportEcho(t, client, server.peer, transporttest.ReportVectorSize)
 	waitUntil(t, "the connection is suspended", func() bool { return server.countSuspended() == 1 })
 }
+
+func TestHeldConnectionsMayQueueBeforeTheyAreSpread(t *testing.T) {
+	for interval, expected := range map[time.Duration]time.Duration{50 * time.Microsecond: 0, 400 * time.Microsecond: 2*time.Second - maxQueueTime} {
+		meter := capacityMeter{saturationBacklog: maxUploadCount, intervals: [workKindCount]float64{float64(interval), float64(interval)}}
+		if admission := meter.announce(maxUploadCount+5000, false, getHandshakeInterval); admission.Enrollment != expected || admission.Report != expected {
+			t.Errorf("with an interval of %s the announcement is %+v, expected delays of %s", interval, admission, expected)
+		}
+	}
+}

@@ -39,3 +39,20 @@ func FuzzRecordConn(f *testing.F) {
 		}
 	})
 }
+
+func TestReceiveRecordReadsAtMostOneFullRecord(t *testing.T) {
+	shortRecord := []byte("\x17\x03\x03\x00\x02ab")
+	socket := bytes.NewReader(append(shortRecord, make([]byte, SocketBufferSize)...))
+	records := &RecordConn{Conn: readerConn{reader: socket}}
+	if err := records.ReceiveRecord(); err != nil {
+		t.Fatal(err)
+	}
+	target := make([]byte, SocketBufferSize)
+	if count, err := records.Read(target); err != nil || !bytes.Equal(target[:count], shortRecord) {
+		t.Errorf("Read returned %q and %v, expected %q", target[:count], err, shortRecord)
+	}
+	receivedCount := int(socket.Size()) - socket.Len()
+	if receivedCount != computeWireSize(RecordPayloadSize) || records.CountBufferedBytes() != receivedCount-len(shortRecord) {
+		t.Errorf("%d bytes have left the socket and %d are buffered, expected one full record of which %d are read", receivedCount, records.CountBufferedBytes(), len(shortRecord))
+	}
+}
