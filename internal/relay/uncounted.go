@@ -11,10 +11,10 @@ import (
 // uncountedTickName is the state file with the latest tick whose round no later run may begin to count.
 const uncountedTickName = "uncounted-tick"
 
-// mayLackDescriptor reports whether a relay in batch mode holds a round, and cannot ask its tally for the next. It then leaves
+// mayLackDescriptor reports whether a relay in batch mode has stored a schedule, and cannot ask its tally for more. It then leaves
 // later ticks with the source, because a restored disk could report such a round without them, and no gap would show it.
 func (r *Relay) mayLackDescriptor() bool {
-	return r.options.SourceMode == BatchMode && len(r.rounds) > 0 && !slices.ContainsFunc(r.links, func(l *link) bool {
+	return r.options.SourceMode == BatchMode && r.schedule.sequence > 0 && !slices.ContainsFunc(r.links, func(l *link) bool {
 		return l.LastError == nil && !l.answeredAt.IsZero() || errors.Is(l.LastError, node.ErrKeyNotListed)
 	})
 }

@@ -41,16 +41,20 @@ func TestUncountedBatchCostsItsRoundAfterACrash(t *testing.T) {
 }
 
 func TestBatchOutlivesARunWithoutTheTallyAndARestoredDisk(t *testing.T) {
-	f := newFixture(t, relay.BatchMode)
-	f.offerDescriptor(f.rounds[0].Signed)
-	snapshot := f.store.Clone()
-	f.isCutOff = true
-	f.startRelay()
-	f.advanceTo(65)
-	f.sendBatch(3)
-	f.store, f.isCutOff = snapshot, false
-	f.startRelay()
-	f.announceRounds()
-	f.sendBatch(4)
-	f.requireCounts(noReport, noReport, 0)
+	// A run that starts after the first round's end holds no round.
+	for _, startSecond := range []float64{-5, 62} {
+		f := newFixture(t, relay.BatchMode)
+		f.offerDescriptor(f.rounds[0].Signed)
+		snapshot := f.store.Clone()
+		f.isCutOff = true
+		f.advanceTo(startSecond)
+		f.startRelay()
+		f.advanceTo(65)
+		f.sendBatch(3)
+		f.store, f.isCutOff = snapshot, false
+		f.startRelay()
+		f.announceRounds()
+		f.sendBatch(4)
+		f.requireCounts(noReport, noReport, 0)
+	}
 }
