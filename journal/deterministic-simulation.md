@@ -99,7 +99,7 @@ In seed 617,034 a source waited out a backward step in a round that had no descr
 
 ## The rarest violations
 
-A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and aed28f8. None is open: all but the last two rows are fixed in the product, each with a unit test.
+A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and 5e9b3cc. None is open: all but the last two rows are fixed in the product, each with a unit test.
 
 | Seeds | Violation | Cause | Rule that replaces it |
 |---|---|---|---|
@@ -113,6 +113,7 @@ A seed repeats only at its commit: that of its row above, and for seeds from 1,0
 | 505,673 | Rounds are lost with one tally node down | No relay had reached the one address of the successor's tally. | The previous tally passes on its addresses. |
 | 611,845 | A relay is excluded three rounds after its faults | It awaited the enrollment of a round that a successor had taken over. That withheld a source's bye, for which the daemon's next ID waited. | The relay drops such a round at its first tick. |
 | 1,004,607 | A healthy relay is excluded | It ignored a descriptor from a node that it had just left, and got no other answer before the start. | Any status can deliver a later descriptor. |
+| 1,098,782 | A healthy relay is excluded | Its backoff measured an outage by the wall clock, so a forward step delayed the next dial by up to a minute. | Outages are measured in uptime, in every retry. |
 | 612,497 | A conflict after a clean reboot | The relay dropped a stored round that a successor had taken over, with its chain. | A stored round verifies under any prefix of the network file. |
 | 417,767, 1,068,518 | A healthy relay is excluded | `step_ms` carried no time. An ended source that waited for its bye kept its cursor 3 hours ahead. | [One bound on the clock error](clock-error.md). |
 | 1,016,954 | A wrong total | A batch was acknowledged as uncounted while the tally, which had the descriptor, was unreachable. | The batch stays with its source meanwhile. |

@@ -43,8 +43,10 @@ type Selector struct {
 	roundTrip time.Duration
 	// The search begins at the address with index searchStart. It probes the next once searchDelay has passed since searchedAt.
 	searchStart, attemptCount int
-	searchedAt, failedAt      time.Time
+	searchedAt                time.Time
 	searchDelay               time.Duration
+	// failedAt is the uptime at which LastError was set, so that a step of the wall clock does not count as a long outage.
+	failedAt time.Duration
 }
 
 // computeProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
@@ -163,14 +165,14 @@ func (s *Selector) delaySearch(cause error) {
 		// The first delay has spread the relays evenly. Further random delays would crowd them at the start of the interval.
 		s.searchDelay = s.spread
 	} else {
-		s.failedAt = s.searchedAt
+		s.failedAt = s.Env.GetUptime()
 		if errors.Is(cause, node.ErrKeyNotListed) {
 			s.Env.Logger.Info("waiting for a roster that lists this relay")
 		} else {
 			s.Env.Logger.Warn("the tally is unreachable", "addresses", s.addresses, "error", cause)
 		}
 	}
-	interval := max(min(maxDialInterval, 2*s.retryLimit), min(s.searchedAt.Sub(s.failedAt)/outageDivisor, s.retryLimit))
+	interval := max(min(maxDialInterval, 2*s.retryLimit), min((s.Env.GetUptime()-s.failedAt)/outageDivisor, s.retryLimit))
 	s.LastError, s.searchDelay = cause, max(s.searchDelay, interval/2+drawDelay(s.Env, interval/2), GetRetryAfter(cause))
 }
 

@@ -53,3 +53,20 @@ func TestOneSlowAnswerDoesNotLengthenTheProbeTimeout(t *testing.T) {
 		t.Errorf("the selector still uses %s after a probe has been unanswered for 1.1 s", selector.Address)
 	}
 }
+
+func TestForwardClockStepDoesNotLengthenTheDialInterval(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), time.Unix(1_800_000_000, 0))
+	selector := failover.Selector{Env: env}
+	selector.UpdatePlan(peers.Chain[0].Tally, nil, nil)
+	for range 3 {
+		addresses := selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, false)
+		if len(addresses) != 1 {
+			t.Fatalf("%q are due 2 s after a failed probe, expected one address", addresses)
+		}
+		selector.BeginProbe(addresses[0])
+		runtime.StepWallClock(3 * time.Hour)
+		selector.EndProbe(addresses[0], nodetest.ErrUnreachable, false)
+		runtime.SetTime(runtime.Now().Add(2 * time.Second))
+	}
+}

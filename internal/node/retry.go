@@ -15,8 +15,9 @@ type Retry struct {
 	// LastError is the error of the latest attempt, or nil.
 	LastError error
 
-	isRunning   bool
-	firstFailed time.Time
+	isRunning bool
+	// firstFailed is an uptime, so that a step of the clock does not count as a long outage.
+	firstFailed time.Duration
 	lastFailed  time.Time
 	delay       time.Duration
 }
@@ -42,11 +43,11 @@ func (r *Retry) IsRunning() bool { return r.isRunning }
 func (r *Retry) End(runtime Runtime, err error, maxDelay time.Duration) {
 	now := runtime.Now()
 	if r.LastError == nil {
-		r.firstFailed = now
+		r.firstFailed = runtime.GetUptime()
 	}
 	r.isRunning, r.LastError, r.lastFailed = false, err, now
 	if err != nil {
-		outage := max(now.Sub(r.firstFailed), 0)
+		outage := runtime.GetUptime() - r.firstFailed
 		limit := max(min(max(min(firstRetryDelay+outage, promptRetryDelay), outage/outageDivisor), maxDelay), 2)
 		r.delay = limit/2 + time.Duration(runtime.Random()%uint64(limit/2))
 	}
