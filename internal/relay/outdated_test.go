@@ -54,3 +54,16 @@ func TestRoundThatASuccessorHasTakenOverWithholdsNoAcknowledgment(t *testing.T) 
 		t.Errorf("the latest acknowledged tick is %d, expected at least %d", d.hello.Acknowledged, startTick+3)
 	}
 }
+
+func TestRetryAfterEndsWhenTheClockStepsBack(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	node := f.tally.nodes[0]
+	node.reportRefusal, node.reportLatency = &protocol.Refusal{Code: protocol.Unavailable, RetryAfter: time.Second}, time.Second
+	f.advanceTo(60.5)
+	f.stepClock(30 * time.Second)
+	f.advanceTo(61.5)
+	node.reportRefusal, node.reportLatency = nil, 0
+	f.stepClock(-30 * time.Second)
+	f.requireCounts(60)
+}

@@ -167,7 +167,9 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 		case protocol.HasRefusalCode(err, protocol.Rejected):
 			r.giveUp(round, roundRejected, "the tally answered %v", err)
 		case failover.GetRetryAfter(err) > 0:
-			s.notBefore = r.env.Now().Add(failover.GetRetryAfter(err))
+			// Both times are from one reading, so that submit notices any backward step after it.
+			s.sentAt = r.env.Now()
+			s.notBefore = s.sentAt.Add(failover.GetRetryAfter(err))
 		case round.TallyNodeCount > 1 || !protocol.HasRefusalCode(err, protocol.Unavailable):
 			r.avoidNode(l, round, err)
 		}
