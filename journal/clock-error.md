@@ -65,7 +65,7 @@ It is not adopted, because v0.1.0 promises that such a relay counts, and restart
 
 The simulation leaves out exactly these schedules: a relay's clock that is wrong does not step again until it has a witness. A witness is a relay that has seen the step or read the collectors' time, and has kept its disk since;
 a running daemon with the current client; or, for an offset beyond 120 s, any running daemon, unless the clock is behind and the relay has lost the preceding ID with its state. A daemon that will never reach the socket is none. A correction waits for a witness or for the relay to run, and a new error or a revert is omitted.
-Once a source of v0.1.0 has had a wrong clock, its relay's disk is not wiped or restored.
+Once the wrong clock of a source of v0.1.0 has stepped again, its relay's disk is not wiped or restored.
 
 ## Size
 

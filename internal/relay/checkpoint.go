@@ -44,6 +44,8 @@ func formatReportName(id protocol.RoundID) string { return reportDirectory + "/"
 func (r *Relay) saveReport(round *roundState) {
 	if !round.isReportSaved {
 		record := roundRecord{Descriptor: round.Signed, Progress: round.roundProgress, Enrollment: *round.enrollment, Report: round.report}
+		// A sealed round no longer needs the lead, whose encoded size would show the source's timing.
+		record.Progress.SourceLead = 0
 		round.isReportSaved = r.recordStorageOutcome(r.env.Store.Write(formatReportName(round.ID), codec.Encode(record)))
 	}
 }

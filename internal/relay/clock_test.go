@@ -219,6 +219,15 @@ func TestHealthShowsAWrongClock(t *testing.T) {
 	f.requireHealth("synchronize the clock", node.ClockSkew)
 }
 
+func TestWrongClockIsNoProblemOfAReportedRound(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.requireCounts(60)
+	f.stepClockAt(70, -3*time.Hour)
+	f.advanceTo(71)
+	f.requireHealth("Round "+(roundID+60).String()+" will not count", node.ClockSkew)
+}
+
 func TestSlowReadingOfTheTimeIsRepeated(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.startDaemon()

@@ -23,7 +23,7 @@ func (r *Relay) GetHealth() node.Health {
 	addProblem := func(kind node.ProblemKind, action, format string, arguments ...any) {
 		health.Problems = append(health.Problems, node.Problem{Kind: kind, Description: fmt.Sprintf(format, arguments...), Action: action})
 	}
-	next := slices.IndexFunc(r.rounds, func(round *roundState) bool { return now.Before(round.Times.GetEndTime()) })
+	next := slices.IndexFunc(r.rounds, func(round *roundState) bool { return now.Before(round.Times.GetEndTime()) && !round.Phase.isSealed() })
 	awaitsApproval := next < 0 && slices.ContainsFunc(r.links, func(l *link) bool {
 		return l.LastError == nil && l.awaitsApproval || errors.Is(l.LastError, node.ErrKeyNotListed)
 	})

@@ -72,6 +72,7 @@ func (h *host) correctClock(step time.Duration) {
 func (h *host) applyClockStep(step time.Duration) {
 	s := h.simulator
 	s.writeLog(h.name, "clock steps by %s", step)
+	h.hasLeftWrongOffset = h.hasLeftWrongOffset || h.clockOffset.Abs() > maxClockSkew
 	h.clockOffset += step
 	h.steppedAt, h.stepWitness, h.isOffsetSeen = s.now, h.process, false
 	if s.now < h.revertedUntil {
@@ -97,11 +98,9 @@ func (h *host) hasClockWitness() bool {
 	})
 }
 
-// needsClockRecord reports whether a client of v0.1.0 has had a wrong clock, whose ticks it may still resend.
-// The relay's disk then has the only evidence of a correction.
-func (h *host) needsClockRecord() bool {
-	return h.hasReleasedClients && h.identity.listIntervals().overlaps(clockWrong, -never, never)
-}
+// needsClockRecord reports whether the wrong clock of a client of v0.1.0 has stepped again. The relay's disk then has the
+// only evidence of the earlier offset, and the client may still resend those ticks.
+func (h *host) needsClockRecord() bool { return h.hasReleasedClients && h.hasLeftWrongOffset }
 
 // observeTimeReadings returns a callback that notes a reading of the collectors' time, and then calls done.
 func (p *process) observeTimeReadings(done func(protocol.Message, error)) func(protocol.Message, error) {

@@ -56,6 +56,8 @@ type host struct {
 	steppedAt    time.Duration
 	stepWitness  *process
 	isOffsetSeen bool
+	// hasLeftWrongOffset is set once the clock has stepped while it was wrong.
+	hasLeftWrongOffset bool
 }
 
 func (s *simulator) addHost(name string, role role, key identity.PrivateKey, settings *node.Settings) *host {
