@@ -63,9 +63,21 @@ The only rule for the rest is to charge a source that states no times with any b
 It is not adopted, because v0.1.0 promises that such a relay counts, and restarts are far more common than two steps inside one. With the shipped schedule both effects need an outage across midnight that exceeds
 `max_source_gap` (864 s) and not the source's `Retention` (900 s).
 
-The simulation leaves out exactly these schedules: a relay's clock that is wrong does not step again until it has a witness. A witness is a relay that has seen the step or read the collectors' time, and has kept its disk since;
-a running daemon with the current client; or, for an offset beyond 120 s, any running daemon, unless the clock is behind and the relay has lost the preceding ID with its state. A daemon that will never reach the socket is none. A correction waits for a witness or for the relay to run, and a new error or a revert is omitted.
-Once the wrong clock of a source of v0.1.0 has stepped again, its relay's disk is not wiped or restored.
+The simulation leaves out these schedules:
+
+- With sources of v0.1.0, a wrong clock does not step again until the relay has seen the step or read the collectors' time, and has kept its disk since. For an offset beyond 120 s a running daemon suffices,
+  unless the clock is behind and the relay has lost the preceding ID with its state. A correction waits for that or for the relay to run, and a new error or a revert is omitted.
+  This also omits two steps in one outage whose ticks are still ahead at its end, which only unit tests cover.
+- With current sources, the same holds only after a revert to a memory snapshot, while no daemon runs that will reach the socket.
+- A relay's disk is not wiped or restored while a source of v0.1.0 holds an unacknowledged tick from before a correction.
+
+A second reader found two earlier versions of this list too wide (model-labelled). They also omitted every unseen correction without a running daemon, and every loss of a disk after any clock fault.
+
+## A lag that outlived its correction
+
+A long poll bounds the offset only from above, and a round that is given up takes no reading of its own. A recorded lag beyond the allowance therefore survived a slew, or a correction in a downtime
+followed by a slow status, and excluded every later round. A schedule with a wrong clock between two reboots showed it. A status that allows a smaller lag is now followed by one probe.
+Taking the smallest lag that a status allows would instead charge a relay whose clock is slightly behind with a correction for each slow answer.
 
 ## Size
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -17,6 +18,7 @@ var relayClockFaults = []fault{
 	newRelayFault("relay clock steps around a crash", nil, func(h *host) { h.stepAroundOutage(func(d time.Duration) { h.stop(d, false) }) }),
 	newRelayFault("relay clock steps around a pause", nil, func(h *host) { h.stepAroundOutage(h.pause) }),
 	newRelayFault("relay clock steps around a partition", nil, func(h *host) { h.stepAroundOutage(h.isolate) }),
+	newRelayFault("relay clock that is wrong only between two reboots", isContinuous, (*host).stepBetweenReboots),
 }
 
 // scheduleClockSteps makes the clock wrong one to three times within period. The errors add up while they overlap.
@@ -36,6 +38,29 @@ func (h *host) stepAroundOutage(interrupt func(time.Duration)) {
 	duration, margin := s.drawDuration(time.Second, s.schedule.RoundDuration), s.drawSeconds(0, 0, 1, 3)
 	h.scheduleClockSteps(duration + 2*margin)
 	s.runFaultStep(margin, func() { interrupt(duration) })
+}
+
+// stepBetweenReboots gives the machine a wrong clock for one boot, in which the relay often cannot reach the tally.
+func (h *host) stepBetweenReboots() {
+	s := h.simulator
+	step, uptime := s.drawClockStep(), s.drawDuration(3*time.Second, s.schedule.RoundDuration)
+	if s.drawChance(0.7) {
+		h.isolate(uptime + 4*time.Second)
+	}
+	h.reboot(func(time.Duration) {
+		if !h.hasClockWitness() {
+			return
+		}
+		h.applyClockStep(step)
+		h.addClockInterval(step, uptime+goodbyeTimeout+stopTimeout)
+		correct := sync.OnceFunc(func() { h.correctClock(step) })
+		s.runFaultStep(uptime, func() {
+			if s.now >= h.identity.reservedUntil {
+				h.reboot(func(time.Duration) { correct() })
+			}
+		})
+		s.runFaultStep(uptime+goodbyeTimeout+stopTimeout, correct)
+	})
 }
 
 // stepClock adds step to the host's wall clock, and takes it back after duration. It omits the first of these and defers
@@ -72,7 +97,9 @@ func (h *host) correctClock(step time.Duration) {
 func (h *host) applyClockStep(step time.Duration) {
 	s := h.simulator
 	s.writeLog(h.name, "clock steps by %s", step)
-	h.hasLeftWrongOffset = h.hasLeftWrongOffset || h.clockOffset.Abs() > maxClockSkew
+	if h.clockOffset.Abs() > maxClockSkew {
+		h.correctedAt = s.now
+	}
 	h.clockOffset += step
 	h.steppedAt, h.stepWitness, h.isOffsetSeen = s.now, h.process, false
 	if s.now < h.revertedUntil {
@@ -80,11 +107,14 @@ func (h *host) applyClockStep(step time.Duration) {
 	}
 }
 
-// hasClockWitness reports whether a relay's wrong clock would leave evidence if it stepped now: the relay has seen the offset
-// and has kept its disk, or a daemon is running that reports steps, or one whose ID shows an offset beyond maxWaitedStep.
-// Otherwise the relay's inputs equal those with a right clock. See journal/clock-error.md.
+// hasClockWitness reports whether a relay's wrong clock is sure to leave evidence if it steps now: the relay has seen the offset
+// and has kept its disk, or its clients report steps and one is running after a revert, or a running client's ID shows an
+// offset beyond maxWaitedStep. Otherwise the relay's inputs can equal those with a right clock. See journal/clock-error.md.
 func (h *host) hasClockWitness() bool {
 	if h.role != relayRole || h.clockOffset.Abs() <= maxClockSkew || h.isOffsetSeen {
+		return true
+	}
+	if !h.hasReleasedClients && h.steppedAt >= h.revertedUntil {
 		return true
 	}
 	hasKeptState := !h.identity.listIntervals().overlaps(stateLost|stateReverted, h.steppedAt, never)
@@ -98,9 +128,14 @@ func (h *host) hasClockWitness() bool {
 	})
 }
 
-// needsClockRecord reports whether the wrong clock of a client of v0.1.0 has stepped again. The relay's disk then has the
-// only evidence of the earlier offset, and the client may still resend those ticks.
-func (h *host) needsClockRecord() bool { return h.hasReleasedClients && h.hasLeftWrongOffset }
+// needsClockRecord reports whether a client of v0.1.0 may still resend a tick that it opened before its clock's correction.
+// The relay's disk then has the only evidence of a correction.
+func (h *host) needsClockRecord() bool {
+	hasEarlierTick := func(s *source) bool {
+		return !s.hasStopped && slices.ContainsFunc(s.ticks, func(t *recordedTick) bool { return t.last > s.acknowledged && t.openedAt <= h.correctedAt })
+	}
+	return h.hasReleasedClients && slices.ContainsFunc(h.daemons, func(d *daemon) bool { return d != nil && slices.ContainsFunc(d.sources, hasEarlierTick) })
+}
 
 // observeTimeReadings returns a callback that notes a reading of the collectors' time, and then calls done.
 func (p *process) observeTimeReadings(done func(protocol.Message, error)) func(protocol.Message, error) {

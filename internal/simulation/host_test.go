@@ -56,14 +56,15 @@ type host struct {
 	steppedAt    time.Duration
 	stepWitness  *process
 	isOffsetSeen bool
-	// hasLeftWrongOffset is set once the clock has stepped while it was wrong.
-	hasLeftWrongOffset bool
+	// correctedAt is the time of the latest step of a clock that was wrong.
+	correctedAt time.Duration
 }
 
 func (s *simulator) addHost(name string, role role, key identity.PrivateKey, settings *node.Settings) *host {
 	h := &host{
 		simulator: s, name: name, role: role, key: key, settings: settings, disk: newDisk(),
 		clockOffset: s.drawDuration(-maxClockSkew, maxClockSkew), pausedUntil: s.now, downUntil: s.now, silentUntil: s.now, revertedUntil: s.now,
+		correctedAt: -never,
 	}
 	s.hosts = append(s.hosts, h)
 	return h

@@ -38,9 +38,9 @@ func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration)
 	}
 	downtime := s.computeClockSkew(r.host)
 	for _, interval := range r.listIntervals().filter(sourceAbsent, start-maxClockSkew, end+maxClockSkew) {
-		// A hello names only the tick of a daemon's start. Within that tick, the gap lasts until the relay reads the hello.
+		// A hello of v0.1.0 names only the tick of a daemon's start. Within that tick, the gap lasts until the relay reads the hello.
 		gapEnd := interval.to
-		if index := slices.IndexFunc(r.welcomeTimes, func(at time.Duration) bool { return at >= gapEnd }); index >= 0 && r.welcomeTimes[index] < floorTime(gapEnd, time.Second)+time.Second+maxClockSkew {
+		if index := slices.IndexFunc(r.welcomeTimes, func(at time.Duration) bool { return at >= gapEnd }); r.host.hasReleasedClients && index >= 0 && r.welcomeTimes[index] < floorTime(gapEnd, time.Second)+time.Second+maxClockSkew {
 			gapEnd = r.welcomeTimes[index]
 		}
 		downtime += min(gapEnd, end+maxClockSkew) - max(interval.from, start-maxClockSkew)

@@ -99,10 +99,11 @@ func (h *host) addClockInterval(step, duration time.Duration) {
 		reach = min(max(step.Abs(), h.clockOffset.Abs()), 2*s.schedule.RoundDuration+s.schedule.EnrollWindow)
 	}
 	// The client of v0.1.0 waits in its latest tick until the clock is back there.
+	waitTime := reach
 	if h.hasReleasedClients && h.clockOffset < (maxWaitedStep+1)*time.Second {
-		reach = max(reach, h.clockOffset)
+		waitTime = max(reach, h.clockOffset)
 	}
-	h.addInterval(clockWrong, s.now-reach, s.now+duration+reach)
+	h.addInterval(clockWrong, s.now-reach, s.now+duration+waitTime)
 }
 
 func (r *relayIdentity) beginSourceAbsence(daemonIndex int) {

@@ -13,8 +13,8 @@ var relayFaults = append([]fault{
 	newRelayFault("relay storage error", nil, func(h *host) { h.scheduleDiskFault(&h.disk.errorCountdown, 3) }),
 	newRelayFault("relay pause", nil, func(h *host) { h.pause(h.simulator.drawOutage()) }),
 	newRelayFault("relay partition", nil, func(h *host) { h.isolate(h.simulator.drawOutage()) }),
-	newRelayFault("relay reboot", isContinuous, func(h *host) { h.reboot(0) }),
-	newRelayFault("relay reboot with a clock step", isContinuous, func(h *host) { h.reboot(h.simulator.drawClockStep()) }),
+	newRelayFault("relay reboot", isContinuous, func(h *host) { h.reboot(func(time.Duration) {}) }),
+	newRelayFault("relay reboot with a clock step", isContinuous, (*host).rebootWithStep),
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
 	newRelayFault("relay crash after a late enrollment", isContinuous, (*host).crashAfterLateEnrollment),
 	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil && h.hasClockWitness() }, (*host).revertMemory),
@@ -83,8 +83,14 @@ func (s *simulator) drawClockFaultDuration() time.Duration {
 // stopTimeout is the time for which a reboot waits for a relay that has crashed or is paused while it stops.
 const stopTimeout = 1100 * time.Millisecond
 
-// reboot stops the daemons and then the relay. A step is invisible to both, and is corrected while they run.
-func (h *host) reboot(step time.Duration) {
+// rebootWithStep steps the clock while nothing runs, and corrects it later.
+func (h *host) rebootWithStep() {
+	step := h.simulator.drawClockStep()
+	h.reboot(func(downtime time.Duration) { h.stepClock(step, downtime+h.simulator.drawClockFaultDuration()) })
+}
+
+// reboot stops the daemons and then the relay, and calls onPowerOff.
+func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 	s := h.simulator
 	var stopped []int
 	for index, d := range h.daemons {
@@ -99,9 +105,7 @@ func (h *host) reboot(step time.Duration) {
 	powerOff := sync.OnceFunc(func() {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
-		if step != 0 {
-			h.stepClock(step, downtime+s.drawClockFaultDuration())
-		}
+		onPowerOff(downtime)
 		for _, index := range stopped {
 			h.startDaemon(index, downtime, nil)
 		}

@@ -18,6 +18,7 @@ type recordedTick struct {
 	lines       []byte
 	// isCounted is set once the relay has acknowledged the tick as counted.
 	isCounted bool
+	openedAt  time.Duration
 }
 
 // source is one ID of a daemon. It follows docs/event-protocol.md, or its version of v0.1.0: then it states no times, and
@@ -77,7 +78,7 @@ func (s *source) writeLog(format string, arguments ...any) {
 func (s *source) getOpenTick() *recordedTick { return s.ticks[len(s.ticks)-1] }
 
 func (s *source) openTick(first int64) {
-	s.ticks = append(s.ticks, &recordedTick{first: first, last: first})
+	s.ticks = append(s.ticks, &recordedTick{first: first, last: first, openedAt: s.daemon.host.simulator.now})
 	if !s.daemon.host.hasReleasedClients {
 		s.send(tick.Append(nil, tick.Begin(first)))
 	}
