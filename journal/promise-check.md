@@ -18,10 +18,13 @@ threat model exempted: it crashed a source only after its first welcome, and nev
 | Replicated collectors | separate rules; reduce to the rules of one node | A collector has a fault only while two of its nodes have one. One node's fault then permits nothing, and no rule is written twice. |
 | Wrong clocks | `libfaketime`; a time namespace; the test network's launcher; a build overlay | An overlay that adds an offset to `time.Now`. Go reads the vDSO directly, a namespace shifts only the monotonic clocks, and the launcher is not the shipped command. It recompiles the standard library, so no default scenario uses it. |
 | Reasons | look for a name; judge each clause | Each clause against the faults. An unknown clause is a violation, so that a new wording cannot disable the check. |
+| Ports of stopped nodes | a range below the ephemeral one; a bound socket that does not listen; a network namespace; a loopback subnet per network | A subnet. The range was already below the ephemeral one, and other test programs took its ports. A bound socket does not stop a listener with `SO_REUSEADDR`, and a namespace needs privileges. |
+| Full disks | a small tmpfs; the test network's failpoints; `RLIMIT_FSIZE` | The limit. It needs no privileges, acts on a running process of the shipped binary, and also fails overwrites, like a full copy-on-write disk. |
+| Alerts | read the rules; run Prometheus; `promtool` on a scrape | The last scrape, held for an hour. The rules wait longer than a scenario lasts, and their own tests have invented series. |
 | Partitions | firewall rules; proxies | A proxy per link, through each node's own network file. It needs no privileges and can drop one direction. |
 | The default set | all scenarios, in waves; one wave | One wave of 8. A network of single nodes takes 0.1 cores, and one with three nodes per collector 0.3. The 35 scenarios of v0.1.0 took 379 s on 2 cores. |
 
-Two controls show that the check can fail. Its own tests edit a valid record in 110 ways, and require exactly the expected promise to fail, or none. With real processes,
+Two controls show that the check can fail. Its own tests edit a valid record in over 120 ways, and require exactly the expected promise to fail, or none. With real processes,
 `TestCheckFindsWrongTotal` hides a gap of 6 s behind `source_mode = "batch"`.
 
 ## Findings with protocol 2
@@ -52,6 +55,24 @@ Each ran once with `-extended -first-seed 1000 -seeds 24 -rounds 8 -concurrency 
 
 A temporary model of v0.1.0's source in the simulation gave 6 wrong totals in 4,200 schedules of relays' clock steps and restarts. In one the relay had seen the step before the round's descriptor,
 which is fixed. In five the clock was corrected while the relay was down or paused. Charging every such downtime would exclude healthy relays, and judging ranges of empty ticks would show load.
+
+## A second reading
+
+Another model listed the promises afresh, before it read this check or the product. Nothing had added a node, moved one to a new address, restored a collector, filled a disk, used the Go client
+under faults, or read metrics and alerts. A second node failed only 5 s after the first had rejoined, whereas the runbook says "once `status` shows no problem". About 90 scenarios now do these.
+
+| Finding | Cause | Scenario |
+|---|---|---|
+| **A lost round**, and an excluded relay, when the clock of one node of every collector stepped ahead | A collector voted on the time with its first fresh sample. | `clock_of_nodes_*` |
+| **Lost rounds** when another node failed right after a clean `status` | Neither the tally nor a keeper reported a node that answered but had not joined yet. The window is short on loopback: the first run passed all nine scenarios. | `rejoin_*` |
+| A relay was excluded when `kalcount send --continuous` started during its pause | The wait for the first connection counted as a stall. | `sources_and_relays_fail_together_piped` |
+| One partitioned node raised a critical alert | The rule trusted a node that reached none of its siblings. | `alerts_of_partitioned_nodes` |
+| With its clock 3 h behind, a relay said that a confirmed round would not count | The headline took the oldest round that had not ended by that clock. | seed 2001 |
+
+None gave a wrong total. A daemon built with the Go client of v0.1.0 passed 13 scenarios of relays' faults in one run.
+
+Two violations were the checker's. It required every relay of a tally that returned without its disk 5 s before the expiry (seed 1006), which the manual does not promise. And the new check of false alarms
+refused `no_descriptor` while a description really waited, for up to two timeouts, on a node that had just gone silent.
 
 ## Findings with v0.1.0 that still shape the scenarios
 

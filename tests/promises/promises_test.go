@@ -25,7 +25,7 @@ var (
 	seedCount        = flag.Uint64("seeds", 0, "number of random scenarios")
 	randomRoundCount = flag.Int("rounds", 8, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
-	isExtended       = flag.Bool("extended", false, "run every scripted scenario; off because they take an hour on 2 cores")
+	isExtended       = flag.Bool("extended", false, "run every scripted scenario; off because they take two hours on 2 cores")
 	concurrency      = flag.Int64("concurrency", int64(max(12, 5*runtime.NumCPU())), "scenarios that run at once; one with three nodes per collector counts three times")
 )
 
