@@ -127,6 +127,8 @@ Each cause was then asked for others of its kind, with a fault of its own where 
 |---|---|
 | Can faults that must cost nothing agree with each other? | Yes. [One wrong clock in every collector](agreed-clock.md) lost rounds. Real processes found it first, and the new fault showed nothing in 200 schedules until polls had latencies of their own: then 19 of 300, and 0 of 500 with the fix. |
 | Does a collector work again once its majority is back? | The check had waited for its last node. Reading the code found [a call that waited for the silent one](calls-to-a-replicated-collector.md). The outage now ends with the majority's return if one node is away throughout. |
+| Where else does a relay time a delay by its wall clock? | After a refusal's `RetryAfter`. A step during that request withheld the report for as long as the step. Only a unit test reaches it. |
+| Do more faults, or more changes of the network file, show more? | No: 5,000 schedules with twice the faults and 8,700 with a successor in most had no violation. |
 
 Ending every outage with the majority's return was a wrong guess: 1 of 600 schedules failed, rightly. A key that was made while one node was away has two shares, and a restarted holder needs the other.
 
