@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cloudflare/circl/vdaf/prio3/sumvec"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/testnet/traffic"
@@ -20,25 +21,63 @@ const (
 	prio3ValueBits = 48
 	// prio3ChunkLength was faster than 310, the square root of the number of bits in a report.
 	prio3ChunkLength = 377
+	// prio3BallastSizePerCore keeps the cores from waiting for each other's garbage collections.
+	prio3BallastSizePerCore = 32 << 20
 )
 
-// prio3Figures holds the medians per report, on one core, of the library calls alone.
+// prio3Figures holds the medians per report of the library calls alone, while coreCount cores each run them.
 type prio3Figures struct {
-	aggregatorCount, reportCount int
-	shard, leader, helper        time.Duration
-	uploadBytes                  int
+	aggregatorCount, reportCount, coreCount int
+	shard, leader, helper                   time.Duration
+	uploadBytes                             int
 }
 
+// sumCollectorSeconds returns the time of all aggregators for one report.
+func (p prio3Figures) sumCollectorSeconds() float64 {
+	return p.leader.Seconds() + float64(p.aggregatorCount-1)*p.helper.Seconds()
+}
+
+// The indexes of benchmark.prio3. With all cores busy Prio3 runs under the conditions of the workload's bursts.
+const (
+	prio3TwoAggregators = iota
+	prio3OneCore
+	prio3AllCores
+	prio3RunCount
+)
+
 func (b *benchmark) measurePrio3(context.Context) error {
-	vectors := b.countVectors(b.scaleCount(20, 3))
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	for _, aggregatorCount := range []int{2, 6} {
-		figures, err := runPrio3(vectors, aggregatorCount)
-		if err != nil {
-			return fmt.Errorf("%d aggregators: %w", aggregatorCount, err)
+	vectors, keeperCount := b.countVectors(b.scaleCount(20, 3)), b.plan.Network.KeeperCount
+	b.prio3 = make([]prio3Figures, prio3RunCount)
+	b.prio3[prio3TwoAggregators] = prio3Figures{aggregatorCount: 2, coreCount: 1}
+	b.prio3[prio3OneCore] = prio3Figures{aggregatorCount: keeperCount, coreCount: 1}
+	b.prio3[prio3AllCores] = prio3Figures{aggregatorCount: keeperCount, coreCount: runtime.GOMAXPROCS(0)}
+	for index := range b.prio3 {
+		figures := &b.prio3[index]
+		if err := figures.measureReports(vectors); err != nil {
+			return fmt.Errorf("%d aggregators on %d cores: %w", figures.aggregatorCount, figures.coreCount, err)
 		}
-		b.prio3 = append(b.prio3, figures)
 	}
+	return nil
+}
+
+// measureReports aggregates all vectors on each of p.coreCount cores.
+func (p *prio3Figures) measureReports(vectors [][]uint64) error {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(p.coreCount))
+	defer runtime.KeepAlive(make([]byte, p.coreCount*prio3BallastSizePerCore))
+	runs := make([]prio3Run, p.coreCount)
+	var group errgroup.Group
+	for index := range runs {
+		group.Go(func() error { return runs[index].aggregateVectors(vectors, p.aggregatorCount) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var shardTimes, leaderTimes, helperTimes []time.Duration
+	for _, run := range runs {
+		shardTimes, leaderTimes, helperTimes = append(shardTimes, run.shardTimes...), append(leaderTimes, run.leaderTimes...), append(helperTimes, run.helperTimes...)
+	}
+	p.shard, p.leader, p.helper = findMedian(shardTimes), findMedian(leaderTimes), findMedian(helperTimes)
+	p.reportCount, p.uploadBytes = len(shardTimes), runs[0].uploadBytes
 	return nil
 }
 
@@ -70,32 +109,30 @@ type prio3Run struct {
 	uploadBytes                          int
 }
 
-func runPrio3(vectors [][]uint64, aggregatorCount int) (prio3Figures, error) {
+// aggregateVectors adds one report per vector, and checks the aggregate.
+func (r *prio3Run) aggregateVectors(vectors [][]uint64, aggregatorCount int) (err error) {
 	expected := make([]uint64, len(vectors[0]))
-	scheme, err := sumvec.New(uint8(aggregatorCount), uint(len(expected)), prio3ValueBits, prio3ChunkLength, []byte("benchmark"))
+	r.SumVec, err = sumvec.New(uint8(aggregatorCount), uint(len(expected)), prio3ValueBits, prio3ChunkLength, []byte("benchmark"))
 	if err != nil {
-		return prio3Figures{}, err
+		return err
 	}
-	run := &prio3Run{SumVec: scheme}
-	rand.Read(run.verifyKey[:])
+	rand.Read(r.verifyKey[:])
 	for range aggregatorCount {
-		run.aggregates = append(run.aggregates, run.AggregateInit())
+		r.aggregates = append(r.aggregates, r.AggregateInit())
 	}
 	for _, counters := range vectors {
-		if err := run.addReport(counters); err != nil {
-			return prio3Figures{}, err
+		if err := r.addReport(counters); err != nil {
+			return err
 		}
 		for index, value := range counters {
 			expected[index] += value
 		}
 	}
-	actual, err := run.Unshard(run.aggregates, uint(len(vectors)))
+	actual, err := r.Unshard(r.aggregates, uint(len(vectors)))
 	if err == nil && !slices.Equal(*actual, expected) {
 		err = errors.New("the aggregate differs from the sum of the vectors")
 	}
-	return prio3Figures{
-		aggregatorCount, len(vectors), findMedian(run.shardTimes), findMedian(run.leaderTimes), findMedian(run.helperTimes), run.uploadBytes,
-	}, err
+	return err
 }
 
 func (r *prio3Run) addReport(counters []uint64) error {

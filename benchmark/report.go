@@ -88,7 +88,7 @@ func (b *benchmark) listRooflineRows() [][]string {
 func (b *benchmark) listPrio3Rows() (rows [][]string) {
 	for _, p := range b.prio3 {
 		rows = append(rows, []string{
-			fmt.Sprintf("%d aggregators, %d reports", p.aggregatorCount, p.reportCount), formatSeconds(p.shard.Seconds()),
+			fmt.Sprintf("%d aggregators, %d reports, %d cores busy", p.aggregatorCount, p.reportCount, p.coreCount), formatSeconds(p.shard.Seconds()),
 			formatSeconds(p.leader.Seconds()), formatSeconds(p.helper.Seconds()), formatKilobytes(float64(p.uploadBytes)),
 		})
 	}
@@ -112,7 +112,7 @@ func (b *benchmark) formatReferences() (roofline, prio3 references) {
 	}
 	if len(b.prio3) > 0 {
 		const prefix = "; Prio3 "
-		p := b.prio3[len(b.prio3)-1]
+		p := b.prio3[prio3OneCore]
 		prio3 = references{
 			tally: prefix + formatSeconds(p.leader.Seconds()), keeper: prefix + formatSeconds(p.helper.Seconds()),
 			relay: prefix + formatSeconds(p.shard.Seconds()), upload: prefix + formatKilobytes(float64(p.uploadBytes)),
@@ -126,6 +126,20 @@ func formatVerdict(isMet bool) string {
 		return "yes"
 	}
 	return "**no**"
+}
+
+// listRatioRows divides the CPU time of all of Prio3's aggregators by that of all collectors. The caller has the network's figures.
+func (b *benchmark) listRatioRows() [][]string {
+	if len(b.prio3) == 0 {
+		return nil
+	}
+	const minRatio = 80
+	seconds := (b.network.tally.RoundCPU + float64(b.plan.Network.KeeperCount)*b.network.keeper.RoundCPU) / 1000
+	idleRatio, busyRatio := b.prio3[prio3OneCore].sumCollectorSeconds()/seconds, b.prio3[prio3AllCores].sumCollectorSeconds()/seconds
+	return [][]string{
+		{"Prio3 on an idle core / collectors' CPU", fmt.Sprintf("%.0f", idleRatio), fmt.Sprint("≥ ", minRatio), formatVerdict(idleRatio >= minRatio), "", ""},
+		{"– with all cores busy for Prio3 too", fmt.Sprintf("%.0f", busyRatio), "", "", "", ""},
+	}
 }
 
 // listTargetRows quotes the figures of PrivCount 3.1.0 from docs/performance.md.
@@ -145,9 +159,10 @@ func (b *benchmark) listTargetRows() (rows [][]string) {
 		addRow("– finalize", formatSeconds, n.maxFinalizeSeconds, 0.15, roofline.finalize, "PrivCount 115 s, extrapolated")
 		addRow("tally CPU per relay", formatSeconds, n.tally.RoundCPU/1000, 0.6e-3, roofline.tally, "PrivCount 30-49 ms"+prio3.tally)
 		addRow("keeper CPU per relay", formatSeconds, n.keeper.RoundCPU/1000, 0.25e-3, roofline.keeper, "PrivCount 12-18 ms"+prio3.keeper)
+		rows = append(rows, b.listRatioRows()...)
 		addRow("tally memory", formatMemory, float64(n.tally.PeakResidentBytes), 256*mebibyte, "", "PrivCount 4.9 GiB at 1,700")
 		addRow("keeper memory", formatMemory, float64(n.keeper.PeakResidentBytes), 256*mebibyte, "", "PrivCount 549 MiB at 500")
-		addRow("relay upload", formatKilobytes, n.relay.SentBytes, 92_000, "", "PrivCount 861 KB"+prio3.upload)
+		addRow("relay upload", formatKilobytes, n.relay.SentBytes, 48_000, "", "PrivCount 861 KB"+prio3.upload)
 	}
 	if r := b.relay; r != nil {
 		addRow("relay CPU per round", formatSeconds, r.roundSeconds, 5e-3, roofline.relay, "PrivCount 254 ms"+prio3.relay)
