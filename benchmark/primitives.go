@@ -30,7 +30,7 @@ import (
 )
 
 // signatureBatchLength is one goroutine's share of a full request of parts on a keeper.
-const signatureBatchLength = 32
+const signatureBatchLength = 64
 
 const ballastSizePerCore = 4 << 20
 

@@ -2,6 +2,7 @@ package mask
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -50,6 +51,8 @@ type Accumulator struct {
 	key RoundKey
 	// partialSums holds *partialSum with arbitrary contents.
 	partialSums sync.Pool
+	// rangeSlots limits Add to one partial sum per thread, because the pages of each further one have to be faulted in.
+	rangeSlots chan struct{}
 
 	mutex   sync.Mutex
 	scope   Scope
@@ -72,7 +75,9 @@ type accumulatorEntry struct {
 }
 
 // NewAccumulator returns an empty accumulator for key.
-func NewAccumulator(key RoundKey) *Accumulator { return &Accumulator{key: key} }
+func NewAccumulator(key RoundKey) *Accumulator {
+	return &Accumulator{key: key, rangeSlots: make(chan struct{}, runtime.GOMAXPROCS(0))}
+}
 
 // takePartialSum returns a sum of no masks. The caller puts it back in partialSums.
 func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
@@ -99,6 +104,8 @@ func (a *Accumulator) Add(scope Scope, parts []Part) []Tag {
 }
 
 func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
+	a.rangeSlots <- struct{}{}
+	defer func() { <-a.rangeSlots }()
 	partial := a.takePartialSum(scope.Shape)
 	defer a.partialSums.Put(partial)
 	added := make([]accumulatorEntry, 0, len(parts))

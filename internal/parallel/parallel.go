@@ -7,7 +7,7 @@ import (
 )
 
 // minRangeLength keeps the cost of a goroutine and its scratch space small beside the work of a range.
-const minRangeLength = 32
+const minRangeLength = 64
 
 // ForRanges calls process for disjoint ranges [start, end) that cover [0, count), and waits for all calls.
 func ForRanges(count int, process func(start, end int)) {
