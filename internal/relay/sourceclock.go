@@ -57,7 +57,8 @@ func (r *Relay) recordTicksAhead(source *sourceState, last int64, now time.Time)
 	if last <= now.Unix() {
 		return
 	}
-	r.recordLead(source.Cursor+1, last, time.Unix(last, 0).Sub(now))
+	// The start of the range depends on the source's events, so it must not select the rounds.
+	r.recordLead(max(now.Unix(), source.Start), last, time.Unix(last, 0).Sub(now))
 	if first := min(source.SyncedTick, now.Unix()); first <= r.interruptedAt.Unix() && r.findRound(first) != r.findRound(last+1) {
 		r.recordLead(max(first, source.Start), last+1, time.Unix(last+1, 0).Sub(time.Unix(first, 0)))
 	}

@@ -189,3 +189,21 @@ func TestCorrectionCostsALaterRoundWhileTheDaemonIsAway(t *testing.T) {
 	d.isDisconnected = false
 	f.requireCounts(noReport, noReport, 60)
 }
+
+// A source that is 3 s ahead delivers a backlog across the first round's end, as one range or tick by tick.
+func TestLengthOfARangeDoesNotDecideWhichRoundALeadCosts(t *testing.T) {
+	for _, rangeLength := range []int64{1, 11} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.advanceTo(-1)
+		session := f.connectSource(prologue)
+		f.advanceTo(55)
+		session.Consume([]byte(formatTicks(0, 54, 0)))
+		f.advanceTo(62)
+		for first := int64(55); first <= 65; first += rangeLength {
+			session.Consume([]byte(formatTicks(first, first+rangeLength-1, 0)))
+		}
+		if f.advanceTo(66); !f.readReport(0).IsAllocated() {
+			t.Errorf("with ranges of %d ticks the first round has no report", rangeLength)
+		}
+	}
+}
