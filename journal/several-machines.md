@@ -3,44 +3,60 @@
 **Problem.** A killed process keeps its page cache, and loopback has neither delay nor loss. Neither shows whether the fsyncs, the failover and the timeouts hold on a real network.
 The machines are those of [scale.md](scale.md). Causes are model-labelled.
 
-## Replicated collectors
+## Method
 
-`machine-faults.toml` ran with `kalcount-testnet host` and `check`: 6,500 relays on 3 machines of 8 cores, and 21 machines of 2 cores for 3 tally nodes and 6 keepers of 3 nodes. A round takes 40 s.
-Its reports arrive at second 0, its proposal follows at 15, and the next enrollments at 20. **Each fault hit the same node of all seven collectors.**
-
-| Second | Node | Fault |
-|---|---|---|
-| 20.3, 55.05, 95.15 | 0 | Power loss in the enrollments, and twice at the report deadline; restart after 4 to 7 s |
-| 80.3 | 1 | Power loss in the reports |
-| 120.3 to 136; 140 to 150 | 0; 2 | Pause over the reports and the deadline; over the enrollments |
-| 160 to 183; 200 to 223 | 1; 0 | Everything that the node sends is lost; everything that is sent to it |
-| 230 to 263; 268 to 303 | 0; 2 | 20 disk operations per second. Node 2 also loses power at 280.4, and restarts on that disk. |
-| 320.3 | 0 | Destroyed in the reports. Empty machines replace the seven one by one, until about 600. |
-| 655.17 | 0 | Power loss of the replacements during the votes |
-| 680.3 | 1 | Destroyed in the reports, and not replaced |
+`machine-faults.toml` and `machine-faults-single.toml` ran with `kalcount-testnet host` and `check`: 6,500 relays on 4 and on 2 machines of 8 cores, and a machine of 2 cores per collector node. A round takes 40 s.
+Its reports arrive at second 0.5, its proposal follows at 15, and the next enrollments at 20. The workload kills 3% of the relays 3 s after each round's end, so up to that many also miss a round whose reports are late.
 
 | Decision | Reason |
 |---|---|
-| The oracle is not told of these faults | It must then require every round, with every healthy relay. |
-| A timer on the machine stops the processes, and the power loss or destruction follows | A burst lasts a second and a vote 0.1 s. Commands from outside came up to 15 s late in the first run, when they waited for a slow disk. |
+| The oracle is not told of the collectors' faults | It must then require every round, with every healthy relay. |
+| A timer on the machine stops the processes, and the power loss or destruction follows | A burst lasts a second and a vote 0.1 s. Commands from outside come up to 15 s late after a slow disk. |
 | The plan is fixed before a run, and a failed run is not repeated | Otherwise a flag can always be explained afterwards. |
+| A host appends its observations to a journal, on a disk that the faults spare | It first kept them in memory. A power loss then erased which bytes its node had served, and on a relay's machine the true counts. Regenerating those was rejected, because a late event is filed under the next round. |
+| A host keeps time by the monotonic clock, and records its own outages and clock steps as faults of its relays | Steps of the real clock would otherwise move the schedule and the truth. A list of faults from outside could excuse one that never happened. |
 
-| Commit | Published and exact | Healthy relays excluded | Notes |
-|---|---|---|---|
-| 6028007 | 20 of 20 | 0 | Faults came 0 to 4 s late, and those at 280.4 and 320.3 by 15 s. The one at 655.17 was added during the run. |
-| 6cec7d0 | 20 of 20 | 0 | As planned. |
+Rereading the promises beside the oracle added three checks: a keeper sends one vote and one sum, every confirmed report is included, and a returning disk has no usable key before its node starts.
 
-Up to 60 further relays were missing from a round. The workload had killed them 3 s after its end, while their reports waited for the failover. The seven machines that stayed destroyed were not audited.
+## Replicated collectors
 
-- **A node of every collector costs more than a tally node alone.** With only a silent tally node, on machines of 8 cores, the 99th percentile of confirmation grew from 0.51 to 3.02 s, within the target of 3 s more.
-  In the plan it grew from about 1.4 s to as much as 8.8 s, and 6.0 s in the second run. The failed node's relays enroll again for both open rounds, on keepers of 2 cores that have just lost a node too.
-- **A node's return moves the deadline.** Power losses at 80 and 95 delayed one result by 20 to 23 s.
-- **A destroyed machine takes its observations along.** The enrollment times of the adjacent rounds then read 20 to 70 s, because only the repeated enrollment is seen.
+Each fault of a node hit that node of **all seven collectors**.
+
+| Second | Target | Fault |
+|---|---|---|
+| 20.6; 55.05, 95.15 | Node 0 | Power loss in the enrollments; twice at the report deadline |
+| 42.5, 240.75 | A quarter of the relays | Power loss after their reports, and in them |
+| 80.75 | Node 1 | Power loss in the reports |
+| 120.75 to 136; 140.6 to 150 | Node 0; 2 | Pause over the reports and the deadline; over the enrollments |
+| 160 to 183; 200 to 223 | Node 1; 0 | Everything that the node sends is lost; everything that is sent to it |
+| 230 to 263; 268 to 303 | Node 0; 2 | 20 disk operations per second. Node 2 also loses power at 280.75, and restarts on that disk. |
+| 315 to 345 | Node 1 | Full disk. All seven exited. |
+| 360.75 | Node 2 | Power loss. It returns with the state directory of second 338. |
+| 400.75 | Node 0 | Destroyed in the reports. Empty machines replace the seven one by one, until about 660. |
+| 450 to 465; 570 to 585 | A quarter of the relays | The clock is 7 s ahead; behind. They were excluded from those two rounds. |
+| 515 to 545; 635 to 665 | One tally node; one keeper node | The clock is an hour ahead; behind |
+| 775.15; 800.75 | Node 0; 1 | Power loss of the replacements during the votes; destroyed in the reports, and not replaced or audited |
 
 ## Single nodes
 
-All seven collectors, one node each, lost power together four times: in the reports, 0.1 s after the proposal, after the enrollments, and after the last round's reports. All 4 rounds were published and exact.
-Running relays would resend what a tally has lost and so hide a missing fsync. Before the last power loss every relay was therefore killed. The result included all 6,499 confirmed reports.
+All seven collectors lost power together seven times: in the enrollments, in the reports, at a descriptor, twice between proposal and result, after a result, and 2.7 s after the last round's end.
+Running relays would resend what a tally has lost and so hide a missing fsync, so they all lost power with that last one. The plan also has the two partitions, for the tally and for keeper 0, slow disks on all seven,
+and clocks that are an hour ahead, an hour behind and 34 days ahead.
+
+## Runs
+
+| Commit | Replicated: published and exact | Single nodes | Healthy relays excluded | Notes |
+|---|---|---|---|---|
+| 6028007, 6cec7d0, fcae08b | 20 of 20 each | 4 of 4, on c33e7f2 | 0 | Earlier plans, without clock steps, full disks, old directories or faults of relay machines |
+| 0275b49 | 22 of 22 | 9 of 9 | 0 | The partitions began just after the reports, and were then moved 0.6 s earlier. |
+| 3b2c40c | 22 of 22 | 9 of 9 | 0 | Node 1 returned 15 s late, after node 2 had failed. Every collector lacked a majority, until its restarted node's poll of the silent one timed out after 7.5 s. That round's reports took 25 s. |
+
+| Observation | Cause | Outcome |
+|---|---|---|
+| An enrollment took 65 s | The oracle. The relay was confirmed after 2.3 s by a node whose record was destroyed, so only its repetition at another node was seen to reach every keeper. | Such a repetition no longer counts. The slowest now takes 10 s, at a node that is paused for as long. |
+| Finalize takes 1 to 3 s when a node can answer but not dial | A standby waited 2 s for that coordinator, and a request to such a keeper node 0.7 s for the hedge. | A node tells its pollers that it is cut off from its siblings, and they pass over it. On one machine, 0.2 to 0.4 s instead of 2.3 to 3.2. |
+| Finalize takes 1 to 2 s when packets are lost one way, and 22 s after two power losses | The deadline moves to a grace period after a node's failure or return. | Kept: that node's relays need the time. A partition that began after the reports cost nothing. |
+| A node of every collector in the reports delays the 99th percentile by 4.7 to 7.3 s | One survivor got all of the relays. | [1.9 to 2.8 s](tally-failover.md#a-node-of-every-collector) for a pause, and 1.0 to 1.6 s for a crash. **In the plan, where faults follow each other, it was still 2 to 5 s, and 7 s for the full disks.** |
 
 ## Wide-area latency
 
@@ -78,4 +94,4 @@ Network namespaces on one machine, with a program that delayed and dropped packe
 They also showed that the [timeout for a stalled record](stalled-connections.md) closes healthy connections without excluding more relays: 39 with it and 53 without, under 1 to 10% loss, outages, pauses and a saturated link.
 The counts are too small to rule out a small effect.
 
-**Never covered on separate machines:** torn blocks. Protocol 2 has not had clock steps, full disks or power loss of relays there, nor faults together with wide-area links.
+**Never covered on separate machines:** torn blocks, and in protocol 2 faults together with wide-area links.

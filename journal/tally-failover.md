@@ -65,3 +65,6 @@ The variants ran side by side, each with 6,500 relays on 4 machines of 8 cores a
 The growth is now 1.9 to 2.8 s. The minimum gains nothing unless a burst has just inflated the round trip, as before the 4.65 and the 4.45. Faults in every round cost less, because many relays still have a connection to their second node.
 A tally node's CPU time and upload did not change measurably with six shards. The simulation's rosters are too small for them, so it ran 1,200 schedules with six shards forced: no wrong total or lost round, and one restart that
 exceeded its limit of 400 calls per second while it rejoined the registers of six rounds.
+
+After an error rather than silence, a relay waits a random part of the announced reconnection time. Halving that for the two survivors ended the dials about 1 s sooner, but not the reports: with one node of each collector killed,
+the 99th percentile was 2.08, 2.55, 2.77 and 2.79 s, against 2.50, 3.15, 2.75 and 2.49. It was not adopted.
