@@ -67,13 +67,25 @@ func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress
 	default:
 		progress.Detail = "joining through the other nodes of this keeper"
 	}
-	if !isKnown || known.isSingle || len(known.emptySlots) == 0 || !k.isUndecided(entry) || k.hasOwnVote(entry) {
+	if !k.isUndecided(entry) {
+		return nil
+	}
+	if !isKnown && k.splitsKeys() && !k.hasKey(entry.Round, keeperIndex) {
+		// No Step has seen the round yet.
+		known.joiningSlots = []int{k.env.NodeIndex}
+	}
+	// The ledger reports the nodes that are down.
+	siblings := k.listSiblings()
+	joiningSlots := slices.DeleteFunc(slices.Clone(known.joiningSlots), func(slot int) bool {
+		return slices.ContainsFunc(siblings, func(status ledger.PeerStatus) bool { return status.Slot == slot && status.LastError != nil })
+	})
+	if known.isSingle || len(joiningSlots) == 0 {
 		return nil
 	}
 	return []node.Problem{{
 		Kind:        node.RedundancyLost,
-		Description: fmt.Sprintf("Node %d of this keeper holds no share of the key for round %s.", known.emptySlots[0], entry.ID),
-		Action:      "Have all three nodes running and connected: a node gets its share from both others.",
+		Description: fmt.Sprintf("Node %d of this keeper has not joined round %s, so it cannot replace another node.", joiningSlots[0], entry.ID),
+		Action:      "Have all three nodes running and connected: a node gets its share and the enrollments from both others.",
 	}}
 }
 

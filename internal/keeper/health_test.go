@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -70,6 +71,51 @@ func TestHealthShowsNodeWithoutShare(t *testing.T) {
 	for slot, p := range c.nodes {
 		if problems := p.GetHealth().Problems; len(problems) > 0 {
 			t.Errorf("node %d has problems %v after the join", slot, problems)
+		}
+	}
+}
+
+// Whenever a wiped node knows the round and reports no lost redundancy, a sibling can be lost.
+func TestNodeWithoutProblemsCanReplaceAnother(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newEnrolledCluster(t, seed)
+		if seed%2 == 1 {
+			nodetest.RequireRefusal(t, c.sendRequest(0, c.buildAdvance(c.buildProposal(), 0)), "")
+		}
+		c.restartNode(2, newDisk())
+		assert.RequireNoError(t, c.nodes[2].GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}))
+		c.waitForRedundancy(2)
+		c.nodes[0].isStopped = true
+		c.runFor(recoveryTime)
+		if seed%2 == 0 {
+			c.enrollRelays(2)
+		}
+		c.requireRelease(2, c.buildProposal())
+	}
+}
+
+func TestSiblingReportsLostRedundancyUntilNodeHasJoined(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newEnrolledCluster(t, seed)
+		c.nodes[2].isStopped = true
+		c.runFor(recoveryTime)
+		c.startNode(2, newDisk())
+		assert.RequireNoError(t, c.nodes[2].GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}))
+		c.waitForRedundancy(0)
+		if !c.canRebuildKey(1, 2) {
+			t.Errorf("seed %d: node 0 reports no lost redundancy while node 2 has no share", seed)
+		}
+	}
+}
+
+// waitForRedundancy returns after the first task after which a slot reports no lost redundancy.
+func (c *cluster) waitForRedundancy(slot int) {
+	for timeout := c.now.Add(recoveryTime); hasProblem(c.nodes[slot].GetHealth(), node.RedundancyLost); {
+		if c.runTasks(1) {
+			c.advanceClock()
+		}
+		if c.now.After(timeout) {
+			c.t.Fatalf("node %d reports lost redundancy for over %s", slot, recoveryTime)
 		}
 	}
 }

@@ -55,6 +55,10 @@ func (k *Keeper) updateMergedChains(r *replica) {
 		log.markComplete()
 	}
 	r.hasMergedChains = mergedCount > 0 && mergedCount+failingCount == keyshare.NodeCount-1 && log.hasCompleteMarker()
+	if r.hasMergedChains {
+		// The polls show the siblings that this node has joined.
+		r.pollNow()
+	}
 }
 
 // checkMergedChains refuses until updateMergedChains allows an answer.

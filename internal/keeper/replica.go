@@ -138,7 +138,7 @@ func (k *Keeper) checkMember(r *replica) *protocol.Refusal {
 
 // getState returns the node's state for a message about the keys with the given times.
 func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
-	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasLostKey: k.hasLostKey(r)}
+	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasMergedChains: r.hasMergedChains, HasLostKey: k.hasLostKey(r)}
 	for _, key := range k.listStoredKeys(times) {
 		state.Keys = append(state.Keys, key.digest)
 	}

@@ -89,6 +89,12 @@ func (r *replica) isCurrent(state *protocol.ReplicaState) bool {
 	return remote.Incarnations[own.Slot] == own.Incarnations[own.Slot] && remote.Incarnations[remote.Slot] == own.Incarnations[remote.Slot]
 }
 
+// isOutdated reports whether request shows more than state, the latest answer of its sender's slot or nil.
+func (r *replica) isOutdated(state *protocol.ReplicaState, request *protocol.ReplicaRequest) bool {
+	return !r.isCurrent(state) || request.Sender.HasMergedChains != state.HasMergedChains ||
+		request.Times == r.times && !slices.Equal(request.Sender.Keys, state.Keys)
+}
+
 // acceptResponse merges the state in a response of the sibling in slot, and fails unless the response counts.
 func (k *Keeper) acceptResponse(r *replica, slot int, state *protocol.ReplicaState) error {
 	if state.Placement.Slot != slot {
@@ -174,9 +180,8 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 		k.signIfMajority(r, &request.Sender)
 		k.mergeEvidence(request.Evidence)
 	}
-	// The latest poll of the sender's slot has shown another process or other keys, or the sender waits to be told of its successor.
-	if slot := request.Sender.Placement.Slot; slot >= 0 && slot < keyshare.NodeCount &&
-		(!isCurrent || !r.isCurrent(r.siblings[slot].state) || request.Times == r.times && !slices.Equal(request.Sender.Keys, r.siblings[slot].state.Keys)) {
+	// A sender that is not current waits to be told of its successor.
+	if slot := request.Sender.Placement.Slot; slot >= 0 && slot < keyshare.NodeCount && (!isCurrent || r.isOutdated(r.siblings[slot].state, request)) {
 		r.siblings[slot].nextPoll = 0
 		k.env.Wake()
 	}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -17,8 +18,8 @@ type summary struct {
 	isSingle, isOutside, hasBallot bool
 	// needsNewKey is set if the keeper, as far as it is reachable, cannot use key.
 	needsNewKey bool
-	// emptySlots lists the nodes, this one too, that answer and hold neither a share nor a ballot.
-	emptySlots []int
+	// joiningSlots lists the nodes, this one too, that are not known to have a ballot, or a share and the parts.
+	joiningSlots []int
 }
 
 func (k *Keeper) summarizeReplicas() {
@@ -39,20 +40,32 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 	}
 	states, failingCount := []protocol.ReplicaState{k.getState(r, r.times)}, 0
 	for slot := range r.siblings {
-		if s := &r.siblings[slot]; r.isAnswering(s) {
+		s := &r.siblings[slot]
+		if r.isAnswering(s) {
 			states = append(states, *s.state)
-		} else if s.poll.LastError != nil {
+			continue
+		}
+		if s.poll.LastError != nil {
 			failingCount++
 		}
+		// A node refuses polls only once it has the round's outcome.
+		if _, isRefusal := errors.AsType[*protocol.Refusal](s.poll.LastError); !isRefusal && (s.poll.LastError != nil || s.state != nil) {
+			result.joiningSlots = append(result.joiningSlots, slot)
+		}
 	}
+	holderCount := 0
 	for _, state := range states {
-		if !state.HasKey(result.key) && state.Ballot == (codec.Digest{}) {
-			result.emptySlots = append(result.emptySlots, state.Placement.Slot)
+		hasBallot := state.Ballot != codec.Digest{}
+		if hasBallot || state.HasKey(result.key) {
+			holderCount++
+		}
+		if !hasBallot && (!state.HasKey(result.key) || !state.HasMergedChains) {
+			result.joiningSlots = append(result.joiningSlots, state.Placement.Slot)
 		}
 	}
 	// Before the start, a key that needs a node which is down is worth a revision. After it, the node may return.
 	majority := node.ComputeMajority(keyshare.NodeCount)
-	isUnusable := len(states) >= majority && len(states)+failingCount == keyshare.NodeCount && len(states)-len(result.emptySlots) < majority
+	isUnusable := len(states) >= majority && len(states)+failingCount == keyshare.NodeCount && holderCount < majority
 	result.needsNewKey = k.isKeyLost(r, entry) || isUnusable && k.maySplitKey(entry.ID) && k.env.Now().Before(entry.ID.Time())
 	return result
 }

@@ -51,6 +51,8 @@ type ReplicaState struct {
 	Ballot codec.Digest
 	// SumKey is that of the ballot.
 	SumKey *keyshare.SumKey
+	// HasMergedChains is set once the node has copied its siblings' parts since its start.
+	HasMergedChains bool
 	// HasLostKey is set for a member that lacks the described key, and has not erased it by the protocol's rules.
 	HasLostKey bool
 	// IsAborting is set once the node has promised to support no release.
