@@ -43,9 +43,9 @@ func formatReportName(id protocol.RoundID) string { return reportDirectory + "/"
 
 func (r *Relay) saveReport(round *roundState) {
 	if !round.isReportSaved {
-		record := roundRecord{Descriptor: round.Signed, Progress: round.roundProgress, Enrollment: *round.enrollment, Report: round.report}
-		// A sealed round no longer needs the lead, whose encoded size would show the source's timing.
-		record.Progress.SourceLead = 0
+		// The rest of the progress would make the file's size depend on the timing of the source and of the confirmation.
+		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain}
+		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
 		round.isReportSaved = r.recordStorageOutcome(r.env.Store.Write(formatReportName(round.ID), codec.Encode(record)))
 	}
 }

@@ -96,3 +96,20 @@ func TestStateOfFirstReleaseOpensWithoutItsRounds(t *testing.T) {
 	f.sendBatch(1)
 	f.requireCounts(1)
 }
+
+func TestSavedReportHasOneSizeWhetherOrNotItIsConfirmed(t *testing.T) {
+	var sizes []int
+	for _, refusal := range []*protocol.Refusal{nil, protocol.Refuse(protocol.Unavailable, "catching up")} {
+		f := newDescribedFixture(t, relay.BatchMode)
+		f.sendBatch(0)
+		f.tally.nodes[0].reportRefusal = refusal
+		f.advanceTo(66)
+		f.stopRelay()
+		data, err := f.store.Read("reports/" + roundID.String())
+		assert.RequireNoError(t, err)
+		sizes = append(sizes, len(data))
+	}
+	if sizes[0] != sizes[1] {
+		t.Errorf("the confirmed report has %d bytes and the unconfirmed one %d, expected equal sizes", sizes[0], sizes[1])
+	}
+}
