@@ -26,6 +26,8 @@ var (
 	randomRoundCount = flag.Int("rounds", 8, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	isExtended       = flag.Bool("extended", false, "run every scripted scenario; off because they take two hours on 2 cores")
+	shardCount       = flag.Int("shard-count", 1, "number of processes that share the scenarios; each needs up to 170 file descriptors per unit of -concurrency")
+	shardIndex       = flag.Int("shard-index", 0, "this process's share, from 0")
 	concurrency      = flag.Int64("concurrency", int64(max(12, 5*runtime.NumCPU())), "scenarios that run at once; one with three nodes per collector counts three times")
 )
 
@@ -120,10 +122,14 @@ func listScenarios() []scenario {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		scenarios = append(scenarios, generateScenario(seed, *randomRoundCount, *faultRate))
 	}
-	slices.SortStableFunc(scenarios, func(a, b scenario) int {
-		return cmp.Compare((b.roundCount+2)*b.getTimeScale(), (a.roundCount+2)*a.getTimeScale())
+	slices.SortStableFunc(scenarios, func(a, b scenario) int { return cmp.Compare(b.estimateDuration(), a.estimateDuration()) })
+	// Each scenario goes to the shard with the least load so far.
+	loads := make([]int64, *shardCount)
+	return slices.DeleteFunc(scenarios, func(s scenario) bool {
+		index := slices.Index(loads, slices.Min(loads))
+		loads[index] += s.estimateDuration() * s.computeCost()
+		return index != *shardIndex
 	})
-	return scenarios
 }
 
 func listUnmetExpectations(s scenario, report check.Report) (details []string) {

@@ -97,6 +97,9 @@ func (s scenario) computeCost() int64 {
 	return int64((max(s.tallyNodeCount, 1)+keeperCount*max(s.keeperNodeCount, 1)+3)/4 + (s.getRelayCount()-defaultRelayCount)/8)
 }
 
+// estimateDuration returns the scenario's duration, in rounds of the default length.
+func (s scenario) estimateDuration() int64 { return int64((s.roundCount + 2) * s.getTimeScale()) }
+
 func (s scenario) getTickBinsPerRelay() int { return max(s.tickBinsPerRelay, 16) }
 
 func (s scenario) getRelayCount() int { return max(s.relayCount, defaultRelayCount) }
