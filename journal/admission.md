@@ -29,6 +29,10 @@ a node deferred the probes that tell it from a dead one; the queue now counts re
 every relay. The last report came 3.3 s after the round's end without the outage, and 7.3 s after the tally's return with it, with 1.01 attempts per report. The machine was loaded, and no run had the former constants, which give no delay at this size.
 With three tally nodes on that core, each with fewer sockets than relays, one was killed in the burst. The last report came after 5.5 s instead of 4.3, with 1.07 attempts per report and nobody excluded.
 
+**Short bursts are not spread.** At 6,500 relays reports took 0.39 s against v0.1.0's 0.32. I blamed the request for the time, but the machine's CPU time in that phase was equal, 1.28 against 1.30 ms per relay.
+From the second round on, though, relays obeyed an announced delay, and so read the time only at their seal. Held connections can queue in the kernel, so such a node now announces 0.5 s less, which is below the 0.6 s after which
+a relay probes. In three runs of three rounds, reports went from a median of 0.38 s (0.34 to 0.41) to 0.36 (0.29 to 0.41), and enrollment from 1.04 s to 0.87; the [key schedule](keeper-cpu.md) changed in the same step, and has a share of the latter.
+
 **Limits.** The estimate is lost at a restart. It ends at the tally's handler, so slow keepers do not lengthen it. A node below 1,024 relays announces nothing, however slow its link.
 
 ## A fair share

@@ -121,3 +121,13 @@ step without keeper 0's vote. It learns nothing that keeper 0, which may be dish
 | No fetches while a round closes | They use other connections, and are what closes a round whose tally has failed. |
 | A result without its roster | Keepers assemble the result, so the roster is not on the critical path, and a result verifies with the network file alone. |
 | Fewer writes | All of the closing takes 0.1 s on one machine. |
+
+## Against v0.1.0
+
+Protocol 2 adds two durable writes before the first vote: the closed shard and the proposal's register. In nine rounds each, finalizing took 124 ms (107 to 146) against 119 (98 to 140).
+A profile by 10 ms shows that the relays' and sources' tick fills all cores for the first 40 ms in any version, and that no collector computes for more than a few milliseconds per step after that.
+
+| Attempt | Outcome |
+|---|---|
+| The tally does not save the certificate | Built, and not kept: 117 ms (104 to 135) against 119 (99 to 133), nine rounds each. |
+| The ledger does not save the proposal that the register holds | Not built. That copy keeps a second masked sum from leaving a tally whose register file is corrupt. |

@@ -82,3 +82,19 @@ The gain is that of [CIRCL's KEM](layer-cryptography.md): 0.40 to 0.28 ms, again
 
 While a request to a keeper is running, the tally now waits for 128 parts or 40 ms, and a goroutine takes at least 32. I expected faster keepers to get requests of a few parts. The full-size runs do not
 resolve a gain (0.43 ms in one run before, 0.40 to 0.47 after), and the lengths of the requests were not measured. It stays because it bounds the rate of a keeper's writes.
+
+## Allocations and ranges
+
+The runs had three rounds of 8 s at full size, on 32 virtual Zen 3 cores, three runs in turn with the previous commit. The host moves all roles together by up to 15%, so the last column divides by the relays' CPU time in the same run,
+which the last two rows do not touch.
+
+| Change, on top of the previous row | Gain by itself | Keeper, ms | Per 1,000 of the relays' time |
+|---|---|---|---|
+| None | | 0.260, 0.260, 0.301 | |
+| The key schedule's HMAC on stack buffers | 21 to 4 us in the profile | 0.240, 0.243, 0.246 | |
+| The same, in two later series | | 0.229 to 0.268 | 32.7 to 34.4 |
+| 64 parts per goroutine instead of 32, and one partial sum per thread | About 5%; the two were not measured apart | 0.236 to 0.240; 0.223, 0.233, 0.292 | 30.3 to 31.1; 28.9 to 32.1 |
+| 128 parts per goroutine (not kept) | None | 0.226, 0.236, 0.256 | 30.8 to 31.6 |
+
+`crypto/hkdf` allocates two hash states and two pads per call, and a new worker faults in every page of that garbage. The 12 lines of HMAC that replace it are compared with `crypto/hpke` by the existing test.
+What remains is the KEM, 76 us, the signature, 44, and the key stream, 15. An own batch verifier could keep each relay's decompressed key, for an estimated 8 us. That does not justify writing signature verification.

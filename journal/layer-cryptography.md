@@ -17,7 +17,7 @@ CIRCL's ML-KEM takes 23 us against 77 to 113, and its X25519 39 against 52 to 74
 **CIRCL's `hpke` gained nothing on Zen 3.** On a newer processor it took 63 us, so I adopted it, and the full-size run did not move. I first blamed small batches of parts
 ([keeper-cpu.md](keeper-cpu.md)), wrongly. Timing the two primitives on the slower machine gave 61 us for the parts and 160 for the whole. CIRCL's assembly never executes `VZEROUPPER`, and the
 SHA-256 that follows mixes SSE and AVX instructions. Clearing the registers removed the difference. Neither library's HPKE has a hook at that point on the sender's side, so the key schedule of
-RFC 9180 is written out, in 20 lines. `TestLayersMatchTheStandardLibrary` compares keys, confirmations and seeds with `crypto/hpke` in both directions.
+RFC 9180 is written out, since [with its own HMAC](keeper-cpu.md#allocations-and-ranges). `TestLayersMatchTheStandardLibrary` compares keys, confirmations and seeds with `crypto/hpke` in both directions.
 
 ## Costs
 

@@ -96,3 +96,21 @@ The roofline, without system calls, is 0.31 ms with all cores busy. `perf` with 
 | Unsigned reports, since TLS authenticates the relay | 0.11 | The signature is the only cryptographic check between the seal and the addition. The checksum is linear. |
 | No reading of the time before the seal | 0.10 | It is what detects a reverted snapshot. |
 | A descriptor without its unchanged measurement | 0.015 | The exchange costs the same, and a relay would need a second path to verify it. It saves a few KB per day. |
+
+## Reads, timers and garbage
+
+The runs had three rounds of 8 s at full size, on 32 virtual Zen 3 cores. `perf` attributed each sample to the innermost function of this project. Before: socket writes 167 us, reads with decryption 94, collection 93, the report's signature 91,
+re-arming epoll 27, and read deadlines 21, of 931.
+
+| Change | Gain by itself | Outcome |
+|---|---|---|
+| One read for a record's header and body, and an exact read-ahead for a payload | Reads from 88 and 94 us to 76 | Kept |
+| A frame's read deadline is set only when the socket is read | 14 and 21 us to 9 | Kept |
+| Merkle pairs, leaves and paths without garbage | They were 7% of the allocated bytes. Collection from 77 and 93 us to 73. | Kept |
+| The three together | 0.88 to 0.95 ms before, 0.79 to 0.88 after, on different machines | |
+| 28 threads instead of 16 | 0.88 to 0.89 ms against 0.79 to 0.88, and the same report phase | Not kept |
+| `GOGC` 45 instead of 35 | About 3%, for a peak of up to 265 MiB | Not kept |
+| 160 idle workers instead of 32 | None: 0.84 to 0.92 ms against 0.79 to 1.05 | Not kept |
+
+The target of 0.6 stays out of reach with five exchanges: on loopback each answer costs about 28 us in the kernel, which includes waking the relay. Edge-triggered epoll would save about 12 us, but a missed edge
+would hang a connection, so it was not built.
