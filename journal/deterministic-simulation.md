@@ -54,7 +54,7 @@ ran on an old disk. Faults of two nodes count as simultaneous unless 5 s lie bet
 
 ## Planted bugs
 
-`mutation_test.go` plants 23: seven in coverage, four in fencing and checkpoints, four in the register, and eight in a keeper's ballots, joins and chains. Each must show as a violation of a named rule,
+`mutation_test.go` plants 27: seven in coverage, four in fencing and checkpoints, eight in the register, and eight in a keeper's ballots, joins and chains. Each must show as a violation of a named rule,
 in schedules of one profile. The rarest of the first 20, a register that prepares with its own value, showed in 1 of 400. Two fakes that break their contracts run in the default set.
 
 Five were not caught at first, and each showed a gap in the schedules. Independent faults almost never form "enroll late, acknowledge, crash with the daemon", "hide a write from one node, wipe the second,
@@ -99,7 +99,7 @@ In seed 617,034 a source waited out a backward step in a round that had no descr
 
 ## The rarest violations
 
-A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and 5e9b3cc. None is open: all but the last two rows are fixed in the product, each with a unit test.
+A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and 712977d. None is open: all but the last two rows are fixed in the product, each with a unit test.
 
 | Seeds | Violation | Cause | Rule that replaces it |
 |---|---|---|---|
@@ -114,6 +114,7 @@ A seed repeats only at its commit: that of its row above, and for seeds from 1,0
 | 611,845 | A relay is excluded three rounds after its faults | It awaited the enrollment of a round that a successor had taken over. That withheld a source's bye, for which the daemon's next ID waited. | The relay drops such a round at its first tick. |
 | 1,004,607 | A healthy relay is excluded | It ignored a descriptor from a node that it had just left, and got no other answer before the start. | Any status can deliver a later descriptor. |
 | 1,098,782 | A healthy relay is excluded | Its backoff measured an outage by the wall clock, so a forward step delayed the next dial by up to a minute. | Outages are measured in uptime, in every retry. |
+| 1,111,954 | A healthy relay is excluded | Two nodes of a keeper were paused. The third answered polls and held the enrollment, so the tally saw no outage. | A request for parts that outlasts a poll's timeout moves the deadline. |
 | 612,497 | A conflict after a clean reboot | The relay dropped a stored round that a successor had taken over, with its chain. | A stored round verifies under any prefix of the network file. |
 | 417,767, 1,068,518 | A healthy relay is excluded | `step_ms` carried no time. An ended source that waited for its bye kept its cursor 3 hours ahead. | [One bound on the clock error](clock-error.md). |
 | 1,016,954 | A wrong total | A batch was acknowledged as uncounted while the tally, which had the descriptor, was unreachable. | The batch stays with its source meanwhile. |
@@ -128,6 +129,7 @@ Each cause was then asked for others of its kind, with a fault of its own where 
 | Can faults that must cost nothing agree with each other? | Yes. [One wrong clock in every collector](agreed-clock.md) lost rounds. Real processes found it first, and the new fault showed nothing in 200 schedules until polls had latencies of their own: then 19 of 300, and 0 of 500 with the fix. |
 | Does a collector work again once its majority is back? | The check had waited for its last node. Reading the code found [a call that waited for the silent one](calls-to-a-replicated-collector.md). The outage now ends with the majority's return if one node is away throughout. |
 | Where else does a relay time a delay by its wall clock? | After a refusal's `RetryAfter`. A step during that request withheld the report for as long as the step. Only a unit test reaches it. |
+| What else hides the loss of a report, or of a slot? | A relay outside its shard probed only the shard's first node, which was down. A node whose address led elsewhere learned of its eviction only after a peer had died. |
 | Do more faults, or more changes of the network file, show more? | No: 5,000 schedules with twice the faults and 8,700 with a successor in most had no violation. |
 
 Ending every outage with the majority's return was a wrong guess: 1 of 600 schedules failed, rightly. A key that was made while one node was away has two shares, and a restarted holder needs the other.

@@ -28,6 +28,8 @@ const (
 type partQueue struct {
 	waiting []*enrollment
 	slots   [batchesInFlight]node.Retry
+	// sentAt holds the uptime of each slot's latest request.
+	sentAt [batchesInFlight]time.Duration
 	// failedSlot is that of the latest request if it failed. No other slot is used then, so that its retry delay holds.
 	failedSlot *node.Retry
 	lastSent   time.Time
@@ -35,6 +37,16 @@ type partQueue struct {
 
 func (q *partQueue) isSending() bool {
 	return slices.ContainsFunc(q.slots[:], func(slot node.Retry) bool { return slot.IsRunning() })
+}
+
+// hasRequestBefore reports whether a running request was sent before the given uptime.
+func (q *partQueue) hasRequestBefore(uptime time.Duration) bool {
+	for index := range q.slots {
+		if q.slots[index].IsRunning() && q.sentAt[index] < uptime {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *partQueue) isBusy() bool { return len(q.waiting) > 0 || q.isSending() }
@@ -73,7 +85,9 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		if !entry.NeedsMasks() || (entry.Inventory.Aborts | entry.Inventory.Votes).Has(keeperIndex) || !queue.isBusy() {
 			continue
 		}
-		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable {
+		// A node whose siblings are silent answers its polls, and holds the request.
+		uptime := t.env.GetUptime()
+		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
 			c.lastKeeperOutage = alarm.Now
 		}
 		for index := range queue.slots {
@@ -84,7 +98,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 					layerCount += queue.waiting[length].layerCount
 				}
 				batch := queue.waiting[:length:length]
-				queue.waiting, queue.lastSent = queue.waiting[length:], alarm.Now
+				queue.waiting, queue.lastSent, queue.sentAt[index] = queue.waiting[length:], alarm.Now, uptime
 				t.env.Go(func() { t.sendParts(c, keeperIndex, batch, slot, timing) })
 			}
 		}

@@ -1,0 +1,55 @@
+package tally_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/tally"
+)
+
+// partHoldingRuntime delays the PartsRequests to keeper-0 while isHolding is set, and no poll.
+type partHoldingRuntime struct {
+	node.Runtime
+	isHolding bool
+	heldCalls []func()
+}
+
+func (r *partHoldingRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	send := func() { r.Runtime.Call(peer, request, timeout, done) }
+	if _, isParts := request.(*protocol.PartsRequest); isParts && r.isHolding && peer.Name == "keeper-0" {
+		r.heldCalls = append(r.heldCalls, send)
+	} else {
+		send()
+	}
+}
+
+func TestKeeperThatAnswersOnlyPollsMovesTheDeadline(t *testing.T) {
+	f := newFixture(t)
+	env, runtime := nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, f.runtime.Now())
+	holder := &partHoldingRuntime{Runtime: runtime}
+	env.Runtime = holder
+	f.tally, f.runtime = tally.New(env), runtime
+	f.runUntilIdle()
+	f.round = f.tally.GetLedger().Get(roundID).Round
+	f.contributions = nodetest.BuildContributions(t, f.round)
+	for index, contribution := range f.contributions {
+		holder.isHolding = index == 7
+		f.sendEnrollment(index, contribution.Enrollment)
+	}
+	f.advanceTo(f.round.Times.GetEndTime())
+	f.sendReports(0x7f)
+	f.advanceTo(f.round.GetReportDeadline().Add(2 * f.Measurement.Schedule.ReportGrace))
+	if len(f.proposals) > 0 {
+		t.Fatal("the tally has proposed while an enrollment was waiting for keeper-0")
+	}
+	for _, send := range holder.heldCalls {
+		send()
+	}
+	f.runUntilIdle()
+	f.sendReports(0x80)
+	f.requireTotal(0xff)
+}
