@@ -81,4 +81,4 @@ Taking the smallest lag that a status allows would instead charge a relay whose 
 
 ## Size
 
-The package did not shrink: the rule's own file has 162 lines against 167, but the evidence from sources of v0.1.0 and the reading before a stop are new, and add about 120.
+The package did not shrink. The rule's own file is as long as its predecessor, and the evidence from sources of v0.1.0 and the reading before a stop add over 100 lines.
