@@ -19,6 +19,7 @@ var relayClockFaults = []fault{
 	newRelayFault("relay clock steps around a pause", nil, func(h *host) { h.stepAroundOutage(h.pause) }),
 	newRelayFault("relay clock steps around a partition", nil, func(h *host) { h.stepAroundOutage(h.isolate) }),
 	newRelayFault("relay clock that is wrong only between two reboots", isContinuous, (*host).stepBetweenReboots),
+	newRelayFault("relay clock that is ahead only in a downtime across a round's end", isContinuous, (*host).stepInDowntime),
 }
 
 // scheduleClockSteps makes the clock wrong one to three times within period. The errors add up while they overlap.
@@ -38,6 +39,18 @@ func (h *host) stepAroundOutage(interrupt func(time.Duration)) {
 	duration, margin := s.drawDuration(time.Second, s.schedule.RoundDuration), s.drawSeconds(0, 0, 1, 3)
 	h.scheduleClockSteps(duration + 2*margin)
 	s.runFaultStep(margin, func() { interrupt(duration) })
+}
+
+// stepInDowntime makes the daemons file a round's last seconds under the next round, while the relay is stopped.
+func (h *host) stepInDowntime() {
+	s := h.simulator
+	step := s.drawSeconds(3, 4, 5)
+	delay := floorTime(s.now+step, s.schedule.RoundDuration) + s.schedule.RoundDuration - step - s.now
+	h.addInterval(0, s.now, s.now+delay)
+	s.runFaultStep(delay, func() {
+		h.stop(2*step+s.drawDuration(0, time.Second), true)
+		h.stepClock(step, step)
+	})
 }
 
 // stepBetweenReboots gives the machine a wrong clock for one boot, in which the relay often cannot reach the tally.

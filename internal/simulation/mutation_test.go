@@ -32,7 +32,7 @@ var mutations = []mutation{
 	{"coverage ignores clock steps", "relays", "clock", "exact", "relay/clock.go", "step.Abs() >= minClockStep", "false"},
 	{"coverage ignores the collectors' time", "relays", "clock|snapshot", "exact", "relay/clock.go", "change.Abs() > tolerance", "false"},
 	{"coverage ignores corrections", "relays", "clock", "exact", "relay/clock.go", "proven += entry.Size", ""},
-	{"coverage ignores reported steps", "relays", "clock", "exact", "relay/sourceclock.go", "reported.Size > 0 &&", "false &&"},
+	{"coverage ignores reported steps", "relays", "only in a downtime", "exact", "relay/sourceclock.go", "reported.Size > 0 &&", "false &&"},
 	{"relay counts a replayed tick", "relays", "", "exact", "relay/session.go", "s.openTick > s.source.Cursor &&", ""},
 
 	{"fencing lets the last chain win", "relays", "", "exact", "protocol/chain.go", "return c, false", "return offered, true"},
