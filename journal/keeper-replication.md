@@ -52,6 +52,20 @@ The worker encrypts, so a sum that is not chosen never reaches the main process.
 The keeper votes only once two nodes have stored all three, which costs the first node a second write and no further round trip. Such a write takes 1.2 ms here.
 With 200 relays on a heavily loaded machine, the difference was within the noise: finalize took 116 to 321 ms before and 100 to 353 ms after, in 16 rounds each.
 
+### A ballot that outlives its state directory
+
+The simulation found one more way to two sums (seed 1,201,471). A node stored its ballot, crashed before it erased the key, and got an old `state/`. It then voted for a dishonest tally's second
+proposal. It signed only once, but the displaced directory held the first sum. A node that completes a sibling's ballot has the same window.
+
+| Option | Finding |
+|---|---|
+| Tell operators to erase a displaced `state/` | A warning, not a fix. |
+| Erase the key before the ballot is written | A crash in between loses the round. |
+| Encrypt the sum to a secret in `round-keys/` | That directory would have to outlive the vote. |
+| **Bind the key to the proposal first** | One empty file beside the key, and one more sync of its directory. |
+
+The price is a round that is lost if keeper 0's only node crashes between the binding and the ballot, and the tally loses its proposal before that node returns.
+
 ### Searches
 
 Exhaustive breadth-first searches of a model with one keeper and one round. Replaced processes keep running, and any acknowledgment can arrive at any time.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -90,19 +91,32 @@ func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 	if k.refreshReplica(r); !r.isMember {
 		return
 	}
-	if !ballot.IsChosen() {
-		key := k.findDescribedKey(r)
-		if !key.isShare() || ballot.Evidence.Proposal.Descriptor != r.descriptor || k.checkNoOverlappingVote(r.times) != nil {
-			return
-		}
-		own, err := k.keys.DeriveSumKey(key.KeyID, k.env.NodeIndex, ballot.Proposal)
-		if err != nil {
-			k.recordKeyError(key.KeyID, err)
-			return
-		}
-		ballot.SumKey = ballot.SumKey.Merge(own)
+	if ballot.IsChosen() {
+		k.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
+		return
 	}
-	k.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
+	key := k.findDescribedKey(r)
+	if !key.isShare() || ballot.Evidence.Proposal.Descriptor != r.descriptor || k.checkNoOverlappingVote(r.times) != nil {
+		return
+	}
+	own, err := k.keys.DeriveSumKey(key.KeyID, k.env.NodeIndex, ballot.Proposal)
+	if err == nil {
+		ballot.SumKey = ballot.SumKey.Merge(own)
+		err = k.storeBallotWithKey(r, key.KeyID, ballot)
+	}
+	if err != nil {
+		k.recordKeyError(key.KeyID, err)
+	}
+}
+
+// storeBallotWithKey stores a ballot that the key with the given id has helped to compute. It binds the key first: after a
+// crash before the erasure and the loss of the state directory, the key would otherwise give a second proposal's sum.
+func (k *Keeper) storeBallotWithKey(r *replica, id node.KeyID, ballot protocol.Ballot) error {
+	err := k.keys.BindProposal(id, ballot.Proposal)
+	if err == nil {
+		k.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
+	}
+	return err
 }
 
 func (k *Keeper) checkNoOverlappingVote(times protocol.Times) *protocol.Refusal {

@@ -164,10 +164,12 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	if err == nil && key.isShare() {
 		ballot.SumKey, err = a.keys.DeriveSumKey(key.KeyID, a.env.NodeIndex, digest)
 	}
+	if err == nil {
+		err = a.storeBallotWithKey(r, key.KeyID, ballot)
+	}
 	if err != nil {
 		return a.refuseAfterKeyError(key.KeyID, err)
 	}
-	a.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -19,6 +21,8 @@ var (
 	ErrRoundKeyLost = keyshare.ErrLost
 	// ErrRoundKeyIncomplete reports a share whose key is not whole until CombineShares has been called.
 	ErrRoundKeyIncomplete = keyshare.ErrIncomplete
+	// ErrRoundKeyBound reports a key that BindProposal has bound to another proposal.
+	ErrRoundKeyBound = errors.New("the round key is bound to another proposal")
 )
 
 // KeyID names a round key at one node.
@@ -44,6 +48,9 @@ type RoundKeys interface {
 	List() ([]RoundKeyInfo, error)
 	// Create durably stores a fresh key, or with a placement its share of one. It replaces any with that id.
 	Create(id KeyID, placement *protocol.Placement) (RoundKeyInfo, error)
+	// BindProposal durably records, beside a key, the only proposal for which the node may store a ballot with it.
+	// A key whose file is gone cannot outlive a crash, and needs no binding.
+	BindProposal(id KeyID, proposal codec.Digest) error
 	// Erase durably removes a key and everything derived from it, from disk and memory. A missing key is no error.
 	Erase(id KeyID) error
 

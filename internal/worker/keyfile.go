@@ -161,15 +161,16 @@ func savePlacement(path string, placement protocol.Placement) error {
 	})
 }
 
-// eraseKeyFile overwrites, syncs and unlinks a key file. The caller syncs the directory.
+// eraseKeyFile overwrites, syncs and unlinks a key file. Its binding is removed in between, so that a crash leaves neither
+// a usable key without it nor a binding without a file that List erases. The caller syncs the directory.
 func eraseKeyFile(path string) error {
 	err := useKeyFile(path, os.O_WRONLY, func(file *os.File, size int64) error {
 		_, err := file.WriteAt(make([]byte, size), 0)
 		return errors.Join(err, file.Sync())
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return removeBindings(path)
 	}
 	// The file is unlinked even if it cannot be overwritten, as on a full copy-on-write file system.
-	return errors.Join(err, os.Remove(path))
+	return errors.Join(err, removeBindings(path), os.Remove(path))
 }

@@ -29,8 +29,9 @@ type RoundKeys struct {
 }
 
 type keyFile struct {
-	Info   node.RoundKeyInfo
-	Secret []byte
+	Info     node.RoundKeyInfo
+	Secret   []byte
+	Proposal codec.Digest
 }
 
 // NewRoundKeys returns the keys in store, as after a start.
@@ -194,6 +195,22 @@ func (r *RoundKeys) Create(id node.KeyID, placement *protocol.Placement) (_ node
 	return file.Info, r.writeFile(file)
 }
 
+// BindProposal implements node.RoundKeys.
+func (r *RoundKeys) BindProposal(id node.KeyID, proposal codec.Digest) error {
+	defer r.lock()()
+	file, err := r.readFile(id)
+	if errors.Is(err, node.ErrRoundKeyLost) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if file.Proposal != (codec.Digest{}) && file.Proposal != proposal {
+		return node.ErrRoundKeyBound
+	}
+	file.Proposal = proposal
+	return r.writeFile(file)
+}
+
 // Erase implements node.RoundKeys.
 func (r *RoundKeys) Erase(id node.KeyID) error {
 	defer r.lock()()
@@ -231,7 +248,7 @@ func (r *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error
 	if share == nil {
 		return err
 	}
-	return r.writeFile(keyFile{info, share})
+	return r.writeFile(keyFile{Info: info, Secret: share})
 }
 
 // SavePlacement implements node.RoundKeys.
