@@ -69,7 +69,7 @@ under faults, or read metrics and alerts. A second node failed only 5 s after th
 | One partitioned node raised a critical alert | The rule trusted a node that reached none of its siblings. | `alerts_of_partitioned_nodes` |
 | With its clock 3 h behind, a relay said that a confirmed round would not count | The headline took the oldest round that had not ended by that clock. | seed 2001 |
 
-None gave a wrong total. A daemon built with the Go client of v0.1.0 passed 13 scenarios of relays' faults in one run.
+All are fixed, and none gave a wrong total. A daemon built with the Go client of v0.1.0 passed 13 scenarios of relays' faults in one run.
 
 Two violations were the checker's. It required every relay of a tally that returned without its disk 5 s before the expiry (seed 1006), which the manual does not promise. And the new check of false alarms
 refused `no_descriptor` while a description really waited, for up to two timeouts, on a node that had just gone silent.
