@@ -60,6 +60,27 @@ The other nodes finished round 2's enrollments after 4.9 s instead of 8.4. In th
 | 6 nodes | 14,500 | 2.1 | 5.4 | 6.7 |
 | 12 nodes, 250,000 relays | 36,900 | 2.9 | 5.7 | 6.6 |
 
+### After fencing, encrypted ballots and the faster failover
+
+Commit 13e7f56 also has a shard per 1,000 relays, and no announced delay below 0.5 s of queue. It ran on two new groups of machines, X of 34 and Y of 27. Three nodes and 250,000 relays were not measured again.
+
+| Run | Machines; round length | Enrollment | Last report | Finalize | Result |
+|---|---|---|---|---|---|
+| 6,500 relays, 3 nodes per collector | X; 20 | 0.35 to 0.55 | 0.70 to 0.86 | 0.25 to 0.31 | Turnaround 1.63, 1.56, 1.40, 1.45, 1.30 |
+| The same, tally node 0 paused in round 2's reports | X; 20 | 0.68, 0.31, 0.48 | 0.71, 2.47, 0.83 | 0.32, 0.51, 0.20 | 99th percentile 0.41, 2.28, 0.50 |
+| 100,000 on 6 nodes | X; 65 | 6.1, 5.5 | 3.6, 3.9 | 0.7, 0.7 | Turnaround 10.4, 10.1; 1,004 MiB |
+| Its round 3: node 1 stopped 1.5 s into the reports, and destroyed 0.6 s later | | 6.0 | 12.7 | 3.4 | 99th percentile 7.9; nobody excluded |
+| 100,000 on 1 node | Y; 89 | 14.2, 13.7 | 18.1, 18.0 | 0.7, 0.8 | Turnaround 33.0, 32.5; 1,839 MiB |
+| That node down for 8 s | Y; 91 | 15.9 | 110.2 | | Recovery 87.6 |
+| Control: the same at 1564bd2 | Y; 88 | 13.2 | 93.9 | | Recovery 74.4 |
+| That node down for 8 s | X; 116 | 12.1 | 47.0 | | Recovery 28.3 |
+
+**One node is 5 to 7 s slower than in the run of 1564bd2, probably because of the machine.** Its reports ran at about 205 MB/s, near the slower link of the rooflines. On Y, half of the reports took 8.5, 9.4 and 13.5 s, and 10.9 in the control.
+The enrollments took 0.5 to 2.7 s longer than the control's, which these few rounds cannot separate from stolen CPU time. A full control and a second run on X were cancelled before their first reports, to free the machines for the last two rows.
+
+**Shortening the outage's round changed the experiment.** The workload has 120 s. With 91, the next round's 100,000 enrollments began 23 s after the node's return, when three quarters of the outstanding reports had arrived at 1,850 per second.
+The other 11,000 then competed with them and took another minute. The control behaves alike, so the weakness is older than these changes. With 116 s the recovery ended before the enrollments.
+
 ## What is missed
 
 | Row | Profile | Options |
@@ -68,7 +89,8 @@ The other nodes finished round 2's enrollments after 4.9 s instead of 8.4. In th
 | 3 and 6 nodes | A burst ends with its slowest node. The keepers and the relays' machines need 4 s for the enrollments. A relay that waits for the keepers probes its node, which more than doubled one node's requests. | The measured interval includes those probes, so 3 nodes paced enrollments at 2,700 per second each, with half of their cores idle. Probing less would slow the failover; not tried. |
 | Memory at 250,000 | All relays started at once and tried several nodes. In the first run node 0 had 70,000 connections for 21,000 relays, and a node keeps their state for minutes. The other nodes peaked at 1,614 MiB. | Closing an idle connection instead of suspending it would cost a slow relay a handshake. Not built. |
 | One node | 6.1 of 8 cores are busy in both bursts, 2.8 of them in the kernel and the tunnel. Reports run at the link's rate. Enrollments reach 7,000 to 8,000 per second, since the node also forwards and logs each. | An announcement shorter than the link allows lowered the reports from 5,600 to 4,500 per second: a relay that waits in the queue reads the time twice. Only smaller reports or more nodes help. |
-| Recovery, in one of two runs | 3.7 s pass while the tally replays 700 MB of enrollments. Each relay then dials once within the announced 27 s. | A shorter interval would do when half of the relays have reported, and overload the node when none has. An index beside the log would save about 3 s for a second file to keep consistent. Neither was built. |
+| Recovery during the next enrollments | Each kind of burst is announced as if it had the node to itself, and outstanding reports have no priority. | A schedule whose enroll window opens after the report deadline keeps them apart, unless the outage is long. No priority was built. |
+| Recovery, in the run of 33.6 s | 3.7 s pass while the tally replays 700 MB of enrollments. Each relay then dials once within the announced 27 s. | A shorter interval would do when half of the relays have reported, and overload the node when none has. An index beside the log would save about 3 s for a second file to keep consistent. Neither was built. |
 
 ## Protocol 1
 
