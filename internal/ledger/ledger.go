@@ -69,6 +69,7 @@ type Ledger struct {
 	// peerKeys lists the keys of the collectors in peers, after this collector's.
 	peerKeys          []identity.PublicKey
 	peersByCollector  map[identity.PublicKey][]*peer
+	admissions        []pendingAdmission
 	peerSettings      *node.Settings
 	peerGenerations   network.Chain
 	arePeersCurrent   bool

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -11,6 +13,17 @@ import (
 
 // maxClaimCount bounds the claims that a node remembers per slot.
 const maxClaimCount = 8
+
+// maxAdmissionDelay is how long the request of an unknown run waits for the poll that identifies it. A node that has just
+// started sends one for each register and shard, and would repeat every one after each refusal.
+const maxAdmissionDelay = 250 * time.Millisecond
+
+// pendingAdmission is a request that waits for that poll.
+type pendingAdmission struct {
+	sender    protocol.NodeRun
+	arrivedAt time.Time
+	done      func(*protocol.Refusal)
+}
 
 // slotHolder is what a node knows of the runs in a sibling's slot.
 type slotHolder struct {
@@ -43,17 +56,46 @@ func (l *Ledger) GetRun() protocol.NodeRun {
 	return protocol.NodeRun{Slot: l.env.NodeIndex, ID: l.runID}
 }
 
-// CheckSibling refuses a run of this collector that does not hold its slot. The code is Conflict if another run does. For
-// an unknown run it is Unavailable, and the node polls the slot's address at once.
-func (l *Ledger) CheckSibling(sender protocol.NodeRun) *protocol.Refusal {
+// AdmitSibling calls done with nil if sender, a run of this collector, holds its slot. The code of a refusal is Conflict if
+// another run does, and Unavailable if that is still unknown after maxAdmissionDelay.
+func (l *Ledger) AdmitSibling(sender protocol.NodeRun, done func(*protocol.Refusal)) {
 	if sender == l.GetRun() {
-		return nil
+		done(nil)
+		return
 	}
+	now := l.env.Now()
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.checkSibling(sender)
+	refusal := l.checkSibling(sender)
+	isPending := isUnavailable(refusal)
+	if isPending {
+		l.admissions = append(l.admissions, pendingAdmission{sender, now, done})
+	}
+	l.mutex.Unlock()
+	if isPending {
+		l.env.Wake()
+	} else {
+		done(refusal)
+	}
 }
 
+func isUnavailable(refusal *protocol.Refusal) bool {
+	return refusal != nil && refusal.Code == protocol.Unavailable
+}
+
+// resolveAdmissions ends the admissions that a poll has decided, or that have waited for maxAdmissionDelay.
+func (l *Ledger) resolveAdmissions(alarm *node.Alarm) {
+	l.admissions = slices.DeleteFunc(l.admissions, func(admission pendingAdmission) bool {
+		refusal := l.checkSibling(admission.sender)
+		if isUnavailable(refusal) && !alarm.PollElapsed(admission.arrivedAt, maxAdmissionDelay) {
+			return false
+		}
+		l.env.Go(func() { admission.done(refusal) })
+		return true
+	})
+}
+
+// checkSibling refuses a run that does not hold its slot. For an unknown run the code is Unavailable, and the node polls
+// the slot's address at once.
 func (l *Ledger) checkSibling(sender protocol.NodeRun) *protocol.Refusal {
 	if !l.arePeersCurrent {
 		l.updatePeers(l.env.Now())

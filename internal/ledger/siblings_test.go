@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -17,10 +18,10 @@ func (c *cluster) requireHolder(holder, other *clusterNode) {
 	c.t.Helper()
 	for _, address := range []string{"keeper-1/0", "keeper-1/2"} {
 		sibling := c.findNode(address)
-		if refusal := sibling.CheckSibling(holder.GetRun()); refusal != nil {
+		if refusal := sibling.checkAdmission(holder.GetRun()); refusal != nil {
 			c.t.Errorf("%s refuses the holder: %v", address, refusal)
 		}
-		if refusal := sibling.CheckSibling(other.GetRun()); refusal == nil || refusal.Code != protocol.Conflict {
+		if refusal := sibling.checkAdmission(other.GetRun()); refusal == nil || refusal.Code != protocol.Conflict {
 			c.t.Errorf("%s answers the other run with %v, expected %s", address, refusal, protocol.Conflict)
 		}
 	}
@@ -34,7 +35,7 @@ func TestSlotBelongsToTheRunAtItsAddress(t *testing.T) {
 	c.runFor(time.Second)
 	original := c.findNode("keeper-1/1")
 	second := c.startNode(c.peers.Chain[0].Keepers[1].At("unlisted"), 1, original.settings, nodetest.NewStore())
-	if c.findNode("keeper-1/0").CheckSibling(second.GetRun()) == nil {
+	if c.findNode("keeper-1/0").checkAdmission(second.GetRun()) == nil {
 		t.Error("a sibling accepts a run that it has never polled")
 	}
 	c.runFor(2 * time.Second)
@@ -51,7 +52,7 @@ func TestRestartedSiblingIsAcceptedWithoutWaitingForAPoll(t *testing.T) {
 	c.runFor(20 * time.Second)
 	restarted := c.startNode(c.peers.Chain[0].Keepers[1].At(old.address), 1, old.settings, old.store)
 	c.runFor(0)
-	if refusal := c.findNode("keeper-1/0").CheckSibling(restarted.GetRun()); refusal != nil || restarted.IsSuperseded() {
+	if refusal := c.findNode("keeper-1/0").checkAdmission(restarted.GetRun()); refusal != nil || restarted.IsSuperseded() {
 		t.Errorf("the restarted node is refused with %v, or superseded", refusal)
 	}
 }
@@ -65,12 +66,37 @@ func TestMisroutedPollsSupersedeNoSibling(t *testing.T) {
 		misrouted.routes = map[string]string{"tally/0": destination, "tally/2": destination}
 		c.runFor(5 * time.Second)
 		for _, address := range []string{"tally/0", "tally/2"} {
-			if healthy := c.findNode(address); healthy.IsSuperseded() || misrouted.CheckSibling(healthy.GetRun()) != nil {
+			if healthy := c.findNode(address); healthy.IsSuperseded() || misrouted.checkAdmission(healthy.GetRun()) != nil {
 				t.Errorf("with polls that reach %s, %s is superseded or refused", destination, address)
 			}
 		}
 		if problems := strings.Join(slices.Concat(misrouted.listProblems(node.RedundancyLost), misrouted.listProblems(node.CollectorUnreachable)), ""); !strings.Contains(problems, "has node_index") {
 			t.Errorf("with polls that reach %s, the problems are %q, expected the responder's node_index", destination, problems)
+		}
+	}
+}
+
+// checkAdmission returns the outcome of an admission that needs no poll, or else a refusal.
+func (n *clusterNode) checkAdmission(sender protocol.NodeRun) *protocol.Refusal {
+	outcome := protocol.Refuse(protocol.Unavailable, "the admission is pending")
+	n.AdmitSibling(sender, func(refusal *protocol.Refusal) { outcome = refusal })
+	return outcome
+}
+
+func TestRequestOfAnUnknownRunWaitsBrieflyForThePoll(t *testing.T) {
+	for address, expected := range map[string]protocol.RefusalCode{"keeper-1/1": "", "unlisted": protocol.Unavailable} {
+		c := newCluster(t, 3)
+		c.runFor(time.Second)
+		old := c.findNode("keeper-1/1")
+		old.isDown = true
+		restarted := c.startNode(c.peers.Chain[0].Keepers[1].At(address), 1, old.settings, old.store)
+		var codes []protocol.RefusalCode
+		c.findNode("keeper-1/0").AdmitSibling(restarted.GetRun(), func(refusal *protocol.Refusal) {
+			codes = append(codes, cmp.Or(refusal, &protocol.Refusal{}).Code)
+		})
+		c.runFor(300 * time.Millisecond)
+		if !slices.Equal(codes, []protocol.RefusalCode{expected}) {
+			t.Errorf("the run at %s gets the codes %q, expected only %q", address, codes, expected)
 		}
 	}
 }

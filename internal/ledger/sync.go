@@ -36,6 +36,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 		}
 		l.startFetches(p, alarm, timing)
 	}
+	l.resolveAdmissions(alarm)
 	l.hedgeCalls(alarm)
 	l.updateGaps(alarm.Now)
 	return l.updateObservations(alarm)

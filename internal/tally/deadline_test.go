@@ -32,13 +32,8 @@ func TestRunThatDoesNotHoldItsSlotCannotCloseShards(t *testing.T) {
 		request := &protocol.ShardRequest{Round: roundID, Descriptor: c.round.Digest, Shard: shard, Closes: true, Sender: sender}
 		c.nodes[0].tally.Handle(c.GetTallyKey().Public(), request, func(message protocol.Message) { answer = message })
 		c.advanceBy(time.Second)
-		// The first request causes the poll that refutes the sender's claim.
-		expected := protocol.Conflict
-		if shard == 0 {
-			expected = protocol.Unavailable
-		}
-		if refusal, isRefusal := answer.(*protocol.Refusal); !isRefusal || refusal.Code != expected {
-			t.Fatalf("shard %d: answer is %+v, expected the refusal %s", shard, answer, expected)
+		if refusal, isRefusal := answer.(*protocol.Refusal); !isRefusal || refusal.Code != protocol.Conflict {
+			t.Fatalf("shard %d: answer is %+v, expected the refusal %s", shard, answer, protocol.Conflict)
 		}
 	}
 	c.sendReports(0xff)

@@ -121,24 +121,33 @@ func (t *Tally) handleSibling(request protocol.Message, respond func(protocol.Me
 			respond(protocol.Refuse(protocol.Unavailable, "node %d is not collecting for descriptor %s", t.env.NodeIndex, descriptor))
 		}
 	}
+	withAdmission := func(sender protocol.NodeRun, handle func()) {
+		t.ledger.AdmitSibling(sender, func(refusal *protocol.Refusal) {
+			if refusal != nil {
+				respond(refusal)
+			} else {
+				handle()
+			}
+		})
+	}
 	switch request := request.(type) {
 	case *protocol.RegisterRequest:
-		if refusal := t.ledger.CheckSibling(request.Sender); refusal != nil {
-			respond(refusal)
-		} else if replica := t.findRegister(request.Name); replica != nil {
-			replica.Handle(request, respond)
-		} else {
-			respond(protocol.Refuse(protocol.Unavailable, "node %d has not opened register %.80s", t.env.NodeIndex, request.Name))
-		}
-	case *protocol.ShardRequest:
-		withCollection(request.Round, request.Descriptor, func(c *collection) {
-			if refusal := t.ledger.CheckSibling(request.Sender); refusal != nil {
-				respond(refusal)
-			} else if request.Shard < 0 || request.Shard >= len(c.shards) || c.shards[request.Shard] == nil {
-				respond(protocol.Refuse(protocol.Rejected, "node %d does not store shard %d", t.env.NodeIndex, request.Shard))
+		withAdmission(request.Sender, func() {
+			if replica := t.findRegister(request.Name); replica != nil {
+				replica.Handle(request, respond)
 			} else {
-				c.shards[request.Shard].read(request, respond)
+				respond(protocol.Refuse(protocol.Unavailable, "node %d has not opened register %.80s", t.env.NodeIndex, request.Name))
 			}
+		})
+	case *protocol.ShardRequest:
+		withAdmission(request.Sender, func() {
+			withCollection(request.Round, request.Descriptor, func(c *collection) {
+				if request.Shard < 0 || request.Shard >= len(c.shards) || c.shards[request.Shard] == nil {
+					respond(protocol.Refuse(protocol.Rejected, "node %d does not store shard %d", t.env.NodeIndex, request.Shard))
+				} else {
+					c.shards[request.Shard].read(request, respond)
+				}
+			})
 		})
 	case *protocol.ProgressRequest:
 		withCollection(request.Round, request.Descriptor, func(c *collection) { respond(t.answerProgress(c, request)) })
