@@ -67,7 +67,10 @@ func (k *Keeper) acceptAbort(r *replica, proposal *protocol.AbortProposal) *prot
 		return protocol.Refuse(protocol.Unavailable, "node %d finds no cause to abort round %s", k.env.NodeIndex, r.times.ID)
 	}
 	if !r.isAborting() {
-		k.updateRecord(r, func(updated *record) { updated.IsAborting = true })
+		k.updateRecord(r, func(updated *record) {
+			updated.IsAborting = true
+			updated.discardUnchosenBallot()
+		})
 	}
 	return nil
 }

@@ -73,10 +73,18 @@ func (k *Keeper) restoreRecord(stored *record) {
 	}
 }
 
-// abstain gives up the round's keys without a ballot. The record keeps one of three nodes a member after a restart.
+// discardUnchosenBallot gives up what is left of the node's share. With the share on an offline disk, two ballots for
+// different proposals would give both sums.
+func (r *record) discardUnchosenBallot() {
+	if !r.IsChosen() {
+		r.Ballot = protocol.Ballot{Evidence: protocol.Evidence{Round: r.Evidence.Round}}
+	}
+}
+
+// abstain gives up the round's keys, and a ballot that is not chosen. The record keeps one of three nodes a member after a restart.
 func (k *Keeper) abstain(r *replica) {
-	if r.record == nil && r.isMember && r.descriptor != (codec.Digest{}) && !k.isSingle(r) {
-		k.updateRecord(r, func(*record) {})
+	if r.record == nil && r.isMember && r.descriptor != (codec.Digest{}) && !k.isSingle(r) || r.record != nil && !r.record.IsChosen() {
+		k.updateRecord(r, (*record).discardUnchosenBallot)
 	}
 	k.eraseRoundKeys(r.times.ID)
 }

@@ -69,3 +69,18 @@ func TestNodeThatLacksTheDescriptorCopiesTheBallot(t *testing.T) {
 	c.runFor(recoveryTime)
 	c.requireRelease(2, c.buildProposal())
 }
+
+func TestAbortDiscardsBallotsThatAnOfflineShareWouldDecrypt(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.nodes[0].isStopped, c.isCut[1][2], c.isCut[2][1] = true, true, true
+	c.sendRequest(1, c.buildAdvance(c.buildProposal(), 0))
+	c.sendRequest(2, c.buildAdvance(c.buildProposal(7), 0))
+	if ballots := c.listBallots(1, 2); len(ballots) != 2 || ballots[0].Proposal == ballots[1].Proposal {
+		t.Fatalf("the disks hold %d ballots, expected 2 for different proposals", len(ballots))
+	}
+	c.isCut[1][2], c.isCut[2][1] = false, false
+	c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) + 2*clockTick)
+	if cause, ballots := c.getAbortCause(1), c.listBallots(0, 1, 2); cause != protocol.AbortExpired || len(ballots) > 0 {
+		t.Errorf("abort cause is %q with %d ballots on disk, expected %q with none", cause, len(ballots), protocol.AbortExpired)
+	}
+}

@@ -342,7 +342,7 @@ func (c *cluster) canRebuildKey(slots ...int) bool {
 func (c *cluster) listBallots(slots ...int) (ballots []protocol.Ballot) {
 	for _, slot := range slots {
 		var ballot protocol.Ballot
-		if content, err := c.nodes[slot].state.Read("ballots/" + roundID.String()); err == nil && codec.Decode(content, &ballot) == nil && ballot.MaskSum != nil {
+		if content, err := c.nodes[slot].state.Read("ballots/" + roundID.String()); err == nil && codec.Decode(content, &ballot) == nil && len(ballot.MaskSum) > 0 {
 			ballots = append(ballots, ballot)
 		}
 	}
