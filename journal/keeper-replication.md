@@ -52,6 +52,9 @@ The worker encrypts, so a sum that is not chosen never reaches the main process.
 The keeper votes only once two nodes have stored all three, which costs the first node a second write and no further round trip. Such a write takes 1.2 ms here.
 With 200 relays on a heavily loaded machine, the difference was within the noise: finalize took 116 to 321 ms before and 100 to 353 ms after, in 16 rounds each.
 
+The simulation then found two ballots for different proposals beside an offline node's share, after an abort (seed 1,244,625). Those three disks gave both sums. A ballot that is not chosen
+is what remains of a share, so it is now discarded wherever a share would be: at an abort, at the expiry, and after the keeper's vote.
+
 ### A ballot that outlives its state directory
 
 The simulation found one more way to two sums (seed 1,201,471). A node stored its ballot, crashed before it erased the key, and got an old `state/`. It then voted for a dishonest tally's second

@@ -69,7 +69,7 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 
 func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timing Timing) {
 	local, remote, yields := l.getInventory(id), p.inventories[id], l.yieldsToClosingRound(p, id)
-	slot.round = id
+	slot.round, slot.isAbandoned = id, false
 	node.Request(l.env, p.Collector, &protocol.FetchRequest{Inventory: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
 			if yields {

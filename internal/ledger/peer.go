@@ -44,10 +44,12 @@ type fetch struct {
 	node.Retry
 	// round is valid while the request is running.
 	round protocol.RoundID
+	// isAbandoned is set if the request has gone to an earlier process of the peer. It then delays no other fetch.
+	isAbandoned bool
 }
 
 func (p *peer) isFetching(id protocol.RoundID) bool {
-	return slices.ContainsFunc(p.fetches[:], func(f fetch) bool { return f.IsRunning() && f.round == id })
+	return slices.ContainsFunc(p.fetches[:], func(f fetch) bool { return f.IsRunning() && !f.isAbandoned && f.round == id })
 }
 
 func (p *peer) isResponsive() bool {

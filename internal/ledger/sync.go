@@ -115,6 +115,10 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse) {
 		// The response is complete, and the peer may have lost what it held before.
 		clear(p.inventories)
 		p.pending = nil
+		// The previous process may never answer, and the polls no longer show that.
+		for index := range p.fetches {
+			p.fetches[index].isAbandoned = true
+		}
 	}
 	p.cursor = response.Cursor
 	for _, inventory := range response.Inventories {
