@@ -69,7 +69,7 @@ Commit 13e7f56 also has a shard per 1,000 relays, and no announced delay below 0
 | 6,500 relays, 3 nodes per collector | X; 20 | 0.35 to 0.55 | 0.70 to 0.86 | 0.25 to 0.31 | Turnaround 1.63, 1.56, 1.40, 1.45, 1.30 |
 | The same, tally node 0 paused in round 2's reports | X; 20 | 0.68, 0.31, 0.48 | 0.71, 2.47, 0.83 | 0.32, 0.51, 0.20 | 99th percentile 0.41, 2.28, 0.50 |
 | 100,000 on 6 nodes | X; 65 | 6.1, 5.5 | 3.6, 3.9 | 0.7, 0.7 | Turnaround 10.4, 10.1; 1,004 MiB |
-| Its round 3: node 1 stopped 1.5 s into the reports, and destroyed 0.6 s later | | 6.0 | 12.7 | 3.4 | 99th percentile 7.9; nobody excluded |
+| Its round 3: node 1 stopped 1.5 s into the reports, and then destroyed | | 6.0 | 12.7 | 3.4 | 99th percentile 7.9; nobody excluded |
 | 100,000 on 1 node | Y; 89 | 14.2, 13.7 | 18.1, 18.0 | 0.7, 0.8 | Turnaround 33.0, 32.5; 1,839 MiB |
 | That node down for 8 s | Y; 91 | 15.9 | 110.2 | | Recovery 87.6 |
 | Control: the same at 1564bd2 | Y; 88 | 13.2 | 93.9 | | Recovery 74.4 |
