@@ -75,8 +75,8 @@ A proposer counts its own replica. A replaced node that still runs or resumes, o
 slot, a run that reads of a later join in its own slot stops voting until it has joined again through both peers, and a joiner ignores the answer of a run that another answer shows to be evicted.
 A proposer needs no check of responses: it stores its own promise first, so either its ballot is below the join's, or its request names the successor.
 
-**The address only decides who may join**, so that two runs do not evict each other for ever. A request from an unknown run makes the peer poll the slot's address at once, which delays a restart by
-one round trip and one retry. If another run answers, the peer tells the sender. That node then shows the problem, refuses relays and takes no step in any round. Its join may not go on with the other peer alone.
+**The address only decides who may join**, so that two runs do not evict each other for ever. A request from an unknown run makes the peer poll the slot's address at once, and waits up to 250 ms for the answer.
+Refusing it meanwhile made a node with six open rounds repeat about 100 requests, and exceed the simulation's 400 calls per second (seed 1,234,816). If another run answers, the peer tells the sender. That node then shows the problem, refuses relays and takes no step in any round. Its join may not go on with the other peer alone.
 At first a node whose address had led elsewhere for a moment learned of its eviction only from the next request, when a peer could already be gone (1 lost round in 3,500 schedules with 3 to 5 nodes). Peers now send their
 records to a node that has returned.
 

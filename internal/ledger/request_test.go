@@ -101,3 +101,23 @@ func TestFetchDoesNotWaitForThePollTimeoutOfASilentNode(t *testing.T) {
 		t.Error("expected the tally to ask keeper-0, and then to fetch the descriptor elsewhere")
 	}
 }
+
+func TestFetchFromAReplacedProcessDelaysNoOther(t *testing.T) {
+	c := newCluster(t, 1)
+	predecessor, tally := c.findNode("keeper-0/0"), c.nodes[0]
+	predecessor.hangsAtFetch = true
+	descriptor := &protocol.Evidence{Round: roundID, Descriptor: &c.peers.BuildRound(t, roundID).Signed}
+	for _, n := range c.nodes[2:] {
+		n.isDown = true
+	}
+	assert.RequireNoError(t, predecessor.Merge(descriptor))
+	for deadline := c.now.Add(3 * time.Second); !predecessor.hasHung && c.now.Before(deadline); {
+		c.runFor(100 * time.Millisecond)
+	}
+
+	c.startNode(c.peers.Chain[0].Keepers[0], 0, predecessor.settings, predecessor.store)
+	c.runFor(3 * time.Second)
+	if tally.Get(roundID) == nil {
+		t.Error("the tally lacks the descriptor, expected it to fetch that from the successor")
+	}
+}
