@@ -114,6 +114,9 @@ func TestFetchFromAReplacedProcessDelaysNoOther(t *testing.T) {
 	for deadline := c.now.Add(3 * time.Second); !predecessor.hasHung && c.now.Before(deadline); {
 		c.runFor(100 * time.Millisecond)
 	}
+	if !predecessor.hasHung || tally.Get(roundID) != nil {
+		t.Fatal("expected a pending fetch at keeper-0, and no descriptor at the tally")
+	}
 
 	c.startNode(c.peers.Chain[0].Keepers[0], 0, predecessor.settings, predecessor.store)
 	c.runFor(3 * time.Second)
