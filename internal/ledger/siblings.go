@@ -86,7 +86,8 @@ func isUnavailable(refusal *protocol.Refusal) bool {
 func (l *Ledger) resolveAdmissions(alarm *node.Alarm) {
 	l.admissions = slices.DeleteFunc(l.admissions, func(admission pendingAdmission) bool {
 		refusal := l.checkSibling(admission.sender)
-		if isUnavailable(refusal) && !alarm.PollElapsed(admission.arrivedAt, maxAdmissionDelay) {
+		// The interval begins early, because an admission that arrives after alarm.Now would pass for a backward clock step.
+		if isUnavailable(refusal) && !alarm.PollElapsed(admission.arrivedAt.Add(-maxAdmissionDelay), 2*maxAdmissionDelay) {
 			return false
 		}
 		l.env.Go(func() { admission.done(refusal) })

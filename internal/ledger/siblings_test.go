@@ -100,3 +100,19 @@ func TestRequestOfAnUnknownRunWaitsBrieflyForThePoll(t *testing.T) {
 		}
 	}
 }
+
+func TestAdmissionThatArrivesDuringAStepStaysPending(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	sibling := c.findNode("keeper-1/0")
+	now, _, _ := sibling.ReadClock()
+	alarm := node.NewAlarm(now, time.Minute)
+	sibling.runtime.SetTime(sibling.runtime.Now().Add(time.Microsecond))
+	var outcome *protocol.Refusal
+	sibling.AdmitSibling(protocol.NodeRun{Slot: 1, ID: 2}, func(refusal *protocol.Refusal) { outcome = refusal })
+	sibling.Ledger.Step(alarm)
+	c.runFor(time.Second)
+	if outcome == nil || outcome.Code != protocol.Conflict {
+		t.Errorf("refusal is %v, expected %s after the poll", outcome, protocol.Conflict)
+	}
+}
