@@ -96,7 +96,7 @@ func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 		return
 	}
 	k.mergeEvidence(&ballot.Evidence)
-	if k.refreshReplica(r); !r.isMember {
+	if k.refreshReplica(r); !r.isMember || k.checkNoOverlappingVote(r.times) != nil {
 		return
 	}
 	if ballot.IsChosen() {
@@ -104,7 +104,7 @@ func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 		return
 	}
 	key := k.findDescribedKey(r)
-	if !key.isShare() || ballot.Evidence.Proposal.Descriptor != r.descriptor || k.checkNoOverlappingVote(r.times) != nil {
+	if !key.isShare() || ballot.Evidence.Proposal.Descriptor != r.descriptor {
 		return
 	}
 	own, err := k.keys.DeriveSumKey(key.KeyID, k.env.NodeIndex, ballot.Proposal)
