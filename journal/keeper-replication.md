@@ -142,6 +142,7 @@ A keeper that grew could have a whole key on node 0 for one revision, and a spli
 
 A keeper that has three addresses in the network file needs no announcement, so that it can start without node 0. Adding addresses by editing that file while node 0 is unreachable therefore escapes the rule; `kalcount node add` does not.
 The simulation now counts every key of a round on every disk after the vote. It used to ignore undescribed keys, and superseded ones on absent nodes.
+That found one departure from the rule (seed 1,284,133): after a restart, node 0 ran a round alone only if it held the *described* key whole. With just a revision's key it let the new nodes join, and they aborted without it.
 
 ## A wrong guess: replaced processes
 

@@ -180,3 +180,30 @@ func TestNewNodesSplitLaterKeysWithoutFirstNode(t *testing.T) {
 	c := newGrownCluster(t, true)
 	nodetest.RequireRefusal(t, c.sendRequest(2, &protocol.RoundKeyRequest{Round: roundID + 60, Measurement: c.Measurement.ComputeDigest()}), "")
 }
+
+func TestNewNodesCannotAbortRoundWhoseRevisionKeyIsOnFirstNode(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.describeRound(0)
+	c.restartNode(0, disk{c.nodes[0].state, nodetest.NewStore()})
+	c.runFor(recoveryTime)
+	nodetest.RequireRefusal(t, c.sendRequest(0, c.buildKeyRequest()), "")
+	c.restartNode(0, c.nodes[0].disk)
+	c.setAddressCount(nodeCount)
+	c.startNode(1, newDisk())
+	c.startNode(2, newDisk())
+	c.sendRequest(1, c.buildAdvance(nil, 0))
+	c.sendRequest(2, c.buildAdvance(nil, 0))
+	c.runFor(recoveryTime)
+	c.nodes[0].isStopped = true
+	c.runFor(roundID.Time().Sub(c.now) + recoveryTime)
+	c.sendRequest(1, c.buildAdvance(nil, 0))
+	if cause := c.getAbortCause(1); cause != "" || !c.canRebuildKey(0) {
+		t.Fatalf("abort cause is %q, expected none while the disk of node 0 holds a key", cause)
+	}
+	c.startNode(0, c.nodes[0].disk)
+	c.runFor(recoveryTime)
+	c.sendRequest(0, c.buildAdvance(nil, 0))
+	if cause := c.getAbortCause(0); cause != protocol.AbortKeyLost || c.canRebuildKey(0, 1, 2) {
+		t.Errorf("abort cause is %q, expected %q and no key", cause, protocol.AbortKeyLost)
+	}
+}

@@ -89,7 +89,8 @@ func (k *Keeper) refreshReplica(r *replica) *ledger.Entry {
 	if entry != nil && k.isUndecided(entry) && entry.Round.Digest != r.descriptor {
 		r.times, r.descriptor, r.describedKey = entry.Times, entry.Round.Digest, entry.Round.RoundKeyDigests[k.findOwnIndex(entry)]
 		key := k.findDescribedKey(r)
-		r.hasWholeKey, r.isMember = key.isWhole(), r.record != nil || key.isStored()
+		// A whole key of any revision keeps the round on this node, which alone can erase it.
+		r.hasWholeKey, r.isMember = !key.isShare() && k.holdsKey(r.times.ID, heldKey.isWhole), r.record != nil || key.isStored()
 		r.forgetAnswers()
 		k.findPartLog(r.times.ID).requeueParts()
 	}
