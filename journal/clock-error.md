@@ -51,6 +51,8 @@ A source of v0.1.0 reads only the wall clock. If that steps and steps back while
 At most the outage's length is misfiled, and only if the outage reaches a round's boundary.
 
 Evidence remains, and now excludes the round, if the relay saw either step or the offset (also before a crash), if ticks are still ahead at its return, or if a step beyond 60 s changed the ID.
+Ticks that are ahead counted only if the relay had noticed its pause first, and had not taken half a backlog for the whole. The simulation found the first (seed 1,208,748, a wrong total), and a reader the second.
+Every reading of the clock now notices a pause, and a source counts as caught up only 2 s after one.
 One trace is not used: a tick that is closed during its own second. A source that merely closes early would lose rounds by it, as that of the erasure tests did by a stricter charge of every lead.
 
 The only rule for the rest is to charge a source that states no times with any backlog across a boundary. It was built and measured in the simulation's `relays` profile, where 35% of the relays have such sources:

@@ -85,7 +85,7 @@ func (r *Relay) explainClockOffset(round *roundState) string {
 	return ""
 }
 
-// observeClock returns the wall clock, after it has recorded any step since the previous call.
+// observeClock returns the wall clock, after it has recorded any step or pause since the previous call.
 func (r *Relay) observeClock() time.Time {
 	// The process can be paused between the readings, so the uptime of now is known only within bounds.
 	before, now, after := r.env.GetUptime(), r.env.Now(), r.env.GetUptime()
@@ -97,6 +97,10 @@ func (r *Relay) observeClock() time.Time {
 		r.env.Logger.Warn("the wall clock has stepped", "step", step)
 		r.clock.origin, r.interruptedAt = r.clock.origin.Add(step), now
 		r.moveOffset(now, step)
+	}
+	// After a pause, a source's lines can arrive before the overdue Step.
+	if now.Sub(r.nextStep) > pauseThreshold {
+		r.interruptedAt = now
 	}
 	return now
 }

@@ -90,9 +90,6 @@ func (r *Relay) Step() time.Time {
 	if r.isStopped {
 		return alarm.Next
 	}
-	if alarm.Now.Sub(r.nextStep) > pauseThreshold {
-		r.interruptedAt = alarm.Now
-	}
 	r.updateChain()
 	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains.
 	for _, round := range slices.Clone(r.rounds) {

@@ -89,7 +89,11 @@ func (r *Relay) retractFutureTimes(now time.Time) {
 			source.Cursor = now.Unix()
 		}
 		if source.isLive() && source.hasDelivered && source.Cursor >= now.Unix()-syncTolerance {
-			source.SyncedTick, missingCount = now.Unix(), missingCount-1
+			missingCount--
+			// Just after an interruption, the rest of a backlog may be unread.
+			if now.Sub(r.interruptedAt).Abs() > syncTolerance*time.Second {
+				source.SyncedTick = now.Unix()
+			}
 		}
 		correctionLimit = max(correctionLimit, source.computeLastTick()*1000)
 	}

@@ -207,3 +207,26 @@ func TestLengthOfARangeDoesNotDecideWhichRoundALeadCosts(t *testing.T) {
 		}
 	}
 }
+
+// The relay is paused across the first round's end. The backlog ends ahead of the clock, so all of it may be misfiled.
+func TestLeadAfterAPauseCostsTheRoundWheneverTheStepRuns(t *testing.T) {
+	for stepIndex := range 3 {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.advanceTo(-1)
+		session := f.connectSource(prologue)
+		f.advanceTo(55)
+		session.Consume([]byte(formatTicks(0, 54, 0)))
+		f.advanceTo(56)
+		f.now = f.now.Add(10 * time.Second)
+		f.runtime.SetTime(f.readClock())
+		for index, lines := range []string{formatTicks(55, 64, 0), formatTicks(65, 67, 0)} {
+			if index == stepIndex {
+				f.relay.Step()
+			}
+			session.Consume([]byte(lines))
+		}
+		if f.advanceTo(69); f.readReport(0).IsAllocated() {
+			t.Errorf("with a Step after %d of the backlog's 2 ranges, the first round has a report", stepIndex)
+		}
+	}
+}
