@@ -82,7 +82,12 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		if alarm.PollElapsed(s.searchedAt, delay) {
 			// Each unanswered probe slows the search, in case the nodes are only busy. Another node's round trip does not.
 			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread)*time.Duration(len(s.probes)+1)
-			return []string{s.takeSearchAddress()}
+			// An address whose probe is still running takes no turn, or silent nodes would delay the dial of one that is back.
+			for range addresses {
+				if address := s.takeSearchAddress(); !s.isProbing(address) {
+					return []string{address}
+				}
+			}
 		}
 	case len(addresses) == 1 || isProbing:
 	case !waitingSince.IsZero():
@@ -107,9 +112,14 @@ func (s *Selector) takeSearchAddress() string {
 	return s.addresses[index]
 }
 
+func (s *Selector) isProbing(address string) bool {
+	_, isRunning := s.probes[address]
+	return isRunning
+}
+
 // BeginProbe returns false if a probe of address is running. Otherwise the caller sends one, and later calls EndProbe.
 func (s *Selector) BeginProbe(address string) bool {
-	if _, isRunning := s.probes[address]; isRunning {
+	if s.isProbing(address) {
 		return false
 	}
 	if s.probes == nil {
