@@ -70,3 +70,24 @@ func TestForwardClockStepDoesNotLengthenTheDialInterval(t *testing.T) {
 		runtime.SetTime(runtime.Now().Add(2 * time.Second))
 	}
 }
+
+func TestSilentAddressesDoNotDelayTheDialsOfAThird(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), time.Unix(1_800_000_000, 0))
+	selector := failover.Selector{Env: env}
+	refusingAddress := peers.Chain[0].Tally.Address
+	selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", refusingAddress}), nil)
+	dialCount := 0
+	for range 200 {
+		for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, false) {
+			if selector.BeginProbe(address) && address == refusingAddress {
+				selector.EndProbe(address, nodetest.ErrUnreachable, false)
+				dialCount++
+			}
+		}
+		runtime.SetTime(runtime.Now().Add(100 * time.Millisecond))
+	}
+	if dialCount < 12 {
+		t.Errorf("the third address got %d dials in 20 s, expected 12 or more", dialCount)
+	}
+}
