@@ -26,6 +26,7 @@ The path's length does not depend on the order of its parts. An offset that the 
 | A source's `step_ms` | A correction of that size at `stepped_at_ms`. Without the time, a late hello excluded a healthy relay from a later round. |
 | An ID that begins before its predecessor's end | A correction of the overlap, as far as the record does not explain it |
 | Downtime after runs that never heard the collectors | A correction of at most their uptime, which shrinks as sources cover that downtime |
+| A corrupt record | The largest correction. Ignoring it gave a wrong total (seed 1,216,559). |
 | A tick ahead of the wall clock | The round's `SourceLead`, which adds to the error: the tick's distance from the present or, after an outage and across a boundary, from the last moment without a backlog |
 
 A correction from a day ahead would cost every round until that time, and rightly so while a source may wait there. It is moved back to the present once the required sources deliver current ticks.

@@ -82,7 +82,7 @@ func (r *Relay) writeCheckpoint() error {
 // restore loads sealed rounds first, then checkpointed ones, then mere descriptors: each takes precedence over
 // the next for the same round.
 func (r *Relay) restore() {
-	r.env.LoadOrExit(clockName, &r.clock.clockRecord)
+	r.loadClock()
 	r.observeClock()
 	schedule := r.loadSchedule()
 	r.updateChain()

@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 const (
@@ -162,6 +164,16 @@ func (r *Relay) addCorrection(added correction) {
 		entries = entries[1:]
 	}
 	r.clock.Corrections = entries
+}
+
+// loadClock takes a corrupt record for the largest correction, because the file exists only once the clock has been wrong.
+func (r *Relay) loadClock() {
+	_, err := r.env.Store.Read(clockName)
+	r.env.LoadOrExit(clockName, &r.clock.clockRecord)
+	if errors.Is(err, node.ErrCorrupt) {
+		r.addCorrection(correction{Through: r.env.Now().UnixMilli(), Size: maxCorrectionSize})
+		r.saveClock()
+	}
 }
 
 func (r *Relay) saveClock() {

@@ -40,10 +40,12 @@ type fixture struct {
 
 // machine is a relay with its disk, clock and daemons.
 type machine struct {
-	fixture  *fixture
-	options  relay.Options
-	settings *node.Settings
-	store    *nodetest.Store
+	// corruptFile names a state file that the next runs cannot read.
+	corruptFile string
+	fixture     *fixture
+	options     relay.Options
+	settings    *node.Settings
+	store       *nodetest.Store
 	// clockOffset is the wall clock minus the true time.
 	clockOffset time.Duration
 	// isFrozen stops the machine with both of its clocks.
@@ -85,9 +87,21 @@ func (f *fixture) addMachine(mode relay.SourceMode, store *nodetest.Store) *mach
 	return m
 }
 
+type corruptStore struct {
+	node.Store
+	corruptFile string
+}
+
+func (s corruptStore) Read(name string) ([]byte, error) {
+	if name == s.corruptFile {
+		return nil, node.ErrCorrupt
+	}
+	return s.Store.Read(name)
+}
+
 // startRelay follows a crash if the relay is running.
 func (m *machine) startRelay() {
-	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), m.store, nil, m.readClock())
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), corruptStore{m.store, m.corruptFile}, nil, m.readClock())
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
 	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
 	m.relay = relay.New(env, m.options)

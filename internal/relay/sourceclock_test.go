@@ -127,18 +127,21 @@ func TestStepsThatTheRelayMissedLeaveEvidence(t *testing.T) {
 
 // The daemon files 7 s of the first round's events under the second, and the relay is down until they are due.
 func TestCrashDoesNotForgetTheOffset(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
-	f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed)
-	f.tally.areKeepersDown = true
-	f.startDaemon()
-	f.stepClockAt(30, 7*time.Second)
-	f.advanceTo(40)
-	f.crashRelay()
-	f.stepClockAt(62, -7*time.Second)
-	f.advanceTo(72)
-	f.tally.areKeepersDown = false
-	f.startRelay()
-	f.requireCounts(noReport, noReport)
+	for _, corruptFile := range []string{"", "clock"} {
+		f := newFixture(t, relay.ContinuousMode)
+		f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed)
+		f.tally.areKeepersDown = true
+		f.startDaemon()
+		f.stepClockAt(30, 7*time.Second)
+		f.advanceTo(40)
+		f.crashRelay()
+		f.stepClockAt(62, -7*time.Second)
+		f.advanceTo(72)
+		f.tally.areKeepersDown = false
+		f.corruptFile = corruptFile
+		f.startRelay()
+		f.requireCounts(noReport, noReport)
+	}
 }
 
 // A daemon's next ID connects only after the bye, which waits for an enrollment in each round that the ticks have reached.
