@@ -1,8 +1,8 @@
 # The baseline and the road from it
 
-> These are the figures of protocol 1. [Performance](../docs/performance.md) has the current ones.
+> Up to the last section these are the figures of protocol 1. [Performance](../docs/performance.md) has the current ones.
 
-The tag `baseline` is commit `56d0c9c`, the first that ran the full-size workload exactly with no known wrong total. On a quiet
+The baseline is commit `56d0c9c`, the first that ran the full-size workload exactly with no known wrong total. On a quiet
 32-core virtual machine its two rounds took **6.48 s and 6.20 s** of turnaround. Earlier commits had passed at 1,000 processes,
 but at 6,500 relays they were only tried on a busy machine, where reports missed the 5 s grace period. The baseline is close to
 that limit too: on a second machine it failed the workload's inclusion check in two of three runs, with exact totals each time.
@@ -25,3 +25,26 @@ the better evidence for each change by itself.
 - The first profile of the tally showed TLS handshakes on top. They belong to start-up: connections persist between rounds.
 - A system-wide profile meant for the enroll window twice recorded another phase, once because the profiler took over a second
   to start. Recording a whole round and cutting it by time afterwards showed the largest cost, a write that no phase timing covered.
+
+## Protocol 2
+
+Each series ran two commits in turn on a fresh virtual machine with 32 Zen 3 cores, three runs of two rounds each. A semicolon separates runs.
+
+| Series | Commit | Turnaround, s | Report, s | Finalize, ms | Tally CPU, ms | Keeper CPU, ms |
+|---|---|---|---|---|---|---|
+| 1 | v0.1.0 | 3.25, 2.17; 1.96, 1.78; 1.85, 1.71 | 0.49, 0.31; 0.41, 0.30; 0.34, 0.31 | 125, 104; 129, 90; 114, 100 | 1.00; 0.95; 0.94 | 0.50; 0.40; 0.39 |
+| 1 | `595072d` | 1.32, 1.30; 1.38, 1.38; 1.31, 1.29 | 0.38, 0.29; 0.40, 0.34; 0.35, 0.31 | 126, 110; 134, 108; 129, 96 | 0.86; 0.89; 0.87 | 0.24; 0.25; 0.25 |
+| 2 | Baseline | 20.8, 19.7; 8.04, 6.71; 8.72, 8.10 | 3.7, 8.1; 4.6, 3.3; 4.7, 3.7 | 284, 8,000; 241, 214; 262, 259 | 2.65; 1.46; 1.63 | 0.86; 0.52; 0.56 |
+| 2 | `595072d` | Failed; 1.82, 1.10; 1.42, 1.52 | Failed; 0.14, 0.06; 0.36, 0.32 | Failed; 316, 312; 139, 126 | Failed; 1.06; 0.88 | Failed; 0.26; 0.26 |
+| 3 | v0.1.0 | 2.39, 2.06; 1.84, 1.73; 1.83, 1.80 | 0.44, 0.32; 0.31, 0.29; 0.33, 0.31 | 136, 104; 132, 94; 127, 117 | 0.99; 0.94; 0.99 | 0.46; 0.39; 0.39 |
+| 3 | `4337729` | 1.27, 1.34; 1.25, 1.29; 2.05, 1.25 | 0.32, 0.37; 0.33, 0.33; 0.39, 0.34 | 129, 120; 128, 103; 119, 102 | 0.90; 0.89; 0.86 | 0.24; 0.24; 0.25 |
+| 3 | The same, both roles | 1.70, 1.44; 1.56, 4.14; 1.57, 2.43 | 0.51, 0.41; 0.43, 2.90; 0.48, 1.19 | 139, 102; 162, 295; 133, 256 | 0.98; 1.44; 1.22 | 0.26; 0.30; 0.28 |
+
+- **Against v0.1.0**, over series 1 and 3, reports take 0.34 s against 0.32 and finalizing 120 ms against 116. Both differences are within the ranges, but neither phase is shown to be as fast.
+- **Against the baseline** the turnaround is about six times shorter. Its totals were exact, and each of its runs had a violation.
+- **The failed run** had two violations, not every round exact and published, and negative phase times. It followed a run in which the host withheld 1,316 s of CPU time, and the next run's phases are shifted by about 0.2 s.
+  That suggests corrections of the machine's wall clock, which the oracle does not follow. The violations' text was not kept, so the cause is not confirmed.
+- **Both roles** had two slow report phases. The host withheld 304 and 178 s of CPU time around them, against 20 s in the first run, and the sources' CPU time rose too. A share of the [shorter announced delays](admission.md) is not ruled out.
+- **Prio3's** six aggregators took 156, 181 and 157 ms per report on an idle core, and 240, 256 and 229 ms with all cores busy. The collectors' 2.35 ms are 67 and 102 times less, and v0.1.0's 47 and 72 times.
+  The benchmark now gives Prio3 a ballast, so that its cores do not wait for each other's collections. Without one it took 166 ms on this machine and 178 on an earlier one, which would give 71 and 76.
+- **A relay** took 5.45, 5.87 and 5.19 ms per round, and v0.1.0's 6.95 in one run.
