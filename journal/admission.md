@@ -32,6 +32,7 @@ With three tally nodes on that core, each with fewer sockets than relays, one wa
 **Short bursts are not spread.** At 6,500 relays reports took 0.39 s against v0.1.0's 0.32. I blamed the request for the time, but the machine's CPU time in that phase was equal, 1.28 against 1.30 ms per relay.
 From the second round on, though, relays obeyed an announced delay, and so read the time only at their seal. Held connections can queue in the kernel, so such a node now announces 0.5 s less, which is below the 0.6 s after which
 a relay probes. In three runs of three rounds, reports went from a median of 0.38 s (0.34 to 0.41) to 0.36 (0.29 to 0.41), and enrollment from 1.04 s to 0.87; the [key schedule](keeper-cpu.md) changed in the same step, and has a share of the latter.
+Measured by itself with both roles, the change shows no gain: reports took 0.44 s with and without it, and enrollment 0.96 against 0.99, in nine rounds each.
 
 **Limits.** The estimate is lost at a restart. It ends at the tally's handler, so slow keepers do not lengthen it. A node below 1,024 relays announces nothing, however slow its link.
 

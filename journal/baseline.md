@@ -44,7 +44,7 @@ Each series ran two commits in turn on a fresh virtual machine with 32 Zen 3 cor
 - **Against the baseline** the turnaround is about six times shorter. Its totals were exact, and each of its runs had a violation.
 - **The failed run** had two violations, not every round exact and published, and negative phase times. It followed a run in which the host withheld 1,316 s of CPU time, and the next run's phases are shifted by about 0.2 s.
   That suggests corrections of the machine's wall clock, which the oracle does not follow. The violations' text was not kept, so the cause is not confirmed.
-- **Both roles** had two slow report phases. The host withheld 304 and 178 s of CPU time around them, against 20 s in the first run, and the sources' CPU time rose too. A share of the [shorter announced delays](admission.md) is not ruled out.
+- **Both roles** had two slow report phases. The host withheld 304 and 178 s of CPU time around them, against 20 s in the first run, and the sources' CPU time rose too. On a quiet host, nine rounds of 8 s with the [shorter announced delays](admission.md) had none: reports took 0.38 to 0.58 s, and the turnaround 1.54 s (1.43 to 1.90).
 - **Prio3's** six aggregators took 156, 181 and 157 ms per report on an idle core, and 240, 256 and 229 ms with all cores busy. The collectors' 2.35 ms are 67 and 102 times less, and v0.1.0's 47 and 72 times.
   The benchmark now gives Prio3 a ballast, so that its cores do not wait for each other's collections. Without one it took 166 ms on this machine and 178 on an earlier one, which would give 71 and 76.
 - **A relay** took 5.45, 5.87 and 5.19 ms per round, and v0.1.0's 6.95 in one run.
