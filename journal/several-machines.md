@@ -50,13 +50,21 @@ and clocks that are an hour ahead, an hour behind and 34 days ahead.
 | 6028007, 6cec7d0, fcae08b | 20 of 20 each | 4 of 4, on c33e7f2 | 0 | Earlier plans, without clock steps, full disks, old directories or faults of relay machines |
 | 0275b49 | 22 of 22 | 9 of 9 | 0 | The partitions began just after the reports, and were then moved 0.6 s earlier. |
 | 3b2c40c | 22 of 22 | 9 of 9 | 0 | Node 1 returned 15 s late, after node 2 had failed. Every collector lacked a majority, until its restarted node's poll of the silent one timed out after 7.5 s. That round's reports took 25 s. |
+| 9ea75ab | 22 of 22 | 9 of 9 | 0 | The same plans, run once. The steps from second 295 on came 6 to 7 s late, and node 1 returned 7 s before node 2 failed. |
+
+| 9ea75ab | The reports' 99th percentile in each round, s |
+|---|---|
+| Replicated | 2.68, 3.36, 4.54, 5.51, 4.97, 5.37, 4.33, 5.45, 6.25, 6.14, 2.96, 3.13, 2.49, 1.23, 1.61, 1.07, 1.00, 0.87, 1.21, 4.18, 1.98, 1.81 |
+| Single nodes | 15.61, 6.97, 3.69, 33.49, 4.85, 5.39, 3.69, 3.70. In round 9 every relay had a fault, so none was timed. |
+
+A replicated round without a fault takes about 1.0 s, so **nine rounds exceed the target of 3 s more, by up to 2.3 s.** A single node has no failover: its reports wait for the end of a power loss or a partition.
 
 | Observation | Cause | Outcome |
 |---|---|---|
 | An enrollment took 65 s | The oracle. The relay was confirmed after 2.3 s by a node whose record was destroyed, so only its repetition at another node was seen to reach every keeper. | Such a repetition no longer counts. The slowest now takes 10 s, at a node that is paused for as long. |
 | Finalize takes 1 to 3 s when a node can answer but not dial | A standby waited 2 s for that coordinator, and a request to such a keeper node 0.7 s for the hedge. | A node tells its pollers that it is cut off from its siblings, and they pass over it. On one machine, 0.2 to 0.4 s instead of 2.3 to 3.2. |
 | Finalize takes 1 to 2 s when packets are lost one way, and 22 s after two power losses | The deadline moves to a grace period after a node's failure or return. | Kept: that node's relays need the time. A partition that began after the reports cost nothing. |
-| A node of every collector in the reports delays the 99th percentile by 4.7 to 7.3 s | One survivor got all of the relays. | [1.9 to 2.8 s](tally-failover.md#a-node-of-every-collector) for a pause, and 1.0 to 1.6 s for a crash. **In the plan, where faults follow each other, it was still 2 to 5 s, and 7 s for the full disks.** |
+| A node of every collector in the reports delays the 99th percentile by 4.7 to 7.3 s | One survivor got all of the relays. | [1.9 to 2.8 s](tally-failover.md#a-node-of-every-collector) for a pause, and 1.0 to 1.6 s for a crash. **In the plan, where faults follow each other, it is still up to 5.3 s; one earlier run had 7 s for the full disks.** |
 
 ## Wide-area latency
 
