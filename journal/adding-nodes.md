@@ -10,6 +10,9 @@ list from its siblings, except one that gives its own index to another address, 
 The first version took the list from the ledger's polls. With the default schedule they are a minute apart: the test of a stopped node's return took 39 s, and a command
 at that node would meanwhile have signed a stale list. With the list in the one-second poll for files, the same test takes 9 s.
 
+The list's number was a counter. A mistyped `node replace` and its correction beside the other sibling, 0.1 s apart, then signed the same number, and the typo could win the tie. The promise check lost two
+rounds that way when another node failed. The number is now the greater of the time and the previous one plus one, as for the approvals below.
+
 A relay first took a tally's list only from that tally. If a successor's tally had grown from one node, and that node failed before the relays had reached it, they lost every round although two nodes ran.
 The previous tally, which polls the successor anyway, now passes its list on.
 

@@ -61,6 +61,7 @@ Five were not caught at first, and each showed a gap in the schedules. Independe
 partition the third" or "replace a node, let both run, split their siblings", so those are now faults of their own.
 
 A register that ignores its promises passed 800 schedules: with 7 relays, two nodes rarely propose for one shard within a round trip. Competing proposers are now a fault too.
+The first bug in its fencing stopped being one when joins were announced, and went uncaught in 2,000 schedules. Its successor gives all runs of a slot one ID.
 
 ## Bugs found in protocol 2
 
@@ -89,6 +90,10 @@ Each ran once, with all profiles, at about 0.32 s of one loaded core per schedul
 | 500,000 | 651e7d5 | 20,000 | 63,472 | 54,198 | 91,445 | 0 | 2 |
 | 600,000 | c0f8a76 | 40,000 | 126,047 | 107,374 | 182,031 | 1 | 8 |
 | 700,000 | 1468729 | 100,000 | 315,470 | 269,657 | 453,960 | 0 | 11 |
+| 1,000,000 | Each newest commit from 02dacac to 16eeb7c | 295,000 | 941,225 | 797,524 | 1,325,876 | 6, of 5 seeds | 19, of 18 seeds |
+| **1,200,000** | **9ea75ab** | **100,000** | 319,956 | 270,812 | 446,514 | **0** | **0** |
+
+The last range is not fresh: most of it had run at earlier commits, whose eight violations were then fixed. Until then a fresh schedule failed about once in 20,000, so expect a few violations in a new range.
 
 At 8ce341e, three of the four were the simulation's: it wiped every copy of a result, expected a node to rejoin within 5 s while messages were lost, and expected a round too soon after a tally's return.
 The fourth was the product's (seed 209,330). After the tally had lost its majority, a replaced node waited for an absent peer. The coordinator was the third node, which cannot see that wait, so it
@@ -99,7 +104,7 @@ In seed 617,034 a source waited out a backward step in a round that had no descr
 
 ## The rarest violations
 
-A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and 712977d. None is open: all but the last two rows are fixed in the product, each with a unit test.
+A seed repeats only at its commit: that of its row above, and for seeds from 1,000,000 one between 02dacac and 16eeb7c. None is open: all but the last two rows are fixed in the product, each with a unit test.
 
 | Seeds | Violation | Cause | Rule that replaces it |
 |---|---|---|---|
@@ -119,6 +124,12 @@ A seed repeats only at its commit: that of its row above, and for seeds from 1,0
 | 417,767, 1,068,518 | A healthy relay is excluded | `step_ms` carried no time. An ended source that waited for its bye kept its cursor 3 hours ahead. | [One bound on the clock error](clock-error.md). |
 | 1,016,954 | A wrong total | A batch was acknowledged as uncounted while the tally, which had the descriptor, was unreachable. | The batch stays with its source meanwhile. |
 | 1,019,869 | A wrong total | A clock was corrected during a reboot, and the relay had not read the time since it went wrong. | The relay reads the time before a clean stop. If the tally is unreachable too, the next row applies. |
+| 1,201,471, 1,244,625 | A keeper's disks give two sums | A dishonest tally, with a crash and an old state directory, or with an abort beside an offline share. | [A key is bound to its proposal, and a ballot that is not chosen is erased like a share](keeper-replication.md#a-ballot-that-is-not-chosen). |
+| 1,284,133 | A key outlives an abort | After a restart, a revision's whole key did not keep the round on node 0. | [Any whole key does](keeper-replication.md#growth). |
+| 1,234,816 | A tally node exceeds the call rate | Its siblings refused each request until they had polled it. | [The request waits for that poll](tally-replication.md#two-runs-in-one-slot). |
+| 1,248,835 | A node does not serve a result | Its fetch hung at a replaced process, whose successor answered the polls. | A new process abandons the fetches from its predecessor. |
+| 1,212,368 | A healthy relay is excluded | Two silent addresses took their turns in its search, so it dialed the third every 5 s. | An address with a running probe takes no turn. |
+| 1,208,748, 1,216,559 | A wrong total | With a source of v0.1.0, the relay read a backlog before it had noticed its pause, or ignored its corrupt clock record. | [Both are evidence](clock-error.md#rule). |
 | 1,057,593 | A wrong total, **not fixed** | A source of v0.1.0 was 3 hours behind, the disk was wiped, and the clock was corrected in the downtime. No evidence remains. | [Such steps](clock-error.md#steps-that-nobody-sees) are no longer generated. |
 | 615,500, 735,603, 1,025,180, 1,038,951 | A healthy relay is excluded | The check was wrong: gaps of 2.93 to 3.00 s plus a skew of up to 0.1 s exceed an allowance of 3 s. | The check adds the hosts' actual skew and the hello's latency. Narrowed to restarts, it had failed 2 of 1,500. |
 

@@ -120,7 +120,8 @@ func (n *collectorNodes) replaceNode(output io.Writer, slot int, options NodeOpt
 func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot int, options NodeOptions) error {
 	var membership *network.Membership
 	if !slices.Equal(addresses, n.collector.ListAddresses()) {
-		membership = network.SignMembership(n.key, n.version+1, addresses)
+		// The time orders two commands beside different nodes, the second of which has not heard of the first.
+		membership = network.SignMembership(n.key, max(n.version+1, uint64(max(time.Now().UnixMilli(), 0))), addresses)
 	}
 	if err := config.ValidateCollector(n.collector.WithMembership(membership)); err != nil {
 		return err

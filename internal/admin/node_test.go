@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
@@ -26,14 +27,40 @@ func expectNodes(t *testing.T, directory string, slot int, version uint64, addre
 	return cfg
 }
 
+func readMembershipVersion(t *testing.T, cfg *config.Config) uint64 {
+	t.Helper()
+	nodes, err := loadCollectorNodes(cfg)
+	assert.RequireNoError(t, err)
+	return nodes.version
+}
+
+// Neither node hears of the other's command. The addresses are tried in both orders, because they break a tie.
+func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
+	for _, addresses := range [][]string{{"127.0.0.20:0", "127.0.0.21:0"}, {"127.0.0.21:0", "127.0.0.20:0"}} {
+		first, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
+		chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:0", "127.0.0.11:0"}
+		assert.RequireNoError(t, config.WriteNetwork(first.Network, chain))
+		assert.RequireNoError(t, ReplaceNode(io.Discard, first, 1, NodeOptions{Directory: parent + "/second"}))
+		second := expectNodes(t, parent+"/second", 1, 0, chain[0].Keepers[0].ListAddresses()...)
+		for index, cfg := range []*config.Config{first, second} {
+			time.Sleep(2 * time.Millisecond)
+			assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 2, NodeOptions{Directory: filepath.Join(parent, addresses[index]), Address: addresses[index]}))
+		}
+		if earlier, later := readMembershipVersion(t, first), readMembershipVersion(t, second); later <= earlier {
+			t.Errorf("the later command signs version %d, expected more than %d", later, earlier)
+		}
+	}
+}
+
 // No process can listen on port 0, so every node of these tests is stopped.
 func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	configtest.WriteFile(t, cfg.RoundKeyDirectory+"/round.key", "secret")
 	configtest.WriteFile(t, cfg.StateDirectory+"/ballots/round", "secret")
 	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:0"}))
-	expectNodes(t, filepath.Dir(cfg.Path), 0, 1, "127.0.0.2:0", "127.0.0.10:0")
-	added := expectNodes(t, parent+"/added", 1, 1, "127.0.0.2:0", "127.0.0.10:0")
+	firstVersion := max(readMembershipVersion(t, cfg), 1)
+	expectNodes(t, filepath.Dir(cfg.Path), 0, firstVersion, "127.0.0.2:0", "127.0.0.10:0")
+	added := expectNodes(t, parent+"/added", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:0")
 	for _, path := range []string{added.RoundKeyDirectory, added.StateDirectory} {
 		if !config.IsInside(path, parent) || !isMissing(path) {
 			t.Errorf("%s exists or is outside the new directory", path)
@@ -53,9 +80,9 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	}
 
 	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/same"}))
-	expectNodes(t, parent+"/same", 1, 1, "127.0.0.2:0", "127.0.0.10:0")
+	expectNodes(t, parent+"/same", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:0")
 	assert.RequireNoError(t, ReplaceNode(io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:0"}))
-	expectNodes(t, parent+"/moved", 0, 2, "127.0.0.12:0", "127.0.0.10:0")
+	expectNodes(t, parent+"/moved", 0, max(readMembershipVersion(t, added), firstVersion+1), "127.0.0.12:0", "127.0.0.10:0")
 
 	configtest.WriteFile(t, added.Membership, strings.Replace(configtest.ReadFile(t, added.Membership), "0.12", "0.13", 1))
 	_, err := loadCollectorNodes(added)
