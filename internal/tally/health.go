@@ -192,7 +192,9 @@ func (t *Tally) checkReplicas(r *round, described *protocol.Round, timing ledger
 		}
 	}
 	for _, sibling := range t.listSiblings() {
-		if c != nil && r.progress.mayBeJoining(described, sibling) {
+		// The ledger reports a node once a poll has failed. At a new address the first poll can take its whole timeout.
+		isUnpolled := sibling.Slot < described.TallyNodeCount && sibling.LastContact.IsZero() && sibling.LastError == nil
+		if isUnpolled || c != nil && r.progress.mayBeJoining(described, sibling) {
 			report(fmt.Sprintf("Node %d at %s", sibling.Slot, sibling.Address))
 		}
 	}
