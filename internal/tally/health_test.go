@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -168,4 +169,14 @@ func TestHealthNamesAbsentKeeperAndCountsTheRelaysThatWaitForIt(t *testing.T) {
 	if absence := f.tally.GetAbsence(); absence.Message == "report" {
 		t.Errorf("absence is %+v, expected no report to be due", absence)
 	}
+}
+
+func TestHealthShowsNodeAtANewAddressBeforeItsFirstPoll(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	first := c.nodes[0].tally
+	addresses := c.Chain[0].Tally.ListAddresses()
+	addresses[2] = "new.example:1"
+	membership := &protocol.CollectorMembership{Collector: c.GetTallyKey().Public(), Membership: network.SignMembership(c.GetTallyKey(), 1, addresses)}
+	first.Handle(c.GetTallyKey().Public(), &protocol.SyncRequest{Membership: membership}, func(protocol.Message) {})
+	requireProblem(t, first.GetHealth(), node.RedundancyLost, "Node 2 at new.example:1")
 }
