@@ -81,7 +81,10 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 
 	// The first node misses a change of addresses and of the network file.
 	stopFirst()
-	assert.RequireNoError(t, second.InstallMembership(network.SignMembership(configtest.NewKey(1), 2, []string{firstAddress, secondAddress, "127.0.0.11:0"})))
+	installed, err := second.LoadSettings()
+	assert.RequireNoError(t, err)
+	nextVersion := installed.Membership.Version + 1
+	assert.RequireNoError(t, second.InstallMembership(network.SignMembership(configtest.NewKey(1), nextVersion, []string{firstAddress, secondAddress, "127.0.0.11:0"})))
 	chain := configtest.NewChain()
 	chain[0].Tally.Address = "127.0.0.20:0"
 	assert.RequireNoError(t, second.InstallShared(config.NetworkKind, func() error { return config.WriteNetwork(second.Network, chain) }))
@@ -89,7 +92,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	siblings.startNode(t, first, firstAddress)
 	waitForReport(t, first, func(*status.Report) bool {
 		settings, err := first.LoadSettings()
-		return err == nil && settings.Membership.Version == 2 && settings.Chain[0].Tally.Address == chain[0].Tally.Address
+		return err == nil && settings.Membership.Version == nextVersion && settings.Chain[0].Tally.Address == chain[0].Tally.Address
 	})
 
 	paths, err := second.ListApproved(config.RosterKind)
