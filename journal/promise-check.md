@@ -74,6 +74,20 @@ All are fixed, and none gave a wrong total. A daemon built with the Go client of
 Two violations were the checker's. It required every relay of a tally that returned without its disk 5 s before the expiry (seed 1006), which the manual does not promise. And the new check of false alarms
 refused `no_descriptor` while a description really waited, for up to two timeouts, on a node that had just gone silent.
 
+## On the final code
+
+All 448 scenarios ran once per commit, with `tests/promises/run-wide.sh` on 32 cores. Each run had 1,276 rounds, 4,610 faults and no wrong total.
+
+| Commit | Published | Failed scenario | Cause |
+|---|---|---|---|
+| 9ea75ab | 1,058 | `runbook_replace_after_a_wrong_address`: two rounds lost | [Two commands signed one version](adding-nodes.md). Fixed. |
+| | | `concurrent_resubmissions_suspended`: a relay excluded | Probably its 50 copies exhausted their key's rate and connections. **Open.** |
+| b2c3916 | 1,060 | `rejoin_after_replace_elsewhere_in_report`: two rounds lost | `status` was clean until the first poll of a tally node's new address. Fixed. |
+| | | `five_tally_nodes`: a false `round_key_lost`, twice | Not diagnosed. **Open.** |
+| c8954cf | 1,061 | None | |
+
+Each failure showed in one run of the three, so the clean run does not show that the open ones are gone.
+
 ## Findings with v0.1.0 that still shape the scenarios
 
 | Finding | Scenario |
