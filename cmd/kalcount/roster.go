@@ -28,14 +28,11 @@ func newRosterAddCommand() *cobra.Command {
 		Use:   "add --roster FILE [LINES_FILE]...",
 		Short: "Add the lines that kalcount init relay printed",
 		Long: `Add roster lines from files, or from standard input, to a roster, which is created if it does not exist.
-The roster is rewritten in sorted order. A new relay gets the median weight of the listed ones.`,
+The roster is rewritten in sorted order, with its comments and extra columns.
+A new relay gets the median weight of the listed ones.`,
 		Example: `  kalcount roster add --roster roster.csv alice.csv bob.csv
   cat relays/*/roster-line.csv | kalcount roster add --roster roster.csv`,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			before, err := admin.LoadOptionalRoster(path)
-			if err != nil {
-				return err
-			}
 			if len(arguments) == 0 {
 				arguments = []string{"-"}
 			}
@@ -47,7 +44,9 @@ The roster is rewritten in sorted order. A new relay gets the median weight of t
 				}
 				additions = append(additions, relays...)
 			}
-			return replaceRoster(command.OutOrStdout(), path, before, admin.AddRelays(before, additions))
+			return admin.EditRoster(command.OutOrStdout(), admin.RosterEdit{Path: path, MayCreate: true}, func(before *roster.Roster) (*roster.Roster, error) {
+				return admin.AddRelays(before, additions), nil
+			})
 		},
 	}
 	addRequiredFlag(command, &path, "roster", "roster `FILE` to change")
@@ -73,14 +72,6 @@ func readRosterLines(name string, stdin io.Reader) ([]roster.Relay, error) {
 	return roster.ParseLines("stdin", text)
 }
 
-func replaceRoster(output io.Writer, path string, before, after *roster.Roster) error {
-	if err := admin.WriteRoster(path, after); err != nil {
-		return err
-	}
-	admin.CompareRosters(output, before, after)
-	return nil
-}
-
 func newRosterRemoveCommand() *cobra.Command {
 	var path string
 	var operators []string
@@ -93,7 +84,7 @@ func newRosterRemoveCommand() *cobra.Command {
 			if len(arguments)+len(operators) == 0 {
 				return errors.New("expected a relay's name or public key, or --operator")
 			}
-			return editRoster(command.OutOrStdout(), path, func(before *roster.Roster) (*roster.Roster, error) {
+			return admin.EditRoster(command.OutOrStdout(), admin.RosterEdit{Path: path}, func(before *roster.Roster) (*roster.Roster, error) {
 				return admin.RemoveRelays(before, arguments, operators)
 			})
 		},
@@ -101,18 +92,6 @@ func newRosterRemoveCommand() *cobra.Command {
 	addRequiredFlag(command, &path, "roster", "roster `FILE` to change")
 	command.Flags().StringArrayVar(&operators, "operator", nil, "remove every relay of `OPERATOR`; may be repeated")
 	return command
-}
-
-func editRoster(output io.Writer, path string, edit func(*roster.Roster) (*roster.Roster, error)) error {
-	before, err := roster.Load(path)
-	if err != nil {
-		return err
-	}
-	after, err := edit(before)
-	if err != nil {
-		return err
-	}
-	return replaceRoster(output, path, before, after)
 }
 
 func newRosterCompareCommand() *cobra.Command {
@@ -161,7 +140,10 @@ that the running tally is missing in its oldest open round, however briefly they
 			if err != nil {
 				return err
 			}
-			return replaceRoster(command.OutOrStdout(), outputPath, before, after)
+			// The file may have changed while the collector answered.
+			return admin.EditRoster(command.OutOrStdout(), admin.RosterEdit{Path: path, OutputPath: outputPath}, func(current *roster.Roster) (*roster.Roster, error) {
+				return admin.RepeatRemovals(current, before, after), nil
+			})
 		},
 	}
 	addRequiredFlag(command, &path, "roster", "roster `FILE` to read")

@@ -29,7 +29,7 @@ is truncated: operators are merged but never split. Flags other than guard and e
 		if err != nil {
 			return err
 		}
-		return admin.WriteRoster(outputPath, imported)
+		return admin.WriteRoster(outputPath, imported, arguments[0])
 	}
 	return command
 }
@@ -47,7 +47,7 @@ A relay that it does not list gets the median weight, and a row that matches no 
 	addRequiredFlag(command, &path, "roster", "roster `FILE` to change")
 	headings := addColumnFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return editRoster(command.OutOrStdout(), path, func(before *roster.Roster) (*roster.Roster, error) {
+		return admin.EditRoster(command.OutOrStdout(), admin.RosterEdit{Path: path}, func(before *roster.Roster) (*roster.Roster, error) {
 			return admin.ImportWeights(command.OutOrStdout(), before, arguments[0], *headings)
 		})
 	}

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,24 +17,6 @@ import (
 // waitingPrefix starts the name of the file, in the approved directory, of a signed roster that waits for a person. The
 // digest follows, so that the file cannot change between a dry run and the approval.
 const waitingPrefix = ".waiting-"
-
-// SignRoster writes the roster at path to outputPath, signed by the key at keyPath.
-func SignRoster(output io.Writer, path, keyPath, outputPath string, now time.Time) error {
-	relays, rosterErr := roster.Load(path)
-	key, keyErr := config.LoadKey(keyPath)
-	if err := cmp.Or(rosterErr, keyErr); err != nil {
-		return err
-	}
-	text, err := relays.Sign(key, now)
-	if err != nil {
-		return err
-	}
-	if err := config.ReplaceFile(outputPath, text); err != nil {
-		return err
-	}
-	fmt.Fprintf(output, "Signed with the public key %s: %s\n", key.Public(), summarizeRoster(relays))
-	return nil
-}
 
 // WaitingError reports a signed roster that only a person can approve.
 type WaitingError struct {

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -16,32 +15,6 @@ import (
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
-
-func encodeRoster(r *roster.Roster) ([]byte, error) {
-	if err := r.Validate(); err != nil {
-		return nil, err
-	}
-	var text bytes.Buffer
-	err := r.WriteCSV(&text)
-	return text.Bytes(), err
-}
-
-// LoadOptionalRoster returns an empty roster if no file exists at path.
-func LoadOptionalRoster(path string) (*roster.Roster, error) {
-	if isMissing(path) {
-		return &roster.Roster{}, nil
-	}
-	return roster.Load(path)
-}
-
-// WriteRoster validates r and stores it at path, replacing any file there.
-func WriteRoster(path string, r *roster.Roster) error {
-	text, err := encodeRoster(r)
-	if err != nil {
-		return fmt.Errorf("%s is unchanged: %w", path, err)
-	}
-	return config.ReplaceFile(path, text)
-}
 
 // AddRelays returns r with the additions that it does not list already. Each gets the median weight of r.
 // A conflicting name or key is left for Validate to refuse.
@@ -62,6 +35,7 @@ func AddRelays(r *roster.Roster, additions []roster.Relay) *roster.Roster {
 		}
 	}
 	extended.Sort()
+	extended.FitWeights()
 	return extended
 }
 
@@ -200,6 +174,16 @@ func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster,
 		isAbsent[key] = true
 	}
 	return removeRelays(r, func(key identity.PublicKey) bool { return isAbsent[key] }), nil
+}
+
+// RepeatRemovals returns r without the relays that before lists and after does not.
+func RepeatRemovals(r, before, after *roster.Roster) *roster.Roster {
+	beforeIndexes, afterIndexes := before.IndexByKey(), after.IndexByKey()
+	return removeRelays(r, func(key identity.PublicKey) bool {
+		_, wasListed := beforeIndexes[key]
+		_, isListed := afterIndexes[key]
+		return wasListed && !isListed
+	})
 }
 
 func removeRelays(r *roster.Roster, isRemoved func(identity.PublicKey) bool) *roster.Roster {

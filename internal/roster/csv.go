@@ -3,12 +3,10 @@ package roster
 import (
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 
 	"github.com/kalvane/kalcount/internal/textfile"
 )
@@ -110,17 +108,4 @@ func isHeader(line []byte) bool {
 
 // WriteCSV writes the roster as a file that Parse reads back to an equal value.
 // It omits the weight column if every weight is 1.
-func (r *Roster) WriteCSV(output io.Writer) error {
-	columnCount := weightColumn
-	if slices.ContainsFunc(r.Relays, func(relay Relay) bool { return relay.Weight != 1 }) {
-		columnCount++
-	}
-	records := [][]string{columnNames[:columnCount]}
-	for _, relay := range r.Relays {
-		records = append(records, []string{
-			textfile.EscapeCSVCell(relay.Name), relay.PublicKey.String(), textfile.EscapeCSVCell(relay.Operator),
-			relay.Roles.String(), strconv.FormatUint(relay.Weight, 10),
-		}[:columnCount])
-	}
-	return csv.NewWriter(output).WriteAll(records)
-}
+func (r *Roster) WriteCSV(output io.Writer) error { return (&File{Roster: r}).WriteCSV(output) }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -29,10 +30,19 @@ func Import(name string, data []byte, headings Headings) (*Roster, Repairs, erro
 	return imported, repairs, err
 }
 
-// parseFlags returns the roles among a directory's flags, such as "Exit,Fast,Running".
+// parseFlags returns the roles among a directory's flags, such as "Exit,Fast,Running". It refuses a flag in which
+// other punctuation adjoins a role, such as "exit=false", which may or may not assign that role.
 func parseFlags(cell string) (roles Role, _ error) {
-	for flag := range strings.FieldsFuncSeq(cell, func(character rune) bool { return strings.ContainsRune(" \t\r\n,;|[]'\"", character) }) {
-		if role, err := ParseRole(flag); err == nil {
+	isSeparator := func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune(`,;|/+[]{}()'"`, character)
+	}
+	isPunctuation := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
+	for flag := range strings.FieldsFuncSeq(cell, isSeparator) {
+		for word := range strings.FieldsFuncSeq(flag, isPunctuation) {
+			role, err := ParseRole(word)
+			if err == nil && word != flag {
+				return 0, fmt.Errorf("flag %.40q may or may not mean the role %s: separate flags by commas or spaces", flag, role)
+			}
 			roles |= role
 		}
 	}

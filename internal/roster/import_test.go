@@ -72,7 +72,7 @@ func TestImportMergesOperatorsAndSplitsNone(t *testing.T) {
 }
 
 func TestImportRenamesRelayThatTakesAnotherRelaysNewName(t *testing.T) {
-	text := keyReplacer.Replace(header + "a\u200b,KEY1,x,,1\na-a1a1a1a1a1a1a1a1,KEY2,y\xff,,1\n")
+	text := keyReplacer.Replace(header + "a\u200b,KEY1,x,,1\na-a1a1a1a1a1a1a1a1,KEY2,y\u200b,,1\n")
 	imported, _, err := Import("d.csv", []byte(text), nil)
 	if err != nil || imported.Relays[0].Name != "a-a1a1a1a1a1a1a1a1" || imported.Relays[1].Name != "a-a1a1a1a1a1a1a1a1-b2b2b2b2b2b2b2b2" {
 		t.Errorf("roster %v, error %v", imported, err)

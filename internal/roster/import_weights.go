@@ -53,20 +53,15 @@ func (r *Roster) ImportWeights(name string, data []byte, headings Headings) (*Im
 	for _, row := range matched {
 		weights[row.relay.PublicKey], weighted = row.relay.Weight, append(weighted, row.relay)
 	}
-	// The medians count toward MaxTotalWeight, so the weights are scaled again.
 	medianWeight := ComputeMedianWeight(weighted)
-	rows := make([]row, len(r.Relays))
 	for index, relay := range r.Relays {
 		weight, hasRow := weights[relay.PublicKey]
 		if !hasRow {
 			weight, result.Unweighted = medianWeight, append(result.Unweighted, relay.Name)
 		}
-		rows[index].weight = float64(weight)
+		result.Roster.Relays[index].Weight = weight
 	}
-	scaleWeights(rows)
-	for index, row := range rows {
-		result.Roster.Relays[index].Weight = row.relay.Weight
-	}
+	result.Roster.FitWeights()
 	return result, nil
 }
 

@@ -11,24 +11,17 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// A roster file may start with annotations, which are outside its digest. The maintainers put a signature line before
+// A roster file may start with annotations, which are comments to the parser. The maintainers put a signature line before
 // the CSV text, and a collector that follows the result puts a FollowRecord before that.
 const (
 	annotationPrefix = "# kalcount "
-	signatureFormat  = annotationPrefix + "signature: time %s key %x signature %x\n"
+	signaturePrefix  = annotationPrefix + "signature: "
+	signatureFormat  = signaturePrefix + "time %s key %x signature %x\n"
 	followPrefix     = annotationPrefix + "followed: "
 	followFormat     = followPrefix + "time %s baseline %x\n"
 	// maxAnnotationBytes exceeds the length of either line.
 	maxAnnotationBytes = 512
 )
-
-// skipAnnotations returns the CSV text of a file, and the number of lines before it.
-func skipAnnotations(text []byte) (rest []byte, lineCount int) {
-	for ; lineCount < 2 && bytes.HasPrefix(text, []byte(annotationPrefix)); lineCount++ {
-		_, text, _ = bytes.Cut(text, []byte("\n"))
-	}
-	return text, lineCount
-}
 
 // scanAnnotation parses the first line of text, whose format has a time and then fields, and reports whether it could.
 func scanAnnotation(text []byte, format string, fields ...any) (instant time.Time, isValid bool) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -31,6 +32,8 @@ type row struct {
 	line   int
 	// hasKey is false if the cell is absent or invalid.
 	hasKey bool
+	// extraCells holds the cells of the ignored columns, if the table keeps them.
+	extraCells []string
 }
 
 // table reads the rows of a CSV file of relays, and collects the errors of their cells.
@@ -41,6 +44,12 @@ type table struct {
 
 	// columns is the result of layout.parseHeader, or nil before the header.
 	columns []int
+	// header includes the unnamed cells after the last column.
+	header    []string
+	delimiter rune
+	// comments is the text before the header.
+	comments        []byte
+	keepsExtraCells bool
 	weightParser
 	rows []row
 	errs errorList
@@ -74,8 +83,23 @@ func (t *table) readFile(name string, data []byte) (isComplete bool) {
 		t.errs.add(malformedRows, 1, errors.Unwrap(err))
 		return false
 	}
-	text, skippedCount := skipAnnotations(text)
-	return t.readRows(text, findDelimiter(text), skippedCount)
+	t.comments, text = cutComments(text)
+	return t.readRows(text, findDelimiter(text), bytes.Count(t.comments, []byte("\n")))
+}
+
+// cutComments splits text after its leading comment lines, and the blank lines among them. Their number must not
+// matter, because commands add and remove annotations. A "#" without a space after it can be a column's heading.
+func cutComments(text []byte) (comments, rest []byte) {
+	length, offset := 0, 0
+	for line := range bytes.Lines(text) {
+		offset += len(line)
+		if line = bytes.TrimSpace(line); string(line) == "#" || bytes.HasPrefix(line, []byte("# ")) {
+			length = offset
+		} else if len(line) > 0 || offset-length > maxRowBytes {
+			break
+		}
+	}
+	return text[:length], text[length:]
 }
 
 // findDelimiter returns the first delimiter in text, which is the header's.
@@ -93,7 +117,7 @@ func (t *table) readRows(text []byte, delimiter rune, lineOffset int) (isComplet
 	reader := csv.NewReader(input)
 	reader.FieldsPerRecord, reader.ReuseRecord = -1, true
 	reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
-	t.isSemicolonDelimited = delimiter == ';'
+	t.delimiter, t.mayGroupWithPoint = delimiter, delimiter != ','
 	for {
 		start := int(reader.InputOffset())
 		input.limit = start + maxRowBytes
@@ -110,12 +134,30 @@ func (t *table) readRows(text []byte, delimiter rune, lineOffset int) (isComplet
 		default:
 			line, _ = reader.FieldPos(0)
 			line += lineOffset
+			err = t.checkRowText(text[start:reader.InputOffset()], record)
 		}
 		if err := t.addRecord(record, line, err); err != nil {
 			t.errs.listed = append(t.errs.listed, lineError{line, err})
 			return false
 		}
 	}
+}
+
+// checkRowText refuses a well-formed record whose text its author may have meant otherwise.
+func (t *table) checkRowText(text []byte, record []string) error {
+	if t.columns == nil {
+		return nil
+	}
+	if bytes.HasPrefix(bytes.TrimLeft(text, " \r\n"), []byte("#")) {
+		return errors.New("line starts with #, but comments must precede the header: delete the line, or quote its first cell to keep it as a row")
+	}
+	for index, cell := range record {
+		// Two stray quotes in one column enclose all delimiters of a row for each line break between them.
+		if lineBreakCount := strings.Count(cell, "\n"); lineBreakCount > 0 && strings.Count(cell, string(t.delimiter)) >= len(t.columns)-1 {
+			return fmt.Errorf("the quotes of cell %d enclose %d lines that look like rows: remove the stray quote, or the line breaks", index+1, lineBreakCount+1)
+		}
+	}
+	return nil
 }
 
 // addRecord returns an error after which no further row can be read.
@@ -129,6 +171,7 @@ func (t *table) addRecord(record []string, line int, syntaxErr error) (err error
 	case t.columns == nil && syntaxErr != nil:
 		return syntaxErr
 	case t.columns == nil:
+		t.header = slices.Clone(record)
 		t.columns, err = t.parseHeader(record)
 		return err
 	}
@@ -139,6 +182,9 @@ func (t *table) addRecord(record []string, line int, syntaxErr error) (err error
 		t.errs.add(malformedRows, line, syntaxErr)
 	case len(record) < len(t.columns):
 		t.errs.add(malformedRows, line, fmt.Errorf("row has %d cells, but the header has %d", len(record), len(t.columns)))
+	// An unquoted delimiter shifts the cells after it, which an ignored column would hide.
+	case len(record) > len(t.header) && slices.Contains(t.columns, ignoredColumn):
+		t.errs.add(malformedRows, line, fmt.Errorf("row has %d cells, but the header has %d: quote a cell that holds %q", len(record), len(t.header), t.delimiter))
 	default:
 		t.rows = append(t.rows, t.parseRow(record, line))
 	}
@@ -159,7 +205,13 @@ func (t *table) parseRow(record []string, line int) row {
 			t.errs.add(malformedRows, line, fmt.Errorf("cell %d, %.40q, is under no column name", index+1, cell))
 			break
 		}
-		if kind, err := t.parseCell(column, cell, &parsed); err != nil {
+		if column == ignoredColumn && t.keepsExtraCells {
+			parsed.extraCells = append(parsed.extraCells, record[index])
+		}
+		if column >= 0 && !utf8.ValidString(cell) {
+			t.errs.add(malformedRows, line, fmt.Errorf("%s %.40q is not valid UTF-8: save the file as UTF-8", columnNames[column], cell))
+		}
+		if kind, err := t.parseCell(column, strings.ToValidUTF8(cell, "?"), &parsed); err != nil {
 			t.errs.add(kind, line, err)
 		}
 	}

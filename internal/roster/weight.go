@@ -15,15 +15,16 @@ var thousandsPattern = regexp.MustCompile(`^\+?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 type weightParser struct {
 	// separator is the decimal separator of the cells so far, or "".
 	separator string
-	// isSemicolonDelimited marks the files of locales in which a point may be a thousands separator.
-	isSemicolonDelimited bool
+	// mayGroupWithPoint is false only if the delimiter is a comma, which rules out the locales in which a point is a
+	// thousands separator.
+	mayGroupWithPoint bool
 }
 
 func (p *weightParser) parseWeight(cell string) (float64, error) {
 	text := cell
 	if index := strings.IndexAny(cell, ".,"); index >= 0 {
 		separator, fraction := cell[index:index+1], cell[index+1:]
-		if (separator == "," || p.isSemicolonDelimited) && thousandsPattern.MatchString(cell) {
+		if (separator == "," || p.mayGroupWithPoint) && thousandsPattern.MatchString(cell) {
 			return 0, fmt.Errorf("weight %q is ambiguous: write %s if %q is a thousands separator, or %s0 if it is a decimal separator",
 				cell, cell[:index]+fraction, separator, cell)
 		}
@@ -52,6 +53,18 @@ func scaleWeights(rows []row) {
 	}
 	for !applyWeightFactor(rows, math.Pow10(exponent)) {
 		exponent--
+	}
+}
+
+// FitWeights divides the weights by the least power of ten with which their total is within MaxTotalWeight.
+func (r *Roster) FitWeights() {
+	rows := make([]row, len(r.Relays))
+	for index, relay := range r.Relays {
+		rows[index].weight = float64(relay.Weight)
+	}
+	scaleWeights(rows)
+	for index, row := range rows {
+		r.Relays[index].Weight = row.relay.Weight
 	}
 }
 

@@ -1,0 +1,146 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+func encodeRoster(r *roster.Roster) ([]byte, error) { return encodeRosterFile(&roster.File{Roster: r}) }
+
+// encodeRosterFile returns a text that reads back as file.Roster.
+func encodeRosterFile(file *roster.File) ([]byte, error) {
+	if err := file.Roster.Validate(); err != nil {
+		return nil, err
+	}
+	var text bytes.Buffer
+	if err := file.WriteCSV(&text); err != nil {
+		return nil, err
+	}
+	// An extra cell can be valid with the original delimiter only.
+	_, err := roster.Parse("the new text", text.Bytes())
+	return text.Bytes(), err
+}
+
+// RosterEdit names the files of EditRoster.
+type RosterEdit struct {
+	// OutputPath defaults to Path.
+	Path, OutputPath string
+	// MayCreate makes a missing file at Path an empty roster.
+	MayCreate bool
+}
+
+// EditRoster stores the roster that edit returns, with the file's comments and extra columns, and writes the
+// differences. Concurrent calls for one file take effect in turn.
+func EditRoster(output io.Writer, paths RosterEdit, edit func(*roster.Roster) (*roster.Roster, error)) error {
+	outputPath := cmp.Or(paths.OutputPath, paths.Path)
+	lock, err := lockRosterDirectory(outputPath)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	file, err := roster.LoadFile(paths.Path)
+	if paths.MayCreate && errors.Is(err, fs.ErrNotExist) {
+		file, err = &roster.File{Roster: &roster.Roster{}}, nil
+	}
+	if err != nil {
+		return err
+	}
+	before := file.Roster
+	if file.Roster, err = edit(before); err != nil {
+		return err
+	}
+	text, err := encodeRosterFile(file)
+	if err != nil {
+		return fmt.Errorf("%s is unchanged: %w", outputPath, err)
+	}
+	if err := replaceRosterFile(outputPath, text); err != nil {
+		return err
+	}
+	CompareRosters(output, before, file.Roster)
+	return nil
+}
+
+// lockRosterDirectory locks the directory of the file at path, because each edit replaces the file itself.
+func lockRosterDirectory(path string) (io.Closer, error) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	}
+	return directory, nil
+}
+
+// WriteRoster validates r, which was made from the files at inputPaths, and stores it at path.
+func WriteRoster(path string, r *roster.Roster, inputPaths ...string) error {
+	text, err := encodeRoster(r)
+	if err != nil {
+		return fmt.Errorf("%s is unchanged: %w", path, err)
+	}
+	return writeRosterText(path, text, inputPaths...)
+}
+
+func writeRosterText(path string, text []byte, inputPaths ...string) error {
+	lock, err := lockRosterDirectory(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return replaceRosterFile(path, text, inputPaths...)
+}
+
+// replaceRosterFile replaces only an empty file or a roster, and none of inputPaths.
+func replaceRosterFile(path string, text []byte, inputPaths ...string) error {
+	existing, err := os.Stat(path)
+	if err != nil || existing.Size() == 0 {
+		return config.ReplaceFile(path, text)
+	}
+	for _, inputPath := range inputPaths {
+		if input, err := os.Stat(inputPath); err == nil && os.SameFile(existing, input) {
+			return fmt.Errorf("--output %s would replace the input %s: name another file", path, inputPath)
+		}
+	}
+	if _, err := roster.Load(path); err != nil {
+		// The cause is omitted because it quotes the file, which may be a key.
+		return fmt.Errorf("--output %s exists and is not a valid roster: name another file, or delete it", path)
+	}
+	return config.ReplaceFile(path, text)
+}
+
+// SignRoster writes the roster at path to outputPath, signed by the key at keyPath.
+func SignRoster(output io.Writer, path, keyPath, outputPath string, now time.Time) error {
+	file, rosterErr := roster.LoadFile(path)
+	key, keyErr := config.LoadKey(keyPath)
+	if err := cmp.Or(rosterErr, keyErr); err != nil {
+		return err
+	}
+	text, err := file.Roster.Sign(key, now)
+	if err != nil {
+		return err
+	}
+	inputPaths := []string{keyPath}
+	// The signed text is public, so it omits the comments and the extra columns.
+	if file.HasExtraContent() {
+		inputPaths = append(inputPaths, path)
+	}
+	if err := writeRosterText(outputPath, text, inputPaths...); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Signed with the public key %s: %s\n", key.Public(), summarizeRoster(file.Roster))
+	return nil
+}

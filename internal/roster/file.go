@@ -1,0 +1,83 @@
+package roster
+
+import (
+	"bytes"
+	"encoding/csv"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/textfile"
+)
+
+// File is a roster with the content of its file that is outside the digest, and that an edit must keep.
+type File struct {
+	Roster *Roster
+
+	// comments omits the annotations, which an edit invalidates.
+	comments        []byte
+	hasWeightColumn bool
+	extraHeadings   []string
+	extraCells      map[identity.PublicKey][]string
+}
+
+// LoadFile is Load that keeps the comments and the extra columns.
+func LoadFile(path string) (*File, error) {
+	data, err := textfile.Read(path, MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	t := &table{layout: newRosterLayout(nil), keepsExtraCells: true}
+	if !t.readFile(path, data) {
+		return nil, t.errs.join()
+	}
+	file := &File{hasWeightColumn: slices.Contains(t.columns, weightColumn), extraCells: map[identity.PublicKey][]string{}}
+	if file.Roster, err = t.buildRoster(); err != nil {
+		return nil, err
+	}
+	for line := range bytes.Lines(t.comments) {
+		if !bytes.HasPrefix(line, []byte(signaturePrefix)) && !bytes.HasPrefix(line, []byte(followPrefix)) {
+			file.comments = append(append(file.comments, bytes.TrimRight(line, "\r\n")...), '\n')
+		}
+	}
+	for index, column := range t.columns {
+		if column == ignoredColumn {
+			file.extraHeadings = append(file.extraHeadings, t.header[index])
+		}
+	}
+	for _, row := range t.rows {
+		file.extraCells[row.relay.PublicKey] = row.extraCells
+	}
+	return file, nil
+}
+
+// HasExtraContent reports whether the file has comments or extra columns.
+func (f *File) HasExtraContent() bool { return len(f.comments)+len(f.extraHeadings) > 0 }
+
+// WriteCSV writes the comments and the rows. A relay that the file did not list gets empty extra cells.
+func (f *File) WriteCSV(output io.Writer) error {
+	columnCount := weightColumn
+	// Without the weight column, an extra heading such as "exit weight" would be taken for its misspelling.
+	if f.hasWeightColumn && len(f.extraHeadings) > 0 || slices.ContainsFunc(f.Roster.Relays, func(relay Relay) bool { return relay.Weight != 1 }) {
+		columnCount++
+	}
+	records := [][]string{slices.Concat(columnNames[:columnCount], f.extraHeadings)}
+	for _, relay := range f.Roster.Relays {
+		name := textfile.EscapeCSVCell(relay.Name)
+		if strings.HasPrefix(name, "#") {
+			// The writer quotes a cell that starts with a space, so the row does not look like a comment.
+			name = " " + name
+		}
+		extraCells := make([]string, len(f.extraHeadings))
+		copy(extraCells, f.extraCells[relay.PublicKey])
+		records = append(records, append([]string{
+			name, relay.PublicKey.String(), textfile.EscapeCSVCell(relay.Operator), relay.Roles.String(), strconv.FormatUint(relay.Weight, 10),
+		}[:columnCount], extraCells...))
+	}
+	if _, err := output.Write(f.comments); err != nil {
+		return err
+	}
+	return csv.NewWriter(output).WriteAll(records)
+}
