@@ -89,7 +89,7 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 		return protocol.Refuse(protocol.Rejected, "draft of round %s lacks the tally's signature", round.ID)
 	}
 	if !round.IsCurrentVersion() {
-		return protocol.Refuse(protocol.Rejected, "draft of round %s has protocol version %d, expected %d", round.ID, round.Version, protocol.ProtocolVersion)
+		return protocol.Refuse(protocol.Rejected, "draft of round %s has format version %d, expected %d", round.ID, round.Version, protocol.FormatVersion)
 	}
 	if node.FindApproved(approvals.Measurements, round.MeasurementDigest) == nil {
 		return protocol.Refuse(protocol.Rejected, "measurement %s is not approved", round.MeasurementDigest)

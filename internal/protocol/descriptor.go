@@ -20,12 +20,12 @@ import (
 // maxRoundID is a time in the year 3000. It keeps arithmetic on times from overflowing.
 const maxRoundID = 1 << 35
 
-// ProtocolVersion is the version of the protocol between nodes.
-const ProtocolVersion = 2
+// FormatVersion is the version of new descriptors and results. Protocols 2 and 3 both run rounds of version 2.
+const FormatVersion = 2
 
 // Descriptor fixes everything about a round before it starts.
 type Descriptor struct {
-	// Version is ProtocolVersion. It is absent in a descriptor of protocol 1.
+	// Version is FormatVersion. It is absent in a descriptor of protocol 1.
 	Version int     `cbor:"version,omitempty"`
 	Round   RoundID `cbor:"round"`
 	// Revision starts at 1. A higher revision replaces a lower one until the round has a proposal.
@@ -95,8 +95,8 @@ func (r *Round) validate() error {
 	if duration := r.Measurement.Schedule.RoundDuration; r.ID <= 0 || r.ID > maxRoundID || int64(r.ID)%int64(duration/time.Second) != 0 {
 		return fmt.Errorf("start is not a multiple of round_duration %s", duration)
 	}
-	if r.Version != 0 && r.Version != ProtocolVersion {
-		return fmt.Errorf("protocol version is %d, expected %d: upgrade kalcount", r.Version, ProtocolVersion)
+	if r.Version != 0 && r.Version != FormatVersion {
+		return fmt.Errorf("format version is %d, expected %d: upgrade kalcount", r.Version, FormatVersion)
 	}
 	if r.IsCurrentVersion() != r.Noise.IsSegmented() {
 		return fmt.Errorf("noise has the target_count %d in a descriptor of version %d", r.Noise.TargetCount, r.GetFormatVersion())
@@ -160,8 +160,8 @@ func (r *Round) VerifyDescriptorSignature(collector network.Collector, signature
 	return r.verify(collector.Name, collector.PublicKey, purposeDescriptor, r.Digest, signature)
 }
 
-// IsCurrentVersion reports whether the round belongs to this protocol. Any other can be verified, but not run.
-func (d *Descriptor) IsCurrentVersion() bool { return d.Version == ProtocolVersion }
+// IsCurrentVersion reports whether the round has FormatVersion. Any other can be verified, but not run.
+func (d *Descriptor) IsCurrentVersion() bool { return d.Version == FormatVersion }
 
 // GetFormatVersion returns the version of the format of the round's result.
 func (d *Descriptor) GetFormatVersion() int { return max(d.Version, 1) }

@@ -75,8 +75,8 @@ func VerifyResult(chain network.Chain, data []byte) (*Round, *Result, error) {
 	if err := codec.Decode(data, &claimed); err != nil {
 		return nil, nil, fmt.Errorf("not a result: %w", err)
 	}
-	if claimed.Version < 1 || claimed.Version > ProtocolVersion {
-		return nil, nil, fmt.Errorf("result has format version %d, expected 1 to %d", claimed.Version, ProtocolVersion)
+	if claimed.Version < 1 || claimed.Version > FormatVersion {
+		return nil, nil, fmt.Errorf("result has format version %d, expected 1 to %d", claimed.Version, FormatVersion)
 	}
 	round, err := VerifyDescriptor(chain, claimed.Descriptor)
 	if err != nil {

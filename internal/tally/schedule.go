@@ -132,7 +132,7 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 			if err == nil {
 				nodeCount := t.countUsableNodes()
 				return &protocol.Descriptor{
-					Version: protocol.ProtocolVersion, TallyNodeCount: nodeCount, ShardCount: chooseShardCount(nodeCount, len(relays.Content.Relays)),
+					Version: protocol.FormatVersion, TallyNodeCount: nodeCount, ShardCount: chooseShardCount(nodeCount, len(relays.Content.Relays)),
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
 				}, chosen, nil
 			}

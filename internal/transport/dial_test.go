@@ -55,8 +55,16 @@ func TestDialTriesTheOtherAddressesOfAHostAfterATimeout(t *testing.T) {
 }
 
 func TestServerOfProtocol1AndItsClientAreToldToUpgrade(t *testing.T) {
+	checkUpgradeNotices(t, "kalcount/1+suspend", "kalcount/1")
+}
+
+func TestServerOfProtocol2AndItsClientAreToldToUpgrade(t *testing.T) {
+	checkUpgradeNotices(t, "kalcount/2", "kalcount/1")
+}
+
+func checkUpgradeNotices(t *testing.T, serverProtocols ...string) {
 	config := wire.NewServerConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer)
-	config.NextProtos = []string{"kalcount/1+suspend", "kalcount/1"}
+	config.NextProtos = serverProtocols
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", config)
 	assert.RequireNoError(t, err)
 	defer listener.Close()

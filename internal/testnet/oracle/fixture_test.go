@@ -57,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{oracle: newOracle(plan, observed), relays: &roster.Roster{Relays: plan.Relays}}
 	m := plan.Measurement
 	f.round = &protocol.Round{Scope: protocol.Scope{ID: fixtureRound}, Shape: m.ComputeLayout(measurement.AllRoles).Shape}
-	f.round.Version, f.round.RoundKeys = protocol.ProtocolVersion, make([][]byte, fixtureKeeperCount)
+	f.round.Version, f.round.RoundKeys = protocol.FormatVersion, make([][]byte, fixtureKeeperCount)
 	f.round.Measurement, f.round.Sketches = *m, []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}
 	f.round.Noise, err = privacy.Calibrate(m, f.relays)
 	if err != nil {

@@ -45,7 +45,7 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 		},
 		"no certificate": func(config *tls.Config) { config.Certificates = nil },
 		"no ALPN":        func(config *tls.Config) { config.NextProtos = nil },
-		"other version":  func(config *tls.Config) { config.NextProtos = []string{"kalcount/3"} },
+		"other version":  func(config *tls.Config) { config.NextProtos = []string{"kalcount/4"} },
 		"TLS 1.2":        func(config *tls.Config) { config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
 	} {
 		config := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), nil)
@@ -83,4 +83,12 @@ func TestEveryNodeOfACollectorKeepsItsConnection(t *testing.T) {
 		checkEcho(t, streams[len(streams)-1])
 	}
 	checkEcho(t, streams[0])
+}
+
+func TestClientOfProtocol2IsToldToUpgrade(t *testing.T) {
+	_, peer := startServer(t, func(identity.PublicKey, protocol.Message, func(protocol.Message)) { t.Error("the handler ran") })
+	stream := dialStream(t, transporttest.FirstRelayIndex, peer, func(config *tls.Config) { config.NextProtos = []string{"kalcount/2"} })
+	assert.RequireNoError(t, stream.WriteFrame(1, protocol.EncodeMessage(&protocol.StatusRequest{})))
+	assert.ExpectError(t, readResponse(t, stream).(*protocol.Refusal), "upgrade kalcount on this node, which speaks kalcount/2")
+	checkClosed(t, stream.TLS)
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-var errOutdatedPeer = errors.New("peer runs kalcount v0.1.0 (protocol 1), and its operator must upgrade it")
+var errOutdatedPeer = errors.New("peer runs kalcount v0.1.0 or v0.2.0 (protocol 1 or 2), and its operator must upgrade it")
 
-// refuseOutdatedPeer answers the first request of a peer of protocol 1 with a refusal in that protocol's encoding,
+// refuseOutdatedPeer answers the first request of a peer of protocol 1 or 2 with a refusal in their common encoding,
 // whose reason the peer shows to its operator. Errors are ignored: the caller closes the connection in any case.
 func (c *serverConnection) refuseOutdatedPeer() {
 	const refusalKind = 0
@@ -21,6 +21,6 @@ func (c *serverConnection) refuseOutdatedPeer() {
 		return
 	}
 	_, _ = io.CopyN(io.Discard, c.stream.TLS, header.PayloadSize)
-	refusal := map[string]string{"code": "unavailable", "reason": "this collector speaks " + wire.ProtocolName + ": upgrade kalcount on this node, which runs v0.1.0"}
+	refusal := map[string]string{"code": "unavailable", "reason": "this collector speaks " + wire.ProtocolName + ": upgrade kalcount on this node, which speaks " + c.stream.TLS.ConnectionState().NegotiatedProtocol}
 	_ = c.stream.WriteFrame(header.RequestID, append([]byte{refusalKind}, codec.Encode(refusal)...))
 }
