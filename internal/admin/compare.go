@@ -116,10 +116,7 @@ func compareMeasurements(output io.Writer, before, after *measurement.Measuremen
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return err
 	}
-	addedCount, removedCount, changedCount := writeDifferences(output, oldItems, newItems)
-	if addedCount+removedCount+changedCount == 0 && before.ComputeDigest() != after.ComputeDigest() {
-		fmt.Fprintln(output, "Only the order of the statistics changes.")
-	}
+	writeDifferences(output, oldItems, newItems)
 	if before != nil {
 		writeNewRequiredFields(output, before, after)
 		fmt.Fprintf(output, "Before: %s\n", summarizeMeasurement(before))

@@ -43,6 +43,9 @@ type typePlan struct {
 	roleError error
 	// similarTypeWarning is the warning for an unused type that resembles this one.
 	similarTypeWarning string
+	// hasUserBound is false if only distinct counts read the type. They protect an identifier however often it occurs,
+	// so no counter may grow with the number of its events, not even rejected_events.
+	hasUserBound bool
 }
 
 // statisticCounter adds events to one statistic.
@@ -67,6 +70,8 @@ func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCount
 // An event that does not match the measurement is no error. It counts in every statistic that can read it, and adds 1 to
 // rejected_events, so that the result shows the mismatch. warn, unless it is nil, gets each cause: an absent field that
 // a statistic reads, an unused type that resembles a used one, or an integer that the measurement lists as a string.
+//
+// An event of a type that only distinct counts read never adds to rejected_events.
 func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn func(cause string)) (err error) {
 	if len(line) > MaxLineBytes {
 		line = trimSuffix(trimSuffix(line, '\n'), '\r')
@@ -74,7 +79,7 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn fu
 	// The field values are on the stack, in the smallest of three arrays that fits the measurement.
 	switch fieldCount := len(c.fields.names); {
 	case len(line) > MaxLineBytes:
-		err = ErrLineTooLong
+		err = c.rejectLine(nil, counters, ErrLineTooLong)
 	case fieldCount <= 16:
 		var values [16]fieldValue
 		err = c.countLine(line, values[:fieldCount], counters, touched, warn)
@@ -86,10 +91,15 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn fu
 	default:
 		err = c.countLineWithMaxFields(line, counters, touched, warn)
 	}
-	if err != nil {
+	return err
+}
+
+// rejectLine counts a line in rejected_events, and returns cause. plan is nil if the line's type is unknown.
+func (c *Classifier) rejectLine(plan *typePlan, counters []uint64, cause error) error {
+	if plan == nil || plan.hasUserBound {
 		c.CountRejected(counters)
 	}
-	return err
+	return cause
 }
 
 // countLineWithMaxFields is not inlined, so that other measurements do not pay for its stack frame.
@@ -108,41 +118,41 @@ func trimSuffix(line []byte, suffix byte) []byte {
 	return line
 }
 
-// countLine changes nothing if it returns an error.
+// countLine changes only rejected_events if it returns an error.
 func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touched []uint64, warn func(string)) error {
 	offset := skipSpace(line, 0)
 	if offset == len(line) {
 		return nil
 	}
 	if line[offset] != '{' {
-		return errors.New("malformed event: the line is not a JSON object")
+		return c.rejectLine(nil, counters, errors.New("malformed event: the line is not a JSON object"))
 	}
 	offset = scanObject(line, offset, 1, &c.fields, values)
 	if offset < 0 {
-		return fmt.Errorf("malformed event: invalid JSON, invalid UTF-8 or nesting beyond %d levels at byte %d", maxDepth, ^offset+1)
+		return c.rejectLine(nil, counters, fmt.Errorf("malformed event: invalid JSON, invalid UTF-8 or nesting beyond %d levels at byte %d", maxDepth, ^offset+1))
 	}
 	offset = skipSpace(line, offset)
 	if offset < len(line) {
-		return fmt.Errorf("malformed event: text follows the JSON object at byte %d", offset+1)
+		return c.rejectLine(nil, counters, fmt.Errorf("malformed event: text follows the JSON object at byte %d", offset+1))
 	}
 
 	eventType := &values[typeField]
 	if !eventType.isString() {
-		return fmt.Errorf(`malformed event: field "type" %w`, getTypeError(eventType))
+		return c.rejectLine(nil, counters, fmt.Errorf(`malformed event: field "type" %w`, getTypeError(eventType)))
 	}
 	planIndex := c.types.findText(line[eventType.start:eventType.end], eventType.kind)
 	if planIndex < 0 {
 		if index := c.findSimilarType(line[eventType.start:eventType.end]); index >= 0 {
-			c.CountRejected(counters)
 			if warn != nil {
 				warn(c.plans[index].similarTypeWarning)
 			}
+			return c.rejectLine(&c.plans[index], counters, nil)
 		}
 		return nil
 	}
 	plan := &c.plans[planIndex]
 	if plan.roleError != nil {
-		return plan.roleError
+		return c.rejectLine(plan, counters, plan.roleError)
 	}
 	mayMismatch := len(plan.quotedIntegers) > 0
 	for index := range plan.rules {
@@ -151,16 +161,16 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 		if value.kind == kindAbsent {
 			mayMismatch = true
 		} else if err := rule.checkValue(line, value); err != nil {
-			return fmt.Errorf("%s event: field %q %w", c.types.names[planIndex], c.fields.names[rule.field], err)
+			return c.rejectLine(plan, counters, fmt.Errorf("%s event: field %q %w", c.types.names[planIndex], c.fields.names[rule.field], err))
 		}
 	}
 	if plan.addToCounters(line, values, counters, 1) {
 		plan.addToCounters(line, values, counters, -1)
-		return fmt.Errorf("%s event: it %w", c.types.names[planIndex], errCounterOverflow)
+		return c.rejectLine(plan, counters, fmt.Errorf("%s event: it %w", c.types.names[planIndex], errCounterOverflow))
 	}
 	plan.markIdentifiers(line, values, touched)
 	if mayMismatch && plan.reportMismatches(values, warn) {
-		c.CountRejected(counters)
+		return c.rejectLine(plan, counters, nil)
 	}
 	return nil
 }

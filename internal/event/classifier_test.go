@@ -94,7 +94,7 @@ var validLines = map[string]totals{
 	`{"type":"s","x":5,"r":null,"w":2}`:                  {"n": 1, "bytes/other": 2, "rejected_events": 1},
 	`{"type":"h"}`:                                       {"rejected_events": 1},
 	`{"type":"h","r":null}`:                              {},
-	`{"type":"c"}`:                                       {"rejected_events": 1},
+	`{"type":"c"}`:                                       {},
 	`{"type":"g","c":null}`:                              {"label/other": 1},
 	`{"type":"v","p":7}`:                                 {"value/7": 1},
 	`{"type":"v","p":-1}`:                                {"value/-1": 1},
@@ -164,7 +164,12 @@ func TestBadLinesChangeOnlyRejectedEvents(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%.80s: error %v, expected %q and no value", line, err, cause)
 		}
-		if !maps.Equal(state.getTotals(), totals{"rejected_events": 1}) || state.countTouchedBits() != 0 {
+		expected := totals{"rejected_events": 1}
+		if strings.HasPrefix(fmt.Sprint(err), "c event:") {
+			// Only a distinct count reads this type.
+			expected = totals{}
+		}
+		if !maps.Equal(state.getTotals(), expected) || state.countTouchedBits() != 0 {
 			t.Errorf("%.80s: totals %v, %d touched bits", line, state.getTotals(), state.countTouchedBits())
 		}
 	}

@@ -36,6 +36,7 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, rol
 	for index := range m.Statistics[:lastIndex] {
 		c.rejectIfUncounted(m.Statistics[index].Event, m.Statistics[index].Role)
 		c.acceptStrings(&m.Statistics[index])
+		c.plans[c.addPlan(m.Statistics[index].Event)].hasUserBound = true
 	}
 	for index := range m.Distincts {
 		c.rejectIfUncounted(m.Distincts[index].Event, m.Distincts[index].Role)

@@ -35,7 +35,7 @@ func TestEventCountsInEverySegmentOfTheRelay(t *testing.T) {
 		{roster.Guard, `{"type":"circuit"}`, "", []uint64{1, 0, 0, 0}},
 		{0, `{"type":"flow","port":"none","size":"unread"}`, "", []uint64{0, 1, 0}},
 		{0, `{"type":"circuit"}`, "circuit event: only guard relays count it", []uint64{0, 0, 1}},
-		{roster.Exit, `{"type":"visit","client":"a"}`, "visit event: only guard relays count it", []uint64{0, 0, 0, 0, 1}},
+		{roster.Exit, `{"type":"visit","client":"a"}`, "visit event: only guard relays count it", []uint64{0, 0, 0, 0, 0}},
 	} {
 		counts := vector.New(m.ComputeLayout(test.roles).Shape)
 		classifier := NewClassifier(m, []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}, test.roles)

@@ -183,6 +183,9 @@ func FuzzCountEventMatchesReference(f *testing.F) {
 		} else if reference.lacksField {
 			expected["rejected_events"] = 1
 		}
+		if types := members["type"]; ok && len(types) == 1 && (types[0] == "c" || types[0] == "C") {
+			delete(expected, "rejected_events")
+		}
 		if (err != nil) != reference.isBad || !maps.Equal(state.getTotals(), expected) || !slices.Equal(state.touched, touched) {
 			t.Errorf("%q: totals %v, error %v; expected %v, or the touched bits differ", line, state.getTotals(), err, expected)
 		}

@@ -44,7 +44,7 @@ func TestEventWithAbsentFieldsCountsOnceInRejectedEvents(t *testing.T) {
 		`{"type":"s","p":80,"r":1,"W":2}`:      {`s event: field "w"`},
 		`{"type":"s"}`:                         {`s event: field "r"`, `s event: field "w"`, `s event: field "p"`},
 		`{"type":"h"}`:                         {`h event: field "r"`},
-		`{"type":"c","client":"192.0.2.7"}`:    {`c event: field "c"`},
+		`{"type":"g","client":"192.0.2.7"}`:    {`g event: field "c"`},
 		`{"type":"s","p":null,"r":1,"w":null}`: nil,
 		`{"type":"v"}`:                         {`v event: field "p"`},
 	} {
@@ -81,5 +81,17 @@ func TestIntegerThatIsListedAsStringCountsInRejectedEvents(t *testing.T) {
 		if !maps.Equal(state.getTotals(), test.expected) || uint64(len(causes)) != test.expected["rejected_events"] {
 			t.Errorf("%s with %s: totals %v and warnings %q, expected %v", test.bins, test.value, state.getTotals(), causes, test.expected)
 		}
+	}
+}
+
+func TestTypeWithoutUserBoundAddsToNoCounter(t *testing.T) {
+	state := newTestState(parseMeasurement(t, testTOML))
+	for _, line := range []string{`{"type":"c"}`, `{"type":"C","c":"a"}`} {
+		if causes := state.collectWarnings(t, line); len(causes) != 1 {
+			t.Errorf("%s: warnings are %q, expected one", line, causes)
+		}
+	}
+	if err := state.countEvent([]byte(`{"type":"c","c":1}`)); err == nil || len(state.getTotals()) > 0 {
+		t.Errorf("error is %v and totals are %v, expected a rejection and no total", err, state.getTotals())
 	}
 }

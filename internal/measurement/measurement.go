@@ -4,6 +4,7 @@ package measurement
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -13,7 +14,7 @@ import (
 // RejectedEventsName names the last statistic of every measurement, which counts bad event lines.
 const RejectedEventsName = "rejected_events"
 
-// Measurement is the canonical form of a measurement file: equivalent files give equal values.
+// Measurement is the canonical form of a measurement file: equivalent files give equal digests.
 // Call Validate on a decoded value before any other method.
 type Measurement struct {
 	Schedule Schedule `cbor:"schedule"`
@@ -78,8 +79,14 @@ type Distinct struct {
 	Bits int `cbor:"bits"`
 }
 
-// ComputeDigest returns the digest of the canonical encoding.
-func (m *Measurement) ComputeDigest() codec.Digest { return codec.HashValue(m) }
+// ComputeDigest returns the digest by which collectors approve m. It ignores the order of the statistics and the
+// distinct counts, which decides only the layout: a round has the order of its descriptor.
+func (m *Measurement) ComputeDigest() codec.Digest {
+	sorted := *m
+	sorted.Statistics = slices.SortedFunc(slices.Values(m.Statistics), func(a, b Statistic) int { return cmp.Compare(a.Name, b.Name) })
+	sorted.Distincts = slices.SortedFunc(slices.Values(m.Distincts), func(a, b Distinct) int { return cmp.Compare(a.Name, b.Name) })
+	return codec.HashValue(&sorted)
+}
 
 // GetCounterCount returns the number of bins of all statistics.
 func (m *Measurement) GetCounterCount() int {

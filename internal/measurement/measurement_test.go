@@ -39,7 +39,7 @@ group_by = "read"
 edges = [0, 10]
 [[distinct]]
 name = "clients"
-event = "connection"
+event = "circuit"
 field = "client"
 epsilon = 0.5
 expected_total = 2e6
@@ -104,6 +104,7 @@ func TestRejectedEventsBoundCoversTypesThatNoStatisticCounts(t *testing.T) {
 		"sum of a counted type":          {nil, 12},
 		"large sum of an uncounted type": {[]string{"event = \"stream\"\nsum", uncountedType}, 30_000},
 		"small sum of an uncounted type": {[]string{"event = \"stream\"\nsum", uncountedType, "400_000_000", "500"}, 500},
+		"type of only a distinct count":  {[]string{"event = \"circuit\"\nfield", "event = \"other\"\nfield"}, 30_000},
 		"no statistic":                   {[]string{statistics, ""}, 30_000},
 		"declared bound":                 {[]string{statistics, "[rejected_events]\nuser_bound = 1\n"}, 1},
 	} {
@@ -112,6 +113,19 @@ func TestRejectedEventsBoundCoversTypesThatNoStatisticCounts(t *testing.T) {
 			t.Errorf("%s: user_bound is %d, expected %d", name, bound, test.expected)
 		}
 		checkRoundTrip(t, m)
+	}
+}
+
+func TestOrderOfTablesKeepsTheDigest(t *testing.T) {
+	tables := strings.Split(sampleText+"[[distinct]]\nname = 'a'\nevent = 'b'\nfield = 'c'\nepsilon = 1\nexpected_total = 9\n", "[[")
+	original, err := Parse("m.toml", []byte(strings.Join(tables, "[[")))
+	slices.Reverse(tables[1:])
+	reversed, reversedErr := Parse("m.toml", []byte(strings.Join(tables, "[[")))
+	if err != nil || reversedErr != nil {
+		t.Fatal(err, reversedErr)
+	}
+	if original.ComputeDigest() != reversed.ComputeDigest() || reversed.Statistics[0].Name != "sizes" {
+		t.Errorf("digests are %s and %s, expected equal ones, and the statistics in file order", original.ComputeDigest(), reversed.ComputeDigest())
 	}
 }
 

@@ -145,15 +145,6 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 		}
 		measurement.Statistics = append(measurement.Statistics, statistic)
 	}
-	rejectedBound := deriveRejectedEventsBound(measurement.Statistics)
-	if f.RejectedEvents.UserBound != nil {
-		var err *keyError
-		rejectedBound, err = parseUserBound(f.RejectedEvents.UserBound)
-		if err != nil {
-			return nil, err.setTable(RejectedEventsName, 0, "")
-		}
-	}
-	measurement.Statistics = append(measurement.Statistics, NewRejectedEventsStatistic(rejectedBound))
 	for index, table := range f.Distincts {
 		role, err := roster.ParseRole(table.Role)
 		if err != nil {
@@ -164,6 +155,15 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 			Epsilon: toDecimal(table.Epsilon), ExpectedTotal: toDecimal(table.ExpectedTotal), Bits: *cmp.Or(table.Bits, new(1<<19)),
 		})
 	}
+	rejectedBound := deriveRejectedEventsBound(measurement.Statistics, measurement.Distincts)
+	if f.RejectedEvents.UserBound != nil {
+		var err *keyError
+		rejectedBound, err = parseUserBound(f.RejectedEvents.UserBound)
+		if err != nil {
+			return nil, err.setTable(RejectedEventsName, 0, "")
+		}
+	}
+	measurement.Statistics = append(measurement.Statistics, NewRejectedEventsStatistic(rejectedBound))
 	return measurement, nil
 }
 
@@ -172,7 +172,7 @@ const assumedEventBound = 30_000
 
 // deriveRejectedEventsBound returns the largest bound on a user's events of one type. A defective source or a wrong
 // role can have all of them rejected, and rejected_events then counts what that type's statistics protect.
-func deriveRejectedEventsBound(statistics []Statistic) (bound uint64) {
+func deriveRejectedEventsBound(statistics []Statistic, distincts []Distinct) (bound uint64) {
 	isCounted := map[string]bool{}
 	for _, statistic := range statistics {
 		isCounted[statistic.Event] = isCounted[statistic.Event] || len(statistic.Sum) == 0
@@ -183,6 +183,12 @@ func deriveRejectedEventsBound(statistics []Statistic) (bound uint64) {
 		} else if !isCounted[statistic.Event] {
 			// An event that adds to a sum adds at least 1.
 			bound = max(bound, min(statistic.UserBound, assumedEventBound))
+		}
+	}
+	for _, distinct := range distincts {
+		// A malformed line has no type, so it counts as rejected even if only a distinct count reads its events.
+		if _, isRead := isCounted[distinct.Event]; !isRead {
+			bound = max(bound, assumedEventBound)
 		}
 	}
 	return cmp.Or(bound, assumedEventBound)

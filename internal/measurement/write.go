@@ -34,7 +34,7 @@ func (m *Measurement) WriteTOML(output io.Writer) error {
 	for index := range statistics {
 		file.Statistics = append(file.Statistics, statistics[index].buildTable())
 	}
-	if rejected.UserBound != deriveRejectedEventsBound(statistics) {
+	if rejected.UserBound != deriveRejectedEventsBound(statistics, m.Distincts) {
 		file.RejectedEvents.UserBound = rejected.UserBound
 	}
 	for _, distinct := range m.Distincts {
