@@ -116,7 +116,7 @@ func (c *cluster) startNode(slot int) {
 		FindNode: func(slot int) (network.Collector, bool) {
 			return network.Collector{Address: strconv.Itoa(slot)}, c.nodes[slot].run != nil
 		},
-		IsDiskOlder: func() bool { return n.isDiskOlder },
+		AllowsPartialJoin: func(hasJoined bool) bool { return hasJoined || n.isDiskOlder },
 	})
 	r.Wake()
 	c.onStart(r)

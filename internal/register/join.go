@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// partialJoinDelay is how long a node whose disk may be current waits for the second peer. It exceeds minTimeout, so
+// partialJoinDelay is how long a node that may join through one peer waits for the second peer. It exceeds minTimeout, so
 // that one lost message does not end the wait.
 const partialJoinDelay = minTimeout * 5 / 4
 
@@ -21,10 +21,10 @@ const partialJoinDelay = minTimeout * 5 / 4
 // A peer that is not a voter answers too, with whatever its disk holds. After the loss of two or three disks, the
 // register therefore continues from the latest value that any node has.
 func (r *Register) join() {
-	request, known := r.newPromiseRequest()
-	request.IsJoin = true
 	nodes, start, startUptime := r.selectNodes(false, true), r.env.Now(), r.env.GetUptime()
 	peerCount := len(r.Slots) - 1
+	request, known := r.newPromiseRequest()
+	request.IsJoin = true
 	node.RequestFromAll(r.env, nodes.endpoints, r.attachJoins(*request), r.getTimeout(), func(responses []*protocol.RegisterResponse, errs []error) {
 		isPreempted, answerCount := r.recordPromises(request, responses), 0
 		for index, response := range responses {
@@ -37,7 +37,10 @@ func (r *Register) join() {
 				responses[index] = nil
 			}
 		}
-		r.recordDuration(r.env.GetUptime()-startUptime, answerCount == peerCount, nodes.reachableCount == peerCount)
+		// If only an unreachable peer is silent, the duration is that of the timeout, and says nothing of the other.
+		if answerCount == peerCount || answerCount+countRefusals(errs) < max(nodes.reachableCount, 1) {
+			r.recordDuration(r.env.GetUptime()-startUptime, answerCount == peerCount, nodes.reachableCount > 0)
+		}
 		// A peer that has found another run in this slot is not silent, and may form a majority with that run.
 		if slices.ContainsFunc(errs, func(err error) bool { return protocol.HasRefusalCode(err, protocol.Conflict) }) {
 			answerCount = 0
@@ -57,9 +60,26 @@ func (r *Register) join() {
 	})
 }
 
+func countRefusals(errs []error) (count int) {
+	for _, err := range errs {
+		if errors.As(err, new(*protocol.Refusal)) {
+			count++
+		}
+	}
+	return count
+}
+
+// mayJoinPartially and canJoin need the mutex.
+func (r *Register) mayJoinPartially() bool { return !r.isEvicted && r.AllowsPartialJoin(r.hasJoined) }
+
+// canJoin is false while a join needs a peer that is unreachable. It would only preempt the proposers that have a
+// majority without this node.
+func (r *Register) canJoin() bool {
+	return r.mayJoinPartially() || r.selectNodes(false, true).reachableCount == len(r.Slots)-1
+}
+
 // recordJoinAnswers records that answerCount peers have answered a join that began at start, and reports whether it may end.
 func (r *Register) recordJoinAnswers(answerCount int, start time.Time) (isSufficient bool) {
-	isDiskOlder := r.IsDiskOlder()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if answerCount == 0 || answerCount == len(r.Slots)-1 {
@@ -70,7 +90,7 @@ func (r *Register) recordJoinAnswers(answerCount int, start time.Time) (isSuffic
 		r.partialJoinStart = start
 		return false
 	}
-	return (isDiskOlder || r.hasJoined) && !r.isEvicted && r.env.Now().Sub(r.partialJoinStart) >= partialJoinDelay
+	return r.mayJoinPartially() && r.env.Now().Sub(r.partialJoinStart) >= partialJoinDelay
 }
 
 // becomeVoter needs no durable write first: each later grant waits for one, and a node that restarts joins again.

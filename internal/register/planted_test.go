@@ -14,7 +14,7 @@ import (
 
 // Each bug replaces original in file, and the random schedules of the given kind must then break the given rule.
 var plantedBugs = map[string]struct{ file, original, replacement, schedules, rule string }{
-	"empty disk joins with one peer": {"join.go", "(isDiskOlder || r.hasJoined) &&", "(isDiskOlder || true) &&", "wipes", "safety"},
+	"empty disk joins with one peer": {"join.go", "r.AllowsPartialJoin(r.hasJoined)", "r.AllowsPartialJoin(true)", "wipes", "safety"},
 	"join adopts no value":           {"join.go", "r.accepted, r.value, r.hasJoined = version, latest, true", "r.hasJoined = true", "wipes", "safety"},
 	"old disk is trusted":            {"register.go", "r.replica = r.loadReplica()", "r.replica = r.loadReplica()\nr.isVoter = r.hasJoined", "old_disks", "safety"},
 	"grant precedes its write":       {"register.go", "isGranted && r.deferUntilStored(", "isGranted && !r.deferUntilStored(func(bool) {}) && r.deferUntilStored(", "wipes", "safety"},
@@ -24,7 +24,7 @@ var plantedBugs = map[string]struct{ file, original, replacement, schedules, rul
 	"predecessor is not fenced":      {"fence.go", "if ballot.Compare(r.joins[index]) <= 0 {", "if ballot == (protocol.RegisterBallot{}) {", "predecessors", "safety"},
 	"requests carry no joins":        {"fence.go", "request.Joins = r.joins", "", "predecessors", "safety"},
 	"predecessor answers a join":     {"fence.go", "index >= 0 && r.joins[index] !=", "index < -1 && r.joins[index] !=", "predecessors", "safety"},
-	"empty nodes do not answer":      {"register.go", "!r.isVoter && !request.IsJoin", "!r.isVoter && (!request.IsJoin || !r.IsDiskOlder())", "lost_majority", "liveness"},
+	"empty nodes do not answer":      {"register.go", "!r.isVoter && !request.IsJoin", "!r.isVoter && (!request.IsJoin || !r.AllowsPartialJoin(false))", "lost_majority", "liveness"},
 }
 
 func TestSchedulesFindPlantedBugs(t *testing.T) {

@@ -24,7 +24,10 @@ const (
 	maxBackoffCount = 2
 )
 
-var errPreempted = errors.New("a replica has promised a higher ballot")
+var (
+	errPreempted   = errors.New("a replica has promised a higher ballot")
+	errJoinBlocked = errors.New("the node is no voter until it has read both other replicas, and one is unreachable")
+)
 
 // Change returns the value that is to follow current, and whether it differs from current.
 type Change func(current Value) (next Value, isChanged bool)
@@ -78,9 +81,15 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !alarm.PollElapsed(r.backoffStart, r.backoff) {
 		return false
 	}
+	isBlocked := !r.isVoter && !r.canJoin()
+	if isBlocked && r.change == nil {
+		return false
+	}
 	r.isAttempting, r.backoffCount = true, 0
 	change, version, base := r.change, r.version, r.base
 	switch {
+	case isBlocked:
+		r.env.Go(func() { r.failAttempt(errJoinBlocked) })
 	case !r.isVoter:
 		r.env.Go(r.join)
 	case version != protocol.RegisterVersion{} && version.Ballot == r.promise:

@@ -18,7 +18,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// ErrDeleted is the outcome of an update of a register that has been deleted.
+// ErrDeleted is the outcome of an update of a register that has been closed or deleted.
 var ErrDeleted = errors.New("register is deleted")
 
 // Options describes a register and the node that opens it.
@@ -30,10 +30,10 @@ type Options struct {
 	// FindNode returns the endpoint of another slot, and whether it has lately answered. The endpoint is the zero value
 	// if the slot has no address. It must not call the register.
 	FindNode func(slot int) (endpoint network.Collector, isReachable bool)
-	// IsDiskOlder reports whether this node's disk was in use before any node could update the register. Such a disk
-	// lacks no vote unless it was reverted, so the node joins with one peer if the other stays silent. It must not call
-	// the register.
-	IsDiskOlder func() bool
+	// AllowsPartialJoin reports whether this node may join through one peer if the other stays silent. That is safe only
+	// if the slot has no vote that the disk lacks. hasJoined is set if a run has joined with this disk before. It must not
+	// call the register.
+	AllowsPartialJoin func(hasJoined bool) bool
 	// Sender is that of this node's requests. The receiver calls Handle only for the run that holds the slot, because two
 	// runs would evict each other for ever. It refuses with protocol.Conflict a run that is known not to.
 	Sender protocol.NodeRun
@@ -75,7 +75,8 @@ type replica struct {
 	hasJoined bool
 }
 
-// Open loads a register from the store of env. The caller then calls Step in each of its own steps.
+// Open loads a register from the store of env. The caller then calls Step in each of its own steps, and whenever a
+// result of FindNode or AllowsPartialJoin changes.
 func Open(env *node.Environment, options Options) *Register {
 	r := &Register{env: env, Options: options, isVoter: len(options.Slots) == 1}
 	r.proposerID, r.timeout = env.Random(), minTimeout

@@ -135,18 +135,26 @@ func (r *Register) writePages(value Value) {
 	}
 }
 
-// Delete removes this node's replica. A running update ends with its attempt, whose change may be executing right now.
-func (r *Register) Delete() {
+// Close stops this node's replica, and keeps its files for a later Open. A running update ends with its attempt, whose
+// change may be executing right now.
+func (r *Register) Close() {
 	r.mutex.Lock()
 	r.isDeleted = true
 	r.endDeletedUpdate()
 	r.mutex.Unlock()
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
-	r.env.DeleteOrExit(replicaDirectory + "/" + r.Name)
 	if r.files.pageLog != nil {
 		r.env.ExitOnError(r.files.pageLog.Close())
-		r.env.DeleteOrExit(pageDirectory + "/" + r.Name)
+		r.files.pageLog = nil
+	}
+}
+
+// Delete is Close, and also removes the files.
+func (r *Register) Delete() {
+	r.Close()
+	for _, directory := range ListDirectories() {
+		r.env.DeleteOrExit(directory + "/" + r.Name)
 	}
 }
 

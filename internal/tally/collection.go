@@ -37,15 +37,15 @@ type collection struct {
 	// newsCount counts the changes after which relays need a new status.
 	recordCount, newsCount atomic.Uint64
 
-	// fileMutex is held for reading while the log is in use, and for writing to delete it. It is taken
-	// before mutex. log is nil once it is deleted.
+	// fileMutex is held for reading while the log is in use, and for writing to close it. It is taken
+	// before mutex. log is nil once it is closed.
 	fileMutex sync.RWMutex
 	log       node.Log
 	// appendMutex keeps the log in the order of enrollments. It is taken between fileMutex and mutex.
 	appendMutex sync.Mutex
 
 	mutex sync.Mutex
-	// discarded is the answer to every enrollment once the log is deleted.
+	// discarded is the answer to every enrollment once the log is closed.
 	discarded *protocol.Refusal
 	// enrollments is in the order of the log.
 	enrollments []*enrollment
@@ -93,7 +93,7 @@ func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *coll
 		if !slices.Contains(slots, t.env.NodeIndex) {
 			return nil
 		}
-		c.registers = append(c.registers, t.openRegister(c.name+"-"+suffix, slots, func() bool { return t.isDiskOlderThan(round) }))
+		c.registers = append(c.registers, t.openRegister(c.name+"-"+suffix, slots, func(hasJoined bool) bool { return t.allowsPartialJoin(round, hasJoined) }))
 		return c.registers[len(c.registers)-1]
 	}
 	c.proposal = openReplica("proposal", listCoordinatorSlots(round.TallyNodeCount))
@@ -111,6 +111,7 @@ func (c *collection) findShard(relayIndex int) *shard {
 }
 
 func (c *collection) stepRegisters(alarm *node.Alarm) {
+	alarm.ScheduleStep(getPartialJoinTime(c.round))
 	if c.proposal != nil {
 		c.proposal.Step(alarm)
 	}
@@ -121,7 +122,7 @@ func (c *collection) stepRegisters(alarm *node.Alarm) {
 	}
 }
 
-// useFiles calls use unless the log is deleted, and keeps it from being deleted meanwhile.
+// useFiles calls use unless the log is closed, and keeps it from being closed meanwhile.
 func (c *collection) useFiles(use func()) bool {
 	c.fileMutex.RLock()
 	defer c.fileMutex.RUnlock()
@@ -132,10 +133,10 @@ func (c *collection) useFiles(use func()) bool {
 	return true
 }
 
-// discard deletes the files, and tells the relays that are waiting to ask again.
+// discard closes the registers, deletes the log, which relays can supply again, and tells the relays that are waiting to ask again.
 func (c *collection) discard() {
 	for _, replica := range c.registers {
-		replica.Delete()
+		replica.Close()
 	}
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()

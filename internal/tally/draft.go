@@ -37,7 +37,7 @@ func (t *Tally) stepDrafts(alarm *node.Alarm) *register.Register {
 			drafts.Delete()
 		}
 		// A forgotten draft costs at most a second descriptor of one revision, of which every node chooses the same.
-		drafts = t.openRegister(fmt.Sprintf("%s-%d", draftsName, len(slots)), slots, func() bool { return true })
+		drafts = t.openRegister(fmt.Sprintf("%s-%d", draftsName, len(slots)), slots, func(bool) bool { return true })
 		t.drafts.Store(drafts)
 	}
 	drafts.Step(alarm)

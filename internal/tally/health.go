@@ -175,18 +175,18 @@ func (c *collection) isJoining() bool {
 }
 
 // checkReplicas reports each node that may lack its vote in a register of described, so that the loss of another node could
-// cost the round. Before the start, a node whose disk is older than the round needs only one peer, and has a poll's timeout.
+// cost the round. Before the start, a run that is older than the round needs only one peer, and has a poll's timeout.
 func (t *Tally) checkReplicas(r *round, described *protocol.Round, timing ledger.Timing) (problems []node.Problem) {
 	report := func(subject string) {
 		problems = append(problems, node.Problem{
 			Kind:        node.RedundancyLost,
 			Description: fmt.Sprintf("%s has not read its part of round %s from the tally's other nodes, so it cannot replace one of them.", subject, described.ID),
-			Action:      "Have every node of the tally running. A node with an empty disk needs both other replicas of each shard.",
+			Action:      "Have every node of the tally running, or run kalcount node replace for one that is gone. A node that has started during a round needs both other replicas of each shard.",
 		})
 	}
 	c := r.collection
 	if described.TallyNodeCount > 1 && (c == nil || c.isJoining()) {
-		isUrgent := !t.isDiskOlderThan(described) || t.env.Now().After(described.ID.Time())
+		isUrgent := !t.isRunOlderThan(described) || t.env.Now().After(described.ID.Time())
 		if isUrgent || c != nil && t.env.GetUptime()-c.openedAt >= timing.SyncTimeout {
 			report("This node")
 		}

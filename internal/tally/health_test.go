@@ -114,14 +114,12 @@ func TestEveryNodeShowsAJoinFromTheStartUntilItsEnd(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedRoundKeepsNoFilesAndStatesItsCounts(t *testing.T) {
+func TestUnconfirmedRoundKeepsNoEnrollmentsAndStatesItsCounts(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0x3f)
 	f.advanceTo(f.round.Times.GetExpiryTime().Add(2 * f.Measurement.Schedule.ReportGrace))
-	for _, directory := range []string{"enrollments", "registers"} {
-		if names := f.env.ListFilesOrExit(directory); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, roundID.String()) }) {
-			t.Errorf("%s has %q after the expiry of round %s", directory, names, roundID)
-		}
+	if names := f.env.ListFilesOrExit("enrollments"); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, roundID.String()) }) {
+		t.Errorf("enrollments has %q after the expiry of round %s", names, roundID)
 	}
 	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "6 reported, 7 needed")
 	participation := f.tally.GetLedger().DescribeEntry(f.tally.GetLedger().Get(roundID)).Participation

@@ -33,7 +33,7 @@ type coordinator struct {
 	// extendedDeadline is set when too few relays have reported by a deadline.
 	extendedDeadline time.Time
 	// lastJoinWait is when this node was last seen waiting to join a register, or another one while a third was
-	// unreachable. With an empty disk a node waits for both peers, so the absence of one has then kept reports out.
+	// unreachable. After a start a node waits for both peers, so the absence of one has then kept reports out.
 	lastJoinWait time.Time
 	// lastRecordLoss is when a scan last found that a shard has lost records. Their relays need time to report again.
 	lastRecordLoss time.Time

@@ -153,6 +153,10 @@ func TestNodeWithoutMajorityShowsAndConfirmsNoReport(t *testing.T) {
 	}
 	c.startNode(slots[1], c.nodes[slots[1]].store)
 	c.advanceBy(4 * time.Second)
+	// The restarted node cannot tell whether its disk is current, and votes only once it has read the third.
+	nodetest.RequireRefusal(t, c.sendToNode(slots[0], 0, c.contributions[0].Report), "no voter")
+	c.startNode(slots[2], c.nodes[slots[2]].store)
+	c.advanceBy(4 * time.Second)
 	c.sendReports(0xff)
 	c.requireTotal(0xff)
 }

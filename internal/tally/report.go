@@ -61,7 +61,7 @@ func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.C
 		return
 	}
 	if wait := notice.Round.Time().Sub(t.env.Now()); wait > 0 {
-		// No register of a round changes before its start: see Tally.isDiskOlderThan. No tick of it has been lost yet.
+		// No register of a round changes before its start: see precedesUpdates. No tick of it has been lost yet.
 		refusal := protocol.Refuse(protocol.Unavailable, "round %s has not started", notice.Round)
 		refusal.RetryAfter = wait
 		respond(refusal)

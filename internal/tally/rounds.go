@@ -2,20 +2,11 @@ package tally
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/register"
-)
-
-const (
-	// draftsName begins the name of the drafts' register. That of every other file begins with its collection's name.
-	draftsName = "drafts"
-	// version1SumDirectory holds the sums of rounds of protocol 1, which end without a result.
-	version1SumDirectory = "sums"
 )
 
 // round is this node's volatile state for one round that the tally runs.
@@ -51,7 +42,7 @@ func (t *Tally) updateRounds() {
 	for _, r := range t.rounds {
 		entry := t.ledger.Get(r.id)
 		isCollecting := t.isCollecting(entry)
-		// Deleting a collection's files can wait for the outcome, so that it does not delay the result.
+		// Closing a collection's files can wait for the outcome, so that it does not delay the result.
 		isPublishing := entry != nil && entry.Inventory.HasResult() && !entry.IsClosed() && t.env.Now().Before(entry.Times.GetExpiryTime())
 		if r.collection != nil && !isPublishing && (!isCollecting || r.collection.round.Digest != entry.Round.Digest) {
 			t.discardCollection(r)
@@ -78,7 +69,7 @@ func (t *Tally) isCollecting(entry *ledger.Entry) bool {
 	return now.Before(expiry) || entry.Inventory.Aborts == 0 && (!isConfirmed || now.Before(expiry.Add(entry.Round.Measurement.Schedule.ReportGrace)))
 }
 
-// discardCollection deletes the files without the tally's mutex, which every request needs.
+// discardCollection closes the files without the tally's mutex, which every request needs.
 func (t *Tally) discardCollection(r *round) {
 	c := r.collection
 	r.collection, t.discarding = nil, append(t.discarding, c.name)
@@ -88,6 +79,7 @@ func (t *Tally) discardCollection(r *round) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.discarding = slices.DeleteFunc(t.discarding, func(name string) bool { return name == c.name })
+		t.needsCleanup = true
 		t.env.Wake()
 	})
 }
@@ -130,15 +122,4 @@ func (t *Tally) findShard(peer identity.PublicKey, id protocol.RoundID) (*shard,
 		return nil, 0, protocol.Refuse(protocol.Unavailable, "node %d does not store this relay's shard of round %s", t.env.NodeIndex, id)
 	}
 	return s, relayIndex, nil
-}
-
-func (t *Tally) deleteOrphanedFiles() {
-	for _, directory := range append(register.ListDirectories(), enrollmentDirectory, version1SumDirectory) {
-		for _, name := range t.env.ListFilesOrExit(directory) {
-			isOwner := func(c *collection) bool { return strings.HasPrefix(name, c.name) }
-			if !strings.HasPrefix(name, draftsName) && !slices.ContainsFunc(*t.collections.Load(), isOwner) {
-				t.env.DeleteOrExit(directory + "/" + name)
-			}
-		}
-	}
 }

@@ -13,9 +13,6 @@ import (
 	"github.com/kalvane/kalcount/internal/register"
 )
 
-// firstUseName is the file that holds the agreed time, in Unix milliseconds, since which this disk has been in use.
-const firstUseName = "first-use"
-
 // A node leaves a task to each earlier coordinator that answers for two poll intervals, within these limits.
 const (
 	minTakeoverDelay = 2 * time.Second
@@ -45,12 +42,12 @@ func (t *Tally) isCutOffFrom(slots []int) bool {
 	})
 }
 
-func (t *Tally) openRegister(name string, slots []int, isDiskOlder func() bool) *register.Register {
+func (t *Tally) openRegister(name string, slots []int, allowsPartialJoin func(hasJoined bool) bool) *register.Register {
 	findNode := func(slot int) (network.Collector, bool) {
 		sibling := findSibling(t.listSiblings(), slot)
 		return sibling.Collector, sibling.IsReachable
 	}
-	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, IsDiskOlder: isDiskOlder, Sender: t.ledger.GetRun()})
+	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, AllowsPartialJoin: allowsPartialJoin, Sender: t.ledger.GetRun()})
 }
 
 // announceJoins calls Register.AnnounceJoins for each sibling that has returned, or whose slot has a new holder.
@@ -69,20 +66,6 @@ func (t *Tally) announceJoins() {
 			}
 		}
 	}
-}
-
-// recordFirstUse dates a new disk once the time is confirmed.
-func (t *Tally) recordFirstUse() {
-	if now, _, isConfirmed := t.ledger.ReadClock(); isConfirmed && t.firstUse.CompareAndSwap(0, now.UnixMilli()) {
-		t.env.Go(func() { t.env.SaveOrExit(firstUseName, now.UnixMilli()) })
-	}
-}
-
-// isDiskOlderThan reports whether this disk was in use before the round's registers could change. No node updates them
-// before the round's start, and half an enroll window allows for the nodes' clocks.
-func (t *Tally) isDiskOlderThan(round *protocol.Round) bool {
-	firstUse := t.firstUse.Load()
-	return firstUse != 0 && time.UnixMilli(firstUse).Before(round.ID.Time().Add(-round.Measurement.Schedule.EnrollWindow/2))
 }
 
 // requestNode is node.Request for the tally's node in the given slot, which may be this one.

@@ -36,6 +36,8 @@ type Tally struct {
 	buffers     operationBuffers
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64
+	// isDatingDisk is set while that file is being written.
+	isDatingDisk atomic.Bool
 	// isSuperseded is set while another run holds this node's slot. The node then only follows the rounds and serves them.
 	isSuperseded atomic.Bool
 	// collections lists those of rounds. drafts is nil on a node that has never been one of the coordinators.
@@ -45,10 +47,12 @@ type Tally struct {
 	// mutex guards the fields below, and the rounds except for their collections, which have their own locks.
 	mutex  sync.Mutex
 	rounds []*round
-	// discarding lists the names of the collections whose files are being deleted.
+	// discarding lists the names of the collections whose files are being closed.
 	discarding []string
-	describer  describer
-	announcer  announcer
+	// needsCleanup is set when files may have become obsolete, and isCleaningUp while deleteObsoleteFiles runs.
+	needsCleanup, isCleaningUp bool
+	describer                  describer
+	announcer                  announcer
 	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
 	announcedReturns [network.MaxTallyNodeCount]time.Time
 }
@@ -62,7 +66,7 @@ func New(env *node.Environment) *Tally {
 	t.env.LoadOrExit(firstUseName, &firstUse)
 	t.firstUse.Store(firstUse)
 	t.updateRounds()
-	t.deleteOrphanedFiles()
+	t.deleteObsoleteFiles()
 	return t
 }
 
@@ -82,7 +86,9 @@ func (t *Tally) Step() time.Time {
 	defer t.mutex.Unlock()
 	t.updateRounds()
 	timing := t.ledger.GetTiming()
+	roundCount := len(t.rounds)
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
+	t.stepCleanup(len(t.rounds) < roundCount)
 	if !t.isSuperseded.Load() {
 		t.stepDescriber(alarm, timing)
 		t.announceJoins()
@@ -168,6 +174,9 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 		}
 	case *protocol.SyncRequest:
 		if t.ledger.IsCollector(peer) {
+			if peer != t.key {
+				request.Sibling = nil
+			}
 			response := t.ledger.HandleSync(request)
 			response.Keeper = t.ledger.DescribeApprovals()
 			respond(response)

@@ -1,0 +1,56 @@
+package tally
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// firstUseName is the file that holds the time, in Unix milliseconds, since which this disk has been in use.
+const firstUseName = "first-use"
+
+// readLaterClock returns the later of the agreed time and this node's wall clock. The keepers can set the former, and
+// must not be able to backdate a run or a disk.
+func (t *Tally) readLaterClock() time.Time {
+	now := t.env.Now()
+	return findLatest(now, t.ledger.ConvertToWallClock(now))
+}
+
+// recordFirstUse dates a new disk once the time is confirmed, and again if a clock was ahead then.
+func (t *Tally) recordFirstUse() {
+	_, _, isConfirmed := t.ledger.ReadClock()
+	firstUse, now := t.firstUse.Load(), t.readLaterClock()
+	if isConfirmed && (firstUse == 0 || time.UnixMilli(firstUse).Sub(now) > time.Second) && t.isDatingDisk.CompareAndSwap(false, true) {
+		t.firstUse.Store(now.UnixMilli())
+		t.env.Go(func() {
+			t.env.SaveOrExit(firstUseName, now.UnixMilli())
+			t.isDatingDisk.Store(false)
+		})
+	}
+}
+
+// precedesUpdates reports whether no node could update the registers of round before instant. None does so before the
+// round's start, and half an enroll window allows for the nodes' clocks.
+func precedesUpdates(instant time.Time, round *protocol.Round) bool {
+	return instant.Before(round.ID.Time().Add(-round.Measurement.Schedule.EnrollWindow / 2))
+}
+
+// isRunOlderThan reports whether this process has run since before the round's registers could change, so that no earlier
+// one has voted in them.
+func (t *Tally) isRunOlderThan(round *protocol.Round) bool {
+	return precedesUpdates(t.readLaterClock().Add(-t.env.GetUptime()), round)
+}
+
+// getPartialJoinTime returns the last instant at which nodes that are back must still publish round.
+func getPartialJoinTime(round *protocol.Round) time.Time {
+	return round.Times.GetExpiryTime().Add(-round.Measurement.Schedule.ReportGrace)
+}
+
+// allowsPartialJoin is register.Options.AllowsPartialJoin for the registers of round. A run that has started during the
+// round cannot tell its current disk from a reverted one, and the silent peer may hold the only copy of a confirmed report.
+// It therefore waits for that peer until waiting longer would lose the round, with all of its reports.
+func (t *Tally) allowsPartialJoin(round *protocol.Round, hasJoined bool) bool {
+	firstUse := t.firstUse.Load()
+	mayBeCurrent := hasJoined || firstUse != 0 && precedesUpdates(time.UnixMilli(firstUse), round)
+	return t.isRunOlderThan(round) || mayBeCurrent && !t.env.Now().Before(getPartialJoinTime(round))
+}

@@ -1,0 +1,53 @@
+package tally_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// revertBesideLaggingNode has nodes 0 and 1 confirm the reports of relayBits. Node 0 then stops, and node 1 restarts on a
+// disk without them.
+func (c *cluster) revertBesideLaggingNode(relayBits uint8) {
+	reverted := c.nodes[1].store.Clone()
+	c.stopNode(2)
+	c.sendReports(relayBits)
+	c.stopNode(0)
+	c.startNode(1, reverted)
+	c.startNode(2, c.nodes[2].store)
+}
+
+func TestRevertedNodeWaitsForThePeerWithTheConfirmedReport(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x7f)
+	c.revertBesideLaggingNode(0x80)
+	c.advanceBy(3 * c.Measurement.Schedule.ReportGrace)
+	c.startNode(0, c.nodes[0].store)
+	c.requireTotal(0xff)
+}
+
+func TestKeeperClocksCannotBackdateARun(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x7f)
+	c.revertBesideLaggingNode(0x80)
+	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isSync := answer.(*protocol.SyncResponse); isSync {
+			response.Time -= (2 * time.Minute).Milliseconds()
+		}
+		return answer
+	}
+	c.advanceBy(10 * time.Second)
+	c.tamper = nil
+	c.advanceBy(c.Measurement.Schedule.ReportGrace * 2)
+	c.startNode(0, c.nodes[0].store)
+	c.requireTotal(0xff)
+}
+
+func TestRestartedMajorityPublishesBeforeTheExpiry(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x7f)
+	c.stopNode(0)
+	c.startNode(1, c.nodes[1].store)
+	c.requireTotal(0x7f)
+}
