@@ -17,10 +17,16 @@ const maxArrayLength = 1 << 20
 // MaxShortArrayLength is the limit of CheckShortArrays.
 const MaxShortArrayLength = 512
 
+// MaxRequestArrayLength is the limit of CheckRequestArrays.
+const MaxRequestArrayLength = 1024
+
 // ErrNotCanonical reports input that decodes but is not the encoding that Encode produces.
 var ErrNotCanonical = errors.New("encoding is not canonical")
 
-var encoder, decoder, shortArrayDecoder = newEncoder(), newDecoder(maxArrayLength), newDecoder(MaxShortArrayLength)
+var (
+	encoder, decoder                       = newEncoder(), newDecoder(maxArrayLength)
+	shortArrayDecoder, requestArrayDecoder = newDecoder(MaxShortArrayLength), newDecoder(MaxRequestArrayLength)
+)
 
 func newEncoder() cbor.UserBufferEncMode {
 	options := cbor.CoreDetEncOptions()
@@ -65,6 +71,9 @@ func EncodeTo(buffer *bytes.Buffer, value any) {
 // CheckShortArrays returns an error if data is malformed or has an array of more than MaxShortArrayLength elements.
 // It allocates nothing, whereas Decode allocates a whole element for each byte of an array of empty ones.
 func CheckShortArrays(data []byte) error { return shortArrayDecoder.Wellformed(data) }
+
+// CheckRequestArrays is CheckShortArrays with the limit MaxRequestArrayLength.
+func CheckRequestArrays(data []byte) error { return requestArrayDecoder.Wellformed(data) }
 
 // DecodeFirst is Decode for the value at the start of data. It returns the bytes after it, which alias data.
 func DecodeFirst(data []byte, target any) (rest []byte, err error) {

@@ -118,7 +118,7 @@ func (k *Keeper) GetRequestLimit(peer identity.PublicKey) int {
 	if k.ledger.IsCollector(peer) {
 		return protocol.MaxCollectorMessageSize
 	}
-	return 0
+	return k.ledger.GetFormerCollectorLimit(peer)
 }
 
 // IsCollector implements node.Server.
@@ -127,7 +127,7 @@ func (k *Keeper) IsCollector(peer identity.PublicKey) bool { return k.ledger.IsC
 // Handle implements node.Server.
 func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	if !k.ledger.IsCollector(peer) {
-		respond(protocol.Refuse(protocol.Rejected, "key %s is not that of a collector", peer))
+		respond(k.ledger.AnswerFormerCollector(peer, request))
 		return
 	}
 	// A handler that returns a refusal has not called respond, and never will.

@@ -50,21 +50,40 @@ func (l *Ledger) lacksEvidence(remote protocol.Inventory) bool {
 
 // choosePending returns the latest round to fetch from p that is not being fetched from any peer.
 func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
-	now := l.env.Now()
 	for index := len(p.pending) - 1; index >= 0; index-- {
-		id := p.pending[index]
-		// A peer that has stopped answering must not delay a round that others can supply. If the poll of p is overdue
-		// too, this node's link may be full, and a second fetch would only slow the first.
-		isFetching := func(other *peer) bool {
-			return other.isFetching(id) && (other == p || other.isResponsive() && (!other.isPollOverdue(now) || p.isPollOverdue(now)))
-		}
-		if !l.lacksEvidence(p.inventories[id]) {
+		if id := p.pending[index]; !l.lacksEvidence(p.inventories[id]) {
 			p.removePending(id)
-		} else if !slices.ContainsFunc(l.peers, isFetching) {
+		} else if !l.awaitsRunningFetch(p, id) {
 			return id, true
 		}
 	}
 	return 0, false
+}
+
+// maxResultFetchCount limits the copies of one result that are in transit at once.
+const maxResultFetchCount = 2
+
+// awaitsRunningFetch reports whether a fetch of round id from p must wait for one that is running. A peer that has
+// stopped answering must not delay a round that others can supply. But a result is so large that its own transfer delays
+// the peer's polls, and each further copy slows the others.
+func (l *Ledger) awaitsRunningFetch(p *peer, id protocol.RoundID) bool {
+	now, lacksResult, resultFetchCount := l.env.Now(), !l.getInventory(id).HasResult(), 0
+	for _, other := range l.peers {
+		if !other.isFetching(id) {
+			continue
+		}
+		isSilent := !other.isResponsive()
+		if lacksResult && other.inventories[id].HasResult() {
+			resultFetchCount++
+		} else {
+			// If the poll of p is overdue too, this node's link may be full.
+			isSilent = isSilent || other.isPollOverdue(now) && !p.isPollOverdue(now)
+		}
+		if other == p || !isSilent {
+			return true
+		}
+	}
+	return resultFetchCount >= maxResultFetchCount
 }
 
 func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timing Timing) {

@@ -67,12 +67,14 @@ type Ledger struct {
 	// peers is derived from peerSettings, peerGenerations and, if arePeersCurrent is set, memberships.
 	peers []*peer
 	// peerKeys lists the keys of the collectors in peers, after this collector's.
-	peerKeys          []identity.PublicKey
-	peersByCollector  map[identity.PublicKey][]*peer
-	admissions        []pendingAdmission
-	peerSettings      *node.Settings
-	peerGenerations   network.Chain
-	arePeersCurrent   bool
+	peerKeys         []identity.PublicKey
+	peersByCollector map[identity.PublicKey][]*peer
+	admissions       []pendingAdmission
+	peerSettings     *node.Settings
+	peerGenerations  network.Chain
+	arePeersCurrent  bool
+	// confirmedTime is the latest confirmed time that boundTime has seen.
+	confirmedTime     time.Time
 	hedgedCalls       []*hedgedCall
 	draftObservations map[protocol.RoundID]*protocol.Observation
 	gaps              []gap

@@ -22,7 +22,7 @@ func (l *Ledger) findMembership(key identity.PublicKey) *network.Membership {
 // is kept in memory only, because its signer replaces it by editing a network file.
 func (l *Ledger) adoptMemberships(offered ...protocol.CollectorMembership) {
 	for _, record := range offered {
-		if !record.Membership.Supersedes(l.findMembership(record.Collector)) || !l.IsCollector(record.Collector) || record.Membership.Verify(record.Collector) != nil {
+		if !record.Membership.Supersedes(l.findMembership(record.Collector)) || !l.isAdmitted(record.Collector) || record.Membership.Verify(record.Collector) != nil {
 			continue
 		}
 		l.putMembership(record)

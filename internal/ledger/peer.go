@@ -25,13 +25,19 @@ type peer struct {
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
 	backlog  []protocol.RoundID
 	isSynced bool
-	fetches  [maxFetchesPerPeer]fetch
+	// missed is as backlog, for the first answer after the peer was last unreachable.
+	missed []protocol.RoundID
+	// isWithholding is that of the latest answer.
+	isWithholding bool
+	fetches       [maxFetchesPerPeer]fetch
 
 	// clockSample and failedSample are as in peerClock. Their targets do not change.
 	clockSample, failedSample *clockSample
 	failedAt                  time.Time
 	// avoidedUntil is the uptime until which Request prefers the collector's other nodes.
 	avoidedUntil time.Duration
+	// awaitedUntil is the uptime until which Request waits longer for this node, having given up a request to it.
+	awaitedUntil time.Duration
 	// holder is used for siblings only.
 	holder slotHolder
 }
@@ -65,7 +71,7 @@ func (p *peer) restartSync() {
 }
 
 func (p *peer) removePending(id protocol.RoundID) {
-	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog} {
+	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog, &p.missed} {
 		if index, found := slices.BinarySearch(*ids, id); found {
 			*ids = slices.Delete(*ids, index, index+1)
 		}
@@ -82,14 +88,9 @@ func (p *peer) isReachable(now time.Time, timing Timing) bool {
 	return !p.LastContact.IsZero() && p.sync.LastError == nil && now.Sub(p.LastContact).Abs() <= timing.SyncTimeout
 }
 
-// listActiveGenerations returns the generations that have rounds to come or to close.
-func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
-	chain := l.GetChain()
-	oldest := now.Unix()
-	if index := slices.IndexFunc(l.open, func(entry *Entry) bool { return entry.Times.Expiry >= oldest }); index >= 0 {
-		oldest = min(oldest, int64(l.open[index].ID))
-	}
-	return chain[slices.Index(chain, chain.At(oldest)):]
+// isCurrent reports whether the peer answers, and the ledger has fetched what it missed while the peer did not.
+func (p *peer) isCurrent(now time.Time, timing Timing) bool {
+	return p.isReachable(now, timing) && len(p.missed) == 0 && !p.isWithholding
 }
 
 // updatePeers makes the peers every other node of the active generations' collectors, and of this one. A node at a new
@@ -130,24 +131,23 @@ func (l *Ledger) updatePeers(now time.Time) {
 	l.updateClock()
 }
 
-// IsCollector reports whether key belongs to a collector of any generation. Evidence is public, so a former
-// collector may still read it.
-func (l *Ledger) IsCollector(key identity.PublicKey) bool {
-	return slices.ContainsFunc(l.GetChain(), func(generation *network.Generation) bool { return generation.HasCollector(key) })
-}
-
 // hasCaughtUpWith reports whether the ledger has fetched from so many nodes of another collector that the loss of one
 // node's disk hides nothing.
 func (l *Ledger) hasCaughtUpWith(key identity.PublicKey, after protocol.RoundID) bool {
+	return l.hasEnoughNodes(key, func(p *peer) bool { return p.isCaughtUp(after) })
+}
+
+// hasEnoughNodes reports whether key is another collector's, and isMatch holds for two of its usable nodes or the only one.
+func (l *Ledger) hasEnoughNodes(key identity.PublicKey, isMatch func(*peer) bool) bool {
 	nodes := l.peersByCollector[key]
 	nodes = nodes[:min(len(nodes), network.CountUsableNodes(len(nodes)))]
-	caughtUpCount := 0
+	matchCount := 0
 	for _, p := range nodes {
-		if p.isCaughtUp(after) {
-			caughtUpCount++
+		if isMatch(p) {
+			matchCount++
 		}
 	}
-	return key != l.env.Key.Public() && caughtUpCount >= max(min(len(nodes), 2), 1)
+	return key != l.env.Key.Public() && matchCount >= max(min(len(nodes), 2), 1)
 }
 
 // IsCaughtUp reports whether the ledger has fetched, since it was opened, what a majority of the other keepers

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -42,7 +44,7 @@ type RoundInfo struct {
 }
 
 // ListRounds returns every round that has a descriptor, oldest first. With an error, which wraps ErrCatchingUp, it
-// returns the rounds that it knows: published and aborted ones are final, but later ones may be missing.
+// returns the rounds that it knows: published and aborted ones are final, but any other may be missing or outdated.
 func (l *Ledger) ListRounds() ([]RoundInfo, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -57,7 +59,7 @@ func (l *Ledger) ListRounds() ([]RoundInfo, error) {
 	}
 	var names []string
 	for _, collector := range l.GetChain().At(now.Unix()).ListCollectors() {
-		if collector.PublicKey != l.env.Key.Public() && !l.hasCaughtUpWith(collector.PublicKey, 0) {
+		if collector.PublicKey != l.env.Key.Public() && (!l.hasCaughtUpWith(collector.PublicKey, 0) || !l.isCurrentWith(collector.PublicKey)) {
 			names = append(names, collector.Name)
 		}
 	}
@@ -67,17 +69,43 @@ func (l *Ledger) ListRounds() ([]RoundInfo, error) {
 // DescribeEntry returns the public description of entry.
 func (l *Ledger) DescribeEntry(entry *Entry) RoundInfo { return describeEntry(entry, l.env.Now()) }
 
-// isReadable reports whether the ledger has fetched everything from so many collectors that one of them holds
-// each published result: the tally and a majority of keepers hold it, and this collector may have lost its copy.
+// isReadable reports whether a round that the ledger lacks has no descriptor. The ledger must have caught up since
+// it was opened, because it may have lost its copy. It must also stay current, unless no round starts without it.
 func (l *Ledger) isReadable() bool {
+	return l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasCaughtUpWith(key, 0) }) &&
+		(l.isInEveryQuorum() || l.hasReadQuorum(l.isCurrentWith))
+}
+
+// hasReadQuorum reports whether isMatch holds for so many collectors that one of them holds each published result:
+// the tally and a majority of keepers hold it.
+func (l *Ledger) hasReadQuorum(isMatch func(identity.PublicKey) bool) bool {
 	generation := l.GetChain().At(l.env.Now().Unix())
-	caughtUpCount := 0
+	matchCount := 0
 	for _, collector := range generation.ListCollectors() {
-		if l.hasCaughtUpWith(collector.PublicKey, 0) {
-			caughtUpCount++
+		if isMatch(collector.PublicKey) {
+			matchCount++
 		}
 	}
-	return caughtUpCount > len(generation.Keepers)-generation.GetMajority()
+	return matchCount > len(generation.Keepers)-generation.GetMajority()
+}
+
+func (l *Ledger) isCurrentWith(key identity.PublicKey) bool {
+	now, timing := l.env.Now(), l.computeTiming()
+	return l.hasEnoughNodes(key, func(p *peer) bool { return p.isCurrent(now, timing) })
+}
+
+// isInEveryQuorum reports whether rounds need this collector, and it cannot act without this node or a sibling with
+// which this node is current.
+func (l *Ledger) isInEveryQuorum() bool {
+	key, now, timing := l.env.Key.Public(), l.env.Now(), l.computeTiming()
+	siblings := l.peersByCollector[key]
+	usableCount, otherCount := network.CountUsableNodes(len(siblings)+1), 0
+	for _, p := range siblings {
+		if p.Slot < usableCount && !p.isCurrent(now, timing) {
+			otherCount++
+		}
+	}
+	return otherCount < min(usableCount, 2) && l.GetChain().At(now.Unix()).HasCollector(key)
 }
 
 func describeEntry(entry *Entry, now time.Time) RoundInfo {
@@ -107,7 +135,11 @@ func (l *Ledger) findPublished(id protocol.RoundID) (*Entry, error) {
 	switch {
 	case entry != nil && entry.IsPublished():
 		return entry, nil
-	case (entry != nil && entry.IsAborted()) || l.isReadable():
+	case entry != nil && entry.IsAborted():
+		return nil, ErrNotPublished
+	case entry != nil && entry.IsCertified() && !l.hasReadQuorum(l.isCurrentWith):
+		// After its release, a round no longer needs this collector.
+	case l.isReadable():
 		return nil, ErrNotPublished
 	}
 	return nil, ErrCatchingUp

@@ -23,7 +23,10 @@ type hedgedCall struct {
 	// targets holds the nodes that have been sent the request, the latest at the uptime sentAt.
 	targets []*peer
 	sentAt  time.Duration
-	errs    []error
+	// startedAt is the uptime of the first request, and running holds the targets that have not answered.
+	startedAt time.Duration
+	running   []*peer
+	errs      []error
 	// failed holds the targets that have failed the request and have not been sent it again, the latest at failedAt.
 	failed   []*peer
 	failedAt time.Time
@@ -60,7 +63,7 @@ func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer
 // Request is node.Request for the other collector with the given key. It asks one of its nodes, and also the next one
 // after an error, a refusal or hedgeDelay. The request must therefore be idempotent.
 func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.Message, timeout time.Duration, done func(*Response, error)) {
-	call := &hedgedCall{collector: key, fail: func(err error) { done(nil, err) }}
+	call := &hedgedCall{collector: key, startedAt: l.env.GetUptime(), fail: func(err error) { done(nil, err) }}
 	call.send = func(p *peer) {
 		node.Request(l.env, p.Collector, request, timeout, func(response *Response, err error) {
 			if isOutcome, err := l.recordAnswer(call, p, err); isOutcome {
@@ -100,7 +103,7 @@ func (l *Ledger) resendToRecoveredNode(call *hedgedCall) {
 }
 
 func (l *Ledger) sendToNode(call *hedgedCall, p *peer) {
-	call.targets, call.sentAt = append(call.targets, p), l.env.GetUptime()
+	call.targets, call.running, call.sentAt = append(call.targets, p), append(call.running, p), l.env.GetUptime()
 	call.send(p)
 }
 
@@ -111,6 +114,7 @@ func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome b
 	if call.isDone {
 		return false, nil
 	}
+	call.running = slices.DeleteFunc(call.running, func(other *peer) bool { return other == p })
 	if err == nil {
 		// The nodes that were asked earlier have failed or were slower.
 		for _, other := range call.targets[:max(slices.Index(call.targets, p), 0)] {
@@ -139,8 +143,23 @@ func (c *hedgedCall) selectError() error {
 	return slices.MaxFunc(c.errs, func(a, b error) int { return rank(a) - rank(b) })
 }
 
-// hedgeCalls asks the next node for each call whose latest node is silent. A call that has no node left ends if one has
-// refused it, and otherwise returns to those that have failed. So a silent node cannot keep the others from being asked again.
+// mayGiveUp reports whether a call that has no node left may end with a refusal, although other nodes have not
+// answered. It may once per node: that node may be slow rather than dead, and every retry would then discard its
+// answer too. Later calls wait for it until one of its polls fails, or would have timed out.
+func (l *Ledger) mayGiveUp(call *hedgedCall) bool {
+	uptime, timing := l.env.GetUptime(), l.computeTiming()
+	isAwaited := func(p *peer) bool { return uptime < p.awaitedUntil && p.sync.LastError == nil }
+	if !slices.ContainsFunc(call.errs, isRefusal) || uptime-call.startedAt < timing.SyncTimeout && slices.ContainsFunc(call.running, isAwaited) {
+		return false
+	}
+	for _, p := range call.running {
+		p.awaitedUntil = uptime + timing.RequestTimeout
+	}
+	return true
+}
+
+// hedgeCalls asks the next node for each call whose latest node is silent. A call that has no node left ends if
+// mayGiveUp holds, and otherwise returns to those that have failed. So a silent node cannot keep the others from being asked again.
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
@@ -149,7 +168,7 @@ func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 		}
 		if !l.sendToNextNode(call) {
 			call.sentAt = uptime
-			if call.isDone = slices.ContainsFunc(call.errs, isRefusal); !call.isDone {
+			if call.isDone = l.mayGiveUp(call); !call.isDone {
 				l.resendToRecoveredNode(call)
 			}
 		}

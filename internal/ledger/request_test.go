@@ -1,12 +1,14 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
 // requestFromKeeper sends a request from node 0 of the tally to keeper-0, and returns its error and duration.
@@ -122,5 +124,39 @@ func TestFetchFromAReplacedProcessDelaysNoOther(t *testing.T) {
 	c.runFor(3 * time.Second)
 	if tally.Get(roundID) == nil {
 		t.Error("the tally lacks the descriptor, expected it to fetch that from the successor")
+	}
+}
+
+func TestRefusalsDoNotDiscardEveryAnswerOfASlowNode(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(0)
+	refusal := protocol.Refuse(protocol.Rejected, "the round runs on node 0")
+	slow := c.findNode("keeper-0/0")
+	c.findNode("keeper-0/1").answer, c.findNode("keeper-0/2").answer, slow.hasHung = refusal, refusal, true
+	var outcomes []error
+	for range 2 {
+		slow.heldCalls = nil
+		ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
+			outcomes = append(outcomes, err)
+		})
+		c.runFor(3 * time.Second)
+		slow.heldCalls[0](&protocol.TimeResponse{}, nil)
+	}
+	if len(outcomes) != 2 || outcomes[1] != nil {
+		t.Errorf("outcomes are %v, expected the retry to succeed", outcomes)
+	}
+}
+
+func TestResultInTransitIsNotFetchedAgain(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(time.Second)
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	for _, n := range c.nodes[1:] {
+		assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+		n.hangsAtFetch = true
+	}
+	c.runFor(4 * time.Second)
+	if asked := slices.DeleteFunc(slices.Clone(c.nodes), func(n *clusterNode) bool { return !n.hasHung }); len(asked) != 1 {
+		t.Errorf("%d keepers were asked for the result, expected 1", len(asked))
 	}
 }

@@ -106,11 +106,11 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
-		l.recordInventories(p, response)
+		l.recordInventories(p, response, wasReachable)
 	})
 }
 
-func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse) {
+func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, wasReachable bool) {
 	if response.Cursor.Incarnation != p.cursor.Incarnation {
 		// The response is complete, and the peer may have lost what it held before.
 		clear(p.inventories)
@@ -120,7 +120,7 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse) {
 			p.fetches[index].isAbandoned = true
 		}
 	}
-	p.cursor = response.Cursor
+	p.cursor, p.isWithholding = response.Cursor, response.IsWithheld
 	for _, inventory := range response.Inventories {
 		if len(p.inventories) >= maxInventoryCount {
 			break
@@ -135,10 +135,14 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse) {
 	if !p.isSynced {
 		p.isSynced, p.backlog = true, slices.Clone(p.pending)
 	}
-	p.backlog = slices.DeleteFunc(p.backlog, func(id protocol.RoundID) bool {
+	if !wasReachable {
+		p.missed = slices.Clone(p.pending)
+	}
+	isSettled := func(id protocol.RoundID) bool {
 		_, isPending := slices.BinarySearch(p.pending, id)
 		return !isPending
-	})
+	}
+	p.backlog, p.missed = slices.DeleteFunc(p.backlog, isSettled), slices.DeleteFunc(p.missed, isSettled)
 }
 
 // HandleSync answers a SyncRequest. The caller adds its approvals, and a keeper its round keys.

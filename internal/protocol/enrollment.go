@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 
@@ -91,6 +92,8 @@ func (r *Round) checkLayers(enrollment *Enrollment, keeperCount, digestCount int
 		return fmt.Errorf("enrollment is for descriptor %s, expected %s", header.Descriptor, r.Digest)
 	case layerCount < 1 || layerCount > MaxLayerCount:
 		return fmt.Errorf("enrollment has %d layers, limit %d", layerCount, MaxLayerCount)
+	case len(enrollment.Signature) != ed25519.SignatureSize:
+		return fmt.Errorf("enrollment has a signature of %d bytes, expected %d", len(enrollment.Signature), ed25519.SignatureSize)
 	case len(header.Ancestors) >= MaxEnrollmentCount:
 		return fmt.Errorf("enrollment has %d ancestors, limit %d", len(header.Ancestors), MaxEnrollmentCount-1)
 	case len(enrollment.Encapsulations) != layerCount*keeperCount*mask.EncapsulationSize:

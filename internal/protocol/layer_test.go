@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"math/bits"
 	"reflect"
@@ -20,6 +21,7 @@ func TestPartIsLogarithmicAndVerifiesOnlyUnchangedAtItsKeeper(t *testing.T) {
 			encapsulations := make([]byte, keeperCount*mask.EncapsulationSize)
 			_, _ = rand.Read(encapsulations)
 			whole.AddLayer(encapsulations)
+			whole.Signature = make(Signature, ed25519.SignatureSize)
 			for index := range keeperCount {
 				part := whole.ExtractPart(index)
 				assert.RequireNoError(t, round.checkPart(&part, index))
@@ -30,6 +32,7 @@ func TestPartIsLogarithmicAndVerifiesOnlyUnchangedAtItsKeeper(t *testing.T) {
 					"part of another keeper": func(e *Enrollment) { *e = whole.ExtractPart((index + 1) % keeperCount) },
 					"changed encapsulation":  func(e *Enrollment) { e.Encapsulations[len(e.Encapsulations)-1]++ },
 					"changed path":           func(e *Enrollment) { e.Digests[index%len(e.Digests)][0]++ },
+					"long signature":         func(e *Enrollment) { e.Signature = slices.Repeat(e.Signature, 2) },
 					"short path":             func(e *Enrollment) { e.Digests = e.Digests[1:] },
 					"long path":              func(e *Enrollment) { e.Digests = slices.Repeat(e.Digests, 2) },
 				} {

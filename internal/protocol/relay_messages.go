@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"errors"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -18,6 +20,25 @@ var relayMessageTypes = []reflect.Type{
 	reflect.TypeFor[*ConflictNotice](),
 	reflect.TypeFor[*TimeRequest](),
 	reflect.TypeFor[*TimeResponse](),
+}
+
+// relayRequestTypes lists what a peer that is no collector may send. None nests arrays. A former collector polls.
+var relayRequestTypes = []reflect.Type{
+	reflect.TypeFor[*StatusRequest](),
+	reflect.TypeFor[*EnrollRequest](),
+	reflect.TypeFor[*Report](),
+	reflect.TypeFor[*ConflictNotice](),
+	reflect.TypeFor[*TimeRequest](),
+	reflect.TypeFor[*SyncRequest](),
+}
+
+// CheckRelayRequest refuses an encoded message that a relay may not send, or whose decoded form could be much larger.
+// The longest valid array holds the leaves of MaxLayerCount layers for 32 keepers.
+func CheckRelayRequest(data []byte) error {
+	if len(data) == 0 || int(data[0]) >= len(messageTypes) || !slices.Contains(relayRequestTypes, messageTypes[data[0]]) {
+		return errors.New("message has no kind that a relay may send")
+	}
+	return codec.CheckRequestArrays(data[1:])
 }
 
 // StatusRequest asks the tally for the open rounds. The tally answers once its status differs from Token's.

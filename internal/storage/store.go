@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -117,7 +118,10 @@ func (s *Store) createParent(path string) error {
 func (s *Store) Read(name string) (data []byte, err error) {
 	err = s.withPath(name, func(path string) error {
 		record, err := os.ReadFile(path)
-		if err != nil {
+		// A bad sector or a checksum error of the file system lasts, so a restart would fail on it again.
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+			return fmt.Errorf("%w: %w", node.ErrCorrupt, err)
+		} else if err != nil {
 			return err
 		}
 		data, err = ParseRecord(record)

@@ -77,6 +77,11 @@ func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
 	var request protocol.Message
 	var releaseRequest func()
 	err := c.stream.ReadPayload(header, func(payload []byte) (err error) {
+		if c.isRelay {
+			if err := protocol.CheckRelayRequest(payload); err != nil {
+				return err
+			}
+		}
 		request, releaseRequest, err = decodeRequest(payload)
 		return err
 	})

@@ -30,8 +30,8 @@ func readResponse(t testing.TB, stream *wire.Stream) protocol.Message {
 
 func checkEcho(t testing.TB, stream *wire.Stream) {
 	t.Helper()
-	assert.RequireNoError(t, stream.WriteFrame(1, protocol.EncodeMessage(&protocol.Confirmation{Incarnation: 5})))
-	if response := readResponse(t, stream); !reflect.DeepEqual(response, &protocol.Confirmation{Incarnation: 5}) {
+	assert.RequireNoError(t, stream.WriteFrame(1, protocol.EncodeMessage(&protocol.ConflictNotice{Round: 5})))
+	if response := readResponse(t, stream); !reflect.DeepEqual(response, &protocol.ConflictNotice{Round: 5}) {
 		t.Errorf("the echo is %v", response)
 	}
 }
@@ -224,7 +224,7 @@ func TestNamedCollectorIsServedAfterAcceptErrorUntilDelisted(t *testing.T) {
 	stream := dialStream(t, transporttest.CollectorIndex, transporttest.ServeListener(t, server, &exhaustedListener{Listener: listener}))
 	checkEcho(t, stream)
 	handler.limit.Store(0)
-	assert.RequireNoError(t, stream.WriteFrame(2, protocol.EncodeMessage(&protocol.Confirmation{})))
+	assert.RequireNoError(t, stream.WriteFrame(2, protocol.EncodeMessage(&protocol.ConflictNotice{})))
 	if _, err := stream.ReadHeader(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("a delisted peer's read returned %v", err)
 	}

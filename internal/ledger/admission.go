@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// maxFormerRequestSize holds a SyncRequest with a membership.
+const maxFormerRequestSize = 16 << 10
+
+// boundTime returns the time by which generations end. Only the collectors of the present generation can outvote a
+// clock that is ahead, so an unconfirmed time counts no further than a confirmed one or the evidence has reached.
+func (l *Ledger) boundTime(now time.Time) time.Time {
+	if l.clock.reading.Load().isConfirmed {
+		l.confirmedTime = now
+	}
+	if len(l.entries) == 0 {
+		return now
+	}
+	index := len(l.entries) - 1
+	for index > 0 && !l.entries[index].IsPublished() {
+		index--
+	}
+	return clampTime(now, time.Time{}, slices.MaxFunc([]time.Time{l.confirmedTime, l.entries[index].ID.Time()}, time.Time.Compare))
+}
+
+// listActiveGenerations returns the generations that have rounds to come or to close.
+func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
+	chain := l.GetChain()
+	oldest := l.boundTime(now).Unix()
+	if index := slices.IndexFunc(l.open, func(entry *Entry) bool { return entry.Times.Expiry >= oldest }); index >= 0 {
+		oldest = min(oldest, int64(l.open[index].ID))
+	}
+	return chain[slices.Index(chain, chain.At(oldest)):]
+}
+
+// IsCollector reports whether key is this collector's, or belongs to a generation that has a round to come, one without
+// an outcome, or a last one that has not expired. Removing or re-keying a collector thus revokes its key.
+func (l *Ledger) IsCollector(key identity.PublicKey) bool {
+	// A relay's request takes no lock.
+	if !l.wasCollector(key) {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isAdmitted(key)
+}
+
+func (l *Ledger) wasCollector(key identity.PublicKey) bool {
+	return slices.ContainsFunc(l.GetChain(), func(generation *network.Generation) bool { return generation.HasCollector(key) })
+}
+
+// isAdmitted is IsCollector for a caller that holds the mutex.
+func (l *Ledger) isAdmitted(key identity.PublicKey) bool {
+	chain := l.GetChain()
+	for index, generation := range slices.Backward(chain) {
+		if !generation.HasCollector(key) {
+			continue
+		}
+		if index == len(chain)-1 || key == l.env.Key.Public() {
+			return true
+		}
+		end := chain[index+1].Start
+		if next, _ := searchEntries(l.entries, protocol.RoundID(end)); next > 0 {
+			end = max(end, l.entries[next-1].Times.Expiry)
+		}
+		return l.boundTime(l.env.Now()).Unix() < end || slices.ContainsFunc(l.open, func(entry *Entry) bool { return entry.Network.HasCollector(key) })
+	}
+	return false
+}
+
+// GetFormerCollectorLimit is node.Server.GetRequestLimit for a key for which IsCollector does not hold.
+func (l *Ledger) GetFormerCollectorLimit(key identity.PublicKey) int {
+	if l.wasCollector(key) {
+		return maxFormerRequestSize
+	}
+	return 0
+}
+
+// AnswerFormerCollector answers a key for which IsCollector does not hold. A former collector gets only the time, which
+// a former tally needs in order to pass the successor on to relays that return late.
+func (l *Ledger) AnswerFormerCollector(key identity.PublicKey, request protocol.Message) protocol.Message {
+	if _, isPoll := request.(*protocol.SyncRequest); isPoll && l.wasCollector(key) {
+		return &protocol.SyncResponse{Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true}
+	}
+	return protocol.Refuse(protocol.Rejected, "key %s is not that of a collector", key)
+}

@@ -1,0 +1,54 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+// newClusterWithSuccessor returns a cluster that has published the round before roundID. Other collectors, which do not
+// run, take over at start.
+func newClusterWithSuccessor(t *testing.T, start protocol.RoundID) (*cluster, *protocol.Round) {
+	c := newCluster(t, 1)
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	c.peers.AddGeneration(c.peers.Chain[0].Name, start, 2)
+	for _, collector := range c.peers.Chain[0].ListCollectors() {
+		started := c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+		assert.RequireNoError(t, started.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+	}
+	return c, published.Round
+}
+
+func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
+	c, last := newClusterWithSuccessor(t, roundID)
+	c.now = last.Times.GetExpiryTime().Add(-2 * time.Second)
+	for _, collector := range c.peers.Chain[1].ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	successor, removedKey := c.findNode(c.peers.Chain[1].Tally.Address), c.peers.Chain[0].Keepers[0].PublicKey
+	assert.RequireNoError(t, successor.Merge(c.nodes[0].HandleFetch(&protocol.FetchRequest{Inventory: protocol.Inventory{Times: last.Times}})))
+	c.runFor(time.Second)
+	if !successor.IsCollector(removedKey) {
+		t.Error("the key is refused before the expiry of its last round")
+	}
+	c.runFor(2 * time.Second)
+	if successor.IsCollector(removedKey) || !successor.IsCollector(c.peers.Chain[1].Keepers[0].PublicKey) {
+		t.Error("expected only the keys of the successor to be admitted")
+	}
+}
+
+func TestPendingSuccessorDoesNotHideTheCollectorsFromAClockThatIsAhead(t *testing.T) {
+	c, _ := newClusterWithSuccessor(t, roundID+600)
+	previous := c.findNode("keeper-0/0")
+	c.now = c.now.Add(clockError)
+	restarted := c.startNode(c.peers.Chain[0].Keepers[0], 0, previous.settings, previous.store)
+	c.now = c.now.Add(-clockError)
+	c.runFor(2 * time.Second)
+	if now, _, isConfirmed := restarted.ReadClock(); !isConfirmed || now.Sub(c.now).Abs() > time.Second {
+		t.Errorf("agreed time is %s and isConfirmed is %t, expected %s and true", now, isConfirmed, c.now)
+	}
+}

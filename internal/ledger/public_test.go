@@ -1,0 +1,47 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+func TestCutOffNodeDeniesNoPublishedRound(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	cutOff, published := c.findNode("keeper-0/2"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	cutOff.cannotDial = true
+	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+	c.runFor(2 * time.Second)
+	_, listErr := cutOff.ListRounds()
+	if _, err := cutOff.ReadResult(published.Round.ID); !errors.Is(err, ledger.ErrCatchingUp) || !errors.Is(listErr, ledger.ErrCatchingUp) {
+		t.Errorf("errors are %v for the result and %v for the list, expected ErrCatchingUp", err, listErr)
+	}
+	cutOff.cannotDial = false
+	c.runFor(2 * time.Second)
+	if rounds, err := cutOff.ListRounds(); err != nil || len(rounds) != 1 {
+		t.Errorf("rounds are %v with error %v, expected the published one", rounds, err)
+	}
+}
+
+func TestOnlyNodeOfACollectorListsItsRoundsWhileTheOthersAreDown(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(time.Second)
+	only, result := c.findNode("keeper-0/0"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{}).Result
+	only.cannotDial = true
+	assert.RequireNoError(t, only.Merge(&protocol.Evidence{Round: roundID - 60, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}))
+	c.runFor(2 * time.Second)
+	_, err := only.ListRounds()
+	assert.RequireNoError(t, err)
+	// The others can publish a round that has every vote.
+	for id, expected := range map[protocol.RoundID]error{roundID: ledger.ErrNotPublished, roundID - 60: ledger.ErrCatchingUp} {
+		if _, err := only.ReadResult(id); !errors.Is(err, expected) {
+			t.Errorf("round %s: error is %v, expected %v", id, err, expected)
+		}
+	}
+}
