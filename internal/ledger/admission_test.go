@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -50,5 +52,16 @@ func TestPendingSuccessorDoesNotHideTheCollectorsFromAClockThatIsAhead(t *testin
 	c.runFor(2 * time.Second)
 	if now, _, isConfirmed := restarted.ReadClock(); !isConfirmed || now.Sub(c.now).Abs() > time.Second {
 		t.Errorf("agreed time is %s and isConfirmed is %t, expected %s and true", now, isConfirmed, c.now)
+	}
+}
+
+func TestIncomingCollectorKnowsNoRelayCountsOfEarlierRounds(t *testing.T) {
+	c := newCluster(t, 1)
+	round := c.peers.BuildRound(t, roundID)
+	c.peers.AddGeneration(c.peers.Chain[0].Name, roundID+600, 2)
+	incoming := c.startNode(c.peers.Chain[1].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	assert.RequireNoError(t, incoming.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
+	if progress := incoming.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Rounds[0]; progress.ListedCount != 0 {
+		t.Errorf("progress is %+v, expected no counts", progress)
 	}
 }

@@ -23,7 +23,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 			health.Headline = fmt.Sprintf("Round %s is counting until %s.", entry.ID, entry.Times.GetEndTime().Format(time.RFC3339))
 		}
 		if info.State != Unconfirmed {
-			countRelays(entry, &progress)
+			l.countRelays(entry, &progress)
 			describe(entry, &progress)
 		}
 		// After the proposal, the role names the collectors whose signatures it awaits.
@@ -55,8 +55,9 @@ func isOverdue(entry *Entry, now time.Time) bool {
 	return entry.Round != nil && now.After(entry.Round.GetReportDeadline().Add(entry.Round.Measurement.Schedule.ReportGrace))
 }
 
-func countRelays(entry *Entry, progress *node.RoundProgress) {
-	if entry.Roster == nil {
+// countRelays leaves the counts unknown in a round of other collectors, whose enrollments this one never sees.
+func (l *Ledger) countRelays(entry *Entry, progress *node.RoundProgress) {
+	if entry.Roster == nil || !entry.Network.HasCollector(l.env.Key.Public()) {
 		return
 	}
 	if thresholds, err := entry.Round.GetThresholds(entry.Roster.Roster); err == nil {

@@ -70,10 +70,24 @@ type RoundProgress struct {
 	// Detail says in a few words what the node has done or is waiting for.
 	Detail string `json:"detail"`
 	// The counts are numbers of relays. A keeper does not know ReportedCount, and a relay knows none.
+	// Nor does a collector that does not run the round. ListedCount is 0 if none is known.
 	ListedCount   int `json:"listed_count"`
 	RequiredCount int `json:"required_count"`
 	EnrolledCount int `json:"enrolled_count"`
 	ReportedCount int `json:"reported_count"`
+	// Roles has the counts of each role with a threshold of its own. Only the tally knows them.
+	Roles []RoleProgress `json:"roles,omitempty"`
+	// Shortfall is set at the tally if too few relays, in all or of a role, can carry the round.
+	Shortfall string `json:"shortfall,omitempty"`
+}
+
+// RoleProgress holds the counts of RoundProgress for the relays of one role.
+type RoleProgress struct {
+	Role          string `json:"role"`
+	ListedCount   int    `json:"listed_count"`
+	RequiredCount int    `json:"required_count"`
+	EnrolledCount int    `json:"enrolled_count"`
+	ReportedCount int    `json:"reported_count"`
 }
 
 // Absence lists the relays that the tally is missing in one open round.

@@ -45,6 +45,8 @@ type Client struct {
 	baseURL    *url.URL
 	chain      network.Chain
 	httpClient *http.Client
+	// resultSlot is a semaphore. Concurrent results would share a slow link until each missed the server's minimum rate.
+	resultSlot chan struct{}
 }
 
 // NewClient returns a client for the collector at baseURL.
@@ -59,7 +61,7 @@ func NewClient(baseURL string, chain network.Chain) (*Client, error) {
 	}
 	// Redirects are not followed, so that a collector cannot direct requests at another host.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{parsed, chain, &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: refuseRedirect}}, nil
+	return &Client{parsed, chain, &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: refuseRedirect}, make(chan struct{}, 1)}, nil
 }
 
 // Close closes the idle connections.
@@ -153,6 +155,12 @@ func replaceUnprintable(text string) string {
 
 // FetchResultBytes returns the encoded result of a round without verifying it, or ErrNotPublished.
 func (c *Client) FetchResultBytes(ctx context.Context, id protocol.RoundID) ([]byte, error) {
+	select {
+	case c.resultSlot <- struct{}{}:
+		defer func() { <-c.resultSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	data, err := c.fetch(ctx, "v1/rounds/"+id.String()+"/result", protocol.MaxResultSize)
 	if err != nil {
 		return nil, fmt.Errorf("round %s: %w", id, err)

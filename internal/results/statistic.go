@@ -83,8 +83,9 @@ func (s *Statistic) IsLostInNoise(value int64) bool {
 // weight. ok is false for a distinct count, which is not linear in the set of relays, and if Coverage is
 // so small that the estimate is undefined or overflows.
 func (s *Statistic) Scale(value int64) (scaledValue int64, ok bool) {
-	scaled := math.Round(float64(value) / s.Coverage)
-	return int64(scaled), s.Kind == KindCounter && math.Abs(scaled) < math.MaxInt64
+	// Adding an offset keeps the digits of a value above 2^53.
+	offset := math.Round(float64(value) * (1 - s.Coverage) / s.Coverage)
+	return value + int64(offset), s.Kind == KindCounter && math.Abs(float64(value)+offset) < math.MaxInt64
 }
 
 // EstimateNetwork returns the whole network's total for value. ok is false if no honest figure exists.

@@ -38,7 +38,7 @@ func (v *View) describeRejections() string {
 	if rejected.IsImplausible || rejected.IsLostInNoise(rejected.Values[0]) {
 		return ""
 	}
-	return fmt.Sprintf("Relays rejected about %s event lines, which are in no other total.", FormatQuantity(float64(rejected.Values[0]), false))
+	return fmt.Sprintf("Relays rejected about %s event lines, or counted them only in the statistics whose fields they had. Other totals may lack them.", FormatQuantity(float64(rejected.Values[0]), false))
 }
 
 // DescribeTopUp returns a sentence on the segments to which the collectors added noise, or "" if there is none.

@@ -27,3 +27,10 @@ func TestScaleRefusesUndefinedEstimates(t *testing.T) {
 		}
 	}
 }
+
+func TestScaleKeepsEveryDigitAtFullCoverage(t *testing.T) {
+	const value = 4503599690172975879
+	if scaled, ok := (&Statistic{Kind: KindCounter, Coverage: 1}).Scale(value); !ok || scaled != value {
+		t.Errorf("scaled value is %d, expected %d", scaled, int64(value))
+	}
+}

@@ -87,25 +87,47 @@ func (r *Report) WriteMetrics(output io.Writer) {
 }
 
 func (r *Report) writeRelayCounts(output io.Writer) {
+	writeCounts := func(family gauge, round node.RoundProgress, counts node.RoleProgress, extraLabel string) {
+		// An unknown count has no sample, because an alert would take it for 0.
+		if counts.ListedCount == 0 {
+			return
+		}
+		writeCount := func(set string, count int) {
+			family.writeSample(count, "%sround=%q,set=%q,state=%q", extraLabel, round.ID, set, round.State)
+		}
+		writeCount("listed", counts.ListedCount)
+		writeCount("required", counts.RequiredCount)
+		writeCount("enrolled", counts.EnrolledCount)
+		if r.Role == config.Tally {
+			writeCount("reported", counts.ReportedCount)
+		}
+	}
 	relays := declareGauge(output, "open_round_relays", "Relays that are listed, required, enrolled or have reported in a round that has no outcome yet.")
 	for _, round := range r.Rounds {
-		writeCount := func(set string, count int) {
-			relays.writeSample(count, "round=%q,set=%q,state=%q", round.ID, set, round.State)
-		}
-		writeCount("listed", round.ListedCount)
-		writeCount("required", round.RequiredCount)
-		writeCount("enrolled", round.EnrolledCount)
-		if r.Role == config.Tally {
-			writeCount("reported", round.ReportedCount)
+		writeCounts(relays, round, node.RoleProgress{
+			ListedCount: round.ListedCount, RequiredCount: round.RequiredCount, EnrolledCount: round.EnrolledCount, ReportedCount: round.ReportedCount,
+		}, "")
+	}
+	byRole := declareGauge(output, "open_round_role_relays", "The counts of kalcount_open_round_relays for each role with a threshold, at the tally.")
+	for _, round := range r.Rounds {
+		for _, counts := range round.Roles {
+			writeCounts(byRole, round, counts, fmt.Sprintf("relay_role=%q,", counts.Role))
 		}
 	}
 }
 
 func (r *Report) writeNodeCounts(output io.Writer) {
 	counts := declareGauge(output, "collector_nodes", "Nodes of each collector that are listed, and that answer this node.")
+	isWritten := map[string]bool{}
 	for _, nodes := range r.Nodes {
+		// While a collector is re-keyed, two keys have its name.
+		name := nodes.Name
+		if isWritten[name] {
+			name = fmt.Sprintf("%s (%.12s)", name, nodes.PublicKey)
+		}
+		isWritten[name] = true
 		writeCount := func(set string, count int) {
-			counts.writeSample(count, `collector="%s",own="%t",set=%q`, labelEscaper.Replace(nodes.Name), nodes.IsOwn, set)
+			counts.writeSample(count, `collector="%s",own="%t",set=%q`, labelEscaper.Replace(name), nodes.IsOwn, set)
 		}
 		writeCount("listed", len(nodes.Addresses))
 		writeCount("reachable", len(nodes.Addresses)-len(nodes.Unreachable))

@@ -147,6 +147,9 @@ func (r *Report) writeDetails(text *strings.Builder) {
 			if r.Role == config.Tally {
 				fmt.Fprintf(text, ", %d reported", round.ReportedCount)
 			}
+			for _, role := range round.Roles {
+				fmt.Fprintf(text, "; %s relays: %d required, %d enrolled, %d reported", role.Role, role.RequiredCount, role.EnrolledCount, role.ReportedCount)
+			}
 			fmt.Fprint(text, ")")
 		}
 		fmt.Fprintln(text)

@@ -124,3 +124,21 @@ func TestUnconfirmedRoundIsListedOnce(t *testing.T) {
 		t.Errorf("text is %q with error %v, expected one line for round %s", &text, err, id)
 	}
 }
+
+func TestMetricsHaveEachKnownCountOnce(t *testing.T) {
+	report := newTallyReport()
+	report.Rounds = append(report.Rounds, node.RoundProgress{ID: "20270107T000000Z", State: "counting", Detail: "run by another tally"})
+	report.Rounds[0].Roles = []node.RoleProgress{{Role: "exit", ListedCount: 10, RequiredCount: 6, EnrolledCount: 6}}
+	rekeyed := report.Nodes[1]
+	rekeyed.PublicKey[0]++
+	report.Nodes = append(report.Nodes, rekeyed)
+	metrics, isWritten := requestPath(report, "/metrics").Body.String(), map[string]bool{}
+	assert.ExpectText(t, metrics, `kalcount_open_round_role_relays{relay_role="exit",round="20270106T000000Z",set="enrolled",state="counting"} 6`)
+	for line := range strings.Lines(metrics) {
+		series := line[:strings.LastIndex(line, " ")]
+		if isWritten[series] || strings.HasPrefix(line, `kalcount_open_round_relays{round="20270107T000000Z"`) {
+			t.Errorf("%s is repeated, or has an unknown count", series)
+		}
+		isWritten[series] = true
+	}
+}

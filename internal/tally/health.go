@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/register"
 )
@@ -146,7 +147,7 @@ func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags,
 	enrolled, enrolledCount := selectRelays(flags, isEnrolled)
 	reported, reportedCount := selectRelays(flags, isIncluded)
 	remaining, remainingCount := selectRelays(flags, canBeIncluded)
-	progress.EnrolledCount, progress.ReportedCount = enrolledCount, reportedCount
+	progress.EnrolledCount, progress.ReportedCount, progress.Roles = enrolledCount, reportedCount, c.countByRole(flags)
 	now := c.env.Now()
 	if entry.Proposal != nil || now.Before(c.round.ID.Time().Add(-c.round.Measurement.Schedule.EnrollWindow/2)) {
 		return nil
@@ -161,12 +162,29 @@ func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags,
 	if shortfall == nil {
 		return nil
 	}
+	progress.Shortfall = fmt.Sprintf("Too few relays %s: %v.", subject, shortfall)
 	return []node.Problem{{
 		Kind:        node.TooFewRelays,
 		Description: fmt.Sprintf("Too few relays %s for round %s: %v.", subject, c.round.ID, shortfall),
 		Action: "Check that relays can reach the tally and have an event source; kalcount status on a relay says why it does not report. " +
 			"If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
 	}}
+}
+
+func (c *collection) countByRole(flags []relayFlags) (roles []node.RoleProgress) {
+	thresholds, err := c.round.GetThresholds(c.roster.Roster)
+	if err != nil {
+		return nil
+	}
+	enrolled := privacy.CountIncluded(c.roster.Roster, func(index int) bool { return isEnrolled(flags[index]) })
+	reported := privacy.CountIncluded(c.roster.Roster, func(index int) bool { return isIncluded(flags[index]) })
+	for _, threshold := range thresholds[1:] {
+		roles = append(roles, node.RoleProgress{
+			Role: threshold.Role.String(), ListedCount: threshold.ListedCount, RequiredCount: threshold.MinIncludedCount,
+			EnrolledCount: enrolled[threshold.Role], ReportedCount: reported[threshold.Role],
+		})
+	}
+	return roles
 }
 
 // isJoining reports whether this node has no vote yet in one of the round's registers.

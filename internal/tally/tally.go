@@ -143,7 +143,7 @@ func (t *Tally) GetRequestLimit(peer identity.PublicKey) int {
 	if limit == 0 && slices.ContainsFunc(t.ledger.GetApprovals().Rosters, listsPeer) {
 		return messageOverhead
 	}
-	return limit
+	return max(limit, t.ledger.GetFormerCollectorLimit(peer))
 }
 
 // IsCollector implements node.Server.
@@ -180,6 +180,9 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			response := t.ledger.HandleSync(request)
 			response.Keeper = t.ledger.DescribeApprovals()
 			respond(response)
+			return
+		} else if t.ledger.GetFormerCollectorLimit(peer) > 0 {
+			respond(t.ledger.AnswerFormerCollector(peer, request))
 			return
 		}
 	case *protocol.FetchRequest:

@@ -67,7 +67,7 @@ func (h *handler) resolveRoundFile(request *http.Request) (resource, error) {
 		return resource{}, err
 	}
 	file := request.PathValue("file")
-	target := resource{key: id.String() + "/" + file, contentType: typeCBOR, cacheControl: cacheImmutable}
+	target := resource{key: id.String() + "/" + file, contentType: typeCBOR, cacheControl: cacheImmutable, isDownload: true}
 	switch file {
 	case "result":
 		target.fileName = id.String() + ".result"

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	maxCacheSize = 16 << 20
+	// maxCacheSize is for downloads. Pages have maxPageCacheSize of their own, which slow downloads cannot pin.
+	maxCacheSize, maxPageCacheSize = 14 << 20, 2 << 20
 	// entryOverhead approximates the memory of an entry besides its key and data.
 	entryOverhead = 256
 )

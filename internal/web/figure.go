@@ -20,7 +20,7 @@ type figure struct {
 	Quantity, Ends string
 	// Total is the published value with all its digits, and Coverage the share of the network behind it.
 	Total, Coverage string
-	// IsPartial marks a counter that has no network estimate.
+	// IsPartial marks a counter that has no network estimate, and a distinct count that lacks some relays.
 	IsPartial, IsDistinct              bool
 	IsLost, IsSaturated, IsImplausible bool
 }
@@ -32,6 +32,7 @@ func newFigure(view *results.View, statistic *results.Statistic, binIndex int) f
 		Total: results.FormatInteger(value), Coverage: view.DescribeCoverage(statistic.GetRole()), IsDistinct: statistic.Distinct != nil,
 		IsLost: statistic.IsLostInNoise(value), IsSaturated: statistic.Kind == results.KindLowerBound, IsImplausible: statistic.IsImplausible,
 	}
+	f.IsPartial = f.IsDistinct && statistic.Coverage < 1
 	if isBytes {
 		f.Total += "\u00a0B"
 	}
@@ -45,7 +46,7 @@ func newFigure(view *results.View, statistic *results.Statistic, binIndex int) f
 	}
 	interval, ok := statistic.EstimateNetwork(value)
 	if !ok {
-		f.IsPartial = !f.IsDistinct
+		f.IsPartial = f.IsPartial || !f.IsDistinct
 		interval, ok = estimate.Extrapolation{}.Apply(value, statistic.Sigma)
 	}
 	if ok {

@@ -89,7 +89,7 @@ func describeStatistic(statistic *results.Statistic) string {
 	}
 	counter := statistic.Counter
 	if counter.Event == "" {
-		return "Event lines that relays rejected as malformed."
+		return "Event lines that were malformed, or did not match the measurement."
 	}
 	text := fmt.Sprintf("Number of %s events", counter.Event)
 	if len(counter.Sum) > 0 {

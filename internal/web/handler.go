@@ -55,14 +55,16 @@ type resource struct {
 	fileName string
 	// isRendered selects the worker, so that pages do not delay the stored bytes that clients verify.
 	isRendered bool
+	// isDownload marks the bodies that can be large.
+	isDownload bool
 	build      func() ([]byte, error)
 }
 
 type handler struct {
 	Source
-	mux    *http.ServeMux
-	cache  *bodyCache
-	budget *cpuBudget
+	mux                      *http.ServeMux
+	downloadCache, pageCache *bodyCache
+	budget                   *cpuBudget
 	// Each channel is a semaphore.
 	requests, readWorker, renderWorker chan struct{}
 }
@@ -70,7 +72,8 @@ type handler struct {
 // NewHandler returns the handler of the API under /v1/ and of the site.
 func NewHandler(source Source) http.Handler {
 	h := &handler{
-		Source: source, mux: http.NewServeMux(), cache: newBodyCache(maxCacheSize), budget: new(cpuBudget),
+		Source: source, mux: http.NewServeMux(), budget: new(cpuBudget),
+		downloadCache: newBodyCache(maxCacheSize), pageCache: newBodyCache(maxPageCacheSize),
 		requests: make(chan struct{}, maxRequestCount), readWorker: make(chan struct{}, 1), renderWorker: make(chan struct{}, 1),
 	}
 	h.addAPIRoutes()
@@ -123,7 +126,7 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	defer h.cache.release(body)
+	defer h.selectCache(target).release(body)
 	target.build = nil // Its closure can hold a list of all rounds, which a slow client must not keep alive.
 	writeBody(writer, target, body.data)
 	return nil
@@ -149,21 +152,29 @@ func (h *handler) runWorker(ctx context.Context, worker chan struct{}, work func
 	return work()
 }
 
+func (h *handler) selectCache(target resource) *bodyCache {
+	if target.isDownload {
+		return h.downloadCache
+	}
+	return h.pageCache
+}
+
 // acquireBody returns the pinned body of target. If it is not cached and mayBuild is false, it returns nil.
 func (h *handler) acquireBody(target resource, mayBuild bool) (*cachedBody, error) {
-	body := h.cache.acquire(target.key)
+	cache := h.selectCache(target)
+	body := cache.acquire(target.key)
 	if body == nil {
 		if !mayBuild {
 			return nil, nil
 		}
-		if h.cache.isFull() {
+		if cache.isFull() {
 			return nil, errOverloaded
 		}
 		data, err := target.build()
 		if err != nil {
 			return nil, err
 		}
-		body = h.cache.insert(target.key, data)
+		body = cache.insert(target.key, data)
 	}
 	h.budget.charge(time.Now(), time.Duration(len(body.data))*byteCost)
 	return body, nil

@@ -10,18 +10,22 @@ import (
 
 const (
 	historyPath = "/statistic.csv"
-	// A history ends with the round that exceeds one of these limits, which bound the work and the memory of a request.
+	// A history has at least one round, and no more than fit these limits, which bound the work and the memory of a request.
 	maxHistoryRoundCount, maxHistorySize = 3660, 4 << 20
 )
 
 func (h *handler) resolveHistory(request *http.Request) (resource, error) {
 	target, err := h.resolveWithRounds(request, (*pageRequest).encodeHistory)
-	target.contentType, target.fileName = typeCSV, request.URL.Query().Get("name")+".csv"
+	target.contentType, target.fileName, target.isDownload = typeCSV, request.URL.Query().Get("name")+".csv", true
 	return target, err
 }
 
 // encodeHistory returns the latest rounds of a statistic or bin as CSV, oldest first.
 func (p *pageRequest) encodeHistory() ([]byte, error) {
+	// A CSV has no notice that could mark it as incomplete.
+	if p.catchUpError != nil {
+		return nil, p.catchUpError
+	}
 	w, err := p.selectWindow(maxHistoryRoundCount, false)
 	if err != nil {
 		return nil, err
@@ -31,16 +35,17 @@ func (p *pageRequest) encodeHistory() ([]byte, error) {
 		return nil, err
 	}
 	var chunks [][]byte
-	size := 0
+	size := len(results.CSVHeader)
 	for _, entry := range slices.Backward(w.Entries) {
 		view, err := p.loadSummaryIfPublished(entry)
 		if err != nil {
 			return nil, err
 		}
 		chunk := results.EncodeCSVRows(entry, view, name, bin)
-		if chunks, size = append(chunks, chunk), size+len(chunk); size > maxHistorySize {
+		if size += len(chunk); size > maxHistorySize && len(chunks) > 0 {
 			break
 		}
+		chunks = append(chunks, chunk)
 	}
 	chunks = append(chunks, []byte(results.CSVHeader))
 	slices.Reverse(chunks)

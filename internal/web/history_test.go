@@ -80,7 +80,7 @@ func TestHistoryOfARelay(t *testing.T) {
 	publish(5, map[int]protocol.Inclusion{1: protocol.Conflicted})
 	publish(4, map[int]protocol.Inclusion{1: protocol.InvalidReport})
 	collector.SetRound(today-3*webtest.Day, ledger.Aborted, "relays: 8 reported, 12 needed")
-	participation := new(protocol.Participation)
+	participation := &protocol.Participation{ReportedCount: 1}
 	participation.AddMissing(key)
 	collector.SetParticipation(today-3*webtest.Day, participation)
 	publish(2, map[int]protocol.Inclusion{1: protocol.NotEnrolled})
@@ -91,7 +91,7 @@ func TestHistoryOfARelay(t *testing.T) {
 		history, _, _ := strings.Cut(getBody(t, handler, "/relays?search="+url.QueryEscape(search)), "All matches")
 		requireText(t, history, "<h1>Relay relay-1</h1>", "included in 2 of the 5 published", "had a conflict", "Two runs with its key", "sent an invalid report", "did not enroll", "8 reported, 12 needed", "This relay was missing")
 	}
-	requireText(t, getBody(t, handler, "/relays?search=relay-19"), "<h1>Relay relay-19</h1>", "not in this round's roster", "not among the missing")
+	requireText(t, getBody(t, handler, "/relays?search=relay-19"), "<h1>Relay relay-19</h1>", "not in this round's roster", "had reported, or the round's roster did not list it")
 	forbidText(t, getBody(t, handler, "/relays?search=relay-"), "<h1>Relay relay")
 	links := regexp.MustCompile(`search=(relay-\d+)`).FindAllStringSubmatch(getBody(t, handler, fmt.Sprint("/rounds/", today-webtest.Day, "/relays?search=relay-1")), 2)
 	if links[0][1] != "relay-1" || links[1][1] != "relay-12" {

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -111,4 +112,19 @@ func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
 	if cache.acquire("b") != nil || cache.acquire("a") == nil || cache.acquire("c") == nil {
 		t.Errorf("cache holds %v, expected a and c", cache.bodies)
 	}
+}
+
+func TestStalledDownloadsLockOutNoPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler, resume := NewHandler(Source{Ledger: &uniformLedger{resultSize: 1 << 20}, GetChain: func() network.Chain { return network.Chain{{}} }}), make(chan struct{})
+		defer close(resume)
+		for index := range 20 {
+			go requestResult(handler, index, resume)
+		}
+		synctest.Wait()
+		response := httptest.NewRecorder()
+		if handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/style.css", nil)); response.Code != http.StatusOK {
+			t.Errorf("status is %d, expected 200", response.Code)
+		}
+	})
 }

@@ -19,7 +19,7 @@ type notice struct{ Text, Link, LinkText string }
 
 func (p *pageRequest) listNotices() (notices []notice) {
 	if p.catchUpError != nil {
-		notices = append(notices, notice{Text: fmt.Sprintf("This %v. Its published rounds are final, but later ones may be missing.", p.catchUpError)})
+		notices = append(notices, notice{Text: fmt.Sprintf("This %v. Its published rounds are final, but others may be missing.", p.catchUpError)})
 	}
 	var downNames, degradedNames []string
 	for _, nodes := range p.health.Nodes {
@@ -33,7 +33,11 @@ func (p *pageRequest) listNotices() (notices []notice) {
 		notices = append(notices, notice{"No answer from " + strings.Join(downNames, ", ") + ". A round needs every collector.", "/about#collectors", "Collectors"})
 	}
 	if len(degradedNames) > 0 {
-		notices = append(notices, notice{"Redundancy lost at " + strings.Join(degradedNames, ", ") + ": a node does not answer. Rounds go on.", "/about#collectors", "Collectors"})
+		text := "Redundancy lost at " + strings.Join(degradedNames, ", ") + ": a node does not answer."
+		if len(downNames) == 0 {
+			text += " Rounds go on."
+		}
+		notices = append(notices, notice{text, "/about#collectors", "Collectors"})
 	}
 	if latest, isOld := p.findOldResult(); isOld {
 		text := fmt.Sprintf("The latest figures are old: their round ended %s ago, and this collector has no later result.", formatAge(p.now.Sub(latest.End)))

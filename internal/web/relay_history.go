@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -25,16 +26,22 @@ type relayRound struct {
 	Outcome    relayOutcome
 	IsIncluded bool
 	// IsParticipationKnown is set for a round without a result whose missing relays the tally has recorded.
-	IsParticipationKnown, IsMissing bool
+	// HasNoReport is set if the tally had confirmed no report at all.
+	IsParticipationKnown, IsMissing, HasNoReport bool
 }
 
-// loadRelayHistory returns the history of the relay whose name or key is search, or nil if the window has none.
-func (p *pageRequest) loadRelayHistory(search string, relayCount int) (*relayHistory, error) {
+// loadRelayHistory returns the history of the relay whose name or key is search in the latest round that has one. If the
+// window has none, it returns that of fallback, which may be nil, or else nil.
+func (p *pageRequest) loadRelayHistory(search string, fallback *roster.Relay, relayCount int) (*relayHistory, error) {
 	w, err := p.selectWindow(min(max(maxHistoryRowCount/relayCount, minRelayRoundCount), maxRelayRoundCount), false)
 	if err != nil {
 		return nil, err
 	}
-	history := &relayHistory{Window: w}
+	relay, err := p.findExactMatch(w, search)
+	if relay = cmp.Or(relay, fallback); err != nil || relay == nil {
+		return nil, err
+	}
+	history := &relayHistory{Relay: *relay, Window: w}
 	for _, entry := range slices.Backward(w.Entries) {
 		round := relayRound{RoundEntry: entry}
 		if isPublished(entry) {
@@ -42,7 +49,7 @@ func (p *pageRequest) loadRelayHistory(search string, relayCount int) (*relayHis
 			if err != nil {
 				return nil, err
 			}
-			if row, isListed := history.findRelay(view.Result, search); isListed {
+			if row, isListed := history.findRelay(view.Result); isListed {
 				round.Outcome, round.IsIncluded = row.GetOutcome(), row.IsIncluded()
 				history.PublishedCount++
 			}
@@ -65,22 +72,32 @@ func (p *pageRequest) addParticipation(history *relayHistory) error {
 			continue
 		}
 		if index := slices.IndexFunc(history.Rounds, func(round relayRound) bool { return round.RoundID() == info.Times.ID }); index >= 0 {
-			history.Rounds[index].IsParticipationKnown, history.Rounds[index].IsMissing = true, info.Participation.IsMissing(history.Relay.PublicKey)
+			round := &history.Rounds[index]
+			round.IsParticipationKnown, round.IsMissing = true, info.Participation.IsMissing(history.Relay.PublicKey)
+			round.HasNoReport = info.Participation.Role == 0 && info.Participation.ReportedCount == 0
 		}
 	}
 	return err
 }
 
-// findRelay returns the history's relay in result. The first match of search fixes that relay, and earlier rounds then
-// match its key, or else its name.
-func (h *relayHistory) findRelay(result *protocol.Result, search string) (relayRow, bool) {
-	if h.PublishedCount == 0 {
-		rows, _ := listRelays(result, search)
-		if len(rows) == 0 || rows[0].rank > rankName {
-			return relayRow{}, false
+func (p *pageRequest) findExactMatch(w *window, search string) (*roster.Relay, error) {
+	for _, entry := range slices.Backward(w.Entries) {
+		if !isPublished(entry) {
+			continue
 		}
-		h.Relay = *rows[0].Relay
+		view, err := p.loadResult(entry.RoundID())
+		if err != nil {
+			return nil, err
+		}
+		if rows, _ := listRelays(view.Result, search); len(rows) > 0 && rows[0].rank <= rankName {
+			return rows[0].Relay, nil
+		}
 	}
+	return nil, nil
+}
+
+// findRelay returns the relay of result that has the key of the history's relay, or else its name.
+func (h *relayHistory) findRelay(result *protocol.Result) (relayRow, bool) {
 	index := slices.IndexFunc(result.Roster.Relays, func(relay roster.Relay) bool { return relay.PublicKey == h.Relay.PublicKey })
 	if index < 0 {
 		index = slices.IndexFunc(result.Roster.Relays, func(relay roster.Relay) bool { return relay.Name == h.Relay.Name })

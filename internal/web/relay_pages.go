@@ -140,11 +140,11 @@ func (p *pageRequest) buildRelaySearch() (any, error) {
 	if err := p.addRelayRows(data, latest.Round.ID); err != nil || data.Form.Search == "" {
 		return data, err
 	}
-	search := data.Form.Search
+	var onlyMatch *roster.Relay
 	if data.IncludedCount+data.ExcludedCount == 1 {
-		search = data.Rows[0].Name
+		onlyMatch = data.Rows[0].Relay
 	}
-	data.History, err = p.loadRelayHistory(search, latest.Totals.RelayCount)
+	data.History, err = p.loadRelayHistory(data.Form.Search, onlyMatch, latest.Totals.RelayCount)
 	if data.History != nil {
 		data.Title = "Relay " + data.History.Relay.Name
 	}

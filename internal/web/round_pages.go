@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/results"
 )
 
@@ -96,6 +97,7 @@ type roundPage struct {
 
 	// The other fields are set if the round is published.
 	Published          *published
+	Thresholds         []privacy.Threshold
 	Table              statisticTable
 	Included, Excluded []relayRow
 	ExcludedCount      int
@@ -113,6 +115,9 @@ func (p *pageRequest) buildRoundPage() (any, error) {
 	}
 	view, err := p.loadResult(status.Entry.RoundID())
 	if err != nil {
+		return nil, err
+	}
+	if data.Thresholds, err = view.Round.GetThresholds(view.Result.Roster); err != nil {
 		return nil, err
 	}
 	relays, includedCount := listRelays(view.Result, "")

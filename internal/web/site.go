@@ -50,7 +50,7 @@ type pageRequest struct {
 	query   url.Values
 	roundID string
 	entries []results.RoundEntry
-	// catchUpError is set if entries may lack the latest rounds. It names the collectors that have not answered.
+	// catchUpError is set if entries may lack rounds or outcomes. It names the collectors that have not answered.
 	catchUpError error
 	health       node.Health
 	now          time.Time

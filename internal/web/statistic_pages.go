@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"math"
 	"net/url"
 	"slices"
@@ -204,7 +205,7 @@ func (p *pageRequest) findLatestWithBin(w *window, name, bin string) (*results.V
 		}
 		end = view.Round.ID.Time()
 	}
-	return nil, nil, notFoundError("no published round in this period has such a statistic or bin")
+	return nil, nil, cmp.Or[error](p.catchUpError, notFoundError("no published round in this period has such a statistic or bin"))
 }
 
 func (p *pageRequest) buildStatisticPage() (any, error) {

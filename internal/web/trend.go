@@ -11,10 +11,10 @@ import (
 	"github.com/kalvane/kalcount/internal/results"
 )
 
-// stateUnknown replaces results.StateNotRun while the collector is catching up.
+// stateUnknown replaces the states that only say that evidence is absent, while the collector is catching up.
 const stateUnknown = "unknown"
 
-// windowLengths lists the numbers of rounds that a chart can show. The last bounds the work of one page.
+// windowLengths lists the numbers of rounds that a chart links to. The last bounds the work of one page.
 var windowLengths = []int{30, 90, 365}
 
 // window is the period of a page's charts, which the query parameters "rounds" and "until" select.
@@ -52,7 +52,7 @@ func (p *pageRequest) listTimeline(end time.Time, maxCount int) []results.RoundE
 	from := time.Unix(max(entries[0].Start.Unix(), lastStart-int64(maxCount)*longestSeconds), 0)
 	var timeline []results.RoundEntry
 	for entry := range results.FillTimeline(p.entries, from, end, p.now) {
-		if entry.State == results.StateNotRun && p.catchUpError != nil {
+		if (entry.State == results.StateNotRun || entry.State == string(ledger.Unconfirmed)) && p.catchUpError != nil {
 			entry.State, entry.Reason = stateUnknown, "this collector has not yet fetched the round from the others"
 		}
 		timeline = append(timeline[max(len(timeline)-maxCount+1, 0):], entry)
@@ -89,7 +89,7 @@ func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, e
 	if p.entries[0].Start.Before(first.Start) {
 		w.Earlier = p.buildLink("until", (first.RoundID() - 1).String())
 	}
-	if later := last.Start.Add(last.End.Sub(first.Start)); p.query.Has("until") && later.Before(p.now) {
+	if later := time.Unix(last.Start.Unix()+int64(length)*(last.End.Unix()-last.Start.Unix()), 0); p.query.Has("until") && later.Before(p.now) {
 		w.Later = p.buildLink("until", results.RoundEntry{Start: later}.RoundID().String())
 	} else if p.query.Has("until") {
 		w.Later = p.buildLink("until", "")
@@ -99,9 +99,10 @@ func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, e
 
 func (p *pageRequest) selectChartWindow() (*window, error) {
 	length, _ := strconv.Atoi(p.query.Get("rounds"))
-	if !slices.Contains(windowLengths, length) {
+	if length < 1 {
 		length = windowLengths[0]
 	}
+	length = min(length, slices.Max(windowLengths))
 	w, err := p.selectWindow(length, false)
 	if err != nil {
 		return nil, err

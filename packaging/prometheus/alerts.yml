@@ -84,11 +84,13 @@ groups:
         expr: >-
           kalcount_open_round_relays{set="enrolled",state="counting"}
           / ignoring (set) kalcount_open_round_relays{set="required",state="counting"} < 1.06
+          or kalcount_open_round_role_relays{set="enrolled",state="counting"}
+          / ignoring (set) kalcount_open_round_role_relays{set="required",state="counting"} < 1.06
         for: 30m
         labels:
           severity: warning
         annotations:
-          summary: "Round {{ $labels.round }} has less than 6% more enrolled relays than it requires."
+          summary: "Round {{ $labels.round }} has less than 6% more enrolled {{ with $labels.relay_role }}{{ . }} {{ end }}relays than it requires."
           description: Remove absent relays with kalcount roster prune, and have every collector approve the roster.
 
       - alert: KalcountRoundNotPublished

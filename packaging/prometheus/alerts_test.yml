@@ -46,6 +46,18 @@ tests:
           - {labels: '{alertname="KalcountEnrollmentMarginLow",instance="b",severity="warning"}', value: 1}
           - {labels: '{alertname="KalcountRoundNotPublished",instance="b",severity="warning"}', value: 1}
 
+  - name: one role has no margin while all relays together have one
+    interval: 1m
+    input_series:
+      - {series: 'kalcount_open_round_relays{instance="t",round="r1",set="enrolled",state="counting"}', values: 36x60}
+      - {series: 'kalcount_open_round_relays{instance="t",round="r1",set="required",state="counting"}', values: 24x60}
+      - {series: 'kalcount_open_round_role_relays{instance="t",relay_role="exit",round="r1",set="enrolled",state="counting"}', values: 6x60}
+      - {series: 'kalcount_open_round_role_relays{instance="t",relay_role="exit",round="r1",set="required",state="counting"}', values: 6x60}
+    promql_expr_test:
+      - expr: count by (alertname, relay_role) (ALERTS{alertstate="firing"})
+        eval_time: 31m
+        exp_samples: [{labels: '{alertname="KalcountEnrollmentMarginLow",relay_role="exit"}', value: 1}]
+
   - name: a replicated collector warns of one lost node, and is critical from the second on
     interval: 1m
     input_series:
