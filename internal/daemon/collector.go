@@ -17,7 +17,6 @@ import (
 	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/transport/peerserver"
 	"github.com/kalvane/kalcount/internal/web"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // collector is a keeper or the tally.
@@ -28,7 +27,7 @@ type collector interface {
 	GetLedger() *ledger.Ledger
 }
 
-// startCollector creates the state machine before it listens, because that is when a keeper erases expired keys.
+// startCollector creates the state machine before it listens, because that is when a keeper erases used keys.
 func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	var machine collector
 	var server *peerserver.Server
@@ -37,12 +36,8 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		d.environment.AnnounceAdmission = func(relayCount int) *protocol.Admission { return server.AnnounceAdmission(relayCount) }
 		machine = tally.New(d.environment)
 	} else {
-		keys, err := worker.OpenRoundKeys(d.config.RoundKeyDirectory)
-		if err != nil {
-			return nil, err
-		}
-		d.addCloser(keys.Close)
-		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, keys))
+		d.services.Go(func() { d.watchRoundKeys(ctx, d.roundKeys) })
+		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
 	}
 	d.addCloser(d.runtime.tasks.stop)
 	d.settings.getChain = machine.GetLedger().GetChain

@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 const drainTimeout = time.Second
@@ -51,6 +52,8 @@ type daemon struct {
 	runtime     *systemRuntime
 	environment *node.Environment
 	descriptors descriptorBudget
+	// roundKeys is nil unless the node is a keeper.
+	roundKeys *worker.RoundKeys
 
 	corruptLogCount atomic.Int64
 
@@ -73,10 +76,24 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	// Start-up is not interrupted: a relay that has consumed its checkpoint must get to write the next one.
 	nodeContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	d.cancel = cancel
-	defer func() { err = errors.Join(err, d.stop()) }()
+	hasStarted := false
+	defer func() {
+		hasFailedToStart := err != nil && !hasStarted
+		// A keeper whose start keeps failing never confirms its clock, which its own erasure waits for.
+		if err = errors.Join(err, d.stop()); hasFailedToStart && cfg.Role == config.Keeper {
+			err = errors.Join(err, worker.EraseExpiredKeys(cfg.RoundKeyDirectory, time.Now()))
+		}
+	}()
 
 	if err := d.openEnvironment(); err != nil {
 		return err
+	}
+	if cfg.Role == config.Keeper {
+		if d.roundKeys, err = d.openRoundKeys(ctx); d.roundKeys == nil {
+			return err
+		}
+		d.addCloser(d.roundKeys.Close)
+		d.roundKeys.SetDamageHandler(d.reportDamage)
 	}
 	start := d.startCollector
 	if cfg.Role == config.Relay {
@@ -86,6 +103,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	hasStarted = true
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 
 	defer context.AfterFunc(ctx, func() { cancel(nil) })()

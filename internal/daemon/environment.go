@@ -36,10 +36,7 @@ func (d *daemon) openEnvironment() error {
 		return err
 	}
 	d.addCloser(store.Close)
-	store.OnDamage = func(err error) {
-		d.logger.Error("a log is corrupt, and the node continues from its intact part: check the disk", "error", err)
-		d.corruptLogCount.Add(1)
-	}
+	store.OnDamage = d.reportDamage
 	if err := claimStore(store, key.Public()); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
 	}
@@ -59,6 +56,11 @@ func (d *daemon) openEnvironment() error {
 		d.environment.DrawNoiseSeed = func(protocol.RoundID) [32]byte { return worker.DrawNoiseSeed(nil) }
 	}
 	return nil
+}
+
+func (d *daemon) reportDamage(err error) {
+	d.logger.Error("a log is corrupt, and the node continues from its intact part: check the disk", "error", err)
+	d.corruptLogCount.Add(1)
 }
 
 // claimStore refuses the state of another node, whose votes or checkpoint this node would take for its own.

@@ -66,7 +66,7 @@ func (k *Keeper) acceptAbort(r *replica, proposal *protocol.AbortProposal) *prot
 	if _, isDue := k.findAbortCause(r, k.refreshReplica(r), proposal); !isDue {
 		return protocol.Refuse(protocol.Unavailable, "node %d finds no cause to abort round %s", k.env.NodeIndex, r.times.ID)
 	}
-	if !r.isAborting() {
+	if !k.isAborting(r) {
 		k.updateRecord(r, func(updated *record) {
 			updated.IsAborting = true
 			updated.discardUnchosenBallot()

@@ -27,7 +27,15 @@ func (r *replica) hasBallot() bool { return r.record != nil && r.record.Proposal
 
 func (r *replica) hasChosenBallot() bool { return r.hasBallot() && r.record.IsChosen() }
 
-func (r *replica) isAborting() bool { return r.record != nil && r.record.IsAborting }
+// isAborting reports whether the node has consented to its keeper's abort vote, or has signed or learned of that vote.
+func (k *Keeper) isAborting(r *replica) bool {
+	if entry := k.ledger.Get(r.times.ID); entry != nil {
+		if keeperIndex := k.findOwnIndex(entry); keeperIndex >= 0 && entry.Inventory.Aborts.Has(keeperIndex) {
+			return true
+		}
+	}
+	return r.record != nil && r.record.IsAborting
+}
 
 // updateRecord saves the record after change, and then erases the round's keys. No message shows the record before both
 // are done. After a crash in between, restoreRecord erases them.
@@ -147,14 +155,14 @@ func (k *Keeper) signIfMajority(r *replica, sibling *protocol.ReplicaState) {
 	if !r.record.IsChosen() {
 		k.updateRecord(r, func(updated *record) { updated.SumKey = updated.SumKey.Merge(sibling.SumKey) })
 	}
-	if sibling.SumKey.IsComplete() && !r.isAborting() && !sibling.IsAborting {
+	if sibling.SumKey.IsComplete() && !k.isAborting(r) && !sibling.IsAborting {
 		k.signVote(r)
 	}
 }
 
 // signVote requires that a majority of the round's nodes have stored the ballot of r, and can decrypt its sum.
 func (k *Keeper) signVote(r *replica) {
-	if r.hasSigned {
+	if r.hasSigned || k.isAborting(r) {
 		return
 	}
 	r.hasSigned = true

@@ -51,10 +51,12 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 }
 
 func (k *Keeper) createKey(r *replica, id node.KeyID, placement *protocol.Placement) (heldKey, *protocol.Refusal) {
+	k.beginDraftRecords(id.Times.ID)
 	info, err := k.keys.Create(id, placement)
 	if err != nil {
 		// The key may be on disk all the same.
 		k.eraseKey(id)
+		k.recordKeyError(id, err)
 		return heldKey{}, protocol.Refuse(protocol.Unavailable, "create the key for round %s: %v", id.Times.ID, err)
 	}
 	k.adoptKey(r, info)

@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -123,8 +124,8 @@ func (a *advance) decide() {
 	})
 }
 
-// castBallot stores a ballot for the proposal in entry, which has the vote of keeper 0. Keeper 0 itself may vote for the
-// offered one. It lists in the response the enrollments whose parts it needs first, if any.
+// castBallot stores a ballot for the proposal in entry, which has the vote of keeper 0. Keeper 0 itself may vote for one
+// that it has stored before a restart, or else for the offered one. It lists in the response the enrollments whose parts it needs first, if any.
 func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	r, round, proposal, digest := a.replica, entry.Round, entry.Proposal, entry.Inventory.Proposal
 	key := a.findRoundKey(round, a.keeperIndex)
@@ -133,7 +134,7 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	} else if !key.isStored() {
 		return protocol.Refuse(protocol.Unavailable, "node %d cannot cast a ballot in round %s", a.env.NodeIndex, round.ID)
 	}
-	if offered := a.request.Evidence.Proposal; proposal == nil && a.keeperIndex == 0 && offered != nil {
+	if offered := a.request.Evidence.Proposal; (proposal == nil || r.isBoundToOtherProposal && entry.Inventory.Votes == 0) && a.keeperIndex == 0 && offered != nil {
 		var err error
 		if digest, err = round.VerifyProposal(offered); err != nil {
 			return protocol.Refuse(protocol.Rejected, "%v", err)
@@ -165,7 +166,10 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 		ballot.SumKey, err = a.keys.DeriveSumKey(key.KeyID, a.env.NodeIndex, digest)
 	}
 	if err == nil {
+		// Keeper 0 stores the proposal before it binds its key to it, since the tally may lose the only other copy.
+		a.ledger.Propose(round.ID, proposal)
 		err = a.storeBallotWithKey(r, key.KeyID, ballot)
+		r.isBoundToOtherProposal = r.isBoundToOtherProposal || errors.Is(err, node.ErrRoundKeyBound)
 	}
 	if err != nil {
 		return a.refuseAfterKeyError(key.KeyID, err)
@@ -213,7 +217,7 @@ func (k *Keeper) checkReady(r *replica) *protocol.Refusal {
 
 // checkRelease refuses unless this node consents to the release. entry may be nil.
 func (k *Keeper) checkRelease(r *replica, entry *ledger.Entry) *protocol.Refusal {
-	if entry == nil || !k.isUndecided(entry) || !entry.IsCertified() || r.isAborting() {
+	if entry == nil || !k.isUndecided(entry) || !entry.IsCertified() || k.isAborting(r) {
 		return protocol.Refuse(protocol.Unavailable, "node %d lacks the certificate of round %s, or has consented to its abort", k.env.NodeIndex, r.times.ID)
 	}
 	return k.checkReady(r)
@@ -221,7 +225,7 @@ func (k *Keeper) checkRelease(r *replica, entry *ledger.Entry) *protocol.Refusal
 
 func (k *Keeper) acceptBallot(r *replica, request *protocol.ReplicaRequest) *protocol.Refusal {
 	k.copyBallot(r, *request.Ballot)
-	if !r.hasBallot() || r.record.Proposal != request.Ballot.Proposal || r.isAborting() {
+	if !r.hasBallot() || r.record.Proposal != request.Ballot.Proposal || k.isAborting(r) {
 		return protocol.Refuse(protocol.Unavailable, "node %d has no share of round %s to give up for this ballot", k.env.NodeIndex, r.times.ID)
 	}
 	k.signIfMajority(r, &request.Sender)

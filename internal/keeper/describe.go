@@ -39,7 +39,7 @@ func (k *Keeper) checkRoundTimes(times protocol.Times) *protocol.Refusal {
 	}
 	// A tally can withhold a descriptor that this keeper has signed, but the key for it is here.
 	for _, key := range k.listKeys() {
-		if key.isStored() && key.Times.Overlaps(times) {
+		if key.isStored() && key.Times.Overlaps(times) && k.getDraftEnd(key.Times.ID) >= key.Times.End {
 			return protocol.Refuse(protocol.Rejected, "round %s overlaps round %s", times.ID, key.Times.ID)
 		}
 	}
@@ -119,6 +119,7 @@ func (k *Keeper) checkDraftKey(round *protocol.Round) *protocol.Refusal {
 	keeperIndex := round.Network.FindKeeper(k.env.Key.Public())
 	if keeperIndex >= 0 && k.hasKey(round, keeperIndex) {
 		k.getReplica(round.Times).draftKey = round.RoundKeyDigests[keeperIndex]
+		k.openPartLog(round.ID).recordDraft(round.Times.End)
 		return nil
 	}
 	code := protocol.Rejected

@@ -87,7 +87,7 @@ func TestKeeperRefusesRetiredFiles(t *testing.T) {
 
 func TestKeeperRefusesOverlappingRound(t *testing.T) {
 	for name, describe := range map[string]func(*fixture){
-		"withheld descriptor": func(f *fixture) { f.requestRoundKey(roundID) },
+		"withheld descriptor": func(f *fixture) { f.signWithheldDraft(roundID) },
 		"aborted round": func(f *fixture) {
 			f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: f.SignAborts(f.describeRound(roundID).Scope, 0b001)})
 		},

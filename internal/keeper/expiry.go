@@ -12,13 +12,27 @@ import (
 func (k *Keeper) getClockTimeout() time.Duration { return 2 * k.ledger.GetTiming().SyncTimeout }
 
 // readTrustedClock returns the agreed time. That starts as this node's wall clock, which may be wrong at boot, so no
-// key is erased and no round aborted by it before isTrusted is set.
+// key is erased and no round aborted by it before isTrusted is set. Until its first confirmation, the result is the
+// earliest of that time and those of the nodes that answer. applyKeyDeadline bounds the delay that they can cause.
 func (k *Keeper) readTrustedClock() (now time.Time, isTrusted bool) {
 	now, _, isConfirmed := k.ledger.ReadClock()
 	if isConfirmed {
 		k.wasClockConfirmed.Store(true)
 	}
-	return now, k.wasClockConfirmed.Load() || k.env.GetUptime() >= k.getClockTimeout()
+	if k.wasClockConfirmed.Load() {
+		return now, true
+	}
+	wallTime := k.ledger.ConvertToWallClock(now)
+	for _, generation := range k.ledger.GetChain() {
+		for _, collector := range generation.ListCollectors() {
+			for _, status := range k.ledger.ListNodes(collector.PublicKey) {
+				if peerTime := wallTime.Add(status.ClockOffset); status.IsReachable && peerTime.Before(now) {
+					now = peerTime
+				}
+			}
+		}
+	}
+	return now, k.env.GetUptime() >= k.getClockTimeout()
 }
 
 func (k *Keeper) hasPassed(instant time.Time) bool {

@@ -34,8 +34,21 @@ func (k *Keeper) GetHealth() node.Health {
 			problems[index].Action = approvalProblems[0].Action
 		}
 	}
-	health.Problems = slices.Concat(approvalProblems, health.Problems, problems)
+	health.Problems = slices.Concat(approvalProblems, health.Problems, k.listKeyProblems(), problems)
 	return health
+}
+
+// listKeyProblems reports a keyFailure for as long as the tally's retries repeat it.
+func (k *Keeper) listKeyProblems() []node.Problem {
+	failure := k.lastKeyFailure.Load()
+	if failure == nil || k.env.GetUptime() > failure.uptime+2*k.ledger.GetTiming().SyncTimeout {
+		return nil
+	}
+	return []node.Problem{{
+		Kind:        node.StorageFailing,
+		Description: fmt.Sprintf("This node cannot create or use a round key: %s.", failure.text),
+		Action:      "Check round_key_directory, and the limits on this node's processes and open files.",
+	}}
 }
 
 // describeRound sets the detail of progress, and returns the round's problems.
@@ -62,6 +75,8 @@ func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress
 			Description: fmt.Sprintf("This keeper does not hold its key for round %s.", entry.ID),
 			Action:      "Keep the keeper running: a round that has not started gets a new key, and one that has is aborted. Find out what removed the key.",
 		}}
+	case k.hasKey(entry.Round, keeperIndex) && entry.Proposal != nil:
+		progress.Detail = "holding the round key and the proposal; has not voted yet"
 	case k.hasKey(entry.Round, keeperIndex):
 		progress.Detail = "holding the round key; waiting for the tally's proposal"
 	default:

@@ -35,8 +35,9 @@ type Keeper struct {
 	summaries atomic.Pointer[map[protocol.RoundID]summary]
 
 	// keyMutex guards the replacement of heldKeys, which points to an immutable slice.
-	keyMutex sync.Mutex
-	heldKeys atomic.Pointer[[]heldKey]
+	keyMutex       sync.Mutex
+	heldKeys       atomic.Pointer[[]heldKey]
+	lastKeyFailure atomic.Pointer[keyFailure]
 
 	partLogMutex sync.Mutex
 	partLogs     []*partLog
@@ -58,7 +59,7 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k.restoreFirstSplitRound()
 	k.restoreReplicas()
 	k.eraseKeys(k.isKeyUsed)
-	k.deleteOrphanedPartLogs()
+	k.restorePartLogs()
 	k.summarizeReplicas()
 	return k
 }
@@ -97,7 +98,9 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 		if r.probe != nil && k.pollUptimeDeadline(alarm, r.probe.deadline) {
 			k.advanceProbe(r)
 		}
-		if entry != nil && !k.isUndecided(entry) {
+		if entry == nil {
+			k.eraseUnusedKeys(r, alarm)
+		} else if !k.isUndecided(entry) || entry.IsAbandoned(alarm.Now) {
 			continue
 		}
 		if !k.isSingle(r) {
@@ -135,6 +138,9 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 	switch request := request.(type) {
 	case *protocol.SyncRequest:
 		k.pollCount.Add(1)
+		if peer != k.env.Key.Public() {
+			request.Sibling = nil
+		}
 		response := k.ledger.HandleSync(request)
 		response.Keeper = k.getStatus()
 		respond(response)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"unique"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -15,11 +16,18 @@ import (
 // completeMarker is the record that shows that a log has every chain that its slot had held when it was written.
 var completeMarker = codec.Encode(true)
 
+// maxDraftRecordSize is that of an integer. Such a record holds the round's end in a draft to which the node has
+// consented, or noDraftEnd.
+const maxDraftRecordSize = 9
+
 // partLog stores and indexes a node's parts for all descriptors of one round. It holds encapsulations, never seeds, and
 // is of no use once the round key is erased.
 type partLog struct {
 	env *node.Environment
-	id  protocol.RoundID
+	// times names the file. Only its ID is the same for all keys and descriptors of the round.
+	times protocol.Times
+	// draftEnd is the latest end in a draft record, or 0 without any. It is read without waiting for an append.
+	draftEnd atomic.Int64
 	// incarnation identifies order, which may differ after a restart.
 	incarnation uint64
 	// offers is not part of the log, but is of use for the same time.
@@ -60,21 +68,32 @@ type checkedPart struct {
 	err    error
 }
 
-func newPartLog(env *node.Environment, id protocol.RoundID) *partLog {
-	p := &partLog{env: env, id: id, incarnation: env.Random() | 1, parts: map[codec.Digest]storedPart{}, relays: map[identity.PublicKey]*relayChain{}}
+func newPartLog(env *node.Environment, keys node.RoundKeys, times protocol.Times) *partLog {
+	p := &partLog{env: env, times: times, incarnation: env.Random() | 1, parts: map[codec.Digest]storedPart{}, relays: map[identity.PublicKey]*relayChain{}}
 	var err error
-	p.log, err = env.Store.OpenLog(formatPartLogName(id), func(position int64, record []byte) {
-		if bytes.Equal(record, completeMarker) {
-			p.isComplete = true
-			return
-		}
-		var part protocol.Enrollment
-		env.ExitOnError(codec.Decode(record, &part))
-		p.indexPart(&part.Header, part.Header.ComputeDigest(), position)
-	})
+	p.log, err = keys.OpenPartLog(times, p.replayRecord)
 	env.ExitOnError(err)
 	p.requeueParts()
 	return p
+}
+
+func (p *partLog) replayRecord(position int64, record []byte) {
+	switch {
+	case bytes.Equal(record, completeMarker):
+		p.isComplete = true
+	case len(record) <= maxDraftRecordSize:
+		var end int64
+		p.env.ExitOnError(codec.Decode(record, &end))
+		p.draftEnd.Store(max(p.draftEnd.Load(), end))
+	default:
+		var part protocol.Enrollment
+		p.env.ExitOnError(codec.Decode(record, &part))
+		// An interrupted import leaves duplicates.
+		digest := part.Header.ComputeDigest()
+		if _, isStored := p.parts[digest]; !isStored {
+			p.indexPart(&part.Header, digest, position)
+		}
+	}
 }
 
 func (p *partLog) indexPart(header *protocol.EnrollmentHeader, digest codec.Digest, position int64) {

@@ -1,24 +1,36 @@
 package keeper
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-const partDirectory = "parts"
+// releasedPartDirectory is the directory of the store in which v0.1.0 and v0.2.0 have the part logs.
+const releasedPartDirectory = "parts"
 
-func formatPartLogName(id protocol.RoundID) string { return partDirectory + "/" + id.String() }
-
-// needsPartLog reports whether a round has a key here or may get one: its chains span the revisions. A log is kept
+// findPartLogTimes reports whether a round has a key here or may get one: its chains span the revisions. A log is kept
 // until the round is closed, which keeps the deletion of a large file out of the time between vote and result.
+func (k *Keeper) findPartLogTimes(id protocol.RoundID) (_ protocol.Times, needsLog bool) {
+	keys := k.listKeys()
+	if index := slices.IndexFunc(keys, func(key heldKey) bool { return key.Times.ID == id }); index >= 0 {
+		return keys[index].Times, true
+	}
+	if entry := k.ledger.Get(id); entry != nil && !entry.IsClosed() && !k.hasPassed(entry.Times.GetExpiryTime()) {
+		return entry.Times, true
+	}
+	return protocol.Times{}, false
+}
+
 func (k *Keeper) needsPartLog(id protocol.RoundID) bool {
-	entry := k.ledger.Get(id)
-	return k.hasKeyForRound(id) || entry != nil && !entry.IsClosed() && !k.hasPassed(entry.Times.GetExpiryTime())
+	_, needsLog := k.findPartLogTimes(id)
+	return needsLog
 }
 
 func (k *Keeper) searchPartLogs(id protocol.RoundID) *partLog {
-	if index := slices.IndexFunc(k.partLogs, func(log *partLog) bool { return log.id == id }); index >= 0 {
+	if index := slices.IndexFunc(k.partLogs, func(log *partLog) bool { return log.times.ID == id }); index >= 0 {
 		return k.partLogs[index]
 	}
 	return nil
@@ -36,11 +48,33 @@ func (k *Keeper) openPartLog(id protocol.RoundID) *partLog {
 	k.partLogMutex.Lock()
 	defer k.partLogMutex.Unlock()
 	log := k.searchPartLogs(id)
-	if log == nil && k.needsPartLog(id) {
-		log = newPartLog(k.env, id)
+	if log != nil {
+		return log
+	}
+	if times, needsLog := k.choosePartLogFile(id); needsLog {
+		log = newPartLog(k.env, k.keys, times)
 		k.partLogs = append(k.partLogs, log)
 	}
 	return log
+}
+
+// choosePartLogFile is findPartLogTimes, but prefers the times of the round's first existing file.
+func (k *Keeper) choosePartLogFile(id protocol.RoundID) (_ protocol.Times, needsLog bool) {
+	times, needsLog := k.findPartLogTimes(id)
+	if needsLog {
+		for _, stored := range k.listPartLogFiles() {
+			if stored.ID == id {
+				return stored, true
+			}
+		}
+	}
+	return times, needsLog
+}
+
+func (k *Keeper) listPartLogFiles() []protocol.Times {
+	files, err := k.keys.ListPartLogs()
+	k.env.ExitOnError(err)
+	return files
 }
 
 // closeUnusedPartLogs deletes the logs that no round needs.
@@ -49,7 +83,7 @@ func (k *Keeper) closeUnusedPartLogs() {
 	defer k.partLogMutex.Unlock()
 	count := len(k.partLogs)
 	k.partLogs = slices.DeleteFunc(k.partLogs, func(log *partLog) bool {
-		if k.needsPartLog(log.id) {
+		if k.needsPartLog(log.times.ID) {
 			return false
 		}
 		log.close()
@@ -62,9 +96,45 @@ func (k *Keeper) closeUnusedPartLogs() {
 
 // deleteOrphanedPartLogs deletes the files that are neither open nor needed.
 func (k *Keeper) deleteOrphanedPartLogs() {
-	for _, name := range k.env.ListFilesOrExit(partDirectory) {
-		if id, err := protocol.ParseRoundID(name); err == nil && k.searchPartLogs(id) == nil && !k.needsPartLog(id) {
-			k.env.DeleteOrExit(formatPartLogName(id))
+	for _, times := range k.listPartLogFiles() {
+		if k.searchPartLogs(times.ID) == nil && !k.needsPartLog(times.ID) {
+			k.env.ExitOnError(k.keys.RemovePartLog(times))
 		}
 	}
+}
+
+// restorePartLogs leaves one file per round that needs a log. It imports the logs of the state directory, and the
+// further ones that result from merging two round key directories.
+func (k *Keeper) restorePartLogs() {
+	k.deleteOrphanedPartLogs()
+	for _, times := range k.listPartLogFiles() {
+		if first, needsLog := k.choosePartLogFile(times.ID); needsLog && first != times {
+			k.importPartLog(first, func(visit func(int64, []byte)) (node.Log, error) { return k.keys.OpenPartLog(times, visit) })
+			k.env.ExitOnError(k.keys.RemovePartLog(times))
+		}
+	}
+	for _, name := range k.env.ListFilesOrExit(releasedPartDirectory) {
+		id, err := protocol.ParseRoundID(name)
+		if err != nil {
+			continue
+		}
+		path := releasedPartDirectory + "/" + name
+		if times, needsLog := k.choosePartLogFile(id); needsLog {
+			k.importPartLog(times, func(visit func(int64, []byte)) (node.Log, error) { return k.env.Store.OpenLog(path, visit) })
+		}
+		k.env.DeleteOrExit(path)
+	}
+}
+
+// importPartLog appends the records of the log that openSource opens to the file with the given times.
+func (k *Keeper) importPartLog(times protocol.Times, openSource func(visit func(int64, []byte)) (node.Log, error)) {
+	var records [][]byte
+	source, err := openSource(func(_ int64, record []byte) { records = append(records, bytes.Clone(record)) })
+	k.env.ExitOnError(err)
+	k.env.ExitOnError(source.Close())
+	destination, err := k.keys.OpenPartLog(times, func(int64, []byte) {})
+	k.env.ExitOnError(err)
+	_, err = destination.Append(records)
+	k.env.ExitOnError(err)
+	k.env.ExitOnError(destination.Close())
 }

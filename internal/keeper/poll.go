@@ -20,6 +20,8 @@ type sibling struct {
 	ballot *protocol.Ballot
 	share  *protocol.SealedShare
 	parts  partSync
+	// hasMissedDraft is set if the latest answer, requested after the draft deadline, shows no draft.
+	hasMissedDraft bool
 }
 
 // isAnswering reports whether the latest poll of s has given a current state.
@@ -38,7 +40,7 @@ func (r *replica) lacksBallot(s *sibling) bool {
 // pollSiblings keeps one poll per sibling going. Polls are how a node joins, rebuilds its key, and obtains the parts
 // and the ballot that it has missed. entry is nil until the round is described.
 func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm) {
-	if r.isSuperseded || !r.isMember && !k.mayJoin(r) {
+	if r.isSuperseded || r.isUnused || !r.isMember && !k.mayJoin(r) {
 		return
 	}
 	for _, status := range k.listSiblings() {
@@ -73,6 +75,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	}
 	request := &protocol.ReplicaRequest{Times: r.times, Sender: k.getState(r, r.times), Poll: poll}
 	s.nextPoll = k.env.GetUptime() + timing.SyncInterval
+	isAfterDraftDeadline := k.hasPassed(k.getDraftDeadline(r.times.ID))
 	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
 		if err == nil {
 			k.mergeEvidence(response.Evidence)
@@ -87,6 +90,11 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		// An answer about an earlier descriptor may precede the present key.
 		if entry := k.refreshReplica(r); err == nil && r.descriptor == descriptor && (entry == nil || k.isUndecided(entry)) {
 			k.recordPollResponse(r, entry, s, poll, response)
+			s.hasMissedDraft = isAfterDraftDeadline && response.DraftEnd == 0
+			if entry == nil {
+				// The node's predecessor may have consented to that draft.
+				log.recordDraft(response.DraftEnd)
+			}
 			s.parts.recordResponse(log, response)
 			if s.parts.isBehind() {
 				s.nextPoll = 0
@@ -130,6 +138,7 @@ func (r *replica) pollNow() {
 
 func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
 	poll := request.Poll
+	response.DraftEnd = k.getDraftEnd(r.times.ID)
 	if poll.Inventory != nil {
 		_, evidence := k.ledger.Answer(*poll.Inventory)
 		response.Evidence = &evidence

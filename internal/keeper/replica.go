@@ -31,11 +31,15 @@ type replica struct {
 	initialPollCount uint64
 	// isSuperseded is set while the node knows of a successor in its slot, and may not take a greater incarnation.
 	isSuperseded bool
+	// isUnused is set once the round has started without a draft. The node then polls no sibling about it.
+	isUnused bool
 	// hasWholeKey stays set after the erasure of a key that was not split.
 	hasWholeKey bool
 	// record is nil while the node may hold or obtain a key for the round.
 	record    *record
 	hasSigned bool
+	// isBoundToOtherProposal is set once the key has refused the proposal in the ledger, as after an old state directory.
+	isBoundToOtherProposal bool
 
 	// siblings is indexed by slot. The element of this node is unused.
 	siblings [keyshare.NodeCount]sibling
@@ -91,6 +95,7 @@ func (k *Keeper) refreshReplica(r *replica) *ledger.Entry {
 		key := k.findDescribedKey(r)
 		// A whole key of any revision keeps the round on this node, which alone can erase it.
 		r.hasWholeKey, r.isMember = !key.isShare() && k.holdsKey(r.times.ID, heldKey.isWhole), r.record != nil || key.isStored()
+		r.isUnused = false
 		r.forgetAnswers()
 		k.findPartLog(r.times.ID).requeueParts()
 	}
@@ -104,7 +109,7 @@ func (k *Keeper) findDescribedKey(r *replica) heldKey { return k.findKey(r.times
 // the node has not asked both siblings about the present one.
 func (k *Keeper) adoptKey(r *replica, info node.RoundKeyInfo) {
 	k.putKey(info, false)
-	r.hasWholeKey = info.Placement == nil
+	r.hasWholeKey, r.isUnused = info.Placement == nil, false
 	// A whole key beside a share is that of a superseded revision, which a vote of the other two nodes would not erase.
 	for _, key := range k.listKeys() {
 		if !r.hasWholeKey && key.Times.ID == r.times.ID && key.isWhole() {
@@ -139,12 +144,12 @@ func (k *Keeper) checkMember(r *replica) *protocol.Refusal {
 
 // getState returns the node's state for a message about the keys with the given times.
 func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
-	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasMergedChains: r.hasMergedChains, HasLostKey: k.hasLostKey(r)}
+	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasMergedChains: r.hasMergedChains, HasLostKey: k.hasLostKey(r), IsAborting: k.isAborting(r)}
 	for _, key := range k.listStoredKeys(times) {
 		state.Keys = append(state.Keys, key.digest)
 	}
 	if r.record != nil {
-		state.IsSingle, state.Ballot, state.SumKey, state.IsAborting = r.record.Placement == nil, r.record.Proposal, r.record.SumKey, r.record.IsAborting
+		state.IsSingle, state.Ballot, state.SumKey = r.record.Placement == nil, r.record.Proposal, r.record.SumKey
 	}
 	return state
 }

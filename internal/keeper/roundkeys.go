@@ -3,6 +3,7 @@ package keeper
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
@@ -166,9 +167,11 @@ func (k *Keeper) getRecipient(times protocol.Times, digest codec.Digest) []byte 
 }
 
 // recordKeyError stops listing a key that has turned out to be lost, so that the tally learns of the loss, and has
-// one that is incomplete rebuilt.
+// one that is incomplete rebuilt. A failed write stops the node, as in the state directory.
 func (k *Keeper) recordKeyError(id node.KeyID, err error) {
 	switch {
+	case errors.Is(err, node.ErrRoundKeyStorage):
+		k.env.ExitOnError(err)
 	case errors.Is(err, node.ErrRoundKeyLost):
 		k.eraseKey(id)
 	case errors.Is(err, node.ErrRoundKeyIncomplete):
@@ -178,7 +181,18 @@ func (k *Keeper) recordKeyError(id node.KeyID, err error) {
 			}
 			return keys
 		})
+	default:
+		failure := &keyFailure{err.Error(), k.env.GetUptime()}
+		if previous := k.lastKeyFailure.Swap(failure); previous == nil || previous.text != failure.text {
+			k.env.Logger.Error("cannot use a round key", "round", id.Times.ID, "error", err)
+		}
 	}
+}
+
+// keyFailure is an error of node.RoundKeys that a retry may overcome, as when no worker can be started.
+type keyFailure struct {
+	text   string
+	uptime time.Duration
 }
 
 func (k *Keeper) refuseAfterKeyError(id node.KeyID, err error) *protocol.Refusal {

@@ -70,6 +70,7 @@ func (k *Keeper) combineShares(r *replica, digest codec.Digest) {
 // storeShare is node.RoundKeys.CombineShares with the bookkeeping for both outcomes.
 func (k *Keeper) storeShare(r *replica, id node.KeyID, publicKey []byte, sealed [][]byte) error {
 	info := node.RoundKeyInfo{KeyID: id, PublicKey: publicKey, Placement: new(r.placement)}
+	k.beginDraftRecords(id.Times.ID)
 	err := k.keys.CombineShares(info, sealed)
 	switch {
 	case err == nil:
@@ -77,6 +78,9 @@ func (k *Keeper) storeShare(r *replica, id node.KeyID, publicKey []byte, sealed 
 	case errors.Is(err, node.ErrRoundKeyLost) || !k.findKey(id.Times, codec.HashBytes(publicKey)).isStored():
 		// It is unknown whether the disk holds the share.
 		k.eraseKey(id)
+	}
+	if errors.Is(err, node.ErrRoundKeyStorage) {
+		k.recordKeyError(id, err)
 	}
 	return err
 }

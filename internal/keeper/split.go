@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/keyshare"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -57,17 +56,9 @@ func (k *Keeper) findLastWholeKeyRound() (last protocol.RoundID) {
 	return last
 }
 
-// maySplitKey reports whether this node knows that slot 0 does not run a round alone. Without an announcement, that
-// holds for a keeper that has had three addresses in the network file from the start.
+// maySplitKey reports whether this node knows that slot 0 does not run a round alone. Three addresses in the network file
+// do not show that, because they may have been added to it while slot 0 was unreachable.
 func (k *Keeper) maySplitKey(id protocol.RoundID) bool {
-	if k.env.NodeIndex == 0 || k.holdsKey(id, heldKey.isShare) {
-		return true
-	}
-	if first := k.getFirstSplitRound(); first != 0 {
-		return id >= first
-	}
-	return !slices.ContainsFunc(k.ledger.GetChain(), func(generation *network.Generation) bool {
-		index := generation.FindKeeper(k.env.Key.Public())
-		return index >= 0 && len(generation.Keepers[index].ListAddresses()) < keyshare.NodeCount
-	})
+	first := k.getFirstSplitRound()
+	return k.env.NodeIndex == 0 || k.holdsKey(id, heldKey.isShare) || first != 0 && id >= first
 }

@@ -121,7 +121,7 @@ func (l *Ledger) saveRecordUnlocked(entry *Entry) {
 func (l *Ledger) needsSave(current, entry *Entry) bool {
 	rest := entry.Inventory
 	rest.Votes, rest.Receipts = current.Inventory.Votes, current.Inventory.Receipts
-	if entry.Network.FindKeeper(l.env.Key.Public()) >= 0 {
+	if entry.Network.FindKeeper(l.env.Key.Public()) >= 0 && entry.Inventory.Votes != 0 {
 		// A keeper's ballot holds the proposal that it has voted for.
 		rest.Proposal = current.Inventory.Proposal
 	}
@@ -218,7 +218,7 @@ func mergeAborts(entry *Entry, evidence *protocol.Evidence) error {
 	return nil
 }
 
-// Propose durably records the tally's own signed proposal, which has no vote yet. It does nothing if the round
+// Propose durably records a signed proposal that has no vote yet, at the tally or at keeper 0. It does nothing if the round
 // has a proposal or another descriptor: the masked sums of two sets would differ by single relays' reports.
 func (l *Ledger) Propose(id protocol.RoundID, proposal *protocol.Proposal) {
 	digest := proposal.ComputeDigest()

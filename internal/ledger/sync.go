@@ -39,6 +39,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.resolveAdmissions(alarm)
 	l.hedgeCalls(alarm)
 	l.updateGaps(alarm.Now)
+	l.dropAbandonedEntries(alarm.Now)
 	return l.updateObservations(alarm)
 }
 

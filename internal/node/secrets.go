@@ -23,6 +23,8 @@ var (
 	ErrRoundKeyIncomplete = keyshare.ErrIncomplete
 	// ErrRoundKeyBound reports a key that BindProposal has bound to another proposal.
 	ErrRoundKeyBound = errors.New("the round key is bound to another proposal")
+	// ErrRoundKeyStorage reports a failed write or sync in the round key directory.
+	ErrRoundKeyStorage = errors.New("cannot write to round_key_directory")
 )
 
 // KeyID names a round key at one node.
@@ -41,8 +43,8 @@ type RoundKeyInfo struct {
 }
 
 // RoundKeys holds a node's round keys, or its shares of them, without exposing them or any seed to the keeper's
-// process. It is safe for concurrent use. An error other than ErrRoundKeyLost is transient. After an error from a
-// method that stores, the disk may hold the old key, the new one or neither.
+// process. It is safe for concurrent use. An error other than ErrRoundKeyLost and ErrRoundKeyStorage is transient. After
+// an error from a method that stores, the disk may hold the old key, the new one or neither.
 type RoundKeys interface {
 	// List returns the keys on disk, ordered by round. It erases those that are corrupt.
 	List() ([]RoundKeyInfo, error)
@@ -53,6 +55,14 @@ type RoundKeys interface {
 	BindProposal(id KeyID, proposal codec.Digest) error
 	// Erase durably removes a key and everything derived from it, from disk and memory. A missing key is no error.
 	Erase(id KeyID) error
+
+	// OpenPartLog is Store.OpenLog for a round's parts. They are stored beside the keys, so that no old or empty state
+	// directory leaves a node with a key and without the enrollments that it has confirmed under that key.
+	OpenPartLog(times protocol.Times, visit func(position int64, record []byte)) (Log, error)
+	// ListPartLogs returns the times with which the existing logs were created.
+	ListPartLogs() ([]protocol.Times, error)
+	// RemovePartLog durably deletes a log. A missing one is no error.
+	RemovePartLog(times protocol.Times) error
 
 	// GetRecipient is keyshare.Holder.GetRecipient. It stores nothing, but needs an Erase like a key.
 	GetRecipient(id KeyID) ([]byte, error)

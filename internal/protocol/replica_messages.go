@@ -123,6 +123,10 @@ type ReplicaResponse struct {
 	// AreHeld has one element per part of the request, which is false if the node holds another chain of the relay.
 	AreHeld []bool `cbor:"held,omitempty"`
 
+	// DraftEnd answers a poll with the latest end of the round in its descriptor or in a draft to which the node has
+	// consented. It is 0 if there is neither.
+	DraftEnd int64 `cbor:"draft_end,omitempty"`
+
 	Evidence *Evidence    `cbor:"evidence,omitempty"`
 	Ballot   *Ballot      `cbor:"ballot,omitempty"`
 	Share    *SealedShare `cbor:"share,omitempty"`

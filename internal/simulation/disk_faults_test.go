@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
 
 func (h *host) getWipeEffect() effect {
@@ -29,7 +31,14 @@ func (h *host) replaceDisk(image diskImage, effect effect) {
 	h.addInterval(effect, h.simulator.now, h.downUntil)
 }
 
-// revertState restores an earlier or empty state directory. The round keys stay or are deleted, and never come back.
+// partLogDirectory holds the files that a keeper stores beside its round keys.
+const partLogDirectory = nodetest.PartLogDirectory + "/"
+
+func isInKeyDirectory(name string) bool {
+	return isKeyFile(name) || strings.HasPrefix(name, partLogDirectory)
+}
+
+// revertState restores an earlier or empty state directory. The round keys and part logs stay or are deleted, and never come back.
 func (h *host) revertState() {
 	s, d := h.simulator, h.disk
 	h.stop(s.drawOutage(), s.drawChance(0.5))
@@ -37,11 +46,11 @@ func (h *host) revertState() {
 	if len(d.history) > 0 && s.drawChance(0.85) {
 		restored = maps.Clone(d.history[len(d.history)-1-s.random.IntN(min(len(d.history), drawElement(s, []int{3, 10, 100})))])
 	}
-	maps.DeleteFunc(restored, func(name string, _ file) bool { return strings.HasPrefix(name, keyDirectory) })
+	maps.DeleteFunc(restored, func(name string, _ file) bool { return isInKeyDirectory(name) })
 	if h.role == keeperRole && s.drawChance(0.3) {
 		effect |= keysLost
 	} else {
-		for _, name := range d.image.listNames(keyDirectory) {
+		for _, name := range slices.Concat(d.image.listNames(keyDirectory), d.image.listNames(partLogDirectory)) {
 			restored[name] = d.image[name]
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -14,41 +13,31 @@ import (
 
 // BindProposal implements node.RoundKeys. A binding is an empty file named KEYFILE.DIGEST, so it cannot be torn.
 func (k *RoundKeys) BindProposal(id node.KeyID, proposal codec.Digest) error {
-	keyPath := k.getKeyPath(id)
-	bindingPath := keyPath + "." + proposal.String()
+	keyName := formatKeyFileName(id)
+	bindingName := keyName + "." + proposal.String()
 	return k.withLock(func() error {
-		if _, err := os.Stat(keyPath); errors.Is(err, fs.ErrNotExist) {
+		if _, err := k.directory.Stat(keyName); errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
-		paths, err := listBindings(keyPath)
+		names, err := listBindings(k.directory, keyName)
 		if err != nil {
-			return err
+			return wrapStorageError(err)
 		}
-		if len(paths) > 0 && !slices.Contains(paths, bindingPath) {
+		if len(names) > 0 && !slices.Contains(names, bindingName) {
 			return node.ErrRoundKeyBound
 		}
-		return errors.Join(os.WriteFile(bindingPath, nil, 0o600), k.directory.Sync())
+		return wrapStorageError(errors.Join(k.directory.WriteFile(bindingName, nil, 0o600), syncRoot(k.directory)))
 	})
 }
 
-func listBindings(keyPath string) (paths []string, err error) {
-	directory, keyName := filepath.Split(keyPath)
-	entries, err := os.ReadDir(filepath.Clean(directory))
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), keyName+".") {
-			paths = append(paths, directory+entry.Name())
-		}
-	}
-	return paths, err
+func listBindings(root *os.Root, keyName string) ([]string, error) {
+	return listFiles(root.FS(), func(name string) (string, bool) { return name, strings.HasPrefix(name, keyName+".") })
 }
 
-func removeBindings(keyPath string) error {
-	paths, err := listBindings(keyPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, path := range paths {
-		err = errors.Join(err, os.Remove(path))
+func removeBindings(root *os.Root, keyName string) error {
+	names, err := listBindings(root, keyName)
+	for _, name := range names {
+		err = errors.Join(err, root.Remove(name))
 	}
 	return err
 }

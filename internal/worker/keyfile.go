@@ -122,9 +122,12 @@ func loadKey(file io.ReaderAt, size int64, id node.KeyID, holder *keyshare.Holde
 	return holder.Load(info.PublicKey, secret)
 }
 
+// openFunc is os.OpenFile, or that method of an os.Root.
+type openFunc func(name string, flag int, mode os.FileMode) (*os.File, error)
+
 // useKeyFile opens a key file for use. A missing file wraps both node.ErrRoundKeyLost and fs.ErrNotExist.
-func useKeyFile(path string, flag int, use func(file *os.File, size int64) error) error {
-	file, err := os.OpenFile(path, flag, 0o600)
+func useKeyFile(openFile openFunc, path string, flag int, use func(file *os.File, size int64) error) error {
+	file, err := openFile(path, flag, 0o600)
 	if errors.Is(err, fs.ErrNotExist) && flag&os.O_CREATE == 0 {
 		return fmt.Errorf("%w: %w", node.ErrRoundKeyLost, err)
 	} else if err != nil {
@@ -143,15 +146,15 @@ func writeKeyFile(path string, info node.RoundKeyInfo, secret []byte) error {
 	if info.Placement != nil {
 		content = appendPlacementRecord(content, *info.Placement)
 	}
-	return useKeyFile(path, os.O_WRONLY|os.O_CREATE, func(file *os.File, size int64) error {
+	return useKeyFile(os.OpenFile, path, os.O_WRONLY|os.O_CREATE, func(file *os.File, size int64) error {
 		// Zeros replace the rest of a longer file before it is cut off.
 		_, err := file.WriteAt(append(content, make([]byte, max(0, int(size)-len(content)))...), 0)
 		return errors.Join(err, file.Truncate(int64(len(content))), file.Sync())
 	})
 }
 
-func savePlacement(path string, placement protocol.Placement) error {
-	return useKeyFile(path, os.O_RDWR, func(file *os.File, size int64) error {
+func savePlacement(root *os.Root, name string, placement protocol.Placement) error {
+	return useKeyFile(root.OpenFile, name, os.O_RDWR, func(file *os.File, size int64) error {
 		_, end, err := readPlacement(file, size)
 		if err != nil {
 			return err
@@ -163,14 +166,14 @@ func savePlacement(path string, placement protocol.Placement) error {
 
 // eraseKeyFile overwrites, syncs and unlinks a key file. Its binding is removed in between, so that a crash leaves neither
 // a usable key without it nor a binding without a file that List erases. The caller syncs the directory.
-func eraseKeyFile(path string) error {
-	err := useKeyFile(path, os.O_WRONLY, func(file *os.File, size int64) error {
+func eraseKeyFile(root *os.Root, name string) error {
+	err := useKeyFile(root.OpenFile, name, os.O_WRONLY, func(file *os.File, size int64) error {
 		_, err := file.WriteAt(make([]byte, size), 0)
 		return errors.Join(err, file.Sync())
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		return removeBindings(path)
+		return removeBindings(root, name)
 	}
 	// The file is unlinked even if it cannot be overwritten, as on a full copy-on-write file system.
-	return errors.Join(err, removeBindings(path), os.Remove(path))
+	return errors.Join(err, removeBindings(root, name), root.Remove(name))
 }

@@ -57,7 +57,7 @@ func serveRoundKey() error {
 
 // loadFile also syncs the file, since its creator may have crashed before syncing.
 func (s *keyServer) loadFile() error {
-	err := useKeyFile(s.Path, os.O_RDONLY, func(file *os.File, size int64) error {
+	err := useKeyFile(os.OpenFile, string(s.Path), os.O_RDONLY, func(file *os.File, size int64) error {
 		return errors.Join(file.Sync(), loadKey(file, size, s.ID, &s.holder))
 	})
 	if s.AllowsEmpty && errors.Is(err, fs.ErrNotExist) {
@@ -70,6 +70,7 @@ func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err erro
 	info := node.RoundKeyInfo{KeyID: s.ID, PublicKey: request.PublicKey, Placement: request.Placement}
 	var secret []byte
 	switch request.Operation {
+	case operationPing:
 	case operationCreate:
 		if info.Placement == nil {
 			info.PublicKey, secret, err = s.holder.Generate()
@@ -93,7 +94,7 @@ func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err erro
 	if err != nil || secret == nil {
 		return err
 	}
-	return writeKeyFile(s.Path, info, secret)
+	return wrapStorageError(writeKeyFile(string(s.Path), info, secret))
 }
 
 func (s *keyServer) handleMasks(request *keyRequest, response *keyResponse) error {

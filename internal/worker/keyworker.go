@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -19,6 +20,10 @@ import (
 const (
 	keyWorkerStartTimeout = 30 * time.Second
 	keyWorkerCallTimeout  = 2 * time.Minute
+	// A worker that has a request is pinged once per pingInterval, and killed after initialMissedPingLimit intervals
+	// without any response. Intervals are counted, not timed, so that a pause of the whole machine kills no worker.
+	pingInterval           = 100 * time.Millisecond
+	initialMissedPingLimit = 20
 )
 
 // keyWorkerEnvironment makes collections rarer: the live heap is small, and each decapsulation leaves garbage.
@@ -27,8 +32,9 @@ var keyWorkerEnvironment = []string{"GOGC=400", "GOMAXPROCS=" + strconv.Itoa(min
 
 // startRequest is the first message to a key worker. The answer is a keyResponse, sent once the key is durable.
 type startRequest struct {
-	ID   node.KeyID
-	Path string
+	ID node.KeyID
+	// Path need not be UTF-8, which a CBOR text string requires.
+	Path []byte
 	// AllowsEmpty starts a worker without a key if the file does not exist.
 	AllowsEmpty bool
 }
@@ -45,6 +51,7 @@ const (
 	operationSeal
 	operationCombine
 	operationDeriveSumKey
+	operationPing
 )
 
 // keyRequest holds the arguments of a keyOperation.
@@ -81,22 +88,24 @@ type keyResponse struct {
 
 // failure is an error on the pipe.
 type failure struct {
-	Text                 string
-	IsLost, IsIncomplete bool
+	// Text may contain a path.
+	Text                                   []byte
+	IsLost, IsIncomplete, IsStorageFailure bool
 }
 
 func newFailure(err error) *failure {
 	if err == nil {
 		return nil
 	}
-	return &failure{err.Error(), errors.Is(err, node.ErrRoundKeyLost), errors.Is(err, node.ErrRoundKeyIncomplete)}
+	return &failure{[]byte(err.Error()), errors.Is(err, node.ErrRoundKeyLost), errors.Is(err, node.ErrRoundKeyIncomplete), errors.Is(err, node.ErrRoundKeyStorage)}
 }
 
-func (f *failure) Error() string { return f.Text }
+func (f *failure) Error() string { return string(f.Text) }
 
 // Is implements the interface of errors.Is.
 func (f *failure) Is(target error) bool {
-	return f.IsLost && target == node.ErrRoundKeyLost || f.IsIncomplete && target == node.ErrRoundKeyIncomplete
+	return f.IsLost && target == node.ErrRoundKeyLost || f.IsIncomplete && target == node.ErrRoundKeyIncomplete ||
+		f.IsStorageFailure && target == node.ErrRoundKeyStorage
 }
 
 // keyWorker is the parent's handle of the process that holds one round key.
@@ -113,10 +122,15 @@ type keyWorker struct {
 	mutex   sync.Mutex
 	lastID  uint64
 	pending map[uint64]chan *keyResponse
+
+	// responseCount includes the responses to pings. isUnresponsive is set once the worker is killed for missing them.
+	responseCount   atomic.Uint64
+	isUnresponsive  atomic.Bool
+	missedPingLimit int
 }
 
 // startKeyWorker returns once a new process has loaded the key file.
-func startKeyWorker(request startRequest) (*keyWorker, error) {
+func startKeyWorker(request startRequest, missedPingLimit int) (*keyWorker, error) {
 	child, err := startChild(roundKeyArgument, keyWorkerEnvironment)
 	if err != nil {
 		return nil, err
@@ -129,7 +143,7 @@ func startKeyWorker(request startRequest) (*keyWorker, error) {
 		err = readMessage(child.output, &response)
 	}
 	if err == nil && response.Failure == nil {
-		worker := &keyWorker{child: child, reaped: make(chan struct{}), pending: map[uint64]chan *keyResponse{}}
+		worker := &keyWorker{child: child, reaped: make(chan struct{}), pending: map[uint64]chan *keyResponse{}, missedPingLimit: missedPingLimit}
 		go worker.readResponses()
 		return worker, nil
 	}
@@ -147,6 +161,7 @@ func (w *keyWorker) readResponses() {
 			close(w.reaped)
 			return
 		}
+		w.responseCount.Add(1)
 		w.mutex.Lock()
 		if receiver := w.pending[response.ID]; receiver != nil {
 			delete(w.pending, response.ID)
@@ -167,7 +182,37 @@ func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
 	w.pending[request.ID] = receiver
 	w.mutex.Unlock()
 
+	// The write blocks once the pipe of a stopped worker is full.
+	go w.sendRequest(request)
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for responseCount, missedCount := w.responseCount.Load(), 0; ; {
+		select {
+		case response := <-receiver:
+			if response.Failure != nil {
+				return nil, response.Failure
+			}
+			return response, nil
+		case <-w.reaped:
+			return nil, fmt.Errorf("%w (%s)", errWorkerFailed, w.exitState)
+		case <-ticker.C:
+		}
+		if count := w.responseCount.Load(); count != responseCount {
+			responseCount, missedCount = count, 0
+		}
+		switch missedCount++; missedCount {
+		case 1:
+			go w.sendRequest(keyRequest{Operation: operationPing})
+		case w.missedPingLimit:
+			w.isUnresponsive.Store(true)
+			w.child.kill()
+		}
+	}
+}
+
+func (w *keyWorker) sendRequest(request keyRequest) {
 	w.writeMutex.Lock()
+	defer w.writeMutex.Unlock()
 	if request.hasEnrollments() {
 		request.RepeatsEnrollments = slices.Equal(request.enrollments, w.lastEnrollments)
 		if !request.RepeatsEnrollments {
@@ -176,16 +221,6 @@ func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
 	}
 	if writeMessage(w.child.input, &request) != nil {
 		w.child.kill()
-	}
-	w.writeMutex.Unlock()
-	select {
-	case response := <-receiver:
-		if response.Failure != nil {
-			return nil, response.Failure
-		}
-		return response, nil
-	case <-w.reaped:
-		return nil, fmt.Errorf("%w (%s)", errWorkerFailed, w.exitState)
 	}
 }
 

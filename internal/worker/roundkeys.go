@@ -18,12 +18,16 @@ import (
 // RoundKeys keeps each round key or share in one file and one worker process. It implements node.RoundKeys.
 type RoundKeys struct {
 	path string
+	// store locks the directory, and holds the part logs.
+	store *storage.Store
 
 	// mutex serializes changes to files and workers. It is not held while a worker computes.
 	mutex sync.Mutex
-	// directory is nil after Close.
-	directory *storage.LockedDirectory
+	// directory is nil after Close. An erasure goes through it, and so reaches its file even if a mount has covered path.
+	directory *os.Root
 	workers   map[node.KeyID]*keyWorker
+	// location is nil unless a state directory records this one.
+	location *location
 }
 
 var _ node.RoundKeys = (*RoundKeys)(nil)
@@ -31,30 +35,31 @@ var _ node.RoundKeys = (*RoundKeys)(nil)
 // OpenRoundKeys locks a directory of round keys, which it creates if necessary. The executable must call
 // RunAndExitIfRequested.
 func OpenRoundKeys(directory string) (*RoundKeys, error) {
-	locked, err := storage.LockDirectory(directory)
+	// Open syncs the directory: the previous process may have crashed before it synced a creation or an erasure.
+	store, err := storage.Open(directory)
 	if err != nil {
-		return nil, fmt.Errorf("open round key directory: %w", err)
+		return nil, fmt.Errorf("round_key_directory: %w", err)
 	}
-	// The previous process may have crashed before it synced a creation or an erasure.
-	if err := locked.Sync(); err != nil {
-		return nil, errors.Join(err, locked.Close())
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
-	return &RoundKeys{path: directory, directory: locked, workers: map[node.KeyID]*keyWorker{}}, nil
+	return &RoundKeys{path: directory, store: store, directory: root, workers: map[node.KeyID]*keyWorker{}}, nil
 }
 
-// Close ends the workers and releases the directory. The keys stay on disk.
+// Close ends the workers and releases the directory. The keys stay on disk, in the directory that is now at its path.
 func (k *RoundKeys) Close() error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for id := range k.workers {
 		k.stopWorker(id)
 	}
-	directory := k.directory
-	if directory == nil {
+	if k.directory == nil {
 		return nil
 	}
+	err := errors.Join(k.moveCoveredFiles(), k.directory.Close(), k.store.Close())
 	k.directory = nil
-	return directory.Close()
+	return err
 }
 
 // withLock calls operation with the mutex held, unless k is closed.
@@ -74,16 +79,12 @@ func (k *RoundKeys) getKeyPath(id node.KeyID) string {
 // List implements node.RoundKeys. It starts the worker of each key, because only a worker can verify a secret.
 func (k *RoundKeys) List() (keys []node.RoundKeyInfo, err error) {
 	err = k.withLock(func() error {
-		entries, err := os.ReadDir(k.path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		ids, err := listKeyFiles(k.directory.FS())
+		if err != nil {
 			return err
 		}
 		isListed := map[node.KeyID]bool{}
-		for _, entry := range entries {
-			id, isKeyFile := parseKeyFileName(entry.Name())
-			if !isKeyFile {
-				continue
-			}
+		for _, id := range ids {
 			info, err := k.verifyKey(id)
 			if errors.Is(err, node.ErrRoundKeyLost) {
 				err = k.eraseKey(id)
@@ -114,7 +115,7 @@ func (k *RoundKeys) verifyKey(id node.KeyID) (info node.RoundKeyInfo, err error)
 	if _, err := k.ensureWorker(id, false); errors.Is(err, node.ErrRoundKeyLost) {
 		return info, err
 	}
-	err = useKeyFile(k.getKeyPath(id), os.O_RDONLY, func(file *os.File, size int64) (err error) {
+	err = useKeyFile(k.directory.OpenFile, formatKeyFileName(id), os.O_RDONLY, func(file *os.File, size int64) (err error) {
 		if info, err = readKeyInfo(file, size, id); err != nil {
 			return fmt.Errorf("read %s: %w", file.Name(), err)
 		}
@@ -135,7 +136,7 @@ func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response *keyRe
 			k.stopWorker(id)
 			return err
 		}
-		return k.directory.Sync()
+		return wrapStorageError(errors.Join(syncRoot(k.directory), k.recordKeys(nil)))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store key of round %s: %w", id.Times.ID, err)
@@ -160,7 +161,7 @@ func (k *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error
 
 // SavePlacement implements node.RoundKeys.
 func (k *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
-	return k.withLock(func() error { return savePlacement(k.getKeyPath(id), placement) })
+	return k.withLock(func() error { return savePlacement(k.directory, formatKeyFileName(id), placement) })
 }
 
 // Erase implements node.RoundKeys.
@@ -173,7 +174,7 @@ func (k *RoundKeys) eraseKey(id node.KeyID) error {
 		worker.child.kill() // The kernel tears the process down while the disk syncs.
 	}
 	defer k.stopWorker(id)
-	if err := errors.Join(eraseKeyFile(k.getKeyPath(id)), k.directory.Sync()); err != nil {
+	if err := errors.Join(k.recordKeys(&id), eraseKeyFile(k.directory, formatKeyFileName(id)), syncRoot(k.directory)); err != nil {
 		return fmt.Errorf("erase key of round %s: %w", id.Times.ID, err)
 	}
 	return nil
@@ -189,10 +190,17 @@ func (k *RoundKeys) stopWorker(id node.KeyID) {
 }
 
 func (k *RoundKeys) ensureWorker(id node.KeyID, allowsEmpty bool) (*keyWorker, error) {
-	if worker := k.workers[id]; worker != nil && worker.isRunning() {
-		return worker, nil
+	missedPingLimit := initialMissedPingLimit
+	if previous := k.workers[id]; previous != nil && previous.isRunning() {
+		return previous, nil
+	} else if previous != nil && previous.isUnresponsive.Load() {
+		// The machine may be too slow for the previous limit.
+		missedPingLimit = 2 * previous.missedPingLimit
 	}
-	worker, err := startKeyWorker(startRequest{ID: id, Path: k.getKeyPath(id), AllowsEmpty: allowsEmpty})
+	if err := k.checkPath(); err != nil {
+		return nil, err
+	}
+	worker, err := startKeyWorker(startRequest{ID: id, Path: []byte(k.getKeyPath(id)), AllowsEmpty: allowsEmpty}, missedPingLimit)
 	if err == nil {
 		k.workers[id] = worker
 	}

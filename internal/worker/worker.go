@@ -24,7 +24,7 @@ import (
 const (
 	argumentPrefix   = "--kalcount-worker="
 	layerArgument    = argumentPrefix + "layer/2"
-	roundKeyArgument = argumentPrefix + "round-key/3"
+	roundKeyArgument = argumentPrefix + "round-key/4"
 )
 
 const maxMessageSize = 1 << 30

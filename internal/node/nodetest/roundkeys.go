@@ -21,6 +21,12 @@ const (
 	keyNameFormat = "%d-%d-%d-%d"
 )
 
+// PartLogDirectory is the directory of a store in which RoundKeys has the part logs, named by partLogNameFormat.
+const (
+	PartLogDirectory  = "round-key-parts"
+	partLogNameFormat = "%d-%d-%d"
+)
+
 // RoundKeys is a node.RoundKeys that runs in the calling process. The zero value has an empty store of its own.
 type RoundKeys struct {
 	mutex   sync.Mutex
@@ -216,6 +222,34 @@ func (r *RoundKeys) Erase(id node.KeyID) error {
 	defer r.lock()()
 	delete(r.holders, id)
 	return r.store.Remove(formatKeyName(id))
+}
+
+func formatPartLogName(times protocol.Times) string {
+	return PartLogDirectory + "/" + fmt.Sprintf(partLogNameFormat, int64(times.ID), times.End, times.Expiry)
+}
+
+// OpenPartLog implements node.RoundKeys.
+func (r *RoundKeys) OpenPartLog(times protocol.Times, visit func(position int64, record []byte)) (node.Log, error) {
+	defer r.lock()()
+	return r.store.OpenLog(formatPartLogName(times), visit)
+}
+
+// ListPartLogs implements node.RoundKeys.
+func (r *RoundKeys) ListPartLogs() ([]protocol.Times, error) {
+	defer r.lock()()
+	names, err := r.store.List(PartLogDirectory)
+	logs := make([]protocol.Times, len(names))
+	for index, name := range names {
+		_, scanErr := fmt.Sscanf(name, partLogNameFormat, (*int64)(&logs[index].ID), &logs[index].End, &logs[index].Expiry)
+		err = errors.Join(err, scanErr)
+	}
+	return logs, err
+}
+
+// RemovePartLog implements node.RoundKeys.
+func (r *RoundKeys) RemovePartLog(times protocol.Times) error {
+	defer r.lock()()
+	return r.store.Remove(formatPartLogName(times))
 }
 
 // GetRecipient implements node.RoundKeys.

@@ -38,7 +38,7 @@ func (c *checker) checkErasure() {
 func parseKeyFileName(name string) (time.Time, bool) {
 	prefix, _, _ := strings.Cut(name, "-")
 	start, err := strconv.ParseInt(prefix, 10, 64)
-	return time.Unix(start, 0), err == nil
+	return time.Unix(start, 0), err == nil && !strings.HasSuffix(name, ".parts")
 }
 
 // findErasureCause returns why file, the key or share of r, must be absent from scan, or "".

@@ -1,0 +1,66 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+	"github.com/kalvane/kalcount/internal/worker"
+)
+
+// keyDirectoryPollInterval separates two checks of what is at round_key_directory.
+const keyDirectoryPollInterval = 200 * time.Millisecond
+
+// openRoundKeys waits for the keys of the previous run, and meanwhile reports that on the status socket. Starting without
+// them would abort their rounds. It returns nil without an error if ctx ends first.
+func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
+	open := func() (*worker.RoundKeys, error) {
+		return worker.OpenRecordedRoundKeys(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store, d.environment.Now())
+	}
+	keys, err := open()
+	if !errors.Is(err, worker.ErrKeysAbsent) {
+		return keys, err
+	}
+	problem := node.Problem{
+		Kind: node.StorageFailing, Description: err.Error() + ".",
+		Action: fmt.Sprintf("Mount their volume. If they are lost for good, delete %s: the keeper then starts without them.", filepath.Join(d.config.StateDirectory, worker.LocationFileName)),
+	}
+	d.logger.Error("waiting for the round keys", "error", err, "action", problem.Action)
+	listener, listenErr := unixsocket.Listen(ctx, d.config.GetStatusSocket(), 0o600, -1)
+	if listenErr != nil {
+		return nil, fmt.Errorf("status socket: %w", listenErr)
+	}
+	defer listener.Close()
+	d.serveConnections(listener, func(connection net.Conn) {
+		status.Send(connection, d.buildReport(node.Health{Headline: "The keeper is waiting for its round keys, and takes part in no round.", Problems: []node.Problem{problem}}))
+	})
+	for errors.Is(err, worker.ErrKeysAbsent) {
+		select {
+		case <-ctx.Done():
+			return nil, nil
+		case <-time.After(keyDirectoryPollInterval):
+			keys, err = open()
+		}
+	}
+	return keys, err
+}
+
+// watchRoundKeys stops the node once another directory is at round_key_directory. Closing keys then merges the two.
+func (d *daemon) watchRoundKeys(ctx context.Context, keys *worker.RoundKeys) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(keyDirectoryPollInterval):
+		}
+		if err := keys.CheckPath(); err != nil {
+			d.cancel(fmt.Errorf("%w: start the keeper again", err))
+		}
+	}
+}

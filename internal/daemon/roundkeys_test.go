@@ -1,0 +1,75 @@
+package daemon
+
+import (
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/worker"
+)
+
+// createRoundKey stores a key whose round starts offset after now, and expires an hour later.
+func createRoundKey(t *testing.T, cfg *config.Config, offset time.Duration) {
+	keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
+	assert.RequireNoError(t, err)
+	start := time.Now().Add(offset).Unix()
+	_, err = keys.Create(node.KeyID{Times: protocol.Times{ID: protocol.RoundID(start), End: start + 60, Expiry: start + 3600}}, nil)
+	assert.RequireNoError(t, errors.Join(err, keys.Close()))
+}
+
+func TestFailedStartErasesOnlyExpiredKeys(t *testing.T) {
+	for name, causeFailure := range map[string]func(*testing.T, *config.Config){
+		"port in use": func(t *testing.T, cfg *config.Config) {
+			listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+			assert.RequireNoError(t, err)
+			t.Cleanup(func() { listener.Close() })
+			cfg.HTTPListen = listener.Addr().String()
+		},
+		"no state directory": func(t *testing.T, cfg *config.Config) {
+			assert.RequireNoError(t, errors.Join(os.RemoveAll(cfg.StateDirectory), os.Symlink("unmounted/state", cfg.StateDirectory)))
+		},
+		"no identity key": func(t *testing.T, cfg *config.Config) { assert.RequireNoError(t, os.Remove(cfg.IdentityKey)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := configtest.NewNode(t, config.Keeper, 1)
+			createRoundKey(t, cfg, -2*time.Hour)
+			createRoundKey(t, cfg, time.Hour)
+			causeFailure(t, cfg)
+			err := Run(t.Context(), cfg, isolatedOptions)
+			if paths, _ := filepath.Glob(filepath.Join(cfg.RoundKeyDirectory, "*.key")); err == nil || len(paths) != 1 {
+				t.Errorf("Run returns %v and leaves the keys %q, expected an error and one key", err, paths)
+			}
+		})
+	}
+}
+
+func TestKeeperWaitsForItsKeyVolume(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	createRoundKey(t, cfg, time.Hour)
+	startNode(t, cfg, isolatedOptions)()
+	volume := cfg.RoundKeyDirectory + ".detached"
+	assert.RequireNoError(t, errors.Join(os.Rename(cfg.RoundKeyDirectory, volume), os.Mkdir(cfg.RoundKeyDirectory, 0o700)))
+	isWaiting := func(report *status.Report) bool {
+		return len(report.Problems) == 1 && strings.Contains(report.Problems[0].Action, "Mount their volume")
+	}
+	for _, mountsVolume := range []bool{false, true} {
+		stop := startNode(t, cfg, isolatedOptions)
+		waitForReport(t, cfg, isWaiting)
+		if mountsVolume {
+			paths, err := filepath.Glob(filepath.Join(volume, "*.key"))
+			assert.RequireNoError(t, errors.Join(err, os.Rename(paths[0], filepath.Join(cfg.RoundKeyDirectory, filepath.Base(paths[0])))))
+			waitForReport(t, cfg, func(report *status.Report) bool { return len(report.Rosters) > 0 })
+		}
+		stop()
+	}
+}

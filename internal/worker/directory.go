@@ -1,0 +1,118 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+// listFiles returns the values of the file names that parse accepts. A missing directory is empty.
+func listFiles[Value any](directory fs.FS, parse func(name string) (Value, bool)) (values []Value, _ error) {
+	entries, err := fs.ReadDir(directory, ".")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if value, isValid := parse(entry.Name()); isValid {
+			values = append(values, value)
+		}
+	}
+	return values, nil
+}
+
+func listKeyFiles(directory fs.FS) ([]node.KeyID, error) {
+	return listFiles(directory, parseKeyFileName)
+}
+
+func syncRoot(root *os.Root) error {
+	directory, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// wrapStorageError marks the error of a write as node.ErrRoundKeyStorage. A lack of file descriptors is transient, and
+// after the deletion of the directory the running workers hold the only copies of the keys.
+func wrapStorageError(err error) error {
+	if err == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", node.ErrRoundKeyStorage, err)
+}
+
+// formatPartLogName returns START-END-EXPIRY.parts. START has leading zeros, so the pattern START-* matches only a
+// round's secrets.
+func formatPartLogName(times protocol.Times) string {
+	return fmt.Sprintf("%012d-%d-%d.parts", int64(times.ID), times.End, times.Expiry)
+}
+
+func parsePartLogName(name string) (times protocol.Times, isPartLog bool) {
+	_, _ = fmt.Sscanf(name, "%d-%d-%d", (*int64)(&times.ID), &times.End, &times.Expiry)
+	return times, name == formatPartLogName(times)
+}
+
+// SetDamageHandler sets storage.Store.OnDamage for the part logs.
+func (k *RoundKeys) SetDamageHandler(onDamage func(error)) { k.store.OnDamage = onDamage }
+
+// OpenPartLog implements node.RoundKeys.
+func (k *RoundKeys) OpenPartLog(times protocol.Times, visit func(position int64, record []byte)) (node.Log, error) {
+	return k.store.OpenLog(formatPartLogName(times), visit)
+}
+
+// ListPartLogs implements node.RoundKeys.
+func (k *RoundKeys) ListPartLogs() ([]protocol.Times, error) {
+	return listFiles(os.DirFS(k.path), parsePartLogName)
+}
+
+// RemovePartLog implements node.RoundKeys.
+func (k *RoundKeys) RemovePartLog(times protocol.Times) error {
+	return k.store.Remove(formatPartLogName(times))
+}
+
+// EraseExpiredKeys erases the keys in directory that have expired at now, and the part logs of rounds that are then
+// without a key. It does nothing if directory is missing or another process has locked it.
+func EraseExpiredKeys(directory string, now time.Time) (err error) {
+	keys, err := openExistingRoundKeys(directory)
+	if keys == nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, keys.Close()) }()
+	ids, keysErr := listKeyFiles(keys.directory.FS())
+	logs, logsErr := keys.ListPartLogs()
+	if err := errors.Join(keysErr, logsErr); err != nil {
+		return err
+	}
+	isExpired := func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) }
+	for _, id := range ids {
+		if isExpired(id.Times) {
+			err = errors.Join(err, keys.Erase(id))
+		}
+	}
+	for _, times := range logs {
+		if isExpired(times) && !slices.ContainsFunc(ids, func(id node.KeyID) bool { return id.Times.ID == times.ID && !isExpired(id.Times) }) {
+			err = errors.Join(err, keys.RemovePartLog(times))
+		}
+	}
+	return err
+}
+
+// openExistingRoundKeys returns nil without an error if directory is missing or another process has locked it.
+func openExistingRoundKeys(directory string) (*RoundKeys, error) {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	keys, err := OpenRoundKeys(directory)
+	if errors.Is(err, storage.ErrLocked) {
+		return nil, nil
+	}
+	return keys, err
+}
