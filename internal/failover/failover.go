@@ -182,7 +182,7 @@ func (s *Selector) delaySearch(cause error) {
 			s.Env.Logger.Warn("the tally is unreachable", "addresses", s.addresses, "error", cause)
 		}
 	}
-	interval := max(min(maxDialInterval, 2*s.retryLimit), min((s.Env.GetUptime()-s.failedAt)/outageDivisor, s.retryLimit))
+	interval := computeDialInterval(s.Env.GetUptime()-s.failedAt, s.retryLimit)
 	s.LastError, s.searchDelay = cause, max(s.searchDelay, interval/2+drawDelay(s.Env, interval/2), GetRetryAfter(cause))
 }
 

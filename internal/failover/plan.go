@@ -13,6 +13,7 @@ const (
 	// idleInterval bounds the intervals while the relay knows no schedule.
 	idleInterval         = time.Minute
 	maxHeartbeatInterval = 10 * time.Minute
+	minStallTimeout      = 3 * time.Second
 )
 
 // plan holds the order of the addresses and the intervals, which follow from the membership and a round.
@@ -85,6 +86,21 @@ func (s *Selector) ChooseAddress(round *protocol.Round, failureCount int) string
 // ComputeRetryLimit returns the longest delay that keeps retries well inside the enroll window and the grace period.
 func ComputeRetryLimit(round *protocol.Round) time.Duration {
 	return min(round.Measurement.Schedule.ReportGrace, round.Measurement.Schedule.EnrollWindow) / 8
+}
+
+// ComputeStallTimeout returns the time after which a relay leaves a node that answers its probes, but not its request.
+func ComputeStallTimeout(round *protocol.Round) time.Duration {
+	return max(round.Measurement.Schedule.ReportGrace/3, minStallTimeout)
+}
+
+// ComputeIdleDialInterval returns the longest interval between the dials of a relay that holds no round, after an outage
+// of the given duration.
+func ComputeIdleDialInterval(outage time.Duration) time.Duration {
+	return computeDialInterval(outage, idleInterval)
+}
+
+func computeDialInterval(outage, retryLimit time.Duration) time.Duration {
+	return max(min(maxDialInterval, 2*retryLimit), min(outage/outageDivisor, retryLimit))
 }
 
 // drawDelay returns a uniformly random duration below limit, or zero if there is none.

@@ -54,14 +54,13 @@ func (r *Round) EstimateDistinct(totals *Totals, distinctIndex int) sketch.Estim
 		r.Sketches[distinctIndex].SampleRate, r.Noise.FlipThresholds[distinctIndex], r.CountSlices(totals, distinct.Role))
 }
 
-// ChooseNextSampleRate returns the sample rate of a distinct count in the round that follows this one. An implausible
-// estimate leaves the rate as it is, or one relay could lower it until nothing is sampled.
-func (r *Round) ChooseNextSampleRate(totals *Totals, distinctIndex int) uint64 {
-	rate := r.Sketches[distinctIndex].SampleRate
+// ChooseNextSampleRate returns the sample rate of a distinct count in a later round, whose predecessor has precedingRate.
+// An implausible estimate leaves the rate as it is, or one relay could lower it until nothing is sampled.
+func (r *Round) ChooseNextSampleRate(totals *Totals, distinctIndex int, precedingRate uint64) uint64 {
 	if r.IsDistinctImplausible(totals, distinctIndex) {
-		return rate
+		return precedingRate
 	}
-	return sketch.ComputeNextSampleRate(r.Measurement.Distincts[distinctIndex].Bits, rate, r.EstimateDistinct(totals, distinctIndex))
+	return sketch.ComputeNextSampleRate(r.Measurement.Distincts[distinctIndex].Bits, precedingRate, r.Sketches[distinctIndex].SampleRate, r.EstimateDistinct(totals, distinctIndex))
 }
 
 // IsDistinctImplausible is IsImplausible for the estimate of a distinct count, or for its lower bound.

@@ -98,7 +98,7 @@ func TestImplausibleDistinctCountDoesNotChangeTheSampleRate(t *testing.T) {
 	round, totals := publication.Round, &publication.Result.Totals
 	firstRate := round.Sketches[0].SampleRate
 	for range 20 {
-		round.Sketches[0].SampleRate = round.ChooseNextSampleRate(totals, 0)
+		round.Sketches[0].SampleRate = round.ChooseNextSampleRate(totals, 0, round.Sketches[0].SampleRate)
 	}
 	if rate := round.Sketches[0].SampleRate; !round.IsDistinctImplausible(totals, 0) || rate < firstRate/65 || rate >= firstRate {
 		t.Errorf("the rate fell from %d to %d of %d, expected it to stop at a 64th, flagged", firstRate, rate, uint64(sketch.FullSampleRate))

@@ -79,20 +79,20 @@ func ChooseSampleRate(bits int, expectedTotal float64) uint64 {
 	return FullSampleRate
 }
 
-// ComputeNextSampleRate returns the rate that follows a round with the given rate and estimate.
-func ComputeNextSampleRate(bits int, previousRate uint64, previous Estimate) uint64 {
-	rate := float64(previousRate)
+// ComputeNextSampleRate returns the rate that follows a round with precedingRate. latest is the newest estimate, which may
+// be of an earlier round, and latestRate the rate of that round.
+func ComputeNextSampleRate(bits int, precedingRate, latestRate uint64, latest Estimate) uint64 {
+	target := float64(precedingRate)
 	switch {
-	case previous.Saturated && previous.Value > 0:
-		rate /= saturatedRateDivisor
-	case previous.Saturated:
+	case latest.Saturated && latest.Value > 0:
+		target = float64(latestRate) / saturatedRateDivisor
+	case latest.Saturated:
 		// A lower bound of 0 means that noise alone saturates the sketch, at any rate.
 	default:
 		// An upper estimate is the safer input, because too high a rate can lose the count.
-		upperEstimate := max(previous.Value, 0) + previous.StandardError
-		rate = min(rate*maxRateGrowth, float64(ChooseSampleRate(bits, upperEstimate)))
+		target = float64(ChooseSampleRate(bits, max(latest.Value, 0)+latest.StandardError))
 	}
-	return clampSampleRate(rate)
+	return clampSampleRate(min(target, float64(precedingRate)*maxRateGrowth))
 }
 
 func clampSampleRate(rate float64) uint64 {

@@ -151,7 +151,7 @@ func TestSaturationGivesLowerBoundAndRateRecovers(t *testing.T) {
 		if estimate.Saturated != expectedSaturated || (estimate.Saturated && !(estimate.Value > bitCount && estimate.Value < clientCount)) {
 			t.Fatalf("round %d at rate %d: estimate is %+v, expected saturated = %t", round, rate, estimate, expectedSaturated)
 		}
-		rate = ComputeNextSampleRate(bitCount, rate, estimate)
+		rate = ComputeNextSampleRate(bitCount, rate, rate, estimate)
 	}
 	if math.Abs(estimate.Value-clientCount) > 4*estimate.StandardError || estimate.StandardError > 0.06*clientCount {
 		t.Errorf("last estimate is %+v, expected %d with a standard error under 6%%", estimate, clientCount)
@@ -189,7 +189,7 @@ func TestNextSampleRate(t *testing.T) {
 		"lower limit":        {1, Estimate{Value: 1e13, Saturated: true}, 1},
 		"saturated by noise": {quarter, Estimate{Saturated: true}, quarter},
 	} {
-		if rate := ComputeNextSampleRate(1024, test.previousRate, test.previous); rate != test.expected {
+		if rate := ComputeNextSampleRate(1024, test.previousRate, test.previousRate, test.previous); rate != test.expected {
 			t.Errorf("%s: next rate is %d, expected %d", name, rate, test.expected)
 		}
 	}

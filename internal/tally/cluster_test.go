@@ -27,9 +27,12 @@ type clusterNode struct {
 	*nodetest.Runtime
 	cluster *cluster
 	store   *nodetest.Store
+	disk    *stallingStore
 	tally   *tally.Tally
 	// isCallLost, unless nil, sees each request of this node, and selects those that fail.
 	isCallLost func(protocol.Message) bool
+	// isPeerUnreachable, unless nil, selects the peers to which every request of this node fails.
+	isPeerUnreachable func(network.Collector) bool
 	// announcedRelayCount is the argument of the latest AnnounceAdmission.
 	announcedRelayCount int
 }
@@ -47,8 +50,9 @@ func newCluster(t *testing.T, nodeCount int) *cluster {
 }
 
 func (c *cluster) startNode(slot int, store *nodetest.Store) {
-	env, runtime := nodetest.NewEnvironment(c.GetTallyKey(), store, c.settings, c.runtime.Now())
-	n := &clusterNode{Runtime: runtime, cluster: c, store: store}
+	disk := &stallingStore{Store: store}
+	env, runtime := nodetest.NewEnvironment(c.GetTallyKey(), disk, c.settings, c.runtime.Now())
+	n := &clusterNode{Runtime: runtime, cluster: c, store: store, disk: disk}
 	env.Runtime, env.NodeIndex = n, slot
 	env.DrawNoiseSeed = func(protocol.RoundID) [32]byte {
 		c.noiseSeedCount++
@@ -65,7 +69,7 @@ func (c *cluster) stopNode(slot int) { c.nodes[slot].tally = nil }
 
 // Call implements node.Runtime.
 func (n *clusterNode) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	if n.isCallLost != nil && n.isCallLost(request) {
+	if n.isCallLost != nil && n.isCallLost(request) || n.isPeerUnreachable != nil && n.isPeerUnreachable(peer) {
 		n.Go(func() { done(nil, nodetest.ErrUnreachable) })
 		return
 	}
@@ -95,6 +99,7 @@ func (c *cluster) runUntilIdle() {
 		for _, n := range c.nodes {
 			if n.tally != nil {
 				n.SetTime(c.runtime.Now())
+				c.pollAsKeeper(n.tally)
 				n.RunUntilIdle(n.tally, c.answerCall)
 			}
 		}

@@ -57,6 +57,8 @@ type collection struct {
 	cachedSize int
 	// lastKeeperOutage is the latest time at which an enrollment was waiting for a keeper that did not answer.
 	lastKeeperOutage time.Time
+	// lastEnrollRequest is when a relay last sent an enrollment that had to wait.
+	lastEnrollRequest time.Time
 }
 
 type relayState struct {

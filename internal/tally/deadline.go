@@ -43,7 +43,7 @@ func (t *Tally) findConnectedSince(generation *network.Generation) (since time.T
 func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, isOver bool) {
 	c := r.collection
 	end, isOver = t.findConnectedSince(c.round.Network)
-	end = findLatest(end, c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
+	end = findLatest(end, t.getReturnTime(), c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
 	siblings := t.listSiblings()
 	var unreachable []int
 	var nodeEvents []time.Time
@@ -90,4 +90,10 @@ func computeDeadline(round *protocol.Round, outageEnd, extendedDeadline time.Tim
 	expiry, grace := round.Times.GetExpiryTime(), round.Measurement.Schedule.ReportGrace
 	votingTime := min(max(expiry.Sub(outageEnd)-grace/4, grace/20, minVotingTime), grace/2)
 	return findLatest(round.GetReportDeadline(), findEarliest(findLatest(outageEnd.Add(grace), extendedDeadline), expiry.Add(-votingTime)))
+}
+
+// computeRetryDeadline returns until when a set that is large enough stays open for the relays that are still retrying after
+// an outage. computeDeadline has no room for them if the outage ends in the voting time, of whose rest they then get half.
+func computeRetryDeadline(round *protocol.Round, outageEnd time.Time) time.Time {
+	return outageEnd.Add(min(round.Measurement.Schedule.ReportGrace/4, round.Times.GetExpiryTime().Sub(outageEnd)/2))
 }

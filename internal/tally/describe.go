@@ -140,9 +140,16 @@ func requestFromKeepers[Response any](l *ledger.Ledger, keepers []network.Collec
 	}
 }
 
-// chooseSketches draws a salt for each distinct count, and sets its sample rate from the latest published estimate.
+// chooseSketches draws a salt for each distinct count, and sets its sample rate from the latest published estimate. That is
+// about three rounds old, so the growth is bounded by the rate of the preceding descriptor.
 func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Parameters {
 	previous, summary := t.ledger.LoadLatestSummary()
+	preceding := previous
+	if described := t.ledger.ListTimesFrom(descriptor.Round.Time().Add(-time.Second)); len(described) > 0 && described[0].ID < descriptor.Round {
+		if entry := t.ledger.Get(described[0].ID); entry != nil && entry.Round != nil {
+			preceding = entry.Round
+		}
+	}
 	sketches := make([]sketch.Parameters, len(descriptor.Measurement.Distincts))
 	for index, distinct := range descriptor.Measurement.Distincts {
 		parameters := &sketches[index]
@@ -153,7 +160,11 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 			continue
 		}
 		if old := slices.Index(previous.Measurement.Distincts, distinct); old >= 0 {
-			parameters.SampleRate = previous.ChooseNextSampleRate(&summary.Totals, old)
+			precedingRate := previous.Sketches[old].SampleRate
+			if precedingIndex := slices.Index(preceding.Measurement.Distincts, distinct); precedingIndex >= 0 {
+				precedingRate = preceding.Sketches[precedingIndex].SampleRate
+			}
+			parameters.SampleRate = previous.ChooseNextSampleRate(&summary.Totals, old, precedingRate)
 		}
 	}
 	return sketches

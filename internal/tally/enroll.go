@@ -73,7 +73,9 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	}
 	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))
 	e.respond, e.waitsForAll = respond, request.WaitsForAll
-	c.answerIfDecided(e)
+	if c.answerIfDecided(e); e.respond != nil {
+		c.lastEnrollRequest = c.env.Now()
+	}
 	return nil
 }
 

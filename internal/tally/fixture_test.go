@@ -32,6 +32,8 @@ type fixture struct {
 	onRequest func(keeperIndex int, request protocol.Message) protocol.Message
 	// tamper may edit or replace the answer of a keeper that follows the protocol. It may be nil.
 	tamper func(keeperIndex int, answer protocol.Message) protocol.Message
+	// isInboundBlocked stops the keepers' polls of the tally.
+	isInboundBlocked bool
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -76,7 +78,17 @@ func (f *fixture) restartTally() {
 	f.runUntilIdle()
 }
 
-func (f *fixture) runUntilIdle() { f.runtime.RunUntilIdle(f.tally, f.answerCall) }
+func (f *fixture) runUntilIdle() {
+	f.pollAsKeeper(f.tally)
+	f.runtime.RunUntilIdle(f.tally, f.answerCall)
+}
+
+// pollAsKeeper shows a node of the tally that requests reach it.
+func (f *fixture) pollAsKeeper(polled *tally.Tally) {
+	if !f.isInboundBlocked {
+		polled.Handle(f.GetKeeperKey(0).Public(), new(protocol.SyncRequest), func(protocol.Message) {})
+	}
+}
 
 func (f *fixture) answerCall(keeper network.Collector, request protocol.Message) protocol.Message {
 	keeperIndex := f.Chain[0].FindKeeper(keeper.PublicKey)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -71,6 +72,28 @@ func (c *collection) enqueue(e *enrollment) {
 	}
 }
 
+// recordKeeperOutage notes that enrollments are waiting for a keeper. A relay of a replicated tally turns to another node
+// after its stall timeout, and asks here again only if that fails too. So the enrollments that relays have left behind at a
+// node that cannot reach the keeper keep no report out.
+func (c *collection) recordKeeperOutage(now time.Time) {
+	if c.round.TallyNodeCount > 1 {
+		now = findEarliest(now, c.lastEnrollRequest.Add(failover.ComputeStallTimeout(c.round)))
+	}
+	c.lastKeeperOutage = now
+}
+
+// isWaitingForKeeper reports whether the latest request with a keeper's parts has failed.
+func (c *collection) isWaitingForKeeper() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.queues {
+		if c.queues[index].failedSlot != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *collection) getLastKeeperOutage() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -88,7 +111,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		// A node whose siblings are silent answers its polls, and holds the request.
 		uptime := t.env.GetUptime()
 		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
-			c.lastKeeperOutage = alarm.Now
+			c.recordKeeperOutage(alarm.Now)
 		}
 		for index := range queue.slots {
 			slot := &queue.slots[index]
@@ -157,7 +180,7 @@ func (t *Tally) sendParts(c *collection, keeperIndex int, batch []*enrollment, s
 		queue := &c.queues[keeperIndex]
 		if err != nil {
 			queue.waiting, queue.failedSlot = append(queue.waiting, batch...), slot
-			c.lastKeeperOutage = c.env.Now()
+			c.recordKeeperOutage(c.env.Now())
 			return
 		}
 		queue.clearFailures()

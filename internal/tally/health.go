@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/privacy"
@@ -14,6 +16,14 @@ import (
 
 // GetHealth returns the tally's problems and its progress in each open round.
 func (t *Tally) GetHealth() node.Health {
+	// The stalled write may hold the mutexes, and the node's view of the rounds is outdated.
+	if duration, isStalled := t.outages.findStorageStall(); isStalled {
+		return node.Health{Headline: "This node takes no part in rounds.", Problems: []node.Problem{{
+			Kind:        node.StorageFailing,
+			Description: fmt.Sprintf("A write to the state directory has not returned for %s.", duration),
+			Action:      "Repair the disk, or replace this node.",
+		}}}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var problems []node.Problem
@@ -49,17 +59,33 @@ func (t *Tally) GetHealth() node.Health {
 }
 
 // GetAbsence returns the relays that are missing in the oldest round that has started and has no proposal, or nil
-// if there is no such round.
+// if there is no such round, or running relays may still be reconnecting after an outage of this node.
 func (t *Tally) GetAbsence() *node.Absence {
+	if _, isStalled := t.outages.findStorageStall(); isStalled {
+		return nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.env.Now()
 	for _, entry := range t.ledger.ListOpen() {
 		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
+			if now.Before(computeReenrollmentEnd(entry.Round, t.getReturnTime())) {
+				return nil
+			}
 			return r.collection.listAbsent(t.assessRelays(r, entry))
 		}
 	}
 	return nil
+}
+
+// computeReenrollmentEnd returns when the running relays have repeated their enrollments at a node that was back at
+// returnTime. They dial within a quarter of a grace period, and repeat none in the first half of one after the start.
+func computeReenrollmentEnd(round *protocol.Round, returnTime time.Time) time.Time {
+	grace := round.Measurement.Schedule.ReportGrace
+	if end := returnTime.Add(max(grace/4, failover.ComputeIdleDialInterval(0))); end.After(round.ID.Time()) {
+		return findLatest(end, round.ID.Time().Add(grace*3/4))
+	}
+	return round.ID.Time()
 }
 
 // listAbsent omits a relay that is running and has only lost this round, unless its report is due.
@@ -105,9 +131,16 @@ func describeClosing(entry *ledger.Entry, state *closing) string {
 	return "collecting enrollments and reports"
 }
 
+// listLostKeys is silent from the round's end on, and after an abort vote. A keeper then erases its key when it votes or
+// follows, which its status can show before this node has the evidence. A real loss ends the round with its own reason.
 func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
+	if !t.env.Now().Before(entry.Times.GetEndTime()) {
+		return nil
+	}
 	for keeperIndex, keeper := range entry.Network.Keepers {
-		if entry.Proposal == nil && t.hasLostKey(entry, keeperIndex) {
+		aborts := entry.Inventory.Aborts | t.ledger.GetPeerInventory(keeper.PublicKey, entry.ID).Aborts
+		hasStatedLoss := entry.Inventory.Aborts.Has(keeperIndex) && entry.Aborts[keeperIndex].Cause == protocol.AbortKeyLost
+		if hasStatedLoss || aborts == 0 && t.hasLostKey(entry, keeperIndex) {
 			problems = append(problems, node.Problem{
 				Kind:        node.RoundKeyLost,
 				Description: fmt.Sprintf("%s does not hold its key for round %s.", keeper.Name, entry.ID),

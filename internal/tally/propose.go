@@ -32,8 +32,10 @@ type coordinator struct {
 	snapshot *snapshot
 	// extendedDeadline is set when too few relays have reported by a deadline.
 	extendedDeadline time.Time
-	// lastJoinWait is when this node was last seen waiting to join a register, or another one while a third was
-	// unreachable. After a start a node waits for both peers, so the absence of one has then kept reports out.
+	// retryDeadline is set once per outage, when the shards could first be closed.
+	retryDeadline time.Time
+	// lastJoinWait is when this node was last seen catching up or waiting to join a register, or another one joining while
+	// a third was unreachable. After a start a node waits for both peers, so the absence of one has then kept reports out.
 	lastJoinWait time.Time
 	// lastRecordLoss is when a scan last found that a shard has lost records. Their relays need time to report again.
 	lastRecordLoss time.Time
@@ -47,11 +49,15 @@ type coordinator struct {
 func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	forecastTime := c.round.GetReportDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / forecastLeadDivisor)
-	if c.proposal == nil || !entry.NeedsMasks() || entry.Proposal != nil || !alarm.PollDeadline(forecastTime) || !t.ledger.IsCaughtUp(entry.ID) {
+	if c.proposal == nil || !entry.NeedsMasks() || entry.Proposal != nil {
 		return
 	}
-	if c.isJoining() {
+	isCaughtUp := t.ledger.IsCaughtUp(entry.ID)
+	if !isCaughtUp || c.isJoining() {
 		state.lastJoinWait = alarm.Now
+	}
+	if !alarm.PollDeadline(forecastTime) || !isCaughtUp {
+		return
 	}
 	outageEnd, isOutageOver := t.findOutageEnd(r, timing)
 	deadline, latest := computeDeadline(c.round, outageEnd, state.extendedDeadline), state.snapshot
@@ -71,6 +77,14 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	}
 	if hasProposal || isClosed {
 		return
+	}
+	if !isOutageOver || c.isWaitingForKeeper() {
+		state.retryDeadline = time.Time{}
+	} else if latest != nil && latest.shortfall == nil && !latest.isFinal && alarm.PollDeadline(deadline) {
+		if state.retryDeadline.IsZero() {
+			state.retryDeadline = computeRetryDeadline(c.round, outageEnd)
+		}
+		deadline = findLatest(deadline, state.retryDeadline)
 	}
 	isDeadlineDue := isOutageOver && alarm.PollDeadline(deadline)
 	if s := state.scan; s != nil && s.closes && !s.isComplete && !isDeadlineDue {

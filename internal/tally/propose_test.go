@@ -36,8 +36,8 @@ func TestTallyWaitsForRelaysAfterItsLateReturn(t *testing.T) {
 		{4 * time.Minute, 150 * time.Second, 90 * time.Second},
 		{4 * time.Minute, 90 * time.Second, 30 * time.Second},
 		{4 * time.Minute, 30 * time.Second, 12 * time.Second},
-		{time.Minute, 15 * time.Second, 10 * time.Second},
-		{time.Minute, 5 * time.Second, 5 * time.Second},
+		{time.Minute, 15 * time.Second, 7500 * time.Millisecond},
+		{time.Minute, 5 * time.Second, 2500 * time.Millisecond},
 	} {
 		t.Run(test.restart.String(), func(t *testing.T) {
 			f := newFixtureWithGrace(t, test.grace)

@@ -34,6 +34,7 @@ type Tally struct {
 	ledger      *ledger.Ledger
 	incarnation uint64
 	buffers     operationBuffers
+	outages     outageDetector
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64
 	// isDatingDisk is set while that file is being written.
@@ -59,8 +60,11 @@ type Tally struct {
 
 // New restores a node of the tally from its store.
 func New(env *node.Environment) *Tally {
-	evidence := ledger.Open(env)
+	store, monitoredEnv := &monitoredStore{Store: env.Store, runtime: env.Runtime}, *env
+	monitoredEnv.Store = store
+	evidence := ledger.Open(&monitoredEnv)
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}
+	t.outages.store = store
 	t.announcer = announcer{token: t.incarnation, pollers: map[identity.PublicKey]*poller{}}
 	var firstUse int64
 	t.env.LoadOrExit(firstUseName, &firstUse)
@@ -86,6 +90,7 @@ func (t *Tally) Step() time.Time {
 	defer t.mutex.Unlock()
 	t.updateRounds()
 	timing := t.ledger.GetTiming()
+	t.stepOutageDetector(timing)
 	roundCount := len(t.rounds)
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
 	t.stepCleanup(len(t.rounds) < roundCount)
@@ -151,7 +156,13 @@ func (t *Tally) IsCollector(peer identity.PublicKey) bool { return t.ledger.IsCo
 
 // Handle implements node.Server.
 func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
-	if peer == t.key && t.handleSibling(request, respond) {
+	if peer != t.key {
+		t.outages.lastRequest.Store(int64(t.env.GetUptime()))
+	} else if t.handleSibling(request, respond) {
+		return
+	}
+	if refusal := t.refuseIfStalled(request); refusal != nil {
+		respond(refusal)
 		return
 	}
 	switch request := request.(type) {
