@@ -49,6 +49,13 @@ type Report struct {
 	Absence *node.Absence `json:"absence,omitempty"`
 }
 
+// MarshalJSON encodes an empty list of problems or rounds as an array, not as null.
+func (r Report) MarshalJSON() ([]byte, error) {
+	type fields Report
+	r.Problems, r.Rounds = append([]node.Problem{}, r.Problems...), append([]node.RoundProgress{}, r.Rounds...)
+	return json.Marshal(fields(r))
+}
+
 // History summarizes the rounds that a collector knows.
 type History struct {
 	RoundCounts map[string]int `json:"round_counts"`

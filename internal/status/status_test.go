@@ -1,6 +1,7 @@
 package status
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -141,4 +142,10 @@ func TestMetricsHaveEachKnownCountOnce(t *testing.T) {
 		}
 		isWritten[series] = true
 	}
+}
+
+func TestEmptyListsAreEncodedAsArrays(t *testing.T) {
+	text, err := json.Marshal(&Report{Role: config.Keeper})
+	assert.RequireNoError(t, err)
+	assert.ExpectText(t, string(text), `"problems":[]`, `"rounds":[]`)
 }

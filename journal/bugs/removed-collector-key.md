@@ -1,0 +1,15 @@
+# A removed collector's key stayed valid
+
+**Found by** an independent model, reading the security rules.
+
+**Symptom.** Long after its last round, one request of 32 MiB from a removed keeper's key ended a running keeper.
+
+**Cause.** `IsCollector` accepted a key of any generation.
+
+**Fix.** A key is admitted while one of its generations has a round to come, one without an outcome, or a last one that has not expired. After that it has a relay's limits and 16 KiB, and gets only the time.
+
+**Not chosen, or failed.** Refusing the key in the handshake would leave a former tally without a confirmed time, and it would stop passing the successor on to relays that return late.
+
+**Cost.** A former collector no longer follows later rounds, and answers 503 for them.
+
+**Test.** `TestKeyOfARemovedCollectorEndsWithItsLastRound`.
