@@ -1,74 +1,122 @@
 package logfile
 
 import (
-	"bytes"
-	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
+var errFollowed = errors.New("already follows it, and each event would count twice")
+
 // logDirectory is the open directory of a log. The process must open it only once, because any close releases the lock.
 type logDirectory struct {
 	file    *os.File
+	info    os.FileInfo
 	logName string
 }
 
 // lockDirectory keeps a second process from following one log, which would count every event twice.
 //
-// It locks a byte of the directory that logName selects. Unlike a lock on the log, that outlasts rotation, cannot block
-// the writer, and needs no write access. A directory admits only shared locks, so it then looks for another holder.
-func lockDirectory(path, logName string) (*logDirectory, error) {
-	file, err := os.Open(cmp.Or(path, "."))
+// It locks a byte of the directory that the log's name selects. Unlike a lock on the log, that outlasts rotation, cannot
+// block the writer, and needs no write access.
+func lockDirectory(log directoryEntry) (*logDirectory, error) {
+	file, err := os.Open(log.directory)
 	if err != nil {
 		return nil, err
 	}
-	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: int64(crc32.ChecksumIEEE([]byte(logName))), Len: 1}
-	if err = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &lock); err == nil {
-		lock.Type = unix.F_WRLCK
-		err = unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock)
-	}
-	if err == nil && lock.Type != unix.F_UNLCK {
-		err = fmt.Errorf("process %d already follows it, and each event would count twice", lock.Pid)
+	info, err := file.Stat()
+	if err == nil {
+		err = lockByte(file, int64(crc32.ChecksumIEEE([]byte(log.name))))
 	}
 	if err != nil {
 		file.Close()
-		return nil, fmt.Errorf("locking %s: %w", filepath.Join(path, logName), err)
+		return nil, fmt.Errorf("locking %s: %w", filepath.Join(log.directory, log.name), err)
 	}
-	return &logDirectory{file, logName}, nil
+	return &logDirectory{file, info, log.name}, nil
 }
 
-// checkForUnreadFile returns ErrLinesLost if a rotated file of the log satisfies isUnread, as after two rotations between two polls.
-func (d *logDirectory) checkForUnreadFile(isUnread func(os.FileInfo) bool) error {
-	if _, err := d.file.Seek(0, io.SeekStart); err != nil {
+// lockByte takes a shared lock, because a directory admits no other, and then looks for another holder.
+func lockByte(directory *os.File, offset int64) error {
+	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: 1}
+	if err := unix.FcntlFlock(directory.Fd(), unix.F_SETLK, &lock); err != nil {
 		return err
 	}
-	names, err := d.file.Readdirnames(-1)
-	for _, name := range names {
-		if name == d.logName || !strings.HasPrefix(name, d.logName) {
-			continue
-		}
-		path := filepath.Join(d.file.Name(), name)
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && isUnread(info) && startsWithEvent(path) {
-			return fmt.Errorf("%w: the log was rotated again before %s was read", ErrLinesLost, name)
-		}
+	lock.Type = unix.F_WRLCK
+	if err := unix.FcntlFlock(directory.Fd(), unix.F_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
+		return err
 	}
+	return fmt.Errorf("process %d %w", lock.Pid, errFollowed)
+}
+
+// getFileID returns nil if name is absent, or is a link, which a later resolvePath follows.
+func (d *logDirectory) getFileID(name string) (id *fileID, size int64, err error) {
+	var status unix.Stat_t
+	err = unix.Fstatat(int(d.file.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW)
+	switch path := filepath.Join(d.file.Name(), name); {
+	case name != filepath.Base(name) || errors.Is(err, fs.ErrNotExist):
+		return nil, 0, nil
+	case err != nil:
+		return nil, 0, &fs.PathError{Op: "stat", Path: path, Err: err}
+	case status.Mode&unix.S_IFMT == unix.S_IFLNK:
+		return nil, 0, nil
+	case status.Mode&unix.S_IFMT != unix.S_IFREG:
+		return nil, 0, fmt.Errorf("%s is not a regular file", path)
+	}
+	return &fileID{uint64(status.Dev), status.Ino}, status.Size, nil //nolint:unconvert // Dev has 32 bits on some systems.
+}
+
+// openName opens a file of the directory, also after the directory was renamed.
+func (d *logDirectory) openName(name string) (*os.File, error) {
+	path := filepath.Join(d.file.Name(), name)
+	// Without O_NONBLOCK, opening a FIFO would wait for its writer.
+	descriptor, err := unix.Openat(int(d.file.Fd()), name, unix.O_RDONLY|syscall.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(descriptor), path), nil
+}
+
+// listNames returns at least minCount names, or all if that is not positive. A removed directory has none.
+func (d *logDirectory) listNames(minCount int) ([]string, error) {
+	if _, err := d.file.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	names, err := d.file.Readdirnames(minCount)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return names, err
+}
+
+// waitForEvents returns once the events of every visible change of a name are queued. The kernel makes a change visible
+// first, but holds the directory's lock, which a listing needs, until it has queued the event.
+func (d *logDirectory) waitForEvents() error {
+	_, err := d.listNames(1)
 	return err
 }
 
-// startsWithEvent tells a rotated file from a compressed one, which is written after its lines were read.
-func startsWithEvent(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	var start [8]byte
-	_, _ = file.Read(start[:]) // After an error, start is zero.
-	return bytes.HasPrefix(bytes.TrimLeft(start[:], "\ufeff \t\r\n"), []byte("{"))
+// startsWithEvent tells a log from a compressed one, and from the daemon's other files.
+func startsWithEvent(file *openFile, buffer []byte) (isEvent bool) {
+	data, _ := file.readAt(buffer, 0) // After an error, data is empty.
+	defer clear(data)
+	isFirst := true
+	splitter := Splitter{HandleLine: func(line []byte) {
+		var event struct {
+			Type string `json:"type"`
+		}
+		if isFirst && len(line) > 0 {
+			isFirst, isEvent = false, json.Unmarshal(line, &event) == nil && event.Type != ""
+		}
+	}}
+	splitter.Split(data)
+	splitter.Flush()
+	return isEvent
 }

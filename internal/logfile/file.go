@@ -1,6 +1,7 @@
 package logfile
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -29,23 +30,31 @@ type openFile struct {
 	splitter    Splitter
 	// lastDataAt is the time of the last read that returned new bytes.
 	lastDataAt time.Time
+	// isSuperseded is set once the file has been read to its end after its writer had moved to a newer one.
+	isSuperseded bool
+	history      *fileHistory
 }
 
-func openRegularFile(path string, handleLine func([]byte)) (*openFile, error) {
-	// Without O_NONBLOCK, opening a FIFO would wait for its writer.
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
+// fileID identifies a file under all of its names.
+type fileID struct{ device, inode uint64 }
+
+func newOpenFile(file *os.File, handleLine func([]byte)) (*openFile, error) {
 	info, err := file.Stat()
-	if err == nil && !info.Mode().IsRegular() {
-		err = fmt.Errorf("%s is not a regular file", path)
-	}
 	if err != nil {
 		file.Close()
 		return nil, err
 	}
 	return &openFile{file: file, info: info, fingerprint: maphash.Bytes(fingerprintSeed, nil), splitter: Splitter{HandleLine: handleLine}}, nil
+}
+
+func (f *openFile) getID() fileID {
+	status := f.info.Sys().(*syscall.Stat_t)
+	return fileID{uint64(status.Dev), status.Ino} //nolint:unconvert // Dev has 32 bits on some systems.
+}
+
+func (f *openFile) close() {
+	f.splitter.reset(false)
+	f.file.Close()
 }
 
 // readLines handles the lines up to the size that the file has now. After errTruncated it continues at the end.
@@ -70,9 +79,19 @@ func (f *openFile) readLines(buffer []byte) (err error) {
 		}
 		clear(data)
 		if len(data) < len(buffer) || f.offset >= f.info.Size() {
+			f.splitter.flushObject()
 			return nil
 		}
 	}
+}
+
+// checkLastLine is for a file that its writer has left. It drops an incomplete line, which is then a lost event.
+func (f *openFile) checkLastLine() error {
+	if len(bytes.TrimSpace(f.splitter.partial)) == 0 {
+		return nil
+	}
+	f.splitter.reset(false)
+	return fmt.Errorf("%w: the writer has left an incomplete line", ErrLinesLost)
 }
 
 // skipToEnd drops the lines that have begun so far.

@@ -1,16 +1,13 @@
 // Package logfile reads the lines that another process appends to a log, across rotations.
 //
-// A Follower passes on each line once, or reports that lines may be lost. It stores and logs no position, because that
-// is a count of the log's events. See journal/log-files.md.
+// A Follower passes on each line once, or reports that lines may be lost. It learns which files have had the log's name from
+// the kernel's file events. It stores and logs no position, because that is a count of the log's events. See journal/log-files.md.
 package logfile
 
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -20,8 +17,6 @@ const (
 	deletedFileTimeout = time.Minute
 	// maxOpenFileCount bounds the current file and the rotated ones, to which a writer may still append.
 	maxOpenFileCount = 16
-	// timestampTolerance exceeds the resolution of modification times.
-	timestampTolerance = 2 * time.Second
 )
 
 // ErrLinesLost is wrapped by the errors of Poll after which following continues.
@@ -29,28 +24,42 @@ var ErrLinesLost = errors.New("lines may be lost")
 
 // Follower reads one log. It is not safe for concurrent use.
 type Follower struct {
+	// HandleWriterExit, if set, is called when the log's writer has closed it, and may have lost lines that it had buffered.
+	HandleWriterExit func()
+
 	path       string
 	handleLine func(line []byte)
+	watcher    *watcher
+	watchIDs   []int
 	directory  *logDirectory
-	// files are the files that have had the name path, oldest first.
+	// root holds the locks on the files' IDs. It is nil if the root directory is unreadable.
+	root    *os.File
+	history directoryHistory
+	// replacementCounts counts, since the last poll, the new directories and links at each step of path.
+	replacementCounts map[watchedName]int
+	// files are the files that path has led to, oldest first. hadFile is set if it led to one at the last poll.
 	files      []*openFile
+	hadFile    bool
 	buffer     []byte
 	lastPollAt time.Time
+	// loss is the first loss of the current poll.
+	loss error
 }
 
-// Open starts at the end of the log at path, which need not exist yet. handleLine is as in Splitter.
+// Open starts at the end of the log at path, which need not exist yet, nor its directory. handleLine is as in Splitter.
 // Open fails if another process follows the log.
 func Open(path string, handleLine func(line []byte)) (*Follower, error) {
-	directory, err := lockDirectory(filepath.Split(path))
+	events, err := openWatcher()
 	if err != nil {
 		return nil, err
 	}
-	f := &Follower{path: path, handleLine: handleLine, directory: directory, buffer: make([]byte, ReadBytes), lastPollAt: time.Now()}
-	file, err := openRegularFile(path, handleLine)
-	if err == nil {
-		f.files, err = []*openFile{file}, file.skipToEnd()
+	f := &Follower{path: path, handleLine: handleLine, watcher: events, buffer: make([]byte, ReadBytes), lastPollAt: time.Now()}
+	f.root, _ = os.Open("/") // The lock on the log's directory works without it.
+	err = f.openNewFiles()
+	for _, file := range f.files {
+		err = cmp.Or(err, file.skipToEnd())
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		f.Close()
 		return nil, err
 	}
@@ -68,97 +77,84 @@ func (f *Follower) GetModificationTime() time.Time {
 // Poll handles the new lines, and reports whether the log has grown. After an error other than ErrLinesLost, call Close.
 func (f *Follower) Poll() (hasData bool, err error) {
 	startedAt := time.Now()
-	var loss error
-	// recordError keeps the first loss, which must not keep the other files from being read.
-	recordError := func(err error) (isFatal bool) {
-		if errors.Is(err, ErrLinesLost) {
-			loss = cmp.Or(loss, err)
-			return false
-		}
-		return err != nil
-	}
-	if err := f.openNewFile(); recordError(err) {
+	f.loss = nil
+	f.history.pollIndex++
+	if err := f.openNewFiles(); err != nil {
 		return false, err
 	}
-	for _, file := range f.files {
-		if err := file.readLines(f.buffer); recordError(err) {
+	for index, file := range f.files {
+		if err := f.recordLoss(f.applyHistory(file, index == len(f.files)-1)); err != nil {
+			return false, err
+		}
+		err := file.readLines(f.buffer)
+		if errors.Is(err, errTruncated) && file.isSuperseded {
+			file.history = nil // It is being shredded.
+		} else if err := f.recordLoss(err); err != nil {
 			return false, err
 		}
 		hasData = hasData || !file.lastDataAt.Before(startedAt)
 	}
-	f.closeUnusedFiles()
+	f.closeUnusedFiles(startedAt)
 	f.lastPollAt = startedAt
-	return hasData, loss
+	return hasData, f.loss
 }
 
-// openNewFile adds the file at f.path if it is not open yet.
-func (f *Follower) openNewFile() error {
-	info, err := os.Stat(f.path)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && f.isOpen(info)) {
+// recordLoss keeps the first loss, which must not keep the other files from being read, and returns any other error.
+func (f *Follower) recordLoss(err error) error {
+	if errors.Is(err, ErrLinesLost) {
+		f.loss = cmp.Or(f.loss, err)
 		return nil
-	} else if err != nil {
-		return err
 	}
-	file, err := openRegularFile(f.path, f.handleLine)
-	// logrotate creates an empty file before it sets the owner.
-	if errors.Is(err, fs.ErrNotExist) || (errors.Is(err, fs.ErrPermission) && info.Size() == 0) {
+	return err
+}
+
+// applyHistory acts on what the events have shown of file since the last poll.
+func (f *Follower) applyHistory(file *openFile, isNewest bool) error {
+	isCopy, hasWriterExited := file.history.isCopy, file.history.hasWriterExited
+	file.history.isCopy, file.history.hasWriterExited = false, false
+	if isCopy {
+		return f.skipOldLines(file, errReplaced)
+	}
+	if !hasWriterExited || !isNewest { // A writer closes a rotated file to open its successor.
 		return nil
-	} else if err != nil {
-		return err
 	}
-	if f.isOpen(file.info) {
-		return file.file.Close()
+	if f.HandleWriterExit != nil {
+		f.HandleWriterExit()
 	}
-	isReplacement := f.mayHoldOldLines(file.info)
-	f.files = append(f.files, file)
-	if isReplacement {
-		return cmp.Or(file.skipToEnd(), fmt.Errorf("%w: the file was replaced by one that may hold old lines", ErrLinesLost))
-	}
-	return f.directory.checkForUnreadFile(func(info os.FileInfo) bool { return f.isRecent(info) && !f.isOpen(info) })
+	return file.checkLastLine()
 }
 
-// mayHoldOldLines reports whether a new file has lines that predate the last poll, or has overwritten its predecessor, as
-// the copy that an editor saves does. Counting them could count them twice.
-func (f *Follower) mayHoldOldLines(info os.FileInfo) bool {
-	if info.Size() == 0 {
-		return false
-	}
-	if len(f.files) > 0 {
-		previous := f.files[len(f.files)-1]
-		if current, err := previous.file.Stat(); err != nil || (isDeleted(current) && !isDeleted(previous.info)) {
-			return true
-		}
-	}
-	return !f.isRecent(info)
-}
-
-// isRecent reports whether a file may have been written since the last poll.
-func (f *Follower) isRecent(info os.FileInfo) bool {
-	return info.ModTime().After(f.lastPollAt.Add(-timestampTolerance))
-}
-
-func (f *Follower) isOpen(info os.FileInfo) bool {
-	return slices.ContainsFunc(f.files, func(file *openFile) bool { return os.SameFile(file.info, info) })
-}
-
-// closeUnusedFiles closes the rotated files that are in excess, or deleted and replaced. An open file keeps its events on the disk.
-func (f *Follower) closeUnusedFiles() {
+// closeUnusedFiles closes the rotated files that are in excess, shredded, or deleted and replaced. An open file keeps its events on the disk.
+func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 	for index := len(f.files) - 2; index >= 0; index-- {
 		file, newest := f.files[index], f.files[len(f.files)-1]
 		isReplaced := !newest.lastDataAt.IsZero() && newest.lastDataAt.Sub(file.lastDataAt) > deletedFileTimeout
-		if (isReplaced && isDeleted(file.info)) || (index == 0 && len(f.files) > maxOpenFileCount) {
+		file.isSuperseded = file.lastDataAt.Before(pollStartedAt) && (file.isSuperseded || newest.lastDataAt.After(file.lastDataAt))
+		if file.history == nil || (isReplaced && isDeleted(file.info)) || len(f.files)-index > maxOpenFileCount {
 			file.splitter.Flush()
-			file.file.Close()
+			f.unlockFile(file)
+			file.close()
 			f.files = slices.Delete(f.files, index, index+1)
 		}
 	}
 }
 
+// CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends in an incomplete line.
+func (f *Follower) CheckLastLine() error {
+	if len(f.files) == 0 {
+		return nil
+	}
+	return f.files[len(f.files)-1].checkLastLine()
+}
+
 // Close closes the files and lets another process follow the log.
 func (f *Follower) Close() {
 	for _, file := range f.files {
-		file.splitter.reset(false)
-		file.file.Close()
+		file.close()
 	}
-	f.directory.file.Close()
+	if f.directory != nil {
+		f.directory.file.Close()
+	}
+	f.root.Close()
+	f.watcher.close()
 }

@@ -146,7 +146,8 @@ func TestUncertainLinesAreReportedLostAndNeverRepeated(t *testing.T) {
 		},
 		"two rotations": func(l *testLog) {
 			l.renameFile("", ".2")
-			l.appendText(".1", "{unread}\n")
+			l.appendText("", "{unread}\n")
+			assert.RequireNoError(t, os.Rename(l.path, filepath.Join(t.TempDir(), "old.jsonl")))
 			l.appendText("", "")
 		},
 	} {

@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"bytes"
+	"encoding/json"
 
 	"github.com/kalvane/kalcount/internal/tick"
 )
@@ -52,6 +53,13 @@ func (s *Splitter) Flush() {
 		s.emitLine(s.partial)
 	}
 	s.reset(false)
+}
+
+// flushObject handles an incomplete line that is a whole JSON object, because its newline may come late or never.
+func (s *Splitter) flushObject() {
+	if line := bytes.TrimSpace(bytes.TrimPrefix(s.partial, []byte("\ufeff"))); bytes.HasSuffix(line, []byte("}")) && json.Valid(line) {
+		s.Flush()
+	}
 }
 
 // reset drops an incomplete line. With isWithinLine, the next bytes are the rest of a line, and are dropped too.

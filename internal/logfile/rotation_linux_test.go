@@ -1,0 +1,232 @@
+package logfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+)
+
+// openTestLogAt follows followedPath, and writes to path.
+func openTestLogAt(t *testing.T, path, followedPath string) *testLog {
+	l := &testLog{T: t, path: path}
+	var err error
+	l.follower, err = Open(followedPath, func(line []byte) { l.lines = append(l.lines, string(line)) })
+	assert.RequireNoError(t, err)
+	t.Cleanup(l.follower.Close)
+	return l
+}
+
+func (l *testLog) runShell(script string) {
+	command := exec.CommandContext(l.Context(), "sh", "-ec", script)
+	command.Dir = filepath.Dir(l.path)
+	if output, err := command.CombinedOutput(); err != nil {
+		l.Fatalf("%s: %v: %s", script, err, output)
+	}
+}
+
+func TestRotationsBetweenTwoPollsSkipNoFile(t *testing.T) {
+	for _, isLink := range []bool{false, true} {
+		path, followedPath := filepath.Join(t.TempDir(), "events.jsonl"), filepath.Join(t.TempDir(), "link.jsonl")
+		assert.RequireNoError(t, os.Symlink(path, followedPath))
+		if !isLink {
+			followedPath = path
+		}
+		l := openTestLogAt(t, path, followedPath)
+		var expected []string
+		for index := range 3 * maxOpenFileCount {
+			expected = append(expected, fmt.Sprintf("{%d}", index))
+			writer := l.openWriter("")
+			l.writeText(writer, expected[index]+"\n")
+			assert.RequireNoError(t, errors.Join(writer.Close(), os.Rename(path, filepath.Join(filepath.Dir(path), fmt.Sprint("other-", index)))))
+		}
+		l.expectPoll(nil, expected...)
+	}
+}
+
+func TestConcurrentRotationLosesAndRepeatsNoLine(t *testing.T) {
+	l := openTestLog(t, "")
+	var expected []string
+	for index := range 2000 {
+		expected = append(expected, strconv.Itoa(index))
+	}
+	isDone := make(chan error, 1)
+	go func() {
+		var err error
+		for _, line := range expected {
+			err = errors.Join(err, os.WriteFile(l.path, []byte(line+"\n"), 0o600), os.Rename(l.path, l.path+"."+line))
+		}
+		isDone <- err
+	}()
+	hasLoss := false
+	for isLast := false; !isLast; {
+		isLast = len(isDone) > 0
+		_, err := l.follower.Poll()
+		hasLoss = hasLoss || errors.Is(err, ErrLinesLost)
+		assert.RequireNoError(t, l.follower.recordLoss(err))
+	}
+	assert.RequireNoError(t, <-isDone)
+	// A writer that never rests can keep the follower from opening a file under a known name.
+	if !hasLoss && !slices.Equal(l.lines, expected) {
+		t.Errorf("%d lines without a loss, expected %d in order", len(l.lines), len(expected))
+	}
+}
+
+func TestCopyOfTheLogIsNotCountedAgain(t *testing.T) {
+	for _, script := range []string{
+		"cp events.jsonl new; mv events.jsonl old; mv new events.jsonl",
+		"mv events.jsonl old; cp old events.jsonl",
+		"text=$(cat events.jsonl); rm events.jsonl; echo \"$text\" > events.jsonl",
+		"mkdir elsewhere; cp events.jsonl elsewhere; mv events.jsonl old; mv elsewhere/events.jsonl .",
+	} {
+		for _, isWriterRunning := range []bool{false, true} {
+			l := openTestLog(t, "")
+			writer := l.openWriter("")
+			if l.writeText(writer, "{1}\n"); !isWriterRunning {
+				assert.RequireNoError(t, writer.Close())
+			}
+			l.expectPoll(nil, "{1}")
+			l.runShell(script)
+			l.expectPoll(ErrLinesLost)
+			l.appendText("", "{2}\n")
+			l.expectPoll(nil, "{2}")
+		}
+	}
+}
+
+func TestRotationWithoutAnOldLogLosesNoLine(t *testing.T) {
+	for _, script := range []string{
+		"mv events.jsonl old; touch events.jsonl; rm old",
+		"touch new; ln events.jsonl old; mv new events.jsonl; rm old",
+	} {
+		l := openTestLog(t, "{old}\n")
+		l.appendText("", "{1}\n")
+		l.runShell(script)
+		l.appendText("", "{2}\n")
+		l.expectPoll(nil, "{1}", "{2}")
+	}
+}
+
+func TestShreddingLosesLinesOnlyBeforeTheWriterHasMoved(t *testing.T) {
+	for hasMoved, expectedErr := range map[bool]error{true: nil, false: ErrLinesLost} {
+		l := openTestLog(t, "{old}\n")
+		l.renameFile("", ".1")
+		l.appendText("", "")
+		if hasMoved {
+			l.appendText("", "{1}\n")
+			l.expectPoll(nil, "{1}")
+		}
+		l.expectPoll(nil)
+		assert.RequireNoError(t, os.WriteFile(l.path+".1", []byte(strings.Repeat("x\n", 100)), 0o600))
+		l.expectPoll(expectedErr)
+	}
+}
+
+func TestFollowerOutlastsItsDirectory(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "run", "daemon")
+	path := filepath.Join(directory, "events.jsonl")
+	l := openTestLogAt(t, path, path)
+	for _, isAbsenceSeen := range []bool{true, false, true} {
+		assert.RequireNoError(t, os.RemoveAll(directory))
+		if isAbsenceSeen {
+			l.expectPoll(nil)
+		}
+		assert.RequireNoError(t, os.MkdirAll(directory, 0o700))
+		l.appendText("-state", `{"version":1}`)
+		l.appendText("", "{1}\n")
+		l.expectPoll(nil, "{1}")
+		expectLocked(t, path, true)
+	}
+	assert.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)))
+	l.appendText("", `{"type":"unread"}`+"\n")
+	assert.RequireNoError(t, os.Rename(path, filepath.Join(directory, "other")))
+	l.expectPoll(ErrLinesLost)
+}
+
+func TestLinkMayMoveOnceBetweenTwoPolls(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	l := openTestLogAt(t, path, path)
+	l.runShell("echo {1} > a; ln -sf a events.jsonl")
+	l.expectPoll(nil, "{1}")
+	l.runShell("echo {2} >> a; echo {3} > b; ln -sf b events.jsonl")
+	l.expectPoll(nil, "{2}", "{3}")
+	l.runShell("echo {4} > c; ln -sf c events.jsonl; touch d; ln -sf d events.jsonl")
+	l.expectPoll(ErrLinesLost)
+}
+
+func TestRotationWithoutFileEventsIsALoss(t *testing.T) {
+	l := openTestLog(t, "{old}\n")
+	l.follower.watcher.removeWatch(l.follower.history.log.watchID)
+	l.renameFile("", ".1")
+	l.appendText("", "{1}\n")
+	l.expectPoll(ErrLinesLost)
+	l.appendText("", "{2}\n")
+	l.expectPoll(nil, "{2}")
+}
+
+func TestOnlyALastingWriterIsReportedWhenItExits(t *testing.T) {
+	l, exitCount := openTestLog(t, ""), 0
+	l.follower.HandleWriterExit = func() { exitCount++ }
+	for range 4 {
+		writer := l.openWriter("")
+		l.writeText(writer, "{1}\n")
+		l.expectPoll(nil, "{1}")
+		assert.RequireNoError(t, writer.Close())
+	}
+	for index, test := range []struct {
+		lastText    string
+		expectedErr error
+	}{{"\n", nil}, {"\n{half", ErrLinesLost}} {
+		writer := l.openWriter("")
+		l.writeText(writer, "{2}"+test.lastText)
+		l.expectPoll(nil, "{2}")
+		l.expectPoll(nil)
+		assert.RequireNoError(t, writer.Close())
+		if l.expectPoll(test.expectedErr); exitCount != index+1 {
+			t.Errorf("exitCount is %d, expected %d", exitCount, index+1)
+		}
+	}
+}
+
+// expectLocked follows path in a second process, because a lock belongs to a process.
+func expectLocked(t *testing.T, path string, isLocked bool) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSecondProcessCannotFollowTheSameLog$")
+	command.Env = append(os.Environ(), "LOGFILE_TEST_PATH="+path)
+	if output, _ := command.CombinedOutput(); strings.Contains(string(output), "already follows") != isLocked {
+		t.Errorf("%s: output is %q, expected isLocked %t", path, output, isLocked)
+	}
+}
+
+func TestSecondProcessCannotFollowAnotherNameOfTheLog(t *testing.T) {
+	l, directory := openTestLog(t, ""), t.TempDir()
+	for _, link := range []string{l.path + "-link", filepath.Join(directory, "link")} {
+		assert.RequireNoError(t, os.Symlink(l.path, link))
+		expectLocked(t, link, true)
+	}
+	l.appendText("", "")
+	l.expectPoll(nil)
+	assert.RequireNoError(t, os.Link(l.path, l.path+"-hard"))
+	expectLocked(t, l.path+"-hard", true)
+}
+
+func TestWholeObjectNeedsNoNewline(t *testing.T) {
+	l := openTestLog(t, "")
+	l.appendText("", `{"a":{}`)
+	l.expectPoll(nil)
+	l.appendText("", `}`)
+	l.expectPoll(nil, `{"a":{}}`)
+	assert.RequireNoError(t, l.follower.CheckLastLine())
+	l.appendText("", `{"b"`)
+	l.expectPoll(nil)
+	if err := l.follower.CheckLastLine(); !errors.Is(err, ErrLinesLost) {
+		t.Errorf("error is %v, expected %v", err, ErrLinesLost)
+	}
+}

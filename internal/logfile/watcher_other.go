@@ -1,0 +1,15 @@
+//go:build !linux
+
+package logfile
+
+import "time"
+
+// watcher has no events, because kqueue merges those of a directory and omits the names.
+type watcher struct{}
+
+func openWatcher() (*watcher, error)           { return &watcher{}, nil }
+func (*watcher) addWatch(string, bool) int     { return noWatchID }
+func (*watcher) removeWatch(int)               {}
+func (*watcher) readEvents(func(fileEvent))    {}
+func (*watcher) close()                        {}
+func getCreationTime(file *openFile) time.Time { return file.info.ModTime() }
