@@ -11,14 +11,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/runfile"
 )
 
 var (
 	// ErrClosed is returned by Send after Close.
 	ErrClosed = errors.New("event client is closed")
-	// ErrBlockTimeout is returned by Send in blocking mode. The event was not recorded.
+	// ErrBlockTimeout is returned by Send in blocking mode. The event is lost, as with ReportLoss.
 	ErrBlockTimeout = errors.New("the event buffer is full and the relay acknowledged nothing within the timeout")
 	// ErrDiscarded reports events that left the buffer without an acknowledgment.
 	ErrDiscarded = errors.New("discarded without an acknowledgment")
@@ -42,6 +46,8 @@ type Status struct {
 	Connected bool
 	// Counting reports whether that welcome said that events would count in a round.
 	Counting bool
+	// IsDelivered reports whether Close has written everything to the relay, and only waits for its answer.
+	IsDelivered bool
 	// Reason says why Connected or Counting is false.
 	Reason string
 
@@ -66,33 +72,39 @@ type Client struct {
 	socketPath string
 	options    Options
 
-	stop       context.CancelFunc // ends the background goroutines
-	goroutines sync.WaitGroup
-	writable   chan struct{} // wakes the connection's writer
+	runDirectory runfile.Directory
 
-	outageMutex sync.Mutex // orders the calls of Options.OnOutage; locked before mutex
-	isInOutage  bool
+	background context.Context // of the background goroutines
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+	dialMutex  sync.Mutex // keeps the calls of Options.Dial from overlapping
+
+	callbackMutex sync.Mutex // orders the calls of the callbacks, and guards the next two fields; locked before mutex
+	isInOutage    bool
+	// reportedReason is the last argument of Options.OnUncounted.
+	reportedReason string
 
 	mutex sync.Mutex
-	// streams holds the sources that have not received a bye, oldest first. Only streams[0] is
-	// connected, and only the last records events. There are several only after replaceStream.
+	// streams holds the sources that have not received a bye, oldest first. Each has a connection
+	// of its own, and only the last records events.
 	streams          []*stream
-	session          *session // the connection of streams[0], or nil
+	isReachable      bool // the last connection attempt was welcomed
 	status           Status
 	clock            clock
 	lastHeartbeat    time.Duration // uptime; only for a forwarder
 	needsSourceSince time.Time     // of the first of consecutive welcomes with NeedsSource, or zero
-	// uncountedReason is the relay's reason for the last events, or the last goodbye of a batch, that it did not count.
+	// firstEventTick is the least tick of an event.
+	firstEventTick int64
+	// uncountedReason is the relay's last reason why a tick from firstEventTick on, or the goodbye of a batch job, does not count.
 	uncountedReason string
 	isUncounted     bool
-	// reportedReason is the last argument of Options.OnUncounted. It belongs to the goroutine that reads replies.
-	reportedReason string
-	warnedCauses   map[string]bool
-	bufferedBytes  int           // chunk memory of all streams
-	unflushedBytes int           // recorded since the writer last ran
-	attemptCount   int           // connection attempts that were welcomed or failed
-	stopCause      error         // ErrClosed or ErrRefused; nil while events are accepted
-	changed        chan struct{} // closed by notifyWaiters; nil without a waiter
+	hasLoss         bool // loseTicks has run
+	warnedCauses    map[string]bool
+	bufferedBytes   int           // chunk memory of all streams
+	unflushedBytes  int           // recorded since the writer last ran
+	attemptCount    int           // connection attempts that were welcomed or failed
+	stopCause       error         // ErrClosed or ErrRefused; nil while events are accepted
+	changed         chan struct{} // closed by notifyWaiters; nil without a waiter
 }
 
 // Open starts a source for the relay that listens on socketPath. It waits for the outcome of one
@@ -107,21 +119,21 @@ func Open(socketPath string, options Options) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		socketPath:   socketPath,
-		options:      options,
-		stop:         stop,
-		warnedCauses: map[string]bool{},
-		writable:     make(chan struct{}, 1),
-		clock:        newClock(options.Now),
-		status:       Status{Reason: "the relay has not answered"},
+		socketPath:     socketPath,
+		options:        options,
+		runDirectory:   runfile.FindDirectory(socketPath),
+		background:     ctx,
+		stop:           stop,
+		firstEventTick: math.MaxInt64,
+		warnedCauses:   map[string]bool{},
+		clock:          newClock(options.Now),
+		status:         Status{Reason: "the relay has not answered"},
 	}
-	c.streams = []*stream{newStream(c.clock.milliseconds, options.Batch)}
-	c.goroutines.Go(func() { c.runClock(ctx) })
-	c.goroutines.Go(func() { c.runSessions(ctx) })
-
 	connectContext, cancel := context.WithTimeout(ctx, options.ConnectTimeout)
 	defer cancel()
 	c.mutex.Lock()
+	c.startStream(c.clock.milliseconds, options.Batch)
+	c.goroutines.Go(func() { c.runClock(ctx) })
 	c.waitUntil(connectContext, func() bool { return c.attemptCount > 0 })
 	c.mutex.Unlock()
 	c.reportOutage()
@@ -134,6 +146,7 @@ func (c *Client) GetStatus() Status {
 	defer c.mutex.Unlock()
 	status := c.status
 	status.PendingCount = status.SentCount - status.CountedCount - status.UncountedCount - status.DiscardedCount
+	status.IsDelivered = !slices.ContainsFunc(c.streams, func(s *stream) bool { return !s.isDelivered() })
 	return status
 }
 
@@ -151,8 +164,10 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 			return fmt.Errorf("%w: %s", ErrNeedsSource, c.status.Reason)
 		}
 		pollContext, cancel := context.WithTimeout(ctx, pollInterval)
-		if !c.waitUntil(pollContext, isDone) && ctx.Err() == nil && c.status.Connected {
-			c.session.cancel(errPolling) // Only a welcome carries the relay's state.
+		if !c.waitUntil(pollContext, isDone) && ctx.Err() == nil {
+			if s := c.getRecordingStream(); s.session != nil && s.session.welcomed && !s.isWaiting {
+				s.session.cancel(errPolling) // Only a welcome carries the relay's state.
+			}
 		}
 		cancel()
 	}
@@ -160,7 +175,8 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 }
 
 // Close says goodbye, waits until the relay has acknowledged every tick or ctx ends, and zeroes
-// the buffer. It returns nil only if every event was acknowledged as counted; otherwise the error
+// the buffer. It returns nil only if no event was lost, and the relay has counted every tick since the first event,
+// because an uncounted one revokes the earlier ticks of its round. Otherwise the error
 // wraps ErrUncounted, ErrDiscarded, ErrRefused, or ErrNoBye and the cause of ctx. Rejected lines are reported
 // only to Options.OnRejected.
 //
@@ -174,13 +190,17 @@ func (c *Client) Close(ctx context.Context) error {
 		}
 		c.markCovered(0)
 		c.stopCause = ErrClosed
-		c.getRecordingStream().finished = true
-		c.wakeWriter()
-		c.notifyWaiters()
+		if c.getRecordingStream().isProbe {
+			c.isUncounted, c.uncountedReason = true, c.status.Reason
+		}
+		c.finishStream()
 	}
 	var errs []error
 	// A relay that never heard of a source without events needs no goodbye.
-	isDone := func() bool { return len(c.streams) == 0 || (c.status.SentCount == 0 && !c.streams[0].announced) }
+	isAnnounced := func(s *stream) bool { return s.announced }
+	isDone := func() bool {
+		return len(c.streams) == 0 || (c.status.SentCount == 0 && !c.hasLoss && !slices.ContainsFunc(c.streams, isAnnounced))
+	}
 	if !c.waitUntil(ctx, isDone) {
 		reason := c.status.Reason
 		if c.status.Connected {
@@ -196,7 +216,7 @@ func (c *Client) Close(ctx context.Context) error {
 	if c.isUncounted {
 		errs = append(errs, fmt.Errorf("events were %w: %s", ErrUncounted, c.uncountedReason))
 	}
-	if c.status.DiscardedCount > 0 {
+	if c.status.DiscardedCount > 0 || c.hasLoss {
 		errs = append(errs, fmt.Errorf("events were %w", ErrDiscarded))
 	}
 	return errors.Join(errs...)
@@ -245,12 +265,5 @@ func (c *Client) notifyWaiters() {
 	if c.changed != nil {
 		close(c.changed)
 		c.changed = nil
-	}
-}
-
-func (c *Client) wakeWriter() {
-	select {
-	case c.writable <- struct{}{}:
-	default:
 	}
 }

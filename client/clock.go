@@ -45,7 +45,7 @@ func (c *clock) update() (steadyTick int64, step time.Duration) {
 		isAtomic = c.uptime-before <= maxReadDuration
 	}
 	c.tick, c.tickUptime = toTick(now), c.uptime-time.Duration(now.Nanosecond())
-	c.milliseconds = c.tick*1000 + int64(now.Nanosecond()/1e6)
+	c.milliseconds = toMilliseconds(now)
 	steady := c.origin.Add(c.uptime)
 	if now.Sub(steady).Abs() < minClockStep {
 		return c.tick, 0
@@ -63,6 +63,8 @@ func (c *clock) computeTimeBefore(step time.Duration) int64 {
 func toTick(now time.Time) int64 {
 	return min(max(now.Unix(), 1), tick.MaxTick-1)
 }
+
+func toMilliseconds(now time.Time) int64 { return toTick(now)*1000 + int64(now.Nanosecond()/1e6) }
 
 // advanceClock closes the ticks that have passed, in a stall too. After a clock step it replaces the stream, so that
 // skipped time is a gap and no tick stays ahead of the clock. The caller holds c.mutex.
@@ -93,7 +95,7 @@ func (c *Client) runClock(ctx context.Context) {
 				c.advanceClock()
 			}
 			// An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
-			if s := c.getRecordingStream(); s.open > s.released {
+			if s := c.getRecordingStream(); s.open > s.released && !s.isWaiting {
 				s.getOpenBatch(c.clock.tickUptime, c.status.SentCount)
 			}
 		}

@@ -1,6 +1,13 @@
 package client
 
+import (
+	"slices"
+	"time"
+)
+
 func (c *Client) isForwarder() bool { return c.options.MaxLag > 0 }
+
+func (c *Client) isBatchJob() bool { return c.options.Batch && !c.isForwarder() }
 
 // MarkCaughtUp declares that a forwarder has passed every event written so far to Send. Call it several times a second.
 // Send files an event under the tick of the last call, and no later tick is closed.
@@ -40,12 +47,34 @@ func (c *Client) RecordHeartbeat() {
 	if c.stopCause != nil || !c.isForwarder() {
 		return
 	}
-	c.lastHeartbeat = c.clock.uptime
+	// It was written between the last MarkCaughtUp and now. Coverage ends at the first, and silence begins at the second.
+	c.lastHeartbeat = c.clock.getUptime()
 	c.openTick(c.clock.tick)
 	if c.getRecordingStream().isBatch {
 		c.replaceStream(false, 0)
 	}
 	c.markCovered(0)
+}
+
+// EndCoverage declares that the writer of a forwarder's events has exited, possibly with events that it had not written. The time
+// from the last heartbeat to the next is a gap, however short.
+func (c *Client) EndCoverage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopCause == nil && c.isForwarder() && !c.getRecordingStream().isBatch {
+		c.replaceStream(true, 0)
+	}
+}
+
+// ReportEarlierLoss declares that an event of a time before Open reached no source. The relay does not report that round.
+func (c *Client) ReportEarlierLoss(eventTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopCause == nil {
+		lost := c.startStream(min(toTick(eventTime), c.clock.tick)*1000, true)
+		lost.released, lost.finished, lost.isWaiting, lost.isLossOnly = lost.start, true, false, true
+		c.streams, c.hasLoss = slices.Insert(c.streams[:len(c.streams)-1], 0, lost), true
+	}
 }
 
 // ReportLoss declares that events of the current tick, or of an unacknowledged one, never reached Send.
@@ -54,8 +83,13 @@ func (c *Client) ReportLoss() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.stopCause == nil {
-		c.loseTicks(toTick(c.clock.origin.Add(c.clock.getUptime())))
+		c.loseCurrentTick()
 	}
+}
+
+func (c *Client) loseCurrentTick() {
+	c.endWaiting()
+	c.loseTicks(toTick(c.clock.origin.Add(c.clock.getUptime())))
 }
 
 // loseTicks discards the recording stream through last, or through its open tick if that is later, and reconnects, because
@@ -64,7 +98,8 @@ func (c *Client) loseTicks(last int64) {
 	s := c.getRecordingStream()
 	s.open = max(s.open, last)
 	c.status.DiscardedCount += c.releaseTicks(s, s.open)
-	if c.session != nil && c.session.stream == s {
-		c.session.cancel(errResynchronizing)
+	c.hasLoss = true
+	if s.session != nil {
+		s.session.cancel(errResynchronizing)
 	}
 }

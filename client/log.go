@@ -8,7 +8,7 @@ import (
 // maxLoggedCauseCount bounds one Client's log entries for rejections and warnings.
 const maxLoggedCauseCount = 32
 
-// causeLog provides the defaults of Options.OnRejected and Options.OnWarning, which are called from one goroutine.
+// causeLog provides the defaults of Options.OnRejected and Options.OnWarning, whose calls do not overlap.
 // It holds the causes that it has logged. An entry has neither the tick nor the index of its event, which is a count.
 type causeLog map[string]bool
 

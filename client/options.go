@@ -28,6 +28,8 @@ type Options struct {
 	// MaxLag, if positive, makes the client a forwarder of events that another process writes: see Client.MarkCaughtUp.
 	// It is off by default because a daemon that stalls has no events, so its ticks can follow the clock. See journal/log-files.md.
 	MaxLag time.Duration
+	// StopTimeout is the time that the caller needs from a signal to Close. A relay that is stopped at the same time waits that long.
+	StopTimeout time.Duration
 	// Retention is the longest time that an unacknowledged tick, empty or not, is kept. It must exceed
 	// the relay's downtime during a restart. Default: DefaultRetention.
 	Retention time.Duration
@@ -36,12 +38,12 @@ type Options struct {
 	BufferBytes int
 	// BlockTimeout, if positive, selects blocking mode: when the buffer is full, Send waits up to
 	// this long for an acknowledgment and does not discard the oldest tick. It lets a batch job
-	// send any amount without loss. It is off by default because it lets the relay stall the
+	// send any amount without loss. When the wait expires, the event is lost, and with it the round. It is off by default because it lets the relay stall the
 	// caller, which a daemon must not allow. See journal/event-ticks.md.
 	BlockTimeout time.Duration
 	// ConnectTimeout bounds the wait in Open, and so does a quarter of MaxLag, because that wait is lag. Default: DefaultConnectTimeout.
 	ConnectTimeout time.Duration
-	// OnRejected is called once for each line that the relay rejects, in order, from one goroutine.
+	// OnRejected is called once for each line that the relay rejects, in order. Calls do not overlap.
 	// No acknowledgment is read until it returns, so it must not call Close or block.
 	// Default: log each cause once with slog.Warn, in at most 32 entries together with the warnings.
 	OnRejected func(Rejection)
@@ -111,6 +113,8 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("option BufferBytes is %d, expected at least %d", o.BufferBytes, MinBufferBytes)
 	case o.BlockTimeout < 0 || o.ConnectTimeout < 0 || o.MaxLag < 0:
 		return fmt.Errorf("options BlockTimeout (%v), ConnectTimeout (%v) and MaxLag (%v) must not be negative", o.BlockTimeout, o.ConnectTimeout, o.MaxLag)
+	case o.StopTimeout < 0:
+		return fmt.Errorf("option StopTimeout is %v, expected no negative duration", o.StopTimeout)
 	case o.BlockTimeout > 0 && o.MaxLag > 0:
 		return errors.New("options BlockTimeout and MaxLag exclude each other: a forwarder that waits closes no tick")
 	}

@@ -30,6 +30,7 @@ func (c *Client) readReplies(connection io.Reader, current *session) error {
 			switch m := m.(type) {
 			case tick.Welcome:
 				c.reportOutage()
+				c.removeRunFile(current.stream)
 			case tick.Ack:
 				c.reportUncounted(m.Reason)
 			}
@@ -43,24 +44,12 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s := current.stream
+	if len(c.streams) == 0 {
+		return ErrClosed // The relay has refused another stream.
+	}
 	switch m := m.(type) {
 	case tick.Welcome:
-		if !s.finished {
-			s.open = max(s.open, m.Next)
-		}
-		current.welcomed = true
-		c.attemptCount++
-		c.status.Connected, c.status.Counting, c.status.Reason = true, m.Counting, ""
-		if !m.Counting {
-			c.status.Reason = "the relay is not counting: " + m.Reason
-		}
-		if !m.NeedsSource {
-			c.needsSourceSince = time.Time{}
-		} else if c.needsSourceSince.IsZero() {
-			c.needsSourceSince = time.Now()
-		}
-		c.wakeWriter()
-		c.notifyWaiters()
+		c.handleWelcome(current, m)
 		return nil
 	case tick.Ack:
 		// Only a goodbye, possibly on an earlier connection, closes the open tick.
@@ -69,13 +58,19 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 			lastClosed = s.open
 		}
 		m.Tick = min(m.Tick, lastClosed)
-		c.acknowledgeTicks(current, m)
+		if c.acknowledgeTicks(current, m); !m.Counted && m.Tick >= c.firstEventTick {
+			c.isUncounted, c.uncountedReason = true, m.Reason
+		}
 		return nil
 	case tick.Bye:
+		if s.isWaiting && !s.finished {
+			return errBye
+		}
 		if s.finished {
-			c.acknowledgeTicks(current, tick.Ack{Tick: s.open, Counted: m.Counted, Reason: m.Reason})
+			isForwarderBatch := c.isForwarder() && s.isBatch // Its bye is uncounted whenever the daemon is down.
+			eventCount := c.acknowledgeTicks(current, tick.Ack{Tick: s.open, Counted: m.Counted, Reason: m.Reason})
 			// A batch job without events must fail too, if the relay will not report its zeros.
-			if c.options.Batch && !m.Counted {
+			if !m.Counted && !s.isProbe && (eventCount > 0 || c.isBatchJob() || (s.open >= c.firstEventTick && !isForwarderBatch)) {
 				c.isUncounted, c.uncountedReason = true, m.Reason
 			}
 			return errBye
@@ -89,9 +84,39 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	return fmt.Errorf("unexpected %T from the relay", m)
 }
 
-// acknowledgeTicks releases the ticks that ack covers. The caller holds c.mutex.
-func (c *Client) acknowledgeTicks(current *session, ack tick.Ack) {
-	eventCount := c.releaseTicks(current.stream, ack.Tick)
+// handleWelcome applies m. The caller holds c.mutex.
+func (c *Client) handleWelcome(current *session, m tick.Welcome) {
+	s := current.stream
+	defer c.notifyWaiters()
+	defer s.wakeWriter()
+	current.welcomed, c.isReachable = true, true
+	c.attemptCount++
+	c.status.Connected, c.status.Counting, c.status.Reason = true, m.Counting && !s.isProbe && s == c.getRecordingStream(), ""
+	if !m.Counting {
+		c.status.Reason = "the relay is not counting: " + m.Reason
+	}
+	if !m.NeedsSource {
+		c.needsSourceSince = time.Time{}
+	} else if c.needsSourceSince.IsZero() {
+		c.needsSourceSince = time.Now()
+	}
+	switch {
+	case s.finished:
+	case s.isProbe && m.Counting:
+		c.advanceClock()
+		if c.status.Reason = "the relay has not answered"; !s.finished {
+			c.replaceStream(true, 0)
+		}
+	case s.isWaiting && !m.Counting:
+		s.isProbe = true
+	default:
+		s.open, s.isWaiting = max(s.open, m.Next), false
+	}
+}
+
+// acknowledgeTicks releases the ticks that ack covers, and returns their event count. The caller holds c.mutex.
+func (c *Client) acknowledgeTicks(current *session, ack tick.Ack) (eventCount int64) {
+	eventCount = c.releaseTicks(current.stream, ack.Tick)
 	// The ticks of unbuffered events are no longer known, so any failure applies to all of them.
 	if ack.Tick >= current.unbufferedTick || !ack.Counted {
 		eventCount += current.unbufferedCount
@@ -99,14 +124,16 @@ func (c *Client) acknowledgeTicks(current *session, ack tick.Ack) {
 	}
 	if ack.Counted {
 		c.status.CountedCount += eventCount
-	} else if eventCount > 0 {
+	} else {
 		c.status.UncountedCount += eventCount
-		c.isUncounted, c.uncountedReason = true, ack.Reason
 	}
+	return eventCount
 }
 
 // reportUncounted calls Options.OnUncounted if reason has changed. Empty ticks have reasons too, so no call shows an event.
 func (c *Client) reportUncounted(reason string) {
+	c.callbackMutex.Lock()
+	defer c.callbackMutex.Unlock()
 	if reason != c.reportedReason {
 		c.reportedReason = reason
 		c.options.OnUncounted(reason)
@@ -115,6 +142,8 @@ func (c *Client) reportUncounted(reason string) {
 
 // reportRejection calls Options.OnRejected unless m repeats an earlier error after a resend.
 func (c *Client) reportRejection(s *stream, m tick.EventError) {
+	c.callbackMutex.Lock()
+	defer c.callbackMutex.Unlock()
 	c.mutex.Lock()
 	rejection := s.locateLine(m)
 	isNew := cmp.Or(cmp.Compare(m.Tick, s.lastRejected.Tick), cmp.Compare(m.Line, s.lastRejected.Line)) > 0
@@ -130,6 +159,8 @@ func (c *Client) reportRejection(s *stream, m tick.EventError) {
 
 // reportWarning calls Options.OnWarning for the first warning with each cause.
 func (c *Client) reportWarning(s *stream, m tick.Warning) {
+	c.callbackMutex.Lock()
+	defer c.callbackMutex.Unlock()
 	c.mutex.Lock()
 	warning, isNew := Warning(s.locateLine(tick.EventError(m))), !c.warnedCauses[m.Cause]
 	c.warnedCauses[m.Cause] = true

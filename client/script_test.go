@@ -29,9 +29,9 @@ type script struct {
 	dialCount                   atomic.Int64
 	writeCount                  atomic.Int64
 
-	mutex      sync.Mutex
-	connection net.Conn
-	lines      []string // received and not yet checked; "EOF" marks the end of a connection
+	mutex                          sync.Mutex
+	connection, previousConnection net.Conn
+	lines                          []string // received and not yet checked; "EOF" marks the end of a connection
 }
 
 type countingConnection struct {
@@ -78,7 +78,7 @@ func (s *script) dial(context.Context, string) (net.Conn, error) {
 	clientSide, relaySide := net.Pipe()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.connection = relaySide
+	s.connection, s.previousConnection = relaySide, s.connection
 	go func() {
 		scanner := bufio.NewScanner(relaySide)
 		scanner.Buffer(nil, 1<<20)
@@ -129,6 +129,7 @@ func (s *script) expectHello(start, acknowledged int64) string {
 	hello, _ := m.(tick.Hello)
 	expected := tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true, Batch: s.isBatch}
 	expected.StartMilliseconds, expected.StepMilliseconds, expected.SteppedAtMilliseconds = start*1000+hello.StartMilliseconds%1000, s.stepMilliseconds, s.steppedAt
+	expected.NowMilliseconds = hello.NowMilliseconds
 	if hello != expected {
 		s.Fatalf("last line is %#v, expected a hello with start %d and acknowledged %d", m, start, acknowledged)
 	}
@@ -150,14 +151,23 @@ func (s *script) writeReply(m tick.Message) {
 	synctest.Wait()
 }
 
-// acceptGoodbye answers a goodbye that is the last of the expected lines, and returns the ID of the source that succeeds it at start.
+// acceptGoodbye answers a goodbye that is the last of the expected lines, and returns the ID of the source that succeeds it at
+// start. That source must have connected without waiting for the bye.
 func (s *script) acceptGoodbye(start int64, expected ...string) string {
 	s.Helper()
+	lines := s.takeLines()
+	index := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, `["hello"`) })
+	if index < 0 {
+		s.Fatalf("received %q, expected the hello of a successor", lines)
+	}
+	hello := lines[index]
+	s.lines = slices.Delete(lines, index, index+1) // Two connections are read concurrently.
 	s.expectLines(expected...)
-	s.writeReply(tick.Bye{Counted: true})
-	s.mutex.Lock()
-	s.lines = slices.DeleteFunc(s.lines, func(line string) bool { return line == "EOF" }) // It races with the hello.
-	s.mutex.Unlock()
+	if _, err := s.previousConnection.Write(tick.Append(nil, tick.Bye{Counted: true})); err != nil {
+		s.Fatal(err)
+	}
+	s.expectLines("EOF")
+	s.appendLine(hello)
 	return s.acceptHello(start, start-1)
 }
 

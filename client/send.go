@@ -34,11 +34,15 @@ func (c *Client) Send(line []byte) (int64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.options.BlockTimeout > 0 && !c.hasSpace(requiredBytes) && !c.waitForSpace(requiredBytes) {
+		c.status.SentCount++
+		c.status.DiscardedCount++
+		c.loseCurrentTick()
 		return 0, ErrBlockTimeout
 	}
 	if c.stopCause != nil {
 		return 0, c.stopCause
 	}
+	c.endWaiting()
 	if c.isForwarder() {
 		c.openTick(c.clock.tick)
 	} else if toTick(c.options.Now()) != c.clock.tick {
@@ -51,6 +55,7 @@ func (c *Client) Send(line []byte) (int64, error) {
 	s := c.getRecordingStream()
 	eventIndex := c.status.SentCount
 	c.status.SentCount++
+	c.firstEventTick = min(c.firstEventTick, s.open)
 	if s.open <= s.released {
 		c.status.DiscardedCount++
 		return s.open, ErrDiscarded
@@ -60,7 +65,7 @@ func (c *Client) Send(line []byte) (int64, error) {
 	if c.unflushedBytes < flushBytes {
 		c.unflushedBytes += len(line) + 1
 		if c.unflushedBytes >= flushBytes {
-			c.wakeWriter()
+			s.wakeWriter()
 		}
 	}
 	return s.open, nil

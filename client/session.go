@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
@@ -34,6 +35,8 @@ type session struct {
 	begun       bool  // the Begin line of next has been sent
 	offset      int   // bytes of next's batch that have been sent
 	saidGoodbye bool
+	isDelivered bool          // the goodbye has been written
+	writable    chan struct{} // wakes the writer
 
 	// Events that were sent on this connection and then left the buffer, and their last tick.
 	unbufferedCount int64
@@ -45,68 +48,115 @@ func (s *session) hasSent(t int64) bool {
 	return s.saidGoodbye || t < s.next
 }
 
-// runSessions keeps the oldest stream connected until no stream is left or ctx ends.
-func (c *Client) runSessions(ctx context.Context) {
-	for {
+// runSessions keeps s connected until its bye, or until the client stops.
+func (c *Client) runSessions(s *stream) {
+	for isRetryDue := true; isRetryDue; {
+		c.waitForPredecessors(s)
 		nextAttempt := time.After(reconnectInterval)
-		cause := c.runSession(ctx)
-		hasFailedToConnect, isRetryDue := c.finishSession(cause)
-		if hasFailedToConnect && ctx.Err() == nil {
+		current, cause := c.runSession(s)
+		// The time of errResynchronizing depends on the volume of events, so it must not reach a log.
+		hasFailedToConnect := (current == nil || !current.welcomed) && !errors.Is(cause, errResynchronizing)
+		if hasFailedToConnect && !errors.Is(cause, ErrRefused) {
+			c.saveRunFile(s)
+		}
+		isRetryDue = c.finishSession(s, cause, hasFailedToConnect)
+		if hasFailedToConnect && c.background.Err() == nil {
 			c.reportOutage()
 		}
-		if !isRetryDue {
-			return
+		if isRetryDue {
+			select {
+			case <-c.background.Done():
+				return
+			case <-nextAttempt:
+			}
 		}
-		if errors.Is(cause, errBye) {
-			continue // The next stream has not tried to connect yet.
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-nextAttempt:
-		}
+	}
+}
+
+// waitForPredecessors returns once the earlier streams are delivered, so that the relay does not take two IDs for two daemons.
+// It waits for no bye, which the relay may withhold until s has filled the time since the last goodbye.
+func (c *Client) waitForPredecessors(s *stream) {
+	isNext := func() bool {
+		earlier := c.streams[:max(slices.Index(c.streams, s), 0)]
+		return !slices.ContainsFunc(earlier, func(s *stream) bool { return !s.isDelivered() })
+	}
+	waitUntilNext := func(ctx context.Context) bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.waitUntil(ctx, isNext)
+	}
+	ctx, cancel := context.WithTimeout(c.background, reconnectInterval)
+	defer cancel()
+	if !waitUntilNext(ctx) {
+		c.saveRunFile(s)
+		waitUntilNext(c.background)
+	}
+}
+
+// saveRunFile tells a relay that may not know s to wait for it. Otherwise a crash would pass for time without a daemon.
+// A batch job needs no file, because its caller sees the failure.
+func (c *Client) saveRunFile(s *stream) {
+	c.mutex.Lock()
+	hello, isDue := s.buildHello(), !s.hasRunFile && !c.isBatchJob() && c.background.Err() == nil
+	c.mutex.Unlock()
+	if isDue && c.runDirectory.SaveRun(hello) == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		s.hasRunFile, s.announced = true, true
+	}
+}
+
+func (c *Client) removeRunFile(s *stream) {
+	c.mutex.Lock()
+	hello, isDue := s.buildHello(), s.hasRunFile
+	s.hasRunFile = false
+	c.mutex.Unlock()
+	if isDue {
+		_ = c.runDirectory.RemoveRun(hello) // The relay removes it too.
 	}
 }
 
 // reportOutage calls Options.OnOutage if an outage has begun or ended. The caller does not hold c.mutex.
 func (c *Client) reportOutage() {
-	c.outageMutex.Lock()
-	defer c.outageMutex.Unlock()
-	status := c.GetStatus()
+	c.callbackMutex.Lock()
+	defer c.callbackMutex.Unlock()
+	c.mutex.Lock()
+	isReachable, reason := c.isReachable, c.status.Reason
+	c.mutex.Unlock()
 	switch {
-	case !status.Connected && !c.isInOutage:
-		c.options.OnOutage(status.Reason)
-	case status.Connected && c.isInOutage:
+	case !isReachable && !c.isInOutage:
+		c.options.OnOutage(reason)
+	case isReachable && c.isInOutage:
 		c.options.OnOutage("")
 	}
-	c.isInOutage = !status.Connected
+	c.isInOutage = !isReachable
 }
 
-// runSession makes one connection and returns the cause of its end.
-func (c *Client) runSession(ctx context.Context) error {
-	connection, err := c.options.Dial(ctx, c.socketPath)
+// runSession makes one connection and returns the cause of its end. The session is nil if there was no connection.
+func (c *Client) runSession(s *stream) (*session, error) {
+	c.dialMutex.Lock()
+	connection, err := c.options.Dial(c.background, c.socketPath)
+	c.dialMutex.Unlock()
 	if err != nil {
-		return fmt.Errorf("the relay is unreachable: %w", err)
+		return nil, fmt.Errorf("the relay is unreachable: %w", err)
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(c.background)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { connection.Close() })
 
 	c.mutex.Lock()
 	if ctx.Err() != nil {
 		c.mutex.Unlock()
-		return ErrClosed
+		return nil, ErrClosed
 	}
 	if c.stopCause == nil && !c.isForwarder() {
 		c.advanceClock() // The hello must report every step that the relay may have missed.
 	}
-	s := c.streams[0]
-	s.announced = true
-	current := &session{stream: s, cancel: cancel, next: s.released + 1}
-	c.session = current
-	hello := tick.Hello{Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch}
-	hello.StartMilliseconds, hello.StepMilliseconds, hello.SteppedAtMilliseconds = s.startedAt, s.stepTotal, s.steppedAt
+	current := &session{stream: s, cancel: cancel, next: s.released + 1, writable: make(chan struct{}, 1)}
+	s.session, s.announced = current, true
+	hello := s.buildHello()
+	hello.NowMilliseconds, hello.StopTimeoutMilliseconds = toMilliseconds(c.options.Now()), c.options.StopTimeout.Milliseconds()
 	c.mutex.Unlock()
 
 	writerDone := make(chan struct{})
@@ -125,35 +175,41 @@ func (c *Client) runSession(ctx context.Context) error {
 	cancel(err)
 	<-writerDone
 	if errors.Is(err, errBye) || errors.Is(err, ErrRefused) {
-		return err
+		return current, err
 	}
-	return context.Cause(ctx)
+	return current, context.Cause(ctx)
 }
 
 // finishSession records the cause of a session's end.
-func (c *Client) finishSession(cause error) (hasFailedToConnect, isRetryDue bool) {
+func (c *Client) finishSession(s *stream, cause error, hasFailedToConnect bool) (isRetryDue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.notifyWaiters()
-	// The time of errResynchronizing depends on the volume of events, so it must not reach a log.
-	hasFailedToConnect = (c.session == nil || !c.session.welcomed) && !errors.Is(cause, errResynchronizing)
-	if c.session != nil {
-		c.status.DiscardedCount += c.session.unbufferedCount
-		c.session = nil
+	if s.session != nil {
+		c.status.DiscardedCount += s.session.unbufferedCount
+		s.session = nil
 	}
 	c.attemptCount++
-	c.status.Connected, c.status.Counting = false, false
-	if !errors.Is(cause, errPolling) {
-		c.status.Reason = cause.Error()
+	if len(c.streams) == 0 {
+		return false // The relay has refused another stream.
+	}
+	if hasFailedToConnect || s == c.getRecordingStream() {
+		c.status.Connected, c.status.Counting, c.isReachable = false, false, c.isReachable && !hasFailedToConnect
+		if !errors.Is(cause, errPolling) && (!errors.Is(cause, errBye) || !s.isProbe) {
+			c.status.Reason = cause.Error()
+		}
 	}
 	switch {
-	case errors.Is(cause, errBye):
-		c.streams = c.streams[1:]
+	case errors.Is(cause, errBye) && s.finished:
+		c.streams = slices.DeleteFunc(c.streams, func(other *stream) bool { return other == s })
+		return false
 	case errors.Is(cause, ErrRefused):
 		c.stopCause = cause
+		c.stop()
 		c.abandonStreams()
+		return false
 	}
-	return hasFailedToConnect, len(c.streams) > 0
+	return true
 }
 
 // writeTicks writes hello and then the stream's ticks as they become available.
@@ -170,11 +226,15 @@ func (c *Client) writeTicks(ctx context.Context, connection net.Conn, current *s
 			select {
 			case <-ctx.Done():
 				return nil
-			case <-c.writable:
+			case <-current.writable:
 			}
 		}
 		c.mutex.Lock()
-		c.unflushedBytes = 0
+		if current.isDelivered = current.saidGoodbye; current.isDelivered {
+			c.notifyWaiters()
+		} else if !current.stream.finished {
+			c.unflushedBytes = 0
+		}
 		output = current.appendOutput(output[:0])
 		c.mutex.Unlock()
 	}
@@ -182,7 +242,15 @@ func (c *Client) writeTicks(ctx context.Context, connection net.Conn, current *s
 
 // appendOutput appends about flushBytes, at most, of the lines that have not been sent.
 func (s *session) appendOutput(output []byte) []byte {
-	if !s.welcomed || s.saidGoodbye {
+	if s.saidGoodbye {
+		return output
+	}
+	// A goodbye without a tick needs no welcome, so a paused relay finds it behind the hello.
+	if s.stream.isProbe || s.stream.isLossOnly || (s.stream.isWaiting && s.stream.finished) {
+		s.saidGoodbye = true
+		return appendControl(output, tick.Goodbye{})
+	}
+	if !s.welcomed {
 		return output
 	}
 	if s.next <= s.stream.released {

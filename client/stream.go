@@ -16,23 +16,57 @@ var errResynchronizing = errors.New("reconnecting because a partly sent tick has
 //
 // start-1 <= released <= open. The two are equal only if the open tick is lost.
 type stream struct {
-	source       string
-	start        int64
-	released     int64    // last tick that was acknowledged or discarded
-	open         int64    // tick of new events; every earlier tick is closed
-	batches      []*batch // ticks after released, ascending; a tick without a batch is empty
-	isBatch      bool     // the ticks cover no time
-	announced    bool     // a hello may have reached the relay
-	finished     bool     // goodbye follows the open tick
+	source     string
+	start      int64
+	released   int64    // last tick that was acknowledged or discarded
+	open       int64    // tick of new events; every earlier tick is closed
+	batches    []*batch // ticks after released, ascending; a tick without a batch is empty
+	isBatch    bool     // the ticks cover no time
+	announced  bool     // a hello, or a run file, may have reached the relay
+	hasRunFile bool
+	finished   bool // goodbye follows the open tick
+	// isWaiting is set for a batch job until it has an event or the relay counts. It has nothing to lose, so it sends no tick.
+	isWaiting bool
+	// isProbe is set once the relay has told a waiting job that it does not count. Each later connection only reads a welcome,
+	// and says goodbye, so that a job which waits neither holds a connection nor looks like a crashed source.
+	isProbe bool
+	// isLossOnly is set for a stream whose hello declares its only tick lost.
+	isLossOnly   bool
+	session      *session // the current connection, or nil
 	lastRejected tick.EventError
 	// These are the fields of tick.Hello and tick.Goodbye, in milliseconds.
 	startedAt, stepTotal, steppedAt, coveredUntil int64
 }
 
-func newStream(startedAt int64, isBatch bool) *stream {
+// startStream appends a stream that starts at startedAt, in Unix milliseconds, and connects it. The caller holds c.mutex.
+func (c *Client) startStream(startedAt int64, isBatch bool) *stream {
 	start := startedAt / 1000
-	return &stream{source: rand.Text(), start: start, released: start - 1, open: start, isBatch: isBatch, startedAt: startedAt}
+	s := &stream{source: rand.Text(), start: start, released: start - 1, open: start, isBatch: isBatch, startedAt: startedAt}
+	s.isWaiting = c.isBatchJob() && c.status.SentCount == 0
+	c.streams = append(c.streams, s)
+	c.goroutines.Go(func() { c.runSessions(s) })
+	return s
 }
+
+// buildHello returns the fields of a hello that belong to s.
+func (s *stream) buildHello() tick.Hello {
+	return tick.Hello{
+		Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch,
+		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt,
+	}
+}
+
+func (s *stream) wakeWriter() {
+	if s.session != nil {
+		select {
+		case s.session.writable <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// isDelivered reports whether the whole stream, with its goodbye, has been written to its connection.
+func (s *stream) isDelivered() bool { return s.session != nil && s.session.isDelivered }
 
 func (s *stream) getOpenBatch(created time.Duration, eventIndex int64) *batch {
 	if len(s.batches) == 0 || s.batches[len(s.batches)-1].tick != s.open {
@@ -63,7 +97,7 @@ func (c *Client) getRecordingStream() *stream {
 func (c *Client) openTick(current int64) {
 	if s := c.getRecordingStream(); current > s.open {
 		s.open = current
-		c.wakeWriter()
+		s.wakeWriter()
 	}
 }
 
@@ -83,9 +117,24 @@ func (c *Client) replaceStream(isBatch bool, step time.Duration) {
 			s.steppedAt = max(s.steppedAt, c.clock.milliseconds, c.clock.computeTimeBefore(step))
 		}
 	}
-	c.getRecordingStream().finished = true
-	c.streams = append(c.streams, newStream(c.clock.milliseconds, isBatch))
-	c.wakeWriter()
+	c.finishStream()
+	c.startStream(c.clock.milliseconds, isBatch)
+}
+
+func (c *Client) finishStream() {
+	s := c.getRecordingStream()
+	s.finished = true
+	s.wakeWriter()
+	c.notifyWaiters()
+}
+
+// endWaiting makes the recording stream one that sends ticks.
+func (c *Client) endWaiting() {
+	if c.getRecordingStream().isProbe {
+		c.advanceClock()
+		c.replaceStream(true, 0)
+	}
+	c.getRecordingStream().isWaiting = false
 }
 
 // findOldestBuffered returns the oldest stream that has a batch, or nil.
@@ -119,7 +168,7 @@ func (c *Client) releaseTicks(s *stream, last int64) (eventCount int64) {
 func (c *Client) discardOldestBatch() {
 	s := c.findOldestBuffered()
 	eventCount := c.releaseTicks(s, s.batches[0].tick)
-	if current := c.session; current != nil && current.stream == s {
+	if current := s.session; current != nil {
 		if current.hasSent(s.released) {
 			// The tick is lost only if this connection ends before its acknowledgment.
 			if eventCount > 0 {
@@ -134,7 +183,7 @@ func (c *Client) discardOldestBatch() {
 	c.status.DiscardedCount += eventCount
 }
 
-// abandonStreams discards everything that is not acknowledged. No session is running.
+// abandonStreams discards everything that is not acknowledged. No session goes on.
 func (c *Client) abandonStreams() {
 	for _, s := range c.streams {
 		c.status.DiscardedCount += c.releaseTicks(s, s.open)

@@ -1,5 +1,7 @@
 # A log is followed without a stored position, and covers only the time between heartbeats
 
+Rotations are now followed by [file events](bugs/follow-skips-rotated-file.md), and a clean stop leaves [its time](bugs/follow-without-heartbeats-stop.md).
+
 ## Problem
 
 The manual advised `tail -f events.jsonl | kalcount send`. Of 100 events it delivered 0 after a rotation, and 110 after a restart of the pipeline. The relay was included

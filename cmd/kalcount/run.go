@@ -3,9 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -39,14 +37,7 @@ func newRunCommand(role config.Role) *cobra.Command {
 		if err := worker.ForbidCoreDumps(); err != nil {
 			return err
 		}
-		// The reader of standard error may go away, as when journald restarts.
-		signal.Ignore(syscall.SIGPIPE)
-		signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-		// A closed terminal must not cost a relay its round, and nohup must keep its effect.
-		if !signal.Ignored(syscall.SIGHUP) {
-			signals = append(signals, syscall.SIGHUP)
-		}
-		ctx, stop := signal.NotifyContext(command.Context(), signals...)
+		ctx, stop := signal.NotifyContext(command.Context(), listStopSignals()...)
 		defer stop()
 		return daemon.Run(ctx, cfg, daemon.Options{})
 	})

@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"os"
-	"os/signal"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,9 +28,13 @@ type eventSender struct {
 	stderr    io.Writer
 	timeout   time.Duration
 	maxLag    time.Duration
-	dial      dialFunc
-	source    *client.Client
-	lines     lineNumberIndex
+	// writerTimeout bounds the wait for a daemon's exit after a signal. If it is zero, the service manager does.
+	writerTimeout time.Duration
+	// interrupted ends when the user gives up a clean stop.
+	interrupted context.Context
+	dial        dialFunc
+	source      *client.Client
+	lines       lineNumberIndex
 	// isRegularFile allows event counts in the output. Those of a pipe or a followed log can be a relay's live counts, which no log may hold.
 	isRegularFile bool
 	// hasStarted is unset while waitUntilCounting prints an outage itself.
@@ -48,7 +51,8 @@ func newSendCommand() *cobra.Command {
 		Long: `Send JSON Lines events from FILE, or from standard input if FILE is absent or "-", to a relay.
 
 The command first waits until the relay is counting. It exits 0 only once the relay has counted
-every event in a round. A rejected line is reported on standard error and affects no other line.
+every event, and has given up no round since the first.
+A rejected line is reported on standard error and affects no other line.
 A missing field that a statistic reads, or a type that looks misspelled, gets one warning and is no failure.
 Line numbers would put a relay's live counts in a log, so those of a pipe are shown only on a terminal.
 
@@ -60,7 +64,10 @@ Two forms run for as long as a daemon does, and cover that time:
   --follow      sends the lines that are appended to a log, also after the log is renamed and created again.
                 It covers the time in which the daemon writes {"type":"heartbeat"} to the log every second.
                 If it may have missed a line, as after copytruncate or its own restart, the round does not count.
-  --continuous  covers the time in which a pipe is open. Its writer must be the daemon itself, not tail -f.`,
+  --continuous  covers the time in which a pipe is open. Its writer must be the daemon itself, not tail -f.
+
+With both, the daemon must flush each event. After SIGTERM, SIGINT or SIGHUP they wait for it to stop: without
+a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 		Example: `  kalcount send --socket myrelay/events.sock events.jsonl
   echo '{"type":"exit_circuit"}' | kalcount send --socket myrelay/events.sock
   kalcount send --socket myrelay/events.sock --follow /run/kalvane/events.jsonl`,
@@ -72,12 +79,22 @@ Two forms run for as long as a daemon does, and cover that time:
 			if s.maxLag < defaultMaxLag {
 				return fmt.Errorf("--max-lag is %v, expected at least %v", s.maxLag, defaultMaxLag)
 			}
-			s.stdin, s.stderr = command.InOrStdin(), command.ErrOrStderr()
+			if command.Flags().Changed("timeout") {
+				s.writerTimeout = s.timeout
+			}
+			stderr := &queuedWriter{output: command.ErrOrStderr()}
+			if s.stdin, s.stderr = command.InOrStdin(), stderr; stderr.output == os.Stderr {
+				log.SetOutput(stderr) // The client's default callbacks log there.
+			}
 			if len(arguments) == 1 && arguments[0] != "-" {
 				s.inputName, s.stdin = arguments[0], nil
 			}
-			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
-			defer stop()
+			ctx, interrupted, release := watchSignals(command.Context())
+			s.interrupted = interrupted
+			defer func() {
+				release() // The source has ended, so a signal may now end the process.
+				stderr.flush()
+			}()
 			if isFollowing {
 				return s.followLog(ctx, socketPath)
 			}

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -18,13 +17,9 @@ import (
 	"github.com/kalvane/kalcount/internal/logfile"
 )
 
-const (
-	// sendShutdownTimeout bounds the wait for the relay's bye after a signal or a failed start.
-	sendShutdownTimeout = 5 * time.Second
-	// maxDeniedDialCount is the number of consecutive permission errors, 250 ms apart, that fail the start. One is
-	// not enough: a relay that is starting denies access until it has set its socket's group and mode.
-	maxDeniedDialCount = 5
-)
+// maxDeniedDialCount is the number of consecutive permission errors, 250 ms apart, that fail the start. One is
+// not enough: a relay that is starting denies access until it has set its socket's group and mode.
+const maxDeniedDialCount = 5
 
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
@@ -73,7 +68,7 @@ func (s *eventSender) finishRun(ctx context.Context, err error) error {
 }
 
 // detectDeniedAccess wraps dial, and calls abort after maxDeniedDialCount consecutive permission errors.
-// The client dials from one goroutine.
+// The client's calls do not overlap.
 func detectDeniedAccess(dial dialFunc, abort context.CancelCauseFunc) dialFunc {
 	deniedCount := 0
 	return func(ctx context.Context, socketPath string) (net.Conn, error) {
@@ -100,14 +95,6 @@ func (s *eventSender) waitUntilCounting(ctx context.Context) error {
 		return fmt.Errorf("%w\nto send a daemon's log, use --follow; for a pipe straight from a daemon, use --continuous", err)
 	}
 	return err
-}
-
-// closeSource says goodbye and waits for timeout, or for sendShutdownTimeout once ctx has ended.
-func (s *eventSender) closeSource(ctx context.Context, timeout time.Duration) error {
-	closeContext, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("--timeout %v expired", timeout))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(sendShutdownTimeout, cancel) })()
-	return s.source.Close(closeContext)
 }
 
 // startInput sends the input from a goroutine, which the caller may abandon: a read from a pipe cannot be interrupted.

@@ -1,16 +1,16 @@
 package main
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kalvane/kalcount/client"
-	"github.com/kalvane/kalcount/internal/logfile"
 )
 
 const livePollInterval = 100 * time.Millisecond
@@ -42,6 +42,11 @@ func (s *eventSender) markCaughtUp() {
 	}
 }
 
+func (s *eventSender) reportLoss(cause string) {
+	s.source.ReportLoss()
+	s.printLoss(cause)
+}
+
 func (s *eventSender) printLoss(cause string) {
 	fmt.Fprintf(s.stderr, "%s: the current round will not count: %s\n", s.inputName, cause)
 }
@@ -54,11 +59,15 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 	if s.stdin == nil {
 		return errors.New("--continuous reads standard input: redirect a FIFO with <")
 	}
+	hasBacklog := hasOldBacklog(s.stdin, s.maxLag)
 	if err := s.openForwarder(socketPath, s.buildOptions()); err != nil {
 		return err
 	}
+	if hasBacklog {
+		s.reportLoss("the pipe holds events that may be older than --max-lag; start this command with the daemon")
+	}
 	// A service manager signals the whole pipeline, and the daemon may still write its last events.
-	var stopTimeout <-chan time.Time
+	var waitExpired <-chan struct{}
 	for inputDone, signaled := s.startInput(), ctx.Done(); ; {
 		select {
 		case <-schedulePoll():
@@ -71,84 +80,30 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 			}
 			return s.finishRun(ctx, err)
 		case <-signaled:
-			signaled, stopTimeout = nil, time.After(sendShutdownTimeout)
-		case <-stopTimeout:
+			var release func()
+			waitExpired, release = s.startWriterWait()
+			defer release()
+			signaled = nil
+		case <-waitExpired:
 			return s.abortRun("its writer is still running")
 		}
 	}
 }
 
-// abortRun stops without a goodbye, because the daemon's later events will be missed.
-func (s *eventSender) abortRun(cause string) error {
-	s.source.Abort()
-	return fmt.Errorf("%s: stopped, and the current round will not count: %s", s.inputName, cause)
-}
-
-// followLog sends the lines that are appended to a log, and covers the time between its heartbeats. It stores no
-// position, which would be the relay's event count. See journal/log-files.md.
-func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
-	if s.stdin != nil {
-		return errors.New("--follow needs the path of a log file")
+// hasOldBacklog reports whether a pipe holds bytes that may have waited for longer than maxAge. They were all written after its
+// access time, which is that of its creation or of an earlier read.
+func hasOldBacklog(input io.Reader, maxAge time.Duration) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
 	}
-	var sendErr error
-	var lastLineAt, stoppedAt time.Time
-	hasHeartbeats := false
-	follower, err := logfile.Open(s.inputName, func(line []byte) {
-		if isHeartbeat(line) {
-			hasHeartbeats = true
-			s.source.RecordHeartbeat()
-		}
-		if len(line) > 0 {
-			sendErr = cmp.Or(sendErr, s.sendLine(line))
-		}
-	})
-	if err != nil {
-		return err
+	var status unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &status) == nil && time.Since(time.Unix(status.Atim.Unix())) <= maxAge {
+		return false
 	}
-	defer follower.Close()
-	options := s.buildOptions()
-	options.Batch, options.OnRejected, options.OnWarning = true, nil, nil // The numbers of a log's lines are unknown.
-	if err := s.openForwarder(socketPath, options); err != nil {
-		return err
-	}
-	fmt.Fprintf(s.stderr, `%s: following; unless the relay has source_mode = "batch", the log needs the line {"type":"heartbeat"} every second`+"\n", s.inputName)
-	if time.Since(follower.GetModificationTime()) <= s.maxLag {
-		s.source.ReportLoss()
-		s.printLoss("the log was already being written; start this command before the daemon")
-	}
-	for ; ; <-schedulePoll() {
-		hasData, err := follower.Poll()
-		if errors.Is(err, logfile.ErrLinesLost) {
-			s.source.ReportLoss()
-			s.printLoss(err.Error())
-		} else if err = cmp.Or(err, sendErr); err != nil {
-			return s.abortRun(err.Error())
-		}
-		s.markCaughtUp()
-		if hasData {
-			lastLineAt = time.Now()
-		}
-		switch {
-		case ctx.Err() == nil:
-			stoppedAt = time.Now()
-		case !hasHeartbeats:
-			return s.abortRun("the log has no heartbeat, so its writer may still be running")
-		case time.Since(lastLineAt) > s.maxLag:
-			// Events in no round are ordinary in a long run, and their reasons have been printed.
-			if err := s.closeSource(ctx, s.timeout); errors.Is(err, client.ErrNoBye) || errors.Is(err, client.ErrRefused) {
-				return err
-			}
-			return nil
-		case lastLineAt.Sub(stoppedAt) > sendShutdownTimeout:
-			return s.abortRun("the log is still being written; stop the daemon before this command")
+	for descriptors := []unix.PollFd{{Fd: int32(file.Fd()), Events: unix.POLLIN}}; ; {
+		if _, err := unix.Poll(descriptors, 0); !errors.Is(err, unix.EINTR) {
+			return err != nil || descriptors[0].Revents&unix.POLLIN != 0
 		}
 	}
-}
-
-// isHeartbeat reports whether line is an event of the type "heartbeat".
-func isHeartbeat(line []byte) bool {
-	var event struct {
-		Type string `json:"type"`
-	}
-	return bytes.Contains(line, []byte(`"heartbeat"`)) && json.Unmarshal(line, &event) == nil && event.Type == "heartbeat"
 }

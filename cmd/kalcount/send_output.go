@@ -14,6 +14,9 @@ import (
 )
 
 func isTerminal(output io.Writer) bool {
+	if queue, isQueue := output.(*queuedWriter); isQueue {
+		output = queue.output
+	}
 	file, isFile := output.(*os.File)
 	if !isFile {
 		return false

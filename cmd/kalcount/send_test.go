@@ -130,7 +130,7 @@ func TestSendFailsUnlessEventsAreCounted(t *testing.T) {
 		{ticktest.Behavior{}, []string{"--timeout=0"}, "expected a positive duration"},
 		{ticktest.Behavior{}, []string{"--follow"}, "needs the path"},
 		{ticktest.Behavior{}, []string{"--follow", os.DevNull}, "not a regular file"},
-		{ticktest.Behavior{}, []string{"--follow", "absent/events.jsonl"}, "no such file"},
+		{ticktest.Behavior{}, []string{"--follow", "send_test.go/events.jsonl"}, "not a directory"},
 		{ticktest.Behavior{}, []string{"--continuous", "send_test.go"}, "is a regular file"},
 	} {
 		_, err := runSendCommand(t.Context(), ticktest.StartRelay(t, test.behavior), strings.NewReader("{}"), test.arguments...)
@@ -155,7 +155,7 @@ func TestSendFailsEarlyOnlyIfAccessStaysDeniedAtTheStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			relay, dialCount := ticktest.StartRelay(t, ticktest.Behavior{}), 0
-			sender := &eventSender{stdin: strings.NewReader("{}"), stderr: io.Discard, timeout: time.Minute}
+			sender := &eventSender{stdin: strings.NewReader("{}"), stderr: io.Discard, timeout: time.Minute, interrupted: t.Context()}
 			sender.dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
 				dialCount++
 				if dialCount <= len(test.dialErrors) {
@@ -215,7 +215,7 @@ func TestSendPrintsEachOutageOnce(t *testing.T) {
 	t.Parallel()
 	relay, dialCount := ticktest.StartRelay(t, ticktest.Behavior{OmitAcks: true}), 0
 	var stderr strings.Builder
-	sender := &eventSender{stdin: strings.NewReader("{}"), stderr: &stderr, timeout: time.Minute}
+	sender := &eventSender{stdin: strings.NewReader("{}"), stderr: &stderr, timeout: time.Minute, interrupted: t.Context()}
 	sender.dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
 		if dialCount++; dialCount%3 != 0 {
 			return nil, errors.New("no socket")

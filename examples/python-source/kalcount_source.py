@@ -15,6 +15,7 @@ import asyncio
 import contextlib
 import json
 import logging
+import os
 import secrets
 import sys
 import time
@@ -58,6 +59,8 @@ class Stream:
         self.step_seconds = 0.0  # The total size of the steps that have ended this stream and later ones.
         self.stepped_at = 0.0  # The latest time that the clock showed before or after one of them.
         self.closed_at = 0.0
+        self.has_run_file = False
+        self.is_delivered = False  # The goodbye has been written to the current connection.
 
     def compute_time(self) -> float:
         """Return the current time, had the clock not stepped since the stream began."""
@@ -73,17 +76,18 @@ class Source:
     def __init__(self, socket_path: str, is_batch: bool = False) -> None:
         self._socket_path = socket_path
         self._is_batch = is_batch
-        self._streams = [Stream()]  # Only the first is connected, and only the last records events.
+        self._streams: list[Stream] = []  # Each has a connection of its own, and only the last records events.
+        self._tasks: set[asyncio.Task[None]] = set()
         self._buffered_bytes = 0
         self._all_counted = True
         self._is_in_outage = False
         self._logged: set[str] = set()
         self._closing = asyncio.Event()
-        self._task = asyncio.create_task(self._run_connections())
+        self._start_stream()
 
     def send_event(self, event: Mapping[str, object]) -> int:
         """Record event without waiting, and return the tick that it is filed under."""
-        if self._closing.is_set() or not self._streams or self._task.done():
+        if self._closing.is_set() or not self._streams:
             raise RuntimeError("the source is closed or the relay has refused it")
         line = encode_line(dict(event))
         self._advance_clock()
@@ -101,10 +105,16 @@ class Source:
             self._streams[-1].closed_at = time.time()
         self._closing.set()
         try:
-            await asyncio.wait_for(self._task, timeout_seconds)
+            await asyncio.wait_for(asyncio.gather(*self._tasks), timeout_seconds)
         except asyncio.TimeoutError:
             self._report_loss(f"no bye within {timeout_seconds} seconds")
         return self._all_counted
+
+    def _start_stream(self) -> None:
+        self._streams.append(Stream())
+        task = asyncio.create_task(self._run_connections(self._streams[-1]))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
     def _report_loss(self, cause: str) -> None:
         self._all_counted = False
@@ -123,8 +133,7 @@ class Source:
 
     def _advance_clock(self) -> None:
         """Close the ticks that have passed, in a stall too. Time that a step skips becomes a gap."""
-        stream = self._streams[-1]
-        if not stream.is_finished:
+        if self._streams and not (stream := self._streams[-1]).is_finished:
             now = time.time()
             step_seconds = abs(read_clock_origin() - stream.clock_origin)
             if step_seconds < MIN_STEP_SECONDS:
@@ -136,7 +145,7 @@ class Source:
                 for ended in self._streams:
                     ended.step_seconds += step_seconds
                     ended.stepped_at = max(ended.stepped_at, time.time(), stream.closed_at)
-                self._streams.append(Stream())
+                self._start_stream()
         for stream in self._streams:
             # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
             self._discard_ticks(stream, min(int(stream.compute_time()) - RETENTION_SECONDS, stream.open))
@@ -153,15 +162,33 @@ class Source:
             self._buffered_bytes -= len(stream.ticks.pop(tick))
         stream.released = max(stream.released, last)
 
-    async def _run_connections(self) -> None:
-        while self._streams:
+    async def _run_connections(self, stream: Stream) -> None:
+        while stream in self._streams:
             self._advance_clock()
             try:
-                if await self._run_connection(self._streams[0]):
-                    continue
+                # The relay may withhold an earlier stream's bye until this one has connected.
+                if all(earlier.is_delivered for earlier in self._streams[: self._streams.index(stream)]):
+                    if await self._run_connection(stream):
+                        return
             except OSError as error:
                 self._report_outage(str(error))
+            self._save_run_file(stream)
             await asyncio.sleep(RECONNECT_SECONDS)
+
+    def _format_run_path(self, stream: Stream) -> str:
+        return f"{self._socket_path}.sources/run-{int(stream.started_at * 1000)}-false-{stream.source_id}"
+
+    def _save_run_file(self, stream: Stream) -> None:
+        """Tell a relay that may not know stream to wait for it. Otherwise a crash would pass for time without a daemon."""
+        if not self._is_batch and not stream.has_run_file:
+            with contextlib.suppress(OSError):
+                os.close(os.open(self._format_run_path(stream), os.O_WRONLY | os.O_CREAT, 0o600))
+                stream.has_run_file = True
+                directory = os.open(f"{self._socket_path}.sources", os.O_RDONLY)
+                try:
+                    os.fsync(directory)
+                finally:
+                    os.close(directory)
 
     async def _run_connection(self, stream: Stream) -> bool:
         """Serve one connection, and return whether stream has ended and was removed."""
@@ -183,7 +210,9 @@ class Source:
             while (line := await reader.readline()).endswith(b"\n"):
                 name, body = json.loads(line)
                 if name == "welcome":
-                    self._is_in_outage = False
+                    self._is_in_outage = stream.has_run_file = False
+                    with contextlib.suppress(OSError):
+                        os.remove(self._format_run_path(stream))
                     if not stream.is_finished:
                         stream.open = max(stream.open, body["next"])
                     writing = asyncio.create_task(self._write_ticks(stream, writer))
@@ -197,7 +226,7 @@ class Source:
                         self._report_loss(body["reason"])
                     self._release_ticks(stream, body.get("tick", stream.open))
                     if name == "bye":
-                        self._streams.pop(0)
+                        self._streams = [other for other in self._streams if other is not stream]
                         return True
                 elif name == "refused" and body["retry"]:
                     self._report_outage(body["cause"])
@@ -211,6 +240,7 @@ class Source:
                 raise
             return False  # The next connection attempt has the cause of an outage, if there is one.
         finally:
+            stream.is_delivered = False
             if writing:
                 writing.cancel()
             writer.transport.abort()
@@ -230,6 +260,9 @@ class Source:
                     await writer.drain()
             elif stream.is_finished:
                 writer.write(lines + encode_line(["goodbye", {"at_ms": int(stream.closed_at * 1000)}]))
+                with contextlib.suppress(OSError):
+                    await writer.drain()
+                    stream.is_delivered = True
                 return
             else:
                 with contextlib.suppress(asyncio.TimeoutError):

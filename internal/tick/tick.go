@@ -47,6 +47,10 @@ type Hello struct {
 	StepMilliseconds int64 `json:"step_ms,omitempty"`
 	// SteppedAtMilliseconds is the latest Unix time that the clock showed before or after one of those steps. Zero means now.
 	SteppedAtMilliseconds int64 `json:"stepped_at_ms,omitempty"`
+	// NowMilliseconds is the source's Unix time at this line. It tells a clock that is behind the relay's from a backlog.
+	NowMilliseconds int64 `json:"now_ms,omitempty"`
+	// StopTimeoutMilliseconds is the time that the source needs from a signal to its goodbye. A relay that is stopped with it waits that long.
+	StopTimeoutMilliseconds int64 `json:"stop_timeout_ms,omitempty"`
 }
 
 // Welcome is the relay's answer to Hello.

@@ -36,10 +36,11 @@ type Behavior struct {
 // Record is what a Relay has observed.
 type Record struct {
 	// Events holds the valid lines of the applied ticks.
-	Events       []string
-	HelloCount   int
-	GapCount     int
-	GoodbyeCount int
+	Events     []string
+	HelloCount int
+	GapCount   int
+	// GoodbyeCount is the number of goodbyes that follow a tick, and ProbeCount that of the others.
+	GoodbyeCount, ProbeCount int
 	// CoveredTickCount is the number of applied ticks of sources that are not batch sources.
 	CoveredTickCount int64
 }
@@ -211,8 +212,12 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 		r.applyTick(c, int64(m))
 		reply = tick.Ack{Tick: int64(m), Counted: r.behavior.UncountedReason == "", Reason: r.behavior.UncountedReason}
 	case tick.Goodbye:
-		r.applyTick(c, c.open)
-		r.record.GoodbyeCount++
+		if c.open == 0 {
+			r.record.ProbeCount++
+		} else {
+			r.applyTick(c, c.open)
+			r.record.GoodbyeCount++
+		}
 		reply = tick.Bye{Counted: r.behavior.UncountedReason == "", Reason: r.behavior.UncountedReason}
 	default:
 		r.t.Errorf("unexpected control line %q (parse error: %v)", line, err)

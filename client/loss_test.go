@@ -1,0 +1,102 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/tick/ticktest"
+)
+
+func TestBlockTimeoutIsADeclaredLoss(t *testing.T) {
+	runScript(t, Options{BufferBytes: MinBufferBytes, BlockTimeout: 5 * time.Second}, func(s *script) {
+		s.sendEvent(largeEvent, 100)
+		s.sendEvent(largeEvent, 100)
+		_, err := s.client.Send([]byte(largeEvent))
+		s.expectError(err, ErrBlockTimeout)
+		s.acceptHello(100, 105)
+		closed := s.startClose()
+		s.writeReply(tick.Bye{Counted: true})
+		s.expectError(<-closed, ErrDiscarded)
+	})
+}
+
+func TestCloseFailsIfTheRoundOfCountedEventsIsLostLater(t *testing.T) {
+	for name, test := range map[string]struct {
+		uncountedTick int64
+		isByeCounted  bool
+		hasLoss       bool
+		expectedErr   error
+	}{
+		"before the event": {uncountedTick: 100, isByeCounted: true},
+		"after the event":  {uncountedTick: 102, isByeCounted: true, expectedErr: ErrUncounted},
+		"at the goodbye":   {expectedErr: ErrUncounted},
+		"by the source":    {isByeCounted: true, hasLoss: true, expectedErr: ErrDiscarded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, Options{}, func(s *script) {
+				for current := int64(100); current < 104; current++ {
+					if current == 101 {
+						s.sendEvent("a", current)
+					}
+					time.Sleep(time.Second)
+					s.takeLines()
+					s.writeReply(tick.Ack{Tick: current, Counted: current != test.uncountedTick})
+				}
+				if test.hasLoss {
+					s.client.ReportLoss()
+					s.acceptHello(100, 104)
+				}
+				closed := s.startClose()
+				s.writeReply(tick.Bye{Counted: test.isByeCounted})
+				s.expectError(<-closed, test.expectedErr)
+			})
+		})
+	}
+}
+
+func TestStallBelowMaxLagEndsNoCoverage(t *testing.T) {
+	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
+		time.Sleep(1700 * time.Millisecond)
+		s.client.RecordHeartbeat()
+		s.client.MarkCaughtUp()
+		s.forwardFor(time.Second)
+		s.client.RecordHeartbeat()
+		s.expectLines(`["tick",100]`, `["end",101]`)
+	})
+}
+
+func TestWriterExitIsAGapHoweverShort(t *testing.T) {
+	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
+		s.client.RecordHeartbeat()
+		s.forwardFor(time.Second / 2)
+		s.client.EndCoverage()
+		s.isBatch = true
+		s.acceptGoodbye(100, `["tick",100]`, `["goodbye",{"at_ms":100000}]`)
+	})
+}
+
+func TestRunIsRecordedUntilTheRelayKnowsIt(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay.Stop()
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, directory.Create(-1))
+	expectRunCount := func(expected int) {
+		t.Helper()
+		if runs, err := directory.ListRuns(); err != nil || len(runs) != expected {
+			t.Fatalf("runs are %+v with error %v, expected %d", runs, err, expected)
+		}
+	}
+	openClient(t, relay, Options{Batch: true, ConnectTimeout: time.Minute}).Abort()
+	expectRunCount(0)
+	openClient(t, relay, Options{ConnectTimeout: time.Minute}).Abort()
+	expectRunCount(1)
+	running := openClient(t, relay, Options{ConnectTimeout: time.Minute})
+	expectRunCount(2)
+	relay.Start()
+	assert.RequireNoError(t, running.Close(t.Context()))
+	expectRunCount(1)
+}

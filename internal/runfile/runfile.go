@@ -1,0 +1,106 @@
+// Package runfile keeps, in a directory beside a relay's event socket, what a source cannot tell the relay over that socket.
+//
+// Every file is empty, and its name and time depend on no event.
+package runfile
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// runNameFormat has a hello's StartMilliseconds, Batch and Source.
+const runNameFormat = "run-%d-%t-%s"
+
+// Directory is the path of the directory. The relay creates it, so a source with a wrong socket path stores nothing.
+type Directory string
+
+// FindDirectory returns the directory of the socket at socketPath, which need not exist.
+func FindDirectory(socketPath string) Directory {
+	if destination, err := os.Readlink(socketPath); err == nil && filepath.IsAbs(destination) {
+		socketPath = destination
+	} else if err == nil {
+		socketPath = filepath.Join(filepath.Dir(socketPath), destination)
+	}
+	return Directory(socketPath + ".sources")
+}
+
+// Create gives write access to the users of the socket. A groupID of -1 keeps the default group.
+func (d Directory) Create(groupID int) error {
+	if err := os.Mkdir(string(d), 0o770); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return errors.Join(os.Chown(string(d), -1, groupID), os.Chmod(string(d), 0o770))
+}
+
+func (d Directory) formatRunPath(hello tick.Hello) string {
+	return filepath.Join(string(d), fmt.Sprintf(runNameFormat, hello.StartMilliseconds, hello.Batch, hello.Source))
+}
+
+// SaveRun records a source that is running, but cannot connect. hello.Source must be valid in a file name.
+func (d Directory) SaveRun(hello tick.Hello) error {
+	return d.saveFile(d.formatRunPath(hello), time.Time{})
+}
+
+// RemoveRun removes the record of a source that the relay knows.
+func (d Directory) RemoveRun(hello tick.Hello) error { return os.Remove(d.formatRunPath(hello)) }
+
+// ListRuns returns the first hello of each recorded source.
+func (d Directory) ListRuns() (hellos []tick.Hello, err error) {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		hello := tick.Hello{Version: tick.Version}
+		_, err := fmt.Sscanf(entry.Name(), runNameFormat, &hello.StartMilliseconds, &hello.Batch, &hello.Source)
+		hello.Start = hello.StartMilliseconds / 1000
+		hello.Acknowledged = hello.Start - 1
+		if err == nil && hello.Start > 0 && hello.Start <= tick.MaxTick && d.formatRunPath(hello) == filepath.Join(string(d), entry.Name()) {
+			hellos = append(hellos, hello)
+		}
+	}
+	return hellos, err
+}
+
+func (d Directory) formatStopPath(logPath string) string {
+	absolute, _ := filepath.Abs(logPath) // Without a working directory, a relative path names no log.
+	return filepath.Join(string(d), fmt.Sprintf("stop-%.16x", sha256.Sum256([]byte(absolute))))
+}
+
+// SaveStop records that a follower has sent every line that the log at logPath got until stoppedAt.
+func (d Directory) SaveStop(logPath string, stoppedAt time.Time) error {
+	_ = d.RemoveStop(logPath) // Only its owner can set the time of an earlier record.
+	return d.saveFile(d.formatStopPath(logPath), stoppedAt)
+}
+
+// GetStop returns the argument of the last SaveStop, or zero.
+func (d Directory) GetStop(logPath string) time.Time {
+	info, err := os.Stat(d.formatStopPath(logPath))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// RemoveStop removes the record of SaveStop.
+func (d Directory) RemoveStop(logPath string) error { return os.Remove(d.formatStopPath(logPath)) }
+
+// saveFile durably creates an empty file. A zero modifiedAt is the current time.
+func (d Directory) saveFile(path string, modifiedAt time.Time) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.Chtimes(path, modifiedAt, modifiedAt), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	directory, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,15 @@
+# A followed daemon's crash was neither a loss nor a gap
+
+Found by an independent model, testing the clients.
+
+**How it showed.** A daemon flushed its log with each heartbeat, and was killed and restarted 6 times. The relay was included without 6 s of traffic, at a `max_source_gap` of 2 s.
+
+**Cause.** The follower covered the time between any two heartbeats within `--max-lag`, also of different runs.
+
+**Fix.** When a writer that has kept the log open closes it, coverage ends at the last heartbeat and resumes at the next. If it leaves an incomplete line, the round is lost. The manual now demands a flush of each event, as for `--continuous`, and then a crash loses nothing.
+
+**Limit.** A daemon that buffers anyway loses its buffer within the gap limit. A crash with a buffer and a clean exit without one give the same bytes and the same file events, and a clean restart must keep the round.
+
+**Cost.** A daemon's restart within 2 s is now a gap of up to a second more than its downtime.
+
+**Tests.** `TestOnlyALastingWriterIsReportedWhenItExits`, `TestWriterExitIsAGapHoweverShort`.
