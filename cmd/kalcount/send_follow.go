@@ -13,6 +13,10 @@ import (
 	"github.com/kalvane/kalcount/internal/runfile"
 )
 
+// idleLogTimeout is the silence that shows the end of a daemon, whose heartbeats are a second apart. It does not grow
+// with --max-lag, because a service manager waits only so long for a stop.
+const idleLogTimeout = 2 * time.Second
+
 // followLog sends the lines that are appended to a log, and covers the time between its heartbeats. It stores no
 // position, which would be the relay's event count. See journal/log-files.md.
 func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
@@ -35,10 +39,10 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	}
 	defer follower.Close()
 	modifiedAt := follower.GetModificationTime()
-	isBeingWritten := time.Since(modifiedAt) <= s.maxLag
+	isBeingWritten := time.Since(modifiedAt) <= idleLogTimeout
 	options := s.buildOptions()
 	options.Batch, options.OnRejected, options.OnWarning = true, nil, nil // The numbers of a log's lines are unknown.
-	options.StopTimeout = s.maxLag + time.Second
+	options.StopTimeout = idleLogTimeout + time.Second
 	if err := s.openForwarder(socketPath, options); err != nil {
 		return err
 	}
@@ -58,7 +62,7 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	if err != nil {
 		return s.abortRun(err.Error())
 	}
-	// The log has been idle for maxLag, so a margin for the resolution of file times hides no line.
+	// The log has been idle for idleLogTimeout, so a margin for the resolution of file times hides no line.
 	err = runDirectory.SaveStop(s.inputName, lastPollAt.Add(-time.Second))
 	if err != nil && !hasHeartbeats {
 		return s.abortRun(fmt.Sprintf("the log has no heartbeat, and the next start could not tell whether it has missed lines: %v", err))
@@ -69,7 +73,7 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	return s.finishRun(ctx, nil)
 }
 
-// pollUntilIdle polls until ctx has ended and the log has been idle for maxLag, and returns the time of the last poll.
+// pollUntilIdle polls until ctx has ended and the log has been idle for idleLogTimeout, and returns the time of the last poll.
 func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follower, getSendError func() error) (time.Time, error) {
 	var lastLineAt time.Time
 	var waitExpired <-chan struct{}
@@ -85,7 +89,7 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 			lastLineAt = time.Now()
 		}
 		s.markCaughtUp()
-		if ctx.Err() != nil && polledAt.Sub(lastLineAt) > s.maxLag {
+		if ctx.Err() != nil && polledAt.Sub(lastLineAt) > idleLogTimeout {
 			return polledAt, nil
 		} else if ctx.Err() != nil && waitExpired == nil {
 			var release func()

@@ -138,6 +138,23 @@ func TestFollowerOfAnIdleLogStopsCleanlyAndNoticesLaterLines(t *testing.T) {
 	}
 }
 
+func TestFollowerStopDoesNotWaitForMaxLag(t *testing.T) {
+	t.Parallel()
+	relay, path := ticktest.StartRelay(t, ticktest.Behavior{}), filepath.Join(t.TempDir(), "events.jsonl")
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	result := make(chan error, 1)
+	go func() {
+		_, err := runSendCommand(ctx, relay, nil, "--follow", "--max-lag=1h", "--timeout=30s", path)
+		result <- err
+	}()
+	relay.WaitUntil(func(r ticktest.Record) bool { return r.HelloCount > 0 })
+	assert.RequireNoError(t, os.WriteFile(path, []byte(heartbeatLine+"\n"), 0o600))
+	relay.WaitUntil(func(r ticktest.Record) bool { return r.GoodbyeCount > 0 })
+	stop()
+	assert.RequireNoError(t, <-result)
+}
+
 func TestFollowFailsIfItsEventsAreNotCounted(t *testing.T) {
 	t.Parallel()
 	l := startFollowing(t, ticktest.StartRelay(t, ticktest.Behavior{UncountedReason: "conflict"}), filepath.Join(t.TempDir(), "events.jsonl"))

@@ -12,18 +12,22 @@ zero the events that it releases.
 
 import argparse
 import asyncio
+import codecs
 import contextlib
 import json
 import logging
 import os
 import secrets
+import signal
 import sys
+import threading
 import time
 from collections.abc import Mapping
 
 RECONNECT_SECONDS = 0.25
 RETENTION_SECONDS = 900
 BUFFER_BYTES = 64 << 20
+READ_BYTES = 256 << 10
 MAX_LOGGED_COUNT = 32
 MIN_STEP_SECONDS = 1
 MAX_READ_SECONDS = 0.1
@@ -33,7 +37,7 @@ logger = logging.getLogger("kalcount_source")
 
 def encode_line(value: object) -> bytes:
     """Encode value as one line of JSON."""
-    return json.dumps(value, separators=(",", ":")).encode() + b"\n"
+    return json.dumps(value, separators=(",", ":"), ensure_ascii=False).encode(errors="backslashreplace") + b"\n"
 
 
 def read_clock_origin() -> float:
@@ -87,9 +91,15 @@ class Source:
 
     def send_event(self, event: Mapping[str, object]) -> int:
         """Record event without waiting, and return the tick that it is filed under."""
+        return self.send_line(encode_line(dict(event)))
+
+    def send_line(self, text: bytes) -> int:
+        """Record text like send_event, as exactly one event line. The relay validates it."""
         if self._closing.is_set() or not self._streams:
             raise RuntimeError("the source is closed or the relay has refused it")
-        line = encode_line(dict(event))
+        line = text.removesuffix(b"\n").replace(b"\n", b"\t") + b"\n"
+        if line.startswith(b"["):  # It would be a control line.
+            line = b" " + line
         self._advance_clock()
         stream = self._streams[-1]
         if stream.open > stream.released:  # Otherwise the open tick was discarded.
@@ -179,7 +189,7 @@ class Source:
         return f"{self._socket_path}.sources/run-{int(stream.started_at * 1000)}-false-{stream.source_id}"
 
     def _save_run_file(self, stream: Stream) -> None:
-        """Tell a relay that may not know stream to wait for it. Otherwise a crash would pass for time without a daemon."""
+        """Tell a relay that may not know stream to wait for it. Otherwise a crash would pass for downtime."""
         if not self._is_batch and not stream.has_run_file:
             with contextlib.suppress(OSError):
                 os.close(os.open(self._format_run_path(stream), os.O_WRONLY | os.O_CREAT, 0o600))
@@ -198,6 +208,7 @@ class Source:
             "source": stream.source_id,
             "start": stream.start,
             "start_ms": int(stream.started_at * 1000),
+            "now_ms": int(time.time() * 1000),
             "acknowledged": stream.released,
             "warnings": True,
             "batch": self._is_batch,
@@ -270,22 +281,39 @@ class Source:
 
 
 async def send_standard_input(socket_path: str) -> bool:
-    """Send every line of standard input, and return whether all were counted."""
-    source = Source(socket_path, is_batch=True)
-    all_valid = True
-    while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+    """Send every line of standard input, and return whether all were counted. A signal ends it with a goodbye."""
+    source, loop = Source(socket_path, is_batch=True), asyncio.get_running_loop()
+    input_result: asyncio.Future[str] = loop.create_future()  # The cause of a failure, or "".
+
+    def end_input(cause: str) -> None:
+        if not input_result.done():
+            input_result.set_result(cause)
+
+    async def send_lines(lines: list[bytes]) -> None:
+        for line in lines:
+            if (text := line.removeprefix(codecs.BOM_UTF8).strip()) and not input_result.done():
+                source.send_line(text)
+
+    def read_input() -> None:
+        cause, rest = "", b""
         try:
-            if text := line.decode("utf-8-sig").strip():
-                event = json.loads(text)
-                if not isinstance(event, dict):
-                    raise TypeError("not a JSON object")
-                source.send_event(event)
-        except (TypeError, ValueError) as error:
-            # A line number, or an entry for each invalid line, would put a live event count in the log.
-            if all_valid:
-                logger.error("stdin: first invalid line: %s", error)
-            all_valid = False
-    return await source.close() and all_valid
+            while data := os.read(sys.stdin.fileno(), READ_BYTES):
+                *lines, rest = (rest + data).split(b"\n")
+                rest = rest[:READ_BYTES]  # The relay rejects a line of that length.
+                asyncio.run_coroutine_threadsafe(send_lines(lines), loop).result()
+            asyncio.run_coroutine_threadsafe(send_lines([rest]), loop).result()
+        except Exception as error:
+            cause = repr(error)
+        with contextlib.suppress(RuntimeError):  # After a signal, the loop may have ended.
+            loop.call_soon_threadsafe(end_input, cause)
+
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) != signal.SIG_IGN:
+            loop.add_signal_handler(number, end_input, f"stopped by {number.name}")
+    threading.Thread(target=read_input, daemon=True).start()  # A read from a pipe cannot be interrupted.
+    if failure := await input_result:
+        logger.error("stdin: %s", failure)
+    return await source.close() and not failure
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,7 +47,7 @@ func TestSourceResendsAfterRelayRestart(t *testing.T) {
 	if err := command.Wait(); err != nil {
 		t.Errorf("%v: %s", err, stderr)
 	}
-	if r := relay.GetRecord(); !slices.Equal(r.Events, []string{`{"a":1}`, `{"a":2}`}) || r.GapCount != 0 || r.GoodbyeCount != 1 || r.CoveredTickCount != 0 {
+	if r := relay.GetRecord(); !slices.Equal(r.Events, []string{`{"a": 1}`, `{"a": 2}`}) || r.GapCount != 0 || r.GoodbyeCount != 1 || r.CoveredTickCount != 0 {
 		t.Errorf("record is %+v", r)
 	}
 }
@@ -56,8 +57,29 @@ func TestSourceReportsInvalidAndUncountedEvents(t *testing.T) {
 	command, stderr := newSourceCommand(t, ticktest.StartRelay(t, ticktest.Behavior{UncountedReason: "no round"}))
 	command.Stdin = strings.NewReader("{}\n\n[\"goodbye\"]\n[]\n")
 	err := command.Run()
-	if output := stderr.String(); err == nil || strings.Count(output, "stdin: first invalid line: not a JSON object") != 1 || !strings.Contains(output, "not counted: no round") {
+	if output := stderr.String(); err == nil || strings.Count(output, "line rejected: not a JSON object") != 1 || !strings.Contains(output, "not counted: no round") {
 		t.Errorf("error is %v, stderr is %q", err, output)
+	}
+}
+
+func TestProgramForwardsLinesUnchangedAndSaysGoodbyeAfterASignal(t *testing.T) {
+	t.Parallel()
+	expected := []string{
+		`{"a":1,"a":2}`, `{"a":1.00000000000000001,"b":1e999}`, `{"a":"` + strings.Repeat("ж", 15_000) + `"}`,
+		`{"a":` + strings.Repeat("[", 5000) + strings.Repeat("]", 5000) + `}`,
+	}
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	command, stderr := newSourceCommand(t, relay)
+	stdin, err := command.StdinPipe()
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, command.Start())
+	_, err = io.WriteString(stdin, strings.Join(expected, "\n")+"\n{}\n")
+	assert.RequireNoError(t, err)
+	relay.WaitUntil(func(r ticktest.Record) bool { return slices.Contains(r.Events, "{}") })
+	assert.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
+	err = command.Wait()
+	if r := relay.GetRecord(); err == nil || !slices.Equal(r.Events, append(expected, "{}")) || r.GoodbyeCount != 1 {
+		t.Errorf("error is %v, stderr is %q, events are %.50q and GoodbyeCount is %d", err, stderr, r.Events, r.GoodbyeCount)
 	}
 }
 

@@ -51,6 +51,17 @@ func TestRotationsBetweenTwoPollsSkipNoFile(t *testing.T) {
 	}
 }
 
+func TestLogOfAnotherDaemonIsNoRotatedFile(t *testing.T) {
+	l := openTestLog(t, "")
+	for range 2 {
+		l.appendText("0", `{"type":"other"}`+"\n")
+		l.appendText("", "{1}\n")
+		l.expectPoll(nil, "{1}")
+		l.renameFile("0", "0.1")
+		l.renameFile("", ".1")
+	}
+}
+
 func TestConcurrentRotationLosesAndRepeatsNoLine(t *testing.T) {
 	l := openTestLog(t, "")
 	var expected []string
