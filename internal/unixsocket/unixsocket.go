@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"syscall"
 )
 
@@ -23,37 +22,6 @@ func Dial(ctx context.Context, path string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "unix", address)
 	})
 }
-
-// Listen creates a socket at path with the given mode and group; a groupID of -1 keeps the default group.
-// It replaces a socket that no process serves, and refuses any other file. Close removes the socket.
-func Listen(ctx context.Context, path string, mode fs.FileMode, groupID int) (net.Listener, error) {
-	if err := removeStaleSocket(ctx, path); err != nil {
-		return nil, err
-	}
-	inner, err := openByShortAddress(path, func(address string) (*net.UnixListener, error) {
-		return net.ListenUnix("unix", &net.UnixAddr{Name: address, Net: "unix"})
-	})
-	if err != nil {
-		return nil, err
-	}
-	// The short address is no longer valid when the listener closes.
-	inner.SetUnlinkOnClose(false)
-	socket := &listener{inner, sync.OnceValue(func() error { return errors.Join(os.Remove(path), inner.Close()) })}
-	if groupID >= 0 {
-		err = os.Chown(path, -1, groupID)
-	}
-	if err = errors.Join(err, os.Chmod(path, mode)); err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	return socket, nil
-}
-
-type listener struct {
-	net.Listener
-	closeOnce func() error
-}
-
-func (l *listener) Close() error { return l.closeOnce() }
 
 func removeStaleSocket(ctx context.Context, path string) error {
 	info, err := os.Lstat(path)

@@ -1,0 +1,126 @@
+package unixsocket
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+// pathCheckInterval is the longest time for which an idle Accept does not notice that the socket has been removed.
+const pathCheckInterval = time.Second
+
+// Listener is a net.Listener that keeps a socket at its path: while Accept runs, it creates a removed one again.
+type Listener struct {
+	// OnRebind, if it is set before the first Accept, is called with nil when the socket has been created again, and
+	// with the first error of each series of failed attempts.
+	OnRebind func(err error)
+
+	path    string
+	mode    fs.FileMode
+	groupID int
+
+	mutex sync.Mutex
+	inner *net.UnixListener
+	// file identifies the socket of inner. rebindError is that of the latest attempt to replace it.
+	file        fs.FileInfo
+	rebindError error
+	isClosed    bool
+}
+
+// Listen creates a socket at path with the given mode and group; a groupID of -1 keeps the default group.
+// It replaces a socket that no process serves, and refuses any other file.
+func Listen(ctx context.Context, path string, mode fs.FileMode, groupID int) (*Listener, error) {
+	l := &Listener{path: path, mode: mode, groupID: groupID}
+	if err := l.bindSocket(ctx); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Listener) bindSocket(ctx context.Context) error {
+	if err := removeStaleSocket(ctx, l.path); err != nil {
+		return err
+	}
+	inner, err := openByShortAddress(l.path, func(address string) (*net.UnixListener, error) {
+		return net.ListenUnix("unix", &net.UnixAddr{Name: address, Net: "unix"})
+	})
+	if err != nil {
+		return err
+	}
+	// The short address is no longer valid when the listener closes.
+	inner.SetUnlinkOnClose(false)
+	file, err := os.Lstat(l.path)
+	if err == nil && l.groupID >= 0 {
+		err = os.Chown(l.path, -1, l.groupID)
+	}
+	if err = errors.Join(err, os.Chmod(l.path, l.mode)); err != nil {
+		return errors.Join(err, os.Remove(l.path), inner.Close())
+	}
+	if l.inner != nil {
+		l.inner.Close()
+	}
+	l.inner, l.file = inner, file
+	return nil
+}
+
+// ownsPath relies on the open socket, which keeps its inode number from being reused.
+func (l *Listener) ownsPath() bool {
+	file, err := os.Lstat(l.path)
+	return err == nil && os.SameFile(file, l.file)
+}
+
+// restoreSocket returns the socket to accept from.
+func (l *Listener) restoreSocket() *net.UnixListener {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed || l.ownsPath() {
+		l.rebindError = nil
+		return l.inner
+	}
+	err := l.bindSocket(context.Background())
+	if l.OnRebind != nil && (err == nil || l.rebindError == nil) {
+		l.OnRebind(err)
+	}
+	l.rebindError = err
+	return l.inner
+}
+
+// Accept implements net.Listener. Only one goroutine may call it.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		inner := l.restoreSocket()
+		if err := inner.SetDeadline(time.Now().Add(pathCheckInterval)); err != nil {
+			return nil, err
+		}
+		if connection, err := inner.Accept(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return connection, err
+		}
+	}
+}
+
+// GetError returns why the path has no socket of this listener, or nil.
+func (l *Listener) GetError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.rebindError
+}
+
+// Addr implements net.Listener.
+func (l *Listener) Addr() net.Addr { return &net.UnixAddr{Name: l.path, Net: "unix"} }
+
+// Close removes the socket, and leaves any other file at its path. Later calls do nothing.
+func (l *Listener) Close() (err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return nil
+	}
+	if l.isClosed = true; l.ownsPath() {
+		err = os.Remove(l.path)
+	}
+	return errors.Join(err, l.inner.Close())
+}
