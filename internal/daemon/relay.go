@@ -25,6 +25,13 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil, fmt.Errorf("event_socket: %w", err)
 	}
 	d.addCloser(eventListener.Close)
+	eventListener.OnRebind = func(err error) {
+		if err != nil {
+			d.logger.Error("the event socket has been removed, and cannot be created again", "path", d.config.EventSocket, "error", err)
+		} else {
+			d.logger.Warn("the event socket had been removed, and has been created again", "path", d.config.EventSocket)
+		}
+	}
 	listeners, err := d.listenForStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -33,7 +40,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if masker == nil {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
-	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount}
+	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, RawClock: openRawClock(d.logger)}
 	if d.config.SourceMode == config.BatchSourceMode {
 		options.SourceMode = relay.BatchMode
 	}
@@ -47,8 +54,22 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return machine.Shutdown()
 	})
 	d.serveConnections(eventListener, machine.ServeConnection)
-	d.serveStatus(listeners, func() *status.Report { return d.buildReport(machine.GetHealth()) })
+	d.serveStatus(listeners, func() *status.Report {
+		return d.buildReport(addSocketProblem(machine.GetHealth(), eventListener.GetError()))
+	})
 	return machine, nil
+}
+
+// addSocketProblem reports an event socket that has been removed, and that err keeps the relay from creating again.
+func addSocketProblem(health node.Health, err error) node.Health {
+	if err != nil {
+		health.Headline = "No source can connect to this relay, because its event socket is gone."
+		health.Problems = append([]node.Problem{{
+			Kind: node.NoSource, Description: fmt.Sprintf("The event socket has been removed, and cannot be created again: %v.", err),
+			Action: "Restore its directory and restart the relay, or set event_socket to a directory that no other service removes.",
+		}}, health.Problems...)
+	}
+	return health
 }
 
 // lookUpGroup returns the ID of a group given by name or number, and -1 for the empty string.

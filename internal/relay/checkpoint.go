@@ -20,9 +20,11 @@ const (
 type checkpointRecord struct {
 	Relay identity.PublicKey `cbor:"relay"`
 	// Time is the wall clock in Unix milliseconds.
-	Time  int64       `cbor:"time"`
-	Clock clockRecord `cbor:"clock"`
-	// UncheckedTime is the total uptime of the latest runs that never heard the collectors' time.
+	Time    int64       `cbor:"time"`
+	Clock   clockRecord `cbor:"clock"`
+	Boot    bootRecord  `cbor:"boot"`
+	Outages []outage    `cbor:"outages"`
+	// UncheckedTime is the uptime since the latest reading of the collectors' time, or 0 if the stop had one.
 	UncheckedTime time.Duration `cbor:"unchecked_time,omitempty"`
 	Rounds        []roundRecord `cbor:"rounds"`
 	Sources       sourceTable   `cbor:"source_table"`
@@ -53,9 +55,9 @@ func (r *Relay) saveReport(round *roundState) {
 // writeCheckpoint saves a sealed round as its report, never as a vector that a later run could go on counting into.
 func (r *Relay) writeCheckpoint() error {
 	now := r.observeClock()
-	record := checkpointRecord{Relay: r.env.Key.Public(), Time: now.UnixMilli(), Clock: r.clock.clockRecord, Sources: r.sources}
-	if !r.clock.isChecked {
-		record.UncheckedTime = r.clock.uncheckedTime + r.env.GetUptime()
+	record := checkpointRecord{Relay: r.env.Key.Public(), Time: now.UnixMilli(), Clock: r.clock.clockRecord, Boot: r.describeBoot(), Outages: r.clock.outages, Sources: r.sources}
+	if !r.clock.hasLastReading {
+		record.UncheckedTime = max(r.env.GetUptime()-r.clock.checkedAt, time.Millisecond)
 	}
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() {
@@ -86,7 +88,7 @@ func (r *Relay) restore() {
 	r.observeClock()
 	schedule := r.loadSchedule()
 	r.updateChain()
-	r.overlap.isSaved = r.env.LoadOrExit(SourceCountName, &r.overlap.sourceCount)
+	r.loadSourceCount()
 	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
 		r.restoreReport(reportDirectory + "/" + name)
 	}
@@ -135,12 +137,14 @@ func (r *Relay) restoreReport(name string) {
 // resume continues from the checkpoint, if there is one, and removes it before any tick arrives.
 func (r *Relay) resume() {
 	var record checkpointRecord
-	if !r.env.LoadOrExit(checkpointName, &record) || record.Relay != r.env.Key.Public() {
+	hasCheckpoint, now := r.env.LoadOrExit(checkpointName, &record), r.observeClock()
+	if !hasCheckpoint || record.Relay != r.env.Key.Public() {
+		r.addOutage(outage{Until: now.UnixMilli(), RebootError: maxCorrectionSize, IsUnchecked: true})
 		return
 	}
-	now := r.env.Now()
-	r.sources, r.clock.clockRecord, r.clock.uncheckedTime = record.Sources, record.Clock, record.UncheckedTime
+	r.sources = record.Sources
 	for _, source := range r.sources.Known {
+		source.acknowledged = source.Cursor
 		// The source was connected, and can have run until now.
 		if source.EndedAt == 0 {
 			source.EndedAt = now.UnixMilli()
@@ -149,12 +153,7 @@ func (r *Relay) resume() {
 	for index := range record.Rounds {
 		r.resumeRound(&record.Rounds[index])
 	}
-	if downtime := now.Sub(time.UnixMilli(record.Time)); downtime < 0 {
-		r.moveOffset(now, downtime)
-	} else if record.UncheckedTime > 0 {
-		// No reading will show an offset of the unchecked runs. Only their ticks can have had it.
-		r.addCorrection(correction{Through: record.Time, Size: min(downtime, record.UncheckedTime), IsSuspected: true})
-	}
+	r.recordDowntime(&record, now)
 	r.env.DeleteOrExit(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")
 }

@@ -15,11 +15,6 @@ const (
 	// minClockStep is the least change of the wall clock against the monotonic clock that counts as a step. Smaller
 	// changes add up until they reach it.
 	minClockStep = 100 * time.Millisecond
-	// statusTimeTolerance is the most by which the collectors' time differs from their clocks before they adjust it.
-	statusTimeTolerance = 500 * time.Millisecond
-	// maxTimeRequestCount limits the readings of the collectors' time for one round. A reading is repeated if its
-	// round trip leaves open whether the clock is within the allowance.
-	maxTimeRequestCount = 2
 	// These limits bound the record's size, and keep its sums from overflowing.
 	maxCorrectionCount, maxCorrectionSize, maxOffset = 64, 365 * 24 * time.Hour, 100 * maxCorrectionSize
 )
@@ -38,29 +33,28 @@ type correction struct {
 	// Through is the latest time, in Unix milliseconds, that the wall clock or the collectors' had shown until then.
 	Through int64         `cbor:"through"`
 	Size    time.Duration `cbor:"size"`
-	// IsSuspected marks a downtime from Through on that may have been a forward step, until a source covers it.
-	IsSuspected bool `cbor:"is_suspected,omitempty"`
 }
 
 type clock struct {
 	clockRecord
 	// origin is the wall clock at uptime zero, as of its latest step.
 	origin time.Time
-	// isChecked is set once this run has read the collectors' time. uncheckedTime is from the resumed checkpoint.
-	isChecked     bool
-	uncheckedTime time.Duration
+	// rawOrigin is the uptime at raw time zero, as of the latest slew. observedAt is the uptime of the latest observeClock.
+	rawOrigin, observedAt time.Duration
+	outages               []outage
+	readingState
+	// hasLastReading is set if the collectors' time has been read for this run's stop, or no round needs that.
+	hasLastReading bool
 }
 
 // computeError returns the clock error of the time from since, in Unix milliseconds, until now.
-func (c *clockRecord) computeError(since int64) (proven, suspected time.Duration) {
+func (c *clockRecord) computeError(since int64) (total time.Duration) {
 	for _, entry := range c.Corrections {
-		if entry.Through >= since && entry.IsSuspected {
-			suspected += entry.Size
-		} else if entry.Through >= since {
-			proven += entry.Size
+		if entry.Through >= since {
+			total += entry.Size
 		}
 	}
-	return proven + c.Offset.Abs(), suspected
+	return total + c.Offset.Abs()
 }
 
 // computeLatestTime returns the later of the wall clock and the collectors' time, in Unix milliseconds.
@@ -68,15 +62,14 @@ func (c *clockRecord) computeLatestTime(now time.Time) int64 {
 	return now.Add(-min(c.Offset, 0)).UnixMilli()
 }
 
-func (r *Relay) computeClockError(round *roundState) (proven, suspected time.Duration) {
-	proven, suspected = r.clock.computeError(int64(round.ID) * 1000)
-	return proven + round.SourceLead, suspected
+func (r *Relay) computeClockError(round *roundState) time.Duration {
+	return r.clock.computeError(int64(round.ID)*1000) + round.SourceLead
 }
 
-// computeSpareAllowance returns what the gaps and the clock error leave of max_source_gap.
+// computeSpareAllowance returns what the gaps, the clock error and the outages leave of max_source_gap.
 func (r *Relay) computeSpareAllowance(round *roundState, now time.Time) time.Duration {
-	proven, suspected := r.computeClockError(round)
-	return round.getAllowance() - r.computeGap(round, now) - proven - suspected
+	outageError, _ := r.computeOutageError(round, now)
+	return round.getAllowance() - r.computeGap(round, now) - r.computeClockError(round) - outageError
 }
 
 // explainClockOffset says why the present offset alone excludes the round, or returns "".
@@ -87,13 +80,16 @@ func (r *Relay) explainClockOffset(round *roundState) string {
 	return ""
 }
 
-// observeClock returns the wall clock, after it has recorded any step or pause since the previous call.
+// observeClock returns the wall clock, after it has recorded any step, slew or pause since the previous call.
 func (r *Relay) observeClock() time.Time {
 	// The process can be paused between the readings, so the uptime of now is known only within bounds.
-	before, now, after := r.env.GetUptime(), r.env.Now(), r.env.GetUptime()
+	before, now, raw, after := r.env.GetUptime(), r.env.Now(), r.readRawClock(), r.env.GetUptime()
 	if r.clock.origin.IsZero() {
-		r.clock.origin = now.Add(-after)
+		r.clock.origin, r.clock.rawOrigin, r.clock.observedAt = now.Add(-after), after-raw, after
 	}
+	elapsed := after - r.clock.observedAt
+	r.clock.observedAt = after
+	r.observeSlew(now, raw, before, after, elapsed)
 	step := max(now.Add(-after).Sub(r.clock.origin), min(now.Add(-before).Sub(r.clock.origin), 0))
 	if step.Abs() >= minClockStep {
 		r.env.Logger.Warn("the wall clock has stepped", "step", step)
@@ -101,33 +97,14 @@ func (r *Relay) observeClock() time.Time {
 		r.moveOffset(now, step)
 	}
 	// After a pause, a source's lines can arrive before the overdue Step.
-	if now.Sub(r.nextStep) > pauseThreshold {
+	isLate := now.Sub(r.nextStep) > pauseThreshold
+	if isLate {
 		r.interruptedAt = now
 	}
+	if elapsed > stepInterval+pauseThreshold || isLate && elapsed > pauseThreshold && step < minClockStep {
+		r.addOutage(outage{From: now.Add(-elapsed - max(step, 0)).UnixMilli(), Until: now.Add(-min(step, 0)).UnixMilli()})
+	}
 	return now
-}
-
-// recordCollectorTime takes a time in Unix milliseconds that the tally has read since the uptime sentAt, and moves the
-// offset to agree with it unless they differ by at most tolerance. It returns the greatest offset that the reading allows.
-func (r *Relay) recordCollectorTime(milliseconds int64, sentAt, tolerance time.Duration) (greatestOffset time.Duration) {
-	now := r.observeClock()
-	highest := limitOffset(now.Sub(time.UnixMilli(milliseconds)))
-	lowest := highest - time.Millisecond - (r.env.GetUptime() - sentAt)
-	if change := min(max(r.clock.Offset, lowest), highest) - r.clock.Offset; change.Abs() > tolerance {
-		r.moveOffset(now, change)
-	}
-	r.clock.isChecked = true
-	return max(highest, -lowest)
-}
-
-// applyTimeReading decides on a reading that was requested after the round's end. An earlier one would not do: after a
-// revert to a memory snapshot it agrees with the wall clock.
-func (r *Relay) applyTimeReading(round *roundState, milliseconds int64, sentAt time.Duration) {
-	greatestOffset := r.recordCollectorTime(milliseconds, sentAt, 0)
-	round.timeRequestCount = max(round.timeRequestCount-1, 0)
-	if greatestOffset-r.clock.Offset.Abs() <= r.computeSpareAllowance(round, r.env.Now()) {
-		round.timeRequestCount = 0
-	}
 }
 
 func limitOffset(offset time.Duration) time.Duration { return min(max(offset, -maxOffset), maxOffset) }

@@ -234,9 +234,10 @@ func TestSlowReadingOfTheTimeIsRepeated(t *testing.T) {
 	// Both clocks gain 3 s, so only a reading shows the offset.
 	f.advanceTo(-9)
 	f.clockOffset += 3 * time.Second
-	// The first reading leaves an offset from 0 to 3 s.
-	f.advanceTo(56)
+	f.advanceBy(timeStep)
+	// Every reading of the next run, up to the first for the seal, leaves an offset from 0 to 3 s.
 	f.tally.nodes[0].latency = 4 * time.Second
+	f.restartCleanly()
 	f.advanceTo(60.95)
 	f.tally.nodes[0].latency = 0
 	f.requireCounts(noReport)

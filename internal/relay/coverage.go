@@ -2,13 +2,10 @@ package relay
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
@@ -16,64 +13,29 @@ import (
 // that stops for the least default, 2 s, has time to start. See journal/coverage.md.
 const minDefaultGapLimit = 2250 * time.Millisecond
 
-// SourceCountName is the state file with the most sources that have run at once. Deleting it resets that number,
-// also while the relay runs.
-const SourceCountName = "source-count"
-
-type overlapRecord struct {
-	sourceCount int
-	// isSaved tells a file that the operator has deleted from one that could not be written.
-	isSaved bool
-}
-
-func (r *Relay) computeRequiredSourceCount() int {
-	if r.options.SourceMode == BatchMode {
-		return 1
-	}
-	return max(r.options.SourceCount, r.overlap.sourceCount, 1)
-}
-
-// learnOverlap remembers how many running sources share ticks for longer than the allowance. Sources that follow each
-// other can share ticks too, after a backward clock step, but do not run at once.
-func (r *Relay) learnOverlap(now time.Time) {
-	if r.options.SourceMode == BatchMode || len(r.rounds) == 0 || len(r.sessions) <= r.computeRequiredSourceCount() {
-		return
-	}
-	sharedUntil := now.UnixMilli()
-	for _, source := range r.sources.Known {
-		if source.isLive() {
-			sharedUntil = min(sharedUntil, (source.Cursor+1)*1000)
-		}
-	}
-	latestStart := sharedUntil - r.rounds[len(r.rounds)-1].getAllowance().Milliseconds()
-	count := r.sources.countSources(func(source *sourceState) bool { return source.isLive() && source.StartedAt < latestStart })
-	if count > r.computeRequiredSourceCount() {
-		r.env.Logger.Warn("rounds now need more sources than source_count", "source_count", count)
-		r.overlap = overlapRecord{count, r.recordStorageOutcome(r.env.Store.Write(SourceCountName, codec.Encode(count)))}
-	}
-}
-
-// checkOverlapReset notices the deletion of the file. Sources that still run at once are then counted anew.
-func (r *Relay) checkOverlapReset() {
-	if r.overlap.isSaved {
-		if _, err := r.env.Store.Read(SourceCountName); errors.Is(err, fs.ErrNotExist) {
-			r.env.Logger.Info("the number of sources has been reset to source_count")
-			r.overlap = overlapRecord{}
-		}
-	}
-}
+// maxStallTimeout is the longest time for which a connected source that sends no ticks is not reported as a problem.
+const maxStallTimeout = time.Minute
 
 // computeGap returns the time of a round, up to now, in which fewer sources ran than it needs. A source that has not
 // said goodbye counts as running: the round waits for its ticks in any case.
-func (r *Relay) computeGap(round *roundState, now time.Time) (gap time.Duration) {
-	if r.options.SourceMode == BatchMode {
+func (r *Relay) computeGap(round *roundState, now time.Time) time.Duration {
+	gap := r.computeGapBetween(round, 0, now.UnixMilli())
+	if round.Measurement.Schedule.MaxSourceGap == 0 {
+		gap -= max(minDefaultGapLimit-round.getAllowance(), 0)
+	}
+	return max(gap, 0)
+}
+
+// computeGapBetween returns the round's gaps between two Unix milliseconds.
+func (r *Relay) computeGapBetween(round *roundState, from, until int64) (gap time.Duration) {
+	if r.computeRequiredSourceCount() == 0 {
 		return 0
 	}
 	type edge struct {
 		time   int64
 		change int
 	}
-	from, until := int64(round.ID)*1000, min(now.UnixMilli(), round.Times.End*1000)
+	from, until = max(from, int64(round.ID)*1000), min(until, round.Times.End*1000)
 	edges := []edge{{time: until}}
 	for _, source := range r.sources.Known {
 		end := until
@@ -94,10 +56,7 @@ func (r *Relay) computeGap(round *roundState, now time.Time) (gap time.Duration)
 		}
 		from, missingCount = max(from, next.time), missingCount-next.change
 	}
-	if round.Measurement.Schedule.MaxSourceGap == 0 {
-		gap -= max(minDefaultGapLimit-round.getAllowance(), 0)
-	}
-	return max(gap, 0)
+	return gap
 }
 
 // explainMissingTicks says why a round cannot be reported unless an absent source still delivers past ticks, or returns "".
@@ -108,10 +67,34 @@ func (r *Relay) explainMissingTicks(round *roundState, now time.Time) string {
 			return fmt.Sprintf("a source disconnected without a goodbye, and its ticks after %s are missing", formatTick(source.Cursor))
 		}
 	}
-	if r.computeSpareAllowance(round, now) < 0 {
-		return fmt.Sprintf("gaps between sources and clock errors exceed max_source_gap (%s); %s", round.getAllowance(), r.adviseOnSources())
+	spare := r.computeSpareAllowance(round, now)
+	if spare >= 0 {
+		return ""
+	}
+	if outageError, cause := r.computeOutageError(round, now); spare+outageError >= 0 {
+		return cause
+	}
+	return fmt.Sprintf("gaps between sources and clock errors exceed max_source_gap (%s); %s", round.getAllowance(), r.adviseOnSources())
+}
+
+// explainStalledSource says why a round cannot be reported unless a connected source sends again, or returns "".
+func (r *Relay) explainStalledSource(round *roundState, now time.Time) string {
+	dueAt := now.Add(-min(max(round.getAllowance(), idleTimeout), maxStallTimeout))
+	// Just after an interruption of the relay, the source's lines may be unread.
+	if !round.Phase.isCounting() || r.interruptedAt.After(dueAt) {
+		return ""
+	}
+	for _, source := range r.sources.Known {
+		if source.isRunning() && source.Cursor+1 < min(dueAt.Unix(), round.Times.End) && r.env.GetUptime() >= source.session.idleAt {
+			return fmt.Sprintf("a connected source has sent no tick after %s; resume or stop that process", formatTick(source.Cursor))
+		}
 	}
 	return ""
+}
+
+// explainRisk says why a round that is still counting is not expected to be reported, or returns "".
+func (r *Relay) explainRisk(round *roundState, now time.Time) string {
+	return cmp.Or(r.explainMissingTicks(round, now), r.explainStalledSource(round, now))
 }
 
 // explainPendingTicks is explainMissingTicks for a round that has ended, which also needs the ticks of the connected sources.
@@ -127,7 +110,11 @@ func (r *Relay) explainPendingTicks(round *roundState, now time.Time) string {
 // adviseOnSources says what an operator can do about gaps.
 func (r *Relay) adviseOnSources() string {
 	switch count := r.computeRequiredSourceCount(); {
-	case count > max(r.options.SourceCount, 1):
+	case count == 0:
+		return "keep this machine's clock synchronized"
+	case count == 1 && r.options.SourceMode == BatchMode:
+		return "a daemon has fed this relay, so keep it connected, or run `kalcount reset-sources --config FILE` if only batches feed it now"
+	case count > r.computeDeclaredSourceCount():
 		return fmt.Sprintf("%d sources have run at once, so keep as many connected, or run `kalcount reset-sources --config FILE` if there are fewer now", count)
 	case count > 1:
 		return fmt.Sprintf("keep %d sources connected to the event socket, or lower source_count", count)

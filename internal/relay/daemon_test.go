@@ -35,9 +35,20 @@ type daemon struct {
 func (m *machine) startDaemon() *daemon {
 	start := m.readClock().Unix()
 	hello := tick.Hello{Version: tick.Version, Source: fmt.Sprintf("%p-%d", m, len(m.daemons)), Start: start, Acknowledged: start - 1}
+	if m.hasTimedDaemons {
+		hello.StartMilliseconds = m.readClock().UnixMilli()
+	}
 	d := &daemon{machine: m, hello: hello, open: start, eventCounts: map[int64]int{}}
 	m.daemons = append(m.daemons, d)
 	return d
+}
+
+// useTimedDaemons makes the machine's daemons state their start, as those that report clock steps do.
+func (m *machine) useTimedDaemons() {
+	m.hasTimedDaemons = true
+	for _, d := range m.daemons {
+		d.hello.StartMilliseconds = d.hello.Start * 1000
+	}
 }
 
 // stop says goodbye, and keeps connecting until the relay has answered.

@@ -69,11 +69,14 @@ func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles 
 
 // adoptDescriptor adds a round, or replaces its descriptor. It reports whether anything changed.
 func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) bool {
-	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Times.Overlaps(verified.Times) }) {
+	overlapping := slices.DeleteFunc(slices.Clone(r.rounds), func(round *roundState) bool { return !round.Times.Overlaps(verified.Times) })
+	if slices.ContainsFunc(overlapping, r.mayBeCurrent) {
 		return false
 	}
 	progress := roundProgress{Roles: roles, Phase: described}
-	if old := r.findRound(int64(verified.ID)); old != nil {
+	old := r.findRound(int64(verified.ID))
+	isRevision := old != nil && old.ID == verified.ID
+	if isRevision {
 		// A successor's descriptor can have the same body as its predecessor's.
 		isSame := old.Digest == verified.Digest && old.BelongsTo(r.chain)
 		// Before the start the relay follows its tally. Later, another descriptor costs the round, so it must be
@@ -83,14 +86,25 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 		}
 		progress.Chain, progress.HasTicks = old.Chain, old.HasTicks
 		r.dropRound(old)
-	} else if len(r.rounds) >= protocol.MaxHeldRoundCount {
+	}
+	for _, round := range overlapping {
+		r.env.Logger.Warn("dropping a round that the collectors have replaced", "round", round.ID, "replacement", verified.ID)
+		r.dropRound(round)
+	}
+	if len(r.rounds) >= protocol.MaxHeldRoundCount {
 		r.dropRound(r.rounds[0])
 	}
 	round := r.insertRound(verified, progress)
-	if round.HasTicks || r.sources.hasReached(round.ID) {
+	if round.HasTicks || r.sources.hasReached(round.ID) && (isRevision || !r.rewindSources(round)) {
 		r.giveUp(round, countsIncomplete, "revision %d of its descriptor arrived after its start", round.Revision)
 	}
 	return true
+}
+
+// mayBeCurrent reports whether a held round takes precedence over a descriptor that overlaps it. Keepers sign no overlap
+// with a round that they know, so one that has started without their holding its enrollment has been replaced.
+func (r *Relay) mayBeCurrent(round *roundState) bool {
+	return round.Phase == counting || round.Phase.isSealed() || r.env.Now().Before(round.ID.Time())
 }
 
 func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
@@ -103,12 +117,14 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 // isAbandoned reports whether a round's ticks wait for collectors from which a successor has taken the round. Those would
 // never answer its enrollment, so the sources would get no acknowledgment, also of later rounds, until its expiry.
 func (r *Relay) isAbandoned(round *roundState) bool {
-	return round.HasTicks && round.Phase.awaitsKeepers() && !round.BelongsTo(r.chain)
+	return round.HasTicks && round.Phase.awaitsCollectors() && !round.BelongsTo(r.chain)
 }
 
 func (r *Relay) dropRound(round *roundState) {
 	if round.report != nil {
 		r.recordStorageOutcome(r.env.Store.Remove(formatReportName(round.ID)))
+		// No other descriptor may get the reported ticks again, with independent noise.
+		r.sources.ForgottenThrough = max(r.sources.ForgottenThrough, round.Times.End-1)
 	}
 	// An open tick or a request may still refer to the round.
 	round.Phase = excluded

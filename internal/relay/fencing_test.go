@@ -98,6 +98,7 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.startRelay()
 		}, []int64{conflict, conflict, 60}},
 		"crash before the keepers hold an enrollment": {func(f *fixture, _ *daemon) {
+			f.useTimedDaemons()
 			f.tally.areKeepersDown = true
 			f.advanceTo(15)
 			f.startRelay()

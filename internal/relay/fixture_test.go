@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,18 +43,23 @@ type fixture struct {
 type machine struct {
 	// corruptFile names a state file that the next runs cannot read.
 	corruptFile string
+	isDiskFull  bool
 	fixture     *fixture
 	options     relay.Options
 	settings    *node.Settings
 	store       *nodetest.Store
 	// clockOffset is the wall clock minus the true time.
 	clockOffset time.Duration
+	// bootCount is the boot ID, and rawOrigin the raw clock at the runtime's uptime zero.
+	bootCount int
+	rawOrigin time.Duration
 	// isFrozen stops the machine with both of its clocks.
 	isCutOff, isFrozen bool
 	runtime            *heldRuntime
 	// relay is nil while it is stopped.
-	relay   *relay.Relay
-	daemons []*daemon
+	relay           *relay.Relay
+	daemons         []*daemon
+	hasTimedDaemons bool
 }
 
 // newFixture returns a relay that holds no descriptor, at second -10.
@@ -87,13 +93,21 @@ func (f *fixture) addMachine(mode relay.SourceMode, store *nodetest.Store) *mach
 	return m
 }
 
-type corruptStore struct {
+// faultyStore applies the machine's disk faults.
+type faultyStore struct {
 	node.Store
-	corruptFile string
+	machine *machine
 }
 
-func (s corruptStore) Read(name string) ([]byte, error) {
-	if name == s.corruptFile {
+func (s faultyStore) Write(name string, data []byte) error {
+	if s.machine.isDiskFull {
+		return syscall.ENOSPC
+	}
+	return s.Store.Write(name, data)
+}
+
+func (s faultyStore) Read(name string) ([]byte, error) {
+	if name == s.machine.corruptFile {
 		return nil, node.ErrCorrupt
 	}
 	return s.Store.Read(name)
@@ -101,9 +115,13 @@ func (s corruptStore) Read(name string) ([]byte, error) {
 
 // startRelay follows a crash if the relay is running.
 func (m *machine) startRelay() {
-	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), corruptStore{m.store, m.corruptFile}, nil, m.readClock())
+	if m.runtime != nil {
+		m.rawOrigin += m.runtime.GetUptime()
+	}
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), faultyStore{m.store, m}, nil, m.readClock())
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
 	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
+	m.options.RawClock = relay.RawClock{BootID: fmt.Sprintf("%02d-%04d", slices.Index(m.fixture.machines, m), m.bootCount), Read: func() time.Duration { return m.rawOrigin + m.runtime.GetUptime() }}
 	m.relay = relay.New(env, m.options)
 	for _, d := range m.daemons {
 		d.session = nil

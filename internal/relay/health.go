@@ -51,8 +51,8 @@ func (r *Relay) GetHealth() node.Health {
 	if r.descriptorError != nil {
 		addProblem(node.NoDescriptor, "Install the current network file and the current release of kalcount.", "The tally's latest descriptor was refused: %v.", r.descriptorError)
 	}
-	if r.storageError != nil {
-		addProblem(node.StorageFailing, "Free space or repair the disk. Until then, a restart costs the round.", "The state directory cannot be written: %v.", r.storageError)
+	if r.storage.err != nil {
+		addProblem(node.StorageFailing, "Free space or repair the disk. Until then, a restart costs the round.", "The relay's state cannot be written: %v.", r.storage.err)
 	}
 	return health
 }
@@ -68,13 +68,13 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	prefix := fmt.Sprintf("Round %s will not count", round.ID)
 	runningCount, requiredCount := r.sources.countCovering(), r.computeRequiredSourceCount()
 	// A reason that has advice gives it after a semicolon.
-	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainMissingTicks(round, now)), "; ")
+	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainRisk(round, now)), "; ")
 	switch offset := r.explainClockOffset(round); {
 	case offset != "":
 		return node.ClockSkew, prefix + ", because " + offset, "synchronize the clock, for example with NTP"
 	case r.options.SourceMode == BatchMode && !r.sources.HasHadSource:
 		return node.NoSource, prefix + " while no source has connected to the event socket", "send events, or /dev/null, with kalcount send"
-	case r.options.SourceMode == ContinuousMode && runningCount < requiredCount:
+	case runningCount < requiredCount:
 		return node.NoSource, fmt.Sprintf("%s while %d of %d sources are connected", prefix, runningCount, requiredCount), r.adviseOnSources()
 	case round.Phase.isGivenUp():
 		return node.RoundIncomplete, prefix + ", because " + reason,

@@ -29,6 +29,8 @@ type link struct {
 	poll          *protocol.StatusRequest
 	heldRounds    []protocol.HeldRound
 	isStatusStale bool
+	// isStatusAwaited is set while an acknowledgment waits for the next status.
+	isStatusAwaited bool
 	// isRepeatingReading is set if the latest status has caused a probe for its time.
 	isRepeatingReading bool
 	// shardProbes holds the addresses that are due for a probe because the node in use is outside a round's shard.
@@ -80,7 +82,7 @@ func (r *Relay) refreshStatuses() {
 func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
 	for _, round := range l.rounds {
 		hasGivenUp := r.options.SourceMode == ContinuousMode &&
-			(round.Phase.isGivenUp() || round.Phase.isCounting() && r.explainMissingTicks(round, r.env.Now()) != "")
+			(round.Phase.isGivenUp() || round.Phase.isCounting() && r.explainRisk(round, r.env.Now()) != "")
 		held = append(held, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest, HasGivenUp: hasGivenUp})
 	}
 	return held
@@ -165,6 +167,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 		l.poll = nil
 	}
 	l.token, l.incarnation, l.answeredAt, l.awaitsApproval = status.Token, status.Incarnation, r.env.Now(), status.AwaitsApproval
+	l.isStatusAwaited = false
 	isChanged := r.adoptSuccessors(status.Successors)
 	for _, record := range status.Memberships {
 		isTally := slices.ContainsFunc(r.chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector })

@@ -50,8 +50,12 @@ var (
 // isCounting reports whether ticks are still added to the round.
 func (p phase) isCounting() bool { return p == described || p == enrolling || p == counting }
 
-// awaitsKeepers withholds acknowledgments, also of uncounted ticks: a restored disk could still report the round without them.
+// awaitsKeepers reports whether the keepers have yet to hold this run's enrollment.
 func (p phase) awaitsKeepers() bool { return p == described || p == enrolling || p == fencing }
+
+// awaitsCollectors withholds acknowledgments, also of uncounted ticks: until the collectors have stored this run's
+// enrollment or conflict, another run could report the round without them.
+func (p phase) awaitsCollectors() bool { return p.awaitsKeepers() || p == refused }
 
 func (p phase) isSealed() bool { return p == sealed || p == reported }
 

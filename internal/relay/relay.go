@@ -32,7 +32,7 @@ type SourceMode uint8
 const (
 	// ContinuousMode takes time without a source for a gap.
 	ContinuousMode SourceMode = iota
-	// BatchMode takes it for time without events.
+	// BatchMode takes it for time without events, until the relay has had a daemon.
 	BatchMode
 )
 
@@ -42,6 +42,9 @@ type Options struct {
 	SourceMode SourceMode
 	// SourceCount is the number of daemons that feed the relay at once. Zero means 1.
 	SourceCount int
+	// SourceCountBackup may be nil.
+	SourceCountBackup SourceCountBackup
+	RawClock          RawClock
 }
 
 // Relay implements node.Machine.
@@ -70,8 +73,11 @@ type Relay struct {
 	clock clock
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	interruptedAt, nextStep time.Time
-	// storageError and descriptorError are those of the latest write and the latest descriptor received.
-	storageError, descriptorError error
+	// lateByeAt is the time of the latest bye that the relay had withheld.
+	lateByeAt time.Time
+	storage   storageState
+	// descriptorError is that of the latest descriptor received.
+	descriptorError error
 }
 
 // New restores a relay from its store. If it resumes from a checkpoint, it removes that checkpoint before it returns.
@@ -91,36 +97,49 @@ func (r *Relay) Step() time.Time {
 		return alarm.Next
 	}
 	r.updateChain()
-	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains.
+	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains. Only a reading shows that.
 	for _, round := range slices.Clone(r.rounds) {
-		if r.isAbandoned(round) || alarm.PollDeadline(round.Times.GetExpiryTime().Add(max(r.clock.Offset, 0))) {
+		if r.isAbandoned(round) || r.clock.isChecked && alarm.PollDeadline(round.Times.GetExpiryTime().Add(max(r.clock.Offset, 0))) {
 			r.dropRound(round)
 		}
 	}
 	r.retractFutureTimes(alarm.Now)
+	r.retractUncountedTick(alarm.Now)
 	r.checkOverlapReset()
+	r.retryWrites()
+	r.repeatStaleReading()
 	r.updateLinks(alarm.Now)
+	// A bye must precede a seal, which waits for the successor of the source that gets it.
+	r.sendWithheldReplies(alarm.Now)
 	for _, round := range r.rounds {
 		r.stepRound(round, alarm)
 	}
 	for _, l := range r.links {
 		r.stepLink(l, alarm)
 	}
-	for _, session := range slices.Clone(r.sessions) {
-		if session.acknowledge() {
-			session.notify()
-		}
-	}
 	r.nextStep = alarm.Next
 	return alarm.Next
 }
 
+func (r *Relay) sendWithheldReplies(now time.Time) {
+	for _, session := range r.sessions {
+		wasByeDue := session.isByeDue
+		if session.acknowledge() {
+			session.notify()
+		}
+		if wasByeDue && !session.isByeDue {
+			r.lateByeAt = now
+		}
+	}
+}
+
 // PrepareShutdown reads the collectors' time if a round is counting, and calls done within lastReadingTimeout. A correction
-// during the downtime would leave no other trace of a revert to a memory snapshot since the latest reading.
+// during a reboot would leave no other trace of a revert to a memory snapshot since the latest reading.
 func (r *Relay) PrepareShutdown(done func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isStopped || len(r.links) == 0 || !slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Phase.isCounting() }) {
+	r.clock.hasLastReading = !slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Phase.isCounting() })
+	if r.isStopped || len(r.links) == 0 || r.clock.hasLastReading {
 		r.env.Go(done)
 		return
 	}
@@ -131,7 +150,7 @@ func (r *Relay) PrepareShutdown(done func()) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if err == nil && !r.isStopped {
-			r.recordCollectorTime(response.Time, sentAt, statusTimeTolerance)
+			_, r.clock.hasLastReading = r.recordCollectorTime(response.Time, sentAt, statusTimeTolerance)
 		}
 	})
 }
@@ -151,13 +170,4 @@ func (r *Relay) Shutdown() error {
 		session.notify()
 	}
 	return err
-}
-
-// recordStorageOutcome records the outcome of a write that only serves a later restart. Counting goes on without it.
-func (r *Relay) recordStorageOutcome(err error) bool {
-	if err != nil && r.storageError == nil {
-		r.env.Logger.Error("cannot write to the state directory", "error", err)
-	}
-	r.storageError = err
-	return err == nil
 }

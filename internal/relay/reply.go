@@ -45,11 +45,11 @@ func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
 	first := max(now.Unix(), next)
 	reason, _ := r.explainUncounted(source, first)
 	if round := r.findRound(first); reason == "" {
-		if risk := cmp.Or(r.explainMissingTicks(round, now), r.explainClockOffset(round)); risk != "" {
+		if risk := cmp.Or(r.explainRisk(round, now), r.explainClockOffset(round)); risk != "" {
 			reason = fmt.Sprintf("round %s: %s", round.ID, risk)
 		}
 	}
-	needsSource := source.IsBatch && r.sources.countCovering() == 0
+	needsSource := source.IsBatch && r.computeRequiredSourceCount() > 0 && r.sources.countCovering() == 0
 	if needsSource {
 		reason = "no relay daemon is connected; " + r.adviseOnSources()
 	}
@@ -78,14 +78,17 @@ func (s *Session) acknowledge() (hasReplied bool) {
 	}
 	for ; s.acknowledged < s.source.Cursor; hasReplied = true {
 		round := r.findRound(s.acknowledged + 1)
-		if round != nil && (round.Phase.awaitsKeepers() || round.Phase == counting && r.explainMissingTicks(round, r.env.Now()) != "") {
+		if round != nil && (round.Phase.awaitsCollectors() || round.Phase == counting && r.explainMissingTicks(round, r.env.Now()) != "") {
 			return hasReplied
 		}
 		reason, through := r.explainUncounted(s.source, s.acknowledged+1)
-		if through == tick.MaxTick && r.mayLackDescriptor() {
-			return hasReplied
+		if through == tick.MaxTick {
+			if through = r.findLastUndescribedTick(s.acknowledged + 1); through <= s.acknowledged {
+				return hasReplied
+			}
 		}
 		s.acknowledged = min(s.source.Cursor, through)
+		s.source.acknowledged = max(s.source.acknowledged, s.acknowledged)
 		if round == nil && r.options.SourceMode == BatchMode {
 			r.saveUncountedTick(s.acknowledged)
 		}
@@ -93,7 +96,7 @@ func (s *Session) acknowledge() (hasReplied bool) {
 	}
 	if s.isByeDue {
 		s.reply(r.buildBye(s.source))
-		s.end()
+		s.detachSource()
 		return true
 	}
 	return hasReplied

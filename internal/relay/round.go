@@ -74,7 +74,11 @@ func (r *Relay) findRound(tick int64) *roundState {
 }
 
 func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
-	if proven, _ := r.computeClockError(round); round.HasTicks && proven > round.getAllowance() {
+	// A reading that a wrong wall clock took for one after the end does not count.
+	if alarm.Now.Unix() < round.Times.End {
+		round.timeRequestCount = maxTimeRequestCount
+	}
+	if round.HasTicks && r.computeClockError(round) > round.getAllowance() {
 		r.giveUp(round, countsIncomplete, "this machine's clock was wrong by more than max_source_gap (%s); keep it synchronized", round.getAllowance())
 	}
 	if round.Phase.isCounting() {
@@ -86,8 +90,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase == counting && r.pollSealTime(round, alarm) {
 		round.report, round.classifier = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes()), nil
 		round.applyTransition(vectorSealed)
-	}
-	if round.pollReportSaveTime(alarm) {
+		// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.
 		r.saveReport(round)
 	}
 }
@@ -107,10 +110,13 @@ func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
 // hundredth of the grace period, which hides that time from the tally.
 func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 	end, grace := round.Times.GetEndTime(), round.Measurement.Schedule.ReportGrace
-	// A source that has only just started may still be connecting: after an interruption of the relay, and
-	// whenever one was missing at the round's end.
+	// A source that has only just started may still be connecting: after an interruption of the relay, after the late
+	// bye of its predecessor, and whenever one was missing at the round's end.
 	waitFrom := r.interruptedAt
-	if waitFrom.Before(end) && r.sources.countRunningAt(round.Times.End) < r.computeRequiredSourceCount() {
+	if r.lateByeAt.After(waitFrom) && !r.lateByeAt.After(alarm.Now) {
+		waitFrom = r.lateByeAt
+	}
+	if waitFrom.Before(end) && r.sources.countRunningAt(round.Times.End) < max(r.computeRequiredSourceCount(), 1) {
 		waitFrom = end
 	}
 	if !alarm.PollDeadline(end) || r.explainPendingTicks(round, alarm.Now) != "" || !alarm.PollElapsed(waitFrom, round.computeReconnectDelay()) {
@@ -124,19 +130,12 @@ func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 	return alarm.PollDeadline(round.sealAt) && round.timeRequestCount == 0
 }
 
-// pollReportSaveTime reports whether a sealed report is overdue, or its round is. Most reports are confirmed and
-// published long before that, and never touch the disk. See journal/relay-writes.md.
-func (round *roundState) pollReportSaveTime(alarm *node.Alarm) bool {
-	if round.report == nil || round.isReportSaved {
-		return false
-	}
-	grace := round.Measurement.Schedule.ReportGrace
-	return round.Phase == sealed && alarm.PollDeadline(round.sealAt.Add(grace/2)) || alarm.PollDeadline(round.GetReportDeadline().Add(grace))
-}
-
 // pollClockReadingTime reports whether to read the collectors' time for the seal. A relay whose report is delayed reads it
 // just before the seal, so that both requests use one socket and one of the node's upload slots.
-func (round *roundState) pollClockReadingTime(alarm *node.Alarm) bool {
+func (r *Relay) pollClockReadingTime(round *roundState, alarm *node.Alarm) bool {
+	if !alarm.PollDeadline(alarm.Now.Add(r.clock.retryAt - r.env.GetUptime())) {
+		return false
+	}
 	if round.reportDelay == 0 {
 		return alarm.PollDeadline(round.Times.GetEndTime())
 	}

@@ -46,7 +46,7 @@ type Session struct {
 	warn   func(cause string)
 	warned map[string]bool
 
-	// These fields are guarded by the relay's mutex. source is nil before hello and after the session has ended.
+	// These fields are guarded by the relay's mutex. source is nil before hello, after bye and after the session has ended.
 	source       *sourceState
 	acknowledged int64
 	isByeDue     bool
@@ -162,15 +162,17 @@ func (s *Session) handleHello(hello tick.Hello) {
 		previous.notify()
 	}
 	s.source, s.acknowledged = source, hello.Acknowledged
-	if hello.Warnings {
+	if s.warn = nil; hello.Warnings {
 		s.warn, s.warned = s.sendWarning, map[string]bool{}
 	}
-	source.session = s
+	source.session, source.acknowledged = s, max(source.acknowledged, hello.Acknowledged)
+	source.IsBatch, source.IsUntimed = hello.Batch, hello.StartMilliseconds == 0
 	source.isEndedByStep = hello.StepMilliseconds > 0
 	if !source.HasSaidGoodbye {
 		source.EndedAt = 0
 	}
 	r.recordReportedSteps(hello, now)
+	r.limitRebootErrors(hello)
 	r.skipTicks(source, hello.Acknowledged)
 	source.hasDelivered = false
 	s.reply(r.buildWelcome(source, now))
@@ -239,12 +241,17 @@ func (s *Session) refuse(mayRetry bool, format string, arguments ...any) {
 
 // end detaches the session from the relay. The source may come back and resend its open tick.
 func (s *Session) end() {
-	r, source := s.relay, s.source
-	s.source, s.hasEnded = nil, true
-	r.sessions = slices.DeleteFunc(r.sessions, func(other *Session) bool { return other == s })
-	if source != nil {
-		source.session, source.EndedAt = nil, cmp.Or(source.EndedAt, r.env.Now().UnixMilli())
+	s.hasEnded = true
+	s.relay.sessions = slices.DeleteFunc(s.relay.sessions, func(other *Session) bool { return other == s })
+	s.detachSource()
+}
+
+// detachSource returns the session to its state before a hello, in which it is idle and accepts one.
+func (s *Session) detachSource() {
+	if source := s.source; source != nil {
+		source.session, source.EndedAt = nil, cmp.Or(source.EndedAt, s.relay.env.Now().UnixMilli())
 	}
+	s.source, s.isByeDue, s.idleAt = nil, false, s.relay.env.GetUptime()
 }
 
 // Close ends the session after its connection has closed.

@@ -27,14 +27,18 @@ type sourceState struct {
 	// LateThrough is the latest tick that arrived after its round was sealed.
 	LateThrough    int64 `cbor:"late_through"`
 	HasSaidGoodbye bool  `cbor:"has_said_goodbye"`
-	// IsBatch is set for a source that feeds a relay in continuous mode by hand. It covers no time.
+	// IsBatch is set for a source that has declared that it covers no time.
 	IsBatch bool `cbor:"is_batch"`
+	// IsUntimed is set for a source that states no start_ms, and so is not known to report clock steps.
+	IsUntimed bool `cbor:"is_untimed"`
 	// StartedAt and EndedAt are the Unix milliseconds that hello and goodbye state, or else those of their arrival. A late
 	// line that states no time covers its whole tick. Without a goodbye, EndedAt is the time of the latest disconnection.
 	StartedAt int64 `cbor:"started_at"`
 	EndedAt   int64 `cbor:"ended_at"`
 
 	session *Session
+	// acknowledged is the latest tick that the source may be unable to send again.
+	acknowledged int64
 	// isEndedByStep is set if the latest hello said that a clock step has ended this ID.
 	isEndedByStep bool
 	// hasDelivered is set once a tick has followed the latest hello, so that Cursor is not that of an unread backlog.
@@ -58,6 +62,9 @@ func (s *sourceState) computeLastTick() int64 {
 	}
 	return max(s.Cursor+1, s.EndedAt/1000)
 }
+
+// hasReached reports whether the source can have recorded an event in the given tick or a later one.
+func (s *sourceState) hasReached(tick int64) bool { return s.computeLastTick() >= max(tick, s.Start) }
 
 // sourceTable is what the relay knows of its sources. A checkpoint stores it.
 type sourceTable struct {
@@ -87,7 +94,7 @@ func (t *sourceTable) countRunningAt(boundary int64) int {
 
 // hasReached reports whether a source has come to the first tick of a round, or a later one.
 func (t *sourceTable) hasReached(id protocol.RoundID) bool {
-	return t.ForgottenThrough >= int64(id) || slices.ContainsFunc(t.Known, func(s *sourceState) bool { return s.computeLastTick() >= int64(id) })
+	return t.ForgottenThrough >= int64(id) || slices.ContainsFunc(t.Known, func(s *sourceState) bool { return s.hasReached(int64(id)) })
 }
 
 func (t *sourceTable) hasSourceIn(round *roundState) bool {
@@ -106,7 +113,7 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 	oldest := r.computeOldestTick(now)
 	t.Known = slices.DeleteFunc(t.Known, func(known *sourceState) bool {
 		isForgotten := known.session == nil && max(known.computeLastTick(), known.EndedAt/1000) < oldest
-		if isForgotten {
+		if isForgotten && known.hasReached(known.Start) {
 			t.ForgottenThrough = max(t.ForgottenThrough, known.computeLastTick())
 		}
 		return isForgotten
@@ -115,8 +122,11 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 		return nil, fmt.Errorf("the limit of %d sources in the open rounds is reached", maxSourceCount)
 	}
 	r.recordOverlap(hello, now)
+	if hello.StartMilliseconds == 0 && hello.Start > now.Unix() {
+		// The clock has stepped back since, and the source files the time until then under its first tick.
+		r.recordLead(now.Unix(), hello.Start, time.Unix(hello.Start, 0).Sub(now))
+	}
 	admitted := &sourceState{ID: hello.Source, Start: hello.Start, Cursor: hello.Start - 1, SyncedTick: hello.Acknowledged + 1, StartedAt: hello.Start * 1000}
-	admitted.IsBatch = hello.Batch && r.options.SourceMode == ContinuousMode
 	if hello.StartMilliseconds/1000 == hello.Start {
 		admitted.StartedAt = hello.StartMilliseconds
 	} else if now.Unix() == hello.Start && r.interruptedAt.Unix() < hello.Start {
@@ -124,6 +134,28 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 	}
 	t.Known, t.HasHadSource = append(t.Known, admitted), true
 	return admitted, nil
+}
+
+// rewindSources makes the sources repeat the ticks that have reached a round before its descriptor. It changes nothing
+// and returns false if one of those ticks cannot be repeated, or may have been counted in a later round.
+func (r *Relay) rewindSources(round *roundState) bool {
+	first := int64(round.ID)
+	isFinal := func(source *sourceState) bool {
+		return source.acknowledged >= max(first, source.Start) || source.Cursor >= max(round.Times.End, source.Start)
+	}
+	if r.sources.ForgottenThrough >= first || slices.ContainsFunc(r.sources.Known, isFinal) {
+		return false
+	}
+	for _, source := range r.sources.Known {
+		if session := source.session; session != nil && source.hasReached(first) {
+			session.refuse(true, "round %s has been described: send the unacknowledged ticks again", round.ID)
+			session.notify()
+		}
+		if cursor := max(first, source.Start) - 1; source.Cursor > cursor {
+			source.Cursor, source.HasSaidGoodbye = cursor, false
+		}
+	}
+	return true
 }
 
 // computeOldestTick returns the start of the oldest round that the relay holds, or the current tick if that is earlier.
@@ -156,6 +188,7 @@ func (r *Relay) giveUpTicks(first, last int64, cause string) {
 func (r *Relay) advanceCursor(source *sourceState, last int64) {
 	now := r.observeClock()
 	r.recordTicksAhead(source, last, now)
+	r.recordUntimedBacklog(source, now)
 	for _, round := range r.rounds {
 		if !round.overlaps(source.Cursor+1, last) {
 			continue

@@ -15,12 +15,6 @@ const maxWaitedStep = 60
 // does not know the offset, so a step counts as a correction in full. Each ID that the steps have ended repeats them.
 func (r *Relay) recordReportedSteps(hello tick.Hello, now time.Time) {
 	c := &r.clock
-	for index, entry := range c.Corrections {
-		if entry.IsSuspected {
-			uncovered := time.UnixMilli(max(hello.Start*1000, hello.StartMilliseconds)).Sub(time.UnixMilli(entry.Through))
-			c.Corrections[index].Size = min(entry.Size, max(uncovered, 0))
-		}
-	}
 	reported := correction{
 		Through: c.computeLatestTime(time.UnixMilli(cmp.Or(hello.SteppedAtMilliseconds, now.UnixMilli()))),
 		Size:    time.Duration(min(hello.StepMilliseconds, maxCorrectionSize.Milliseconds())) * time.Millisecond,
@@ -32,19 +26,23 @@ func (r *Relay) recordReportedSteps(hello tick.Hello, now time.Time) {
 	}
 }
 
-// recordOverlap takes a new ID that begins before the end of an ID that has said goodbye for a backward step, unless it
-// can be another daemon's. The clock may have stepped forward again at any time since.
+// recordOverlap takes an untimed new ID that begins before the end of an untimed ID that has said goodbye for a backward
+// step, unless it can be another daemon's. The clock may have stepped forward again at any time since.
 func (r *Relay) recordOverlap(hello tick.Hello, now time.Time) {
 	for _, ended := range r.sources.Known {
 		overlap := ended.Cursor - hello.Acknowledged - 1
-		if !ended.HasSaidGoodbye || ended.IsBatch || hello.Batch || overlap <= 1 {
+		if !ended.HasSaidGoodbye || ended.IsBatch || hello.Batch || !ended.IsUntimed || hello.StartMilliseconds != 0 || overlap <= 1 {
 			continue
 		}
-		isSurplus := r.options.SourceMode == ContinuousMode && r.computeRequiredSourceCount() <= r.sources.countSources(func(s *sourceState) bool {
-			return !s.IsBatch && s.Start < ended.Cursor && (!s.HasSaidGoodbye || s.Cursor >= ended.Cursor)
-		})
-		known, _ := r.clock.computeError((ended.Cursor - syncTolerance) * 1000)
-		if size := time.Unix(ended.Cursor, 0).Sub(time.Unix(hello.Acknowledged+2, 0)); (isSurplus || overlap > maxWaitedStep) && size > known {
+		// Batch mode admits any number of sources, so there only an overlap that ends an ID is evidence.
+		isStep := overlap > maxWaitedStep
+		if r.options.SourceMode == ContinuousMode {
+			isStep = r.computeRequiredSourceCount() <= r.sources.countSources(func(s *sourceState) bool {
+				return !s.IsBatch && s.Start < ended.Cursor && (!s.HasSaidGoodbye || s.Cursor >= ended.Cursor)
+			})
+		}
+		known := r.clock.computeError((ended.Cursor - syncTolerance) * 1000)
+		if size := time.Unix(ended.Cursor, 0).Sub(time.Unix(hello.Acknowledged+2, 0)); isStep && size > known {
 			r.addCorrection(correction{Through: r.clock.computeLatestTime(now), Size: size - known})
 			r.saveClock()
 		}
@@ -75,7 +73,7 @@ func (r *Relay) recordLead(first, last int64, lead time.Duration) {
 }
 
 // retractFutureTimes moves back what a clock that was ahead has left: the cursors of the sources that have ended and, once
-// the sources show that none files under a later tick, the corrections. Either would cost every round until that time.
+// the sources show that none files under a later tick, the corrections and outages. Each would cost every round until that time.
 func (r *Relay) retractFutureTimes(now time.Time) {
 	r.sources.ForgottenThrough = min(r.sources.ForgottenThrough, now.Unix())
 	cursorLimit, correctionLimit, missingCount := now, r.clock.computeLatestTime(now), r.computeRequiredSourceCount()
@@ -97,8 +95,16 @@ func (r *Relay) retractFutureTimes(now time.Time) {
 		}
 		correctionLimit = max(correctionLimit, source.computeLastTick()*1000)
 	}
-	isAhead := func(entry correction) bool { return entry.Through > correctionLimit }
-	if (missingCount <= 0 || r.options.SourceMode == BatchMode) && slices.ContainsFunc(r.clock.Corrections, isAhead) {
+	if missingCount > 0 {
+		return
+	}
+	for index := range r.clock.outages {
+		entry := &r.clock.outages[index]
+		for _, instant := range []*int64{&entry.From, &entry.Until, &entry.ReadAt, &entry.ChargedThrough} {
+			*instant = min(*instant, correctionLimit)
+		}
+	}
+	if slices.ContainsFunc(r.clock.Corrections, func(entry correction) bool { return entry.Through > correctionLimit }) {
 		for index, entry := range r.clock.Corrections {
 			r.clock.Corrections[index].Through = min(entry.Through, correctionLimit)
 		}

@@ -69,6 +69,7 @@ func TestClockErrorIsTheOffsetPlusItsCorrections(t *testing.T) {
 func TestStepsThatTheRelayMissedLeaveEvidence(t *testing.T) {
 	runScenarios(t, map[string]scenario{
 		"reported step that precedes the second round": {func(f *fixture, d *daemon) {
+			f.useTimedDaemons()
 			f.advanceTo(40)
 			f.stopRelay()
 			d.hello.StepMilliseconds, d.hello.SteppedAtMilliseconds = 7000, (startTick+50)*1000
@@ -115,6 +116,7 @@ func TestStepsThatTheRelayMissedLeaveEvidence(t *testing.T) {
 			f.startRelay()
 		}, []int64{noReport, noReport, 60}},
 		"second daemon that first connects after the other's restart": {func(f *fixture, d *daemon) {
+			f.useTimedDaemons()
 			f.options.SourceCount = 2
 			f.stopRelay()
 			f.startDaemon()

@@ -63,10 +63,11 @@ func (round *roundState) pollRepetitionTime(alarm *node.Alarm) bool {
 // selectRequest returns what the round needs of the tally next.
 func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind {
 	switch phase := round.Phase; {
-	case phase == refused && r.sources.hasSourceIn(round):
+	// A daemon that runs before the start will have ticks in the round, when the tally may be unreachable.
+	case phase == refused && (r.sources.hasSourceIn(round) || alarm.Now.Before(round.ID.Time()) && r.sources.countCovering() > 0):
 		return conflictRequest
 	case round.enrollment == nil:
-	case phase.isCounting() && round.timeRequestCount > 0 && round.pollClockReadingTime(alarm):
+	case phase.isCounting() && round.timeRequestCount > 0 && r.pollClockReadingTime(round, alarm):
 		return timeRequest
 	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
 		return enrollRequest
@@ -164,6 +165,8 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 			s.needsEnrollment = true
 		case protocol.HasRefusalCode(err, protocol.Conflict):
 			r.giveUp(round, chainRefused, conflictReason)
+			// The notice is no retry, and acknowledgments wait for it.
+			s.retry = node.Retry{}
 		case protocol.HasRefusalCode(err, protocol.Rejected):
 			r.giveUp(round, roundRejected, "the tally answered %v", err)
 		case failover.GetRetryAfter(err) > 0:

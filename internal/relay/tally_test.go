@@ -20,6 +20,8 @@ type mockTally struct {
 	closed []protocol.RoundID
 	// areKeepersDown makes enrollments wait.
 	areKeepersDown bool
+	// timeOffset is the error of the time in every answer.
+	timeOffset time.Duration
 
 	chains      map[protocol.RoundID]protocol.Chain
 	enrollments []protocol.Enrollment
@@ -85,7 +87,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 	case *protocol.StatusRequest:
 		return m.answerStatus(node, request, now)
 	case *protocol.TimeRequest:
-		return &protocol.TimeResponse{Time: now.UnixMilli()}
+		return &protocol.TimeResponse{Time: now.Add(m.timeOffset).UnixMilli()}
 	case *protocol.EnrollRequest:
 		if m.areKeepersDown {
 			return nil
@@ -121,7 +123,7 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 		return nil
 	}
 	status := m.news
-	status.Incarnation, status.Time = node.incarnation, now.UnixMilli()
+	status.Incarnation, status.Time = node.incarnation, now.Add(m.timeOffset).UnixMilli()
 	for _, held := range request.Rounds {
 		chain := m.chains[held.Round]
 		status.Rounds = append(slices.Clip(status.Rounds), protocol.RoundStatus{

@@ -3,20 +3,39 @@ package relay
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/tick"
 )
 
 // uncountedTickName is the state file with the latest tick whose round no later run may begin to count.
 const uncountedTickName = "uncounted-tick"
 
-// mayLackDescriptor reports whether a relay in batch mode has stored a schedule, and cannot ask its tally for more. It then leaves
-// later ticks with the source, because a restored disk could report such a round without them, and no gap would show it.
-func (r *Relay) mayLackDescriptor() bool {
-	return r.options.SourceMode == BatchMode && r.schedule.sequence > 0 && !slices.ContainsFunc(r.links, func(l *link) bool {
-		return l.LastError == nil && !l.answeredAt.IsZero() || errors.Is(l.LastError, node.ErrKeyNotListed)
-	})
+// undescribedProbeInterval is the least time between a status and a probe of findLastUndescribedTick.
+const undescribedProbeInterval = time.Second
+
+// findLastUndescribedTick returns the last tick that may be acknowledged as uncounted, for a tick first that follows all
+// held rounds. In batch mode that takes a status from that tick or later, which it requests: a restored disk could report
+// a round that this run has not heard of, and no gap would show the missing ticks.
+func (r *Relay) findLastUndescribedTick(first int64) int64 {
+	if r.options.SourceMode == ContinuousMode {
+		return tick.MaxTick
+	}
+	if len(r.links) == 0 {
+		return 0
+	}
+	// A generation without a link has ended, and its rounds can no longer be adopted.
+	l := r.links[max(slices.IndexFunc(r.links, func(l *link) bool { return l.tally.PublicKey == r.chain.At(first).Tally.PublicKey }), 0)]
+	if errors.Is(l.LastError, node.ErrKeyNotListed) {
+		return tick.MaxTick
+	}
+	if now := r.env.Now(); l.answeredAt.Unix() < first && first <= now.Unix() && now.Sub(l.answeredAt) >= undescribedProbeInterval && !l.isStatusAwaited {
+		l.isStatusStale, l.isStatusAwaited = true, true
+		r.env.Wake()
+	}
+	return l.answeredAt.Unix()
 }
 
 // saveUncountedTick records what neither an enrollment nor a gap would show to a run that follows a crash: that a batch
@@ -30,11 +49,18 @@ func (r *Relay) saveUncountedTick(last int64) {
 	}
 }
 
+// retractUncountedTick moves back a tick that a clock which was ahead has left. Otherwise it would cost a round at every start.
+func (r *Relay) retractUncountedTick(now time.Time) {
+	if latest := r.clock.computeLatestTime(now) / 1000; r.clock.isChecked && r.uncountedTick > latest+maxWelcomeLead {
+		r.uncountedTick = latest
+		r.recordStorageOutcome(r.env.Store.Write(uncountedTickName, codec.Encode(latest)))
+	}
+}
+
 // restoreUncountedTick makes the relay give up any round that it adopts and that starts by the saved tick. A tick that
 // is ahead of the clock counts as the current one.
 func (r *Relay) restoreUncountedTick() {
 	if r.env.LoadOrExit(uncountedTickName, &r.uncountedTick) {
-		r.uncountedTick = min(r.uncountedTick, r.env.Now().Unix())
-		r.sources.ForgottenThrough = max(r.sources.ForgottenThrough, r.uncountedTick)
+		r.sources.ForgottenThrough = max(r.sources.ForgottenThrough, min(r.uncountedTick, r.env.Now().Unix()))
 	}
 }

@@ -55,6 +55,20 @@ func TestBatchOutlivesARunWithoutTheTallyAndARestoredDisk(t *testing.T) {
 		f.startRelay()
 		f.announceRounds()
 		f.sendBatch(4)
-		f.requireCounts(noReport, noReport, 0)
+		f.requireCounts(noReport, 3+4, 0)
 	}
+}
+
+func TestUncountedTickOfAClockThatWasAheadCostsNoLaterRound(t *testing.T) {
+	f := newFixture(t, relay.BatchMode)
+	f.stepClockAt(-9, day)
+	f.sendBatch(1)
+	f.stepClockAt(-5, -day)
+	f.advanceTo(50)
+	f.stopRelay()
+	f.advanceTo(61)
+	f.startRelay()
+	f.announceRounds()
+	f.sendBatch(4)
+	f.requireCounts(noReport, 4)
 }

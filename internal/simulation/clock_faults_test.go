@@ -1,15 +1,9 @@
 package simulation
 
 import (
-	"slices"
 	"sync"
 	"time"
-
-	"github.com/kalvane/kalcount/internal/protocol"
 )
-
-// deferredStepInterval is the time after which a deferred clock step is tried again.
-const deferredStepInterval = 100 * time.Millisecond
 
 var relayClockFaults = []fault{
 	newRelayFault("relay clock step", nil, func(h *host) { h.stepClock(h.simulator.drawClockStep(), h.simulator.drawClockFaultDuration()) }),
@@ -61,9 +55,6 @@ func (h *host) stepBetweenReboots() {
 		h.isolate(uptime + 4*time.Second)
 	}
 	h.reboot(func(time.Duration) {
-		if !h.hasClockWitness() {
-			return
-		}
 		h.applyClockStep(step)
 		h.addClockInterval(step, uptime+goodbyeTimeout+stopTimeout)
 		correct := sync.OnceFunc(func() { h.correctClock(step) })
@@ -76,88 +67,21 @@ func (h *host) stepBetweenReboots() {
 	})
 }
 
-// stepClock adds step to the host's wall clock, and takes it back after duration. It omits the first of these and defers
-// the second while the present offset has no witness.
+// stepClock adds step to the host's wall clock, and takes it back after duration.
 func (h *host) stepClock(step, duration time.Duration) {
-	if h.hasClockWitness() {
-		h.applyClockStep(step)
-		h.addClockInterval(step, duration)
-		h.simulator.runAfter(duration, func() { h.correctClock(step) })
-	}
+	h.applyClockStep(step)
+	h.addClockInterval(step, duration)
+	h.simulator.runAfter(duration, func() { h.correctClock(step) })
 }
 
 func (h *host) correctClock(step time.Duration) {
-	hasWitness := h.hasClockWitness()
-	if p := h.process; !hasWitness && p != nil && p != h.stepWitness && h.simulator.now >= h.pausedUntil {
-		// The relay sees the correction itself.
-		hasWitness = true
-		p.Wake()
-	}
-	if hasWitness {
-		// Other errors may remain, and be larger without this one.
-		if h.applyClockStep(-step); h.role == relayRole && h.clockOffset.Abs() > maxClockSkew {
-			h.addClockInterval(0, 0)
-		}
-		return
-	}
-	h.simulator.statistics["intervals by which a clock step was deferred"]++
-	if h.downUntil < never {
-		h.addClockInterval(step, deferredStepInterval)
-		h.simulator.runFaultStep(deferredStepInterval, func() { h.correctClock(step) })
+	// Other errors may remain, and be larger without this one.
+	if h.applyClockStep(-step); h.role == relayRole && h.clockOffset.Abs() > maxClockSkew {
+		h.addClockInterval(0, 0)
 	}
 }
 
 func (h *host) applyClockStep(step time.Duration) {
-	s := h.simulator
-	s.writeLog(h.name, "clock steps by %s", step)
-	if h.clockOffset.Abs() > maxClockSkew {
-		h.correctedAt = s.now
-	}
+	h.simulator.writeLog(h.name, "clock steps by %s", step)
 	h.clockOffset += step
-	h.steppedAt, h.stepWitness, h.isOffsetSeen = s.now, h.process, false
-	if s.now < h.revertedUntil {
-		h.stepWitness = nil
-	}
-}
-
-// hasClockWitness reports whether a relay's wrong clock is sure to leave evidence if it steps now: the relay has seen the offset
-// and has kept its disk, or its clients report steps and one is running after a revert, or a running client's ID shows an
-// offset beyond maxWaitedStep. Otherwise the relay's inputs can equal those with a right clock. See journal/clock-error.md.
-func (h *host) hasClockWitness() bool {
-	if h.role != relayRole || h.clockOffset.Abs() <= maxClockSkew || h.isOffsetSeen {
-		return true
-	}
-	if !h.hasReleasedClients && h.steppedAt >= h.revertedUntil {
-		return true
-	}
-	hasKeptState := !h.identity.listIntervals().overlaps(stateLost|stateReverted, h.steppedAt, never)
-	return slices.ContainsFunc(h.daemons, func(d *daemon) bool {
-		if d == nil || d.isStopping || d.reachableAt == never {
-			return false
-		}
-		// An ID that begins far behind is evidence only beside its predecessor.
-		hasPredecessor := hasKeptState || len(d.sources) > 1 && !d.sources[len(d.sources)-2].hasStopped
-		return !h.hasReleasedClients || h.clockOffset.Abs() > 2*maxWaitedStep*time.Second && (h.clockOffset > 0 || hasPredecessor)
-	})
-}
-
-// needsClockRecord reports whether a client of v0.1.0 may still resend a tick that it opened before its clock's correction.
-// The relay's disk then has the only evidence of a correction.
-func (h *host) needsClockRecord() bool {
-	hasEarlierTick := func(s *source) bool {
-		return !s.hasStopped && slices.ContainsFunc(s.ticks, func(t *recordedTick) bool { return t.last > s.acknowledged && t.openedAt <= h.correctedAt })
-	}
-	return h.hasReleasedClients && slices.ContainsFunc(h.daemons, func(d *daemon) bool { return d != nil && slices.ContainsFunc(d.sources, hasEarlierTick) })
-}
-
-// observeTimeReadings returns a callback that notes a reading of the collectors' time, and then calls done.
-func (p *process) observeTimeReadings(done func(protocol.Message, error)) func(protocol.Message, error) {
-	sentAt := p.simulator.now
-	return func(response protocol.Message, err error) {
-		switch response.(type) {
-		case *protocol.Status, *protocol.TimeResponse:
-			p.isOffsetSeen = p.isOffsetSeen || sentAt > p.steppedAt && p.simulator.now-sentAt < time.Second/4
-		}
-		done(response, err)
-	}
 }

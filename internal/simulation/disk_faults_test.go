@@ -23,11 +23,8 @@ func (h *host) wipeDisk(downtime time.Duration) {
 
 // replaceDisk changes the disk of a stopped host.
 func (h *host) replaceDisk(image diskImage, effect effect) {
-	if h.needsClockRecord() {
-		image = h.disk.image
-	}
 	h.simulator.writeLog(h.name, "disk is replaced by %v", image.listNames(""))
-	h.disk.image, h.isOffsetSeen = image, false
+	h.disk.image = image
 	h.addInterval(effect, h.simulator.now, h.downUntil)
 }
 

@@ -51,20 +51,14 @@ type host struct {
 	revertedUntil time.Duration
 	// hasReleasedClients makes every daemon use the client of v0.1.0.
 	hasReleasedClients bool
-	// steppedAt is the time of the latest clock step, and stepWitness the process that sees it when it reads its clocks.
-	// isOffsetSeen is set once the relay has seen that step or has read the collectors' time.
-	steppedAt    time.Duration
-	stepWitness  *process
-	isOffsetSeen bool
-	// correctedAt is the time of the latest step of a clock that was wrong.
-	correctedAt time.Duration
+	// bootCount is the number of the machine's reboots.
+	bootCount int
 }
 
 func (s *simulator) addHost(name string, role role, key identity.PrivateKey, settings *node.Settings) *host {
 	h := &host{
 		simulator: s, name: name, role: role, key: key, settings: settings, disk: newDisk(),
 		clockOffset: s.drawDuration(-maxClockSkew, maxClockSkew), pausedUntil: s.now, downUntil: s.now, silentUntil: s.now, revertedUntil: s.now,
-		correctedAt: -never,
 	}
 	s.hosts = append(s.hosts, h)
 	return h
@@ -104,7 +98,7 @@ func (h *host) stop(downtime time.Duration, isClean bool) {
 		h.downUntil = never
 	}
 	s.writeLog(h.name, "stops, clean: %t", isClean)
-	h.addInterval(unavailable, s.now, h.downUntil)
+	h.addInterval(unavailable|h.getOutageEffect(), s.now, h.downUntil)
 	s.runAt(h.downUntil, h.start)
 	if h.process == nil {
 		return
@@ -134,5 +128,12 @@ func (h *host) pause(duration time.Duration) {
 	s := h.simulator
 	s.writeLog(h.name, "is paused")
 	h.pausedUntil = max(h.pausedUntil, s.now+duration)
-	h.addInterval(unavailable, s.now, h.pausedUntil)
+	h.addInterval(unavailable|h.getOutageEffect(), s.now, h.pausedUntil)
+}
+
+func (h *host) getOutageEffect() effect {
+	if h.role == relayRole && h.hasReleasedClients {
+		return clockUnobserved
+	}
+	return 0
 }

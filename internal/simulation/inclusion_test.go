@@ -33,10 +33,10 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 // hasEnoughSources reports whether the relay's gaps and its clock skew add up to at most max_source_gap or, in batch mode,
 // whether a daemon has run.
 func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration) bool {
+	downtime := s.computeClockSkew(r.host) + r.computeUnobservedTime(start, end)
 	if r.isBatch {
-		return slices.ContainsFunc(r.welcomeTimes, func(at time.Duration) bool { return start <= at && at < end-time.Second })
+		return downtime <= s.schedule.GetMaxSourceGap() && slices.ContainsFunc(r.welcomeTimes, func(at time.Duration) bool { return start <= at && at < end-time.Second })
 	}
-	downtime := s.computeClockSkew(r.host)
 	for _, interval := range r.listIntervals().filter(sourceAbsent, start-maxClockSkew, end+maxClockSkew) {
 		// A hello of v0.1.0 names only the tick of a daemon's start. Within that tick, the gap lasts until the relay reads the hello.
 		gapEnd := interval.to
@@ -46,6 +46,41 @@ func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration)
 		downtime += min(gapEnd, end+maxClockSkew) - max(interval.from, start-maxClockSkew)
 	}
 	return downtime <= s.schedule.GetMaxSourceGap()
+}
+
+// computeUnobservedTime returns the length of the outages across start or end in which no source reports clock steps. The
+// relay has read its clock at most a second before each, and knows no beginning of one that has cost its checkpoint.
+func (r *relayIdentity) computeUnobservedTime(start, end time.Duration) (total time.Duration) {
+	const margin = time.Second + 2*maxClockSkew
+	intervals := r.listIntervals()
+	for _, boundary := range []time.Duration{start, end} {
+		// An outage lasts until the sources have connected again, which a stall of theirs delays.
+		from, to := boundary, boundary
+		readFrom := boundary - margin - reconnectInterval
+		for _, stall := range slices.Backward(intervals.filter(unavailable, -never, boundary)) {
+			if stall.effect == unavailable && stall.to >= readFrom {
+				readFrom = min(readFrom, stall.from)
+			}
+		}
+		outages := intervals.filter(clockUnobserved, readFrom, boundary+margin)
+		for _, outage := range outages {
+			from, to = min(from, outage.from), max(to, outage.to)
+		}
+		if len(outages) == 0 {
+			continue
+		}
+		// Outages that overlap are one.
+		for range intervals {
+			for _, outage := range intervals.filter(clockUnobserved, from, to) {
+				from, to = min(from, outage.from), max(to, outage.to)
+			}
+		}
+		if to >= never || intervals.overlaps(stateLost|stateReverted, from, to) {
+			return maxWaitedStep * time.Second
+		}
+		total += to - from + time.Second
+	}
+	return total
 }
 
 // computeClockSkew returns the most by which a relay's clock, without its steps, can be ahead of and behind the collectors' time.

@@ -28,13 +28,15 @@ const (
 	// The remaining effects occur on relays only.
 	eventsLost
 	sourceAbsent
+	// clockUnobserved: the relay is down or paused, and its sources report no clock steps.
+	clockUnobserved
 
 	anyEffect = ^effect(0)
 )
 
 func (e effect) String() string {
 	var names []string
-	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent"} {
+	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "clockUnobserved"} {
 		if e>>index&1 != 0 {
 			names = append(names, name)
 		}

@@ -28,15 +28,16 @@ type mutation struct {
 
 var mutations = []mutation{
 	{"coverage ignores gaps", "relays", "", "exact", "relay/coverage.go", "return max(gap, 0)", "return 0"},
-	{"coverage forgets the number of sources", "relays", "daemon", "exact", "relay/coverage.go", "r.options.SourceCount, r.overlap.sourceCount, 1", "r.options.SourceCount, 1"},
+	{"coverage forgets the number of sources", "relays", "daemon", "exact", "relay/sourcecount.go", "r.computeDeclaredSourceCount(), r.overlap.sourceCount)", "r.computeDeclaredSourceCount(), 0)"},
 	{"coverage ignores clock steps", "relays", "clock", "exact", "relay/clock.go", "step.Abs() >= minClockStep", "false"},
-	{"coverage ignores the collectors' time", "relays", "clock|snapshot", "exact", "relay/clock.go", "change.Abs() > tolerance", "false"},
-	{"coverage ignores corrections", "relays", "clock", "exact", "relay/clock.go", "proven += entry.Size", ""},
+	{"coverage ignores the collectors' time", "relays", "clock|snapshot", "exact", "relay/reading.go", "change.Abs() > tolerance", "false"},
+	{"coverage ignores corrections", "relays", "clock", "exact", "relay/clock.go", "total += entry.Size", ""},
 	{"coverage ignores reported steps", "relays", "only in a downtime", "exact", "relay/sourceclock.go", "reported.Size > 0 &&", "false &&"},
+	{"coverage ignores outages", "relays", "clock", "exact", "relay/clock.go", "- outageError", "- 0*outageError"},
 	{"relay counts a replayed tick", "relays", "", "exact", "relay/session.go", "s.openTick > s.source.Cursor &&", ""},
 
 	{"fencing lets the last chain win", "relays", "", "exact", "protocol/chain.go", "return c, false", "return offered, true"},
-	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/reply.go", "round.Phase.awaitsKeepers() ||", ""},
+	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/reply.go", "round.Phase.awaitsCollectors() ||", ""},
 	{"fencing sends no conflict notice", "relays", "", "exact", "relay/submission.go", "case phase == refused &&", "case false &&"},
 	{"checkpoint has the live masks", "relays", "", "fresh masks", "relay/checkpoint.go",
 		"r.addLayer(round, maskedVector{round.masked, *round.enrollment})", "(maskedVector{round.masked, *round.enrollment}), error(nil)"},

@@ -100,7 +100,6 @@ func (p *process) countActivity(counter *int, limit int, subject string) {
 func (p *process) step() {
 	p.countActivity(&p.stepCount, maxStepRate, "steps")
 	delay := p.machine.Step().Sub(p.Now())
-	p.isOffsetSeen = p.isOffsetSeen || p == p.stepWitness
 	if p.keys != nil {
 		p.checkExpiredKeys()
 	}

@@ -17,7 +17,7 @@ var relayFaults = append([]fault{
 	newRelayFault("relay reboot with a clock step", isContinuous, (*host).rebootWithStep),
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
 	newRelayFault("relay crash after a late enrollment", isContinuous, (*host).crashAfterLateEnrollment),
-	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil && h.hasClockWitness() }, (*host).revertMemory),
+	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
 	newRelayFault("relay disk wipe", canLoseDisk, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
 	newRelayFault("relay old disk", canLoseDisk, (*host).revertState),
 	newRelayFault("relay corrupt disk", canLoseDisk, (*host).corruptFile),
@@ -105,6 +105,7 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 	powerOff := sync.OnceFunc(func() {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
+		h.bootCount++
 		onPowerOff(downtime)
 		for _, index := range stopped {
 			h.startDaemon(index, downtime, nil)

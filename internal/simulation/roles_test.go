@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -16,7 +18,7 @@ func (p *process) startRole() {
 	}
 	switch p.role {
 	case relayRole:
-		options := relay.Options{Masker: masker{p}}
+		options := relay.Options{Masker: masker{p}, RawClock: relay.RawClock{BootID: fmt.Sprint(p.name, "/", p.bootCount), Read: p.readMonotonicClock}}
 		if p.identity.isBatch {
 			options.SourceMode = relay.BatchMode
 		}

@@ -61,11 +61,8 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 		g.faults = append(g.faults, fault{-1, relay[0], saveSnapshot, 0})
 		plan := g.getDaemonPlan(index)
 		actions := slices.Concat(recoverable, diskLoss, []record.Action{record.Stop, record.Stop, record.Stop})
-		// A batch of `kalcount send` does not share its relay's wrong clock. A source of v0.1.0 does not state its clock's steps, so
-		// no relay can know of two that both fall in its downtime; its clock is wrong only between the relay's faults.
-		if hasWrongClocks := seed%7 > 4 && !plan.sendsBatches; hasWrongClocks && g.forwarding == "" && hasReleasedSource(index) {
-			actions = append(actions, clockActions...)
-		} else if hasWrongClocks {
+		// A batch of `kalcount send` does not share its relay's wrong clock.
+		if seed%7 > 4 && !plan.sendsBatches {
 			g.addFaults(relay, 100, 8, 1, clockActions)
 		}
 		g.addFaults(relay, 60, 5, 1, actions)

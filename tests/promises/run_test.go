@@ -112,6 +112,11 @@ func (r *run) recordRun() {
 		PublishTimeoutSeconds: timeScale * timeoutSeconds, SettleSeconds: timeScale * settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
+	for index := range r.sources {
+		if r.scenario.forwarding == "" && hasReleasedSource(index) {
+			r.setup.UntimedRelays = append(r.setup.UntimedRelays, record.FormatRelayName(index))
+		}
+	}
 	r.writer.Append(record.Record{Setup: &r.setup})
 	initialSamples := r.scrapeMetrics()
 	r.injectFaults()

@@ -16,7 +16,7 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 	faults := c.partyFaults
 	preparedTime, isPrepared := c.findLastWindow(append(c.Setup.ListCollectors(), relay), r)
 	// A keeper's new round key needs a new descriptor.
-	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.computeGap(relay, r) > c.maxSourceGap {
+	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.computeGap(relay, r)+c.computeUnobservedTime(relay, r) > c.maxSourceGap {
 		return false
 	}
 	// If no collector failed, the deadline was not extended and later faults are irrelevant.
@@ -41,6 +41,26 @@ func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
 		}
 	}
 	return gap
+}
+
+// computeUnobservedTime returns an upper bound on the length of the outages of relay that reach a boundary of r, if its
+// sources cannot vouch for the clock in them. The relay has read its clock at most a second before each, and knows no
+// beginning of one that has cost its checkpoint.
+func (c *checker) computeUnobservedTime(relay string, r round) (total time.Duration) {
+	if !slices.Contains(c.Setup.UntimedRelays, relay) {
+		return 0
+	}
+	for _, fault := range c.nodeFaults {
+		from, until := fault.Begin.Add(-time.Second), fault.End.Add(helloDelay+time.Second)
+		switch hasBoundary := from.Before(r.start) && until.After(r.start) || from.Before(r.end) && until.After(r.end); {
+		case fault.Node != relay || !hasBoundary:
+		case slices.Contains(crashActions, fault.Action):
+			total += r.end.Sub(r.start)
+		case fault.Action == record.Stop || fault.Action == record.Pause:
+			total += min(until.Sub(from), r.end.Sub(r.start))
+		}
+	}
+	return total
 }
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector

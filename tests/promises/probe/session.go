@@ -24,6 +24,7 @@ type session struct {
 	acknowledged    int64
 	firstUsableTick int64 // "next" of the latest welcome
 	isClosing       bool
+	startedAt       time.Time
 	// stepTotal is the size of the clock steps that have ended this ID and its successors.
 	stepTotal time.Duration
 
@@ -56,8 +57,9 @@ type reply struct {
 	Retry   bool   `json:"retry"`
 }
 
-func newSession(relay Relay, writer *record.Writer, id string, start int64) *session {
-	return &session{relay: relay, writer: writer, id: id, ticks: []*tick{{number: start}}, acknowledged: start - 1}
+func newSession(relay Relay, writer *record.Writer, id string, startedAt time.Time) *session {
+	start := startedAt.Unix()
+	return &session{relay: relay, writer: writer, id: id, startedAt: startedAt, ticks: []*tick{{number: start}}, acknowledged: start - 1}
 }
 
 func (s *session) getOpenTick() *tick { return s.ticks[len(s.ticks)-1] }
@@ -86,11 +88,11 @@ func (s *session) connect() {
 	s.connectionState = connectionState{socket: socket, replies: make(chan reply, 1024), lastClosed: s.acknowledged}
 	go readReplies(socket, s.replies)
 	// Every event has all fields, so a source that asks for warnings must get none.
-	option := ""
+	option := fmt.Sprint(`,"start_ms":`, s.startedAt.UnixMilli())
 	if s.relay.HasReleasedSource {
 		option = `,"warnings":true`
 	} else if s.stepTotal > 0 {
-		option = fmt.Sprint(`,"step_ms":`, s.stepTotal.Milliseconds())
+		option += fmt.Sprint(`,"step_ms":`, s.stepTotal.Milliseconds())
 	}
 	s.writeLines(fmt.Appendf(nil, `["hello",{"version":1,"source":%q,"start":%d,"acknowledged":%d%s}]`+"\n", s.id, s.ticks[0].number, s.acknowledged, option))
 }

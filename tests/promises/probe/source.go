@@ -145,7 +145,7 @@ func (s *Source) handleEvents() {
 	}
 	s.clockOffset = offset
 	if needsNewID || len(s.sessions) == 0 {
-		s.sessions = append(s.sessions, newSession(s.relay, s.writer, rand.Text(), now.Add(offset).Unix()))
+		s.sessions = append(s.sessions, newSession(s.relay, s.writer, rand.Text(), now.Add(offset)))
 	}
 	if now.Unix() == s.lastEventTime.Unix() {
 		return

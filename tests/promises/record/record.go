@@ -36,6 +36,8 @@ type Setup struct {
 	// TallyNodeCount and KeeperNodeCount are 1 if they are 0.
 	TallyNodeCount  int `json:"tally_node_count,omitempty"`
 	KeeperNodeCount int `json:"keeper_node_count,omitempty"`
+	// UntimedRelays names the relays whose sources state no times, and report no clock steps.
+	UntimedRelays []string `json:"untimed_relays,omitempty"`
 	// MinIncludedCount is the least number of relays in a result.
 	MinIncludedCount int `json:"min_included_count"`
 

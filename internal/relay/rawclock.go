@@ -1,0 +1,69 @@
+package relay
+
+import "time"
+
+// driftDivisor gives the greatest frequency error of a working clock, 500 ppm, which is also the limit of the kernel's
+// frequency correction. A slower slew cannot be told from that correction.
+const driftDivisor = 2000
+
+// RawClock is a clock of the machine that is neither stepped nor slewed, and that all processes of one boot share.
+type RawClock struct {
+	// BootID differs between boots. If it is empty, every restart counts as a reboot.
+	BootID string
+	// Read returns the time since the boot. If it is nil, slews go unnoticed too.
+	Read func() time.Duration
+}
+
+// bootRecord relates the wall clock to the raw clock of one boot.
+type bootRecord struct {
+	ID string `cbor:"id"`
+	// Origin is the wall clock at raw time zero, in Unix milliseconds.
+	Origin int64 `cbor:"origin"`
+}
+
+func (r *Relay) readRawClock() time.Duration {
+	if r.options.RawClock.Read == nil {
+		return 0
+	}
+	return r.options.RawClock.Read()
+}
+
+// subtractDrift returns the part of a movement within elapsed that a frequency correction does not explain.
+func subtractDrift(movement, elapsed time.Duration) time.Duration {
+	limit := elapsed.Abs() / driftDivisor
+	return movement - min(max(movement, -limit), limit)
+}
+
+// observeSlew records a change of rate, which the wall clock and the uptime share. The uptime of the raw reading is between
+// before and after, and elapsed has passed since the previous call.
+func (r *Relay) observeSlew(now time.Time, raw, before, after, elapsed time.Duration) {
+	c := &r.clock
+	if r.options.RawClock.Read == nil {
+		return
+	}
+	movement := max(before-raw-c.rawOrigin, min(after-raw-c.rawOrigin, 0))
+	slew := subtractDrift(movement, elapsed)
+	if c.rawOrigin += movement - slew; slew.Abs() >= minClockStep {
+		c.rawOrigin += slew
+		r.moveOffset(now, slew)
+	}
+}
+
+// describeBoot is current as of the latest observeClock.
+func (r *Relay) describeBoot() bootRecord {
+	if r.options.RawClock.Read == nil {
+		return bootRecord{}
+	}
+	return bootRecord{r.options.RawClock.BootID, r.clock.origin.Add(r.clock.rawOrigin).UnixMilli()}
+}
+
+// measureMovementSince returns the net steps and slews of the wall clock since an earlier run stored record, which by the
+// wall clock was elapsed ago.
+func (r *Relay) measureMovementSince(record bootRecord, elapsed time.Duration) (movement time.Duration, isSameBoot bool) {
+	current := r.describeBoot()
+	if current.ID == "" || current.ID != record.ID {
+		return 0, false
+	}
+	movement = limitOffset(time.UnixMilli(current.Origin).Sub(time.UnixMilli(record.Origin)))
+	return subtractDrift(movement, limitOffset(elapsed)-movement), true
+}
