@@ -68,7 +68,7 @@ func (t *Tally) GetAbsence() *node.Absence {
 	defer t.mutex.Unlock()
 	now := t.env.Now()
 	for _, entry := range t.ledger.ListOpen() {
-		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
+		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.NeedsMasks() && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
 			if now.Before(computeReenrollmentEnd(entry.Round, t.getReturnTime())) {
 				return nil
 			}
