@@ -1,11 +1,12 @@
 // Package failover selects the one node of a tally to which a relay sends its requests, and paces the relay's dials.
 //
-// A request goes only to a node that has answered a probe, which a node does at once however long other requests take.
+// A request goes only to a node that has answered a probe, which a node does on arrival however long other requests take.
 // So a busy node is told from a dead one without repeating a large request, and during an outage only probes dial.
 // See journal/tally-failover.md.
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -18,8 +19,11 @@ const (
 	// A node that leaves a request unanswered for probeDelay gets a probe, and minProbeTimeout or more to answer it.
 	probeDelay      = 600 * time.Millisecond
 	minProbeTimeout = time.Second
-	// maxDialInterval applies early in an outage. Later the interval is the outage's duration divided by outageDivisor.
-	maxDialInterval, outageDivisor = 1200 * time.Millisecond, 20
+	// A probe travels behind the request on the same connection. What exceeds TCP's first flight may arrive at only
+	// minUploadRate bytes per second, since the node's link is shared. A repetition at another node would slow it further.
+	firstFlightSize, minUploadRate = 16 << 10, 4 << 10
+	// MaxDialInterval applies early in an outage. Later the interval is the outage's duration divided by outageDivisor.
+	MaxDialInterval, outageDivisor = 1200 * time.Millisecond, 20
 )
 
 var errSilent = errors.New("the node does not answer")
@@ -34,6 +38,11 @@ type Selector struct {
 	LastError error
 	// Admission is the latest announcement of the node in use.
 	Admission protocol.Admission
+	// RetryLimit bounds the interval between dials in a long outage. In a short one the bound is twice as much. It is 0
+	// until the first round, and outlasts the last, because the tally describes the next at notice that suits the schedule.
+	RetryLimit time.Duration
+	// UploadSize is the size in bytes of the request that the node in use has not answered.
+	UploadSize int
 
 	// probes holds the start of the running probes, by address.
 	probes map[string]time.Time
@@ -62,8 +71,9 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	probedAt, isProbing := s.probes[s.Address]
 	timeout := s.computeProbeTimeout()
 	if !waitingSince.IsZero() {
-		// The queue has been draining since the request that the probe follows.
-		timeout -= min(max(probedAt.Sub(waitingSince), 0), s.queueTime)
+		// The queue has been draining, and the upload running, since the request that the probe follows.
+		uploadTime := time.Duration(max(s.UploadSize-firstFlightSize, 0)) * time.Second / minUploadRate
+		timeout += uploadTime - min(max(probedAt.Sub(waitingSince), 0), s.queueTime+uploadTime)
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
 		s.Leave(errSilent)
@@ -182,7 +192,8 @@ func (s *Selector) delaySearch(cause error) {
 			s.Env.Logger.Warn("the tally is unreachable", "addresses", s.addresses, "error", cause)
 		}
 	}
-	interval := computeDialInterval(s.Env.GetUptime()-s.failedAt, s.retryLimit)
+	retryLimit := min(cmp.Or(s.RetryLimit, idleInterval), idleInterval)
+	interval := max(min(MaxDialInterval, 2*retryLimit), min((s.Env.GetUptime()-s.failedAt)/outageDivisor, retryLimit))
 	s.LastError, s.searchDelay = cause, max(s.searchDelay, interval/2+drawDelay(s.Env, interval/2), GetRetryAfter(cause))
 }
 

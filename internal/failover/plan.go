@@ -24,8 +24,6 @@ type plan struct {
 	// heartbeatInterval is how long the node in use may be silent while no request is waiting. A round's descriptor is
 	// due a round before its start, so half a round leaves time to get it from another node.
 	heartbeatInterval time.Duration
-	// retryLimit bounds the interval between dials in a long outage. In a short one the bound is twice as much.
-	retryLimit time.Duration
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
 	// queueTime bounds the wait in the queue of uploads at the node in use, which holds at most one burst.
@@ -37,12 +35,12 @@ type plan struct {
 func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membership, round *protocol.Round) {
 	s.plan = plan{
 		members:           tally.WithMembership(membership).ListAddresses(),
-		heartbeatInterval: min(max(s.Env.GetUptime()/8, time.Second), idleInterval), retryLimit: idleInterval,
+		heartbeatInterval: min(max(s.Env.GetUptime()/8, time.Second), idleInterval),
 	}
 	preferred := s.members[protocol.HashRelay(s.Env.Key.Public())%network.CountUsableNodes(len(s.members)):]
 	if round != nil {
 		s.heartbeatInterval = min(max(round.Measurement.Schedule.RoundDuration/2, time.Second), maxHeartbeatInterval)
-		s.retryLimit = min(s.retryLimit, ComputeRetryLimit(round))
+		s.RetryLimit = ComputeRetryLimit(round)
 		// After a late outage, the tally leaves relays a quarter of the grace period.
 		s.spread, preferred = min(max(s.Admission.Reconnection, 0), round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)
 		s.queueTime = min(max(s.Admission.Enrollment, s.Admission.Report, 0), round.Measurement.Schedule.ReportGrace/4)
@@ -91,16 +89,6 @@ func ComputeRetryLimit(round *protocol.Round) time.Duration {
 // ComputeStallTimeout returns the time after which a relay leaves a node that answers its probes, but not its request.
 func ComputeStallTimeout(round *protocol.Round) time.Duration {
 	return max(round.Measurement.Schedule.ReportGrace/3, minStallTimeout)
-}
-
-// ComputeIdleDialInterval returns the longest interval between the dials of a relay that holds no round, after an outage
-// of the given duration.
-func ComputeIdleDialInterval(outage time.Duration) time.Duration {
-	return computeDialInterval(outage, idleInterval)
-}
-
-func computeDialInterval(outage, retryLimit time.Duration) time.Duration {
-	return max(min(maxDialInterval, 2*retryLimit), min(outage/outageDivisor, retryLimit))
 }
 
 // drawDelay returns a uniformly random duration below limit, or zero if there is none.

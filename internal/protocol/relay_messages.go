@@ -97,6 +97,8 @@ type RoundStatus struct {
 	Closed bool `cbor:"closed,omitempty"`
 	// Reported is set once the relay's report is durable.
 	Reported bool `cbor:"reported,omitempty"`
+	// NeedsReport replaces it once another run has sent a ConflictNotice. The tally subtracts the report when it gets it again.
+	NeedsReport bool `cbor:"needs_report,omitempty"`
 	// Conflicted is set once the relay's conflict is durable, and NeedsEnrollment while this node or a keeper lacks its enrollment.
 	Conflicted      bool `cbor:"conflicted,omitempty"`
 	NeedsEnrollment bool `cbor:"needs_enrollment,omitempty"`

@@ -46,7 +46,7 @@ func (r *Relay) updateLinks(now time.Time) {
 	for _, generation := range generations {
 		index := slices.IndexFunc(r.links, func(l *link) bool { return l.tally.PublicKey == generation.Tally.PublicKey })
 		if index < 0 {
-			index, r.links = len(r.links), append(r.links, &link{Selector: failover.Selector{Env: r.env}})
+			index, r.links = len(r.links), append(r.links, &link{Selector: failover.Selector{Env: r.env, RetryLimit: r.schedule.retryLimit}})
 		}
 		l := r.links[index]
 		l.tally = generation.Tally
@@ -90,6 +90,12 @@ func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
 
 // stepLink keeps a long poll running at the node in use, and probes it if the poll's request or answer is outdated.
 func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
+	l.UploadSize = 0
+	for _, round := range l.rounds {
+		if s := &round.submission; s.retry.IsRunning() && s.target.address == l.Address {
+			l.UploadSize += s.requestSize
+		}
+	}
 	probes := l.Step(alarm, l.findWaitStart(), !slices.ContainsFunc(l.rounds, func(round *roundState) bool { return r.selectRequest(round, alarm) != noRequest }))
 	if l.Address != "" && alarm.PollElapsed(l.answeredAt, minPollInterval) {
 		if l.poll == nil {
@@ -217,7 +223,7 @@ func (r *Relay) applyRoundStatus(round *roundState, status protocol.RoundStatus,
 	case status.Conflicted:
 		r.giveUp(round, chainRefused, conflictReason)
 		round.applyTransition(conflictConfirmed)
-	case round.submission.confirmedBy != incarnation:
+	case round.submission.confirmedBy != incarnation || status.NeedsReport && round.Phase == reported:
 		round.applyTransition(confirmationLost)
 	}
 }

@@ -3,8 +3,10 @@ package relay
 import (
 	"errors"
 	"maps"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -30,11 +32,14 @@ type scheduleRecord struct {
 	// Roles is indexed like Descriptors, and Memberships by a tally's key.
 	Roles       []roster.Role                              `cbor:"roles"`
 	Memberships map[identity.PublicKey]*network.Membership `cbor:"memberships"`
+	// RetryLimit is failover.Selector.RetryLimit, which outlasts the descriptors.
+	RetryLimit time.Duration `cbor:"retry_limit,omitempty"`
 }
 
 // scheduleWriter is the state of the schedule's files.
 type scheduleWriter struct {
-	sequence int64
+	sequence   int64
+	retryLimit time.Duration
 	// log is nil until this run has replaced the file, and after an error.
 	log         node.Log
 	appendCount int
@@ -53,6 +58,7 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 		r.recordStorageOutcome(log.Close())
 	}
 	r.schedule.sequence, r.successors = latest.Sequence, latest.Successors
+	r.schedule.retryLimit = latest.RetryLimit
 	maps.Copy(r.memberships, latest.Memberships)
 	return latest
 }
@@ -61,10 +67,12 @@ func (r *Relay) saveSchedule() {
 	r.schedule.sequence++
 	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, Memberships: r.memberships}
 	for _, round := range r.rounds {
+		r.schedule.retryLimit = failover.ComputeRetryLimit(round.Round)
 		if r.env.Now().Before(round.Times.GetEndTime()) {
 			record.Descriptors, record.Roles = append(record.Descriptors, round.Signed), append(record.Roles, round.Roles)
 		}
 	}
+	record.RetryLimit = r.schedule.retryLimit
 	r.recordStorageOutcome(r.schedule.write(r.env.Store, codec.Encode(record)))
 }
 

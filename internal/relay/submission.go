@@ -12,8 +12,6 @@ import (
 const (
 	// minRequestTimeout keeps a short grace period from cutting off an upload that is making progress.
 	minRequestTimeout = 30 * time.Second
-	// minStallTimeout is the least time after which a node that answers probes, but not a request, is left.
-	minStallTimeout = 3 * time.Second
 
 	conflictReason = "the keepers hold the enrollment of another run: this relay has crashed or lost its disk since it enrolled, or a copy of it is running"
 )
@@ -43,8 +41,10 @@ type submission struct {
 	targetedAt, sentAt, notBefore time.Time
 	// attemptCount identifies the latest request.
 	attemptCount, failureCount int
-	retry                      node.Retry
-	needsEnrollment            bool
+	// requestSize is that of the latest request, in bytes.
+	requestSize     int
+	retry           node.Retry
+	needsEnrollment bool
 	// confirmedBy is the incarnation that confirmed the report or the conflict.
 	confirmedBy uint64
 }
@@ -90,10 +90,9 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 		}
 		s.target, s.targetedAt, s.notBefore, s.attemptCount = target, alarm.Now, time.Time{}, s.attemptCount+1
 	}
-	stallTimeout := max(round.Measurement.Schedule.ReportGrace/3, minStallTimeout)
 	switch {
 	case target.kind == noRequest:
-	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.targetedAt, stallTimeout):
+	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.targetedAt, failover.ComputeStallTimeout(round.Round)):
 		s.targetedAt = alarm.Now
 		r.avoidNode(l, round, errors.New("the node leaves a request unconfirmed"))
 	case (alarm.Now.Before(s.sentAt) || alarm.PollDeadline(s.notBefore)) && s.retry.Begin(alarm):
@@ -147,6 +146,7 @@ func (r *Relay) confirmReport(round *roundState) {
 func callTally[Response any](r *Relay, l *link, round *roundState, request protocol.Message, timeout time.Duration, accept func(*Response)) {
 	s := &round.submission
 	attemptCount, address := s.attemptCount, s.target.address
+	s.requestSize = protocol.EstimateMessageSize(request)
 	node.Request(r.env, l.tally.At(address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

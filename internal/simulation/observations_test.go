@@ -56,6 +56,8 @@ type observedRound struct {
 	isReplicated bool
 	// confirmed holds what the tally has confirmed to each relay, first.
 	confirmed map[*relayIdentity]protocol.Inclusion
+	// hasConflictNotice holds the relays of which a run has sent a ConflictNotice.
+	hasConflictNotice map[*relayIdentity]bool
 	// proposal is the first that has left the tally, and votes and releases hold those of each keeper.
 	proposal *protocol.Proposal
 	votes    map[int]codec.Digest
@@ -100,7 +102,7 @@ func (o *observations) findRound(id protocol.RoundID) *observedRound {
 
 func (o *observations) addRound(described *protocol.Round) {
 	o.rounds = append(o.rounds, &observedRound{
-		Round: described, confirmed: map[*relayIdentity]protocol.Inclusion{}, votes: map[int]codec.Digest{}, releases: map[int]*protocol.Release{},
+		Round: described, confirmed: map[*relayIdentity]protocol.Inclusion{}, hasConflictNotice: map[*relayIdentity]bool{}, votes: map[int]codec.Digest{}, releases: map[int]*protocol.Release{},
 	})
 	slices.SortFunc(o.rounds, func(a, b *observedRound) int { return int(a.ID - b.ID) })
 }
@@ -125,6 +127,8 @@ func (c *call) observeRequest() {
 			o.reports = append(o.reports, sentReport{p.decodeMessage(encoded).(*protocol.Report), p.identity})
 		}
 		p.checkVector(request.Vector, false)
+	case *protocol.ConflictNotice:
+		o.findRound(request.Round).hasConflictNotice[p.identity] = true
 	case *protocol.AdvanceRequest:
 		offers, _ := p.offers.LoadOrStore(request.Evidence.Round, new(protocol.OfferCache))
 		request = offers.(*protocol.OfferCache).CompleteRequest(*request)

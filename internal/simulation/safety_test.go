@@ -193,18 +193,22 @@ func (c *call) isNeedlessReport() bool {
 		return false
 	}
 	round := s.observations.findRound(report.Round)
-	return round.confirmed[c.caller.identity] == protocol.Included && round.proposal == nil && s.hasKeptState(round)
+	return round.confirmed[c.caller.identity] == protocol.Included && round.proposal == nil && s.hasKeptState(round) && !round.hasConflictNotice[c.caller.identity]
 }
 
 // checkConfirmations requires that a tally which has kept its state includes each confirmed report, and no relay with a
-// confirmed conflict, whatever has happened to the relay since.
+// confirmed conflict, whatever has happened to the relay since. Only another run's notice may take a report out again.
 func (s *simulator) checkConfirmations(round *observedRound) {
 	if !s.hasKeptState(round) {
 		return
 	}
 	for _, relay := range s.relays {
 		confirmed, isConfirmed := round.confirmed[relay]
-		if actual := round.getInclusion(relay); isConfirmed && (actual == protocol.Included) != (confirmed == protocol.Included) {
+		actual := round.getInclusion(relay)
+		if actual == protocol.Conflicted && round.hasConflictNotice[relay] {
+			continue
+		}
+		if isConfirmed && (actual == protocol.Included) != (confirmed == protocol.Included) {
 			s.reportViolation("confirmation", "%s has %s as %s, but the tally has confirmed it as %s", round, relay.name, actual, confirmed)
 		}
 	}

@@ -53,6 +53,8 @@ type collection struct {
 	relays      []relayState
 	unwritten   []unwrittenRecord
 	queues      []partQueue
+	// deferredConflicts holds, by relay index, the notices from before the start that no commit has taken.
+	deferredConflicts map[int]*node.Retry
 	// cachedSize is the number of bytes of encapsulations that the enrollments hold in memory.
 	cachedSize int
 	// lastKeeperOutage is the latest time at which an enrollment was waiting for a keeper that did not answer.
@@ -67,6 +69,10 @@ type relayState struct {
 	isEnrolled bool
 	// isPartMissing is set while a keeper needs a part of an enrollment that this node lacks.
 	isPartMissing bool
+	// isDisputedAtSibling is set once another node has shown a disputed record of the relay.
+	isDisputedAtSibling bool
+	// chain is the longest that a majority of the keepers are known to have held.
+	chain protocol.Chain
 }
 
 func formatCollectionName(round *protocol.Round) string {
@@ -82,6 +88,8 @@ func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *coll
 		byDigest: map[codec.Digest]*enrollment{},
 		relays:   make([]relayState, len(roster.Relays)),
 		queues:   make([]partQueue, len(round.RoundKeys)),
+
+		deferredConflicts: map[int]*node.Retry{},
 	}
 	var err error
 	c.log, err = t.env.Store.OpenLog(enrollmentDirectory+"/"+c.name, c.replayRecord)

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -69,10 +70,33 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		}
 		end = findLatest(end, latest)
 	}
-	for index := 0; index < c.round.ShardCount && len(unreachable) > 1 && isOver; index++ {
-		isOver = len(slices.DeleteFunc(c.round.ListShardNodes(index), func(slot int) bool { return slices.Contains(unreachable, slot) })) > 1
+	return end, isOver && !lacksShardMajority(c.round, unreachable)
+}
+
+// lacksShardMajority reports whether two of the given slots store the same shard.
+func lacksShardMajority(round *protocol.Round, failingSlots []int) bool {
+	for index := 0; index < round.ShardCount && len(failingSlots) > 1; index++ {
+		if len(slices.DeleteFunc(round.ListShardNodes(index), func(slot int) bool { return slices.Contains(failingSlots, slot) })) < 2 {
+			return true
+		}
 	}
-	return end, isOver
+	return false
+}
+
+// isShardUnavailable reports whether a shard of r has two nodes that are unreachable or have not joined.
+func (t *Tally) isShardUnavailable(r *round) bool {
+	var failingSlots []int
+	siblings := t.listSiblings()
+	for slot := range r.progress.siblings {
+		isFailing := !findSibling(siblings, slot).IsReachable || errors.Is(r.progress.siblings[slot].poll.LastError, errJoining)
+		if slot == t.env.NodeIndex {
+			isFailing = r.collection.isJoining()
+		}
+		if isFailing {
+			failingSlots = append(failingSlots, slot)
+		}
+	}
+	return lacksShardMajority(r.collection.round, failingSlots)
 }
 
 // isThirdNodeUnreachable reports whether a node of round other than this one and the one in slot is unreachable.

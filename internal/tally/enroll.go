@@ -8,11 +8,13 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// enrollment is what this node keeps in memory of an enrollment. Only the keepers decide which chain a relay has.
+// enrollment is what this node keeps in memory of an enrollment. The keepers decide which chain a relay has, and the
+// node remembers their decision in case they forget it.
 type enrollment struct {
 	digest     codec.Digest
 	relayIndex int
 	layerCount int
+	chain      protocol.Chain
 	// position is valid once isStored is set.
 	position int64
 	isStored bool
@@ -68,6 +70,10 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 		if c.relays[relayIndex].enrollmentCount >= protocol.MaxEnrollmentCount {
 			return protocol.Refuse(protocol.Conflict, "relay has reached the limit of %d enrollments in one round", protocol.MaxEnrollmentCount)
 		}
+		// A missing part is that of a report that the proposal includes already.
+		if _, isHeld := c.relays[relayIndex].chain.Merge(protocol.NewChain(header, digest)); !isHeld && !c.relays[relayIndex].isPartMissing {
+			return protocol.Refuse(protocol.Conflict, "the keepers have held an enrollment of another run of this relay")
+		}
 		e = c.addEnrollment(digest, relayIndex, header)
 		c.appendLater(unwrittenRecord{logRecord{Digest: digest, Enrollment: &request.Enrollment}, e})
 	}
@@ -80,7 +86,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 }
 
 func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
-	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers)}
+	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers), chain: protocol.NewChain(header, digest)}
 	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
 	c.relays[relayIndex].enrollmentCount++
 	c.relays[relayIndex].isPartMissing = false
@@ -100,12 +106,20 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 	case e.refusal == nil:
 		e.refusal = protocol.Refuse(protocol.Rejected, "%s: %.200s", name, tag.Refusal)
 	}
+	if c.round.IsMajority(e.tagged) {
+		c.recordHeldChain(e)
+	}
 	if c.isHeldByAll(e) {
 		// The relay need not wait for this record: without it, the node asks the keepers for the same tags again.
 		c.appendLater(unwrittenRecord{logRecord: logRecord{Digest: e.digest, Residue: new(e.residue)}})
 		c.relays[e.relayIndex].isEnrolled = true
 	}
 	c.answerIfDecided(e)
+}
+
+func (c *collection) recordHeldChain(e *enrollment) {
+	relay := &c.relays[e.relayIndex]
+	relay.chain, _ = relay.chain.Merge(e.chain)
 }
 
 func (e *enrollment) answer(message protocol.Message) {

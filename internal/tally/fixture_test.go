@@ -57,10 +57,21 @@ func newEnrolledFixture(t testing.TB) *fixture {
 	return f
 }
 
-func (f *fixture) enrollAllRelays() {
+// newDescribedFixture returns a tally at which no relay has enrolled.
+func newDescribedFixture(t testing.TB) *fixture {
+	f := newFixture(t)
+	f.describeFirstRound()
+	return f
+}
+
+func (f *fixture) describeFirstRound() {
 	f.runUntilIdle()
 	f.round = f.tally.GetLedger().Get(roundID).Round
 	f.contributions = nodetest.BuildContributions(f.t, f.round)
+}
+
+func (f *fixture) enrollAllRelays() {
+	f.describeFirstRound()
 	for index, contribution := range f.contributions {
 		nodetest.RequireAnswer[protocol.Confirmation](f.t, f.sendEnrollment(index, contribution.Enrollment))
 	}

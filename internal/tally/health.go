@@ -41,7 +41,10 @@ func (t *Tally) GetHealth() node.Health {
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
 			flags, isReportDue := t.assessRelays(r, entry)
-			problems = append(problems, r.collection.checkParticipation(entry, flags, isReportDue, progress)...)
+			// The relays of a shard without a majority are not to blame, and must not be pruned.
+			if shortfalls := r.collection.checkParticipation(entry, flags, isReportDue, progress); !t.isShardUnavailable(r) {
+				problems = append(problems, shortfalls...)
+			}
 		}
 		if t.isCollecting(entry) {
 			problems = append(problems, t.checkReplicas(r, entry.Round, timing)...)
@@ -59,7 +62,7 @@ func (t *Tally) GetHealth() node.Health {
 }
 
 // GetAbsence returns the relays that are missing in the oldest round that has started and has no proposal, or nil
-// if there is no such round, or running relays may still be reconnecting after an outage of this node.
+// if there is no such round, or running relays may still be reconnecting after an outage of this node or of a shard.
 func (t *Tally) GetAbsence() *node.Absence {
 	if _, isStalled := t.outages.findStorageStall(); isStalled {
 		return nil
@@ -69,7 +72,7 @@ func (t *Tally) GetAbsence() *node.Absence {
 	now := t.env.Now()
 	for _, entry := range t.ledger.ListOpen() {
 		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.NeedsMasks() && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
-			if now.Before(computeReenrollmentEnd(entry.Round, t.getReturnTime())) {
+			if t.isShardUnavailable(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
 				return nil
 			}
 			return r.collection.listAbsent(t.assessRelays(r, entry))
@@ -82,7 +85,7 @@ func (t *Tally) GetAbsence() *node.Absence {
 // returnTime. They dial within a quarter of a grace period, and repeat none in the first half of one after the start.
 func computeReenrollmentEnd(round *protocol.Round, returnTime time.Time) time.Time {
 	grace := round.Measurement.Schedule.ReportGrace
-	if end := returnTime.Add(max(grace/4, failover.ComputeIdleDialInterval(0))); end.After(round.ID.Time()) {
+	if end := returnTime.Add(max(grace/4, failover.MaxDialInterval)); end.After(round.ID.Time()) {
 		return findLatest(end, round.ID.Time().Add(grace*3/4))
 	}
 	return round.ID.Time()

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -16,12 +17,13 @@ const maxUnwrittenCount = 512
 // recordBuffers holds buffers of one enrollment each. A buffer per batch would be regrown for every processor.
 var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// logRecord is an enrollment, or the sum of all keepers' tags for an earlier one.
+// logRecord is an enrollment, the sum of all keepers' tags for an earlier one, or a conflict notice from before the start.
 // An enrollment's encapsulations follow the record's encoding, so that one keeper's can be read without copying all.
 type logRecord struct {
-	Digest     codec.Digest         `cbor:"digest"`
-	Enrollment *protocol.Enrollment `cbor:"enrollment,omitempty"`
-	Residue    *vector.Residue      `cbor:"residue,omitempty"`
+	Digest             codec.Digest         `cbor:"digest"`
+	Enrollment         *protocol.Enrollment `cbor:"enrollment,omitempty"`
+	Residue            *vector.Residue      `cbor:"residue,omitempty"`
+	ConflictRelayIndex *int                 `cbor:"conflict,omitempty"`
 }
 
 // unwrittenRecord waits for the next append. enrollment is nil unless the record holds one.
@@ -47,9 +49,12 @@ func (c *collection) replayRecord(position int64, data []byte) {
 		header := &record.Enrollment.Header
 		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
 		e.position, e.isStored = position, true
+	} else if record.ConflictRelayIndex != nil {
+		c.deferredConflicts[*record.ConflictRelayIndex] = new(node.Retry)
 	} else if e := c.byDigest[record.Digest]; e != nil {
 		e.tagged, e.residue = c.round.GetAllKeepers(), *record.Residue
 		c.relays[e.relayIndex].isEnrolled = true
+		c.recordHeldChain(e)
 	}
 }
 

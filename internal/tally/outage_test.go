@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -97,23 +96,6 @@ func TestRelayThatKeepsWaitingForAKeeperMovesTheDeadline(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
-// A relay without a round dials every outage / 20, which is 30 s here.
-func TestFirstRoundAfterALongOutageLeavesTimeToReconnect(t *testing.T) {
-	f := newEnrolledFixture(t)
-	returnTime := roundID.Time().Add(12*time.Minute - 10*time.Second)
-	f.runtime.SetTime(returnTime)
-	f.restartTally()
-	f.advanceTo(returnTime.Add(5 * time.Second))
-	open := f.tally.GetLedger().ListOpen()
-	index := slices.IndexFunc(open, func(entry *ledger.Entry) bool { return entry.ID.Time().After(returnTime) })
-	if index < 0 {
-		t.Fatal("no round is described after the return")
-	}
-	if notice := open[index].ID.Time().Sub(returnTime); notice != 70*time.Second {
-		t.Errorf("the first round starts %s after the return, expected 1m10s", notice)
-	}
-}
-
 func TestNoRelayIsAbsentUntilItCanHaveReconnected(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.restartTally()
@@ -147,4 +129,15 @@ func TestKeyThatIsErasedAtTheVoteIsNotReportedAsLost(t *testing.T) {
 		t.Fatal("expected a proposal that node 2 lacks")
 	}
 	requireProblem(t, c.nodes[2].tally.GetHealth(), node.RoundKeyLost, "")
+}
+
+func TestRelaysOfAShardWithoutMajorityAreNotBlamed(t *testing.T) {
+	c := newReportingCluster(t, 5)
+	c.stopNode(1)
+	c.stopNode(2)
+	c.advanceTo(c.round.GetReportDeadline().Add(5 * time.Second))
+	if absence := c.nodes[0].tally.GetAbsence(); absence != nil {
+		t.Errorf("the absence is %+v, expected none", absence)
+	}
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "")
 }

@@ -24,6 +24,8 @@ const (
 	// flagPolling is set while the relay asks for its status, or the node cannot tell yet.
 	flagPolling
 	flagGivenUp
+	// flagDisputed accompanies flagIncluded for a record that is disputed.
+	flagDisputed
 
 	monotonicFlags = flagEnrolling | flagEnrolled
 )
@@ -35,6 +37,8 @@ type progress struct {
 	siblings []siblingProgress
 	// lastKeeperOutage is the latest that any of the nodes has reported.
 	lastKeeperOutage time.Time
+	// lastShardOutage is when a shard last lacked its majority.
+	lastShardOutage time.Time
 	// shared is the latest answer to the others, and sharedAt its uptime.
 	shared       []relayFlags
 	sharedDigest codec.Digest
@@ -65,6 +69,9 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	c, state := r.collection, &r.progress
 	if !entry.NeedsMasks() || !alarm.PollDeadline(c.round.GetEnrollTime()) {
 		return
+	}
+	if len(state.siblings) > 1 && t.isShardUnavailable(r) {
+		state.lastShardOutage = alarm.Now
 	}
 	statuses := t.listSiblings()
 	for slot := range state.siblings {
@@ -113,6 +120,11 @@ func (s *siblingProgress) adoptResponse(c *collection, response *protocol.Progre
 	}
 	if hasLostRecords {
 		c.newsCount.Add(1)
+	}
+	for index, flags := range response.Flags {
+		if flags&flagDisputed != 0 {
+			c.recordSiblingDispute(index)
+		}
 	}
 	s.flags = response.Flags
 }
@@ -164,6 +176,9 @@ func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest)
 func convertToFlags(record relayRecord) relayFlags {
 	switch record.inclusion {
 	case protocol.Included:
+		if record.isDisputed {
+			return flagDisputed | flagIncluded | flagEnrolled | flagEnrolling
+		}
 		return flagIncluded | flagEnrolled | flagEnrolling
 	case protocol.Conflicted:
 		return flagConflicted
@@ -218,7 +233,8 @@ func selectRelays(flags []relayFlags, isSelected func(relayFlags) bool) (inclusi
 	return inclusions, count
 }
 
-func isIncluded(flags relayFlags) bool { return flags&flagIncluded != 0 }
+// isIncluded allows for a node that has not learned of the conflict that has followed an inclusion.
+func isIncluded(flags relayFlags) bool { return flags&(flagIncluded|flagConflicted) == flagIncluded }
 
 // recordParticipation gives the ledger the counts of the first threshold that the reports miss, or else of all relays.
 func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger.Timing) {

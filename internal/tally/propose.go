@@ -101,7 +101,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 }
 
 // chooseScan begins the scan that is due, if any. A shard closes only with all records of the snapshot, so one that
-// meets the thresholds allows the closing whatever its age.
+// meets the thresholds allows the closing whatever its age, unless a conflict takes a needed report out meanwhile.
 func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, recordCount := state.snapshot, c.recordCount.Load()

@@ -9,8 +9,10 @@ import (
 )
 
 // The log of a shard's register is a sequence of records. A record is the byte of an inclusion and a 4-byte relay index,
-// followed for protocol.Included by the enrollment's digest. The byte closingRecord alone ends the log.
+// followed for protocol.Included by the enrollment's digest. disputedRecord replaces the byte of an inclusion that is
+// disputed. The byte closingRecord alone ends the log.
 const (
+	disputedRecord   = 0xfe
 	closingRecord    = 0xff
 	recordHeaderSize = 5
 )
@@ -19,15 +21,42 @@ const (
 type relayRecord struct {
 	inclusion  protocol.Inclusion
 	enrollment codec.Digest
+	// isDisputed is set if another run of an included relay has had a source. The sum cannot give the report back, so the
+	// relay is asked for it again.
+	isDisputed bool
 }
 
-// isFinal reports whether no later record may replace r.
+// merge returns the record that follows r after a request for requested:
+//
+//	none or invalid -> any;  included -> disputed, by a conflict;  disputed -> conflicted, by the report that is in the sum
+func (r relayRecord) merge(requested relayRecord) relayRecord {
+	switch {
+	case !r.isFinal() && requested != relayRecord{}:
+		return requested
+	case r.inclusion == protocol.Included && requested.inclusion == protocol.Conflicted:
+		r.isDisputed = true
+	case r.isDisputed && r.includes(requested):
+		return relayRecord{inclusion: protocol.Conflicted}
+	}
+	return r
+}
+
+// includes reports whether r and other both include the same report.
+func (r relayRecord) includes(other relayRecord) bool {
+	return r.inclusion == protocol.Included && other.inclusion == protocol.Included && r.enrollment == other.enrollment
+}
+
+// isFinal reports whether no further report of the relay may enter the sum.
 func (r relayRecord) isFinal() bool {
 	return r.inclusion == protocol.Included || r.inclusion == protocol.Conflicted
 }
 
 func appendRecord(data []byte, relayIndex int, record relayRecord) []byte {
-	data = binary.LittleEndian.AppendUint32(append(data, byte(record.inclusion)), uint32(relayIndex))
+	kind := byte(record.inclusion)
+	if record.isDisputed {
+		kind = disputedRecord
+	}
+	data = binary.LittleEndian.AppendUint32(append(data, kind), uint32(relayIndex))
 	if record.inclusion == protocol.Included {
 		data = append(data, record.enrollment[:]...)
 	}
@@ -38,6 +67,9 @@ func appendRecord(data []byte, relayIndex int, record relayRecord) []byte {
 func readRecords(data []byte, relayCount int, visit func(relayIndex int, record relayRecord)) (isClosed bool, _ error) {
 	for len(data) > 0 && data[0] != closingRecord {
 		record, size := relayRecord{inclusion: protocol.Inclusion(data[0])}, recordHeaderSize
+		if data[0] == disputedRecord {
+			record = relayRecord{inclusion: protocol.Included, isDisputed: true}
+		}
 		if record.inclusion == protocol.Included {
 			size += len(record.enrollment)
 		}

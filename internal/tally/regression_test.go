@@ -85,7 +85,7 @@ func TestTallyLimitsRoundsInStatusRequest(t *testing.T) {
 // The relay acknowledges events after this confirmation, so it must not depend on the tally's disk.
 func TestTallyConfirmsStorageOnlyWithMajorityOfKeepers(t *testing.T) {
 	for answeringCount, isExpected := range []bool{false, false, true} {
-		f := newEnrolledFixture(t)
+		f := newDescribedFixture(t)
 		f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
 			if keeperIndex >= answeringCount {
 				return nil

@@ -13,7 +13,7 @@ import (
 )
 
 func TestTallyChecksEnrollment(t *testing.T) {
-	f := newEnrolledFixture(t)
+	var f *fixture
 	key := nodetest.GetRelayKey(7)
 	for name, test := range map[string]struct {
 		layerCount int
@@ -31,6 +31,7 @@ func TestTallyChecksEnrollment(t *testing.T) {
 		"other roles": {1, func(e *protocol.Enrollment) { e.Header.Roles ^= roster.Exit }, "the roster has"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			f = newDescribedFixture(t)
 			enrollment := nodetest.BuildContribution(t, f.round, 7, test.layerCount).Enrollment
 			test.change(&enrollment)
 			f.round.SignEnrollment(key, &enrollment)
@@ -42,8 +43,12 @@ func TestTallyChecksEnrollment(t *testing.T) {
 func TestTallyLimitsEnrollmentsPerRelay(t *testing.T) {
 	f := newEnrolledFixture(t)
 	enrollment := f.contributions[0].Enrollment
+	chain := []codec.Digest{enrollment.Header.ComputeDigest()}
 	for index, cause := range append(make([]string, protocol.MaxEnrollmentCount-1), "limit of 64", "limit of 64") {
-		enrollment.Header.Ancestors = []codec.Digest{{byte(index)}}
+		if enrollment.Header.Ancestors = []codec.Digest{{byte(index)}}; cause == "" {
+			enrollment.Header.Ancestors = slices.Clone(chain)
+		}
+		chain = append(chain, enrollment.Header.ComputeDigest())
 		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
 		nodetest.RequireRefusal(t, f.sendEnrollment(0, enrollment), cause)
 		if cause != "" {
@@ -87,6 +92,8 @@ func TestTallyCountsConcurrentResubmissionsOnce(t *testing.T) {
 	const submissionCount = 50
 	f := newEnrolledFixture(t)
 	second := nodetest.BuildContribution(t, f.round, 0, 1)
+	second.Enrollment.Header.Ancestors = []codec.Digest{f.contributions[0].Report.Enrollment}
+	second.Report = f.round.SignReport(nodetest.GetRelayKey(0), f.round.SignEnrollment(nodetest.GetRelayKey(0), &second.Enrollment), second.Report.Vector)
 	nodetest.RequireRefusal(t, f.sendEnrollment(0, second.Enrollment), "")
 	var confirmationCount atomic.Int32
 	var group sync.WaitGroup
@@ -149,8 +156,8 @@ func TestTallyLimitsHeldStatusRequests(t *testing.T) {
 func TestTallyBoundsStatusSize(t *testing.T) {
 	f := newEnrolledFixture(t)
 	enrollment := f.contributions[0].Enrollment
-	for index := range protocol.MaxEnrollmentCount - 1 {
-		enrollment.Header.Ancestors = []codec.Digest{{byte(index)}}
+	for range protocol.MaxEnrollmentCount - 1 {
+		enrollment.Header.Ancestors = protocol.NewChain(&enrollment.Header, enrollment.Header.ComputeDigest())
 		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
 		nodetest.RequireRefusal(t, f.sendEnrollment(0, enrollment), "")
 	}

@@ -15,7 +15,7 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 		respond(refusal)
 		return
 	}
-	c, record := s.c, relayRecord{protocol.Included, report.Enrollment}
+	c, record := s.c, relayRecord{inclusion: protocol.Included, enrollment: report.Enrollment}
 	if t.env.Now().Before(c.round.Times.GetEndTime().Add(-c.round.Measurement.Schedule.ReportGrace)) {
 		// The relay's clock is ahead. If it steps back, the relay withdraws the report.
 		respond(protocol.Refuse(protocol.Unavailable, "round %s has not ended by the tally's clock", report.Round))
@@ -54,27 +54,6 @@ func (c *collection) checkReport(relayIndex int, report *protocol.Report) (vecto
 	return masked, err
 }
 
-func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.ConflictNotice, respond func(protocol.Message)) {
-	s, relayIndex, refusal := t.findShard(peer, notice.Round)
-	if refusal != nil {
-		respond(refusal)
-		return
-	}
-	if wait := notice.Round.Time().Sub(t.env.Now()); wait > 0 {
-		// No register of a round changes before its start: see precedesUpdates. No tick of it has been lost yet.
-		refusal := protocol.Refuse(protocol.Unavailable, "round %s has not started", notice.Round)
-		refusal.RetryAfter = wait
-		respond(refusal)
-		return
-	}
-	record := relayRecord{inclusion: protocol.Conflicted}
-	if answer := t.findEarlyAnswer(s, relayIndex, record); answer != nil {
-		respond(answer)
-		return
-	}
-	s.submitRecord(relayIndex, record, vector.Vector{}, respond)
-}
-
 // findEarlyAnswer returns the answer to a request for a relay's record if it needs no commit, and otherwise nil.
 func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord) protocol.Message {
 	c := s.c
@@ -85,7 +64,9 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 	if entry.Proposal != nil {
 		return c.answerWithRecord(requested, findProposedRecord(entry, relayIndex, requested))
 	}
-	if known, isClosed := s.getRecord(relayIndex); known.isFinal() || isClosed || !entry.NeedsMasks() {
+	known, isClosed := s.getRecord(relayIndex)
+	known.isDisputed = known.isDisputed || known.includes(requested) && c.isDisputedAtSibling(relayIndex)
+	if known.isFinal() && known.merge(requested) == known || isClosed || !entry.NeedsMasks() {
 		return c.answerWithRecord(requested, known)
 	}
 	if t.isCutOffFrom(s.register.Slots) {
@@ -125,7 +106,7 @@ func (s *shard) submitRecord(relayIndex int, record relayRecord, masked vector.V
 // answerWithRecord answers a request for a relay's record, given the one that the relay has for good.
 func (c *collection) answerWithRecord(requested, final relayRecord) protocol.Message {
 	switch {
-	case final == requested:
+	case final == requested || final.includes(requested):
 		return &protocol.Confirmation{Incarnation: c.incarnation}
 	case final.inclusion == protocol.Included:
 		return protocol.Refuse(protocol.Rejected, "round %s includes another report of this relay", c.round.ID)

@@ -112,9 +112,6 @@ func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 		query.response, query.known = nil, protocol.NewRecordPrefix(response.Records)
 		isClosed, err := readRecords(response.Records, relayCount, func(relayIndex int, record relayRecord) {
 			result.inclusions[relayIndex], digests[relayIndex] = record.inclusion, record.enrollment
-			if record.isFinal() {
-				finalCount++
-			}
 		})
 		if len(response.Sum) > 0 {
 			shardSum, shapeErr := vector.FromBytes(c.round.Shape, response.Sum)
@@ -132,13 +129,16 @@ func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 	if closedCount == len(s.shards) {
 		result.sum = sum
 	}
-	result.isFinal = finalCount == relayCount || result.sum.IsAllocated()
-	result.enrollments = make([]byte, 0, finalCount*len(codec.Digest{}))
+	result.enrollments = make([]byte, 0, relayCount*len(codec.Digest{}))
 	for index, inclusion := range result.inclusions {
 		if inclusion == protocol.Included {
 			result.enrollments = append(result.enrollments, digests[index][:]...)
 		}
+		if (relayRecord{inclusion: inclusion}).isFinal() {
+			finalCount++
+		}
 	}
+	result.isFinal = finalCount == relayCount || result.sum.IsAllocated()
 	result.shortfall = c.round.CheckInclusions(c.roster.Roster, result.inclusions)
 	return result, nil
 }

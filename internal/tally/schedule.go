@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
@@ -39,7 +38,7 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 		}
 		from := earliest.Add(schedule.EnrollWindow)
 		if len(described) > 0 {
-			from = findLatest(earliest, described[0].GetEndTime(), t.findReconnectionEnd(described[0]).Add(minimumLead))
+			from = findLatest(earliest, described[0].GetEndTime())
 		}
 		id, found := t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
 		// A successor's tally, or a clock that was ahead, may have described a later round first.
@@ -66,18 +65,6 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 		}
 	}
 	return candidates
-}
-
-// findReconnectionEnd returns when the relays have dialed again after this node's latest outage, if that outlasted the
-// latest round. They then hold no schedule that would bound their intervals. Otherwise it returns the zero time.
-func (t *Tally) findReconnectionEnd(latest protocol.Times) time.Time {
-	returnTime := t.getReturnTime()
-	if returnTime.Before(latest.GetExpiryTime()) {
-		return time.Time{}
-	}
-	// The outage began after that round was described, which is less than three rounds before its end.
-	outage := returnTime.Sub(latest.GetEndTime()) + 3*latest.GetEndTime().Sub(latest.ID.Time())
-	return returnTime.Add(failover.ComputeIdleDialInterval(outage) * time.Duration(t.announcer.failingNodeCount+1))
 }
 
 // findRoundToRevise returns the first round that starts after earliest and whose key a keeper has lost.

@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"maps"
 	"sync"
 	"time"
 
@@ -45,7 +44,7 @@ type shard struct {
 
 // operation is a request to change or read a shard.
 type operation struct {
-	// record is written for relayIndex unless it is zero, the relay's record is final, or the shard is closed.
+	// record is merged into that of relayIndex unless the shard is closed.
 	relayIndex int
 	record     relayRecord
 	// report is the relay's vector if record includes it, unless that has gone into waitingSum.
@@ -76,7 +75,7 @@ func (s *shard) getRecord(relayIndex int) (_ relayRecord, isClosed bool) {
 // submit reports whether there is memory for o. It does not retain the memory of o.report.
 func (s *shard) submit(o *operation) bool {
 	var summand vector.Vector
-	if len(s.register.Slots) == 1 {
+	if known, _ := s.getRecord(o.relayIndex); len(s.register.Slots) == 1 && !known.isDisputed {
 		summand, o.report = o.report, summand
 	}
 	isRead := o.record == relayRecord{}
@@ -138,7 +137,7 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 	s.group, s.waiting = append(s.group, s.waiting...), nil
 	added, isClosed := s.readAddedRecords(current)
 	var log []byte
-	var reports []vector.Vector
+	var reports, revokedReports []vector.Vector
 	sum, closes := s.waitingSum, false
 	s.waitingSum = vector.Vector{}
 	for _, o := range s.group {
@@ -147,11 +146,14 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 			known = s.records[o.relayIndex]
 		}
 		closes = closes || o.closes && o.known.IsPrefixOf(current.ReadLog())
-		if isClosed || o.record == (relayRecord{}) || known.isFinal() || known == o.record {
+		merged := known.merge(o.record)
+		if isClosed || merged == known || known.isDisputed && !o.report.IsAllocated() {
 			continue
 		}
-		added[o.relayIndex], log = o.record, appendRecord(log, o.relayIndex, o.record)
-		if o.report.IsAllocated() {
+		added[o.relayIndex], log = merged, appendRecord(log, o.relayIndex, merged)
+		if known.isDisputed {
+			revokedReports = append(revokedReports, o.report)
+		} else if o.report.IsAllocated() {
 			reports = append(reports, o.report)
 		}
 	}
@@ -160,7 +162,7 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 		log = append(log, closingRecord)
 	}
 	next := current.Append(log)
-	if !isClosed && (sum.IsAllocated() || len(reports) > 0) {
+	if !isClosed && (sum.IsAllocated() || len(reports)+len(revokedReports) > 0) {
 		if !sum.IsAllocated() {
 			sum = vector.New(s.c.round.Shape)
 		}
@@ -171,6 +173,9 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 		}
 		for _, report := range reports {
 			sum.Add(report)
+		}
+		for _, report := range revokedReports {
+			sum.Subtract(report)
 		}
 		next.Head = sum.Bytes()
 	}
@@ -194,7 +199,11 @@ func (s *shard) readAddedRecords(value register.Value) (_ map[int]relayRecord, i
 
 func (s *shard) adoptCommitted(value register.Value) {
 	added, isClosed := s.readAddedRecords(value)
-	maps.Copy(s.records, added)
+	for relayIndex, record := range added {
+		if s.records[relayIndex] = record; record.isDisputed {
+			s.c.newsCount.Add(1)
+		}
+	}
 	s.committed, s.isClosed, s.isLoaded = value, isClosed, true
 	s.c.recordCount.Add(uint64(len(added)))
 }

@@ -62,7 +62,8 @@ func (r *round) describeRelay(peer identity.PublicKey, status *protocol.RoundSta
 		record, _ := s.getRecord(relayIndex)
 		flags |= convertToFlags(record)
 	}
-	status.Reported, status.Conflicted = isIncluded(flags), flags&flagConflicted != 0
+	status.NeedsReport = isIncluded(flags) && flags&flagDisputed != 0
+	status.Reported, status.Conflicted = isIncluded(flags) && !status.NeedsReport, flags&flagConflicted != 0
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	relay := c.relays[relayIndex]

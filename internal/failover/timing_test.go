@@ -1,0 +1,51 @@
+package failover_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/failover"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+)
+
+func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
+	for uploadSize, expected := range map[int]time.Duration{1 << 10: 2 * time.Second, 80 << 10: 17 * time.Second} {
+		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
+		selector := failover.Selector{Env: env, UploadSize: uploadSize}
+		selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+		selector.BeginProbe(selector.ListAddresses()[0])
+		selector.EndProbe(selector.ListAddresses()[0], nil, false)
+		for selector.Address != "" {
+			runtime.SetTime(runtime.Now().Add(time.Second))
+			for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), start, false) {
+				selector.BeginProbe(address)
+			}
+		}
+		if duration := runtime.Now().Sub(start); duration != expected {
+			t.Errorf("the selector has left the node %s after a request of %d bytes, expected %s", duration, uploadSize, expected)
+		}
+	}
+}
+
+func TestDialIntervalKeepsItsLimitAfterTheLastRound(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, nodetest.RoundID)
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), round.ID.Time())
+	selector := failover.Selector{Env: env}
+	selector.UpdatePlan(peers.Chain[0].Tally, nil, round)
+	selector.UpdatePlan(peers.Chain[0].Tally, nil, nil)
+	for end := runtime.Now().Add(10 * time.Minute); runtime.Now().Before(end); {
+		alarm := node.NewAlarm(runtime.Now(), time.Hour)
+		if addresses := selector.Step(alarm, time.Time{}, true); len(addresses) > 0 {
+			selector.BeginProbe(addresses[0])
+			selector.EndProbe(addresses[0], nodetest.ErrUnreachable, false)
+		} else if interval, limit := alarm.Next.Sub(alarm.Now), failover.ComputeRetryLimit(round); interval > limit {
+			t.Fatalf("the next dial follows after %s, expected at most %s", interval, limit)
+		} else {
+			runtime.SetTime(alarm.Next)
+		}
+	}
+}

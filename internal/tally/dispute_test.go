@@ -1,0 +1,91 @@
+package tally_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// The copy's notice reaches another node than the report has, if there is one.
+func TestConflictAfterTheReportTakesItOutOfTheSum(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		c := newReportingCluster(t, nodeCount)
+		c.sendReports(0xff)
+		slots := c.listRunningSlots(7)
+		c.sendToNode(slots[len(slots)-1], 7, &protocol.ConflictNotice{Round: roundID})
+		if nodeCount == 1 {
+			c.startNode(0, c.nodes[0].store)
+		}
+		c.advanceBy(2 * time.Second)
+		if status := c.getRoundStatus(slots[0], 7); status.Reported || !status.NeedsReport {
+			t.Fatalf("%d nodes: the status is %+v, expected it to ask for the report", nodeCount, status)
+		}
+		for range 2 {
+			c.requireRefusalCode(c.sendToNode(slots[0], 7, c.contributions[7].Report), protocol.Conflict)
+		}
+		if status := c.getRoundStatus(slots[0], 7); status.Reported || status.NeedsReport || !status.Conflicted {
+			t.Errorf("%d nodes: the status is %+v, expected only the conflict", nodeCount, status)
+		}
+		if inclusion := c.requireTotal(0x7f).Proposal.Inclusions[7]; inclusion != protocol.Conflicted {
+			t.Errorf("%d nodes: the relay is %s, expected %s", nodeCount, inclusion, protocol.Conflicted)
+		}
+	}
+}
+
+func TestConflictNoticeBeforeTheStartOutlivesItsSenderAndARestart(t *testing.T) {
+	f := newFixture(t)
+	f.runUntilIdle()
+	f.requireRefusalCode(f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID}), protocol.Unavailable)
+	f.restartTally()
+	f.enrollAllRelays()
+	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Conflict)
+	f.sendReports(0x7f)
+	f.requireTotal(0x7f)
+}
+
+// The keepers of the fixture hold every enrollment, as if they had forgotten the first.
+func TestTallyRefusesAForkOfAChainThatTheKeepersHaveHeld(t *testing.T) {
+	f := newEnrolledFixture(t)
+	fork := nodetest.BuildContribution(t, f.round, 7, 1)
+	for range 2 {
+		f.requireRefusalCode(f.sendEnrollment(7, fork.Enrollment), protocol.Conflict)
+		f.restartTally()
+	}
+	f.sendReports(0xff)
+	f.requireTotal(0xff)
+}
+
+func TestEnrollmentThatTheKeepersRefuseDoesNotDefineTheChain(t *testing.T) {
+	f := newDescribedFixture(t)
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isParts := answer.(*protocol.PartsResponse); isParts {
+			response.Tags[0].IsConflict = true
+		}
+		return answer
+	}
+	f.requireRefusalCode(f.sendEnrollment(7, nodetest.BuildContribution(t, f.round, 7, 1).Enrollment), protocol.Conflict)
+	f.tamper = nil
+	f.enrollAllRelays()
+	f.sendReports(0xff)
+	f.requireTotal(0xff)
+}
+
+func TestCopyThatTheTallyLearnsOfTooLateExcludesItsRelay(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0xff)
+	f.closeRound()
+	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
+	result := f.readResult()
+	if result == nil {
+		t.Fatal("the round is not published")
+	}
+	var violation error
+	if inclusion := result.Proposal.Inclusions[7]; inclusion == protocol.Included {
+		violation = fmt.Errorf("relay 7 is %s without the events of its copy", inclusion)
+	}
+	knownissue.ExpectFailure(t, "copy-reaches-tally-after-closing", violation)
+}
