@@ -28,7 +28,7 @@ func (r *Relay) computeGap(round *roundState, now time.Time) time.Duration {
 
 // computeGapBetween returns the round's gaps between two Unix milliseconds.
 func (r *Relay) computeGapBetween(round *roundState, from, until int64) (gap time.Duration) {
-	if r.computeRequiredSourceCount() == 0 {
+	if r.computeRoundSourceCount(round) == 0 {
 		return 0
 	}
 	type edge struct {
@@ -49,7 +49,7 @@ func (r *Relay) computeGapBetween(round *roundState, from, until int64) (gap tim
 		}
 	}
 	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.time, b.time) })
-	missingCount := r.computeRequiredSourceCount()
+	missingCount := r.computeRoundSourceCount(round)
 	for _, next := range edges {
 		if missingCount > 0 && next.time > from {
 			gap += time.Duration(next.time-from) * time.Millisecond
@@ -111,7 +111,7 @@ func (r *Relay) explainPendingTicks(round *roundState, now time.Time) string {
 func (r *Relay) adviseOnSources() string {
 	switch count := r.computeRequiredSourceCount(); {
 	case count == 0:
-		return "keep this machine's clock synchronized"
+		return clockAdvice
 	case count == 1 && r.options.SourceMode == BatchMode:
 		return "a daemon has fed this relay, so keep it connected, or run `kalcount reset-sources --config FILE` if only batches feed it now"
 	case count > r.computeDeclaredSourceCount():

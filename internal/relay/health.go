@@ -14,6 +14,9 @@ import (
 // maxEnrollmentWait is the time after which sources that wait for the keepers are a problem.
 const maxEnrollmentWait = time.Minute
 
+// clockAdvice leaves open whose clock is wrong, because a reading shows only the difference.
+const clockAdvice = "synchronize the clock, for example with NTP, or tell the collectors' operators if it has been right"
+
 // GetHealth returns the relay's problems and its progress in each round.
 func (r *Relay) GetHealth() node.Health {
 	r.mutex.Lock()
@@ -71,7 +74,7 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainRisk(round, now)), "; ")
 	switch offset := r.explainClockOffset(round); {
 	case offset != "":
-		return node.ClockSkew, prefix + ", because " + offset, "synchronize the clock, for example with NTP"
+		return node.ClockSkew, prefix + ", because " + offset, clockAdvice
 	case r.options.SourceMode == BatchMode && !r.sources.HasHadSource:
 		return node.NoSource, prefix + " while no source has connected to the event socket", "send events, or /dev/null, with kalcount send"
 	case runningCount < requiredCount:

@@ -73,9 +73,9 @@ type Relay struct {
 	clock clock
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	interruptedAt, nextStep time.Time
-	// lateByeAt is the time of the latest bye that the relay had withheld.
-	lateByeAt time.Time
-	storage   storageState
+	// sourceExpectedAt is the time of the latest withheld bye or refusal, after which a source may connect with old ticks.
+	sourceExpectedAt time.Time
+	storage          storageState
 	// descriptorError is that of the latest descriptor received.
 	descriptorError error
 }
@@ -128,7 +128,7 @@ func (r *Relay) sendWithheldReplies(now time.Time) {
 			session.notify()
 		}
 		if wasByeDue && !session.isByeDue {
-			r.lateByeAt = now
+			r.sourceExpectedAt = now
 		}
 	}
 }

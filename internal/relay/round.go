@@ -23,6 +23,8 @@ type roundProgress struct {
 	HasTicks bool `cbor:"has_ticks"`
 	// SourceLead is the most by which a source's ticks have run ahead of the wall clock. It adds to the clock error.
 	SourceLead time.Duration `cbor:"source_lead"`
+	// LearnedCountLimit, if it is set, keeps the daemons that began after the round's end from being required in it.
+	LearnedCountLimit *int `cbor:"learned_count_limit,omitempty"`
 }
 
 // roundState is the relay's state for one round ID.
@@ -79,7 +81,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 		round.timeRequestCount = maxTimeRequestCount
 	}
 	if round.HasTicks && r.computeClockError(round) > round.getAllowance() {
-		r.giveUp(round, countsIncomplete, "this machine's clock was wrong by more than max_source_gap (%s); keep it synchronized", round.getAllowance())
+		r.giveUp(round, countsIncomplete, "this machine's clock differed from the collectors' time by more than max_source_gap (%s); %s", round.getAllowance(), clockAdvice)
 	}
 	if round.Phase.isCounting() {
 		r.checkBlockedSources(round, alarm)
@@ -110,13 +112,13 @@ func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
 // hundredth of the grace period, which hides that time from the tally.
 func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 	end, grace := round.Times.GetEndTime(), round.Measurement.Schedule.ReportGrace
-	// A source that has only just started may still be connecting: after an interruption of the relay, after the late
-	// bye of its predecessor, and whenever one was missing at the round's end.
+	// A source that has only just started may still be connecting: after an interruption of the relay, after its refusal
+	// or the late bye of its predecessor, and whenever one was missing at the round's end.
 	waitFrom := r.interruptedAt
-	if r.lateByeAt.After(waitFrom) && !r.lateByeAt.After(alarm.Now) {
-		waitFrom = r.lateByeAt
+	if r.sourceExpectedAt.After(waitFrom) && !r.sourceExpectedAt.After(alarm.Now) {
+		waitFrom = r.sourceExpectedAt
 	}
-	if waitFrom.Before(end) && r.sources.countRunningAt(round.Times.End) < max(r.computeRequiredSourceCount(), 1) {
+	if waitFrom.Before(end) && r.sources.countRunningAt(round.Times.End) < max(r.computeRoundSourceCount(round), 1) {
 		waitFrom = end
 	}
 	if !alarm.PollDeadline(end) || r.explainPendingTicks(round, alarm.Now) != "" || !alarm.PollElapsed(waitFrom, round.computeReconnectDelay()) {

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxSessionCount = 64
+	maxSessionCount    = 64
+	sessionLimitFormat = "the limit of %d connections is reached"
 	// At maxSessionCount, a session whose source has sent no control line for idleTimeout makes room for a new one.
 	idleTimeout = 5 * time.Second
 	// maxWelcomeLead is the most seconds by which a welcome moves a source ahead of the clock, past a sealed round.
@@ -69,10 +70,11 @@ func (r *Relay) OpenSession(notify func()) *Session {
 	if r.isStopped {
 		s.refuse(true, "the relay is shutting down")
 	} else if len(r.sessions) > maxSessionCount {
-		// This is s itself if no other session is idle.
-		idle := slices.MinFunc(r.sessions, func(a, b *Session) int { return cmp.Compare(a.idleAt, b.idleAt) })
-		idle.refuse(true, "the limit of %d connections is reached", maxSessionCount)
-		idle.notify()
+		// If no other session is idle, s is refused after its hello, which tells the relay what is missing.
+		if idle := slices.MinFunc(r.sessions, func(a, b *Session) int { return cmp.Compare(a.idleAt, b.idleAt) }); idle != s {
+			idle.refuse(true, sessionLimitFormat, maxSessionCount)
+			idle.notify()
+		}
 	}
 	return s
 }
@@ -152,6 +154,11 @@ func (s *Session) handleHello(hello tick.Hello) {
 		return
 	}
 	now := r.observeClock()
+	if len(r.sessions) > maxSessionCount {
+		r.recordRefusedSource(hello, now)
+		s.refuse(true, sessionLimitFormat, maxSessionCount)
+		return
+	}
 	source, err := r.admitSource(hello, now)
 	if err != nil {
 		s.refuse(true, "%v", err)

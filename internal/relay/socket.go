@@ -66,9 +66,10 @@ func (w *replyWriter) flush() bool {
 	var isClosing bool
 	w.buffer, isClosing = w.session.TakeOutput(w.buffer[:0])
 	if len(w.buffer) > 0 {
-		_, err := w.connection.Write(w.buffer)
+		// A source that has exited has still delivered what it wrote. Dropping the part beyond one read would make the
+		// round depend on the volume of events, so only the end of the input ends the session.
+		_, _ = w.connection.Write(w.buffer)
 		clear(w.buffer)
-		isClosing = isClosing || err != nil
 	}
 	if isClosing {
 		w.connection.Close()

@@ -112,3 +112,24 @@ func BenchmarkSocketEvents(b *testing.B) {
 		b.Fatalf("exit_circuits is %d, expected %d", actual, expected)
 	}
 }
+
+// exitedSource is the connection of a source that has written its lines and exited.
+type exitedSource struct {
+	net.Conn
+	lines io.Reader
+}
+
+func (c exitedSource) Read(buffer []byte) (int, error) { return c.lines.Read(buffer) }
+
+func (exitedSource) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+
+func (exitedSource) Close() error { return nil }
+
+func TestLinesOfAnExitedSourceCountAtAnyVolume(t *testing.T) {
+	for _, eventCount := range []int{1, 5000} {
+		f := newDescribedFixture(t, relay.BatchMode)
+		f.advanceTo(1)
+		f.relay.ServeConnection(exitedSource{lines: strings.NewReader(prologue + formatTicks(0, 0, eventCount) + goodbye)})
+		f.requireCounts(int64(eventCount))
+	}
+}

@@ -98,7 +98,18 @@ func (t *sourceTable) hasReached(id protocol.RoundID) bool {
 }
 
 func (t *sourceTable) hasSourceIn(round *roundState) bool {
-	return slices.ContainsFunc(t.Known, func(s *sourceState) bool { return round.overlaps(s.Start, s.computeLastTick()) })
+	return round.HasTicks || slices.ContainsFunc(t.Known, func(s *sourceState) bool { return round.overlaps(s.Start, s.computeLastTick()) })
+}
+
+// forgetBefore removes the disconnected sources that have ended before a tick.
+func (t *sourceTable) forgetBefore(tick int64) {
+	t.Known = slices.DeleteFunc(t.Known, func(known *sourceState) bool {
+		isForgotten := known.session == nil && max(known.computeLastTick(), known.EndedAt/1000) < tick
+		if isForgotten && known.hasReached(known.Start) {
+			t.ForgottenThrough = max(t.ForgottenThrough, known.computeLastTick())
+		}
+		return isForgotten
+	})
 }
 
 func formatTick(tick int64) string { return time.Unix(tick, 0).UTC().Format(time.RFC3339) }
@@ -109,15 +120,18 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 	if index := slices.IndexFunc(t.Known, func(known *sourceState) bool { return known.ID == hello.Source }); index >= 0 {
 		return t.Known[index], nil
 	}
-	// A source is needed while it has a tick in a round that the relay holds.
-	oldest := r.computeOldestTick(now)
-	t.Known = slices.DeleteFunc(t.Known, func(known *sourceState) bool {
-		isForgotten := known.session == nil && max(known.computeLastTick(), known.EndedAt/1000) < oldest
-		if isForgotten && known.hasReached(known.Start) {
-			t.ForgottenThrough = max(t.ForgottenThrough, known.computeLastTick())
+	// A source is needed while it has a tick in a round that the relay holds, and at the limit only in one that it counts.
+	t.forgetBefore(r.computeOldestTick(now))
+	for _, round := range r.rounds {
+		if len(t.Known) >= maxSourceCount && round.Phase.isCounting() {
+			if t.forgetBefore(min(int64(round.ID), now.Unix())); len(t.Known) >= maxSourceCount && int64(round.ID) <= now.Unix() {
+				r.giveUp(round, countsIncomplete, "it has reached the limit of %d source IDs; send fewer batches", maxSourceCount)
+			}
 		}
-		return isForgotten
-	})
+	}
+	if len(t.Known) >= maxSourceCount {
+		t.forgetBefore(now.Unix())
+	}
 	if len(t.Known) >= maxSourceCount {
 		return nil, fmt.Errorf("the limit of %d sources in the open rounds is reached", maxSourceCount)
 	}
@@ -134,6 +148,16 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 	}
 	t.Known, t.HasHadSource = append(t.Known, admitted), true
 	return admitted, nil
+}
+
+// recordRefusedSource makes the rounds wait for a source that has found no free connection. A daemon counts as disconnected.
+// A batch may have no event yet, so it only delays a seal while it keeps trying.
+func (r *Relay) recordRefusedSource(hello tick.Hello, now time.Time) {
+	if hello.Batch {
+		r.sourceExpectedAt = now
+	} else if source, err := r.admitSource(hello, now); err == nil && source.session == nil && !source.HasSaidGoodbye {
+		source.EndedAt = now.UnixMilli()
+	}
 }
 
 // rewindSources makes the sources repeat the ticks that have reached a round before its descriptor. It changes nothing

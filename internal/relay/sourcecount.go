@@ -39,6 +39,14 @@ func (r *Relay) computeRequiredSourceCount() int {
 	return max(r.computeDeclaredSourceCount(), r.overlap.sourceCount)
 }
 
+// computeRoundSourceCount returns the number of daemons that must cover a round.
+func (r *Relay) computeRoundSourceCount(round *roundState) int {
+	if round.LearnedCountLimit == nil {
+		return r.computeRequiredSourceCount()
+	}
+	return max(r.computeDeclaredSourceCount(), min(r.overlap.sourceCount, *round.LearnedCountLimit))
+}
+
 // learnOverlap remembers how many running sources share ticks for longer than the allowance. Sources that follow each
 // other can share ticks too, after a backward clock step, but do not run at once.
 func (r *Relay) learnOverlap(now time.Time) {
@@ -59,6 +67,12 @@ func (r *Relay) learnOverlap(now time.Time) {
 	count := r.sources.countSources(func(source *sourceState) bool { return isDaemon(source) && source.StartedAt < latestStart })
 	if count > r.computeRequiredSourceCount() {
 		r.env.Logger.Warn("rounds now need more daemons than the configuration declares", "source_count", count)
+		for _, round := range r.rounds {
+			earlierCount := r.sources.countSources(func(source *sourceState) bool { return isDaemon(source) && source.Start < round.Times.End })
+			if round.Times.End <= now.Unix() {
+				round.LearnedCountLimit = new(max(r.computeRoundSourceCount(round), min(earlierCount, count)))
+			}
+		}
 		r.overlap.sourceCount = count
 		r.saveSourceCount()
 	}

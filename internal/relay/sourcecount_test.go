@@ -91,3 +91,12 @@ func TestSourceCountOutlivesTheStateDirectory(t *testing.T) {
 	f.requireHealth("2 sources have run at once", node.NoSource)
 	f.requireCounts(conflict, noReport)
 }
+
+func TestDaemonThatStartsAfterARoundIsNotRequiredInIt(t *testing.T) {
+	runTimedScenarios(t, map[string]scenario{"while the round is not sealed": {func(f *fixture, _ *daemon) {
+		f.advanceTo(64)
+		f.startDaemon()
+		f.advanceTo(70)
+		f.restartCleanly()
+	}, []int64{60, noReport, 120}}})
+}
