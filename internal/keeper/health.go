@@ -34,8 +34,23 @@ func (k *Keeper) GetHealth() node.Health {
 			problems[index].Action = approvalProblems[0].Action
 		}
 	}
-	health.Problems = slices.Concat(approvalProblems, health.Problems, k.listKeyProblems(), problems)
+	health.Problems = slices.Concat(approvalProblems, health.Problems, k.listKeyProblems(), k.listUnconfirmedSiblings(), problems)
 	return health
+}
+
+// listUnconfirmedSiblings reports the siblings without a recent answer at their present address. The ledger reports a
+// node only once a poll has failed, which can take that poll's whole timeout.
+func (k *Keeper) listUnconfirmedSiblings() (problems []node.Problem) {
+	for _, status := range k.listSiblings() {
+		if k.splitsKeys() && !status.IsReachable && status.LastError == nil {
+			problems = append(problems, node.Problem{
+				Kind:        node.RedundancyLost,
+				Description: fmt.Sprintf("Node %d of this keeper at %s has not answered its latest poll yet.", status.Slot, status.Address),
+				Action:      "Check that it is running at that address. Until it answers, stop no other node.",
+			})
+		}
+	}
+	return problems
 }
 
 // listKeyProblems reports a keyFailure for as long as the tally's retries repeat it.
@@ -68,7 +83,7 @@ func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress
 		progress.Detail = "stored a ballot; waiting for another node of this keeper"
 	case known.isOutside:
 		progress.Detail = "run by node 0 of this keeper alone"
-	case known.needsNewKey:
+	case known.isKeyLost:
 		progress.Detail = "round key lost"
 		return []node.Problem{{
 			Kind:        node.RoundKeyLost,

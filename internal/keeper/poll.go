@@ -20,6 +20,8 @@ type sibling struct {
 	ballot *protocol.Ballot
 	share  *protocol.SealedShare
 	parts  partSync
+	// address is the one that has answered with state.
+	address string
 	// hasMissedDraft is set if the latest answer, requested after the draft deadline, shows no draft.
 	hasMissedDraft bool
 }
@@ -90,6 +92,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		// An answer about an earlier descriptor may precede the present key.
 		if entry := k.refreshReplica(r); err == nil && r.descriptor == descriptor && (entry == nil || k.isUndecided(entry)) {
 			k.recordPollResponse(r, entry, s, poll, response)
+			s.address = status.Address
 			s.hasMissedDraft = isAfterDraftDeadline && response.DraftEnd == 0
 			if entry == nil {
 				// The node's predecessor may have consented to that draft.

@@ -18,6 +18,8 @@ type summary struct {
 	isSingle, isOutside, hasBallot bool
 	// needsNewKey is set if the keeper, as far as it is reachable, cannot use key.
 	needsNewKey bool
+	// isKeyLost is the result of Keeper.isKeyLost, and isBlocked is set for an element of KeeperStatus.BlockedRounds.
+	isKeyLost, isBlocked bool
 	// joiningSlots lists the nodes, this one too, that are not known to have a ballot, or a share and the parts.
 	joiningSlots []int
 }
@@ -39,9 +41,10 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 		return result
 	}
 	states, failingCount := []protocol.ReplicaState{k.getState(r, r.times)}, 0
-	for slot := range r.siblings {
-		s := &r.siblings[slot]
-		if r.isAnswering(s) {
+	for _, status := range k.listSiblings() {
+		slot, s := status.Slot, &r.siblings[status.Slot]
+		// An answer from the slot's previous address says nothing of the node that has replaced it.
+		if r.isAnswering(s) && s.address == status.Address {
 			states = append(states, *s.state)
 			continue
 		}
@@ -53,11 +56,15 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 			result.joiningSlots = append(result.joiningSlots, slot)
 		}
 	}
-	holderCount := 0
+	holderCount, readyCount := 0, 0
 	for _, state := range states {
 		hasBallot := state.Ballot != codec.Digest{}
 		if hasBallot || state.HasKey(result.key) {
 			holderCount++
+		}
+		// A member that has erased its share by a rule, as at the expiry, has not blocked the round.
+		if hasBallot || state.IsMember && !state.HasLostKey {
+			readyCount++
 		}
 		if !hasBallot && (!state.HasKey(result.key) || !state.HasMergedChains) {
 			result.joiningSlots = append(result.joiningSlots, state.Placement.Slot)
@@ -66,7 +73,9 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 	// Before the start, a key that needs a node which is down is worth a revision. After it, the node may return.
 	majority := node.ComputeMajority(keyshare.NodeCount)
 	isUnusable := len(states) >= majority && len(states)+failingCount == keyshare.NodeCount && holderCount < majority
-	result.needsNewKey = k.isKeyLost(r, entry) || isUnusable && k.maySplitKey(entry.ID) && k.env.Now().Before(entry.ID.Time())
+	result.isKeyLost = k.isKeyLost(r, entry)
+	result.isBlocked = !result.isSingle && len(states)+failingCount == keyshare.NodeCount && readyCount < majority && !k.env.Now().Before(entry.ID.Time())
+	result.needsNewKey = result.isKeyLost || isUnusable && k.maySplitKey(entry.ID) && k.env.Now().Before(entry.ID.Time())
 	return result
 }
 
@@ -88,6 +97,9 @@ func (k *Keeper) getStatus() protocol.KeeperStatus {
 			status.RoundKeys = slices.DeleteFunc(status.RoundKeys, func(digest codec.Digest) bool { return digest == known.key })
 			if !known.needsNewKey {
 				status.RoundKeys = append(status.RoundKeys, known.key)
+			}
+			if known.isBlocked {
+				status.BlockedRounds = append(status.BlockedRounds, entry.ID)
 			}
 		}
 	}

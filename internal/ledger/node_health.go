@@ -34,11 +34,17 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 		}
 		health.Nodes = append(health.Nodes, nodes)
 		description := strings.Join(failures, "; ") + "."
+		stalled, isStalled := l.findStalledRound(endpoints[0], now)
 		switch {
 		case isDown:
 			health.Problems = append(health.Problems, node.Problem{
 				Kind: node.CollectorUnreachable, Description: description,
 				Action: node.SuggestAction(failing[0].sync.LastError, "Check the network path and tell its operator: no round is described or published without it."),
+			})
+		case len(failing) > 0 && isStalled:
+			health.Problems = append(health.Problems, node.Problem{
+				Kind: node.CollectorUnreachable, Description: fmt.Sprintf("%s The other nodes of %s cannot finish round %s.", description, nodes.Name, stalled.ID),
+				Action: fmt.Sprintf("Its operator starts it with its disk before %s. Only if that disk is lost, its operator runs kalcount node replace.", stalled.GetExpiryTime().Format(time.RFC3339)),
 			})
 		case len(failing) > 0 && len(endpoints) >= network.ReplicaCount && (nodes.IsOwn || isTally):
 			health.Problems = append(health.Problems, node.Problem{

@@ -36,9 +36,13 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 		}
 		draft := l.getDraftObservation(entry.ID)
 		for index, collector := range entry.Network.ListCollectors() {
-			failing, isDown := l.listFailingNodes(collector.PublicKey, expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace))
-			if isDown && len(failing) > 0 && collector.PublicKey != l.env.Key.Public() {
+			since := expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)
+			switch failing, isDown := l.listFailingNodes(collector.PublicKey, since); {
+			case collector.PublicKey == l.env.Key.Public():
+			case isDown && len(failing) > 0 || l.lacksOnlyNode(entry, collector, since):
 				draft.Unanswered.Add(index)
+			case l.isBlocked(entry, collector):
+				draft.Blocked.Add(index)
 			}
 		}
 	}

@@ -64,6 +64,22 @@ func listUnansweredFacts(entry *Entry) (facts []string) {
 	return facts
 }
 
+// listBlockedFacts names each keeper that has told others that too few of its nodes hold the round key.
+func listBlockedFacts(entry *Entry) (facts []string) {
+	for index, collector := range entry.Network.ListCollectors() {
+		var observers protocol.CollectorSet
+		for observer, observation := range entry.Observations {
+			if observation.Blocked.Has(index) {
+				observers.Add(observer)
+			}
+		}
+		if observers != 0 {
+			facts = append(facts, collector.Name+" reported too few nodes with the round key to "+formatCollectorNames(entry, observers))
+		}
+	}
+	return facts
+}
+
 // formatReason lists the signed facts about a round that has no published result. It infers nothing.
 func formatReason(entry *Entry) string {
 	facts := []string{"expired"}
@@ -73,6 +89,7 @@ func formatReason(entry *Entry) string {
 		facts[0] = "open at the upgrade to protocol 2"
 	}
 	facts = append(facts, listUnansweredFacts(entry)...)
+	facts = append(facts, listBlockedFacts(entry)...)
 	if participation := entry.findParticipation(); participation != nil {
 		facts = append(facts, participation.String())
 	}

@@ -14,7 +14,9 @@ import (
 // newExpiringCluster returns a cluster whose round expires in 3 s.
 func newExpiringCluster(t *testing.T, nodeCount int) (*cluster, *protocol.Round) {
 	c := newCluster(t, nodeCount)
-	round := c.peers.BuildRound(t, roundID)
+	descriptor := c.peers.DraftDescriptor(t, roundID)
+	descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
+	round := c.peers.SignRound(t, descriptor)
 	c.now = round.Times.GetExpiryTime().Add(-3 * time.Second)
 	for _, n := range c.nodes {
 		n.runtime.SetTime(c.now)

@@ -72,6 +72,8 @@ type KeeperStatus struct {
 	RoundKeys    []codec.Digest `cbor:"round_keys"`
 	// IsSettled is set once RoundKeys speaks for the keeper, so that a key that it lacks is lost.
 	IsSettled bool `cbor:"settled,omitempty"`
+	// BlockedRounds lists the started rounds whose key is held by fewer than two of the nodes that the sender reaches.
+	BlockedRounds []RoundID `cbor:"blocked_rounds,omitempty"`
 	// FirstSplitRound tells the keeper's other nodes that its node 0 has no whole key for that round or a later one.
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 }

@@ -65,12 +65,17 @@ func (p Participation) String() string {
 type Observation struct {
 	// Unanswered holds the collectors that failed a poll of the signer in the last report_grace before the expiry.
 	Unanswered CollectorSet `cbor:"unanswered"`
+	// Blocked holds the keepers that answered in that time, and listed the round in KeeperStatus.BlockedRounds.
+	Blocked CollectorSet `cbor:"blocked,omitempty"`
 	// Participation is zero unless the signer is the tally.
 	Participation Participation `cbor:"participation"`
 	Signature     Signature     `cbor:"signature"`
 }
 
 func (o *Observation) computeDigest() codec.Digest {
+	if o.Blocked != 0 {
+		return codec.HashValue([]any{o.Unanswered, o.Participation, o.Blocked})
+	}
 	return codec.HashValue([]any{o.Unanswered, o.Participation})
 }
 

@@ -31,6 +31,11 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 		}
 		return true
 	},
+	regexp.MustCompile(`^(.+) reported too few nodes with the round key to .+$`): checkKeepers(func(s *simulator, round *observedRound, index int) bool {
+		_, _, expiry := round.getTimes()
+		keeper := s.findCollector(round.Network.Keepers[index].PublicKey)
+		return s.listNodeIntervals(keeper).overlaps(anyEffect, -never, expiry) || s.intervals.overlaps(anyEffect, -never, expiry)
+	}),
 	regexp.MustCompile(`^(?:\w+ )?relays: (\d+) reported, \d+ needed$`): func(s *simulator, round *observedRound, match []string) bool {
 		count, _ := strconv.Atoi(match[1])
 		return count <= len(slices.DeleteFunc(slices.Clone(s.observations.reports), func(report sentReport) bool { return report.Round != round.ID }))

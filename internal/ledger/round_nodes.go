@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// A collector with enough running nodes may still be unable to finish a round, which depends on the nodes that hold
+// its keys and registers. The functions in this file require mutex.
+
+// lacksOnlyNode reports whether a collector runs a round on node 0 alone, having grown since, and that node's latest poll
+// has failed at or after since.
+func (l *Ledger) lacksOnlyNode(entry *Entry, collector network.Collector, since time.Time) bool {
+	failing, _ := l.listFailingNodes(collector.PublicKey, since)
+	if entry.Round == nil || !slices.ContainsFunc(failing, func(p *peer) bool { return p.Slot == 0 }) {
+		return false
+	}
+	if collector.PublicKey == entry.Network.Tally.PublicKey {
+		return entry.Round.TallyNodeCount == 1
+	}
+	// Without node 0's announcement, the other nodes hold no key.
+	var hasAnswer, isSplit bool
+	for _, p := range l.peersByCollector[collector.PublicKey] {
+		hasAnswer = hasAnswer || !p.LastContact.IsZero()
+		isSplit = isSplit || p.Keeper.FirstSplitRound != 0 && entry.ID >= p.Keeper.FirstSplitRound
+	}
+	return hasAnswer && !isSplit
+}
+
+// isBlocked reports whether every other node of a keeper that answers lists a round in KeeperStatus.BlockedRounds.
+func (l *Ledger) isBlocked(entry *Entry, collector network.Collector) (isBlocked bool) {
+	now, timing := l.env.Now(), l.computeTiming()
+	for _, p := range l.peersByCollector[collector.PublicKey] {
+		if p.isReachable(now, timing) {
+			if isBlocked = slices.Contains(p.Keeper.BlockedRounds, entry.ID); !isBlocked {
+				break
+			}
+		}
+	}
+	return isBlocked
+}
+
+// findStalledRound returns the first unexpired round that a collector cannot finish with the nodes that answer.
+func (l *Ledger) findStalledRound(collector network.Collector, now time.Time) (_ protocol.Times, found bool) {
+	for _, entry := range l.open {
+		isNeeded := entry.NeedsMasks() && now.Before(entry.Times.GetExpiryTime()) && entry.Network.HasCollector(collector.PublicKey)
+		if isNeeded && (l.lacksOnlyNode(entry, collector, time.Time{}) || l.isBlocked(entry, collector)) {
+			return entry.Times, true
+		}
+	}
+	return protocol.Times{}, false
+}
