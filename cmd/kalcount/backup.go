@@ -15,7 +15,8 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --config FILE --output FILE",
 		Short: "Save a node's identity key, installed files and published results",
 		Long: `Save a node's identity key, configuration, network file, approvals and published results as a tar.gz file
-with mode 0600. The node may be running. A backup never holds a round key, a mask sum or a relay's checkpoint.`,
+with mode 0600. The node may be running. A backup never holds a round key, an unreleased mask sum or a relay's
+checkpoint. If a result is missing or corrupt, the command writes the rest, says so, and fails.`,
 		Example: "  kalcount backup --config mykeeper/config.toml --output mykeeper.tar.gz",
 		Args:    cobra.NoArgs,
 	}
@@ -41,6 +42,12 @@ func newRestoreCommand() *cobra.Command {
 			cfg, err := backup.Restore(arguments[0], directory)
 			if err != nil {
 				return err
+			}
+			if _, err := cfg.LoadSettings(); err != nil {
+				fmt.Fprintf(command.OutOrStdout(), "The node starts only after kalcount approve of a corrected file: %v\n", err)
+			}
+			if cfg.Role == config.Keeper {
+				fmt.Fprintf(command.OutOrStdout(), "Its round keys belong in %s: if that is another volume, mount it first.\n", cfg.RoundKeyDirectory)
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Restored. Stop any other copy of this node, then run:\n  kalcount %s --config %s\n", cfg.Role, cfg.Path)
 			return err

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -25,28 +27,58 @@ type approval struct {
 // Approve writes what the measurement (*.toml) or roster at path changes, and unless isDryRun is set, makes it
 // the collector's latest approval. It refuses a file with which no round could be published, or a total could wrap.
 func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) error {
-	// The text that is compared is the text that is stored.
 	text, err := textfile.Read(path, MaxInputBytes)
 	if err != nil {
 		return err
 	}
-	kind, firstPath := config.RosterKind, cfg.Roster
-	if strings.EqualFold(filepath.Ext(path), ".toml") {
-		kind, firstPath = config.MeasurementKind, cfg.Measurement
+	kind := config.MeasurementKind
+	if !strings.EqualFold(filepath.Ext(path), ".toml") {
+		kind = config.RosterKind
 	}
-	before, err := loadLatestApproval(output, cfg, kind)
+	content, err := kind.Parse(path, text)
+	if err == nil && kind == config.RosterKind {
+		text = roster.RemoveFollowRecord(text)
+		err = checkStoredRoster(text, content)
+	}
+	if err != nil {
+		return err
+	}
+	// The listing is written after the lock is released, because its reader may be slow.
+	var listing bytes.Buffer
+	approve := func() error { return approveContent(&listing, cfg, kind, path, text, content, isDryRun) }
+	if isDryRun {
+		err = approve()
+	} else {
+		err = cfg.WithLock(approve)
+	}
+	_, _ = listing.WriteTo(output)
+	return err
+}
+
+// checkStoredRoster checks that the text to be stored reads as the roster that was compared with the previous one.
+func checkStoredRoster(text []byte, checked config.Content) error {
+	stored, err := roster.Parse("the roster as stored", text)
+	if err == nil && stored.ComputeDigest() != checked.ComputeDigest() {
+		err = errors.New("the roster reads differently with and without its first lines: remove the lines before its header")
+	}
+	return err
+}
+
+func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path string, text []byte, content config.Content, isDryRun bool) error {
+	log, err := cfg.LoadApprovalLog(kind)
+	if err != nil {
+		return err
+	}
+	before, err := loadLatestApproval(output, cfg)
 	if err != nil {
 		return err
 	}
 	after := before
-	if kind == config.MeasurementKind {
-		after.measurement, err = measurement.Parse(path, text)
-	} else {
-		after.roster, err = roster.Parse(path, text)
-		text = roster.RemoveFollowRecord(text)
-	}
-	if err != nil {
-		return err
+	switch content := content.(type) {
+	case *measurement.Measurement:
+		after.measurement = content
+	case *roster.Roster:
+		after.roster = content
 	}
 	if err := after.check(kind); err != nil {
 		return fmt.Errorf("%s is not approved: %w", path, err)
@@ -58,34 +90,47 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 			return err
 		}
 	}
-	isChanged, err := compareApprovals(output, kind, before, after)
-	switch {
-	case err != nil:
+	isChanged, compareErr := compareApprovals(output, kind, before, after)
+	isInForce, usageErr := log.IsLatestInForce()
+	if err := errors.Join(compareErr, usageErr); err != nil {
 		return err
-	case !isChanged && !isFollowed:
+	}
+	isRepeated := !isChanged && !isFollowed && isInForce
+	if isRepeated {
 		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
-		if isDryRun {
-			return nil
-		}
-		// The collector's other nodes may have another one.
-		return cfg.InstallShared(kind, func() error { return nil })
-	case isDryRun:
+	} else if isDryRun {
 		fmt.Fprintln(output, "Nothing was approved (dry run).")
+	}
+	// A repetition withdraws what another node has approved without the knowledge of this one.
+	if isDryRun || isRepeated && !mayHaveSiblings(cfg) {
 		return nil
 	}
-	storedPath := firstPath
-	err = cfg.InstallShared(kind, func() (err error) {
-		if isMissing(firstPath) {
-			return config.ReplaceFile(firstPath, text)
-		}
-		storedPath, err = cfg.AddApproved(kind, text)
-		return err
-	})
-	if err != nil {
+	storedPath, err := cfg.AddApproved(kind, text)
+	if err != nil || isRepeated {
 		return err
 	}
+	listOtherApprovals(output, cfg, kind)
 	fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n", storedPath)
 	return nil
+}
+
+func mayHaveSiblings(cfg *config.Config) bool {
+	nodes, err := loadCollectorNodes(cfg)
+	return err == nil && len(nodes.collector.OtherAddresses) > 0 || !isMissing(cfg.Membership)
+}
+
+// listOtherApprovals names the files that rounds may use besides the latest approval and the file in use.
+func listOtherApprovals(output io.Writer, cfg *config.Config, kind config.Kind) {
+	log, err := cfg.LoadApprovalLog(kind)
+	if err != nil {
+		return
+	}
+	pending, _ := log.ListPending()
+	for _, other := range pending {
+		if other != log.GetLatest() {
+			fmt.Fprintf(output, "Still approved: %s, digest %.12s.\n", other.Path, other.Digest)
+		}
+	}
 }
 
 // check returns why a, in which the file of changedKind is new, must not be approved.
@@ -118,33 +163,23 @@ func compareApprovals(output io.Writer, kind config.Kind, before, after approval
 	return true, nil
 }
 
-// loadLatestApproval omits an invalid measurement that a new one is about to supersede.
-func loadLatestApproval(output io.Writer, cfg *config.Config, changedKind config.Kind) (latest approval, err error) {
-	latest.measurement, err = loadLatest(cfg, config.MeasurementKind, func(path string) (*measurement.Measurement, error) {
-		loaded, err := measurement.Load(path)
-		if err != nil && changedKind == config.MeasurementKind {
-			fmt.Fprintf(output, "The previous approval cannot be compared: %v\n", err)
-			return nil, nil
+// loadLatestApproval omits a file that only an earlier release has accepted, so that the operator can correct both kinds.
+func loadLatestApproval(output io.Writer, cfg *config.Config) (latest approval, err error) {
+	for _, kind := range config.ApprovedKinds {
+		log, err := cfg.LoadApprovalLog(kind)
+		if err != nil {
+			return latest, err
 		}
-		return loaded, err
-	})
-	if err != nil {
-		return latest, err
+		if stored := log.GetLatest(); stored != nil {
+			switch content := stored.GetContent().(type) {
+			case *measurement.Measurement:
+				latest.measurement = content
+			case *roster.Roster:
+				latest.roster = content
+			default:
+				fmt.Fprintf(output, "The previous approval cannot be compared: %v\n", stored.Err)
+			}
+		}
 	}
-	latest.roster, err = loadLatest(cfg, config.RosterKind, roster.Load)
-	return latest, err
-}
-
-// loadLatest returns nil if the collector has approved no file of this kind.
-func loadLatest[Content any](cfg *config.Config, kind config.Kind, load func(string) (*Content, error)) (*Content, error) {
-	paths, err := cfg.ListApproved(kind)
-	switch {
-	case err != nil:
-		return nil, err
-	case !isMissing(paths[0]):
-		return load(paths[len(paths)-1])
-	case len(paths) > 1:
-		return nil, fmt.Errorf("%s is missing, but later approvals exist: restore it", paths[0])
-	}
-	return nil, nil
+	return latest, nil
 }

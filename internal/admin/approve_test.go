@@ -24,12 +24,12 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 	rosterText := strings.NewReplacer("operator-3,guard exit", "operator-4,guard", "relay-5,", "relay-55,").Replace(configtest.FormatRoster(13))
 	approve("roster.csv", rosterText, true, "+ relay-12:", "- relay-5:", `~ relay-3: roles "guard exit" -> "guard"`,
 		"2 added, 1 removed, 1 changed", "the largest runs 2", "dry run")
-	approve("roster.csv", rosterText, false, "000001-roster.csv")
+	approve("roster.csv", rosterText, false, "-roster.csv. Rounds use it")
 	approve("roster.csv", strings.ReplaceAll(rosterText, "\n", "\r\n"), false, "latest approval already")
 
 	measurementText := strings.Replace(measurement.DefaultTOML, "epsilon = 0.3", "epsilon = 0.4", 1) +
 		"\n[[statistic]]\nname = 'lookups'\nevent = 'lookup'\nuser_bound = 7\n"
-	approve("new.TOML", measurementText, false, "~ privacy: epsilon 0.3 -> 0.4", `+ statistic lookups:`, "user_bound=7", "000001-measurement.toml")
+	approve("new.TOML", measurementText, false, "~ privacy: epsilon 0.3 -> 0.4", `+ statistic lookups:`, "user_bound=7", "-measurement.toml. Rounds use it")
 
 	smallPath := configtest.WriteFile(t, filepath.Join(t.TempDir(), "small.csv"), configtest.FormatRoster(2))
 	assert.ExpectError(t, Approve(io.Discard, cfg, smallPath, false), "too small")

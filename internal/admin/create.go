@@ -119,7 +119,7 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 		return nil, fmt.Errorf("got %d addresses, but a %s has 1 to %d nodes", count, options.Role, maxCount)
 	}
 	collector := network.Collector{Name: cmp.Or(options.Name, filepath.Base(directory)), Address: options.Addresses[0], OtherAddresses: options.Addresses[1:]}
-	if err := config.ValidateCollector(collector); err != nil {
+	if err := cmp.Or(config.ValidateCollector(collector), config.ValidateNewAddresses(options.Addresses...)); err != nil {
 		return nil, err
 	}
 	if err := textfile.ValidateComposed(collector.Name); err != nil {

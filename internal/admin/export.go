@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/network"
@@ -13,7 +14,7 @@ import (
 )
 
 // ExportNetwork writes the collector's network file to path, which must not exist, with the addresses that its running
-// node knows in the latest generation.
+// node knows in the generation in force and in later ones.
 func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, path string) error {
 	chain, err := config.LoadNetwork(cfg.Network)
 	if err != nil {
@@ -26,7 +27,14 @@ func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, pa
 	if len(report.Nodes) == 0 {
 		return fmt.Errorf("only a running %s knows the current addresses: start it", cfg.Role)
 	}
-	updateAddresses(chain.GetLatest(), report.Nodes)
+	now := time.Now().Unix()
+	// A collector whose nodes are those of the file keeps the addresses that a successor gives it.
+	changed := slices.DeleteFunc(report.Nodes, func(nodes node.CollectorNodes) bool {
+		return slices.Equal(nodes.Addresses, chain.FindCollector(nodes.PublicKey, now).ListAddresses())
+	})
+	for _, generation := range chain[slices.Index(chain, chain.At(now)):] {
+		updateAddresses(generation, changed)
+	}
 	if err := createNetworkFile(path, chain); err != nil {
 		return err
 	}

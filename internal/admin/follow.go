@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -27,7 +26,6 @@ type WaitingError struct {
 
 func (e *WaitingError) Error() string { return e.Reason }
 
-// errFollowedAlready keeps Config.Revise from raising the revision.
 var errFollowedAlready = errors.New("the signed roster is the latest approval")
 
 // FollowRoster approves the signed roster with the given text if it is newer than the latest approval, and within the
@@ -45,14 +43,14 @@ func FollowRoster(cfg *config.Config, text []byte, now time.Time) (isApproved bo
 	if err != nil {
 		return false, err
 	}
-	// The revision grows by 1, so that a person's approval at another node, whose revision is a time, prevails.
-	err = cfg.Revise(config.RosterKind, func(revision int64) (int64, error) {
-		return revision + 1, installSignedRoster(cfg, signed, text, signedAt)
+	err = cfg.WithLock(func() error {
+		err := installSignedRoster(cfg, signed, text, signedAt)
+		if isApproved = err == nil; isApproved || errors.Is(err, errFollowedAlready) {
+			return removeWaitingRosters(cfg, "")
+		}
+		return err
 	})
-	if err == nil || errors.Is(err, errFollowedAlready) {
-		return err == nil, removeWaitingRosters(cfg, "")
-	}
-	return false, err
+	return isApproved, err
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
@@ -77,20 +75,20 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	if excesses := cfg.FollowRoster.GetLimits().ListExcesses(baseline, signed); len(excesses) > 0 {
 		return storeWaitingRoster(cfg, signed, text, "it differs too much from the last roster that a person approved ("+strings.Join(excesses, "; ")+")")
 	}
-	approvedMeasurement, err := loadLatest(cfg, config.MeasurementKind, measurement.Load)
+	approved, err := loadLatestApproval(io.Discard, cfg)
 	if err != nil {
 		return err
 	}
-	if err := (approval{approvedMeasurement, signed}).check(config.RosterKind); err != nil {
+	text = roster.FollowRecord{SignedAt: signedAt, Baseline: baseline.ComputeDigest()}.Annotate(text)
+	if err := errors.Join(approval{approved.measurement, signed}.check(config.RosterKind), checkStoredRoster(text, signed)); err != nil {
 		return err
 	}
+	var others []config.File
 	if latest.Record == nil {
-		if err := config.ReplaceFile(cfg.GetBaselinePath(), latest.Text); err != nil {
-			return err
-		}
+		others = append(others, config.File{Path: cfg.GetBaselinePath(), Data: latest.Text, IsInstalled: true})
 	}
-	_, err = cfg.AddApproved(config.RosterKind, roster.FollowRecord{SignedAt: signedAt, Baseline: baseline.ComputeDigest()}.Annotate(text))
-	return err
+	// Every node that follows the roster gives it the same version.
+	return cfg.StoreApproval(config.RosterKind, max(signedAt.UnixMicro(), latest.NextVersion), text, others...)
 }
 
 // storeWaitingRoster returns a *WaitingError once it has stored text.

@@ -50,8 +50,8 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 			assert.RequireNoError(t, f.offer(f.sign(relayCount), relayCount))
 		}
 	}
-	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/0*"); len(paths) != config.MaxApprovedCount {
-		t.Errorf("%d followed rosters are stored, expected %d", len(paths), config.MaxApprovedCount)
+	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/[0-9]*"); len(paths) != config.LogWindowSize {
+		t.Errorf("%d followed rosters are stored, expected %d", len(paths), config.LogWindowSize)
 	}
 	// A copy of the installed files, as in a backup or a new node, has the same baseline.
 	var err error
@@ -72,9 +72,9 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	}
 
 	// Approving the stored file of a followed roster makes it the baseline too.
-	paths, err := f.cfg.ListApproved(config.RosterKind)
+	log, err := f.cfg.LoadApprovalLog(config.RosterKind)
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, Approve(io.Discard, f.cfg, paths[len(paths)-1], false))
+	assert.RequireNoError(t, Approve(io.Discard, f.cfg, log.GetLatest().Path, false))
 	assert.RequireNoError(t, f.offer(f.sign(25), 25))
 
 	assert.RequireNoError(t, os.Remove(f.cfg.GetBaselinePath()))

@@ -20,17 +20,39 @@ import (
 // clock is ahead.
 const safeRoundsAhead = protocol.MaxRoundsAhead + 1
 
+// networkChange is one run of a command that replaces a node's network file. Its methods run under the node's lock.
+type networkChange struct {
+	output io.Writer
+	config *config.Config
+	key    identity.PrivateKey
+	now    time.Time
+	// path is the command's argument.
+	path string
+}
+
+// runNetworkChange calls change, under the lock, with the chain in the file at path.
+func runNetworkChange(output io.Writer, cfg *config.Config, path string, now time.Time, change func(networkChange, network.Chain) error) error {
+	key, keyErr := config.LoadKey(cfg.IdentityKey)
+	chain, chainErr := config.LoadNetwork(path)
+	if err := cmp.Or(keyErr, chainErr); err != nil {
+		return err
+	}
+	return cfg.WithLock(func() error { return change(networkChange{output, cfg, key, now, path}, chain) })
+}
+
 // EndorseSuccessor signs the successor in the file at path, installs it, and adds the signature to that file.
 func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config, path string, now time.Time) error {
-	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	installed, installedErr := config.LoadNetwork(cfg.Network)
-	proposed, proposedErr := config.LoadNetwork(path)
-	if err := cmp.Or(keyErr, installedErr, proposedErr); err != nil {
+	return runNetworkChange(output, cfg, path, now, func(c networkChange, proposed network.Chain) error { return c.endorse(ctx, proposed) })
+}
+
+func (c networkChange) endorse(ctx context.Context, proposed network.Chain) error {
+	installed, err := config.LoadNetwork(c.config.Network)
+	if err != nil {
 		return err
 	}
 	previousCount := len(proposed) - 1
 	if previousCount == 0 || config.CountCommonGenerations(installed, proposed) < previousCount {
-		return fmt.Errorf("%s does not end in a successor of a generation in %s", path, cfg.Network)
+		return fmt.Errorf("%s does not end in a successor of a generation in %s", c.path, c.config.Network)
 	}
 	// Only the successor is taken from the file, because only the successor is shown to the operator.
 	successor := proposed.GetLatest()
@@ -38,122 +60,168 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if err := checkTransition(chain); err != nil {
 		return err
 	}
-	endorsers := chain[previousCount-1].ListCollectors()
-	index := slices.IndexFunc(endorsers, func(collector network.Collector) bool { return collector.PublicKey == key.Public() })
+	index := chain[previousCount-1].FindCollector(c.key.Public())
 	if index < 0 {
-		return fmt.Errorf("this %s is not in generation %d and has nothing to endorse: run kalcount network install", cfg.Role, previousCount)
+		return fmt.Errorf("this %s is not in generation %d and has nothing to endorse: run kalcount network install", c.config.Role, previousCount)
 	}
-	err := checkReplacement(ctx, cfg, key.Public(), installed, chain, now)
-	if isInstalled := config.CountCommonGenerations(installed, chain) == len(chain); err == nil && isInstalled {
-		err = checkNodeAccepts(ctx, cfg, successor, now)
+	successor.Endorsements[index] = successor.Endorse(c.key)
+	if err := c.checkEndorsement(ctx, installed, chain); err != nil {
+		return fmt.Errorf("%s: %w", c.path, err)
 	}
+	text, err := config.EncodeNetwork(chain)
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	successor.Endorsements[index] = successor.Endorse(key)
-	// The tally passes an installed successor on to relays, after which it cannot be withdrawn.
-	if names := listMissingEndorsers(chain); cfg.Role == config.Tally && len(names) > 0 {
-		return fmt.Errorf("%s: the tally endorses last, and %q have not endorsed yet", path, names)
+		return err
 	}
 	// Installing comes first, so that no signature exists for a generation that its signer would not run.
-	if err := installChain(cfg, chain); err != nil {
+	if err := c.config.InstallNetworkText(text, 0, config.File{Path: c.path, Data: text}); err != nil {
 		return err
 	}
-	if err := config.WriteNetwork(path, chain); err != nil {
-		return err
-	}
-	describeSuccessor(output, chain)
-	fmt.Fprintf(output, "Installed as %s, and added the endorsement to %s.\n", cfg.Network, path)
+	describeSuccessor(c.output, chain)
+	fmt.Fprintf(c.output, "Installed as %s, and added the endorsement to %s.\n", c.config.Network, c.path)
 	return nil
+}
+
+// checkEndorsement checks chain, whose latest generation has this collector's signature.
+func (c networkChange) checkEndorsement(ctx context.Context, installed, chain network.Chain) error {
+	isInstalled := config.CountCommonGenerations(installed, chain) == len(chain)
+	// The tally passes an installed successor on to relays, after which it cannot be withdrawn.
+	if names := listMissingEndorsers(chain); c.config.Role == config.Tally && len(names) > 0 {
+		return fmt.Errorf("the tally endorses last, and %q have not endorsed yet", names)
+	}
+	if err := c.checkReplacement(installed, chain); err != nil {
+		return err
+	}
+	var err error
+	if isInstalled {
+		err = c.checkNodeAccepts(ctx, chain.GetLatest())
+	} else {
+		err = c.checkNewSuccessor(ctx, chain, false)
+	}
+	if wasEndorsed := isInstalled && len(listMissingEndorsers(installed[:len(chain)])) == 0; err == nil && c.config.Role == config.Tally && !wasEndorsed {
+		err = checkNoKeeperHasWithdrawn(c.config, c.key, chain)
+	}
+	return err
 }
 
 // InstallNetwork makes the file at path the node's network file.
 func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, path string, now time.Time) error {
-	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	chain, chainErr := config.LoadNetwork(path)
-	if err := cmp.Or(keyErr, chainErr); err != nil {
-		return err
-	}
-	var err error
-	if cfg.Role != config.Relay {
-		_, err = cfg.FindOwnCollector(chain, key.Public())
-	}
-	if err == nil && !isMissing(cfg.Network) {
-		var installed network.Chain
-		installed, err = config.LoadNetwork(cfg.Network)
+	return runNetworkChange(output, cfg, path, now, func(c networkChange, chain network.Chain) error {
+		if err := c.prepareInstallation(ctx, chain); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		text, err := config.EncodeNetwork(chain)
 		if err != nil {
 			return err
 		}
-		err = checkReplacement(ctx, cfg, key.Public(), installed, chain, now)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if err := installChain(cfg, chain); err != nil {
+		if err := cfg.InstallNetworkText(text, 0); err != nil {
+			return err
+		}
+		DescribeChain(output, chain)
+		fmt.Fprintf(output, "Installed as %s; no restart is needed.\n", cfg.Network)
+		return nil
+	})
+}
+
+// prepareInstallation checks chain, and gives it the installed form of each earlier generation whose endorsements the
+// tally passes on to relays. A keeper's file lacks the endorsements after its own.
+func (c networkChange) prepareInstallation(ctx context.Context, chain network.Chain) error {
+	if err := c.config.CheckChain(chain, c.key.Public()); err != nil || isMissing(c.config.Network) {
 		return err
 	}
-	DescribeChain(output, chain)
-	fmt.Fprintf(output, "Installed as %s; no restart is needed.\n", cfg.Network)
-	return nil
-}
-
-func installChain(cfg *config.Config, chain network.Chain) error {
-	return cfg.InstallShared(config.NetworkKind, func() error { return config.WriteNetwork(cfg.Network, chain) })
-}
-
-// checkReplacement refuses a chain that would move a described round to another generation, or discard
-// endorsements that relays rely on.
-func checkReplacement(ctx context.Context, cfg *config.Config, key identity.PublicKey, installed, chain network.Chain, now time.Time) error {
-	if err := config.CheckHistory(installed, chain, now); err != nil {
+	installed, err := config.LoadNetwork(c.config.Network)
+	if err != nil {
 		return err
 	}
 	commonCount := config.CountCommonGenerations(installed, chain)
-	if len(installed) > 1 && len(listMissingEndorsers(installed)) == 0 {
-		if commonCount < len(installed) {
-			return fmt.Errorf("generation %d is fully endorsed and may have reached relays, so it cannot be withdrawn", len(installed))
-		}
-		if cfg.Role == config.Tally && len(listMissingEndorsers(chain[:len(installed)])) > 0 {
-			return fmt.Errorf("the file lacks endorsements of generation %d that the installed file has, and that relays need", len(installed))
+	for index := 1; index < min(commonCount, len(chain)-1) && c.config.Role == config.Tally; index++ {
+		if len(listMissingEndorsers(installed[:index+1])) == 0 && len(listMissingEndorsers(chain[:index+1])) > 0 {
+			chain[index] = installed[index]
 		}
 	}
-	// A fully endorsed successor carries this collector's own signature, which was checked when it was made.
-	if commonCount == len(chain) || !chain[commonCount-1].HasCollector(key) || len(listMissingEndorsers(chain[:commonCount+1])) == 0 {
-		return nil
-	}
-	return checkNoRoundDescribed(ctx, cfg, chain[commonCount], now)
-}
-
-// fetchStatusIfClose returns the running node's status, or nil if successor starts so late that no round can conflict.
-func fetchStatusIfClose(ctx context.Context, cfg *config.Config, successor *network.Generation, now time.Time) (*status.Report, error) {
-	settings, err := cfg.LoadSettings()
-	if err != nil || now.Add(safeRoundsAhead*findLongestRound(settings)).Unix() <= successor.Start {
-		return nil, err
-	}
-	report, err := status.Fetch(ctx, cfg)
-	if err == nil && report.History == nil {
-		err = fmt.Errorf("the successor's start, %s, is less than %d rounds ahead: start this %s and let it catch up, or propose the change again",
-			config.FormatStart(successor), safeRoundsAhead, cfg.Role)
-	}
-	return report, err
-}
-
-// checkNoRoundDescribed checks that the collector has no round from the start of successor on.
-func checkNoRoundDescribed(ctx context.Context, cfg *config.Config, successor *network.Generation, now time.Time) error {
-	report, err := fetchStatusIfClose(ctx, cfg, successor, now)
-	if err != nil || report == nil {
+	if err := c.checkReplacement(installed, chain); err != nil {
 		return err
 	}
-	if latest, err := protocol.ParseRoundID(report.History.LatestID); err == nil && int64(latest) >= successor.Start {
-		return fmt.Errorf("the successor starts at %s, but round %s already belongs to its predecessor: propose the change again", config.FormatStart(successor), latest)
+	// A fully endorsed successor carries this collector's own signature, which was checked when it was made.
+	if commonCount == len(chain) || !chain[commonCount-1].HasCollector(c.key.Public()) || len(listMissingEndorsers(chain[:commonCount+1])) == 0 {
+		return nil
+	}
+	return c.checkNewSuccessor(ctx, chain[:commonCount+1], true)
+}
+
+// checkReplacement refuses a chain that drops a generation in use, or endorsements that relays rely on.
+func (c networkChange) checkReplacement(installed, chain network.Chain) error {
+	if err := CheckHistory(c.config, installed, chain, c.now); err != nil || len(installed) == 1 {
+		return err
+	}
+	isWithdrawal, isEndorsed := config.CountCommonGenerations(installed, chain) < len(installed), len(listMissingEndorsers(installed)) == 0
+	switch {
+	case isWithdrawal && isEndorsed:
+		return fmt.Errorf("generation %d is fully endorsed and may have reached relays, so it cannot be withdrawn", len(installed))
+	case isWithdrawal && c.config.Role != config.Relay:
+		return checkWithdrawal(c.output, c.config, c.key, installed, c.now)
+	case isEndorsed && c.config.Role == config.Tally && len(listMissingEndorsers(chain[:len(installed)])) > 0:
+		return fmt.Errorf("the file lacks endorsements of generation %d that the installed file has, and that relays need", len(installed))
 	}
 	return nil
 }
 
-// checkNodeAccepts checks an installed successor, which may have been copied there without a command's checks.
-func checkNodeAccepts(ctx context.Context, cfg *config.Config, successor *network.Generation, now time.Time) error {
-	report, err := fetchStatusIfClose(ctx, cfg, successor, now)
-	if err != nil || report == nil {
+// checkNewSuccessor checks the latest generation of chain, which is not installed yet. The collector must have no round
+// from its start on. With mayHaveStarted, a stopped node accepts one that another collector already runs.
+func (c networkChange) checkNewSuccessor(ctx context.Context, chain network.Chain, mayHaveStarted bool) error {
+	successor := chain.GetLatest()
+	settings, err := c.config.LoadSettings()
+	if err != nil {
 		return err
+	}
+	if roundSeconds := int64(findLongestRound(settings) / time.Second); successor.Start-c.now.Unix() > (maxRoundsAhead+1)*roundSeconds {
+		return fmt.Errorf("the successor starts at %s, more than %d rounds ahead: check the clocks, and propose the change again", config.FormatStart(successor), maxRoundsAhead)
+	}
+	previous, next := chain[:len(chain)-1].FindCollector(c.key.Public(), successor.Start), chain.FindCollector(c.key.Public(), successor.Start)
+	if m := settings.Membership; m != nil && m.Version > 0 && !slices.Equal(next.ListAddresses(), previous.ListAddresses()) && !slices.Contains(m.Addresses, next.Address) && !mayHaveStarted {
+		return fmt.Errorf("the successor moves %s to %q, but its nodes %q would stay: move them with kalcount node replace, or propose the change again", next.Name, next.ListAddresses(), m.Addresses)
+	}
+	report, err := status.Fetch(ctx, c.config)
+	if err != nil {
+		return err
+	}
+	if report.History != nil {
+		if latest, err := protocol.ParseRoundID(report.History.LatestID); err == nil && int64(latest) >= successor.Start {
+			return fmt.Errorf("the successor starts at %s, but round %s already belongs to its predecessor: propose the change again", config.FormatStart(successor), latest)
+		}
+		return nil
+	}
+	if hasRound, err := hasStoredRound(c.config, successor.Start); err != nil {
+		return err
+	} else if hasRound {
+		return fmt.Errorf("the successor starts at %s, but a round from then on already belongs to its predecessor: propose the change again", config.FormatStart(successor))
+	}
+	if mayHaveStarted && successor.Start <= c.now.Unix() {
+		answers, err := askPreviousCollectors(c.config, c.key, chain)
+		if err != nil || slices.ContainsFunc(answers, func(answer nodeAnswer) bool { return answer.hasGeneration(successor) }) {
+			return err
+		}
+	}
+	return c.checkLeadTime(settings, successor)
+}
+
+// checkLeadTime refuses, for a node that cannot list its rounds, a successor that starts so early that one can conflict.
+func (c networkChange) checkLeadTime(settings *node.Settings, successor *network.Generation) error {
+	if c.now.Add(safeRoundsAhead*findLongestRound(settings)).Unix() <= successor.Start {
+		return nil
+	}
+	return fmt.Errorf("the successor's start, %s, is less than %d rounds ahead: start this %s and let it catch up, or propose the change again",
+		config.FormatStart(successor), safeRoundsAhead, c.config.Role)
+}
+
+// checkNodeAccepts checks an installed successor, which may have been copied there without a command's checks.
+func (c networkChange) checkNodeAccepts(ctx context.Context, successor *network.Generation) error {
+	settings, settingsErr := c.config.LoadSettings()
+	report, statusErr := status.Fetch(ctx, c.config)
+	if err := cmp.Or(settingsErr, statusErr); err != nil {
+		return err
+	}
+	if report.History == nil {
+		return c.checkLeadTime(settings, successor)
 	}
 	for _, problem := range report.Problems {
 		if problem.Kind == node.SettingsInvalid {

@@ -19,6 +19,9 @@ import (
 // it leaves at least one round for endorsing.
 const MinRoundsAhead = 3
 
+// maxRoundsAhead is the longest lead time, during which no other change of collectors is possible.
+const maxRoundsAhead = 10_000
+
 // CreateNetwork writes a network file with one generation at path, which must not exist.
 func CreateNetwork(output io.Writer, path, name string, entries []config.Entry) error {
 	if err := textfile.ValidateComposed(name); err != nil {
@@ -53,6 +56,9 @@ func addEntries(generation *network.Generation, entries []config.Entry) error {
 				return fmt.Errorf("entries %q and %q are both the tally or have the same name", earlier.Name, entry.Name)
 			}
 		}
+		if err := config.ValidateNewAddresses(entry.ListAddresses()...); err != nil {
+			return fmt.Errorf("entry %q: %w", entry.Name, err)
+		}
 		if err := textfile.ValidateComposed(entry.Name); err != nil && findByName(generation.ListCollectors(), entry.Name) < 0 {
 			return fmt.Errorf("collector name %w", err)
 		}
@@ -83,8 +89,8 @@ type Proposal struct {
 // ProposeSuccessor writes the collector's network file, extended by a successor, to path, which must not exist.
 // If the node is running, the successor has the addresses that it knows.
 func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config, path string, proposal Proposal, now time.Time) error {
-	if proposal.RoundsAhead < MinRoundsAhead || proposal.RoundsAhead > 10_000 {
-		return fmt.Errorf("successor would start %d rounds ahead, expected %d to 10000", proposal.RoundsAhead, MinRoundsAhead)
+	if proposal.RoundsAhead < MinRoundsAhead || proposal.RoundsAhead > maxRoundsAhead {
+		return fmt.Errorf("successor would start %d rounds ahead, expected %d to %d", proposal.RoundsAhead, MinRoundsAhead, maxRoundsAhead)
 	}
 	settings, err := cfg.LoadSettings()
 	if err != nil {
@@ -92,7 +98,7 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	}
 	previous := settings.Chain.GetLatest()
 	if previous.Start > now.Unix() {
-		return fmt.Errorf("generation %d starts at %s: propose the next change after that", len(settings.Chain), config.FormatStart(previous))
+		return fmt.Errorf("generation %d starts at %s: propose the next change after that, or withdraw by installing the previous file", len(settings.Chain), config.FormatStart(previous))
 	}
 	roundSeconds := int64(findLongestRound(settings) / time.Second)
 	successor := &network.Generation{

@@ -20,7 +20,12 @@ import (
 var proposalTime = time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
 
 func newKeeperEntry(name string, keyNumber int) config.Entry {
-	return config.Entry{Role: config.Keeper, Collector: configtest.NewCollector(name, keyNumber)}
+	collector := configtest.NewCollector(name, keyNumber)
+	return config.Entry{Role: config.Keeper, Collector: collector.At(strings.TrimSuffix(collector.Address, "0") + "1")}
+}
+
+func newTallyEntry(keyNumber int) config.Entry {
+	return config.Entry{Role: config.Tally, Collector: newKeeperEntry("tally", keyNumber).Collector}
 }
 
 func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string) {
@@ -34,9 +39,8 @@ func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string)
 }
 
 func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
-	tally, keeperA, keeperB := configtest.NewNode(t, config.Tally, 0), configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 2)
-	originalPath := configtest.NewNode(t, config.Relay, 100).Network
-	path := proposeReplacementOfKeeperB(t, keeperA)
+	s := newSuccession(t)
+	tally, keeperA, keeperB, originalPath, path := s.tally, s.keeperA, s.keeperB, s.originalPath, s.path
 	endorse := func(cfg *config.Config) error {
 		return EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))
 	}
@@ -107,8 +111,10 @@ func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 func TestProposeRefusesInvalidSuccessors(t *testing.T) {
 	keeper := configtest.NewNode(t, config.Keeper, 1)
 	sameAddress := newKeeperEntry("keeper-b", 3)
-	sameAddress.Address = configtest.NewChain()[0].Keepers[1].Address
-	newTally := config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4)}
+	chain := configtest.NewChain()
+	chain[0].Keepers[1].Address = sameAddress.Address
+	assert.RequireNoError(t, config.WriteNetwork(keeper.Network, chain))
+	newTally := newTallyEntry(4)
 	for expected, proposal := range map[string]Proposal{
 		"2 rounds ahead":       {Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RoundsAhead: 2},
 		"the same collectors":  {RoundsAhead: 3},
@@ -129,7 +135,7 @@ func TestProposeRefusesInvalidSuccessors(t *testing.T) {
 func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 	const decomposed, composed, cause = "cafe\u0301", "caf\u00e9", "has a decomposed accent"
 	create := func(networkName, keeperName string) error {
-		entries := []config.Entry{{Role: config.Tally, Collector: configtest.NewCollector("tally", 0)}, newKeeperEntry("keeper-a", 1), newKeeperEntry(keeperName, 2)}
+		entries := []config.Entry{newTallyEntry(0), newKeeperEntry("keeper-a", 1), newKeeperEntry(keeperName, 2)}
 		return CreateNetwork(io.Discard, filepath.Join(t.TempDir(), "network.toml"), networkName, entries)
 	}
 	assert.RequireNoError(t, create(composed, composed))

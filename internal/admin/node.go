@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,12 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/transport"
 )
-
-// probeTimeout bounds the wait for a node of which a command must know whether it is running.
-const probeTimeout = 3 * time.Second
 
 // NodeOptions describes a further node of a collector.
 type NodeOptions struct {
@@ -29,9 +25,11 @@ type NodeOptions struct {
 type collectorNodes struct {
 	config *config.Config
 	key    identity.PrivateKey
-	// collector has the addresses of the membership with the given version.
-	collector network.Collector
-	version   uint64
+	chain  network.Chain
+	// collector has the addresses of membership, the latest known record. That has the given version, or is nil.
+	collector  network.Collector
+	membership *network.Membership
+	version    uint64
 }
 
 func loadCollectorNodes(cfg *config.Config) (*collectorNodes, error) {
@@ -44,25 +42,71 @@ func loadCollectorNodes(cfg *config.Config) (*collectorNodes, error) {
 		return nil, err
 	}
 	collector, err := cfg.FindOwnCollector(settings.Chain, key.Public())
-	nodes := &collectorNodes{config: cfg, key: key, collector: collector.WithMembership(settings.Membership)}
-	if settings.Membership != nil {
-		nodes.version = settings.Membership.Version
-	}
+	nodes := &collectorNodes{config: cfg, key: key, chain: settings.Chain, collector: collector}
+	nodes.adoptMembership(settings.Membership)
 	return nodes, err
 }
 
-// listRunning returns those of addresses at which a node of the collector answers.
-func (n *collectorNodes) listRunning(addresses ...string) (running []string) {
-	client := transport.NewClient(n.key, nil)
-	defer client.Close()
-	errs := make([]chan error, len(addresses))
-	for index, address := range addresses {
-		errs[index] = make(chan error, 1)
-		client.Call(n.collector.At(address), &protocol.SettingsRequest{}, probeTimeout, func(_ protocol.Message, err error) { errs[index] <- err })
+func (n *collectorNodes) adoptMembership(offered *network.Membership) {
+	if offered.Supersedes(n.membership) && offered.Verify(n.key.Public()) == nil {
+		n.collector, n.membership, n.version = n.collector.WithMembership(offered), offered, offered.Version
 	}
-	for index, address := range addresses {
-		if <-errs[index] == nil {
-			running = append(running, address)
+}
+
+// signMembership returns the next record. The time orders two commands beside different nodes, the second of which has not
+// heard of the first.
+func (n *collectorNodes) signMembership(addresses []string) *network.Membership {
+	return network.SignMembership(n.key, max(n.version+1, uint64(max(time.Now().UnixMilli(), 0))), addresses)
+}
+
+// changeNodes calls change, under the lock, with the latest membership that this node or any answering one knows. The
+// installed record of a restored node can be older than the one in force.
+func changeNodes(cfg *config.Config, options NodeOptions, change func(*collectorNodes) error) error {
+	if options.Address != "" {
+		if err := config.ValidateNewAddresses(options.Address); err != nil {
+			return err
+		}
+	}
+	return cfg.WithLock(func() error {
+		nodes, err := loadCollectorNodes(cfg)
+		if err != nil {
+			return err
+		}
+		stored, err := loadStoredMemberships(cfg)
+		if err != nil {
+			return err
+		}
+		ownAddress := nodes.collector.ListAddresses()[cfg.NodeIndex]
+		nodes.adoptMembership(stored[nodes.key.Public()])
+		collectors := slices.DeleteFunc(nodes.chain.At(time.Now().Unix()).ListCollectors(), func(other network.Collector) bool { return other.PublicKey == nodes.key.Public() })
+		for _, answer := range askCollectors(nodes.key, stored, collectors) {
+			if answer.err == nil {
+				nodes.adoptMembership(answer.Membership)
+			}
+		}
+		// A backup can precede the replacement of its own node, which then takes its slot back.
+		if addresses := nodes.collector.ListAddresses(); cfg.NodeIndex >= len(addresses) {
+			return fmt.Errorf("the nodes of %s are now %q, without node %d", nodes.collector.Name, addresses, cfg.NodeIndex)
+		} else if addresses[cfg.NodeIndex] != ownAddress {
+			if len(nodes.listRunning(cfg.NodeIndex)) > 0 {
+				return fmt.Errorf("the node at %s has replaced node %d at %s: run the command beside another node", addresses[cfg.NodeIndex], cfg.NodeIndex, ownAddress)
+			}
+			addresses[cfg.NodeIndex] = ownAddress
+			nodes.adoptMembership(nodes.signMembership(addresses))
+		}
+		return change(nodes)
+	})
+}
+
+// listRunning returns the addresses of those slots in which the slot's own node answers.
+func (n *collectorNodes) listRunning(slots ...int) (running []string) {
+	var endpoints []network.Collector
+	for _, slot := range slots {
+		endpoints = append(endpoints, n.collector.At(n.collector.ListAddresses()[slot]))
+	}
+	for index, answer := range askNodes(n.key, endpoints, false) {
+		if answer.err == nil && answer.Slot == slots[index] {
+			running = append(running, answer.node.Address)
 		}
 	}
 	return running
@@ -71,35 +115,39 @@ func (n *collectorNodes) listRunning(addresses ...string) (running []string) {
 // AddNode creates the directory of a further node of the collector of cfg. An address that the collector lists
 // already keeps its slot, and any other gets the next one.
 func AddNode(output io.Writer, cfg *config.Config, options NodeOptions) error {
-	nodes, err := loadCollectorNodes(cfg)
-	if err != nil {
-		return err
+	if options.Address == "" {
+		return errors.New("address is empty")
 	}
-	addresses := nodes.collector.ListAddresses()
+	return changeNodes(cfg, options, func(nodes *collectorNodes) error { return nodes.addNode(output, options) })
+}
+
+func (n *collectorNodes) addNode(output io.Writer, options NodeOptions) error {
+	addresses, role := n.collector.ListAddresses(), n.config.Role
 	if slot := slices.Index(addresses, options.Address); slot >= 0 {
-		return nodes.replaceNode(output, slot, options)
+		return n.replaceNode(output, slot, options)
 	}
-	if maxCount := cfg.Role.GetMaxNodeCount(); len(addresses) >= maxCount {
-		return fmt.Errorf("%s has %d nodes, the limit for a %s: to replace one, run kalcount node replace", nodes.collector.Name, maxCount, cfg.Role)
+	if maxCount := role.GetMaxNodeCount(); len(addresses) >= maxCount {
+		return fmt.Errorf("%s has %d nodes, the limit for a %s: to replace one, run kalcount node replace", n.collector.Name, maxCount, role)
 	}
 	// The new node is not running yet, so the others must make up each majority until it is.
-	if siblings := slices.Delete(slices.Clone(addresses), cfg.NodeIndex, cfg.NodeIndex+1); len(siblings) > 0 {
-		running := nodes.listRunning(siblings...)
-		if stopped := slices.DeleteFunc(siblings, func(address string) bool { return slices.Contains(running, address) }); len(stopped) > 0 {
-			return fmt.Errorf("no node answers at %q: start or replace each first, so that a majority of the nodes stays available", stopped)
+	var slots []int
+	var siblings []string
+	for slot, address := range addresses {
+		if slot != n.config.NodeIndex {
+			slots, siblings = append(slots, slot), append(siblings, address)
 		}
 	}
-	return nodes.createNode(output, append(addresses, options.Address), len(addresses), options)
+	running := n.listRunning(slots...)
+	if stopped := slices.DeleteFunc(siblings, func(address string) bool { return slices.Contains(running, address) }); len(stopped) > 0 {
+		return fmt.Errorf("no node answers at %q with the index of that address: start or replace each first, so that a majority of the nodes stays available", stopped)
+	}
+	return n.createNode(output, append(addresses, options.Address), len(addresses), options)
 }
 
 // ReplaceNode creates the directory of a node that takes over a slot of the collector of cfg. options.Address defaults
 // to that of the slot.
 func ReplaceNode(output io.Writer, cfg *config.Config, slot int, options NodeOptions) error {
-	nodes, err := loadCollectorNodes(cfg)
-	if err != nil {
-		return err
-	}
-	return nodes.replaceNode(output, slot, options)
+	return changeNodes(cfg, options, func(nodes *collectorNodes) error { return nodes.replaceNode(output, slot, options) })
 }
 
 func (n *collectorNodes) replaceNode(output io.Writer, slot int, options NodeOptions) error {
@@ -109,7 +157,7 @@ func (n *collectorNodes) replaceNode(output io.Writer, slot int, options NodeOpt
 		return fmt.Errorf("node index is %d, but the nodes of %s are, from index 0, %q", slot, n.collector.Name, addresses)
 	case slot == n.config.NodeIndex:
 		return fmt.Errorf("%s belongs to node %d at %s itself: run the command beside another node", n.config.Path, slot, addresses[slot])
-	case len(n.listRunning(addresses[slot])) > 0:
+	case len(n.listRunning(slot)) > 0:
 		return fmt.Errorf("node %d at %s is running: stop it first", slot, addresses[slot])
 	}
 	addresses[slot] = cmp.Or(options.Address, addresses[slot])
@@ -118,10 +166,9 @@ func (n *collectorNodes) replaceNode(output io.Writer, slot int, options NodeOpt
 
 // createNode writes the directory of the node in slot, and puts addresses in force. After an error, it has done neither.
 func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot int, options NodeOptions) error {
-	var membership *network.Membership
+	membership := n.membership
 	if !slices.Equal(addresses, n.collector.ListAddresses()) {
-		// The time orders two commands beside different nodes, the second of which has not heard of the first.
-		membership = network.SignMembership(n.key, max(n.version+1, uint64(max(time.Now().UnixMilli(), 0))), addresses)
+		membership = n.signMembership(addresses)
 	}
 	if err := config.ValidateCollector(n.collector.WithMembership(membership)); err != nil {
 		return err
@@ -145,6 +192,9 @@ func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot i
 	fmt.Fprintf(output, "Created node %d of %s. Its nodes are, from index 0, %q.\n", slot, n.collector.Name, addresses)
 	fmt.Fprintf(output, "The directory holds the identity key: move it to the host of %s over a secure channel, and start the node:\n  kalcount %s --config %s\n",
 		addresses[slot], created.Role, created.Path)
+	if created.Role == config.Keeper {
+		fmt.Fprintf(output, "Keep its round keys, in %s, out of every backup and snapshot.\n", created.RoundKeyDirectory)
+	}
 	if len(addresses) < network.ReplicaCount {
 		fmt.Fprintf(output, "Then add another: rounds use only node 0 until there are %d, of which any %d suffice.\n", network.ReplicaCount, node.ComputeMajority(network.ReplicaCount))
 	}

@@ -36,9 +36,9 @@ func readMembershipVersion(t *testing.T, cfg *config.Config) uint64 {
 
 // Neither node hears of the other's command. The addresses are tried in both orders, because they break a tie.
 func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
-	for _, addresses := range [][]string{{"127.0.0.20:0", "127.0.0.21:0"}, {"127.0.0.21:0", "127.0.0.20:0"}} {
+	for _, addresses := range [][]string{{"127.0.0.20:1", "127.0.0.21:1"}, {"127.0.0.21:1", "127.0.0.20:1"}} {
 		first, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
-		chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:0", "127.0.0.11:0"}
+		chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
 		assert.RequireNoError(t, config.WriteNetwork(first.Network, chain))
 		assert.RequireNoError(t, ReplaceNode(io.Discard, first, 1, NodeOptions{Directory: parent + "/second"}))
 		second := expectNodes(t, parent+"/second", 1, 0, chain[0].Keepers[0].ListAddresses()...)
@@ -52,27 +52,26 @@ func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
 	}
 }
 
-// No process can listen on port 0, so every node of these tests is stopped.
 func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	configtest.WriteFile(t, cfg.RoundKeyDirectory+"/round.key", "secret")
 	configtest.WriteFile(t, cfg.StateDirectory+"/ballots/round", "secret")
-	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:0"}))
+	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:1"}))
 	firstVersion := max(readMembershipVersion(t, cfg), 1)
-	expectNodes(t, filepath.Dir(cfg.Path), 0, firstVersion, "127.0.0.2:0", "127.0.0.10:0")
-	added := expectNodes(t, parent+"/added", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:0")
+	expectNodes(t, filepath.Dir(cfg.Path), 0, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
+	added := expectNodes(t, parent+"/added", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
 	for _, path := range []string{added.RoundKeyDirectory, added.StateDirectory} {
 		if !config.IsInside(path, parent) || !isMissing(path) {
 			t.Errorf("%s exists or is outside the new directory", path)
 		}
 	}
 
-	refused := NodeOptions{Directory: parent + "/refused", Address: "127.0.0.11:0"}
-	assert.ExpectError(t, AddNode(io.Discard, cfg, refused), `no node answers at ["127.0.0.10:0"]`)
+	refused := NodeOptions{Directory: parent + "/refused", Address: "127.0.0.11:1"}
+	assert.ExpectError(t, AddNode(io.Discard, cfg, refused), `no node answers at ["127.0.0.10:1"]`)
 	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 0, refused), "run the command beside another node")
 	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 2, refused), "node index is 2")
 	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/added", Address: refused.Address}), "file exists")
-	for address, expected := range map[string]string{"127.0.0.2:0": "listed twice", "no-port": "expected HOST:PORT"} {
+	for address, expected := range map[string]string{"127.0.0.2:0": "has port 0", "no-port": "expected HOST:PORT"} {
 		assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: refused.Directory, Address: address}), expected)
 	}
 	if !isMissing(refused.Directory) {
@@ -80,9 +79,9 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	}
 
 	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/same"}))
-	expectNodes(t, parent+"/same", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:0")
-	assert.RequireNoError(t, ReplaceNode(io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:0"}))
-	expectNodes(t, parent+"/moved", 0, max(readMembershipVersion(t, added), firstVersion+1), "127.0.0.12:0", "127.0.0.10:0")
+	expectNodes(t, parent+"/same", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
+	assert.RequireNoError(t, ReplaceNode(io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:1"}))
+	expectNodes(t, parent+"/moved", 0, max(readMembershipVersion(t, added), firstVersion+1), "127.0.0.12:1", "127.0.0.10:1")
 
 	configtest.WriteFile(t, added.Membership, strings.Replace(configtest.ReadFile(t, added.Membership), "0.12", "0.13", 1))
 	_, err := loadCollectorNodes(added)
@@ -94,13 +93,13 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 
 func TestListedAddressesKeepTheirSlotsUpToTheLimit(t *testing.T) {
 	cfg, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
-	chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:0", "127.0.0.11:0"}
+	chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
 	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
-	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:0"}))
+	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:1"}))
 	expectNodes(t, parent+"/last", 2, 0, chain[0].Keepers[0].ListAddresses()...)
-	assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:0"}), "the limit for a keeper")
+	assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:1"}), "the limit for a keeper")
 
-	chain[0].Keepers[0].OtherAddresses = append(chain[0].Keepers[0].OtherAddresses, "127.0.0.12:0")
+	chain[0].Keepers[0].OtherAddresses = append(chain[0].Keepers[0].OtherAddresses, "127.0.0.12:1")
 	assert.ExpectError(t, config.WriteNetwork(cfg.Network, chain), "has 4 addresses")
 	_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: parent + "/new", Addresses: chain[0].Keepers[0].ListAddresses()})
 	assert.ExpectError(t, err, "1 to 3 nodes")

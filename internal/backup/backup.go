@@ -10,15 +10,21 @@ import (
 	"compress/gzip"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // The names in an archive. They follow the default layout of a node's directory.
@@ -30,7 +36,10 @@ const (
 	stateDirectory    = "state"
 )
 
-// Create writes the node's backup to archivePath, which must not exist. The node may be running.
+const maxListedOmissionCount = 5
+
+// Create writes the node's backup to archivePath, which must not exist. The node may be running. If a published result
+// is missing or corrupt, it writes the rest and returns an error that says so.
 func Create(cfg *config.Config, archivePath string) error {
 	// Loading also proves that each installed file is what its name says.
 	if _, err := config.LoadKey(cfg.IdentityKey); err != nil {
@@ -39,47 +48,111 @@ func Create(cfg *config.Config, archivePath string) error {
 	if _, err := cfg.LoadSettings(); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(archivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if _, err := os.Lstat(archivePath); err == nil {
+		return &fs.PathError{Op: "create", Path: archivePath, Err: syscall.EEXIST}
+	}
+	// An interrupted command leaves no truncated archive under the final name.
+	file, err := os.CreateTemp(filepath.Dir(archivePath), "."+filepath.Base(archivePath)+"-")
 	if err != nil {
 		return err
 	}
 	compressor := gzip.NewWriter(file)
 	writer := archiveWriter{tar.NewWriter(compressor)}
-	if err := errors.Join(writer.addNode(cfg), writer.Close(), compressor.Close(), file.Sync(), file.Close()); err != nil {
+	omissions, err := writer.addNode(cfg)
+	if err = errors.Join(err, writer.Close(), compressor.Close(), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), archivePath)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	if err := storage.SyncDirectory(filepath.Dir(archivePath)); err != nil {
 		return errors.Join(err, os.Remove(archivePath))
+	}
+	if len(omissions) > 0 {
+		return fmt.Errorf("wrote %s, which holds the identity key but is incomplete (%d omissions): %s. Mount the state directory, or run the node and request each "+
+			"missing result from it, and then back up again", archivePath, len(omissions), strings.Join(omissions[:min(len(omissions), maxListedOmissionCount)], "; "))
 	}
 	return nil
 }
 
 type archiveWriter struct{ *tar.Writer }
 
-func (w archiveWriter) addNode(cfg *config.Config) error {
-	if err := errors.Join(w.addData(formatName, nil), visitInstalledFiles(cfg, w.addData)); err != nil || cfg.Role == config.Relay {
-		return err
+// addNode returns a description of each part of the public record that it could not save.
+func (w archiveWriter) addNode(cfg *config.Config) (omissions []string, err error) {
+	saved := *cfg
+	// The archive holds no link, so the setting must name the volume.
+	if target, err := filepath.EvalSymlinks(cfg.RoundKeyDirectory); err == nil && cfg.Role == config.Keeper && !config.IsInside(target, filepath.Dir(cfg.Path)) {
+		saved.RoundKeyDirectory = target
 	}
+	err = errors.Join(w.addData(formatName, nil), cfg.WithReadLock(func() error { return visitInstalledFiles(&saved, w.addMember) }))
+	if err != nil || cfg.Role == config.Relay {
+		return nil, err
+	}
+	_, usageErr := os.Stat(cfg.GetUsagePath(config.MeasurementKind))
+	missingResults, recordCount := map[string]bool{}, 0
 	for _, directory := range ledger.ListDirectories() {
-		if err := w.addLedgerDirectory(path.Join(stateDirectory, directory), filepath.Join(cfg.StateDirectory, directory)); err != nil {
-			return err
+		corruptNames, err := visitLedgerDirectory(cfg, directory, func(name string, record, payload []byte) error {
+			delete(missingResults, name)
+			if directory == ledger.RecordDirectory {
+				resultName, err := ledger.FindResultName(payload)
+				if recordCount++; err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				} else if resultName != "" {
+					missingResults[resultName] = true
+				}
+			}
+			return w.addData(path.Join(stateDirectory, name), record)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range corruptNames {
+			delete(missingResults, name)
+			omissions = append(omissions, name+" is corrupt")
 		}
 	}
-	return nil
+	for _, name := range slices.Sorted(maps.Keys(missingResults)) {
+		omissions = append(omissions, name+" is missing")
+	}
+	if recordCount == 0 && usageErr == nil {
+		omissions = append(omissions, fmt.Sprintf("the collector has had rounds, but %s holds none", cfg.StateDirectory))
+	}
+	return omissions, nil
 }
 
-// addLedgerDirectory follows no symbolic link, and skips files that the node removes meanwhile.
-func (w archiveWriter) addLedgerDirectory(name, source string) error {
-	return filepath.WalkDir(source, func(sourcePath string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-		case entry.IsDir() && sourcePath != source:
-			return fs.SkipDir
-		case entry.Type().IsRegular() && isLedgerName(entry.Name()):
-			err = visitFile(path.Join(name, entry.Name()), sourcePath, w.addData)
+// visitLedgerDirectory follows a symbolic link to the directory unless it leads to the node's other state, follows none to
+// a file, and skips the files that the node removes meanwhile.
+func visitLedgerDirectory(cfg *config.Config, directory string, visit func(name string, record, payload []byte) error) (corruptNames []string, err error) {
+	source := filepath.Join(cfg.StateDirectory, directory)
+	if info, err := os.Lstat(source); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err == nil && info.Mode()&fs.ModeSymlink != 0 && (config.IsInside(source, cfg.StateDirectory) || config.IsInside(source, cfg.RoundKeyDirectory)) {
+		return nil, fmt.Errorf("%s is a link whose target is missing, or among the node's secrets", source)
+	}
+	entries, err := os.ReadDir(source)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() || !isLedgerName(entry.Name()) {
+			continue
 		}
+		name := path.Join(directory, entry.Name())
+		record, err := os.ReadFile(filepath.Join(source, entry.Name()))
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+			continue
 		}
-		return err
-	})
+		payload, parseErr := storage.ParseRecord(record)
+		if errors.Is(err, syscall.EIO) || err == nil && parseErr != nil {
+			corruptNames, err = append(corruptNames, name), nil
+		} else if err == nil {
+			err = visit(name, record, payload)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return corruptNames, nil
 }
 
 // isLedgerName reports whether name is a round ID or a digest, as the ledger names its files.
@@ -90,9 +163,13 @@ func isLedgerName(name string) bool {
 }
 
 func (w archiveWriter) addData(name string, data []byte) error {
-	if err := w.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(data))}); err != nil {
+	return w.addMember(member{name: name, data: data})
+}
+
+func (w archiveWriter) addMember(m member) error {
+	if err := w.WriteHeader(&tar.Header{Name: m.name, Mode: 0o600, Size: int64(len(m.data)), ModTime: m.modifiedAt, Format: tar.FormatPAX}); err != nil {
 		return err
 	}
-	_, err := w.Write(data)
+	_, err := w.Write(m.data)
 	return err
 }

@@ -41,11 +41,15 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 		_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13+size)))
 		assert.RequireNoError(t, err)
 	}
-	configtest.WriteFile(t, cfg.StateDirectory+"/results/"+roundName, "published result")
+	configtest.WriteFile(t, cfg.StateDirectory+"/results/"+roundName, encodeRecord("published result"))
 	roundKey := configtest.WriteFile(t, cfg.RoundKeyDirectory+"/"+roundName, secretText)
 	configtest.WriteFile(t, cfg.StateDirectory+"/sums/"+roundName, secretText)
 	configtest.WriteFile(t, cfg.StateDirectory+"/results/copied.key", secretText)
-	assert.RequireNoError(t, os.Symlink(cfg.RoundKeyDirectory, cfg.StateDirectory+"/rounds"))
+	for _, target := range []string{cfg.RoundKeyDirectory, cfg.StateDirectory + "/sums"} {
+		assert.RequireNoError(t, os.Symlink(target, cfg.StateDirectory+"/rounds"))
+		assert.ExpectError(t, Create(cfg, t.TempDir()+"/backup.tar.gz"), "among the node's secrets")
+		assert.RequireNoError(t, os.Remove(cfg.StateDirectory+"/rounds"))
+	}
 	assert.RequireNoError(t, os.Symlink(roundKey, cfg.StateDirectory+"/results/20270107T000000Z"))
 
 	path, content := createArchive(t, cfg)
@@ -69,8 +73,8 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	assert.ExpectError(t, err, "file exists")
 
 	assert.RequireNoError(t, os.Remove(cfg.Roster))
-	assert.RequireNoError(t, os.Symlink(roundKey, cfg.ApprovedDirectory+"/000099-roster.csv"))
-	assert.ExpectError(t, Create(cfg, path+".2"), "000099-roster.csv")
+	assert.RequireNoError(t, os.Symlink(roundKey, cfg.ApprovedDirectory+"/9000000000000000-roster.csv"))
+	assert.ExpectError(t, Create(cfg, path+".2"), "9000000000000000-roster.csv")
 }
 
 func TestRelayBackupHoldsNoState(t *testing.T) {

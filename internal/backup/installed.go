@@ -6,31 +6,47 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 )
 
-// visitor receives a file with its name in the default layout of a node's directory.
-type visitor func(name string, data []byte) error
-
-// CopyInstalledFiles writes cfg, its identity key and its installed files to an empty directory, without any state, and
-// returns the configuration there.
-func CopyInstalledFiles(cfg *config.Config, directory string) (*config.Config, error) {
-	if err := visitInstalledFiles(cfg, func(name string, data []byte) error { return writeMember(directory, name, data) }); err != nil {
-		return nil, err
-	}
-	return loadNode(directory)
+// member is a file with its name in the default layout of a node's directory.
+type member struct {
+	name string
+	data []byte
+	// modifiedAt dates an approval of v0.1.0. It is zero if unknown.
+	modifiedAt time.Time
 }
 
-// loadNode returns the configuration in directory, once it has checked that the files that it names are valid.
+type visitor func(member) error
+
+// relayFileNames lists the optional files that a relay writes beside its configuration.
+var relayFileNames = []string{"source-count", config.LearnedNetworkFileName}
+
+// CopyInstalledFiles writes cfg, its identity key and its installed files to an empty directory, without any state, and
+// returns the configuration there. The caller holds the lock.
+func CopyInstalledFiles(cfg *config.Config, directory string) (*config.Config, error) {
+	if err := visitInstalledFiles(cfg, func(m member) error { return writeMember(directory, m) }); err != nil {
+		return nil, err
+	}
+	created, err := loadNode(directory)
+	if err == nil {
+		_, err = created.LoadSettings()
+	}
+	return created, err
+}
+
+// loadNode returns the configuration in directory, once it has checked the key and the network file. Approvals can be
+// corrected in place.
 func loadNode(directory string) (*config.Config, error) {
 	cfg, err := config.Load(filepath.Join(directory, config.FileName))
 	if err != nil {
 		return nil, err
 	}
 	_, keyErr := config.LoadKey(cfg.IdentityKey)
-	_, settingsErr := cfg.LoadSettings()
-	return cfg, errors.Join(keyErr, settingsErr)
+	_, networkErr := config.LoadNetwork(cfg.Network)
+	return cfg, errors.Join(keyErr, networkErr)
 }
 
 func visitInstalledFiles(cfg *config.Config, visit visitor) error {
@@ -38,28 +54,46 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(visit(config.FileName, text), visitFile(keyName, cfg.IdentityKey, visit), visitFile(networkName, cfg.Network, visit))
-	if err != nil || cfg.Role == config.Relay {
+	err = errors.Join(visit(member{name: config.FileName, data: text}), visitFile(keyName, cfg.IdentityKey, visit), visitFile(networkName, cfg.Network, visit))
+	visitOptional := func(name, source string) {
+		if visitErr := visitFile(name, source, visit); !errors.Is(visitErr, fs.ErrNotExist) {
+			err = errors.Join(err, visitErr)
+		}
+	}
+	if cfg.Role == config.Relay {
+		for _, name := range relayFileNames {
+			visitOptional(name, filepath.Join(filepath.Dir(cfg.Path), name))
+		}
 		return err
 	}
-	for _, optional := range []struct{ name, source string }{
-		{config.MembershipFileName, cfg.Membership}, {path.Join(approvedDirectory, config.BaselineFileName), cfg.GetBaselinePath()},
-	} {
-		if err := visitFile(optional.name, optional.source, visit); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	visitOptional(config.MembershipFileName, cfg.Membership)
+	sources := []string{cfg.GetBaselinePath(), cfg.GetRevisionPath(config.NetworkKind)}
+	for _, kind := range config.ApprovedKinds {
+		sources = append(sources, cfg.GetRevisionPath(kind), cfg.GetUsagePath(kind))
+		err = errors.Join(err, visitApprovals(cfg, kind, visit))
 	}
-	for _, kind := range []config.Kind{config.MeasurementKind, config.RosterKind} {
-		sources, err := cfg.ListUsable(kind)
-		if err != nil {
-			return err
+	for _, source := range sources {
+		visitOptional(path.Join(approvedDirectory, filepath.Base(source)), source)
+	}
+	return err
+}
+
+// visitApprovals visits the window of the log, under the same versions.
+func visitApprovals(cfg *config.Config, kind config.Kind, visit visitor) error {
+	log, err := cfg.LoadApprovalLog(kind)
+	if err != nil {
+		return err
+	}
+	for _, approval := range log.Window {
+		// The target of a link may be any file, and only a valid approval is known to be public.
+		if info, err := os.Lstat(approval.Path); approval.Err != nil && (err != nil || !info.Mode().IsRegular()) {
+			continue
 		}
-		// The oldest approval that still counts becomes the first.
-		err = visitFile(string(kind), sources[0], visit)
-		for _, source := range sources[1:] {
-			err = errors.Join(err, visitFile(path.Join(approvedDirectory, filepath.Base(source)), source, visit))
+		name := string(kind)
+		if filepath.Dir(approval.Path) == cfg.ApprovedDirectory {
+			name = path.Join(approvedDirectory, filepath.Base(approval.Path))
 		}
-		if err != nil {
+		if err := visitFile(name, approval.Path, visit); err != nil {
 			return err
 		}
 	}
@@ -71,15 +105,19 @@ func visitFile(name, source string, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	return visit(name, data)
+	info, err := os.Stat(source)
+	if err != nil {
+		return err
+	}
+	return visit(member{name, data, info.ModTime()})
 }
 
-// relocateConfig returns cfg for the default layout. It keeps a round key directory or event socket that the
-// operator has placed outside the node's directory.
+// relocateConfig returns cfg for the default layout. It keeps the round key directory and the event socket, which move
+// with the node's directory if their paths are inside it.
 func relocateConfig(cfg config.Config) *config.Config {
 	cfg.IdentityKey, cfg.Network, cfg.StateDirectory, cfg.Measurement, cfg.Roster, cfg.ApprovedDirectory, cfg.Membership = "", "", "", "", "", "", ""
-	if config.IsInside(cfg.RoundKeyDirectory, filepath.Dir(cfg.Path)) {
-		cfg.RoundKeyDirectory = ""
+	if relativePath, err := filepath.Rel(filepath.Dir(cfg.Path), cfg.RoundKeyDirectory); err == nil && filepath.IsLocal(relativePath) {
+		cfg.RoundKeyDirectory = relativePath
 	}
 	if filepath.Dir(cfg.EventSocket) == filepath.Dir(cfg.Path) {
 		cfg.EventSocket = filepath.Base(cfg.EventSocket)

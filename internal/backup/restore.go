@@ -69,7 +69,8 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 		return path.Dir(name) == path.Join(stateDirectory, ledgerDirectory)
 	})
 	isInstalledFile := path.Dir(name) == approvedDirectory ||
-		slices.Contains([]string{config.FileName, keyName, networkName, config.MembershipFileName, string(config.MeasurementKind), string(config.RosterKind)}, name)
+		slices.Contains([]string{config.FileName, keyName, networkName, config.MembershipFileName, string(config.MeasurementKind), string(config.RosterKind)}, name) ||
+		slices.Contains(relayFileNames, name)
 	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isInstalledFile)
 	if !isAllowedName || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes {
 		return fmt.Errorf("member %.80q does not belong in a backup", name)
@@ -78,11 +79,12 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 	if err != nil {
 		return err
 	}
-	return writeMember(directory, name, data)
+	return writeMember(directory, member{name, data, header.ModTime})
 }
 
-// writeMember creates the file with the given name in an archive below directory.
-func writeMember(directory, name string, data []byte) error {
+// writeMember creates a file below directory.
+func writeMember(directory string, m member) error {
+	name := m.name
 	fileMode, directoryMode := fs.FileMode(0o644), fs.FileMode(0o755)
 	if strings.HasPrefix(name, stateDirectory+"/") || name == keyName {
 		fileMode, directoryMode = 0o600, 0o700
@@ -91,5 +93,9 @@ func writeMember(directory, name string, data []byte) error {
 	if err := os.MkdirAll(filepath.Dir(target), directoryMode); err != nil {
 		return err
 	}
-	return config.CreateFile(target, data, fileMode)
+	// Releases up to v0.2.0 gave every member the time 0.
+	if err := config.CreateFile(target, m.data, fileMode); err != nil || m.modifiedAt.Unix() <= 0 {
+		return err
+	}
+	return os.Chtimes(target, m.modifiedAt, m.modifiedAt)
 }

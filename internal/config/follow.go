@@ -97,29 +97,39 @@ type LatestRoster struct {
 	Text []byte
 	// Record is nil if a person approved the roster.
 	Record *roster.FollowRecord
-	// Time is when a followed roster was signed, or when the file of a person's approval was written. No roster that
-	// was signed by then is followed.
+	// Time is when a followed roster was signed, or when a person approved it. No roster that was signed by then is
+	// followed.
 	Time time.Time
+	// NextVersion exceeds every version in the log.
+	NextVersion int64
 }
 
 // LoadLatestRoster reads the latest approved roster.
 func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
-	paths, err := c.ListApproved(RosterKind)
+	log, err := c.LoadApprovalLog(RosterKind)
 	if err != nil {
 		return nil, err
 	}
-	path := paths[len(paths)-1]
-	text, readErr := textfile.Read(path, roster.MaxFileBytes)
-	info, statErr := os.Stat(path)
-	if err := cmp.Or(readErr, statErr); err != nil {
+	approval := log.GetLatest()
+	if approval == nil {
+		return nil, fmt.Errorf("%s: %w", c.Roster, os.ErrNotExist)
+	}
+	info, err := os.Stat(approval.Path)
+	if err := cmp.Or(approval.Err, err); err != nil {
 		return nil, err
 	}
-	latest := &LatestRoster{Text: text, Record: roster.ParseFollowRecord(text), Time: info.ModTime()}
+	latest := &LatestRoster{
+		Roster: approval.GetContent().(*roster.Roster), Text: approval.Text, Record: roster.ParseFollowRecord(approval.Text),
+		Time: info.ModTime(), NextVersion: max(log.GetLatestVersion()+1, MinTimedVersion),
+	}
+	// Both are upper bounds: a copy has a later modification time, and a version exceeds that of a clock that was ahead.
+	if versionTime := time.UnixMicro(approval.Version); approval.Version >= MinTimedVersion && versionTime.Before(latest.Time) {
+		latest.Time = versionTime
+	}
 	if latest.Record != nil {
 		latest.Time = latest.Record.SignedAt
 	}
-	latest.Roster, err = roster.Parse(path, text)
-	return latest, err
+	return latest, nil
 }
 
 // LoadBaseline returns the roster that record names as its baseline.
@@ -132,12 +142,4 @@ func (c *Config) LoadBaseline(record *roster.FollowRecord) (*roster.Roster, erro
 		return nil, fmt.Errorf("the last roster that a person approved is unknown: %w", err)
 	}
 	return baseline, nil
-}
-
-func removeIfFollowed(path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil || roster.ParseFollowRecord(text) == nil {
-		return err
-	}
-	return os.Remove(path)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -39,7 +40,7 @@ func (c *Config) loadMembership() (*network.Membership, error) {
 	return &network.Membership{Version: file.Version, Addresses: file.Addresses, Signature: signature}, nil
 }
 
-// InstallMembership stores membership, unless the installed record is the same or a later one.
+// InstallMembership stores membership, unless the installed record is the same or a later one. The caller holds the lock.
 func (c *Config) InstallMembership(membership *network.Membership) error {
 	installed, err := c.loadMembership()
 	if err != nil || !membership.Supersedes(installed) {
@@ -49,7 +50,11 @@ func (c *Config) InstallMembership(membership *network.Membership) error {
 	if err != nil {
 		return err
 	}
-	return ReplaceFile(c.Membership, text)
+	var written membershipFile
+	if err := textfile.ParseTOML(c.Membership, text, &written); err != nil || !slices.Equal(written.Addresses, membership.Addresses) {
+		return fmt.Errorf("%s cannot hold the addresses %q", c.Membership, membership.Addresses)
+	}
+	return ReplaceFiles(File{c.Membership, text, true})
 }
 
 // GetMaxNodeCount returns the number of nodes that a collector of this role may have.
@@ -60,17 +65,27 @@ func (r Role) GetMaxNodeCount() int {
 	return network.MaxTallyNodeCount
 }
 
-// FindOwnCollector returns the latest entry that lists key in this node's role, with the addresses of the network file.
+// FindOwnCollector returns the entry that lists key in this node's role, with the addresses that the network file gives it now.
 func (c *Config) FindOwnCollector(chain network.Chain, key identity.PublicKey) (network.Collector, error) {
-	for _, generation := range slices.Backward(chain) {
-		if c.Role == Tally && generation.Tally.PublicKey == key {
-			return generation.Tally, nil
-		}
-		if index := generation.FindKeeper(key); c.Role == Keeper && index >= 0 {
-			return generation.Keepers[index], nil
-		}
+	hasRole := func(generation *network.Generation) bool {
+		return c.Role == Tally && generation.Tally.PublicKey == key || c.Role == Keeper && generation.FindKeeper(key) >= 0
+	}
+	if slices.ContainsFunc(chain, hasRole) {
+		return chain.FindCollector(key, time.Now().Unix()), nil
 	}
 	return network.Collector{}, fmt.Errorf("network file does not list the public key %s of %s as a %s", key, c.IdentityKey, c.Role)
+}
+
+// CheckChain is CheckSettings for a chain that is about to be installed.
+func (c *Config) CheckChain(chain network.Chain, key identity.PublicKey) error {
+	if c.Role == Relay {
+		return nil
+	}
+	membership, err := c.loadMembership()
+	if err != nil {
+		return err
+	}
+	return c.CheckSettings(&node.Settings{Chain: chain, Membership: membership}, key)
 }
 
 // CheckSettings returns an error unless settings give a collector's node with the given key its role and its slot.

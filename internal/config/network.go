@@ -5,6 +5,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +20,8 @@ import (
 )
 
 const maxNameBytes = 128
+
+var addressPattern = regexp.MustCompile(`^[][\w.:%-]+$`)
 
 // networkFile has the first generation at its top level.
 type networkFile struct {
@@ -179,6 +184,27 @@ func ValidateCollector(collector network.Collector) error {
 	return nil
 }
 
+// ValidateNewAddresses refuses an address to which no other host can connect, such as one that is meant for a listener.
+// It applies to a command's input only: an installed file that has one must still load.
+func ValidateNewAddresses(addresses ...string) error {
+	for _, address := range addresses {
+		if _, err := parseAddress(address); err != nil {
+			return fmt.Errorf("address %w", err)
+		}
+		host, port, _ := net.SplitHostPort(address)
+		ip, ipErr := netip.ParseAddr(host)
+		switch {
+		case strings.Trim(port, "0") == "":
+			return fmt.Errorf("address %.80q has port 0, expected 1 to 65535", address)
+		case host == "" || ipErr == nil && (ip.Unmap().WithZone("").IsUnspecified() || ip.IsMulticast()):
+			return fmt.Errorf("address %.80q names no host, expected one at which other nodes reach this one: give a wildcard to --listen", address)
+		case !addressPattern.MatchString(address) || ipErr != nil && strings.ContainsAny(host, ":%"):
+			return fmt.Errorf("address %+.80q is invalid, expected an IP address or a DNS name in ASCII, and a port", address)
+		}
+	}
+	return nil
+}
+
 // WriteNetwork stores chain at path, replacing any file there.
 func WriteNetwork(path string, chain network.Chain) error {
 	text, err := EncodeNetwork(chain)
@@ -209,7 +235,11 @@ func EncodeNetwork(chain network.Chain) ([]byte, error) {
 		}
 		tables = append(tables, table)
 	}
-	return toml.Marshal(networkFile{tables[0], tables[1:]})
+	text, err := toml.Marshal(networkFile{tables[0], tables[1:]})
+	if err == nil {
+		_, err = ParseNetwork(string(NetworkKind), text)
+	}
+	return text, err
 }
 
 // FormatStart returns the start of a generation in RFC 3339 form.

@@ -13,7 +13,7 @@ func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
 	for _, test := range []struct{ approvedSizes, expectedSizes []int }{
 		{nil, []int{12}},
 		{[]int{14, 13}, []int{12, 14, 13}},
-		{[]int{13, 12}, []int{13, 12}},
+		{[]int{13, 12}, []int{12}},
 		{[]int{13, 14, 15, 16, 17, 18, 19, 20, 21, 22}, []int{15, 16, 17, 18, 19, 20, 21, 22}},
 	} {
 		cfg := configtest.NewNode(t, config.Keeper, 1)

@@ -40,7 +40,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
 	}
 	d.addCloser(d.runtime.tasks.stop)
-	d.settings.getChain = machine.GetLedger().GetChain
+	d.settings.attachLedger(machine.GetLedger())
 
 	peerListener, peerErr := d.listenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
 	httpListener, httpErr := d.listenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)

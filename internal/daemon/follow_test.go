@@ -38,7 +38,7 @@ func waitForProblem(t *testing.T, cfg *config.Config, kind node.ProblemKind, exp
 }
 
 func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
-	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:0"
+	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:1"
 	firstSource, secondSource := t.TempDir(), t.TempDir()
 	server := httptest.NewServer(http.FileServer(http.Dir(firstSource)))
 	t.Cleanup(server.Close)
@@ -46,7 +46,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 		assert.RequireNoError(t, config.ReplaceFile(directory+"/signed.csv", []byte(text)))
 	}
 	first, secondDirectory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/second"
-	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress}))
+	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress, Listeners: anyPortListeners}))
 	first = configtest.EnableFollowing(t, first, server.URL+"/signed.csv", 0.25)
 	second := configtest.EnableFollowing(t, &config.Config{Path: filepath.Join(secondDirectory, config.FileName)}, secondSource+"/signed.csv", 0.25)
 	var siblings siblingNetwork

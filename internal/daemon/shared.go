@@ -1,138 +1,132 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// loadRevisions must precede the loading of the files, which are then at least as new as the result.
-func loadRevisions(cfg *config.Config) (map[config.Kind]int64, error) {
-	revisions := map[config.Kind]int64{}
+// sharedFiles is the answer to a protocol.SettingsRequest.
+type sharedFiles = map[string][]protocol.InstalledFile
+
+// describeSharedFiles reads the installed files of a collector. A withdrawn approval is omitted, so that no node
+// holds it without its withdrawal.
+func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
+	files := sharedFiles{}
 	if cfg.Role == config.Relay {
-		return revisions, nil
+		return files, nil
 	}
-	for _, kind := range config.SharedKinds {
-		revision, err := cfg.LoadRevision(kind)
+	// The file is read after its revision, and so is at least as new.
+	revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
+	chain, err := config.LoadNetwork(cfg.Network)
+	if err := cmp.Or(revisionErr, err); err != nil {
+		return nil, err
+	}
+	files[string(config.NetworkKind)] = []protocol.InstalledFile{{Version: revision, Digest: chain.GetLatest().ComputeDigest()}}
+	for _, kind := range config.ApprovedKinds {
+		log, err := cfg.LoadApprovalLog(kind)
 		if err != nil {
 			return nil, err
 		}
-		revisions[kind] = revision
+		for _, approval := range log.Window {
+			if !approval.IsWithdrawn && !approval.IsVoid && approval.Err == nil {
+				files[string(kind)] = append(files[string(kind)], protocol.InstalledFile{Version: approval.Version, Digest: approval.Digest, HasTimedName: approval.HasTimedName})
+			}
+		}
 	}
-	return revisions, nil
+	return files, nil
 }
 
-func describeSharedFiles(settings *node.Settings, revisions map[config.Kind]int64) *protocol.SettingsResponse {
-	response := &protocol.SettingsResponse{Files: map[string]protocol.InstalledFiles{}, Membership: settings.Membership}
-	for kind, digests := range map[config.Kind][]codec.Digest{
-		config.NetworkKind:     {settings.Chain.GetLatest().ComputeDigest()},
-		config.MeasurementKind: node.ListDigests(settings.Measurements),
-		config.RosterKind:      node.ListDigests(settings.Rosters),
-	} {
-		response.Files[string(kind)] = protocol.InstalledFiles{Revision: revisions[kind], Digests: digests}
-	}
-	return response
-}
-
-// computeFileDigest validates the text of a file, and returns its element of protocol.InstalledFiles.Digests.
+// computeFileDigest validates the text of a file, and returns its protocol.InstalledFile.Digest.
 func computeFileDigest(kind config.Kind, text []byte) (digest codec.Digest, err error) {
-	var content interface{ ComputeDigest() codec.Digest }
-	switch kind {
-	case config.MeasurementKind:
-		content, err = measurement.Parse(string(kind), text)
-	case config.RosterKind:
-		content, err = roster.Parse(string(kind), text)
-	default:
+	if kind == config.NetworkKind {
 		chain, err := config.ParseNetwork(string(kind), text)
 		if err != nil {
 			return digest, err
 		}
-		content = chain.GetLatest()
+		return chain.GetLatest().ComputeDigest(), nil
 	}
+	content, err := kind.Parse(string(kind), text)
 	if err != nil {
 		return digest, err
 	}
 	return content.ComputeDigest(), nil
 }
 
-// readSharedFile returns the text of the installed file with the given kind and digest.
-func readSharedFile(cfg *config.Config, kind config.Kind, digest codec.Digest) (text []byte, err error) {
-	paths := []string{cfg.Network}
-	if kind != config.NetworkKind {
-		if paths, err = cfg.ListApproved(kind); err != nil {
+// readSharedFile returns the text of an installed file. The requester checks its digest.
+func readSharedFile(cfg *config.Config, kind config.Kind, file protocol.InstalledFile) ([]byte, error) {
+	switch {
+	case kind == config.NetworkKind:
+		return os.ReadFile(cfg.Network)
+	case kind == config.RosterKind && file.Version == 0:
+		return os.ReadFile(cfg.GetBaselinePath())
+	case slices.Contains(config.ApprovedKinds, kind):
+		log, err := cfg.LoadApprovalLog(kind)
+		if err != nil {
 			return nil, err
 		}
-	}
-	if kind == config.RosterKind {
-		paths = slices.Insert(paths, 0, cfg.GetBaselinePath())
-	}
-	for _, path := range slices.Backward(paths) {
-		if text, err = os.ReadFile(path); err != nil {
-			return nil, err
-		}
-		if actual, err := computeFileDigest(kind, text); err == nil && actual == digest {
-			return text, nil
+		if index := slices.IndexFunc(log.Window, func(approval *config.Approval) bool { return approval.Version == file.Version }); index >= 0 {
+			return log.Window[index].Text, nil
 		}
 	}
-	return nil, fmt.Errorf("no installed %s has the digest %s", kind, digest)
+	return nil, fmt.Errorf("no installed %.40s has the version %d", kind, file.Version)
 }
 
-// listMissingApprovals returns the approvals that own must add to have those of other, in the same order and with the
-// same latest one.
-func listMissingApprovals(own, other []codec.Digest) []codec.Digest {
-	for index, digest := range other {
-		ownIndex := slices.Index(own, digest)
-		if ownIndex < 0 || index == len(other)-1 && ownIndex < len(own)-1 {
-			return other[index:]
+// listMissingApprovals returns the approvals of another node that belong in log.
+func listMissingApprovals(log *config.ApprovalLog, offered []protocol.InstalledFile) []protocol.InstalledFile {
+	return slices.DeleteFunc(slices.Clone(offered), func(file protocol.InstalledFile) bool {
+		// A backup of an earlier release has no revision, and may be later than the other node's files.
+		isUnordered := func(own *config.Approval) bool {
+			return own.Digest == file.Digest && own.Version < config.MinTimedVersion
 		}
-		own = own[ownIndex+1:]
-	}
-	return nil
+		hasRevision := slices.ContainsFunc(log.Window, func(own *config.Approval) bool { return !own.HasTimedName && own.Version >= config.MinTimedVersion })
+		return !log.Lacks(file.Version) || !file.HasTimedName && !hasRevision && slices.ContainsFunc(log.Window, isUnordered)
+	})
 }
 
-// installSharedFile adds an approval, or replaces the network file.
-func installSharedFile(cfg *config.Config, kind config.Kind, text []byte) error {
-	if kind != config.NetworkKind {
-		_, err := cfg.AddApproved(kind, text)
+// installNetworkFile replaces the network file, unless that has the given revision or a later one. The caller holds the lock.
+func installNetworkFile(cfg *config.Config, text []byte, revision int64) error {
+	installedRevision, revisionErr := cfg.LoadRevision(config.NetworkKind)
+	installed, installedErr := config.LoadNetwork(cfg.Network)
+	chain, err := config.ParseNetwork(string(config.NetworkKind), text)
+	if err := cmp.Or(revisionErr, installedErr, err); err != nil || installedRevision >= revision {
 		return err
 	}
-	installed, err := config.LoadNetwork(cfg.Network)
-	if err != nil {
+	if err := admin.CheckHistory(cfg, installed, chain, time.Now()); err != nil {
 		return err
 	}
-	chain, err := config.ParseNetwork(string(kind), text)
-	if err == nil {
-		err = config.CheckHistory(installed, chain, time.Now())
-	}
-	if err != nil {
-		return err
-	}
-	return config.ReplaceFile(cfg.Network, text)
+	return cfg.InstallNetworkText(text, revision)
 }
 
-// sharedFileServer answers the requests for installed files of the collector's own nodes, and passes on all others.
+// sharedFileServer answers the requests for a collector's installed files, and passes on all others.
 type sharedFileServer struct {
 	node.Server
 	settings *settingsWatcher
 }
 
 func (s sharedFileServer) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+	if _, isNetworkRequest := request.(*protocol.NetworkRequest); isNetworkRequest && (peer == s.settings.key || s.IsCollector(peer)) {
+		response := admin.DescribeInstalledNetwork(s.settings.config)
+		response.Membership = s.settings.ledger.GetMembershipOf(peer)
+		respond(response)
+		return
+	}
 	if peer == s.settings.key {
 		switch request := request.(type) {
 		case *protocol.SettingsRequest:
-			respond(s.settings.shared.Load())
+			respond(&protocol.SettingsResponse{Files: *s.settings.shared.Load()})
 			return
 		case *protocol.FileRequest:
-			if text, err := readSharedFile(s.settings.config, config.Kind(request.Kind), request.Digest); err != nil {
+			if text, err := readSharedFile(s.settings.config, config.Kind(request.Kind), request.File); err != nil {
 				respond(protocol.Refuse(protocol.Unavailable, "%v", err))
 			} else {
 				respond(&protocol.FileResponse{Text: text})

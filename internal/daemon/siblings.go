@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 const (
@@ -27,6 +27,8 @@ const (
 type siblingFollower struct {
 	daemon *daemon
 	ledger *ledger.Ledger
+	// failedMembership is the latest record whose failed installation has been logged.
+	failedMembership *network.Membership
 
 	mutex sync.Mutex
 	slots [network.MaxTallyNodeCount]siblingState
@@ -50,6 +52,7 @@ func (f *siblingFollower) run(ctx context.Context) {
 		if f.ledger.IsReplaced() {
 			continue
 		}
+		f.installMembership(f.ledger.GetMembership())
 		for slot, sibling := range f.ledger.ListOwnNodes() {
 			if slot != f.daemon.config.NodeIndex && f.beginPoll(slot) {
 				f.daemon.services.Go(func() { f.endPoll(slot, f.pollSibling(ctx, slot, sibling)) })
@@ -63,14 +66,15 @@ func (f *siblingFollower) run(ctx context.Context) {
 func (f *siblingFollower) installMembership(offered *network.Membership) {
 	d := f.daemon
 	settings, slot := d.settings.current.Load(), d.config.NodeIndex
-	if !offered.Supersedes(settings.Membership) || offered.Verify(d.settings.key) != nil {
+	if !offered.Supersedes(settings.Membership) || offered.Version == 0 {
 		return
 	}
 	own, err := d.config.FindOwnCollector(settings.Chain, d.settings.key)
 	if err == nil && slices.Index(offered.Addresses, own.WithMembership(settings.Membership).ListAddresses()[slot]) == slot {
-		err = d.config.InstallMembership(offered)
+		err = d.config.TryWithLock(func() error { return d.config.InstallMembership(offered) })
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, storage.ErrLocked) && offered != f.failedMembership {
+		f.failedMembership = offered
 		d.logger.Error("cannot install the latest membership", "error", err)
 	}
 }
@@ -109,20 +113,23 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 	if err != nil {
 		return nil
 	}
-	f.installMembership(response.Membership)
-	for _, kind := range config.SharedKinds {
-		own, other := f.daemon.settings.shared.Load().Files[string(kind)], response.Files[string(kind)]
-		if len(other.Digests) == 0 {
+	for _, kind := range slices.Concat([]config.Kind{config.NetworkKind}, config.ApprovedKinds) {
+		own, other := (*f.daemon.settings.shared.Load())[string(kind)], response.Files[string(kind)]
+		if len(own) == 0 || len(other) == 0 {
 			continue
 		}
-		ownLatest, otherLatest := own.Digests[len(own.Digests)-1], other.Digests[len(other.Digests)-1]
+		ownLatest, otherLatest := own[len(own)-1], other[len(other)-1]
+		var err error
+		if kind != config.NetworkKind {
+			err = f.copyApprovals(ctx, sibling, kind, own, other)
+		} else if otherLatest.Version > ownLatest.Version {
+			err = f.copyNetworkFile(ctx, sibling, otherLatest)
+		}
 		var description string
-		if other.Revision > own.Revision {
-			if err := f.copyFiles(ctx, sibling, kind, own, other); err != nil {
-				description = fmt.Sprintf("This node lacks the %s that was installed at node %d (%s): %v.", kind, slot, sibling.Address, err)
-			}
-		} else if ownLatest != otherLatest {
-			description = fmt.Sprintf("The latest %s has the digest %.12s at node %d (%s), and %.12s at this node.", kind, otherLatest, slot, sibling.Address, ownLatest)
+		if err != nil {
+			description = fmt.Sprintf("This node lacks the %s that was installed at node %d (%s): %v.", kind, slot, sibling.Address, err)
+		} else if ownLatest.Digest != otherLatest.Digest {
+			description = fmt.Sprintf("The latest %s has the digest %.12s at node %d (%s), and %.12s at this node.", kind, otherLatest.Digest, slot, sibling.Address, ownLatest.Digest)
 		}
 		if description != "" {
 			action := fmt.Sprintf("Run %s with the right file at any one node. The others copy it, if they may write to their directories.", kind.GetCommand())
@@ -132,73 +139,71 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 	return problem
 }
 
-// errRevised reports that the files on disk are newer than those that the node has loaded.
-var errRevised = errors.New("the files were revised meanwhile")
-
-// copyFiles installs what own lacks of other.
-func (f *siblingFollower) copyFiles(ctx context.Context, sibling network.Collector, kind config.Kind, own, other protocol.InstalledFiles) error {
-	// Addresses and endorsements are outside the digest of a network file.
-	missing := other.Digests
-	if kind != config.NetworkKind {
-		missing = listMissingApprovals(own.Digests, other.Digests)
-	}
-	// So is the origin of a roster, which changes when a person approves one that the collector has followed.
-	if kind == config.RosterKind && len(missing) == 0 {
-		missing = other.Digests[len(other.Digests)-1:]
-	}
-	texts := make([][]byte, len(missing))
-	for index, digest := range missing {
-		var err error
-		if texts[index], err = f.fetchFile(ctx, sibling, kind, digest); err != nil {
-			return err
-		}
-	}
-	baselineText, err := f.fetchBaseline(ctx, sibling, texts)
+func (f *siblingFollower) copyNetworkFile(ctx context.Context, sibling network.Collector, file protocol.InstalledFile) error {
+	text, err := f.fetchFile(ctx, sibling, config.NetworkKind, file)
 	if err != nil {
 		return err
 	}
-	return f.daemon.config.Revise(kind, func(revision int64) (int64, error) {
-		if revision != own.Revision {
-			return 0, errRevised
-		}
-		if baselineText != nil {
-			if err := config.ReplaceFile(f.daemon.config.GetBaselinePath(), baselineText); err != nil {
-				return 0, err
-			}
-		}
-		for index, text := range texts {
-			if err := installSharedFile(f.daemon.config, kind, text); err != nil {
-				return 0, err
-			}
-			f.daemon.logger.Info("copied a file from another node", "kind", kind, "digest", missing[index], "address", sibling.Address)
-		}
-		return other.Revision, nil
-	})
+	return f.daemon.config.TryWithLock(func() error { return installNetworkFile(f.daemon.config, text, file.Version) })
 }
 
-// fetchBaseline returns nil unless the last of texts is a followed roster whose baseline this node lacks.
-func (f *siblingFollower) fetchBaseline(ctx context.Context, sibling network.Collector, texts [][]byte) ([]byte, error) {
-	if len(texts) == 0 {
-		return nil, nil
+// copyApprovals adds what the log lacks of offered, oldest first. own is this node's offer.
+func (f *siblingFollower) copyApprovals(ctx context.Context, sibling network.Collector, kind config.Kind, own, offered []protocol.InstalledFile) error {
+	offered = slices.DeleteFunc(slices.Clone(offered), func(file protocol.InstalledFile) bool {
+		return file.Version < config.MinTimedVersion || slices.ContainsFunc(own, func(known protocol.InstalledFile) bool { return known.Version == file.Version })
+	})
+	if len(offered) == 0 {
+		return nil
 	}
-	record := roster.ParseFollowRecord(texts[len(texts)-1])
-	if record == nil {
+	cfg := f.daemon.config
+	log, err := cfg.LoadApprovalLog(kind)
+	if err != nil {
+		return err
+	}
+	for _, file := range listMissingApprovals(log, offered) {
+		text, err := f.fetchFile(ctx, sibling, kind, file)
+		if err != nil {
+			return err
+		}
+		baselineText, err := f.fetchBaseline(ctx, sibling, kind, text, file == offered[len(offered)-1])
+		if err != nil {
+			return err
+		}
+		if err := cfg.TryWithLock(func() error { return cfg.MergeApproval(kind, file.Version, text, baselineText) }); err != nil {
+			return err
+		}
+		f.daemon.logger.Info("copied a file from another node", "kind", kind, "digest", file.Digest, "address", sibling.Address)
+	}
+	return nil
+}
+
+// fetchBaseline returns nil unless text is the sibling's latest approval, and a followed roster whose baseline this node lacks.
+func (f *siblingFollower) fetchBaseline(ctx context.Context, sibling network.Collector, kind config.Kind, text []byte, isLatest bool) ([]byte, error) {
+	record := roster.ParseFollowRecord(text)
+	if record == nil || kind != config.RosterKind || !isLatest {
 		return nil, nil
 	}
 	if _, err := f.daemon.config.LoadBaseline(record); err == nil {
 		return nil, nil
 	}
-	return f.fetchFile(ctx, sibling, config.RosterKind, record.Baseline)
+	baselineText, err := f.fetchFile(ctx, sibling, kind, protocol.InstalledFile{Digest: record.Baseline})
+	if errors.Is(err, errOtherDigest) {
+		// The sibling has a later baseline, whose own approval it offers.
+		return nil, nil
+	}
+	return baselineText, err
 }
 
-func (f *siblingFollower) fetchFile(ctx context.Context, sibling network.Collector, kind config.Kind, digest codec.Digest) ([]byte, error) {
-	response, err := callSibling[protocol.FileResponse](ctx, f, sibling, &protocol.FileRequest{Kind: string(kind), Digest: digest})
+var errOtherDigest = errors.New("the file has another digest than announced")
+
+func (f *siblingFollower) fetchFile(ctx context.Context, sibling network.Collector, kind config.Kind, file protocol.InstalledFile) ([]byte, error) {
+	response, err := callSibling[protocol.FileResponse](ctx, f, sibling, &protocol.FileRequest{Kind: string(kind), File: file})
 	if err != nil {
 		return nil, err
 	}
 	actual, err := computeFileDigest(kind, response.Text)
-	if err == nil && actual != digest {
-		err = fmt.Errorf("the file has the digest %s, expected %s", actual, digest)
+	if err == nil && actual != file.Digest {
+		err = fmt.Errorf("%w: %s, expected %s", errOtherDigest, actual, file.Digest)
 	}
 	return response.Text, err
 }

@@ -13,29 +13,12 @@ import (
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 )
-
-func TestMissingApprovalsEndInTheOtherNodesLatest(t *testing.T) {
-	listDigests := func(letters string) (digests []codec.Digest) {
-		for _, letter := range []byte(letters) {
-			digests = append(digests, codec.Digest{letter})
-		}
-		return digests
-	}
-	for _, test := range []struct{ own, other, expected string }{
-		{"ab", "ab", ""}, {"a", "abc", "bc"}, {"abc", "bcd", "d"}, {"ax", "ab", "b"}, {"ab", "ba", "a"}, {"ab", "a", "a"}, {"b", "ab", "ab"},
-	} {
-		if actual := listMissingApprovals(listDigests(test.own), listDigests(test.other)); !slices.Equal(actual, listDigests(test.expected)) {
-			t.Errorf("%q lacks %.2s of %q, expected %q", test.own, actual, test.other, test.expected)
-		}
-	}
-}
 
 // siblingNetwork routes the addresses of one collector's nodes to their listeners, and no other address.
 type siblingNetwork struct{ listeners sync.Map }
@@ -64,9 +47,9 @@ func hasProblem(report *status.Report, kind node.ProblemKind) bool {
 }
 
 func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
-	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:0"
+	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:1"
 	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
-	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress}))
+	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)
 	approveRoster := func(cfg *config.Config, relayCount int) {
@@ -87,7 +70,9 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	assert.RequireNoError(t, second.InstallMembership(network.SignMembership(configtest.NewKey(1), nextVersion, []string{firstAddress, secondAddress, "127.0.0.11:0"})))
 	chain := configtest.NewChain()
 	chain[0].Tally.Address = "127.0.0.20:0"
-	assert.RequireNoError(t, second.InstallShared(config.NetworkKind, func() error { return config.WriteNetwork(second.Network, chain) }))
+	text, err := config.EncodeNetwork(chain)
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, second.InstallNetworkText(text, 0))
 	assert.RequireNoError(t, os.RemoveAll(first.StateDirectory))
 	siblings.startNode(t, first, firstAddress)
 	waitForReport(t, first, func(*status.Report) bool {
@@ -95,9 +80,9 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 		return err == nil && settings.Membership.Version == nextVersion && settings.Chain[0].Tally.Address == chain[0].Tally.Address
 	})
 
-	paths, err := second.ListApproved(config.RosterKind)
+	log, err := second.LoadApprovalLog(config.RosterKind)
 	assert.RequireNoError(t, err)
-	configtest.WriteFile(t, paths[len(paths)-1], configtest.FormatRoster(15))
+	configtest.WriteFile(t, log.GetLatest().Path, configtest.FormatRoster(15))
 	waitForReport(t, first, func(report *status.Report) bool { return hasProblem(report, node.NodesDiffer) })
 	approveRoster(first, 14)
 	for _, cfg := range []*config.Config{first, second} {

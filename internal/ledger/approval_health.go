@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -19,37 +20,71 @@ func (l *Ledger) DescribeApprovals() protocol.KeeperStatus {
 
 // collectorApprovals holds the digests of one kind that a collector approves, oldest first.
 type collectorApprovals struct {
-	name    string
-	digests []codec.Digest
+	name string
+	// isIncoming is set if only a generation that has not started lists the collector.
+	isIncoming bool
+	digests    []codec.Digest
 }
 
-// listMissingApprovals names the collectors that lack another's newest measurement or roster.
+// listMissingApprovals names the present and incoming collectors that lack another's newest measurement or roster.
 func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
-	generation, ownKey := l.GetChain().At(now.Unix()), l.env.Key.Public()
-	if !generation.HasCollector(ownKey) {
-		return nil
-	}
+	chain, ownKey := l.GetChain(), l.env.Key.Public()
+	present := chain.At(now.Unix())
+	var keys []identity.PublicKey
 	var measurements, rosters []collectorApprovals
-	for _, collector := range generation.ListCollectors() {
-		status := l.DescribeApprovals()
-		if collector.PublicKey != ownKey {
-			peer := l.GetPeerStatus(collector.PublicKey)
-			// What an unreachable collector approves is unknown, and a problem of its own names it.
-			if status = peer.Keeper; !peer.IsReachable {
+	for _, generation := range chain[slices.Index(chain, present):] {
+		for _, collector := range generation.ListCollectors() {
+			if slices.Contains(keys, collector.PublicKey) {
 				continue
 			}
+			keys = append(keys, collector.PublicKey)
+			status := l.DescribeApprovals()
+			if collector.PublicKey != ownKey {
+				peer := l.GetPeerStatus(collector.PublicKey)
+				// What an unreachable collector approves is unknown, and a problem of its own names it.
+				if status = peer.Keeper; !peer.IsReachable {
+					continue
+				}
+			}
+			measurements = append(measurements, collectorApprovals{collector.Name, generation != present, status.Measurements})
+			rosters = append(rosters, collectorApprovals{collector.Name, generation != present, status.Rosters})
 		}
-		measurements = append(measurements, collectorApprovals{collector.Name, status.Measurements})
-		rosters = append(rosters, collectorApprovals{collector.Name, status.Rosters})
 	}
-	return slices.Concat(compareApprovals("measurement", measurements), compareApprovals("roster", rosters))
+	if !slices.Contains(keys, ownKey) {
+		return nil
+	}
+	return slices.Concat(compareApprovals("measurement", measurements), compareApprovals("roster", rosters),
+		listIncomingProblems("measurement", measurements), listIncomingProblems("roster", rosters))
+}
+
+// listIncomingProblems names the incoming collectors that lack the file in use, which is a present collector's first.
+func listIncomingProblems(fileKind string, collectors []collectorApprovals) []node.Problem {
+	index := slices.IndexFunc(collectors, func(collector collectorApprovals) bool { return !collector.isIncoming && len(collector.digests) > 0 })
+	if index < 0 {
+		return nil
+	}
+	inUse := collectors[index].digests[0]
+	var names []string
+	for _, collector := range collectors {
+		if collector.isIncoming && len(collector.digests) > 0 && !slices.Contains(collector.digests, inUse) {
+			names = append(names, collector.name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return []node.Problem{{
+		Kind:        node.ApprovalMissing,
+		Description: fmt.Sprintf("The %s in use, %.16s, lacks the approval of %s, which the next generation adds.", fileKind, inUse, strings.Join(names, ", ")),
+		Action:      "Their operators review the file and run kalcount approve on it. Otherwise no round of that generation is described.",
+	}}
 }
 
 func compareApprovals(fileKind string, collectors []collectorApprovals) (problems []node.Problem) {
 	var compared []codec.Digest
 	for _, proposer := range collectors {
 		// A collector's only file is the one in use. If another lacks that, no round can be described.
-		if len(proposer.digests) < 2 || slices.Contains(compared, proposer.digests[len(proposer.digests)-1]) {
+		if proposer.isIncoming || len(proposer.digests) < 2 || slices.Contains(compared, proposer.digests[len(proposer.digests)-1]) {
 			continue
 		}
 		newest := proposer.digests[len(proposer.digests)-1]

@@ -6,15 +6,26 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const filesInUseName = "files-in-use"
 
-// filesInUse is the stored form of the newest approved files that a descriptor has used.
+// filesInUse is the stored form of the approved files that the latest descriptor uses.
 type filesInUse struct {
 	Measurement *measurement.Measurement `cbor:"measurement"`
 	Roster      codec.Digest             `cbor:"roster"`
+	// Releases up to v0.2.0 did not store the rounds.
+	MeasurementRound protocol.RoundID `cbor:"measurement_round,omitempty"`
+	RosterRound      protocol.RoundID `cbor:"roster_round,omitempty"`
+}
+
+// FileInUse has nil content until a descriptor has used a file of its kind.
+type FileInUse[Content any] struct {
+	node.Approved[*Content]
+	// Round is the latest known round that uses the file, or an earlier one after a restart.
+	Round protocol.RoundID
 }
 
 // GetApprovals returns the installed settings with the chain in force, and without the files that descriptors have retired.
@@ -23,48 +34,73 @@ func (l *Ledger) GetApprovals() node.Settings {
 	defer l.mutex.Unlock()
 	approvals := *l.env.GetSettings()
 	approvals.Chain = l.GetChain()
-	approvals.Measurements = node.RetireOlder(approvals.Measurements, l.measurementInUse)
-	approvals.Rosters = node.RetireOlder(approvals.Rosters, l.rosterInUse)
+	approvals.Measurements = node.RetireOlder(approvals.Measurements, l.measurementInUse.Approved)
+	approvals.Rosters = node.RetireOlder(approvals.Rosters, l.rosterInUse.Approved)
 	return approvals
 }
 
-// restoreFilesInUse falls back on the open rounds, because a backup does not hold the record.
+// GetFilesInUse returns the files that stay approved whatever the operator approves later.
+func (l *Ledger) GetFilesInUse() (FileInUse[measurement.Measurement], FileInUse[node.Roster]) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.measurementInUse, l.rosterInUse
+}
+
+// restoreFilesInUse takes the latest of the stored record, the installed files and the open rounds.
 func (l *Ledger) restoreFilesInUse() {
 	var stored filesInUse
 	if l.env.LoadOrExit(filesInUseName, &stored) {
-		l.measurementInUse = node.ApproveMeasurement(stored.Measurement)
-		if relays := l.findRoster(stored.Roster); relays != nil {
-			l.rosterInUse = node.Approved[*node.Roster]{Digest: stored.Roster, Content: relays}
+		if stored.Measurement != nil {
+			l.measurementInUse = FileInUse[measurement.Measurement]{node.ApproveMeasurement(stored.Measurement), stored.MeasurementRound}
 		}
+		if relays := l.findRoster(stored.Roster); relays != nil {
+			l.rosterInUse = FileInUse[node.Roster]{node.Approved[*node.Roster]{Digest: stored.Roster, Content: relays}, stored.RosterRound}
+		}
+	}
+	settings := l.env.GetSettings()
+	if settings.FirstMeasurementRound > l.measurementInUse.Round {
+		l.measurementInUse = FileInUse[measurement.Measurement]{settings.Measurements[0], settings.FirstMeasurementRound}
+	}
+	if settings.FirstRosterRound > l.rosterInUse.Round {
+		l.rosterInUse = FileInUse[node.Roster]{settings.Rosters[0], settings.FirstRosterRound}
 	}
 	for _, entry := range slices.Backward(l.open) {
 		l.retireOlderFiles(entry)
 	}
 }
 
-// retireOlderFiles durably makes the files of entry the ones in use, unless they are retired. Retirement is one-way:
-// a tally cannot undo it by delivering late a descriptor that was signed earlier.
+// retireOlderFiles durably makes the files of entry the ones in use, if advance accepts them.
 func (l *Ledger) retireOlderFiles(entry *Entry) {
 	// A descriptor that this collector did not sign approves nothing on its behalf.
 	if entry.Round == nil || !entry.Network.HasCollector(l.env.Key.Public()) {
 		return
 	}
 	settings := l.env.GetSettings()
-	hasNewMeasurement := advanceFileInUse(&l.measurementInUse, settings.Measurements, entry.Round.MeasurementDigest, &entry.Round.Measurement)
-	hasNewRoster := advanceFileInUse(&l.rosterInUse, settings.Rosters, entry.Round.Roster, entry.Roster)
+	hasNewMeasurement := l.measurementInUse.advance(entry, settings.Measurements, settings.Retired, entry.Round.MeasurementDigest, &entry.Round.Measurement)
+	hasNewRoster := l.rosterInUse.advance(entry, settings.Rosters, settings.Retired, entry.Round.Roster, entry.Roster)
 	if hasNewMeasurement || hasNewRoster {
-		l.env.SaveOrExit(filesInUseName, filesInUse{Measurement: l.measurementInUse.Content, Roster: l.rosterInUse.Digest})
+		l.env.SaveOrExit(filesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round})
 	}
 }
 
-// advanceFileInUse makes content the file in use if none is in use yet, or if it was approved after that one.
-func advanceFileInUse[Content any](inUse *node.Approved[*Content], installed []node.Approved[*Content], digest codec.Digest, content *Content) (isChanged bool) {
-	isNewer := inUse.Content == nil || (digest != inUse.Digest && node.FindApproved(node.RetireOlder(installed, *inUse), digest) != nil)
-	isChanged = isNewer && content != nil
-	if isChanged {
-		*inUse = node.Approved[*Content]{Digest: digest, Content: content}
+// advance makes content, a file of entry, the file in use if entry is the latest round. The descriptor has this collector's
+// signature, so that holds even if this node has missed the approval, or a withdrawal has followed the signature: the other
+// collectors retire the previous file either way. Retirement is one-way: a tally cannot undo it by delivering late a
+// descriptor that was signed earlier.
+func (f *FileInUse[Content]) advance(entry *Entry, installed []node.Approved[*Content], retired []codec.Digest, digest codec.Digest, content *Content) (isChanged bool) {
+	if digest == f.Digest {
+		f.Round = max(f.Round, entry.ID)
+		return false
 	}
-	return isChanged
+	isPending := node.FindApproved(node.RetireOlder(installed, f.Approved), digest) != nil
+	isRetired := !isPending && (node.FindApproved(installed, digest) != nil || slices.Contains(retired, digest))
+	// A revision can follow the descriptor of a later round.
+	isLatest := entry.ID >= f.Round || isPending && entry.Round.Revision > 1 && !entry.IsClosed()
+	if content == nil || isRetired || !isLatest {
+		return false
+	}
+	*f = FileInUse[Content]{node.Approved[*Content]{Digest: digest, Content: content}, max(f.Round, entry.ID)}
+	return true
 }
 
 // findRoster returns the roster with the given digest from memory, the approved files or the store, or nil.

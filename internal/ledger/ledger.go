@@ -58,9 +58,9 @@ type Ledger struct {
 	sequence uint64
 	// uncachedCount is the number of published entries that the record cache lacks.
 	uncachedCount int
-	// The content of a file in use is nil until a descriptor has used one.
-	measurementInUse node.Approved[*measurement.Measurement]
-	rosterInUse      node.Approved[*node.Roster]
+
+	measurementInUse FileInUse[measurement.Measurement]
+	rosterInUse      FileInUse[node.Roster]
 
 	// memberships holds the latest record of each collector that has one.
 	memberships []protocol.CollectorMembership
@@ -71,8 +71,10 @@ type Ledger struct {
 	peersByCollector map[identity.PublicKey][]*peer
 	admissions       []pendingAdmission
 	peerSettings     *node.Settings
-	peerGenerations  network.Chain
-	arePeersCurrent  bool
+	// peerGeneration was in force then, and has given each collector its addresses.
+	peerGeneration  *network.Generation
+	peerGenerations network.Chain
+	arePeersCurrent bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.
 	confirmedTime     time.Time
 	hedgedCalls       []*hedgedCall

@@ -42,17 +42,9 @@ func (l *Ledger) putMembership(record protocol.CollectorMembership) {
 	l.env.Wake()
 }
 
-// findCollector returns the entry of the latest generation that lists key, with the addresses of the network file, or the
-// zero value.
+// findCollector returns the entry of key, with the addresses that the network file gives it now, or the zero value.
 func (l *Ledger) findCollector(key identity.PublicKey) network.Collector {
-	for _, generation := range slices.Backward(l.GetChain()) {
-		for _, collector := range generation.ListCollectors() {
-			if collector.PublicKey == key {
-				return collector
-			}
-		}
-	}
-	return network.Collector{}
+	return l.GetChain().FindCollector(key, l.env.Now().Unix())
 }
 
 // adoptInstalledMembership adopts the installed record or, without any record, the addresses of the network file.
@@ -66,10 +58,13 @@ func (l *Ledger) adoptInstalledMembership() {
 }
 
 // GetMembership returns this collector's latest record, or nil if it has never had more than one address.
-func (l *Ledger) GetMembership() *network.Membership {
+func (l *Ledger) GetMembership() *network.Membership { return l.GetMembershipOf(l.env.Key.Public()) }
+
+// GetMembershipOf returns the latest known record of the collector with the given key, or nil.
+func (l *Ledger) GetMembershipOf(key identity.PublicKey) *network.Membership {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.findMembership(l.env.Key.Public())
+	return l.findMembership(key)
 }
 
 // ListTallyMemberships returns the latest records of the tallies, from the first generation whose tally is this collector.

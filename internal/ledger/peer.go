@@ -97,8 +97,8 @@ func (p *peer) isCurrent(now time.Time, timing Timing) bool {
 // address is a new peer.
 func (l *Ledger) updatePeers(now time.Time) {
 	generations := l.listActiveGenerations(now)
-	if settings := l.env.GetSettings(); settings != l.peerSettings {
-		l.peerSettings, l.arePeersCurrent = settings, false
+	if settings, generation := l.env.GetSettings(), l.GetChain().At(now.Unix()); settings != l.peerSettings || generation != l.peerGeneration {
+		l.peerSettings, l.peerGeneration, l.arePeersCurrent = settings, generation, false
 		l.adoptInstalledMembership()
 	}
 	if l.arePeersCurrent && slices.Equal(generations, l.peerGenerations) {

@@ -136,6 +136,17 @@ func (c Chain) At(roundStart int64) *Generation {
 	return c[index]
 }
 
+// FindCollector returns the entry of key that applies at a Unix time: that of the latest started generation that lists it,
+// or else of the first one that does, or else the zero value.
+func (c Chain) FindCollector(key identity.PublicKey, now int64) (collector Collector) {
+	for _, generation := range c {
+		if index := generation.FindCollector(key); index >= 0 && (generation.Start <= now || collector.Name == "") {
+			collector = generation.ListCollectors()[index]
+		}
+	}
+	return collector
+}
+
 // GetLatest returns the last generation, which may not have started yet.
 func (c Chain) GetLatest() *Generation { return c[len(c)-1] }
 

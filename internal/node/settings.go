@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -18,6 +19,10 @@ type Settings struct {
 	// Measurements and Rosters are the files that a collector approves, oldest approval first.
 	Measurements []Approved[*measurement.Measurement]
 	Rosters      []Approved[*Roster]
+	// If FirstMeasurementRound is not 0, that round has used the first of Measurements. FirstRosterRound is alike.
+	FirstMeasurementRound, FirstRosterRound protocol.RoundID
+	// Retired lists files that were approved before the ones in use, and not again.
+	Retired []codec.Digest
 }
 
 // Approved is the content of a file with its canonical digest.

@@ -7,12 +7,14 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 )
 
-// Only the nodes of one collector exchange these messages.
+// Only the nodes of one collector exchange these messages, except NetworkRequest and its response.
 var settingsMessageTypes = []reflect.Type{
 	reflect.TypeFor[*SettingsRequest](),
 	reflect.TypeFor[*SettingsResponse](),
 	reflect.TypeFor[*FileRequest](),
 	reflect.TypeFor[*FileResponse](),
+	reflect.TypeFor[*NetworkRequest](),
+	reflect.TypeFor[*NetworkResponse](),
 }
 
 // SettingsRequest asks which files a node has installed.
@@ -20,25 +22,42 @@ type SettingsRequest struct{}
 
 // SettingsResponse answers SettingsRequest.
 type SettingsResponse struct {
-	// Files has one element per kind of file.
-	Files      map[string]InstalledFiles `cbor:"files"`
-	Membership *network.Membership       `cbor:"membership,omitempty"`
+	// Files has one element per kind of file, which is oldest first and ends in the latest.
+	Files map[string][]InstalledFile `cbor:"files"`
 }
 
-// InstalledFiles describes a node's files of one kind.
-type InstalledFiles struct {
-	Revision int64 `cbor:"revision"`
-	// Digests is in order of approval. The network file has the digest of its latest generation.
-	Digests []codec.Digest `cbor:"digests"`
+// InstalledFile describes an approval that is not withdrawn, or the network file.
+type InstalledFile struct {
+	// Version is the revision for the network file, whose Digest is that of its latest generation.
+	Version int64        `cbor:"version"`
+	Digest  codec.Digest `cbor:"digest"`
+	// HasTimedName is unset if Version is the revision of the first approval, or of one by an earlier release.
+	HasTimedName bool `cbor:"timed_name"`
 }
 
-// FileRequest asks for the text of a file that a SettingsResponse lists.
+// FileRequest asks for the text of a file that a SettingsResponse lists, or with version 0 for a baseline roster.
 type FileRequest struct {
-	Kind   string       `cbor:"kind"`
-	Digest codec.Digest `cbor:"digest"`
+	Kind string        `cbor:"kind"`
+	File InstalledFile `cbor:"file"`
 }
 
 // FileResponse answers FileRequest.
 type FileResponse struct {
 	Text []byte `cbor:"text"`
+}
+
+// NetworkRequest asks a node, for an operator command of any collector, which network file it has on disk.
+type NetworkRequest struct{}
+
+// NetworkResponse answers NetworkRequest.
+type NetworkResponse struct {
+	Slot int `cbor:"slot"`
+	// Membership is the latest record of the requesting collector that the node knows, or nil.
+	Membership *network.Membership `cbor:"membership,omitempty"`
+	// IsBusy is set, and the remaining fields are not, while a command changes the node's files or the file is invalid.
+	IsBusy      bool           `cbor:"busy"`
+	Revision    int64          `cbor:"revision"`
+	Generations []codec.Digest `cbor:"generations"`
+	// IsEndorsed is set if the latest generation has every endorsement.
+	IsEndorsed bool `cbor:"endorsed"`
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
@@ -34,18 +35,28 @@ func startLateChange(t *testing.T) *lateChange {
 	c.createSmallNetwork()
 	c.joining = []*node{c.createCollector("keeper", "keeper-c")}
 	c.installFiles("network.toml", c.listCollectors()...)
-	// A stopped collector endorses only more than five rounds ahead.
 	c.start = c.proposeSuccessor("--rounds-ahead", "6", "--remove", "keeper-b", "--add", c.joining[0].getEntryFile())
 	c.writeFile("proposed.toml", c.readFile("next.toml"))
-	for _, collector := range c.listEndorsers() {
-		c.runAt(collector, "network", "endorse", "next.toml")
-	}
-	c.copyNetworkFile("network.toml", c.listCollectors()...)
+	c.signSuccessor("next.toml")
 	c.installFiles("next.toml", c.joining...)
 	c.startNodes(c.listCollectors()...)
 	c.startNodes(c.joining...)
 	c.startRelays(c.relays...)
 	return c
+}
+
+// signSuccessor adds every endorsement to a file. The command would install it, and at the tally needs running keepers.
+func (c *lateChange) signSuccessor(name string) {
+	chain, err := config.ParseNetwork(name, []byte(c.readFile(name)))
+	assert.RequireNoError(c.t, err)
+	for _, collector := range c.listEndorsers() {
+		key, err := config.LoadKey(filepath.Join(filepath.Dir(collector.GetConfigFile()), "identity.key"))
+		assert.RequireNoError(c.t, err)
+		chain[1].Endorsements[chain[0].FindCollector(key.Public())] = chain[1].Endorse(key)
+	}
+	text, err := config.EncodeNetwork(chain)
+	assert.RequireNoError(c.t, err)
+	c.writeFile(name, string(text))
 }
 
 func (c *lateChange) listEndorsers() []*node { return append(slices.Clone(c.keepers), c.tally) }

@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+func approveText(t *testing.T, cfg *config.Config, kind config.Kind, text string) error {
+	return Approve(io.Discard, cfg, configtest.WriteFile(t, t.TempDir()+"/"+string(kind), text), false)
+}
+
+func TestMeasurementAndRosterOfAnEarlierReleaseAreBothCorrected(t *testing.T) {
+	for _, rosterText := range []string{configtest.FormatRoster(3), "not a roster"} {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		configtest.WriteFile(t, cfg.Measurement, strings.Replace(measurement.DefaultTOML, "epsilon", "epsilon_", 1))
+		configtest.WriteFile(t, cfg.Roster, rosterText)
+		assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(12)))
+		assert.RequireNoError(t, approveText(t, cfg, config.MeasurementKind, measurement.DefaultTOML))
+		_, err := cfg.LoadSettings()
+		assert.RequireNoError(t, err)
+	}
+}
+
+func TestApprovalTakesEffectWithoutTheFirstFile(t *testing.T) {
+	f := newFollower(t, 1)
+	for index := range config.MaxApprovedCount {
+		assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(13+index)))
+	}
+	assert.RequireNoError(t, os.Remove(f.cfg.Roster))
+	assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(30)))
+	assert.ExpectError(t, f.offer("", 30), "does not start with")
+}
+
+func TestRestoredCollectorFollowsARosterThatWasSignedAfterTheApproval(t *testing.T) {
+	for _, isFirstFile := range []bool{true, false} {
+		f, directory := newFollower(t, 1), t.TempDir()
+		if !isFirstFile {
+			assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(13)))
+		}
+		assert.RequireNoError(t, backup.Create(f.cfg, directory+"/backup.tar.gz"))
+		signed := configtest.SignRoster(t, 14, time.Now())
+		// File times advance only with the kernel's tick.
+		time.Sleep(20 * time.Millisecond)
+		var err error
+		f.cfg, err = backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
+		assert.RequireNoError(t, err)
+		f.now = time.Now()
+		assert.RequireNoError(t, f.offer(signed, 14))
+	}
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+func TestRestoredNodeReplacesNodesOfTheListInForce(t *testing.T) {
+	// The version is that of a clock that was far ahead.
+	const version = 1 << 50
+	key := configtest.NewKey(0)
+	inForce := network.SignMembership(key, version, []string{"127.0.0.1:0", "b:1", "c:1", "d:1", "e:1"})
+	for name, reveal := range map[string]func(*testing.T, *config.Config){
+		"state directory": func(t *testing.T, cfg *config.Config) {
+			record := storage.AppendRecord(nil, codec.Encode([]protocol.CollectorMembership{{Collector: key.Public(), Membership: inForce}}))
+			configtest.WriteFile(t, filepath.Join(cfg.StateDirectory, ledger.MembershipsName), string(record))
+		},
+		"other collector": func(t *testing.T, _ *config.Config) {
+			startNode(t, configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0].Keepers[0].Address)
+			knownMembership = inForce
+			t.Cleanup(func() { knownMembership = nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg, directory := configtest.NewNode(t, config.Tally, 0), t.TempDir()+"/new"
+			assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(key, 1, inForce.Addresses[:3])))
+			reveal(t, cfg)
+			assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: directory, Address: "new:1"}))
+			expectNodes(t, directory, 1, version+1, "127.0.0.1:0", "new:1", "c:1", "d:1", "e:1")
+		})
+	}
+}
+
+func TestOneOfConcurrentAdditionsSucceeds(t *testing.T) {
+	const commandCount = 8
+	cfg, parent, errs := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), make(chan error)
+	for index := range commandCount {
+		go func() {
+			errs <- AddNode(io.Discard, cfg, NodeOptions{Directory: fmt.Sprint(parent, "/", index), Address: fmt.Sprintf("host-%d:1", index)})
+		}()
+	}
+	successCount := 0
+	for range commandCount {
+		if <-errs == nil {
+			successCount++
+		}
+	}
+	if successCount != 1 {
+		t.Errorf("%d commands have added node 1, expected 1", successCount)
+	}
+}
+
+func TestAnswerOfAnotherSlotIsNoRunningNode(t *testing.T) {
+	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	startNode(t, cfg, "alias:1")
+	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/mistyped", Address: "alias:1"}))
+	assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/third", Address: "third:1"}), "no node answers")
+	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/second", Address: "second:1"}))
+	second, err := config.Load(parent + "/second/" + config.FileName)
+	assert.RequireNoError(t, err)
+	assert.ExpectError(t, ReplaceNode(io.Discard, second, 0, NodeOptions{Directory: parent + "/first", Address: "second:1"}), "listed twice")
+}
+
+func TestCommandsRefuseAnAddressThatNoHostCanReach(t *testing.T) {
+	cfg, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/new"
+	for _, address := range []string{"0.0.0.0:7300", "[::]:7300", ":7300", "127.0.0.1:0", " host:7300", "host\xa0:7300", "host\u00a0:7300"} {
+		_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: directory, Addresses: []string{address}})
+		assert.ExpectError(t, err, "address")
+		assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: directory, Address: address}), "address")
+		entries := []config.Entry{newTallyEntry(0), newKeeperEntry("keeper-a", 1), newKeeperEntry("keeper-b", 2)}
+		entries[2].Address = address
+		assert.ExpectError(t, CreateNetwork(io.Discard, directory, "test", entries), "address")
+	}
+	assert.RequireNoError(t, config.ValidateNewAddresses("a-1.example.org:7300", "[2001:db8::1]:7300", "[fe80::1%eth0]:1", "192.0.2.1:65535"))
+}

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/transport"
+)
+
+const (
+	// probeTimeout bounds the wait for one answer of a node, and for the end of a command at that node.
+	probeTimeout       = 3 * time.Second
+	probeRetryInterval = 100 * time.Millisecond
+)
+
+// DescribeInstalledNetwork answers a protocol.NetworkRequest, except for the membership, from the files on disk. It holds
+// the read lock, so of two commands that hold their own lock while they ask each other's node, one sees the other.
+func DescribeInstalledNetwork(cfg *config.Config) *protocol.NetworkResponse {
+	response := &protocol.NetworkResponse{Slot: cfg.NodeIndex}
+	err := cfg.TryWithReadLock(func() error {
+		chain, chainErr := config.LoadNetwork(cfg.Network)
+		revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
+		if err := errors.Join(chainErr, revisionErr); err != nil {
+			return err
+		}
+		response.Revision, response.IsEndorsed = revision, len(listMissingEndorsers(chain)) == 0
+		for _, generation := range chain {
+			response.Generations = append(response.Generations, generation.ComputeDigest())
+		}
+		return nil
+	})
+	response.IsBusy = err != nil
+	return response
+}
+
+// callNode sends a protocol.NetworkRequest. Tests replace it.
+var callNode = func(key identity.PrivateKey, endpoint network.Collector) (*protocol.NetworkResponse, error) {
+	client := transport.NewClient(key, nil)
+	defer client.Close()
+	var response *protocol.NetworkResponse
+	errs := make(chan error, 1)
+	client.Call(endpoint, &protocol.NetworkRequest{}, probeTimeout, func(message protocol.Message, err error) {
+		if response, _ = message.(*protocol.NetworkResponse); response == nil && err == nil {
+			err = fmt.Errorf("the answer is %v", message)
+		}
+		errs <- err
+	})
+	err := <-errs
+	return response, err
+}
+
+// nodeAnswer has a response unless err is set.
+type nodeAnswer struct {
+	*protocol.NetworkResponse
+	node network.Collector
+	err  error
+}
+
+func (a nodeAnswer) hasGeneration(generation *network.Generation) bool {
+	return a.err == nil && slices.Contains(a.Generations, generation.ComputeDigest())
+}
+
+// askNodes asks all endpoints at once. With waitsIfBusy, it repeats a request for up to probeTimeout.
+func askNodes(key identity.PrivateKey, endpoints []network.Collector, waitsIfBusy bool) []nodeAnswer {
+	answers := make([]nodeAnswer, len(endpoints))
+	var requests sync.WaitGroup
+	for index, endpoint := range endpoints {
+		requests.Go(func() {
+			for start := time.Now(); ; time.Sleep(probeRetryInterval) {
+				response, err := callNode(key, endpoint)
+				if answers[index] = (nodeAnswer{response, endpoint, err}); err != nil || !response.IsBusy || !waitsIfBusy || time.Since(start) > probeTimeout {
+					return
+				}
+			}
+		})
+	}
+	requests.Wait()
+	return answers
+}
+
+// askCollectors asks every node of collectors.
+func askCollectors(key identity.PrivateKey, memberships map[identity.PublicKey]*network.Membership, collectors []network.Collector) []nodeAnswer {
+	var endpoints []network.Collector
+	for _, collector := range collectors {
+		for _, address := range collector.WithMembership(memberships[collector.PublicKey]).ListAddresses() {
+			endpoints = append(endpoints, collector.At(address))
+		}
+	}
+	return askNodes(key, endpoints, true)
+}
+
+// loadStoredMemberships returns the records that the node has learned from others, whether it is running or not.
+func loadStoredMemberships(cfg *config.Config) (map[identity.PublicKey]*network.Membership, error) {
+	data, err := os.ReadFile(filepath.Join(cfg.StateDirectory, ledger.MembershipsName))
+	if err == nil {
+		data, err = storage.ParseRecord(data)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return ledger.DecodeMemberships(data)
+}
+
+// hasStoredRound reports whether the node has stored a round that starts at or after a Unix time.
+func hasStoredRound(cfg *config.Config, start int64) (bool, error) {
+	entries, err := os.ReadDir(filepath.Join(cfg.StateDirectory, ledger.RecordDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		id, err := protocol.ParseRoundID(entry.Name())
+		return err == nil && int64(id) >= start
+	}), nil
+}

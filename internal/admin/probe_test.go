@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// runningNodes maps each address that answers to its node. The tests of this package open no connection.
+var runningNodes = map[string]*config.Config{}
+
+// knownMembership is what every running node knows of the requesting collector.
+var knownMembership *network.Membership
+
+func TestMain(m *testing.M) {
+	callNode = func(_ identity.PrivateKey, endpoint network.Collector) (*protocol.NetworkResponse, error) {
+		cfg := runningNodes[endpoint.Address]
+		if cfg == nil {
+			return nil, errors.New("connection refused")
+		}
+		response := DescribeInstalledNetwork(cfg)
+		response.Membership = knownMembership
+		return response, nil
+	}
+	os.Exit(m.Run())
+}
+
+// startNode makes cfg answer at address until the test ends.
+func startNode(t *testing.T, cfg *config.Config, address string) {
+	runningNodes[address] = cfg
+	t.Cleanup(func() { delete(runningNodes, address) })
+}

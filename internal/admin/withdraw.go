@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// A keeper's withdrawal from a successor and the tally's endorsement of it exclude each other: each command holds its
+// own node's lock while it asks the other's nodes. See journal/bugs/withdrawn-endorsement-still-counts.md.
+
+// CheckHistory is config.CheckHistory, except that a collector may drop a generation whose start has passed if that is
+// its latest, lacks endorsements and has no round at this node.
+func CheckHistory(cfg *config.Config, installed, replacement network.Chain, now time.Time) error {
+	historyErr := config.CheckHistory(installed, replacement, now)
+	commonCount := config.CountCommonGenerations(installed, replacement)
+	if historyErr == nil || cfg.Role == config.Relay || commonCount == 0 || commonCount < len(installed)-1 || len(listMissingEndorsers(installed)) == 0 {
+		return historyErr
+	}
+	if hasRound, err := hasStoredRound(cfg, installed.GetLatest().Start); err != nil {
+		return err
+	} else if !hasRound {
+		return nil
+	}
+	return historyErr
+}
+
+// askPreviousCollectors asks the other collectors of the generation before the latest of chain.
+func askPreviousCollectors(cfg *config.Config, key identity.PrivateKey, chain network.Chain) ([]nodeAnswer, error) {
+	memberships, err := loadStoredMemberships(cfg)
+	if err != nil {
+		return nil, err
+	}
+	collectors := slices.DeleteFunc(chain[len(chain)-2].ListCollectors(), func(other network.Collector) bool { return other.PublicKey == key.Public() })
+	return askCollectors(key, memberships, collectors), nil
+}
+
+// checkWithdrawal checks that a collector may drop the latest generation of installed.
+func checkWithdrawal(output io.Writer, cfg *config.Config, key identity.PrivateKey, installed network.Chain, now time.Time) error {
+	answers, err := askPreviousCollectors(cfg, key, installed)
+	if err != nil {
+		return err
+	}
+	successor, tallyKey := installed.GetLatest(), installed[len(installed)-2].Tally.PublicKey
+	// No round is described without the signature of each of the generation's collectors.
+	isLacking := func(answer nodeAnswer) bool {
+		isNeeded := answer.node.PublicKey == tallyKey || successor.HasCollector(answer.node.PublicKey)
+		return isNeeded && answer.err == nil && !answer.IsBusy && !slices.ContainsFunc(answers, func(sibling nodeAnswer) bool {
+			return sibling.node.PublicKey == answer.node.PublicKey && sibling.hasGeneration(successor)
+		})
+	}
+	if successor.Start <= now.Unix() && !slices.ContainsFunc(answers, isLacking) {
+		return fmt.Errorf("the file changes or omits generation %d, which has started, and no other collector answers that it lacks that generation", len(installed))
+	}
+	for _, answer := range answers {
+		switch {
+		case answer.node.PublicKey != tallyKey:
+		case answer.err != nil:
+			fmt.Fprintf(output, "The tally does not answer at %s. It can no longer endorse generation %d, but ask its operator whether it already has.\n", answer.node.Address, len(installed))
+		case answer.IsBusy:
+			return fmt.Errorf("the network file of the tally at %s is being changed or is invalid: repeat this command later", answer.node.Address)
+		case answer.hasGeneration(successor) && answer.IsEndorsed:
+			return fmt.Errorf("the tally has endorsed generation %d, which may have reached relays, so it cannot be withdrawn", len(installed))
+		}
+	}
+	return nil
+}
+
+// checkNoKeeperHasWithdrawn checks, for the tally, that each endorser still has the latest generation of chain installed.
+// A withdrawal may have reached only one node of a keeper, so every node must answer.
+func checkNoKeeperHasWithdrawn(cfg *config.Config, key identity.PrivateKey, chain network.Chain) error {
+	answers, err := askPreviousCollectors(cfg, key, chain)
+	if err != nil {
+		return err
+	}
+	for _, answer := range answers {
+		if answer.err != nil {
+			return fmt.Errorf("%s must confirm that it has not withdrawn, but its node at %s does not answer: %w", answer.node.Name, answer.node.Address, answer.err)
+		} else if answer.IsBusy {
+			return fmt.Errorf("the network file of %s at %s is being changed or is invalid: repeat this command later", answer.node.Name, answer.node.Address)
+		}
+	}
+	for _, answer := range answers {
+		isOutdated := slices.ContainsFunc(answers, func(sibling nodeAnswer) bool {
+			return sibling.node.PublicKey == answer.node.PublicKey && sibling.Revision > answer.Revision
+		})
+		if !isOutdated && !answer.hasGeneration(chain.GetLatest()) {
+			return fmt.Errorf("%s has withdrawn from generation %d, or has lost it: it must endorse the file again", answer.node.Name, len(chain))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+func encodeRecord(payload string) string { return string(storage.AppendRecord(nil, []byte(payload))) }
+
+func backUpAndRestore(t *testing.T, cfg *config.Config) *config.Config {
+	t.Helper()
+	path, _ := createArchive(t, cfg)
+	restored, err := Restore(path, filepath.Join(t.TempDir(), "restored"))
+	assert.RequireNoError(t, err)
+	return restored
+}
+
+func TestBackupHoldsEveryResultOrFails(t *testing.T) {
+	cfg, volume := configtest.NewNode(t, config.Tally, 0), t.TempDir()
+	create := func() error { return Create(cfg, t.TempDir()+"/backup.tar.gz") }
+	assert.RequireNoError(t, cfg.RecordUsage(config.MeasurementKind, measurement.Default(), 60, false))
+	assert.ExpectError(t, create(), "holds none")
+
+	id, err := protocol.ParseRoundID(roundName)
+	assert.RequireNoError(t, err)
+	record := codec.Encode(map[string]any{"times": protocol.Times{ID: id}, "summary": codec.Digest{1}})
+	configtest.WriteFile(t, cfg.StateDirectory+"/rounds/"+roundName, encodeRecord(string(record)))
+	assert.RequireNoError(t, os.Symlink(volume, cfg.StateDirectory+"/results"))
+	assert.ExpectError(t, create(), "results/"+roundName+" is missing")
+	configtest.WriteFile(t, volume+"/"+roundName, encodeRecord("published result")+"x")
+	assert.ExpectError(t, create(), "results/"+roundName+" is corrupt")
+	configtest.WriteFile(t, volume+"/"+roundName, encodeRecord("published result"))
+	assert.ExpectText(t, configtest.ReadFile(t, backUpAndRestore(t, cfg).StateDirectory+"/results/"+roundName), "published result")
+
+	assert.RequireNoError(t, os.RemoveAll(volume))
+	assert.ExpectError(t, create(), "target is missing")
+}
+
+func TestRestoreKeepsTheVolumeOfTheRoundKeys(t *testing.T) {
+	cfg, volume := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	assert.RequireNoError(t, os.Symlink(volume, cfg.RoundKeyDirectory))
+	if actual := backUpAndRestore(t, cfg).RoundKeyDirectory; !config.IsInside(actual, volume) {
+		t.Errorf("round_key_directory is %s, expected the link's target %s", actual, volume)
+	}
+	directory := t.TempDir()
+	copied, err := CopyInstalledFiles(cfg, directory)
+	assert.RequireNoError(t, err)
+	assert.ExpectText(t, copied.RoundKeyDirectory, directory)
+
+	cfg.RoundKeyDirectory = filepath.Join(filepath.Dir(cfg.Path), "key-volume")
+	assert.ExpectText(t, backUpAndRestore(t, cfg).RoundKeyDirectory, "restored/key-volume")
+}
+
+func TestCopiesKeepEveryVersion(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	configtest.WriteFile(t, cfg.GetRevisionPath(config.RosterKind), "1700000000000\n")
+	assert.RequireNoError(t, cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), 0))
+	listVersions := func(cfg *config.Config) []int64 {
+		revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
+		log, err := cfg.LoadApprovalLog(config.RosterKind)
+		assert.RequireNoError(t, errors.Join(revisionErr, err))
+		return []int64{revision, log.GetLatestVersion()}
+	}
+	copied, err := CopyInstalledFiles(cfg, t.TempDir())
+	assert.RequireNoError(t, err)
+	for _, other := range []*config.Config{copied, backUpAndRestore(t, cfg)} {
+		if actual, expected := listVersions(other), listVersions(cfg); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s has the versions %v, expected %v", other.Path, actual, expected)
+		}
+	}
+}
+
+func TestRestoreKeepsAMeasurementThatNeedsACorrection(t *testing.T) {
+	cfg, path := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/backup.tar.gz"
+	configtest.WriteFile(t, cfg.Measurement, "[schedule]\nkey_of_an_earlier_release = 1\n")
+	file, err := os.Create(path)
+	assert.RequireNoError(t, err)
+	compressor := gzip.NewWriter(file)
+	writer := archiveWriter{tar.NewWriter(compressor)}
+	_, err = writer.addNode(cfg)
+	assert.RequireNoError(t, errors.Join(err, writer.Close(), compressor.Close(), file.Close()))
+	restored, err := Restore(path, t.TempDir()+"/restored")
+	assert.RequireNoError(t, err)
+	assert.ExpectText(t, configtest.ReadFile(t, restored.Measurement), "key_of_an_earlier_release")
+}

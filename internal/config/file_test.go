@@ -1,0 +1,42 @@
+package config_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can change a file's owner")
+	}
+	const userID = 65534
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	directory := filepath.Dir(cfg.Path)
+	assert.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, userID, userID) }))
+	assert.RequireNoError(t, cfg.WithLock(func() error { return cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), 0) }))
+	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, config.CreateDirectory(directory+"/nodes/new", func() error { return config.CreateFile(directory+"/nodes/new/key", nil, 0o600) }))
+	assert.RequireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Sys().(*syscall.Stat_t).Uid != userID {
+			t.Errorf("%s belongs to root, expected user ID %d", path, userID)
+		}
+		return err
+	}))
+}
+
+func TestFailedWriteReplacesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	path := configtest.WriteFile(t, directory+"/first", "old")
+	assert.ExpectError(t, config.ReplaceFiles(config.File{Path: path, Data: []byte("new")}, config.File{Path: directory + "/missing/second"}), "no such file")
+	if entries, _ := os.ReadDir(directory); len(entries) != 1 || configtest.ReadFile(t, path) != "old" {
+		t.Errorf("the directory has %v and the text %q, expected only the old file", entries, configtest.ReadFile(t, path))
+	}
+}

@@ -1,0 +1,47 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+func TestFileInUseIsThatOfTheLatestRound(t *testing.T) {
+	previous, next := node.ApproveRoster(protocoltest.NewRoster(20)), node.ApproveRoster(protocoltest.NewRoster(21))
+	for name, test := range map[string]struct {
+		// The rounds with the given indexes arrive in order. Round 0 uses the previous roster, and round 1 the next.
+		roundIndexes []int
+		retired      []codec.Digest
+		installed    []node.Approved[*node.Roster]
+		expected     []codec.Digest
+	}{
+		"node has missed the approval and its withdrawal": {[]int{0, 1}, nil, []node.Approved[*node.Roster]{previous}, []codec.Digest{next.Digest, previous.Digest}},
+		"earlier round arrives after a late withdrawal":   {[]int{1, 0}, nil, []node.Approved[*node.Roster]{next, previous}, []codec.Digest{next.Digest, previous.Digest}},
+		"withheld descriptor has a retired file":          {[]int{0, 1}, []codec.Digest{next.Digest}, []node.Approved[*node.Roster]{previous}, []codec.Digest{previous.Digest}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			peers := nodetest.NewPeers(t)
+			settings := peers.BuildSettings()
+			settings.Rosters, settings.Retired = test.installed, test.retired
+			env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), settings, roundID.Time())
+			l := ledger.Open(env)
+			for _, index := range test.roundIndexes {
+				peers.Roster = []*node.Roster{previous.Content, next.Content}[index].Roster
+				round := peers.BuildRound(t, roundID+protocol.RoundID(60*index))
+				assert.RequireNoError(t, l.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Roster: peers.Roster}))
+			}
+			for _, opened := range []*ledger.Ledger{l, ledger.Open(env)} {
+				if actual := opened.DescribeApprovals().Rosters; !slices.Equal(actual, test.expected) {
+					t.Errorf("approved rosters are %.4s, expected %.4s", actual, test.expected)
+				}
+			}
+		})
+	}
+}
