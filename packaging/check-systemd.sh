@@ -11,7 +11,7 @@ boot_guest() {
 	local root=$work_directory/$suite
 
 	if [[ ! -d $root ]]; then
-		debootstrap --arch=amd64 --variant=minbase --include=curl,dbus,jq,linux-image-cloud-amd64,procps,sudo,systemd-sysv,udev \
+		debootstrap --arch=amd64 --variant=minbase --include=ca-certificates,curl,dbus,jq,linux-image-cloud-amd64,procps,sudo,systemd-sysv,udev \
 			"$suite" "$root.partial" "$mirror_url"
 		mv "$root.partial" "$root"
 	fi

@@ -11,6 +11,7 @@ description: |
   counters and differential privacy, and verifies its results.
 license: Apache-2.0
 depends:
+  - ca-certificates
   - passwd
 umask: 0o022
 scripts:

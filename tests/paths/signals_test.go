@@ -26,7 +26,7 @@ func TestNodesOutliveTheReaderOfTheirLog(t *testing.T) {
 		// The node logs at its start and at its stop. SIGHUP stops it cleanly, so its unit must restart it after status 0.
 		assert.RequireNoError(t, n.process.stopWith(syscall.SIGHUP))
 	}
-	unit, err := os.ReadFile(filepath.Join(getRepository(t), "packaging/systemd/kalcount-.service.d/common.conf"))
+	unit, err := os.ReadFile(filepath.Join(getRepository(t), "packaging/systemd/kalcount-relay@.service.d/common.conf"))
 	assert.RequireNoError(t, err)
 	expectText(t, string(unit), "\nRestart=always\n")
 }
