@@ -84,10 +84,6 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 // checkEndorsement checks chain, whose latest generation has this collector's signature.
 func (c networkChange) checkEndorsement(ctx context.Context, installed, chain network.Chain) error {
 	isInstalled := config.CountCommonGenerations(installed, chain) == len(chain)
-	// The tally passes an installed successor on to relays, after which it cannot be withdrawn.
-	if names := listMissingEndorsers(chain); c.config.Role == config.Tally && len(names) > 0 {
-		return fmt.Errorf("the tally endorses last, and %q have not endorsed yet", names)
-	}
 	if err := c.checkReplacement(installed, chain); err != nil {
 		return err
 	}
@@ -97,10 +93,17 @@ func (c networkChange) checkEndorsement(ctx context.Context, installed, chain ne
 	} else {
 		err = c.checkNewSuccessor(ctx, chain, false)
 	}
-	if wasEndorsed := isInstalled && len(listMissingEndorsers(installed[:len(chain)])) == 0; err == nil && c.config.Role == config.Tally && !wasEndorsed {
-		err = checkNoKeeperHasWithdrawn(c.config, c.key, chain)
+	if err != nil || c.config.Role != config.Tally {
+		return err
 	}
-	return err
+	// The tally passes an installed successor on to relays, after which it cannot be withdrawn.
+	if names := listMissingEndorsers(chain); len(names) > 0 {
+		return fmt.Errorf("the tally endorses last, and %q have not endorsed yet", names)
+	}
+	if isInstalled && len(listMissingEndorsers(installed[:len(chain)])) == 0 {
+		return nil
+	}
+	return checkNoKeeperHasWithdrawn(c.config, c.key, chain)
 }
 
 // InstallNetwork makes the file at path the node's network file.
