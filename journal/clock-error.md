@@ -1,5 +1,7 @@
 # A round's clock error is the present offset plus every correction since its start
 
+Later fixes replaced the charge for [runs that never heard the collectors](bugs/clock-error-hidden-by-reboot.md), adopted [a rule for sources of v0.1.0](bugs/clock-steps-of-untimed-source.md) and added [slews](bugs/slewed-clock-error.md). The simulation now omits no clock fault.
+
 ## Problem
 
 Sources file events by the machine's wall clock, so a wrong clock moves events between rounds. The relay's bound on that had grown by one term per wrong total: the steps' total and net sum, the largest lead and lag,

@@ -1,5 +1,7 @@
 # A round needs positive evidence that its sources ran
 
+Batch mode now has gaps too, [once the relay has had a daemon](bugs/batch-mode-hides-lost-daemon.md).
+
 ## Problem
 
 v0.1.0 took time without a source for time without events, and judged completeness by clocks. Real binaries published totals that verified and lacked most of a relay's traffic:

@@ -1,5 +1,7 @@
 # One chain of enrollments per relay and round
 
+Acknowledgments now also wait for [a stored conflict](bugs/refused-copy-is-forgotten.md) and, in batch mode, for [a current status](bugs/uncounted-batch-and-reverted-disk.md).
+
 ## Problem
 
 A total is silently low if one run of a relay acknowledges events and another reports the round without them. v0.1.0 had five mechanisms against that, most resting on clocks, and real binaries still failed:

@@ -1,5 +1,7 @@
 # What a relay writes in an ordinary round
 
+A relay now [saves every report before it sends it](bugs/report-not-saved.md), which replaces the choice below.
+
 ## The report
 
 The starting design saves the report before it sends it. With 6,500 relays on one disk that is 585 MB and 13,000 fsyncs in the

@@ -41,7 +41,7 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 	}
 	isChanged := r.adoptSuccessors(status.Successors)
 	for index, signed := range status.Descriptors[:min(len(status.Descriptors), len(status.Roles))] {
-		offered, err := protocol.ParseDescriptor(r.chain, signed)
+		offered, err := protocol.VerifyDescriptor(r.chain, signed)
 		if err != nil {
 			continue
 		}

@@ -1,9 +1,11 @@
 package relay_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
@@ -66,4 +68,22 @@ func TestRetryAfterEndsWhenTheClockStepsBack(t *testing.T) {
 	node.reportRefusal, node.reportLatency = nil, 0
 	f.stepClock(-30 * time.Second)
 	f.requireCounts(60)
+}
+
+// Each empty statistic is one byte of the body, and over a hundred of the decoded descriptor.
+func TestUnsignedDescriptorIsNotDecoded(t *testing.T) {
+	const statisticCount, maxAllocatedBytes = 1 << 20, 32 << 20
+	f := newFixture(t, relay.ContinuousMode)
+	f.tally.areKeepersDown = true
+	f.startDaemon()
+	f.tally.announce(f.rounds[0].Signed)
+	f.advanceTo(-1)
+	body := codec.Encode(map[string]any{"round": roundID + 60, "measurement": map[string]any{"statistics": make([]struct{}, statisticCount)}})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.answerPollAfterFailure(protocol.SignedDescriptor{Body: body})
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > maxAllocatedBytes {
+		t.Errorf("a body of %d bytes made the relay allocate %d, expected at most %d", len(body), allocated, maxAllocatedBytes)
+	}
 }

@@ -3,6 +3,9 @@ package relay_test
 import (
 	"testing"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/relay"
 )
 
 func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
@@ -25,4 +28,15 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 			f.tally.timeOffset = -35 * time.Second
 		}, []int64{noReport, noReport}},
 	})
+}
+
+func TestClockReasonLeavesOpenWhoseClockIsWrong(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.advanceTo(10)
+	f.tally.timeOffset = 6 * time.Second
+	f.tally.nodes[0].restart()
+	f.advanceTo(15)
+	f.requireHealth("tell the collectors' operators", node.ClockSkew)
+	f.requireHealth("differed from the collectors' time", node.ClockSkew)
 }

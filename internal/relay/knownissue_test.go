@@ -1,0 +1,85 @@
+package relay_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// checkExactOrExcluded returns an error if the first round has a report of other than expected streams.
+func (f *fixture) checkExactOrExcluded(expected int64) error {
+	f.advanceTo(69)
+	if report := f.readReport(0); report.IsAllocated() && int64(report.Counters()[0]) != expected {
+		return fmt.Errorf("the report has %d streams, expected %d or no report", report.Counters()[0], expected)
+	}
+	return nil
+}
+
+// checkReported returns an error if the first round has no report at its deadline.
+func (f *fixture) checkReported() error {
+	f.advanceTo(f.rounds[0].GetReportDeadline().Sub(roundID.Time()).Seconds())
+	if !f.readReport(0).IsAllocated() {
+		return fmt.Errorf("the round has no report: %+v", f.relay.GetHealth().Rounds[0])
+	}
+	return nil
+}
+
+func TestUndeclaredDaemonThatNeverConnects(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.startDaemon().disconnect()
+	knownissue.ExpectFailure(t, "undeclared-daemon-is-missed", f.checkExactOrExcluded(120))
+}
+
+func TestBatchThatNeverReachesTheRelay(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.advanceTo(10)
+	f.sendBatch(1)
+	f.stopRelay()
+	f.sendBatch(5).kill()
+	f.startRelay()
+	knownissue.ExpectFailure(t, "undelivered-batch-is-missed", f.checkExactOrExcluded(6))
+}
+
+// The reverted relay and daemon have the state of second 20, and clocks that show second 40.
+func TestRevertToAMemorySnapshotWhoseClocksAdvance(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.startDaemon()
+	f.advanceTo(20)
+	f.advanceBy(20 * time.Second)
+	knownissue.ExpectFailure(t, "memory-snapshot-with-advancing-clocks", f.checkExactOrExcluded(60))
+}
+
+func TestEventTypeThatResemblesNoMeasuredType(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.advanceTo(0)
+	f.connectSource(prologue + formatLine(tick.Begin(startTick)) + `{"type":"kalvane.exit_stream"}` + "\n" + goodbye)
+	f.advanceTo(69)
+	var violation error
+	if counters := f.readReport(0).Counters(); counters[0] == 0 && counters[1] == 0 {
+		violation = fmt.Errorf("the counters are %v, expected the event in its statistic or in rejected_events", counters[:2])
+	}
+	knownissue.ExpectFailure(t, "unlike-event-type-is-ignored", violation)
+}
+
+func TestCrashInTheEnrollWindow(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.startDaemon()
+	f.advanceTo(-3)
+	f.startRelay()
+	knownissue.ExpectFailure(t, "crash-in-enroll-window", f.checkReported())
+}
+
+func TestRelayThatReceivesNothingAfterTheEnd(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.advanceTo(59)
+	f.tally.nodes[0].latency = time.Hour
+	knownissue.ExpectFailure(t, "report-needs-collectors-time", f.checkReported())
+}

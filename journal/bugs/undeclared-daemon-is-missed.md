@@ -1,0 +1,11 @@
+# Open: a second daemon that is not declared and has never connected is missed
+
+Found by an independent model, reproducing the known limits.
+
+**How it showed.** With `source_count` unset, one daemon covers the round and another has a wrong socket path. The relay is included without the second.
+
+**Two executions.** In one, the second daemon runs and talks to nobody. In the other, it does not exist. The relay and the collectors get the same inputs, and must include the second.
+
+**Tried.** The learned number now [outlives the state directory](source-count-lost-with-state.md). Requiring `source_count` would only turn the omission into a false statement.
+
+**Test.** `TestUndeclaredDaemonThatNeverConnects`, expected to fail.
