@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/relay"
 )
@@ -26,5 +27,22 @@ func TestResetSourcesDeletesTheRememberedNumber(t *testing.T) {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("Stat of %s returned %v, expected no file", path, err)
 		}
+	}
+}
+
+func TestResetSourcesRemovesBothRecords(t *testing.T) {
+	t.Chdir(t.TempDir())
+	configtest.WriteFile(t, "config.toml", "role = \"relay\"\nnetwork = \"network.toml\"\nsource_mode = \"batch\"\n")
+	cfg, err := config.Load("config.toml")
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, cfg.WriteSourceCount(2))
+	if count, err := cfg.ReadSourceCount(); count != 2 || err != nil {
+		t.Fatalf("ReadSourceCount returned %d and %v, expected 2", count, err)
+	}
+	output, err := runCommandLine(t, "reset-sources --config config.toml", "")
+	assert.RequireNoError(t, err)
+	assert.ExpectText(t, output, "need no daemon")
+	if count, err := cfg.ReadSourceCount(); count != 0 || err != nil {
+		t.Errorf("after the reset ReadSourceCount returned %d and %v, expected 0", count, err)
 	}
 }

@@ -70,7 +70,7 @@ func TestRetryAfterEndsWhenTheClockStepsBack(t *testing.T) {
 	f.requireCounts(60)
 }
 
-// Each empty statistic is one byte of the body, and over a hundred of the decoded descriptor.
+// Each empty statistic is one byte of the body, and hundreds of the decoded descriptor.
 func TestUnsignedDescriptorIsNotDecoded(t *testing.T) {
 	const statisticCount, maxAllocatedBytes = 1 << 20, 32 << 20
 	f := newFixture(t, relay.ContinuousMode)
