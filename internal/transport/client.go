@@ -40,6 +40,8 @@ type Client struct {
 	mutex sync.Mutex
 	// connections is nil after Close.
 	connections map[endpoint]*clientConnection
+	// fallbacks has an entry for each host name of which one address has failed a handshake.
+	fallbacks map[endpoint]*fallback
 }
 
 type endpoint struct {
@@ -54,6 +56,7 @@ func NewClient(key identity.PrivateKey, dial DialFunc) *Client {
 	}
 	return &Client{
 		certificate: wire.CreateCertificate(key), dial: dial, connections: map[endpoint]*clientConnection{},
+		fallbacks:       map[endpoint]*fallback{},
 		maxResponseSize: protocol.MaxCollectorMessageSize, decodeResponse: protocol.DecodeMessage,
 	}
 }

@@ -30,6 +30,10 @@ type clientConnection struct {
 	calls  map[uint64]*call
 	// isDialing is set until the first dial has succeeded.
 	isDialing bool
+	// isHandshaking is set from then until the handshake has succeeded. otherAddresses holds those of the peer's host name
+	// that may be tried if it does not.
+	isHandshaking  bool
+	otherAddresses []string
 	// requestCount omits the requests that expired before they were written.
 	lastRequestID, lastAnsweredID, requestCount uint64
 	keepalivePeriod                             time.Duration
@@ -58,10 +62,11 @@ func (c *clientConnection) connect(dialTimeout time.Duration) {
 	stream := &c.stream
 	stream.Records.GetStallTimeout = c.getStallTimeout
 	stream.TLS = tls.Client(&stream.Records, wire.NewClientConfig(c.client.certificate, c.checkPeer))
-	if err := stream.Handshake(clientHandshakeTimeout); err != nil {
+	if err := stream.Handshake(c.beginHandshake()); err != nil {
 		c.fail(explainTLSError(err))
 		return
 	}
+	c.endHandshake()
 	c.sender.Start(stream, wire.StartTask)
 	// A new goroutine does not keep the large stack of the handshake.
 	go func() { c.fail(c.readResponses(stream)) }()
@@ -147,7 +152,10 @@ func (c *clientConnection) failLocked(cause error) {
 	if c.calls == nil {
 		return
 	}
-	delete(c.client.connections, endpoint{c.peer.PublicKey, c.peer.Address})
+	delete(c.client.connections, c.getEndpoint())
+	if c.isHandshaking {
+		c.recordHandshakeFailure()
+	}
 	c.sender.Stop()
 	c.cancel()
 	if c.socket != nil {

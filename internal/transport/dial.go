@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http/httptrace"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -35,16 +36,35 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 // dial opens a socket. The dialer would divide only a deadline among the addresses of a host name, and none is known
 // before the lookup has ended. So if it spends timeout on the first address, each of the others gets timeout here.
 func (c *clientConnection) dial(ctx context.Context, timeout time.Duration) (net.Conn, error) {
+	if socket := c.dialInTurn(ctx, c.listFallbackAddresses(), timeout); socket != nil {
+		return socket, nil
+	}
+	c.clearFallbackAddresses()
 	socket, resolved, err := c.dialAddress(ctx, c.peer.Address, timeout)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		_, port, _ := net.SplitHostPort(c.peer.Address)
-		for index := 1; index < len(resolved) && ctx.Err() == nil; index++ {
-			if socket, _, err := c.dialAddress(ctx, net.JoinHostPort(resolved[index].String(), port), timeout); err == nil {
-				return socket, nil
-			}
+	_, port, _ := net.SplitHostPort(c.peer.Address)
+	var addresses []string
+	for _, address := range resolved {
+		addresses = append(addresses, net.JoinHostPort(address.String(), port))
+	}
+	if err == nil {
+		c.setOtherAddresses(slices.DeleteFunc(addresses, func(address string) bool { return address == socket.RemoteAddr().String() }))
+	} else if errors.Is(err, os.ErrDeadlineExceeded) && len(addresses) > 1 {
+		if socket := c.dialInTurn(ctx, addresses[1:], timeout); socket != nil {
+			return socket, nil
 		}
 	}
 	return socket, err
+}
+
+// dialInTurn returns a socket to the first of addresses that accepts one, or nil.
+func (c *clientConnection) dialInTurn(ctx context.Context, addresses []string, timeout time.Duration) net.Conn {
+	for index := 0; index < len(addresses) && ctx.Err() == nil; index++ {
+		if socket, _, err := c.dialAddress(ctx, addresses[index], timeout); err == nil {
+			c.setOtherAddresses(addresses[index+1:])
+			return socket
+		}
+	}
+	return nil
 }
 
 // dialAddress also returns the result of the name lookup, if any. That has lookupTimeout, and timeout begins after it.

@@ -25,7 +25,7 @@ func (s *Server) admitConnection(connection *serverConnection) (isAdmitted bool)
 		maxCount = maxConnectionsPerCollector
 	}
 	if others := s.connectionsByKey[connection.peer]; len(others) >= maxCount {
-		s.evictConnection(others[0])
+		s.evictConnection(selectEvicted(others))
 	}
 	group := &s.collectors
 	if connection.isRelay {
@@ -39,6 +39,29 @@ func (s *Server) admitConnection(connection *serverConnection) (isAdmitted bool)
 	connection.handle = &connectionHandle{connection}
 	s.connectionsByKey[connection.peer] = append(s.connectionsByKey[connection.peer], connection)
 	return true
+}
+
+// selectEvicted returns the oldest of a key's connections, but spares one that has had a request in progress, for up to
+// maxProtectionTime. Otherwise many processes with one key would evict each other before any had an answer.
+// The caller holds the mutex.
+func selectEvicted(connections []*serverConnection) *serverConnection {
+	var protected *serverConnection
+	for _, connection := range connections {
+		if connection.isProtected.Load() {
+			if time.Since(connection.protectedAt) >= maxProtectionTime {
+				return connection
+			}
+			protected = connection
+		}
+	}
+	if oldest := connections[0]; protected == nil && oldest.isRelay && (oldest.suspension.isServing || oldest.suspension.promptCount > 0) {
+		protected, oldest.protectedAt = oldest, time.Now()
+		oldest.isProtected.Store(true)
+	}
+	if protected == connections[0] {
+		return connections[1]
+	}
+	return connections[0]
 }
 
 // moveToGroup makes connection the newest of group. The caller holds the mutex.

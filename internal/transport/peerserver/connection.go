@@ -27,6 +27,9 @@ type serverConnection struct {
 	// share is that of a relay's key, and isBusy is set while its request is in progress.
 	share  *share
 	isBusy atomic.Bool
+	// isProtected is set by selectEvicted, at protectedAt. The server's mutex guards the latter.
+	isProtected atomic.Bool
+	protectedAt time.Time
 
 	// releaseUploadSlot is set from a resumption until a request other than one for the time has arrived.
 	releaseUploadSlot func()

@@ -12,6 +12,8 @@ const (
 	// maxConnectionsPerKey leaves room for two copies of a node, each with a dead connection that the server has
 	// not noticed yet. One more closes the oldest.
 	maxConnectionsPerKey = 4
+	// maxProtectionTime suffices for an enrollment and a report, and then gives another process of the key its turn.
+	maxProtectionTime = 30 * time.Second
 	// maxConnectionsPerCollector replaces it for a collector, whose up to 16 nodes share one key.
 	maxConnectionsPerCollector = 16 * maxConnectionsPerKey
 	// maxCollectorHandlers is the number of handlers that run at once for a collector's connection. For a relay's

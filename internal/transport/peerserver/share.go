@@ -33,6 +33,9 @@ var errAddressThrottled = errors.New("too many handshakes from this address have
 // share is the state of the limits on one relay key or one source address. It outlives connections.
 type share struct {
 	tokens *rate.Limiter
+	// protected has the bucket of a key's protected connection, which the handshakes of the others do not drain. It is nil
+	// until one needs it. The server's mutex guards the pointer.
+	protected *share
 	// upload has capacity 1, and is full while a request of the key holds or awaits the budget.
 	upload chan struct{}
 	// waiterCount is the number of a key's requests that wait for upload, or of an address's handshakes that wait for tokens.
@@ -70,9 +73,19 @@ func (s *Server) sleep(delay time.Duration) {
 
 // waitForTokens delays a relay whose key has used up its share.
 func (c *serverConnection) waitForTokens(cost int) {
-	if c.isRelay {
-		c.server.sleep(c.share.charge(cost))
+	if !c.isRelay {
+		return
 	}
+	charged := c.share
+	if c.isProtected.Load() {
+		c.server.mutex.Lock()
+		if charged.protected == nil {
+			charged.protected = &share{tokens: rate.NewLimiter(c.server.limits.keyTokenRate, keyTokenBurst)}
+		}
+		charged = charged.protected
+		c.server.mutex.Unlock()
+	}
+	c.server.sleep(charged.charge(cost))
 }
 
 // chargeHandshake assigns a relay's connection to the share of its key.
