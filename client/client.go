@@ -208,7 +208,16 @@ func (c *Client) Close(ctx context.Context) error {
 		}
 		errs = append(errs, fmt.Errorf("%w: %s: %w", ErrNoBye, reason, context.Cause(ctx)))
 	}
+	var unseen []*stream
+	if isDone() {
+		unseen = c.streams
+	}
 	c.stopGoroutines() // Under the mutex, so that no hello follows the decision that none was sent.
+	for _, s := range unseen {
+		if s.hasRunFile {
+			_ = c.runDirectory.RemoveRun(s.buildHello()) // A file that remains can only cost a round.
+		}
+	}
 	if errors.Is(c.stopCause, ErrRefused) {
 		errs = append(errs, c.stopCause)
 	}

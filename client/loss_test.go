@@ -92,6 +92,8 @@ func TestRunIsRecordedUntilTheRelayKnowsIt(t *testing.T) {
 	}
 	openClient(t, relay, Options{Batch: true, ConnectTimeout: time.Minute}).Abort()
 	expectRunCount(0)
+	assert.RequireNoError(t, openClient(t, relay, Options{Batch: true, MaxLag: time.Hour, ConnectTimeout: time.Minute}).Close(t.Context()))
+	expectRunCount(0)
 	openClient(t, relay, Options{ConnectTimeout: time.Minute}).Abort()
 	expectRunCount(1)
 	running := openClient(t, relay, Options{ConnectTimeout: time.Minute})

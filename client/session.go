@@ -102,7 +102,7 @@ func (c *Client) saveRunFile(s *stream) {
 	if isDue && c.runDirectory.SaveRun(hello) == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		s.hasRunFile, s.announced = true, true
+		s.hasRunFile, s.announced = true, s.announced || !s.isBatch
 	}
 }
 

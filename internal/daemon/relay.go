@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"os/user"
 	"strconv"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/internal/worker"
 )
+
+const stopPollInterval = 20 * time.Millisecond
 
 // startRelay opens every listener first. Creating the relay consumes its checkpoint, so nothing may fail after that.
 func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
@@ -25,11 +29,19 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil, fmt.Errorf("event_socket: %w", err)
 	}
 	d.addCloser(eventListener.Close)
+	runDirectory := runfile.FindDirectory(d.config.EventSocket)
+	createRunDirectory := func() {
+		if err := runDirectory.Create(groupID); err != nil {
+			d.logger.Warn("cannot create the run directory beside the event socket", "error", err)
+		}
+	}
+	createRunDirectory()
 	eventListener.OnRebind = func(err error) {
 		if err != nil {
 			d.logger.Error("the event socket has been removed, and cannot be created again", "path", d.config.EventSocket, "error", err)
 		} else {
 			d.logger.Warn("the event socket had been removed, and has been created again", "path", d.config.EventSocket)
+			createRunDirectory()
 		}
 	}
 	listeners, err := d.listenForStatus(ctx)
@@ -41,11 +53,12 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
 	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, RawClock: openRawClock(d.logger)}
+	options.RunDirectory = runDirectory
 	if d.config.SourceMode == config.BatchSourceMode {
 		options.SourceMode = relay.BatchMode
 	}
 	machine := relay.New(d.environment, options)
-	// Closers run in reverse order: the listeners close, the relay writes its checkpoint, and then its tasks end.
+	// Closers run in reverse order: stopping sources say goodbye, the listeners close, the relay writes its checkpoint, and then its tasks end.
 	d.addCloser(d.runtime.tasks.stop)
 	d.addCloser(func() error {
 		prepared := make(chan struct{})
@@ -56,6 +69,12 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	d.serveConnections(eventListener, machine.ServeConnection)
 	d.serveStatus(listeners, func() *status.Report {
 		return d.buildReport(addSocketProblem(machine.GetHealth(), eventListener.GetError()))
+	})
+	d.addCloser(func() error {
+		for signaledAt := d.environment.Now(); machine.HasStoppingSource(signaledAt); {
+			time.Sleep(stopPollInterval)
+		}
+		return nil
 	})
 	return machine, nil
 }

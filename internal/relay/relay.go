@@ -44,7 +44,9 @@ type Options struct {
 	SourceCount int
 	// SourceCountBackup may be nil.
 	SourceCountBackup SourceCountBackup
-	RawClock          RawClock
+	// RunDirectory may be nil.
+	RunDirectory RunDirectory
+	RawClock     RawClock
 }
 
 // Relay implements node.Machine.
@@ -64,9 +66,10 @@ type Relay struct {
 	rounds   []*roundState
 	schedule scheduleWriter
 
-	sources  sourceTable
-	sessions []*Session
-	overlap  overlapRecord
+	sources    sourceTable
+	sessions   []*Session
+	runListing runListing
+	overlap    overlapRecord
 	// uncountedTick is the tick that saveUncountedTick has stored.
 	uncountedTick int64
 
@@ -103,6 +106,7 @@ func (r *Relay) Step() time.Time {
 			r.dropRound(round)
 		}
 	}
+	r.pollRecordedRuns(alarm.Now)
 	r.retractFutureTimes(alarm.Now)
 	r.retractUncountedTick(alarm.Now)
 	r.checkOverlapReset()

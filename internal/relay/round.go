@@ -21,7 +21,7 @@ type roundProgress struct {
 	Chain protocol.Chain `cbor:"chain"`
 	// HasTicks is set once a source has closed or lost a tick of the round, empty or not.
 	HasTicks bool `cbor:"has_ticks"`
-	// SourceLead is the most by which a source's ticks have run ahead of the wall clock. It adds to the clock error.
+	// SourceLead is the most by which a source's ticks have run ahead of the wall clock, or its clock behind. It adds to the clock error.
 	SourceLead time.Duration `cbor:"source_lead"`
 	// LearnedCountLimit, if it is set, keeps the daemons that began after the round's end from being required in it.
 	LearnedCountLimit *int `cbor:"learned_count_limit,omitempty"`
@@ -89,7 +89,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.needsVector() && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
 		r.createVectorAhead(round)
 	}
-	if round.Phase == counting && r.pollSealTime(round, alarm) {
+	if round.Phase == counting && r.pollSealTime(round, alarm) && !r.admitRecordedRuns(alarm.Now) {
 		round.report, round.classifier = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes()), nil
 		round.applyTransition(vectorSealed)
 		// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.

@@ -182,6 +182,11 @@ func (s *Session) handleHello(hello tick.Hello) {
 	r.limitRebootErrors(hello)
 	r.skipTicks(source, hello.Acknowledged)
 	source.hasDelivered = false
+	source.stopTimeout = time.Duration(min(hello.StopTimeoutMilliseconds, maxStopTimeout.Milliseconds())) * time.Millisecond
+	if !source.recordStatedLag(hello, now) {
+		s.refuse(true, "the time in the hello is behind the relay's clock")
+		return
+	}
 	s.reply(r.buildWelcome(source, now))
 	r.env.Wake()
 }
@@ -235,7 +240,7 @@ func (s *Session) handleGoodbye(goodbye tick.Goodbye) {
 	if s.isTickOpen {
 		s.endTick(s.openTick)
 	}
-	s.source.HasSaidGoodbye, s.isByeDue = true, true
+	s.source.HasSaidGoodbye, s.isByeDue, s.source.saidGoodbyeAt = true, true, s.relay.env.GetUptime()
 	s.source.EndedAt = cmp.Or(goodbye.AtMilliseconds, s.source.EndedAt, s.relay.env.Now().UnixMilli())
 	s.relay.env.Wake()
 }

@@ -43,6 +43,10 @@ type sourceState struct {
 	isEndedByStep bool
 	// hasDelivered is set once a tick has followed the latest hello, so that Cursor is not that of an unread backlog.
 	hasDelivered bool
+	// statedLag is by how much the latest hello was behind the wall clock, and lag the part that is proven.
+	statedLag, lag time.Duration
+	// stopTimeout is from the latest hello. saidGoodbyeAt is an uptime.
+	stopTimeout, saidGoodbyeAt time.Duration
 }
 
 func (s *sourceState) isRunning() bool { return s.session != nil && !s.HasSaidGoodbye }
@@ -212,6 +216,7 @@ func (r *Relay) giveUpTicks(first, last int64, cause string) {
 func (r *Relay) advanceCursor(source *sourceState, last int64) {
 	now := r.observeClock()
 	r.recordTicksAhead(source, last, now)
+	r.recordLaggingTicks(source, last, now)
 	r.recordUntimedBacklog(source, now)
 	for _, round := range r.rounds {
 		if !round.overlaps(source.Cursor+1, last) {

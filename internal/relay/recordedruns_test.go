@@ -1,0 +1,119 @@
+package relay_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// startRecordableDaemon starts a daemon whose hello has the fields of a run file.
+func (m *machine) startRecordableDaemon() *daemon {
+	d := m.startDaemon()
+	d.hello.Source, d.hello.StartMilliseconds = fmt.Sprint("run", len(m.daemons)), m.readClock().UnixMilli()
+	return d
+}
+
+// runUnseenDaemon replaces a daemon at second 10 by one that cannot connect for a second. It calls recordRun at the start of that second.
+func runUnseenDaemon(t *testing.T, isRelayStopped, isKilled bool, recordRun func(runfile.Directory, tick.Hello)) *fixture {
+	f, directory := newDescribedFixture(t, relay.ContinuousMode), runfile.FindDirectory(filepath.Join(t.TempDir(), "events.sock"))
+	assert.RequireNoError(t, directory.Create(-1))
+	f.options.RunDirectory = directory
+	f.restartCleanly()
+	first := f.startRecordableDaemon()
+	f.advanceTo(10)
+	first.stop()
+	f.advanceBy(timeStep)
+	if isRelayStopped {
+		f.stopRelay()
+	}
+	unseen := f.startRecordableDaemon()
+	unseen.isDisconnected = true
+	recordRun(directory, unseen.hello)
+	f.advanceTo(11)
+	if isRelayStopped {
+		f.startRelay()
+	}
+	if unseen.isDisconnected = false; isKilled {
+		unseen.kill()
+		f.startRecordableDaemon()
+	}
+	return f
+}
+
+func TestRecordedRunThatNeverConnectsIsACrash(t *testing.T) {
+	for _, isRelayStopped := range []bool{true, false} {
+		saveRun := func(directory runfile.Directory, hello tick.Hello) {
+			assert.RequireNoError(t, directory.SaveRun(hello))
+		}
+		runUnseenDaemon(t, isRelayStopped, false, saveRun).requireCounts(60, 60)
+		runUnseenDaemon(t, isRelayStopped, true, saveRun).requireCounts(noReport, 60)
+	}
+}
+
+func TestRunWithAWrongSocketPathIsNoticed(t *testing.T) {
+	f := runUnseenDaemon(t, false, true, func(directory runfile.Directory, hello tick.Hello) {
+		if runfile.FindDirectory(filepath.Join(filepath.Dir(string(directory)), "wrong.sock")).SaveRun(hello) == nil {
+			t.Fatal("a run was recorded beside a socket that no relay serves")
+		}
+	})
+	f.advanceTo(69)
+	var violation error
+	if report := f.readReport(0); report.IsAllocated() && report.Counters()[0] != 60 {
+		violation = errors.New("the relay has reported without the event of that run")
+	}
+	knownissue.ExpectFailure(t, "run-with-wrong-socket-path", violation)
+}
+
+func TestSourceWhoseClockIsBehindExcludesTheRound(t *testing.T) {
+	for lag, expected := range map[int64]int64{0: 0, 4: noReport} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.advanceTo(-1)
+		hello := tick.Hello{Version: tick.Version, Source: "a", Start: startTick - 10, StartMilliseconds: (startTick - 10) * 1000, Acknowledged: startTick - 11}
+		// The first hello has waited for a paused relay.
+		hello.NowMilliseconds = f.now.UnixMilli() - 5000
+		if _, isClosing := f.connectSource(formatLine(hello)).TakeOutput(nil); !isClosing {
+			t.Fatal("the relay has not asked for another hello")
+		}
+		hello.NowMilliseconds = f.now.UnixMilli() - lag*1000
+		session := f.connectSource(formatLine(hello))
+		for second, next := 0, hello.Start; second < 69; second++ {
+			f.advanceTo(float64(second))
+			last := f.now.Unix() - lag - 1
+			session.Consume([]byte(formatLine(tick.Begin(next)) + formatLine(tick.End(last))))
+			next = last + 1
+		}
+		f.requireCounts(expected)
+	}
+}
+
+func TestStoppingRelayWaitsOnlyForASourceThatMayBeStoppingToo(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopTimeout time.Duration
+		isSilent    bool
+		expected    bool
+	}{"no request": {0, true, false}, "goes on": {3 * time.Second, false, false}, "silent": {3 * time.Second, true, true}} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		d := f.startDaemon()
+		d.hello.StopTimeoutMilliseconds = test.stopTimeout.Milliseconds()
+		f.advanceTo(10)
+		signaledAt := f.now
+		d.hasEnded = test.isSilent
+		f.advanceTo(12)
+		if actual := f.relay.HasStoppingSource(signaledAt); actual != test.expected {
+			t.Errorf("%s: HasStoppingSource is %t, expected %t", name, actual, test.expected)
+		}
+		d.hasEnded = false
+		d.stop()
+		if f.advanceTo(12.5); f.relay.HasStoppingSource(signaledAt) {
+			t.Errorf("%s: the relay waits after the goodbye", name)
+		}
+	}
+}

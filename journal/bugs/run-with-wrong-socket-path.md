@@ -1,0 +1,15 @@
+# A daemon's run with a wrong socket path passes for downtime (open)
+
+Found by an independent model, reproducing the manual's limits.
+
+**How it shows.** A daemon is restarted with a wrong socket path, takes traffic for less than `max_source_gap`, and is restarted with the right one. The relay is included without that traffic.
+The same holds for a run that crashes before it connects, if it cannot write to the [run directory](unseen-run-passes-for-downtime.md) or follows the rules of a release.
+
+**Why no rule helps.** Take a machine with relays A and B, where B is not installed yet. In one execution A's daemon is down for a minute, while B's daemon runs with B's path and is killed.
+In the other, A's daemon runs for that minute with B's path, by mistake. Every process makes the same system calls, so no record anywhere tells them apart. The first is a clean restart that must keep A's round.
+
+**Tried.** The run directory, which ends the cases with the right path. A record per user, which the next run would find, was rejected: one mistyped path, or one other relay's daemon, would cost a round of every relay of that user.
+
+**What an operator can do.** The source logs that it cannot connect. A smaller `max_source_gap` bounds the error.
+
+**Test.** `TestRunWithAWrongSocketPathIsNoticed`, expected to fail.
