@@ -51,7 +51,9 @@ func (s *session) hasSent(t int64) bool {
 // runSessions keeps s connected until its bye, or until the client stops.
 func (c *Client) runSessions(s *stream) {
 	for isRetryDue := true; isRetryDue; {
-		c.waitForPredecessors(s)
+		if c.waitForPredecessors(s); c.background.Err() != nil {
+			return
+		}
 		nextAttempt := time.After(reconnectInterval)
 		current, cause := c.runSession(s)
 		// The time of errResynchronizing depends on the volume of events, so it must not reach a log.
