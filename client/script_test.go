@@ -86,7 +86,7 @@ func (s *script) dial(context.Context, string) (net.Conn, error) {
 			s.appendLine(scanner.Text())
 		}
 		if scanner.Err() == nil {
-			s.appendLine("EOF")
+			s.recordEnd(relaySide)
 		}
 	}()
 	return countingConnection{clientSide, &s.writeCount}, nil
@@ -96,6 +96,17 @@ func (s *script) appendLine(line string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lines = append(s.lines, line)
+}
+
+// recordEnd keeps the end of a connection before the hello of the next, which another goroutine may have read first.
+func (s *script) recordEnd(connection net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := len(s.lines)
+	if index > 0 && connection != s.connection && strings.HasPrefix(s.lines[index-1], `["hello"`) {
+		index--
+	}
+	s.lines = slices.Insert(s.lines, index, "EOF")
 }
 
 func (s *script) getConnection() net.Conn {
