@@ -53,6 +53,8 @@ type host struct {
 	hasReleasedClients bool
 	// bootCount is the number of the machine's reboots.
 	bootCount int
+	// slewedTime is what slews have added to the wall and monotonic clocks.
+	slewedTime time.Duration
 }
 
 func (s *simulator) addHost(name string, role role, key identity.PrivateKey, settings *node.Settings) *host {
@@ -67,6 +69,8 @@ func (s *simulator) addHost(name string, role role, key identity.PrivateKey, set
 func (h *host) readClock() time.Time { return firstStart.Add(h.simulator.now + h.clockOffset) }
 
 func (h *host) readMonotonicClock() time.Duration { return h.simulator.now - h.revertedTime }
+
+func (h *host) readRawClock() time.Duration { return h.readMonotonicClock() - h.slewedTime }
 
 func (h *host) start() {
 	s := h.simulator

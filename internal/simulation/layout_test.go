@@ -101,6 +101,7 @@ type relayIdentity struct {
 	// daemonCount is the number of daemons on a host. It is source_count unless learnsSourceCount is set.
 	daemonCount       int
 	learnsSourceCount bool
+	sourceCountBackup sourceCountBackup
 	// reservedUntil keeps further faults from the relay.
 	reservedUntil time.Duration
 	// welcomeTimes holds the times at which a source was welcomed.

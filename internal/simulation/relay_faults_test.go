@@ -18,12 +18,12 @@ var relayFaults = append([]fault{
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
 	newRelayFault("relay crash after a late enrollment", isContinuous, (*host).crashAfterLateEnrollment),
 	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
-	newRelayFault("relay disk wipe", canLoseDisk, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
-	newRelayFault("relay old disk", canLoseDisk, (*host).revertState),
-	newRelayFault("relay corrupt disk", canLoseDisk, (*host).corruptFile),
-	newRelayFault("relay disk snapshot", canLoseDisk, (*host).revertToShutdown),
-	newRelayFault("relay old disk with a clock behind", canLoseDisk, (*host).revertAcrossStart),
-	newRelayFault("relay move", func(h *host) bool { return isContinuous(h) && canLoseDisk(h) }, (*host).moveDaemons),
+	newRelayFault("relay disk wipe", nil, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
+	newRelayFault("relay old disk", nil, (*host).revertState),
+	newRelayFault("relay corrupt disk", nil, (*host).corruptFile),
+	newRelayFault("relay disk snapshot", nil, (*host).revertToShutdown),
+	newRelayFault("relay old disk with a clock behind", nil, (*host).revertAcrossStart),
+	newRelayFault("relay move", isContinuous, (*host).moveDaemons),
 	newDaemonFault("daemon clean restart", isContinuous, func(d *daemon) { d.restart(d.stop, nil) }),
 	newDaemonFault("daemon crash", isContinuous, func(d *daemon) { d.restart(d.kill, nil) }),
 	newDaemonFault("daemon with a wrong socket", isContinuous, (*daemon).restartUnreachable),
@@ -40,9 +40,6 @@ var relayFaults = append([]fault{
 var copyFaults = []fault{newRelayFault("relay copy with traffic", canRunCopy, (*host).runCopy)}
 
 func isContinuous(h *host) bool { return !h.identity.isBatch }
-
-// canLoseDisk is false if only the disk knows how many daemons there are.
-func canLoseDisk(h *host) bool { return !h.identity.learnsSourceCount }
 
 func hasHadNoFault(h *host) bool {
 	return len(h.identity.listIntervals()) == 0 && h.disk.armedUntil == -never
@@ -125,7 +122,7 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 
 // revertMemory takes a snapshot of the running machine and reverts to it some seconds later. Nothing on the machine keeps a
 // trace of the time in between, which is therefore a pause in which both clocks stand still and the daemons' events are lost.
-// The wall clock is corrected at once or later.
+// The wall clock is corrected by a step, at once or later, or by a slew.
 func (h *host) revertMemory() {
 	s := h.simulator
 	duration := time.Second + s.drawDuration(0, drawElement(s, []time.Duration{4 * time.Second, s.schedule.RoundDuration})).Truncate(time.Second)
@@ -136,7 +133,23 @@ func (h *host) revertMemory() {
 			d.stalledUntil = max(d.stalledUntil, h.revertedUntil)
 		}
 	}
-	h.stepClock(-duration, duration+drawElement(s, []time.Duration{0, s.drawClockFaultDuration()}))
+	delay := duration + drawElement(s, []time.Duration{0, s.drawClockFaultDuration()})
+	if s.drawChance(0.6) {
+		h.stepClock(-duration, delay)
+		return
+	}
+	h.applyClockStep(-duration)
+	h.addClockInterval(-duration, delay+duration)
+	if s.drawChance(0.5) {
+		h.isolate(delay + duration)
+	}
+	// All but the raw clock gain a second in each second, which the daemons cannot notice.
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Second {
+		s.runFaultStep(delay+elapsed, func() {
+			h.revertedTime, h.slewedTime = h.revertedTime-time.Second, h.slewedTime+time.Second
+			h.correctClock(-time.Second)
+		})
+	}
 }
 
 // revertToShutdown restores the disk of a clean stop after the relay has resumed from it, or has run without its files.
@@ -211,7 +224,7 @@ func canRunCopy(h *host) bool {
 	s := h.simulator
 	timeToEnd := s.schedule.RoundDuration - (s.now - floorTime(s.now, s.schedule.RoundDuration))
 	isInTime := timeToEnd >= noticeTime || timeToEnd <= time.Second
-	return isInTime && !s.hasRoundDurationChange && canLoseDisk(h) && hasHadNoFault(h) && s.collectors[0].replicatedAt.Abs() == never
+	return isInTime && !s.hasRoundDurationChange && hasHadNoFault(h) && s.collectors[0].replicatedAt.Abs() == never
 }
 
 // runCopy runs a second machine with daemons of its own.

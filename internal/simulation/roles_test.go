@@ -18,7 +18,8 @@ func (p *process) startRole() {
 	}
 	switch p.role {
 	case relayRole:
-		options := relay.Options{Masker: masker{p}, RawClock: relay.RawClock{BootID: fmt.Sprint(p.name, "/", p.bootCount), Read: p.readMonotonicClock}}
+		options := relay.Options{Masker: masker{p}, RawClock: relay.RawClock{BootID: fmt.Sprint(p.name, "/", p.bootCount), Read: p.readRawClock}}
+		options.SourceCountBackup = &p.identity.sourceCountBackup
 		if p.identity.isBatch {
 			options.SourceMode = relay.BatchMode
 		}
@@ -35,4 +36,14 @@ func (p *process) startRole() {
 		machine := tally.New(env)
 		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()
 	}
+}
+
+// sourceCountBackup is the file beside a relay's configuration, which faults of the state directory spare and copies share.
+type sourceCountBackup struct{ count int }
+
+func (b *sourceCountBackup) ReadSourceCount() (int, error) { return b.count, nil }
+
+func (b *sourceCountBackup) WriteSourceCount(count int) error {
+	b.count = count
+	return nil
 }
