@@ -28,14 +28,30 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 	return clampTime(now, time.Time{}, slices.MaxFunc([]time.Time{l.confirmedTime, l.entries[index].ID.Time()}, time.Time.Compare))
 }
 
-// listActiveGenerations returns the generations that have rounds to come or to close.
+// listActiveGenerations returns the generations that have rounds to come or to close. A round can close after its expiry.
 func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
-	chain := l.GetChain()
-	oldest := l.boundTime(now).Unix()
-	if index := slices.IndexFunc(l.open, func(entry *Entry) bool { return entry.Times.Expiry >= oldest }); index >= 0 {
-		oldest = min(oldest, int64(l.open[index].ID))
+	return l.listGenerationsFrom(l.boundTime(now).Unix(), 0)
+}
+
+// listUnexpiredGenerations omits the active generations whose rounds have all expired. Their collectors may be gone
+// for good, so they neither vote on the time nor count as unreachable.
+func (l *Ledger) listUnexpiredGenerations(now time.Time) network.Chain {
+	seconds := l.boundTime(now).Unix()
+	return l.listGenerationsFrom(seconds, seconds)
+}
+
+// listGenerationsFrom starts with the generation at the Unix time start, or with that of an earlier open round that
+// expires at or after minExpiry.
+func (l *Ledger) listGenerationsFrom(start, minExpiry int64) network.Chain {
+	if index := slices.IndexFunc(l.open, func(entry *Entry) bool { return entry.Times.Expiry >= minExpiry }); index >= 0 {
+		start = min(start, int64(l.open[index].ID))
 	}
-	return chain[slices.Index(chain, chain.At(oldest)):]
+	chain := l.GetChain()
+	return chain[slices.Index(chain, chain.At(start)):]
+}
+
+func hasCollector(generations network.Chain, key identity.PublicKey) bool {
+	return slices.ContainsFunc(generations, func(generation *network.Generation) bool { return generation.HasCollector(key) })
 }
 
 // IsCollector reports whether key is this collector's, or belongs to a generation that has a round to come, one without
@@ -51,7 +67,7 @@ func (l *Ledger) IsCollector(key identity.PublicKey) bool {
 }
 
 func (l *Ledger) wasCollector(key identity.PublicKey) bool {
-	return slices.ContainsFunc(l.GetChain(), func(generation *network.Generation) bool { return generation.HasCollector(key) })
+	return hasCollector(l.GetChain(), key)
 }
 
 // isAdmitted is IsCollector for a caller that holds the mutex.

@@ -65,3 +65,20 @@ func TestIncomingCollectorKnowsNoRelayCountsOfEarlierRounds(t *testing.T) {
 		t.Errorf("progress is %+v, expected no counts", progress)
 	}
 }
+
+func TestExpiredRoundCanStillCloseAfterItsGenerationHasEnded(t *testing.T) {
+	c := newCluster(t, 1)
+	last := c.peers.BuildRound(t, roundID)
+	c.peers.AddGeneration(c.peers.Chain[0].Name, roundID+60, 2)
+	c.now = last.Times.GetExpiryTime().Add(time.Minute)
+	for _, generation := range c.peers.Chain {
+		for _, collector := range generation.ListCollectors() {
+			started := c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+			assert.RequireNoError(t, started.Merge(&protocol.Evidence{Round: roundID, Descriptor: &last.Signed}))
+		}
+	}
+	c.runFor(2 * time.Second)
+	if !c.findNode("keeper-0/0").IsCaughtUp(roundID) {
+		t.Error("the keeper cannot catch up with the other keepers of the round, so it can neither release nor abort")
+	}
+}

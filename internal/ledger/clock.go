@@ -169,9 +169,12 @@ func clampTime(value, earliest, latest time.Time) time.Time {
 
 // updateClock gives the clock the peers' latest samples.
 func (l *Ledger) updateClock() {
-	peers, isIsolated := make([]peerClock, len(l.peers)), true
-	for index, p := range l.peers {
-		peers[index] = peerClock{p.PublicKey, p.clockSample, p.failedSample}
+	peers, isIsolated, voters := make([]peerClock, 0, len(l.peers)), true, l.listUnexpiredGenerations(l.env.Now())
+	for _, p := range l.peers {
+		if p.PublicKey != l.clock.ownKey && !hasCollector(voters, p.PublicKey) {
+			continue
+		}
+		peers = append(peers, peerClock{p.PublicKey, p.clockSample, p.failedSample})
 		isIsolated = isIsolated && (p.PublicKey == l.clock.ownKey || p.sync.LastError != nil && !p.failedSample.isOutdated(l.clock.readLocalOrigin()))
 	}
 	l.clock.setSamples(peers, isIsolated)

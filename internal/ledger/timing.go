@@ -16,7 +16,8 @@ type Timing struct {
 	RequestTimeout time.Duration
 }
 
-// GetTiming returns the intervals for the shortest schedule among the measurement in use and the newest approved one.
+// GetTiming returns the intervals for the shortest schedule among the open rounds that have not expired, the
+// measurement in use and the newest approved one.
 func (l *Ledger) GetTiming() Timing {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -54,6 +55,12 @@ func (l *Ledger) computeTiming() Timing {
 	}
 	if inUse := l.measurementInUse.Content; inUse != nil {
 		shortest = min(shortest, inUse.Schedule.ReportGrace, inUse.Schedule.EnrollWindow)
+	}
+	now := l.env.Now().Unix()
+	for _, entry := range l.open {
+		if entry.Round != nil && now <= entry.Times.Expiry {
+			shortest = min(shortest, entry.Round.Measurement.Schedule.ReportGrace, entry.Round.Measurement.Schedule.EnrollWindow)
+		}
 	}
 	syncTimeout := max(shortest/2, time.Second)
 	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}

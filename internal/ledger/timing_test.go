@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -22,5 +23,20 @@ func TestLastPollPrecedesStartOfRoundWithoutDescriptor(t *testing.T) {
 		if actual, expected := l.GetPollSchedule().TimeToLastPoll, timeToStart-l.GetTiming().SyncInterval*3/2; actual != expected {
 			t.Errorf("TimeToLastPoll before the %s is %s, expected %s", name, actual, expected)
 		}
+	}
+}
+
+func TestOpenRoundKeepsItsTimingAfterASlowerScheduleIsDescribed(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	settings, shortRound, slower := peers.BuildSettings(), peers.BuildRound(t, roundID), *peers.Measurement
+	slower.Schedule.ReportGrace = time.Minute
+	peers.Measurement, settings.Measurements = &slower, append(settings.Measurements, node.ApproveMeasurement(&slower))
+	env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), settings, roundID.Time())
+	l := ledger.Open(env)
+	assert.RequireNoError(t, l.Merge(&protocol.Evidence{Round: roundID, Descriptor: &shortRound.Signed}))
+	expected := l.GetTiming()
+	assert.RequireNoError(t, l.Merge(&protocol.Evidence{Round: roundID + 60, Descriptor: &peers.BuildRound(t, roundID+60).Signed}))
+	if actual := l.GetTiming(); actual != expected {
+		t.Errorf("timing is %+v, expected %+v while the short round is open", actual, expected)
 	}
 }
