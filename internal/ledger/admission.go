@@ -9,8 +9,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// maxFormerRequestSize holds a SyncRequest with a membership.
-const maxFormerRequestSize = 16 << 10
+const (
+	// maxFormerRequestSize holds a SyncRequest with a membership.
+	maxFormerRequestSize = 16 << 10
+	// maxFormerReadCount lets three nodes each poll and fill their fetch slots once per SyncInterval.
+	maxFormerReadCount = network.ReplicaCount * (1 + maxFetchesPerPeer)
+)
 
 // boundTime returns the time by which generations end. Only the collectors of the present generation can outvote a
 // clock that is ahead, so an unconfirmed time counts no further than a confirmed one or the evidence has reached.
@@ -97,11 +101,42 @@ func (l *Ledger) GetFormerCollectorLimit(key identity.PublicKey) int {
 	return 0
 }
 
-// AnswerFormerCollector answers a key for which IsCollector does not hold. A former collector gets only the time, which
-// a former tally needs in order to pass the successor on to relays that return late.
+// readQuota counts the requests of one former collector since the uptime start.
+type readQuota struct {
+	start time.Duration
+	count int
+}
+
+// takeReadQuota reports whether key has made at most maxFormerReadCount requests in the present SyncInterval.
+func (l *Ledger) takeReadQuota(key identity.PublicKey) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	quota, uptime := l.readQuotas[key], l.env.GetUptime()
+	if uptime-quota.start >= l.computeTiming().SyncInterval {
+		quota = readQuota{start: uptime}
+	}
+	quota.count++
+	l.readQuotas[key] = quota
+	return quota.count <= maxFormerReadCount
+}
+
+// AnswerFormerCollector answers a key for which IsCollector does not hold. A former collector may read the public
+// evidence within a quota, and can change nothing. It always gets the time, which a former tally needs in order to pass
+// the successor on to relays that return late.
 func (l *Ledger) AnswerFormerCollector(key identity.PublicKey, request protocol.Message) protocol.Message {
-	if _, isPoll := request.(*protocol.SyncRequest); isPoll && l.wasCollector(key) {
-		return &protocol.SyncResponse{Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true}
+	if l.wasCollector(key) {
+		switch request := request.(type) {
+		case *protocol.SyncRequest:
+			if !l.takeReadQuota(key) {
+				return &protocol.SyncResponse{Cursor: request.Cursor, Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true}
+			}
+			return l.HandleSync(&protocol.SyncRequest{Cursor: request.Cursor})
+		case *protocol.FetchRequest:
+			if !l.takeReadQuota(key) {
+				return protocol.Refuse(protocol.Unavailable, "former collector %s has exceeded its quota of requests", key)
+			}
+			return l.HandleFetch(request)
+		}
 	}
 	return protocol.Refuse(protocol.Rejected, "key %s is not that of a collector", key)
 }

@@ -41,6 +41,15 @@ func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
 	if successor.IsCollector(removedKey) || !successor.IsCollector(c.peers.Chain[1].Keepers[0].PublicKey) {
 		t.Error("expected only the keys of the successor to be admitted")
 	}
+	answeredCount := 0
+	for range 100 {
+		if _, isEvidence := successor.AnswerFormerCollector(removedKey, &protocol.FetchRequest{}).(*protocol.Evidence); isEvidence {
+			answeredCount++
+		}
+	}
+	if answeredCount != 12 {
+		t.Errorf("%d fetches of the former collector are answered at once, expected 12", answeredCount)
+	}
 }
 
 func TestPendingSuccessorDoesNotHideTheCollectorsFromAClockThatIsAhead(t *testing.T) {

@@ -77,6 +77,7 @@ type Ledger struct {
 	arePeersCurrent bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.
 	confirmedTime     time.Time
+	readQuotas        map[identity.PublicKey]readQuota
 	hedgedCalls       []*hedgedCall
 	draftObservations map[protocol.RoundID]*protocol.Observation
 	gaps              []gap
@@ -87,7 +88,7 @@ func Open(env *node.Environment) *Ledger {
 	clock, agreedEnv := newAgreedClock(env.Runtime, env.Key.Public()), *env
 	agreedEnv.Runtime = clock
 	l := &Ledger{env: &agreedEnv, clock: clock, incarnation: env.Random() | 1, draftObservations: map[protocol.RoundID]*protocol.Observation{}}
-	l.runID = l.incarnation
+	l.runID, l.readQuotas = l.incarnation, map[identity.PublicKey]readQuota{}
 	settings := env.GetSettings()
 	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {

@@ -20,7 +20,11 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 	l.updatePeers(now)
 	ownKey := l.env.Key.Public()
 	isTally := l.GetChain().At(now.Unix()).Tally.PublicKey == ownKey
+	generations := l.listUnexpiredGenerations(now)
 	for _, key := range l.peerKeys {
+		if key != ownKey && !hasCollector(generations, key) {
+			continue
+		}
 		endpoints := l.listEndpoints(key)
 		failing, isDown := l.listFailingNodes(key, time.Time{})
 		nodes := node.CollectorNodes{Name: endpoints[0].Name, PublicKey: key, IsOwn: key == ownKey, Unreachable: []string{}, IsDown: isDown}

@@ -2,6 +2,7 @@ package measurement
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/big"
 	"slices"
@@ -256,4 +257,20 @@ func FuzzValidateAcceptsOnlyCanonicalValues(f *testing.F) {
 			checkRoundTrip(t, &m)
 		}
 	})
+}
+
+func TestStatisticLimitExcludesRejectedEvents(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("privacy = {epsilon = 1, delta = 1e-9}\n")
+	for index := range MaxStatisticCount + 1 {
+		if index == MaxStatisticCount {
+			if _, err := Parse("m.toml", []byte(text.String())); err != nil {
+				t.Fatal(err)
+			}
+		}
+		fmt.Fprintf(&text, "[[statistic]]\nname = 's%d'\nevent = 'e'\nuser_bound = 1\n", index)
+	}
+	if _, err := Parse("m.toml", []byte(text.String())); err == nil || !strings.Contains(err.Error(), "has 4097 statistics") {
+		t.Errorf("error is %v, expected one that names 4097 statistics", err)
+	}
 }

@@ -70,8 +70,8 @@ func (m *Measurement) Validate() error {
 	switch {
 	case m == nil || len(m.Statistics) == 0 || len(m.Statistics)+len(m.Distincts) == 1:
 		return errors.New("measurement has no [[statistic]] and no [[distinct]]")
-	case len(m.Statistics) > MaxStatisticCount:
-		return fmt.Errorf("measurement has %d statistics, more than the limit of %d", len(m.Statistics), MaxStatisticCount)
+	case len(m.Statistics)-1 > MaxStatisticCount:
+		return fmt.Errorf("measurement has %d statistics, more than the limit of %d", len(m.Statistics)-1, MaxStatisticCount)
 	case len(m.Distincts) > MaxDistinctCount:
 		return fmt.Errorf("measurement has %d distinct counts, more than the limit of %d", len(m.Distincts), MaxDistinctCount)
 	}

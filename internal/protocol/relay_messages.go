@@ -22,7 +22,7 @@ var relayMessageTypes = []reflect.Type{
 	reflect.TypeFor[*TimeResponse](),
 }
 
-// relayRequestTypes lists what a peer that is no collector may send. None nests arrays. A former collector polls.
+// relayRequestTypes lists what a peer that is no collector may send. None nests arrays. A former collector polls and fetches.
 var relayRequestTypes = []reflect.Type{
 	reflect.TypeFor[*StatusRequest](),
 	reflect.TypeFor[*EnrollRequest](),
@@ -30,6 +30,7 @@ var relayRequestTypes = []reflect.Type{
 	reflect.TypeFor[*ConflictNotice](),
 	reflect.TypeFor[*TimeRequest](),
 	reflect.TypeFor[*SyncRequest](),
+	reflect.TypeFor[*FetchRequest](),
 }
 
 // CheckRelayRequest refuses an encoded message that a relay may not send, or whose decoded form could be much larger.

@@ -193,15 +193,16 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			response.Keeper = t.ledger.DescribeApprovals()
 			respond(response)
 			return
-		} else if t.ledger.GetFormerCollectorLimit(peer) > 0 {
-			respond(t.ledger.AnswerFormerCollector(peer, request))
-			return
 		}
 	case *protocol.FetchRequest:
 		if t.ledger.IsCollector(peer) {
 			respond(t.ledger.HandleFetch(request))
 			return
 		}
+	}
+	if !t.ledger.IsCollector(peer) && t.ledger.GetFormerCollectorLimit(peer) > 0 {
+		respond(t.ledger.AnswerFormerCollector(peer, request))
+		return
 	}
 	respond(protocol.Refuse(protocol.Rejected, "the tally does not handle %T from %s", request, peer))
 }
