@@ -112,6 +112,10 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 }
 
 func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, wasReachable bool) {
+	wasReachable = wasReachable && !p.isWithholding
+	if p.isWithholding = response.IsWithheld; p.isWithholding {
+		return
+	}
 	if response.Cursor.Incarnation != p.cursor.Incarnation {
 		// The response is complete, and the peer may have lost what it held before.
 		clear(p.inventories)
@@ -121,7 +125,7 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 			p.fetches[index].isAbandoned = true
 		}
 	}
-	p.cursor, p.isWithholding = response.Cursor, response.IsWithheld
+	p.cursor = response.Cursor
 	for _, inventory := range response.Inventories {
 		if len(p.inventories) >= maxInventoryCount {
 			break
