@@ -17,6 +17,9 @@ import (
 // digest follows, so that the file cannot change between a dry run and the approval.
 const waitingPrefix = ".waiting-"
 
+// earlySightingName is the file of recordEarlySighting, in the approved directory.
+const earlySightingName = ".early-roster"
+
 // WaitingError reports a signed roster that only a person can approve.
 type WaitingError struct {
 	// Path is where the roster is stored.
@@ -37,7 +40,8 @@ func FollowRoster(cfg *config.Config, text []byte, now time.Time) (isApproved bo
 	}
 	// Following it would block every roster that is signed before that time.
 	if signedAt.After(now) {
-		return false, fmt.Errorf("the roster is dated %s, which is ahead of this node's clock", formatTime(signedAt))
+		err := fmt.Errorf("the roster is dated %s, which is ahead of this node's clock", formatTime(signedAt))
+		return false, errors.Join(err, cfg.WithLock(func() error { return recordEarlySighting(cfg, signedAt) }))
 	}
 	signed, err := roster.Parse("signed roster", text)
 	if err != nil {
@@ -66,6 +70,9 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	default:
 		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", signed.ComputeDigest(), formatTime(signedAt), formatTime(latest.Time))
 	}
+	if sightedAt, version := loadEarlySighting(cfg); sightedAt == signedAt.UnixNano() && version != latest.NextVersion && latest.Record == nil {
+		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", signed.ComputeDigest(), formatTime(signedAt))
+	}
 	baseline := latest.Roster
 	if latest.Record != nil {
 		if baseline, err = cfg.LoadBaseline(latest.Record); err != nil {
@@ -89,6 +96,23 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	}
 	// Every node that follows the roster gives it the same version.
 	return cfg.StoreApproval(config.RosterKind, max(signedAt.UnixMicro(), latest.NextVersion), text, others...)
+}
+
+// recordEarlySighting stores the position of the approval log at which the node has first seen a roster that is dated
+// ahead. Its date would otherwise put it after a person's later approval.
+func recordEarlySighting(cfg *config.Config, signedAt time.Time) error {
+	latest, err := cfg.LoadLatestRoster()
+	if sightedAt, _ := loadEarlySighting(cfg); err != nil || sightedAt == signedAt.UnixNano() {
+		return err
+	}
+	return config.ReplaceFiles(config.File{Path: filepath.Join(cfg.ApprovedDirectory, earlySightingName), Data: fmt.Appendln(nil, signedAt.UnixNano(), latest.NextVersion), IsInstalled: true})
+}
+
+// loadEarlySighting returns the date of that roster in Unix nanoseconds and its config.LatestRoster.NextVersion, or zeros.
+func loadEarlySighting(cfg *config.Config) (signedAt, version int64) {
+	text, _ := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, earlySightingName))
+	_, _ = fmt.Sscan(string(text), &signedAt, &version)
+	return signedAt, version
 }
 
 // storeWaitingRoster returns a *WaitingError once it has stored text.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -109,7 +110,7 @@ func (c networkChange) checkEndorsement(ctx context.Context, installed, chain ne
 // InstallNetwork makes the file at path the node's network file.
 func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, path string, now time.Time) error {
 	return runNetworkChange(output, cfg, path, now, func(c networkChange, chain network.Chain) error {
-		if err := c.prepareInstallation(ctx, chain); err != nil {
+		if err := c.checkInstallation(ctx, chain); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		text, err := config.EncodeNetwork(chain)
@@ -125,9 +126,7 @@ func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, p
 	})
 }
 
-// prepareInstallation checks chain, and gives it the installed form of each earlier generation whose endorsements the
-// tally passes on to relays. A keeper's file lacks the endorsements after its own.
-func (c networkChange) prepareInstallation(ctx context.Context, chain network.Chain) error {
+func (c networkChange) checkInstallation(ctx context.Context, chain network.Chain) error {
 	if err := c.config.CheckChain(chain, c.key.Public()); err != nil || isMissing(c.config.Network) {
 		return err
 	}
@@ -136,11 +135,6 @@ func (c networkChange) prepareInstallation(ctx context.Context, chain network.Ch
 		return err
 	}
 	commonCount := config.CountCommonGenerations(installed, chain)
-	for index := 1; index < min(commonCount, len(chain)-1) && c.config.Role == config.Tally; index++ {
-		if len(listMissingEndorsers(installed[:index+1])) == 0 && len(listMissingEndorsers(chain[:index+1])) > 0 {
-			chain[index] = installed[index]
-		}
-	}
 	if err := c.checkReplacement(installed, chain); err != nil {
 		return err
 	}
@@ -162,7 +156,8 @@ func (c networkChange) checkReplacement(installed, chain network.Chain) error {
 		return fmt.Errorf("generation %d is fully endorsed and may have reached relays, so it cannot be withdrawn", len(installed))
 	case isWithdrawal && c.config.Role != config.Relay:
 		return checkWithdrawal(c.output, c.config, c.key, installed, c.now)
-	case isEndorsed && c.config.Role == config.Tally && len(listMissingEndorsers(chain[:len(installed)])) > 0:
+	case isEndorsed && c.config.Role == config.Tally && installed.GetLatest().Start > c.now.Unix() && len(listMissingEndorsers(chain[:len(installed)])) > 0:
+		// Without them, the operator could withdraw the successor next.
 		return fmt.Errorf("the file lacks endorsements of generation %d that the installed file has, and that relays need", len(installed))
 	}
 	return nil
@@ -193,7 +188,7 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain network.Chai
 		}
 		return nil
 	}
-	if hasRound, err := hasStoredRound(c.config, successor.Start); err != nil {
+	if hasRound, err := hasStoredRound(c.config, ledger.RecordDirectory, successor.Start); err != nil {
 		return err
 	} else if hasRound {
 		return fmt.Errorf("the successor starts at %s, but a round from then on already belongs to its predecessor: propose the change again", config.FormatStart(successor))

@@ -116,9 +116,9 @@ func loadStoredMemberships(cfg *config.Config) (map[identity.PublicKey]*network.
 	return ledger.DecodeMemberships(data)
 }
 
-// hasStoredRound reports whether the node has stored a round that starts at or after a Unix time.
-func hasStoredRound(cfg *config.Config, start int64) (bool, error) {
-	entries, err := os.ReadDir(filepath.Join(cfg.StateDirectory, ledger.RecordDirectory))
+// hasStoredRound reports whether the node has stored, in a directory of the ledger, a round that starts at or after a Unix time.
+func hasStoredRound(cfg *config.Config, directory string, start int64) (bool, error) {
+	entries, err := os.ReadDir(filepath.Join(cfg.StateDirectory, directory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}

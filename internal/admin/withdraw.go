@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 )
 
@@ -19,10 +21,16 @@ import (
 func CheckHistory(cfg *config.Config, installed, replacement network.Chain, now time.Time) error {
 	historyErr := config.CheckHistory(installed, replacement, now)
 	commonCount := config.CountCommonGenerations(installed, replacement)
+	// A result shows that a generation has started even to a clock that is behind.
+	if historyErr == nil && commonCount < len(installed) {
+		if hasResult, err := hasStoredRound(cfg, ledger.ResultDirectory, installed[commonCount].Start); err != nil || hasResult {
+			return cmp.Or(err, config.CheckHistory(installed, replacement, time.Unix(installed[commonCount].Start, 0)))
+		}
+	}
 	if historyErr == nil || cfg.Role == config.Relay || commonCount == 0 || commonCount < len(installed)-1 || len(listMissingEndorsers(installed)) == 0 {
 		return historyErr
 	}
-	if hasRound, err := hasStoredRound(cfg, installed.GetLatest().Start); err != nil {
+	if hasRound, err := hasStoredRound(cfg, ledger.RecordDirectory, installed.GetLatest().Start); err != nil {
 		return err
 	} else if !hasRound {
 		return nil

@@ -139,8 +139,27 @@ func TestTallyInstallsAKeepersProposalAndKeepsEarlierEndorsements(t *testing.T) 
 	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 4)}, RoundsAhead: 7}
 	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now))
 	assert.RequireNoError(t, s.install(s.tally, path))
-	chain := s.loadChain(s.tally.Network)
-	assert.RequireNoError(t, chain[1].VerifyEndorsements(chain[0]))
+	s.requireEndorsementsForRelays()
+}
+
+func (s *succession) requireEndorsementsForRelays() {
+	settings, err := s.tally.LoadSettings()
+	assert.RequireNoError(s.t, err)
+	assert.RequireNoError(s.t, settings.EndorsedChain[1].VerifyEndorsements(settings.EndorsedChain[0]))
+}
+
+func TestTallyInstallsANewAddressAndKeepsTheEndorsements(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	s.now = proposalTime.AddDate(0, 0, 5)
+	for _, address := range []string{"moved:1", "moved-again:1"} {
+		chain := s.loadChain(s.path)
+		chain[1].Keepers[0].Address = address
+		assert.RequireNoError(t, config.WriteNetwork(s.path, chain))
+		assert.RequireNoError(t, s.install(s.tally, s.path))
+		assert.ExpectText(t, s.loadChain(s.tally.Network)[1].Keepers[0].Address, address)
+		s.requireEndorsementsForRelays()
+	}
 }
 
 func TestExportUpdatesTheGenerationInForce(t *testing.T) {

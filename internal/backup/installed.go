@@ -67,7 +67,7 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 		return err
 	}
 	visitOptional(config.MembershipFileName, cfg.Membership)
-	sources := []string{cfg.GetBaselinePath(), cfg.GetRevisionPath(config.NetworkKind)}
+	sources := []string{cfg.GetBaselinePath(), cfg.GetEndorsedPath(), cfg.GetRevisionPath(config.NetworkKind)}
 	for _, kind := range config.ApprovedKinds {
 		sources = append(sources, cfg.GetRevisionPath(kind), cfg.GetUsagePath(kind))
 		err = errors.Join(err, visitApprovals(cfg, kind, visit))

@@ -3,6 +3,7 @@ package backup
 import (
 	"archive/tar"
 	"compress/gzip"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,30 +13,46 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // maxMemberBytes bounds one file of an archive. It is several times the result of the largest network.
 const maxMemberBytes = 512 << 20
 
 // Restore unpacks a backup into directory, which must not exist, and returns the node's configuration.
-// After an error, the directory does not exist.
-func Restore(archivePath, directory string) (cfg *config.Config, err error) {
+// The directory appears only once it is complete.
+func Restore(archivePath, directory string) (*config.Config, error) {
 	file, err := os.Open(archivePath)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	err = config.CreateDirectory(directory, func() (err error) {
-		if err := extractArchive(file, directory); err != nil {
+	directory = filepath.Clean(directory)
+	if _, err := os.Lstat(directory); err == nil {
+		return nil, &fs.PathError{Op: "mkdir", Path: directory, Err: syscall.EEXIST}
+	}
+	partial := filepath.Join(filepath.Dir(directory), "."+filepath.Base(directory)+"-"+rand.Text())
+	err = config.CreateDirectory(partial, func() error {
+		if err := extractArchive(file, partial); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
-		cfg, err = loadNode(directory)
-		return err
+		return nil
 	})
-	return cfg, err
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Rename(partial, directory); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(partial))
+	}
+	cfg, err := loadNode(directory)
+	if err = errors.Join(err, storage.SyncDirectory(filepath.Dir(directory))); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return cfg, nil
 }
 
 func extractArchive(input io.Reader, directory string) error {

@@ -32,6 +32,8 @@ const (
 	// MinTimedVersion is the least version that is a time, in Unix microseconds, and so comparable between nodes. The
 	// first approval has version 0, and releases up to v0.2.0 numbered the later ones from 1.
 	MinTimedVersion = 1_000_000_000_000
+	// maxVersionLead is how far a version may be ahead of this node's clock if both clocks are right.
+	maxVersionLead = 5 * time.Second
 )
 
 // Content is a *measurement.Measurement or a *roster.Roster.
@@ -215,7 +217,24 @@ func (c *Config) MergeApproval(kind Kind, version int64, text, baselineText []by
 	if baselineText != nil && version > log.GetLatestVersion() && !added.IsVoid {
 		return c.StoreApproval(kind, version, text, File{c.GetBaselinePath(), baselineText, true})
 	}
+	// A withdrawal is repeated first, because no later poll offers it once it is stored.
+	if log.isOverriddenByWrongClock(added) {
+		if _, err := c.AddApproved(kind, text); err != nil {
+			return err
+		}
+	}
 	return c.StoreApproval(kind, version, text)
+}
+
+// isOverriddenByWrongClock reports whether added is a person's withdrawal that the latest approval follows only by a
+// version in the future. The order of the commands is then unknown, and the withdrawal prevails.
+func (l *ApprovalLog) isOverriddenByWrongClock(added *Approval) bool {
+	limit := time.Now().Add(maxVersionLead).UnixMicro()
+	if added.Version > limit || l.GetLatestVersion() <= limit || roster.ParseFollowRecord(added.Text) != nil || added.GetContent() == nil {
+		return false
+	}
+	digest := added.GetContent().ComputeDigest()
+	return digest != l.GetLatest().Digest && slices.ContainsFunc(l.Window, func(earlier *Approval) bool { return earlier.Digest == digest && earlier.Version < added.Version })
 }
 
 // pruneApprovals deletes, before the window, the followed rosters and the repetitions, so that neither a signer nor a

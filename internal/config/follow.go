@@ -129,6 +129,12 @@ func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
 	if latest.Record != nil {
 		latest.Time = latest.Record.SignedAt
 	}
+	// A person's approval follows each roster before it in the log, whatever the clock of the command was.
+	for _, earlier := range log.Window {
+		if record := roster.ParseFollowRecord(earlier.Text); record != nil && earlier.Version < approval.Version && !earlier.IsVoid && record.SignedAt.After(latest.Time) {
+			latest.Time = record.SignedAt
+		}
+	}
 	return latest, nil
 }
 

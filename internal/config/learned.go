@@ -1,4 +1,25 @@
 package config
 
+import (
+	"path/filepath"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
 // LearnedNetworkFileName is the file beside a relay's configuration that keeps what it has learned of the collectors.
 const LearnedNetworkFileName = "learned-network"
+
+func (c *Config) getLearnedNetworkPath() string {
+	return filepath.Join(filepath.Dir(c.Path), LearnedNetworkFileName)
+}
+
+// ReadLearnedNetwork implements relay.NetworkBackup.
+func (c *Config) ReadLearnedNetwork() (update protocol.NetworkUpdate, err error) {
+	_, err = loadRecord(c.getLearnedNetworkPath(), &update)
+	return update, err
+}
+
+// WriteLearnedNetwork implements relay.NetworkBackup.
+func (c *Config) WriteLearnedNetwork(update protocol.NetworkUpdate) error {
+	return saveRecord(c.getLearnedNetworkPath(), update)
+}

@@ -45,7 +45,11 @@ func (c *Config) formatRevision(kind Kind, revision int64) File {
 // InstallNetworkText replaces the network file and then others. A revision of 0 stands for a new one, which the
 // collector's other nodes follow even if this one has missed an earlier command. The caller holds the lock.
 func (c *Config) InstallNetworkText(text []byte, revision int64, others ...File) error {
-	files := []File{{c.Network, text, true}}
+	files, err := c.preserveEndorsements(text)
+	if err != nil {
+		return err
+	}
+	files = append(files, File{c.Network, text, true})
 	if c.Role != Relay {
 		previous, err := c.LoadRevision(NetworkKind)
 		if err != nil {

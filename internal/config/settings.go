@@ -46,6 +46,9 @@ func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 	if c.Role == Relay {
 		return settings, nil
 	}
+	if settings.EndorsedChain, err = c.loadEndorsedChain(settings.Chain); err != nil {
+		return nil, err
+	}
 	settings.Membership, err = c.loadMembership()
 	if err != nil {
 		return nil, err

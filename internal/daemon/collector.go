@@ -31,10 +31,12 @@ type collector interface {
 func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	var machine collector
 	var server *peerserver.Server
+	var getNetworkUpdate func() *protocol.NetworkUpdate
 	if d.config.Role == config.Tally {
 		// The tally announces only in answers to the requests that server has passed to it.
 		d.environment.AnnounceAdmission = func(relayCount int) *protocol.Admission { return server.AnnounceAdmission(relayCount) }
 		machine = tally.New(d.environment)
+		getNetworkUpdate = machine.GetLedger().GetNetworkUpdate
 	} else {
 		d.services.Go(func() { d.watchRoundKeys(ctx, d.roundKeys) })
 		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
@@ -52,6 +54,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		MaxHandshakes:      d.descriptors.handshakes,
 		MaxRelaySockets:    d.descriptors.relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
+		GetNetworkUpdate:   getNetworkUpdate,
 		GetPollSchedule:    machine.GetLedger().GetPollSchedule,
 	})
 	if d.config.Role == config.Tally {

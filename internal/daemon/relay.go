@@ -52,7 +52,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if masker == nil {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
-	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, RawClock: openRawClock(d.logger)}
+	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, NetworkBackup: d.config, RawClock: openRawClock(d.logger)}
 	options.RunDirectory = runDirectory
 	if d.config.SourceMode == config.BatchSourceMode {
 		options.SourceMode = relay.BatchMode

@@ -10,6 +10,7 @@ import (
 // The names in the store that operator commands read, also while the node is running.
 const (
 	RecordDirectory = recordDirectory
+	ResultDirectory = resultDirectory
 	MembershipsName = membershipsName
 )
 

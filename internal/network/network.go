@@ -147,6 +147,19 @@ func (c Chain) FindCollector(key identity.PublicKey, now int64) (collector Colle
 	return collector
 }
 
+// WithEndorsed returns the chain with each generation that is not fully endorsed replaced by its counterpart in other, if
+// that is.
+func (c Chain) WithEndorsed(other Chain) Chain {
+	merged := c
+	for index := 1; index < min(len(c), len(other)) && c[index].ComputeDigest() == other[index].ComputeDigest(); index++ {
+		if c[index].VerifyEndorsements(c[index-1]) != nil && other[index].VerifyEndorsements(other[index-1]) == nil {
+			merged = slices.Clone(merged)
+			merged[index] = other[index]
+		}
+	}
+	return merged
+}
+
 // GetLatest returns the last generation, which may not have started yet.
 func (c Chain) GetLatest() *Generation { return c[len(c)-1] }
 

@@ -14,6 +14,8 @@ import (
 // Settings holds the parsed files that an operator has installed.
 type Settings struct {
 	Chain network.Chain
+	// EndorsedChain is nil, or on a tally Chain with the endorsed form of the generations whose addresses were changed.
+	EndorsedChain network.Chain
 	// Membership is the installed record of this collector's nodes, or nil. The ledger may know a later one.
 	Membership *network.Membership
 	// Measurements and Rosters are the files that a collector approves, oldest approval first.

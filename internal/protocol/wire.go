@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
 )
 
 // Message is a pointer to one of the types in messageTypes.
@@ -96,6 +97,14 @@ type Refusal struct {
 	Reason string      `cbor:"reason"`
 	// RetryAfter, if positive, is the least delay before the request is repeated at this node.
 	RetryAfter time.Duration `cbor:"retry_after,omitempty"`
+	// Network is set if the tally refuses a key that it does not list.
+	Network *NetworkUpdate `cbor:"network,omitempty"`
+}
+
+// NetworkUpdate holds the changes of a network that verify by themselves.
+type NetworkUpdate struct {
+	Successors  []*network.Generation `cbor:"successors"`
+	Memberships []CollectorMembership `cbor:"memberships"`
 }
 
 // Refuse returns a refusal with a formatted reason.

@@ -49,7 +49,7 @@ func (r *Relay) updateLinks(now time.Time) {
 			index, r.links = len(r.links), append(r.links, &link{Selector: failover.Selector{Env: r.env, RetryLimit: r.schedule.retryLimit}})
 		}
 		l := r.links[index]
-		l.tally = generation.Tally
+		l.tally = r.chain.FindCollector(generation.Tally.PublicKey, now.Unix())
 		l.rounds = slices.DeleteFunc(append(l.rounds[:0], r.rounds...), func(round *roundState) bool { return round.Network.Tally.PublicKey != l.tally.PublicKey })
 		var next *protocol.Round
 		for _, round := range l.rounds {
@@ -132,9 +132,11 @@ func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.S
 	node.Request(r.env, l.tally.At(address), request, timeout, func(status *protocol.Status, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		switch {
-		case r.isStopped:
+		if r.isStopped {
 			return
+		}
+		err = r.handleUnlistedRefusal(err)
+		switch {
 		case !isProbe && l.poll != request:
 			r.adoptOutdatedStatus(status)
 			return
@@ -174,13 +176,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	}
 	l.token, l.incarnation, l.answeredAt, l.awaitsApproval = status.Token, status.Incarnation, r.env.Now(), status.AwaitsApproval
 	l.isStatusAwaited = false
-	isChanged := r.adoptSuccessors(status.Successors)
-	for _, record := range status.Memberships {
-		isTally := slices.ContainsFunc(r.chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector })
-		if isTally && record.Membership.Supersedes(r.memberships[record.Collector]) && record.Membership.Verify(record.Collector) == nil {
-			r.memberships[record.Collector], isChanged = record.Membership, true
-		}
-	}
+	isChanged := r.adoptNetworkUpdate(protocol.NetworkUpdate{Successors: status.Successors, Memberships: status.Memberships})
 	for _, roundStatus := range status.Rounds {
 		switch round := r.findRound(int64(roundStatus.Round)); {
 		case round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || !roundStatus.Closed:

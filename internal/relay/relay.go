@@ -42,7 +42,8 @@ type Options struct {
 	SourceMode SourceMode
 	// SourceCount is the number of daemons that feed the relay at once. Zero means 1.
 	SourceCount int
-	// SourceCountBackup may be nil.
+	// SourceCountBackup and NetworkBackup may be nil.
+	NetworkBackup     NetworkBackup
 	SourceCountBackup SourceCountBackup
 	// RunDirectory may be nil.
 	RunDirectory RunDirectory

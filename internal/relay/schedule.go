@@ -40,6 +40,8 @@ type scheduleRecord struct {
 type scheduleWriter struct {
 	sequence   int64
 	retryLimit time.Duration
+	// backupDigest is the hash of what the NetworkBackup holds.
+	backupDigest codec.Digest
 	// log is nil until this run has replaced the file, and after an error.
 	log         node.Log
 	appendCount int
@@ -60,6 +62,7 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 	r.schedule.sequence, r.successors = latest.Sequence, latest.Successors
 	r.schedule.retryLimit = latest.RetryLimit
 	maps.Copy(r.memberships, latest.Memberships)
+	r.restoreNetworkBackup()
 	return latest
 }
 
@@ -74,6 +77,7 @@ func (r *Relay) saveSchedule() {
 	}
 	record.RetryLimit = r.schedule.retryLimit
 	r.recordStorageOutcome(r.schedule.write(r.env.Store, codec.Encode(record)))
+	r.saveNetworkBackup()
 }
 
 func (w *scheduleWriter) write(store node.Store, data []byte) error {

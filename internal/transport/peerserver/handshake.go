@@ -92,6 +92,10 @@ func (c *serverConnection) runHandshake() (err error) {
 		c.refuseOutdatedPeer()
 		return errOutdatedPeer
 	}
+	if server.handler.GetRequestLimit(c.peer) == 0 {
+		c.refuseUnlistedPeer()
+		return newUnlistedError(c.peer)
+	}
 	c.isRelay = !server.handler.IsCollector(c.peer)
 	if c.isRelay {
 		c.budget, c.startTask = server.relayBudget, server.relayWorkers.run

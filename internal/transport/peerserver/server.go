@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
@@ -32,17 +32,20 @@ type Options struct {
 	MaxHeldConnections int
 	// GetPollSchedule is called during handshakes, resumptions and stalled reads.
 	GetPollSchedule func() node.PollSchedule
+	// GetNetworkUpdate returns what a key that is not listed may learn, or nil. It may be nil itself.
+	GetNetworkUpdate func() *protocol.NetworkUpdate
 }
 
 // Server authenticates peers and passes their requests to a node.Server.
 //
 // A response to a relay is encoded after respond has returned, so the handler must not modify it afterwards.
 type Server struct {
-	handler         node.Server
-	logger          *slog.Logger
-	tlsConfig       *tls.Config
-	limits          limits
-	getPollSchedule func() node.PollSchedule
+	handler          node.Server
+	logger           *slog.Logger
+	tlsConfig        *tls.Config
+	limits           limits
+	getPollSchedule  func() node.PollSchedule
+	getNetworkUpdate func() *protocol.NetworkUpdate
 
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -75,7 +78,11 @@ type Server struct {
 
 // New returns a server that authenticates with key.
 func New(key identity.PrivateKey, handler node.Server, logger *slog.Logger, options Options) *Server {
-	return newServerWithLimits(key, handler, logger, computeLimits(options), options.GetPollSchedule)
+	server := newServerWithLimits(key, handler, logger, computeLimits(options), options.GetPollSchedule)
+	if options.GetNetworkUpdate != nil {
+		server.getNetworkUpdate = options.GetNetworkUpdate
+	}
+	return server
 }
 
 func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *slog.Logger, limits limits, getPollSchedule func() node.PollSchedule) *Server {
@@ -86,6 +93,7 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		meter:            capacityMeter{saturationBacklog: min(maxUploadCount, max(limits.maxQueuedConnections/2, saturatedGain))},
 		limits:           limits,
 		getPollSchedule:  getPollSchedule,
+		getNetworkUpdate: func() *protocol.NetworkUpdate { return nil },
 		uploadSlots:      semaphore.NewWeighted(maxUploadCount),
 		offers:           map[wire.ResumptionToken]*serverConnection{},
 		relayBudget:      newBudget(limits.relayBudgetSize, limits.minRelayFrameCount),
@@ -98,12 +106,7 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	certificate := wire.CreateCertificate(key)
 	server.calibrate = sync.OnceValue(func() time.Duration { return measureHandshakeInterval(certificate) })
-	server.tlsConfig = wire.NewServerConfig(certificate, func(peer identity.PublicKey) error {
-		if handler.GetRequestLimit(peer) == 0 {
-			return fmt.Errorf("public key %s is not listed", peer)
-		}
-		return nil
-	})
+	server.tlsConfig = wire.NewServerConfig(certificate, server.checkPeer)
 	return server
 }
 

@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+func TestRosterDatedAheadDoesNotUndoAPersonsLaterApproval(t *testing.T) {
+	f := newFollower(t, 1)
+	signed := configtest.SignRoster(t, 14, f.now.Add(time.Hour))
+	assert.ExpectError(t, f.offer(signed, 12), "ahead of this node's clock")
+	assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(13)))
+	f.now = f.now.Add(2 * time.Hour)
+	assert.ExpectError(t, f.offer(signed, 13), "was published before the latest approval")
+}
+
+func TestWithdrawalWithAClockBehindIsNotUndoneByTheSameRoster(t *testing.T) {
+	f := newFollower(t, 1)
+	signed := f.sign(14)
+	assert.RequireNoError(t, f.offer(signed, 14))
+	assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(12)))
+	assert.ExpectError(t, f.offer(signed, 12), "not after the latest approval")
+}
+
+func TestResultProtectsItsGenerationFromAClockThatIsBehind(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA))
+	result := configtest.WriteFile(t, s.keeperA.StateDirectory+"/results/20270110T000000Z", "")
+	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "which has started")
+	assert.RequireNoError(t, os.Remove(result))
+	assert.RequireNoError(t, s.install(s.keeperA, s.originalPath))
+}

@@ -1,0 +1,62 @@
+package ledger_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+// appendSuccessor gives every node of c a successor that starts in a minute.
+func (c *cluster) appendSuccessor(change func(*network.Generation)) *network.Generation {
+	previous := c.peers.Chain[0]
+	successor := *previous
+	successor.Start, successor.Previous, successor.Keepers = c.now.Add(time.Minute).Unix(), previous.ComputeDigest(), slices.Clone(previous.Keepers)
+	change(&successor)
+	c.peers.Chain = network.Chain{previous, &successor}
+	for _, collector := range previous.ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	return &successor
+}
+
+func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
+	c := newCluster(t, 1)
+	successor := c.appendSuccessor(func(g *network.Generation) { g.Keepers[1].Address = "moved" })
+	c.startNode(successor.Keepers[1], 0, c.peers.BuildSettings(), nodetest.NewStore()).isDown = true
+	for _, expected := range []string{"keeper-1/0", "moved"} {
+		c.runFor(40 * time.Second)
+		if actual := c.findNode("keeper-0/0").GetPeerStatus(successor.Keepers[1].PublicKey).Address; actual != expected {
+			t.Errorf("the address at %s is %q, expected %q", c.now, actual, expected)
+		}
+	}
+}
+
+func TestEveryCollectorNamesAnIncomingOneThatLacksTheRosterInUse(t *testing.T) {
+	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
+	incoming := network.Collector{Name: "incoming", Address: "incoming/0", PublicKey: key.Public()}
+	c.peers.Keys[key.Public()] = key
+	c.appendSuccessor(func(g *network.Generation) { g.Keepers = append(g.Keepers, incoming) })
+	settings := c.peers.BuildSettings()
+	settings.Rosters = []node.Approved[*node.Roster]{{Digest: codec.Digest{1}, Content: settings.Rosters[0].Content}}
+	c.startNode(incoming, 0, settings, nodetest.NewStore())
+	for _, n := range c.nodes {
+		n.keeperStatus = n.DescribeApprovals()
+	}
+	c.runFor(10 * time.Second)
+	for _, n := range c.nodes {
+		problems := n.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
+		if !slices.ContainsFunc(problems, func(p node.Problem) bool {
+			return p.Kind == node.ApprovalMissing && strings.Contains(p.Description, "approval of incoming")
+		}) {
+			t.Errorf("%s has the problems %v, expected one that names the incoming keeper", n.address, problems)
+		}
+	}
+}

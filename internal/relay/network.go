@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// NetworkBackup keeps the successors and the tallies' nodes outside the state directory, because a relay that has lost
+// them may have no address of the tally in use.
+type NetworkBackup interface {
+	// ReadLearnedNetwork returns the zero value if nothing is stored.
+	ReadLearnedNetwork() (protocol.NetworkUpdate, error)
+	WriteLearnedNetwork(protocol.NetworkUpdate) error
+}
+
+// adoptNetworkUpdate takes the parts of update that verify and are new.
+func (r *Relay) adoptNetworkUpdate(update protocol.NetworkUpdate) (isChanged bool) {
+	isChanged = r.adoptSuccessors(update.Successors)
+	for _, record := range update.Memberships {
+		isTally := slices.ContainsFunc(r.chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector })
+		if isTally && record.Membership.Supersedes(r.memberships[record.Collector]) && record.Membership.Verify(record.Collector) == nil {
+			r.memberships[record.Collector], isChanged = record.Membership, true
+		}
+	}
+	return isChanged
+}
+
+// handleUnlistedRefusal adopts the update in a tally's refusal of this relay's key, and returns the cause of err.
+func (r *Relay) handleUnlistedRefusal(err error) error {
+	refusal, isRefusal := errors.AsType[*protocol.Refusal](err)
+	if !isRefusal || refusal.Network == nil {
+		return err
+	}
+	if r.adoptNetworkUpdate(*refusal.Network) {
+		r.saveSchedule()
+	}
+	return node.ErrKeyNotListed
+}
+
+// restoreNetworkBackup adds the backup to what the schedule has given.
+func (r *Relay) restoreNetworkBackup() {
+	if r.options.NetworkBackup == nil {
+		return
+	}
+	update, err := r.options.NetworkBackup.ReadLearnedNetwork()
+	if err != nil {
+		r.env.Logger.Warn("cannot read the copy of the collectors' addresses", "error", err)
+	}
+	r.updateChain()
+	r.adoptNetworkUpdate(update)
+	r.schedule.backupDigest = codec.HashValue(update)
+	r.saveNetworkBackup()
+}
+
+// saveNetworkBackup writes the backup if it has changed. The relay counts without it, so a failure is only logged, and the
+// next schedule repeats the write.
+func (r *Relay) saveNetworkBackup() {
+	update := protocol.NetworkUpdate{Successors: r.successors}
+	for _, key := range slices.SortedFunc(maps.Keys(r.memberships), func(a, b identity.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		update.Memberships = append(update.Memberships, protocol.CollectorMembership{Collector: key, Membership: r.memberships[key]})
+	}
+	if digest := codec.HashValue(update); r.options.NetworkBackup != nil && digest != r.schedule.backupDigest {
+		if err := r.options.NetworkBackup.WriteLearnedNetwork(update); err != nil {
+			r.env.Logger.Warn("cannot copy the collectors' addresses for backups: let the relay write to the directory of its configuration", "error", err)
+		} else {
+			r.schedule.backupDigest = digest
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package relay_test
+
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+)
+
+// memoryNetworkBackup implements relay.NetworkBackup.
+type memoryNetworkBackup struct{ update protocol.NetworkUpdate }
+
+func (b *memoryNetworkBackup) ReadLearnedNetwork() (protocol.NetworkUpdate, error) {
+	return b.update, nil
+}
+
+func (b *memoryNetworkBackup) WriteLearnedNetwork(update protocol.NetworkUpdate) error {
+	b.update = update
+	return nil
+}
+
+func TestRelayWithoutItsStateFindsTheTallysLaterNodes(t *testing.T) {
+	f, _ := newClusterFixture(t, 3)
+	f.options.NetworkBackup = new(memoryNetworkBackup)
+	f.restartCleanly()
+	f.advanceTo(20)
+	f.tally.nodes[0].err = nodetest.ErrUnreachable
+	f.tally.nodes[1].requests, f.tally.nodes[2].requests = nil, nil
+	f.store = nodetest.NewStore()
+	f.startRelay()
+	f.advanceTo(40)
+	if countRequests[protocol.StatusRequest](f.tally.nodes[1:]...) == 0 {
+		t.Error("the relay has asked only the address in its network file")
+	}
+}
+
+func TestUnlistedRelayLearnsTheTallysNodesFromItsRefusal(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	addresses := []string{f.Chain[0].Tally.Address, "tally-1.example:1", "tally-2.example:1"}
+	f.tally = newMockTally(addresses...)
+	refusal := protocol.Refuse(protocol.Unavailable, "not listed")
+	refusal.Network = &protocol.NetworkUpdate{Memberships: listMembership(f.GetTallyKey().Public(), f.GetTallyKey(), addresses...)}
+	for _, node := range f.tally.nodes {
+		node.err = refusal
+	}
+	f.advanceTo(20)
+	f.requireHealth("waiting until every collector has approved")
+	if countRequests[protocol.StatusRequest](f.tally.nodes[1:]...) == 0 {
+		t.Error("the relay has asked only the address in its network file")
+	}
+}
+
+func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	successor := *f.Chain[0]
+	successor.Start, successor.Previous, successor.Tally.Address = startTick+180, f.Chain[0].ComputeDigest(), "moved.example:1"
+	f.settings.Chain, f.tally = network.Chain{f.Chain[0], &successor}, newMockTally(f.Chain[0].Tally.Address, successor.Tally.Address)
+	f.tally.nodes[1].err = nodetest.ErrUnreachable
+	f.startRelay()
+	f.announceRounds()
+	f.startDaemon()
+	f.requireCounts(60)
+	earlyCount := countRequests[protocol.StatusRequest](f.tally.nodes[1])
+	f.advanceTo(190)
+	if laterCount := countRequests[protocol.StatusRequest](f.tally.nodes[1]); earlyCount != 0 || laterCount == 0 {
+		t.Errorf("the new address got %d requests before its start and %d in all, expected none before and some after", earlyCount, laterCount)
+	}
+}
