@@ -1,5 +1,7 @@
 # Adding nodes, and keeping their files alike
 
+> Approvals are now merged by version, and commands ask other nodes for the latest list of nodes: see [withdrawn-approval-is-used](bugs/withdrawn-approval-is-used.md) and [restored-collector-cannot-replace-nodes](bugs/restored-collector-cannot-replace-nodes.md). Only the network file still follows the highest revision.
+
 **Problem.** A collector on three nodes has three copies of its list of addresses, its approvals and its network file. An operator must be able to change each with one
 command, alone. A node that silently lacks an approval is worse than no node: the collector looks redundant, and cannot sign a descriptor once another node fails.
 

@@ -1,5 +1,7 @@
 # What a backup copies
 
+> A backup now follows a link to a directory of the ledger, and checks for missing results: see [backup-omits-results](bugs/backup-omits-results.md).
+
 **Problem.** A backup must not be able to hold a round key or a relay's checkpoint, and must work on a running node.
 
 | option | result |

@@ -1,5 +1,7 @@
 # The operator's steps for changing collectors
 
+> The tally's endorsement and a keeper's withdrawal now ask each other's nodes: see [withdrawn-endorsement-still-counts](bugs/withdrawn-endorsement-still-counts.md).
+
 **Problem.** A round belongs to the generation that the network file gives for its start. If collectors disagree on
 that, the round is lost; if one changes its mind after a round was described, stored results stop verifying. The steps
 had to make both hard without a warning that someone must read. These choices come from reasoning through the orders in

@@ -1,5 +1,7 @@
 # Followed rosters
 
+> Versions now order approvals, in place of revisions and modification times: see [restored-follower-stops-rounds](bugs/restored-follower-stops-rounds.md).
+
 Relays join and leave daily, and each change needed a person at every collector. An approval is also a privacy check: relays
 that collude subtract their own noise. Following a signed roster must therefore bound what a thief of the signing key can do.
 

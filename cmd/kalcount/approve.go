@@ -28,7 +28,8 @@ func newApproveCommand() *cobra.Command {
 		Use:   "approve --config FILE NEW_FILE",
 		Short: "Approve a measurement or roster at this collector, and show what it changes",
 		Long: `Approve a measurement (a .toml file) or a roster (any other file) at this collector, and show how it differs
-from the previous approval. Rounds go on with the previous file until every collector has approved the new one.`,
+from the previous approval. Rounds go on with the previous file until every collector has approved the new one.
+Approving an earlier file again withdraws the approvals since.`,
 		Example: `  kalcount approve --config mykeeper/config.toml --dry-run roster.csv
   kalcount approve --config mykeeper/config.toml roster.csv
   kalcount approve --config mykeeper/config.toml measurement.toml`,

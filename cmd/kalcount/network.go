@@ -42,7 +42,8 @@ func newNetworkProposeCommand() *cobra.Command {
 		Use:   "propose --config FILE --output FILE [--add ENTRY_FILE]... [--remove NAME]...",
 		Short: "Write a network file with a successor generation of collectors",
 		Long: `Write a copy of this collector's network file with a successor generation. Nothing is installed.
-An added entry replaces the tally, or the keeper of the same name, so --add also changes keys and addresses.
+An added entry replaces the tally, or the keeper of the same name, so --add also changes keys and addresses
+from the successor's start on.
 Pass the file from keeper to keeper, and last to the tally, for kalcount network endorse.`,
 		Example: `  kalcount network propose --config mykeeper/config.toml --output next.toml --add keeper-d.toml --remove keeper-a`,
 		Args:    cobra.NoArgs,
@@ -66,7 +67,8 @@ func newNetworkEndorseCommand() *cobra.Command {
 		Use:   "endorse --config FILE NETWORK_FILE",
 		Short: "Sign a proposed successor and install it at this collector",
 		Long: `Sign the successor in NETWORK_FILE, install it at this collector, and add the signature to NETWORK_FILE.
-Read it first with kalcount network show. The tally endorses last, and then passes the successor on to relays.`,
+Read it first with kalcount network show. The tally endorses last, once every keeper's nodes confirm that it has not
+withdrawn, and then passes the successor on to relays.`,
 		Example: "  kalcount network endorse --config mykeeper/config.toml next.toml",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -18,7 +18,7 @@ func newNodeAddCommand() *cobra.Command {
 		Short: "Create the directory of a further node of this collector, and announce its address",
 		Long: `Create the directory of a further node of the collector that FILE configures, and announce its address.
 A keeper has 1 or 3 nodes, and the tally 1, or 3 to 16. No node restarts, and no other organization acts.
-The new node serves the rounds that are described from now on. An address that is listed already keeps its index.`,
+New nodes serve the rounds that are described once there are three. An address that is listed already keeps its index.`,
 		Example: `  kalcount node add --config keeper-a/config.toml --dir keeper-a-1 --address a1.example.org:7300
   kalcount node add --config keeper-a/config.toml --dir keeper-a-2 --address a2.example.org:7300`,
 		Args: cobra.NoArgs,

@@ -96,3 +96,14 @@ func TestRestoreKeepsAMeasurementThatNeedsACorrection(t *testing.T) {
 	assert.RequireNoError(t, err)
 	assert.ExpectText(t, configtest.ReadFile(t, restored.Measurement), "key_of_an_earlier_release")
 }
+
+func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Relay, 100)
+	assert.RequireNoError(t, errors.Join(cfg.WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), cfg.WriteSourceCount(2)))
+	restored := backUpAndRestore(t, cfg)
+	update, updateErr := restored.ReadLearnedNetwork()
+	sourceCount, err := restored.ReadSourceCount()
+	if err := errors.Join(updateErr, err); err != nil || len(update.Successors) != 1 || sourceCount != 2 {
+		t.Errorf("restored %d successors and %d sources (error %v), expected 1 and 2", len(update.Successors), sourceCount, err)
+	}
+}

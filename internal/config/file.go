@@ -164,14 +164,10 @@ func CreateDirectory(path string, populate func() error) error {
 	return nil
 }
 
-// finishEntry is a fs.WalkDirFunc that sets the owner of an entry, and syncs it.
+// finishEntry is a fs.WalkDirFunc that sets the owner of an entry, and syncs it. Any file is synced as a directory is.
 func finishEntry(path string, _ fs.DirEntry, err error) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(inheritOwner(path), file.Sync(), file.Close())
+	return errors.Join(inheritOwner(path), storage.SyncDirectory(path))
 }

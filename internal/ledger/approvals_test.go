@@ -45,3 +45,15 @@ func TestFileInUseIsThatOfTheLatestRound(t *testing.T) {
 		})
 	}
 }
+
+func TestWipedLedgerKeepsTheInstalledFileInUse(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	settings, inUse := peers.BuildSettings(), node.ApproveRoster(protocoltest.NewRoster(21))
+	settings.Rosters, settings.FirstRosterRound = []node.Approved[*node.Roster]{inUse}, roundID+60
+	env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), settings, roundID.Time())
+	l, earlier := ledger.Open(env), peers.BuildRound(t, roundID)
+	assert.RequireNoError(t, l.Merge(&protocol.Evidence{Round: earlier.ID, Descriptor: &earlier.Signed, Roster: peers.Roster}))
+	if actual := l.DescribeApprovals().Rosters; !slices.Equal(actual, []codec.Digest{inUse.Digest}) {
+		t.Errorf("approved rosters are %.4s after an earlier round has arrived, expected only %.4s", actual, inUse.Digest)
+	}
+}

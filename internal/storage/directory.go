@@ -59,8 +59,9 @@ func createDirectory(path string) error {
 	return SyncDirectory(parent)
 }
 
-// SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(path string) error {
+// SyncDirectory makes the entries of the directory at path durable. It is a variable so that a test can observe
+// the calls, which leave no trace.
+var SyncDirectory = func(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
