@@ -115,10 +115,14 @@ func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 	if !key.isShare() || ballot.Evidence.Proposal.Descriptor != r.descriptor {
 		return
 	}
+	if key = k.followEpoch(r, key, ballot.Epoch); !key.isShare() {
+		return
+	}
 	own, err := k.keys.DeriveSumKey(key.KeyID, k.env.NodeIndex, ballot.Proposal)
 	if err == nil {
-		ballot.SumKey = ballot.SumKey.Merge(own)
-		err = k.storeBallotWithKey(r, key.KeyID, ballot)
+		if ballot.SumKey = ballot.CompleteSumKey(own, key.Epoch); ballot.SumKey != nil {
+			err = k.storeBallotWithKey(r, key.KeyID, ballot)
+		}
 	}
 	if err != nil {
 		k.recordKeyError(key.KeyID, err)
@@ -153,7 +157,11 @@ func (k *Keeper) signIfMajority(r *replica, sibling *protocol.ReplicaState) {
 		return
 	}
 	if !r.record.IsChosen() {
-		k.updateRecord(r, func(updated *record) { updated.SumKey = updated.SumKey.Merge(sibling.SumKey) })
+		sumKey := r.record.CompleteSumKey(sibling.SumKey, sibling.BallotEpoch)
+		if sumKey == nil {
+			return
+		}
+		k.updateRecord(r, func(updated *record) { updated.SumKey = sumKey })
 	}
 	if sibling.SumKey.IsComplete() && !k.isAborting(r) && !sibling.IsAborting {
 		k.signVote(r)

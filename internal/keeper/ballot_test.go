@@ -28,8 +28,12 @@ func TestVoteSurvivesLossOfAnyNodeAfterAnyTask(t *testing.T) {
 
 func TestVoteNeedsTwoNodesThatCanDecryptTheSum(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
-	c.nodes[2].isStopped, c.isCut[1][0] = true, true
-	c.sendRequest(0, c.buildAdvance(c.buildProposal(), 0))
+	c.nodes[2].isStopped = true
+	c.startRequest(c.nodes[0], c.buildAdvance(c.buildProposal(), 0), func(protocol.Message) {})
+	for len(c.listBallots(0)) == 0 && !c.runTasks(1) {
+	}
+	c.isCut[1][0] = true
+	c.runUntilIdle()
 	ballots := c.listBallots(0, 1)
 	if len(ballots) != 2 || nodetest.CanDecryptSum(ballots[0], nil) || !nodetest.CanDecryptSum(ballots[1], nil) {
 		t.Fatalf("the disks hold %d ballots, expected an unreadable one at node 0 and a readable one at node 1", len(ballots))
@@ -72,9 +76,9 @@ func TestNodeThatLacksTheDescriptorCopiesTheBallot(t *testing.T) {
 
 func TestAbortDiscardsBallotsThatAnOfflineShareWouldDecrypt(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
-	c.nodes[0].isStopped, c.isCut[1][2], c.isCut[2][1] = true, true, true
-	c.sendRequest(1, c.buildAdvance(c.buildProposal(), 0))
-	c.sendRequest(2, c.buildAdvance(c.buildProposal(7), 0))
+	c.castLoneBallot(1, c.buildProposal())
+	c.castLoneBallot(2, c.buildProposal(7))
+	c.nodes[0].isStopped = true
 	if ballots := c.listBallots(1, 2); len(ballots) != 2 || ballots[0].Proposal == ballots[1].Proposal {
 		t.Fatalf("the disks hold %d ballots, expected 2 for different proposals", len(ballots))
 	}

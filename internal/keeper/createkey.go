@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -199,15 +200,17 @@ func (k *Keeper) answerProbe(request *protocol.ReplicaRequest, response *protoco
 
 func (k *Keeper) acceptOffer(r *replica, times protocol.Times, offer *protocol.KeyOffer) *protocol.Refusal {
 	slot := k.env.NodeIndex
-	id, found := k.findReceiver(times, codec.HashBytes(offer.PublicKey))
-	if !found || len(offer.Sealed[slot]) == 0 {
+	digest := codec.HashBytes(offer.PublicKey)
+	id, found := k.findReceiver(times, digest)
+	// A node that has asked its siblings for a later epoch gets its share in that one.
+	if !found || r.epochRequest.key == digest || k.findKey(times, digest).Epoch.Number > keyshare.FirstEpoch.Number || len(offer.Sealed[slot]) == 0 {
 		return protocol.Refuse(protocol.Unavailable, "the offer has no share that node %d awaits", slot)
 	}
 	if refusal := k.checkRoundTimes(times); refusal != nil {
 		return refusal
 	}
 	k.beginPartLog(times.ID)
-	if err := k.storeShare(r, id, offer.PublicKey, offer.Sealed[slot:slot+1]); err != nil {
+	if err := k.storeShare(r, id, offer.PublicKey, keyshare.FirstEpoch, offer.Sealed[slot:slot+1]); err != nil {
 		return protocol.Refuse(protocol.Unavailable, "store a share for round %s: %v", times.ID, err)
 	}
 	return nil

@@ -62,8 +62,10 @@ type advance struct {
 	request     *protocol.AdvanceRequest
 	keeperIndex int
 	replica     *replica
-	response    protocol.AdvanceResponse
-	respond     func(protocol.Message)
+	// agreedProposal is the digest to which a sibling has just agreed, and neededAgreement one to which it must first agree.
+	agreedProposal, neededAgreement codec.Digest
+	response                        protocol.AdvanceResponse
+	respond                         func(protocol.Message)
 }
 
 func (a *advance) finish(refusal *protocol.Refusal) {
@@ -102,7 +104,11 @@ func (a *advance) decide() {
 		return
 	}
 	if !r.hasBallot() {
-		if refusal := a.castBallot(entry); refusal != nil || !r.hasBallot() {
+		a.neededAgreement = codec.Digest{}
+		if refusal := a.castBallot(entry); a.neededAgreement != (codec.Digest{}) {
+			a.requestAgreement(a.neededAgreement)
+			return
+		} else if refusal != nil || !r.hasBallot() {
 			a.finish(refusal)
 			return
 		}
@@ -144,6 +150,10 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	if proposal == nil || entry.Roster == nil {
 		return nil
 	}
+	if key.isShare() && entry.Inventory.Votes == 0 && a.agreedProposal != digest {
+		a.neededAgreement = digest
+		return nil
+	}
 	if err := round.CheckInclusions(entry.Roster.Roster, proposal.Inclusions); err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
@@ -160,10 +170,13 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	} else if len(a.response.Missing) > 0 {
 		return a.checkSiblingsLackParts(r)
 	}
-	ballot := protocol.Ballot{Evidence: protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}, Proposal: digest}
+	ballot := protocol.Ballot{Evidence: protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}, Proposal: digest, Epoch: key.Epoch}
 	ballot.MaskSum, err = a.sumMasks(key.KeyID, log, round, a.keeperIndex, digest, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))
 	if err == nil && key.isShare() {
 		ballot.SumKey, err = a.keys.DeriveSumKey(key.KeyID, a.env.NodeIndex, digest)
+	}
+	if err == nil && key.isShare() {
+		ballot.Successors, err = a.keys.DeriveSuccessorPieces(key.KeyID, a.env.NodeIndex, digest)
 	}
 	if err == nil {
 		// Keeper 0 stores the proposal before it binds its key to it, since the tally may lose the only other copy.

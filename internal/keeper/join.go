@@ -43,7 +43,7 @@ func (k *Keeper) reconcileReplica(r *replica, entry *ledger.Entry) {
 	}
 	for _, s := range r.listCurrentSiblings() {
 		// A ballot can bring a new descriptor, which clears the siblings' states.
-		if state := s.state; state != nil && s.ballot != nil && s.ballot.Proposal == state.Ballot {
+		if state := s.state; s.hasFetchedBallot() {
 			k.copyBallot(r, *s.ballot)
 			k.signIfMajority(r, state)
 		}

@@ -14,8 +14,11 @@ func TestKeeperSignsNoVoteAfterItsAbortVote(t *testing.T) {
 	for seed := range uint64(10) {
 		c := newEnrolledCluster(t, seed)
 		c.setIsolated(1, true)
+		c.startRequest(c.nodes[0], c.buildAdvance(c.buildProposal(), 0), func(protocol.Message) {})
+		for len(c.listBallots(0)) == 0 && !c.runTasks(1) {
+		}
 		c.isCut[2][0] = true
-		c.sendRequest(0, c.buildAdvance(c.buildProposal(), 0))
+		c.runUntilIdle()
 		c.setIsolated(2, true)
 		c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) + clockTick)
 		c.isCut[0][1], c.isCut[1][0] = false, false

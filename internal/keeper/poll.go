@@ -36,7 +36,14 @@ func (r *replica) lacksBallot(s *sibling) bool {
 	if !r.isCurrent(s.state) || s.state.Ballot == (codec.Digest{}) || s.state.IsSingle {
 		return false
 	}
-	return (s.ballot == nil || s.ballot.Proposal != s.state.Ballot) && (!r.hasBallot() || r.record.Proposal != s.state.Ballot)
+	// An own ballot of a later epoch cannot be completed, and is replaced by that of s.
+	isStored := r.hasBallot() && r.record.Proposal == s.state.Ballot && (r.record.IsChosen() || r.record.Epoch == s.state.BallotEpoch)
+	return !isStored && !s.hasFetchedBallot()
+}
+
+// hasFetchedBallot reports whether s.ballot is the one that s.state, which may be nil, shows.
+func (s *sibling) hasFetchedBallot() bool {
+	return s.state != nil && s.ballot != nil && s.ballot.Proposal == s.state.Ballot && s.ballot.Epoch == s.state.BallotEpoch
 }
 
 // pollSiblings keeps one poll per sibling going. Polls are how a node joins, rebuilds its key, and obtains the parts
@@ -64,7 +71,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 			r.dropSealedShares()
 			r.recipient = recipient
 		}
-		poll.Recipient = r.recipient
+		poll.Recipient, poll.Epoch = r.recipient, k.chooseEpoch(r, poll.Key)
 	}
 	var log *partLog
 	if r.record == nil {
@@ -111,7 +118,7 @@ func (k *Keeper) recordPollResponse(r *replica, entry *ledger.Entry, s *sibling,
 	s.state, s.share = &response.State, nil
 	if response.Ballot != nil {
 		s.ballot = response.Ballot
-	} else if s.ballot != nil && s.ballot.Proposal == s.state.Ballot && s.state.SumKey.IsComplete() {
+	} else if s.hasFetchedBallot() && s.state.SumKey.IsComplete() {
 		s.ballot.SumKey = s.state.SumKey
 	}
 	if bytes.Equal(poll.Recipient, r.recipient) {
@@ -149,11 +156,15 @@ func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, respon
 	if poll.NeedsBallot && r.hasBallot() && !k.isSingle(r) {
 		response.Ballot = &r.record.Ballot
 	}
-	if key := k.findKey(request.Times, poll.Key); key.isShare() {
+	key := k.findKey(request.Times, poll.Key)
+	if key.isShare() && key.Epoch.CanAdvanceTo(poll.Epoch, k.env.NodeIndex) {
+		key = k.followEpoch(r, key, poll.Epoch)
+	}
+	if key.isShare() {
 		if sealed, err := k.keys.SealShare(key.KeyID, poll.Recipient); err != nil {
 			k.recordKeyError(key.KeyID, err)
 		} else {
-			response.Share = &protocol.SealedShare{PublicKey: key.PublicKey, Sealed: sealed}
+			response.Share = &protocol.SealedShare{PublicKey: key.PublicKey, Sealed: sealed, Epoch: key.Epoch}
 		}
 	}
 }

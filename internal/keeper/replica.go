@@ -44,7 +44,11 @@ type replica struct {
 	// siblings is indexed by slot. The element of this node is unused.
 	siblings [keyshare.NodeCount]sibling
 	// recipient is the key to which sibling.share is sealed.
-	recipient []byte
+	recipient    []byte
+	epochRequest epochRequest
+	// pendingProposal is the digest for which the node awaits a sibling's agreement, or zero. pendingDeadline is an uptime.
+	pendingProposal codec.Digest
+	pendingDeadline time.Duration
 	// probe is set while the node asks its siblings for their keys.
 	probe *keyProbe
 	// hasMergedChains is set once this run may answer that it holds an enrollment.
@@ -81,6 +85,7 @@ func (k *Keeper) getReplica(times protocol.Times) *replica {
 // chooseIncarnation gives the node an incarnation above previous. The clock only makes it likely that the first
 // choice exceeds those that the node has forgotten.
 func (k *Keeper) chooseIncarnation(r *replica, previous uint64) {
+	r.epochRequest = epochRequest{}
 	if k.env.NodeIndex < keyshare.NodeCount {
 		prefix := max(previous>>incarnationRandomBits+1, uint64(max(k.env.Now().UnixMilli(), 0)))
 		r.placement.Incarnations[k.env.NodeIndex] = prefix<<incarnationRandomBits | k.env.Random()>>(64-incarnationRandomBits)
@@ -146,10 +151,10 @@ func (k *Keeper) checkMember(r *replica) *protocol.Refusal {
 func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
 	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasMergedChains: r.hasMergedChains, HasLostKey: k.hasLostKey(r), IsAborting: k.isAborting(r)}
 	for _, key := range k.listStoredKeys(times) {
-		state.Keys = append(state.Keys, key.digest)
+		state.Keys, state.Epochs = append(state.Keys, key.digest), append(state.Epochs, key.Epoch)
 	}
 	if r.record != nil {
-		state.IsSingle, state.Ballot, state.SumKey = r.record.Placement == nil, r.record.Proposal, r.record.SumKey
+		state.IsSingle, state.Ballot, state.SumKey, state.BallotEpoch = r.record.Placement == nil, r.record.Proposal, r.record.SumKey, r.record.Epoch
 	}
 	return state
 }

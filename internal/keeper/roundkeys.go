@@ -54,6 +54,16 @@ func (k *Keeper) updateKeys(update func([]heldKey) []heldKey) {
 	k.heldKeys.Store(&keys)
 }
 
+// modifyKey does nothing if the key is no longer listed.
+func (k *Keeper) modifyKey(id node.KeyID, modify func(*heldKey)) {
+	k.updateKeys(func(keys []heldKey) []heldKey {
+		if index := slices.IndexFunc(keys, func(key heldKey) bool { return key.KeyID == id }); index >= 0 {
+			modify(&keys[index])
+		}
+		return keys
+	})
+}
+
 func removeKey(keys []heldKey, id node.KeyID) []heldKey {
 	return slices.DeleteFunc(keys, func(key heldKey) bool { return key.KeyID == id })
 }
@@ -175,12 +185,7 @@ func (k *Keeper) recordKeyError(id node.KeyID, err error) {
 	case errors.Is(err, node.ErrRoundKeyLost):
 		k.eraseKey(id)
 	case errors.Is(err, node.ErrRoundKeyIncomplete):
-		k.updateKeys(func(keys []heldKey) []heldKey {
-			for index, key := range keys {
-				keys[index].isIncomplete = key.isIncomplete || key.KeyID == id
-			}
-			return keys
-		})
+		k.modifyKey(id, func(key *heldKey) { key.isIncomplete = true })
 	default:
 		failure := &keyFailure{err.Error(), k.env.GetUptime()}
 		if previous := k.lastKeyFailure.Swap(failure); previous == nil || previous.text != failure.text {

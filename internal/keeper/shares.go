@@ -46,9 +46,12 @@ func (r *replica) dropSealedShares() {
 func (k *Keeper) combineShares(r *replica, digest codec.Digest) {
 	var publicKey []byte
 	var sealed [][]byte
-	isNew := !k.findKey(r.times, digest).isStored()
+	if digest == (codec.Digest{}) {
+		return
+	}
+	isNew, epoch := !k.findKey(r.times, digest).isStored(), k.chooseEpoch(r, digest)
 	for _, s := range r.listCurrentSiblings() {
-		if s.share != nil && codec.HashBytes(s.share.PublicKey) == digest {
+		if s.share != nil && codec.HashBytes(s.share.PublicKey) == digest && s.share.Epoch == epoch {
 			publicKey, sealed = s.share.PublicKey, append(sealed, s.share.Sealed)
 		} else if isNew {
 			// The other sibling's worker may know only its own share.
@@ -60,7 +63,7 @@ func (k *Keeper) combineShares(r *replica, digest codec.Digest) {
 		return
 	}
 	r.dropSealedShares()
-	if err := k.storeShare(r, id, publicKey, sealed); err != nil {
+	if err := k.storeShare(r, id, publicKey, epoch, sealed); err != nil {
 		k.env.Logger.Warn("cannot rebuild the round key yet", "round", r.times.ID, "error", err)
 	} else if isNew {
 		k.env.Logger.Info("joined the round with a share of its key", "round", r.times.ID)
@@ -68,12 +71,13 @@ func (k *Keeper) combineShares(r *replica, digest codec.Digest) {
 }
 
 // storeShare is node.RoundKeys.CombineShares with the bookkeeping for both outcomes.
-func (k *Keeper) storeShare(r *replica, id node.KeyID, publicKey []byte, sealed [][]byte) error {
-	info := node.RoundKeyInfo{KeyID: id, PublicKey: publicKey, Placement: new(r.placement)}
+func (k *Keeper) storeShare(r *replica, id node.KeyID, publicKey []byte, epoch keyshare.Epoch, sealed [][]byte) error {
+	info := node.RoundKeyInfo{KeyID: id, PublicKey: publicKey, Placement: new(r.placement), Epoch: epoch}
 	k.beginDraftRecords(id.Times.ID)
 	err := k.keys.CombineShares(info, sealed)
 	switch {
 	case err == nil:
+		r.epochRequest = epochRequest{}
 		k.adoptKey(r, info)
 	case errors.Is(err, node.ErrRoundKeyLost) || !k.findKey(id.Times, codec.HashBytes(publicKey)).isStored():
 		// It is unknown whether the disk holds the share.

@@ -92,7 +92,7 @@ func (r *replica) isCurrent(state *protocol.ReplicaState) bool {
 // isOutdated reports whether request shows more than state, the latest answer of its sender's slot or nil.
 func (r *replica) isOutdated(state *protocol.ReplicaState, request *protocol.ReplicaRequest) bool {
 	return !r.isCurrent(state) || request.Sender.HasMergedChains != state.HasMergedChains ||
-		request.Times == r.times && !slices.Equal(request.Sender.Keys, state.Keys)
+		request.Times == r.times && (!slices.Equal(request.Sender.Keys, state.Keys) || !slices.Equal(request.Sender.Epochs, state.Epochs))
 }
 
 // acceptResponse merges the state in a response of the sibling in slot, and fails unless the response counts.
@@ -103,6 +103,7 @@ func (k *Keeper) acceptResponse(r *replica, slot int, state *protocol.ReplicaSta
 	if k.findReplica(r.times.ID) != r || r.isSuperseded || !k.mergePlacement(r, state.Placement, false) || !r.isCurrent(state) {
 		return errSuperseded
 	}
+	k.followEpochs(r, state)
 	k.signIfMajority(r, state)
 	return nil
 }
@@ -177,6 +178,7 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	k.refreshReplica(r)
 	isCurrent := k.mergePlacement(r, request.Sender.Placement, true) && !r.isSuperseded
 	if isCurrent {
+		k.followEpochs(r, &request.Sender)
 		k.signIfMajority(r, &request.Sender)
 		k.mergeEvidence(request.Evidence)
 	}
@@ -200,6 +202,8 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 		refusal = k.acceptOffer(r, request.Times, request.Offer)
 	case request.Draft != nil:
 		refusal = k.checkDraftKey(draft)
+	case request.Proposal != (codec.Digest{}):
+		refusal = k.acceptProposal(r, request.Proposal)
 	case request.Ballot != nil:
 		refusal = k.acceptBallot(r, request)
 	case request.IsRelease:

@@ -29,7 +29,7 @@ type Holder struct {
 	mutex     sync.Mutex
 	publicKey []byte
 	// known is zero unless the key is split. accumulator is nil until the key is whole.
-	known       pieces
+	known       sharing
 	accumulator *mask.Accumulator
 	// recipient is never stored, so a share that was sealed to it is useless once the Holder is gone.
 	recipient hpke.PrivateKey
@@ -48,8 +48,8 @@ func (h *Holder) setKey(publicKey, value []byte) error {
 	default:
 		publicKey, accumulator = key.Public(), mask.NewAccumulator(key)
 	}
-	h.publicKey, h.accumulator, h.known = publicKey, accumulator, pieces{}
-	if len(value) == ShareSize {
+	h.publicKey, h.accumulator, h.known = publicKey, accumulator, sharing{}
+	if len(value) != SecretSize {
 		return h.known.merge(value)
 	}
 	return nil
@@ -79,7 +79,7 @@ func (h *Holder) Generate() (publicKey, secret []byte, err error) {
 func (h *Holder) GenerateSplit(slot int) (publicKey, share []byte, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	generated := generatePieces()
+	generated := sharing{generatePieces(), FirstEpoch}
 	err = h.setKey(nil, generated.encode())
 	return h.publicKey, generated.encodeShare(slot), err
 }
@@ -102,7 +102,7 @@ func encodeSealInfo(publicKey []byte) []byte { return append([]byte(sealLabel), 
 func (h *Holder) Seal(recipient []byte) ([]byte, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.known == (pieces{}) {
+	if h.known == (sharing{}) {
 		return nil, errNoShare
 	}
 	key, err := hpke.MLKEM768X25519().NewPublicKey(recipient)
@@ -117,7 +117,7 @@ func (h *Holder) Seal(recipient []byte) ([]byte, error) {
 func (h *Holder) Combine(publicKey []byte, slot int, sealed [][]byte) (share []byte, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	var known pieces
+	var known sharing
 	hasShare := bytes.Equal(h.publicKey, publicKey)
 	switch {
 	case hasShare && h.accumulator != nil:
@@ -136,13 +136,28 @@ func (h *Holder) Combine(publicKey []byte, slot int, sealed [][]byte) (share []b
 			return nil, fmt.Errorf("open a sealed share: %w", err)
 		}
 	}
-	if !known.isComplete() {
+	if !known.pieces.isComplete() {
 		return nil, ErrIncomplete
 	}
 	if err := h.setKey(publicKey, known.encode()); err != nil || hasShare {
 		return nil, err
 	}
 	return known.encodeShare(slot), nil
+}
+
+// Refresh advances the Holder to epoch, unless it is there, and returns the share of slot in it.
+func (h *Holder) Refresh(slot int, epoch Epoch) (share []byte, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case h.known == (sharing{}):
+		return nil, fmt.Errorf("%w: %w", ErrLost, errNoShare)
+	case h.known.epoch.CanAdvanceTo(epoch, slot):
+		h.known = h.known.refresh(int(epoch.ExcludedSlot))
+	case h.known.epoch != epoch:
+		return nil, fmt.Errorf("%w: the share of slot %d cannot advance from epoch %d to %d", ErrLost, slot, h.known.epoch.Number, epoch.Number)
+	}
+	return h.known.encodeShare(slot), nil
 }
 
 // GetAccumulator returns the accumulator of the whole key, ErrIncomplete or ErrLost.
@@ -168,8 +183,8 @@ func (h *Holder) Sum(scope mask.Scope, proposal codec.Digest, enrollments []code
 	sum := accumulator.Sum(scope, enrollments, topUp)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.known != (pieces{}) && len(sum.Missing) == 0 {
-		sum.Vector = new(h.known.deriveSumKey(proposal)).encrypt(sum.Vector)
+	if h.known != (sharing{}) && len(sum.Missing) == 0 {
+		sum.Vector = new(h.known.pieces.deriveSumKey(proposal)).encrypt(sum.Vector)
 	}
 	return sum, nil
 }
@@ -178,8 +193,18 @@ func (h *Holder) Sum(scope mask.Scope, proposal codec.Digest, enrollments []code
 func (h *Holder) DeriveSumKey(slot int, proposal codec.Digest) (*SumKey, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.known == (pieces{}) {
+	if h.known == (sharing{}) {
 		return nil, errNoShare
 	}
 	return DeriveSumKey(h.known.encodeShare(slot), proposal)
+}
+
+// DeriveSuccessorPieces returns the SuccessorPieces of the ballot of slot for proposal. It needs the whole key.
+func (h *Holder) DeriveSuccessorPieces(slot int, proposal codec.Digest) (*SuccessorPieces, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.known.pieces.isComplete() {
+		return nil, ErrIncomplete
+	}
+	return h.known.deriveSuccessorPieces(slot, proposal), nil
 }

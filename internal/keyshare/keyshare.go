@@ -1,6 +1,6 @@
 // Package keyshare splits a round key between the three nodes of a keeper, so that any two of them can rebuild it.
 //
-// A split key's secret is the hash of three random pieces, and the share of slot i holds every piece but piece i.
+// A split key's secret is the hash of the XOR of three random pieces, and the share of slot i holds every piece but piece i.
 // Like package mask, this one erases nothing: the daemon runs it only in a worker process.
 // See journal/keeper-replication.md.
 package keyshare
@@ -8,6 +8,8 @@ package keyshare
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,10 +21,12 @@ const (
 	NodeCount = 3
 	// SecretSize is the stored size of a key that is not split.
 	SecretSize = 32
-	// ShareSize is the stored size of a share.
+	// ShareSize is the stored size of a share, without its Epoch.
 	ShareSize = NodeCount * SecretSize
 
-	secretLabel = "kalcount/v2/round key\x00"
+	secretLabel = "kalcount/v3/round key\x00"
+	// releasedSecretLabel is that of a key of v0.2.0, whose secret is the hash of the concatenated pieces.
+	releasedSecretLabel = "kalcount/v2/round key\x00"
 )
 
 // pieces holds the known pieces of a split key. An unknown piece is zero.
@@ -37,47 +41,94 @@ func generatePieces() (generated pieces) {
 
 func (p *pieces) encode() []byte { return slices.Concat(p[0][:], p[1][:], p[2][:]) }
 
-// merge adds the pieces of an encoded share that p lacks.
-func (p *pieces) merge(share []byte) error {
-	if len(share) != ShareSize {
-		return fmt.Errorf("share has %d bytes, expected %d", len(share), ShareSize)
-	}
+// merge adds the pieces of other that p lacks.
+func (p *pieces) merge(other *pieces) {
 	for index := range p {
 		if p[index] == [SecretSize]byte{} {
-			copy(p[index][:], share[index*SecretSize:])
+			p[index] = other[index]
 		}
 	}
-	return nil
 }
 
 func (p *pieces) isComplete() bool { return !slices.Contains(p[:], [SecretSize]byte{}) }
 
-func (p *pieces) encodeShare(slot int) []byte {
-	share := *p
-	clear(share[slot][:])
-	return share.encode()
+// sharing holds the known pieces of one epoch. The zero value has none.
+type sharing struct {
+	pieces pieces
+	epoch  Epoch
 }
 
-func (p *pieces) deriveSecret() [SecretSize]byte {
-	return sha256.Sum256(append([]byte(secretLabel), p.encode()...))
+func (s sharing) encode() []byte { return append(s.pieces.encode(), s.epoch.Encode()...) }
+
+func (s sharing) encodeShare(slot int) []byte {
+	clear(s.pieces[slot][:])
+	return s.encode()
 }
 
-// Rebuild returns the secret of a round key from what nodes store for it: one secret, or shares of two slots.
-// It returns ErrIncomplete for fewer.
+func decodeSharing(share []byte) (s sharing, err error) {
+	if len(share) < ShareSize {
+		return s, fmt.Errorf("share has %d bytes, expected at least %d", len(share), ShareSize)
+	}
+	for index := range s.pieces {
+		copy(s.pieces[index][:], share[index*SecretSize:])
+	}
+	s.epoch, err = DecodeEpoch(share[ShareSize:])
+	return s, err
+}
+
+// merge adds the pieces of an encoded share that s lacks. It returns ErrIncomplete for a share of another epoch.
+func (s *sharing) merge(share []byte) error {
+	other, err := decodeSharing(share)
+	if err != nil {
+		return err
+	}
+	if *s != (sharing{}) && s.epoch != other.epoch {
+		return fmt.Errorf("%w: a share has epoch %d, expected %d", ErrIncomplete, other.epoch.Number, s.epoch.Number)
+	}
+	s.pieces.merge(&other.pieces)
+	s.epoch = other.epoch
+	return nil
+}
+
+func (s sharing) deriveSecret() [SecretSize]byte {
+	if s.epoch.Number == 0 {
+		return sha256.Sum256(append([]byte(releasedSecretLabel), s.pieces.encode()...))
+	}
+	var sum [SecretSize]byte
+	for _, piece := range s.pieces {
+		subtle.XORBytes(sum[:], sum[:], piece[:])
+	}
+	return sha256.Sum256(append([]byte(secretLabel), sum[:]...))
+}
+
+// Rebuild returns the secret of a round key from what nodes store for it: one secret, or shares of two slots of which
+// one is in the other's epoch, or can advance to it. It returns ErrIncomplete for fewer.
 func Rebuild(stored ...[]byte) ([SecretSize]byte, error) {
-	var known pieces
-	for _, value := range stored {
-		if len(value) == SecretSize {
-			return [SecretSize]byte(value), nil
+	for _, first := range stored {
+		if len(first) == SecretSize {
+			return [SecretSize]byte(first), nil
 		}
-		if err := known.merge(value); err != nil {
-			return [SecretSize]byte{}, err
+		for _, second := range stored {
+			known, err := decodeSharing(first)
+			if other, _ := decodeSharing(second); known.canAdvanceTo(other.epoch) {
+				known = known.refresh(int(other.epoch.ExcludedSlot))
+			}
+			if err == nil && len(second) != SecretSize {
+				err = known.merge(second)
+			}
+			if err != nil && !errors.Is(err, ErrIncomplete) {
+				return [SecretSize]byte{}, err
+			} else if known.pieces.isComplete() {
+				return known.deriveSecret(), nil
+			}
 		}
 	}
-	if !known.isComplete() {
-		return [SecretSize]byte{}, ErrIncomplete
-	}
-	return known.deriveSecret(), nil
+	return [SecretSize]byte{}, ErrIncomplete
+}
+
+// canAdvanceTo reports whether refresh gives the pieces of next.
+func (s sharing) canAdvanceTo(next Epoch) bool {
+	return s.epoch.CanAdvanceTo(next, slices.Index(s.pieces[:], [SecretSize]byte{}))
 }
 
 func rebuildKey(stored []byte) (mask.RoundKey, error) {

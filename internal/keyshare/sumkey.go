@@ -5,7 +5,9 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"fmt"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 )
@@ -30,9 +32,34 @@ func (p *pieces) deriveSumKey(proposal codec.Digest) (key SumKey) {
 
 // DeriveSumKey returns the pieces of the sum key for proposal that a stored share gives.
 func DeriveSumKey(share []byte, proposal codec.Digest) (*SumKey, error) {
-	var known pieces
-	err := known.merge(share)
-	return new(known.deriveSumKey(proposal)), err
+	known, err := decodeSharing(share)
+	return new(known.pieces.deriveSumKey(proposal)), err
+}
+
+// SuccessorPieces lets a sibling that has just advanced to the next epoch complete a ballot. Element i is the piece that
+// the ballot's SumKey lacks, XORed with the same piece of the SumKey in the epoch that excludes slot i.
+type SuccessorPieces pieces
+
+func (s sharing) deriveSuccessorPieces(slot int, proposal codec.Digest) *SuccessorPieces {
+	var successors SuccessorPieces
+	present := s.pieces.deriveSumKey(proposal)
+	for excludedSlot := range successors {
+		if s.epoch.CanAdvanceTo(s.epoch.ComputeNext(excludedSlot), slot) {
+			next := s.refresh(excludedSlot)
+			nextKey := next.pieces.deriveSumKey(proposal)
+			subtle.XORBytes(successors[excludedSlot][:], present[slot][:], nextKey[slot][:])
+		}
+	}
+	return &successors
+}
+
+// MergeSuccessor is Merge for the pieces of another slot in the next epoch.
+func (k *SumKey) MergeSuccessor(successors *SuccessorPieces, next Epoch, other *SumKey) *SumKey {
+	merged, slot := *k, slices.Index(k[:], [SecretSize]byte{})
+	if slot >= 0 && other[slot] != [SecretSize]byte{} && next.ExcludedSlot < NodeCount {
+		subtle.XORBytes(merged[slot][:], successors[next.ExcludedSlot][:], other[slot][:])
+	}
+	return &merged
 }
 
 // IsComplete reports whether k, which may be nil, has every piece.
@@ -41,7 +68,7 @@ func (k *SumKey) IsComplete() bool { return k != nil && (*pieces)(k).isComplete(
 // Merge returns the pieces of k and other together.
 func (k *SumKey) Merge(other *SumKey) *SumKey {
 	merged := pieces(*k)
-	_ = merged.merge((*pieces)(other).encode()) // The length is right.
+	merged.merge((*pieces)(other))
 	return new(SumKey(merged))
 }
 

@@ -38,8 +38,9 @@ type KeyID struct {
 type RoundKeyInfo struct {
 	KeyID
 	PublicKey []byte
-	// Placement is stored beside a share. It is nil for a key that is not split.
+	// Placement and Epoch are stored beside a share. They are zero for a key that is not split.
 	Placement *protocol.Placement
+	Epoch     keyshare.Epoch
 }
 
 // RoundKeys holds a node's round keys, or its shares of them, without exposing them or any seed to the keeper's
@@ -70,10 +71,14 @@ type RoundKeys interface {
 	SealShare(id KeyID, recipient []byte) ([]byte, error)
 	// CombineShares is keyshare.Holder.Combine. It durably stores a share that is new, with info.Placement.
 	CombineShares(info RoundKeyInfo, sealed [][]byte) error
+	// RefreshShare is keyshare.Holder.Refresh to info.Epoch. It durably and atomically replaces the share and its placement.
+	RefreshShare(info RoundKeyInfo) error
 	// SavePlacement durably and atomically replaces the placement beside a share.
 	SavePlacement(id KeyID, placement protocol.Placement) error
 	// DeriveSumKey is keyshare.Holder.DeriveSumKey.
 	DeriveSumKey(id KeyID, slot int, proposal codec.Digest) (*keyshare.SumKey, error)
+	// DeriveSuccessorPieces is keyshare.Holder.DeriveSuccessorPieces.
+	DeriveSuccessorPieces(id KeyID, slot int, proposal codec.Digest) (*keyshare.SuccessorPieces, error)
 
 	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
 	Add(id KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)

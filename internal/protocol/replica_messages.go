@@ -25,6 +25,22 @@ type Ballot struct {
 	// MaskSum is encrypted to the key of which SumKey holds pieces. That is nil if the round runs on one node.
 	MaskSum []byte           `cbor:"mask_sum"`
 	SumKey  *keyshare.SumKey `cbor:"sum_key,omitempty"`
+	// Epoch is that of the shares from which SumKey derives. Successors is nil whenever SumKey is, and in v0.2.0.
+	Epoch      keyshare.Epoch            `cbor:"epoch,omitzero"`
+	Successors *keyshare.SuccessorPieces `cbor:"successors,omitempty"`
+}
+
+// CompleteSumKey returns the whole key of b, which is not chosen, given the pieces of another slot in epoch. It returns
+// nil if those do not decrypt the sum.
+func (b *Ballot) CompleteSumKey(pieces *keyshare.SumKey, epoch keyshare.Epoch) *keyshare.SumKey {
+	merged := b.SumKey.Merge(pieces)
+	if epoch != b.Epoch && b.Successors != nil {
+		merged = b.SumKey.MergeSuccessor(b.Successors, epoch, pieces)
+	}
+	if _, err := merged.Decrypt(b.MaskSum); err != nil {
+		return nil
+	}
+	return merged
 }
 
 // IsChosen reports whether a majority of the round's nodes have given up the key for b. Only then is its sum readable.
@@ -49,8 +65,11 @@ type ReplicaState struct {
 	// Keys holds the digests of the public keys whose shares the node holds, and Ballot that of its ballot's proposal.
 	Keys   []codec.Digest
 	Ballot codec.Digest
-	// SumKey is that of the ballot.
-	SumKey *keyshare.SumKey
+	// Epochs has one element per element of Keys.
+	Epochs []keyshare.Epoch
+	// SumKey and BallotEpoch are those of the ballot.
+	SumKey      *keyshare.SumKey
+	BallotEpoch keyshare.Epoch
 	// HasMergedChains is set once the node has copied its siblings' parts since its start.
 	HasMergedChains bool
 	// HasLostKey is set for a member that lacks the described key, and has not erased it by the protocol's rules.
@@ -61,6 +80,14 @@ type ReplicaState struct {
 
 // HasKey reports whether the node holds a share of the key with the given digest.
 func (s *ReplicaState) HasKey(digest codec.Digest) bool { return slices.Contains(s.Keys, digest) }
+
+// GetEpoch returns the epoch of the node's share of the key with the given digest, or the zero value.
+func (s *ReplicaState) GetEpoch(digest codec.Digest) keyshare.Epoch {
+	if index := slices.Index(s.Keys, digest); index >= 0 && index < len(s.Epochs) {
+		return s.Epochs[index]
+	}
+	return keyshare.Epoch{}
+}
 
 // ReplicaRequest goes from a node of a keeper to another. Exactly one of the fields after Evidence is set.
 type ReplicaRequest struct {
@@ -73,6 +100,8 @@ type ReplicaRequest struct {
 	// IsProbe asks for ReplicaResponse.PublicKeys and Recipient.
 	IsProbe bool      `cbor:"probe,omitempty"`
 	Offer   *KeyOffer `cbor:"offer,omitempty"`
+	// Proposal asks whether the node would complete a ballot for the proposal with that digest.
+	Proposal codec.Digest `cbor:"proposal,omitzero"`
 	// The other fields ask for the node's consent to the keeper's answer or signature.
 	Draft     *SignedDescriptor `cbor:"draft,omitempty"`
 	Parts     *PartsRequest     `cbor:"parts,omitempty"`
@@ -89,6 +118,8 @@ type ReplicaPoll struct {
 	// Recipient asks for the node's share of the key with the digest Key, sealed to Recipient.
 	Recipient []byte       `cbor:"recipient,omitempty"`
 	Key       codec.Digest `cbor:"key,omitzero"`
+	// Epoch is the one in which the sender needs that share. A node that is in the previous one advances to it.
+	Epoch keyshare.Epoch `cbor:"epoch,omitzero"`
 	// Cursor asks for the digests of the parts that the node has stored after it, and MissingParts for those parts.
 	Cursor       SyncCursor     `cbor:"cursor"`
 	MissingParts []codec.Digest `cbor:"missing_parts,omitempty"`
@@ -102,8 +133,9 @@ type KeyOffer struct {
 
 // SealedShare answers ReplicaPoll.Recipient.
 type SealedShare struct {
-	PublicKey []byte `cbor:"public_key"`
-	Sealed    []byte `cbor:"sealed"`
+	PublicKey []byte         `cbor:"public_key"`
+	Sealed    []byte         `cbor:"sealed"`
+	Epoch     keyshare.Epoch `cbor:"epoch,omitzero"`
 }
 
 // AbortProposal asks a node to apply the abort rule.

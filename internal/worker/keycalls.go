@@ -36,6 +36,15 @@ func (k *RoundKeys) DeriveSumKey(id node.KeyID, slot int, proposal codec.Digest)
 	return response.SumKey, nil
 }
 
+// DeriveSuccessorPieces implements node.RoundKeys.
+func (k *RoundKeys) DeriveSuccessorPieces(id node.KeyID, slot int, proposal codec.Digest) (*keyshare.SuccessorPieces, error) {
+	response, err := k.callWorker(id, keyRequest{Operation: operationDeriveSuccessorPieces, Placement: &protocol.Placement{Slot: slot}, Proposal: proposal})
+	if err != nil {
+		return nil, err
+	}
+	return response.Successors, nil
+}
+
 // Add implements node.RoundKeys.
 func (k *RoundKeys) Add(id node.KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
 	response, err := k.callWorker(id, keyRequest{Operation: operationAdd, Scope: scope, Parts: parts})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -17,13 +18,14 @@ import (
 )
 
 // A key file is a sequence of storage records: the times with the public key, and then either the secret, or a share
-// followed by placements, of which the last intact one counts. It is written in place under its final name, so a
-// crash leaves no temporary file, only a corrupt key that List erases.
+// followed by its epoch, which v0.2.0 lacks, and by placements, of which the last intact one counts. It is written in place under its final name, so a
+// crash leaves only a corrupt key that List erases.
 const (
 	timesSize           = 3 * 8
 	publicRecordSize    = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
 	secretRecordSize    = storage.RecordHeaderSize + keyshare.SecretSize
 	shareRecordSize     = storage.RecordHeaderSize + keyshare.ShareSize
+	epochRecordSize     = storage.RecordHeaderSize + keyshare.EpochSize
 	placementRecordSize = storage.RecordHeaderSize + 1 + 8*keyshare.NodeCount
 )
 
@@ -70,10 +72,27 @@ func readKeyRecord(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	return payload, err
 }
 
+// readEpoch returns the epoch of a share, and the offset of its first placement. If the epoch's record is corrupt, so is
+// what readPlacement then finds at its offset.
+func readEpoch(file io.ReaderAt) (_ keyshare.Epoch, end int64, _ error) {
+	const offset = publicRecordSize + shareRecordSize
+	payload, err := readKeyRecord(file, offset, epochRecordSize)
+	if errors.Is(err, node.ErrRoundKeyLost) {
+		return keyshare.Epoch{}, offset, nil
+	} else if err != nil {
+		return keyshare.Epoch{}, 0, err
+	}
+	epoch, err := keyshare.DecodeEpoch(payload)
+	return epoch, offset + epochRecordSize, err
+}
+
 // readPlacement returns the placement of a share, and the offset for the next one. Only the last record may be torn:
 // a share with an earlier placement would accept a node that it has promised to refuse.
 func readPlacement(file io.ReaderAt, size int64) (placement *protocol.Placement, end int64, err error) {
-	for end = publicRecordSize + shareRecordSize; placement == nil || end < size; end += placementRecordSize {
+	if _, end, err = readEpoch(file); err != nil {
+		return nil, 0, err
+	}
+	for ; placement == nil || end < size; end += placementRecordSize {
 		payload, err := readKeyRecord(file, end, placementRecordSize)
 		if errors.Is(err, node.ErrRoundKeyLost) && placement != nil && end+placementRecordSize >= size {
 			break
@@ -100,7 +119,9 @@ func readKeyInfo(file io.ReaderAt, size int64, id node.KeyID) (info node.RoundKe
 	}
 	info = node.RoundKeyInfo{KeyID: id, PublicKey: publicKey}
 	if size > publicRecordSize+secretRecordSize {
-		info.Placement, _, err = readPlacement(file, size)
+		if info.Placement, _, err = readPlacement(file, size); err == nil {
+			info.Epoch, _, err = readEpoch(file)
+		}
 	}
 	return info, err
 }
@@ -119,7 +140,7 @@ func loadKey(file io.ReaderAt, size int64, id node.KeyID, holder *keyshare.Holde
 	if err != nil {
 		return err
 	}
-	return holder.Load(info.PublicKey, secret)
+	return holder.Load(info.PublicKey, append(secret, info.Epoch.Encode()...))
 }
 
 // openFunc is os.OpenFile, or that method of an os.Root.
@@ -142,7 +163,10 @@ func useKeyFile(openFile openFunc, path string, flag int, use func(file *os.File
 
 // writeKeyFile overwrites or creates a key file. Only a worker process calls it, and its parent syncs the directory.
 func writeKeyFile(path string, info node.RoundKeyInfo, secret []byte) error {
-	content := storage.AppendRecord(storage.AppendRecord(nil, append(encodeTimes(info.Times), info.PublicKey...)), secret)
+	content := storage.AppendRecord(nil, append(encodeTimes(info.Times), info.PublicKey...))
+	for record := range slices.Chunk(secret, keyshare.ShareSize) {
+		content = storage.AppendRecord(content, record)
+	}
 	if info.Placement != nil {
 		content = appendPlacementRecord(content, *info.Placement)
 	}
@@ -164,16 +188,41 @@ func savePlacement(root *os.Root, name string, placement protocol.Placement) err
 	})
 }
 
+// replacementSuffix ends the name of a refreshed share until it replaces the key file.
+const replacementSuffix = "~"
+
+// installReplacement renames the replacement of a key file, and then overwrites the former content.
+func installReplacement(root *os.Root, name string) error {
+	return useKeyFile(root.OpenFile, name, os.O_WRONLY, func(former *os.File, size int64) error {
+		if err := errors.Join(root.Rename(name+replacementSuffix, name), syncRoot(root)); err != nil {
+			return err
+		}
+		return overwriteFile(former, size)
+	})
+}
+
+// eraseReplacement erases what an interrupted refresh has left.
+func eraseReplacement(root *os.Root, name string) error {
+	err := useKeyFile(root.OpenFile, name+replacementSuffix, os.O_WRONLY, overwriteFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, root.Remove(name+replacementSuffix))
+}
+
+func overwriteFile(file *os.File, size int64) error {
+	_, err := file.WriteAt(make([]byte, size), 0)
+	return errors.Join(err, file.Sync())
+}
+
 // eraseKeyFile overwrites, syncs and unlinks a key file. Its binding is removed in between, so that a crash leaves neither
 // a usable key without it nor a binding without a file that List erases. The caller syncs the directory.
 func eraseKeyFile(root *os.Root, name string) error {
-	err := useKeyFile(root.OpenFile, name, os.O_WRONLY, func(file *os.File, size int64) error {
-		_, err := file.WriteAt(make([]byte, size), 0)
-		return errors.Join(err, file.Sync())
-	})
+	replacementErr := eraseReplacement(root, name)
+	err := useKeyFile(root.OpenFile, name, os.O_WRONLY, overwriteFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return removeBindings(root, name)
+		return errors.Join(replacementErr, removeBindings(root, name))
 	}
 	// The file is unlinked even if it cannot be overwritten, as on a full copy-on-write file system.
-	return errors.Join(err, removeBindings(root, name), root.Remove(name))
+	return errors.Join(replacementErr, err, removeBindings(root, name), root.Remove(name))
 }

@@ -69,6 +69,7 @@ func (s *keyServer) loadFile() error {
 func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err error) {
 	info := node.RoundKeyInfo{KeyID: s.ID, PublicKey: request.PublicKey, Placement: request.Placement}
 	var secret []byte
+	path := string(s.Path)
 	switch request.Operation {
 	case operationPing:
 	case operationCreate:
@@ -80,6 +81,11 @@ func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err erro
 		response.Bytes = info.PublicKey
 	case operationCombine:
 		secret, err = s.holder.Combine(info.PublicKey, info.Placement.Slot, request.Sealed)
+	case operationRefresh:
+		secret, err = s.holder.Refresh(info.Placement.Slot, request.Epoch)
+		path += replacementSuffix
+	case operationDeriveSuccessorPieces:
+		response.Successors, err = s.holder.DeriveSuccessorPieces(info.Placement.Slot, request.Proposal)
 	case operationGetRecipient:
 		response.Bytes, err = s.holder.GetRecipient()
 	case operationSeal:
@@ -94,7 +100,7 @@ func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err erro
 	if err != nil || secret == nil {
 		return err
 	}
-	return wrapStorageError(writeKeyFile(string(s.Path), info, secret))
+	return wrapStorageError(writeKeyFile(path, info, secret))
 }
 
 func (s *keyServer) handleMasks(request *keyRequest, response *keyResponse) error {

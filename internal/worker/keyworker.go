@@ -51,6 +51,8 @@ const (
 	operationSeal
 	operationCombine
 	operationDeriveSumKey
+	operationDeriveSuccessorPieces
+	operationRefresh
 	operationPing
 )
 
@@ -58,9 +60,10 @@ const (
 type keyRequest struct {
 	ID        uint64
 	Operation keyOperation
-	// PublicKey is the recipient of operationSeal, and the round key of operationCombine.
+	// PublicKey is the recipient of operationSeal, and the round key of operationCombine and operationRefresh.
 	PublicKey []byte
 	Placement *protocol.Placement
+	Epoch     keyshare.Epoch
 	Sealed    [][]byte
 	Scope     mask.Scope
 	Parts     []mask.Part
@@ -78,12 +81,13 @@ func (r *keyRequest) hasEnrollments() bool {
 
 // keyResponse answers the keyRequest with the same ID. Responses may be out of order.
 type keyResponse struct {
-	ID      uint64
-	Failure *failure
-	Bytes   []byte
-	Tags    []mask.Tag
-	Sum     mask.Sum
-	SumKey  *keyshare.SumKey
+	ID         uint64
+	Failure    *failure
+	Bytes      []byte
+	Tags       []mask.Tag
+	Sum        mask.Sum
+	SumKey     *keyshare.SumKey
+	Successors *keyshare.SuccessorPieces
 }
 
 // failure is an error on the pipe.

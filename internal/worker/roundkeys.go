@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -90,6 +91,7 @@ func (k *RoundKeys) List() (keys []node.RoundKeyInfo, err error) {
 				err = k.eraseKey(id)
 			} else {
 				keys, isListed[id] = append(keys, info), true
+				err = errors.Join(err, eraseReplacement(k.directory, formatKeyFileName(id)))
 			}
 			if err != nil {
 				return err
@@ -136,6 +138,9 @@ func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response *keyRe
 			k.stopWorker(id)
 			return err
 		}
+		if request.Operation == operationRefresh {
+			return installReplacement(k.directory, formatKeyFileName(id))
+		}
 		return wrapStorageError(errors.Join(syncRoot(k.directory), k.recordKeys(nil)))
 	})
 	if err != nil {
@@ -150,12 +155,26 @@ func (k *RoundKeys) Create(id node.KeyID, placement *protocol.Placement) (node.R
 	if err != nil {
 		return node.RoundKeyInfo{}, err
 	}
-	return node.RoundKeyInfo{KeyID: id, PublicKey: response.Bytes, Placement: placement}, nil
+	info := node.RoundKeyInfo{KeyID: id, PublicKey: response.Bytes, Placement: placement}
+	if placement != nil {
+		info.Epoch = keyshare.FirstEpoch
+	}
+	return info, nil
 }
 
 // CombineShares implements node.RoundKeys.
 func (k *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error {
 	_, err := k.storeKey(info.KeyID, keyRequest{Operation: operationCombine, PublicKey: info.PublicKey, Placement: info.Placement, Sealed: sealed})
+	return err
+}
+
+// RefreshShare implements node.RoundKeys. It tries a second worker if the first one ends.
+func (k *RoundKeys) RefreshShare(info node.RoundKeyInfo) error {
+	request := keyRequest{Operation: operationRefresh, PublicKey: info.PublicKey, Placement: info.Placement, Epoch: info.Epoch}
+	_, err := k.storeKey(info.KeyID, request)
+	if errors.Is(err, errWorkerFailed) {
+		_, err = k.storeKey(info.KeyID, request)
+	}
 	return err
 }
 

@@ -40,7 +40,7 @@ func TestTwoNodesRebuildKeyAfterRestart(t *testing.T) {
 	assert.RequireNoError(t, err)
 	// The share replaces a key that was not split.
 	second, _ := createKey(t)
-	secondInfo := node.RoundKeyInfo{KeyID: testKeyID, PublicKey: firstInfo.PublicKey, Placement: &protocol.Placement{Slot: 1}}
+	secondInfo := node.RoundKeyInfo{KeyID: testKeyID, PublicKey: firstInfo.PublicKey, Placement: &protocol.Placement{Slot: 1}, Epoch: firstInfo.Epoch}
 	transferShare(t, first, second, secondInfo)
 
 	first, second = reopenKeys(t, first), reopenKeys(t, second)
@@ -82,7 +82,7 @@ func TestOnlyTheLastPlacementMayBeTorn(t *testing.T) {
 	savePlacement(4)
 	savePlacement(5)
 	checkListed(t, keys, info)
-	const firstOffset = publicRecordSize + shareRecordSize
+	const firstOffset = publicRecordSize + shareRecordSize + epochRecordSize
 	assert.RequireNoError(t, os.Truncate(path, firstOffset+3*placementRecordSize-1))
 	info.Placement.Incarnations[2] = 4
 	checkListed(t, keys, info)

@@ -46,7 +46,11 @@ func (f *fixture) readKeySecrets(t *testing.T, keeper *harness.Node) (stored [][
 	}
 	for _, node := range keeper.Siblings {
 		_, content := f.waitForKeyFile(t, node)
-		stored = append(stored, content[offset:][:size])
+		value := content[offset:][:size:size]
+		if size == keyshare.ShareSize {
+			value = append(value, content[offset+size+storage.RecordHeaderSize:][:keyshare.EpochSize]...)
+		}
+		stored = append(stored, value)
 	}
 	return stored
 }

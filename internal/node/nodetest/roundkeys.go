@@ -99,17 +99,20 @@ func CanRebuildKey(contents ...[]byte) bool {
 // CanDecryptSum reports whether ballot gives its sum, with the help of other ballots and of the contents of key files.
 func CanDecryptSum(ballot protocol.Ballot, others []protocol.Ballot, contents ...[]byte) bool {
 	canDecryptWith := func(pieces *keyshare.SumKey) bool {
-		combined := protocol.Ballot{MaskSum: ballot.MaskSum, SumKey: ballot.SumKey.Merge(pieces)}
-		_, err := combined.DecryptSum()
-		return err == nil
+		epochs := []keyshare.Epoch{ballot.Epoch, ballot.Epoch.ComputeNext(0), ballot.Epoch.ComputeNext(1), ballot.Epoch.ComputeNext(2)}
+		return slices.ContainsFunc(epochs, func(epoch keyshare.Epoch) bool { return ballot.CompleteSumKey(pieces, epoch) != nil })
 	}
 	return ballot.SumKey == nil || canDecryptWith(ballot.SumKey) ||
 		slices.ContainsFunc(others, func(other protocol.Ballot) bool { return other.SumKey != nil && canDecryptWith(other.SumKey) }) ||
 		slices.ContainsFunc(contents, func(content []byte) bool {
 			var file keyFile
-			decodeErr := codec.Decode(content, &file)
-			pieces, err := keyshare.DeriveSumKey(file.Secret, ballot.Proposal)
-			return decodeErr == nil && err == nil && canDecryptWith(pieces)
+			var holder keyshare.Holder
+			if codec.Decode(content, &file) != nil || file.Info.Placement == nil || holder.Load(file.Info.PublicKey, file.Secret) != nil {
+				return false
+			}
+			_, _ = holder.Refresh(file.Info.Placement.Slot, ballot.Epoch) // A share that cannot advance stays as it is.
+			pieces, err := holder.DeriveSumKey(file.Info.Placement.Slot, ballot.Proposal)
+			return err == nil && canDecryptWith(pieces)
 		})
 }
 
@@ -193,6 +196,7 @@ func (r *RoundKeys) Create(id node.KeyID, placement *protocol.Placement) (_ node
 		file.Info.PublicKey, file.Secret, err = holder.Generate()
 	} else {
 		file.Info.PublicKey, file.Secret, err = holder.GenerateSplit(placement.Slot)
+		file.Info.Epoch = keyshare.FirstEpoch
 	}
 	if err != nil {
 		return node.RoundKeyInfo{}, err
@@ -283,6 +287,30 @@ func (r *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error
 		return err
 	}
 	return r.writeFile(keyFile{Info: info, Secret: share})
+}
+
+// RefreshShare implements node.RoundKeys.
+func (r *RoundKeys) RefreshShare(info node.RoundKeyInfo) error {
+	defer r.lock()()
+	file, readErr := r.readFile(info.KeyID)
+	holder, err := r.ensureHolder(info.KeyID, false)
+	if err := errors.Join(readErr, err); err != nil {
+		return err
+	}
+	if file.Secret, err = holder.Refresh(info.Placement.Slot, info.Epoch); err != nil {
+		return err
+	}
+	file.Info = info
+	return r.writeFile(file)
+}
+
+// DeriveSuccessorPieces implements node.RoundKeys.
+func (r *RoundKeys) DeriveSuccessorPieces(id node.KeyID, slot int, proposal codec.Digest) (*keyshare.SuccessorPieces, error) {
+	holder, err := r.findHolder(id)
+	if err != nil {
+		return nil, err
+	}
+	return holder.DeriveSuccessorPieces(slot, proposal)
 }
 
 // SavePlacement implements node.RoundKeys.
