@@ -54,6 +54,8 @@ type daemon struct {
 	descriptors descriptorBudget
 	// roundKeys is nil unless the node is a keeper.
 	roundKeys *worker.RoundKeys
+	// recordedKeyDirectory is where the previous run left its round keys, as far as the state directory shows.
+	recordedKeyDirectory string
 
 	corruptLogCount atomic.Int64
 
@@ -68,7 +70,7 @@ type daemon struct {
 
 // Run runs one node until ctx ends, and returns nil after a clean stop. One process may run many nodes.
 func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
-	d := &daemon{config: cfg, options: options, logger: options.Logger}
+	d := &daemon{config: cfg, options: options, logger: options.Logger, recordedKeyDirectory: cfg.RoundKeyDirectory}
 	d.descriptors = computeDescriptorBudget(getOpenFileLimit(), cfg.MetricsListen != "")
 	if d.logger == nil {
 		d.logger = slog.New(slog.NewTextHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: cfg.LogLevel}))
@@ -79,9 +81,8 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	hasStarted := false
 	defer func() {
 		hasFailedToStart := err != nil && !hasStarted
-		// A keeper whose start keeps failing never confirms its clock, which its own erasure waits for.
 		if err = errors.Join(err, d.stop()); hasFailedToStart && cfg.Role == config.Keeper {
-			err = errors.Join(err, worker.EraseExpiredKeys(cfg.RoundKeyDirectory, time.Now()))
+			err = errors.Join(err, d.eraseKeysAfterFailedStart(ctx))
 		}
 	}()
 

@@ -23,6 +23,9 @@ func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
 	open := func() (*worker.RoundKeys, error) {
 		return worker.OpenRecordedRoundKeys(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store, d.environment.Now())
 	}
+	if recorded, err := worker.FindRecordedDirectory(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store); err == nil {
+		d.recordedKeyDirectory = recorded
+	}
 	keys, err := open()
 	if !errors.Is(err, worker.ErrKeysAbsent) {
 		return keys, err

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -38,18 +40,53 @@ func TestFailedStartErasesOnlyExpiredKeys(t *testing.T) {
 		"no state directory": func(t *testing.T, cfg *config.Config) {
 			assert.RequireNoError(t, errors.Join(os.RemoveAll(cfg.StateDirectory), os.Symlink("unmounted/state", cfg.StateDirectory)))
 		},
+		"new key directory cannot be created": func(t *testing.T, cfg *config.Config) {
+			store, err := storage.Open(cfg.StateDirectory)
+			assert.RequireNoError(t, err)
+			keys, err := worker.OpenRecordedRoundKeys(cfg.RoundKeyDirectory, filepath.Dir(cfg.Path), store, time.Now())
+			assert.RequireNoError(t, err)
+			cfg.RoundKeyDirectory = filepath.Join(t.TempDir(), "link")
+			assert.RequireNoError(t, errors.Join(keys.Close(), store.Close(), os.Symlink("unmounted/keys", cfg.RoundKeyDirectory)))
+		},
 		"no identity key": func(t *testing.T, cfg *config.Config) { assert.RequireNoError(t, os.Remove(cfg.IdentityKey)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := configtest.NewNode(t, config.Keeper, 1)
 			createRoundKey(t, cfg, -2*time.Hour)
 			createRoundKey(t, cfg, time.Hour)
+			directory := cfg.RoundKeyDirectory
 			causeFailure(t, cfg)
 			err := Run(t.Context(), cfg, isolatedOptions)
-			if paths, _ := filepath.Glob(filepath.Join(cfg.RoundKeyDirectory, "*.key")); err == nil || len(paths) != 1 {
+			if paths, _ := filepath.Glob(filepath.Join(directory, "*.key")); err == nil || len(paths) != 1 {
 				t.Errorf("Run returns %v and leaves the keys %q, expected an error and one key", err, paths)
 			}
 		})
+	}
+}
+
+// laggingRuntime has a wall clock that is a day behind.
+type laggingRuntime struct{ node.Runtime }
+
+func (r laggingRuntime) Now() time.Time { return r.Runtime.Now().Add(-24 * time.Hour) }
+
+func TestFailedStartErasesNoKeyThatTheOtherCollectorsFindValid(t *testing.T) {
+	tallyOptions, addresses := isolatedOptions, make(chan string, 1)
+	tallyOptions.WrapRuntime = func(runtime node.Runtime) node.Runtime { return laggingRuntime{runtime} }
+	tallyOptions.WrapListener = func(listener net.Listener) net.Listener {
+		addresses <- listener.Addr().String()
+		return listener
+	}
+	startNode(t, configtest.NewNode(t, config.Tally, 0), tallyOptions)
+	cfg, options, tallyAddress := configtest.NewNode(t, config.Keeper, 1), isolatedOptions, <-addresses
+	options.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, tallyAddress)
+	}
+	createRoundKey(t, cfg, -48*time.Hour)
+	createRoundKey(t, cfg, -2*time.Hour)
+	cfg.HTTPListen = tallyAddress
+	err := Run(t.Context(), cfg, options)
+	if paths, _ := filepath.Glob(filepath.Join(cfg.RoundKeyDirectory, "*.key")); err == nil || len(paths) != 1 {
+		t.Errorf("Run returns %v and leaves the keys %q, expected an error and one key", err, paths)
 	}
 }
 

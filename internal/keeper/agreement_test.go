@@ -17,6 +17,17 @@ func (c *cluster) castLoneBallot(slot int, proposal *protocol.Proposal) {
 	}
 }
 
+// runUntilBallot returns once a slot has stored a ballot for proposal, which is then on its way to the siblings.
+func (c *cluster) runUntilBallot(slot int, proposal *protocol.Proposal) {
+	c.t.Helper()
+	c.startRequest(c.nodes[slot], c.buildAdvance(proposal, 0), func(protocol.Message) {})
+	for len(c.listBallots(slot)) == 0 {
+		if c.runTasks(1) {
+			c.t.Fatalf("node %d has stored no ballot", slot)
+		}
+	}
+}
+
 // requireReleaseOfEither offers both proposals to node 0, and requires a release for the one that gets the vote.
 func (c *cluster) requireReleaseOfEither(proposals [2]*protocol.Proposal) {
 	c.t.Helper()

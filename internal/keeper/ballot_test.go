@@ -29,9 +29,7 @@ func TestVoteSurvivesLossOfAnyNodeAfterAnyTask(t *testing.T) {
 func TestVoteNeedsTwoNodesThatCanDecryptTheSum(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.nodes[2].isStopped = true
-	c.startRequest(c.nodes[0], c.buildAdvance(c.buildProposal(), 0), func(protocol.Message) {})
-	for len(c.listBallots(0)) == 0 && !c.runTasks(1) {
-	}
+	c.runUntilBallot(0, c.buildProposal())
 	c.isCut[1][0] = true
 	c.runUntilIdle()
 	ballots := c.listBallots(0, 1)

@@ -14,9 +14,7 @@ func TestKeeperSignsNoVoteAfterItsAbortVote(t *testing.T) {
 	for seed := range uint64(10) {
 		c := newEnrolledCluster(t, seed)
 		c.setIsolated(1, true)
-		c.startRequest(c.nodes[0], c.buildAdvance(c.buildProposal(), 0), func(protocol.Message) {})
-		for len(c.listBallots(0)) == 0 && !c.runTasks(1) {
-		}
+		c.runUntilBallot(0, c.buildProposal())
 		c.isCut[2][0] = true
 		c.runUntilIdle()
 		c.setIsolated(2, true)

@@ -78,6 +78,14 @@ func (k *RoundKeys) RemovePartLog(times protocol.Times) error {
 	return k.store.Remove(formatPartLogName(times))
 }
 
+// ListKeyTimes returns the times of each key file in directory.
+func ListKeyTimes(directory string) ([]protocol.Times, error) {
+	return listFiles(os.DirFS(directory), func(name string) (protocol.Times, bool) {
+		id, isKeyFile := parseKeyFileName(name)
+		return id.Times, isKeyFile
+	})
+}
+
 // EraseExpiredKeys erases the keys in directory that have expired at now, and the part logs of rounds that are then
 // without a key. It does nothing if directory is missing or another process has locked it.
 func EraseExpiredKeys(directory string, now time.Time) (err error) {

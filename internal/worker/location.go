@@ -35,6 +35,24 @@ func (r locationRecord) isSatisfiedBy(ids []node.KeyID) bool {
 	return r.FirstRound == 0 || slices.ContainsFunc(ids, func(id node.KeyID) bool { return id.Times.ID >= r.FirstRound })
 }
 
+// resolvePath returns the recorded directory, or directory if none is recorded.
+func (r locationRecord) resolvePath(directory, nodeDirectory string) string {
+	switch path := string(r.Path); {
+	case path == "":
+		return directory
+	case filepath.IsAbs(path):
+		return path
+	default:
+		return filepath.Join(nodeDirectory, path)
+	}
+}
+
+// FindRecordedDirectory returns the directory from which OpenRecordedRoundKeys would move the keys, or else directory.
+func FindRecordedDirectory(directory, nodeDirectory string, state node.Store) (string, error) {
+	record, err := loadLocationRecord(state)
+	return record.resolvePath(directory, nodeDirectory), err
+}
+
 type location struct {
 	state  node.Store
 	record locationRecord
@@ -50,12 +68,7 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 	if err := errors.Join(directoryErr, nodeErr, recordErr); err != nil {
 		return nil, err
 	}
-	previous := string(record.Path)
-	if previous == "" {
-		previous = directory
-	} else if !filepath.IsAbs(previous) {
-		previous = filepath.Join(nodeDirectory, previous)
-	}
+	previous := record.resolvePath(directory, nodeDirectory)
 	ids, err := listKeyFiles(os.DirFS(directory))
 	previousIDs, previousErr := listKeyFiles(os.DirFS(previous))
 	// A mount point or a symbolic link in the node's directory would exist even without its volume.

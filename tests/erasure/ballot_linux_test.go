@@ -62,7 +62,8 @@ func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 		Measurement: strings.Replace(measurementText, "[privacy]", "[privacy]\nnoise_fraction = 1\nmin_included_fraction = 0.85", 1),
 	})
 	probes, keys, included := f.probeKeepers(t), f.readRoundKeys(t), f.relays[:len(f.relays)-1]
-	voter, siblings := probes[0], probes[1:keeperNodeCount]
+	// A node of keeper 0 casts no ballot without a sibling.
+	voter, siblings := probes[keeperNodeCount], probes[keeperNodeCount+1:2*keeperNodeCount]
 	var shares []share
 	for index, r := range included {
 		if index == len(included)-1 {
@@ -83,7 +84,7 @@ func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 	}
 
 	result := f.waitForResult(t)
-	released := newRandomSecret("the sum of the ballot", result.Releases[0].MaskSum)
+	released := newRandomSecret("the sum of the ballot", result.Releases[1].MaskSum)
 	expectPresent(t, "disk of the tally", captureDisk(t, f.Tally), released)
 	for index, p := range probes {
 		keeperIndex := index / keeperNodeCount

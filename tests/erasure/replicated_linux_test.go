@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -10,20 +11,30 @@ import (
 
 const keeperNodeCount = 3
 
-// wipeAndRejoin wipes a node, and waits until it has a share and its worker every secret again.
-func (f *fixture) wipeAndRejoin(t *testing.T, p *keeperProbe) {
-	p.Kill()
-	assert.RequireNoError(t, p.Wipe())
-	assert.RequireNoError(t, p.Start())
-	f.openKeyFile(t, p)
-	p.expectConfined(t, "after it has joined", p.listSecrets())
+// wipeAndRejoin wipes a node, waits until it has a share and its worker every secret again, and returns new probes.
+// The join refreshes the pieces, so no disk of the node's keeper may hold a former one, not even in an unlinked file.
+func (f *fixture) wipeAndRejoin(t *testing.T, probes []*keeperProbe, slot int) []*keeperProbe {
+	probes[slot].Kill()
+	assert.RequireNoError(t, probes[slot].Wipe())
+	assert.RequireNoError(t, probes[slot].Start())
+	refreshed := f.probeKeepers(t)
+	for index, p := range probes[:keeperNodeCount] {
+		disk := captureDisk(t, p.Node)
+		if index != slot {
+			unlinked, err := io.ReadAll(io.NewSectionReader(p.keyFile, 0, 1<<20))
+			assert.RequireNoError(t, err)
+			disk = append(disk, region{"the former key file", unlinked})
+		}
+		expectAbsent(t, "disk of "+p.Name+" after the refresh", disk, p.listSecrets()...)
+		expectAbsent(t, "main process of "+p.Name+" after the refresh", captureProcess(t, p.GetProcessID()), p.listSecrets()...)
+	}
+	return refreshed
 }
 
 func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 2*time.Minute, keeperNodeCount)
-	probes := f.probeKeepers(t)
-	f.wipeAndRejoin(t, probes[1])
+	probes := f.wipeAndRejoin(t, f.probeKeepers(t), 1)
 	restartNode(t, probes[5].Node)
 	probes[5].expectConfined(t, "after a restart during the round", probes[5].listSecrets())
 	// The nodes that have sealed their shares for others have kept them from their main processes too.

@@ -1,0 +1,83 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport"
+	"github.com/kalvane/kalcount/internal/worker"
+)
+
+const (
+	// timeRequestTimeout bounds one request for the other collectors' time, and timeRequestInterval separates two.
+	timeRequestTimeout  = 5 * time.Second
+	timeRequestInterval = 200 * time.Millisecond
+	// clockWaitsPerRound gives the wait for a first answer: 10 minutes with daily rounds, as at a running keeper.
+	clockWaitsPerRound = 144
+)
+
+// eraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to
+// that. The wall clock may be wrong at boot, so it decides alone only if no other collector answers for a while.
+func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context) (err error) {
+	var keys []protocol.Times
+	directories := slices.Compact([]string{d.config.RoundKeyDirectory, d.recordedKeyDirectory})
+	for _, directory := range directories {
+		listed, listErr := worker.ListKeyTimes(directory)
+		keys, err = append(keys, listed...), errors.Join(err, listErr)
+	}
+	for startedAt := time.Now(); ; {
+		now := time.Now()
+		index := slices.IndexFunc(keys, func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) })
+		if index < 0 {
+			return err
+		}
+		latest := d.requestLatestTime()
+		if !latest.IsZero() && latest.Before(now) {
+			now = latest
+		}
+		if !latest.IsZero() || time.Since(startedAt) >= keys[index].GetEndTime().Sub(keys[index].ID.Time())/clockWaitsPerRound {
+			for _, directory := range directories {
+				err = errors.Join(err, worker.EraseExpiredKeys(directory, now))
+			}
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(timeRequestInterval):
+		}
+	}
+}
+
+// requestLatestTime returns the latest wall clock of the other collectors' nodes, so that no minority can delay an
+// erasure. It returns the zero value if none answers, or the identity key or network file cannot be loaded.
+func (d *daemon) requestLatestTime() (latest time.Time) {
+	key, keyErr := config.LoadKey(d.config.IdentityKey)
+	chain, chainErr := config.LoadNetwork(d.config.Network)
+	if keyErr != nil || chainErr != nil {
+		return latest
+	}
+	client := transport.NewClient(key, d.options.Dial)
+	defer client.Close()
+	answers, callCount := make(chan protocol.Message), 0
+	for _, generation := range chain {
+		for _, collector := range generation.ListCollectors() {
+			for _, address := range collector.ListAddresses() {
+				if collector.PublicKey != key.Public() {
+					callCount++
+					go client.Call(collector.At(address), new(protocol.SyncRequest), timeRequestTimeout, func(answer protocol.Message, _ error) { answers <- answer })
+				}
+			}
+		}
+	}
+	for range callCount {
+		if response, isResponse := (<-answers).(*protocol.SyncResponse); isResponse && response != nil && time.UnixMilli(response.Time).After(latest) {
+			latest = time.UnixMilli(response.Time)
+		}
+	}
+	return latest
+}
