@@ -114,12 +114,28 @@ func (t *Tally) checkApproval(generation *network.Generation, digest codec.Diges
 	return nil
 }
 
+// checkLaterMeasurements fails if a keeper may have approved a later measurement than that of chosen since it last
+// answered a poll. The round needs that keeper anyway. A revision keeps its round's duration, and does not wait.
+func (t *Tally) checkLaterMeasurements(generation *network.Generation, approvals node.Settings, chosen candidate) error {
+	latest := approvals.Measurements[len(approvals.Measurements)-1].Digest
+	for _, keeper := range generation.Keepers {
+		status := t.ledger.GetPeerStatus(keeper.PublicKey)
+		if chosen.revision == 1 && chosen.measurement.Digest != latest && status.LastError != nil && !isApproved(status, latest) {
+			return fmt.Errorf("%s does not answer, and may have approved measurement %.16s: %w", keeper.Name, latest, status.LastError)
+		}
+	}
+	return nil
+}
+
 // chooseFiles returns a descriptor, without sketches and round keys, for the newest measurement and roster that
 // every collector approves and that can publish together.
 func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*protocol.Descriptor, candidate, error) {
 	err := errors.New("the tally approves no roster")
 	for _, chosen := range candidates {
 		generation := approvals.Chain.At(int64(chosen.id))
+		if err := t.checkLaterMeasurements(generation, approvals, chosen); err != nil {
+			return nil, candidate{}, err
+		}
 		for _, relays := range slices.Backward(approvals.Rosters) {
 			if err = t.checkApproval(generation, chosen.measurement.Digest, "measurement"); err != nil {
 				break
