@@ -58,8 +58,9 @@ func hasCollector(generations network.Chain, key identity.PublicKey) bool {
 	return slices.ContainsFunc(generations, func(generation *network.Generation) bool { return generation.HasCollector(key) })
 }
 
-// IsCollector reports whether key is this collector's, or belongs to a generation that has a round to come, one without
-// an outcome, or a last one that has not expired. Removing or re-keying a collector thus revokes its key.
+// IsCollector reports whether key is this collector's, or belongs to a generation that has a round to come or a last one
+// that has not expired. Removing or re-keying a collector thus revokes its key. Only a tally makes more than reads to
+// close an expired round, so it stays admitted until its rounds have outcomes.
 func (l *Ledger) IsCollector(key identity.PublicKey) bool {
 	// A relay's request takes no lock.
 	if !l.wasCollector(key) {
@@ -88,7 +89,7 @@ func (l *Ledger) isAdmitted(key identity.PublicKey) bool {
 		if next, _ := searchEntries(l.entries, protocol.RoundID(end)); next > 0 {
 			end = max(end, l.entries[next-1].Times.Expiry)
 		}
-		return l.boundTime(l.env.Now()).Unix() < end || slices.ContainsFunc(l.open, func(entry *Entry) bool { return entry.Network.HasCollector(key) })
+		return l.boundTime(l.env.Now()).Unix() < end || slices.ContainsFunc(l.open, func(entry *Entry) bool { return entry.Network.Tally.PublicKey == key })
 	}
 	return false
 }
@@ -128,9 +129,11 @@ func (l *Ledger) AnswerFormerCollector(key identity.PublicKey, request protocol.
 		switch request := request.(type) {
 		case *protocol.SyncRequest:
 			if !l.takeReadQuota(key) {
-				return &protocol.SyncResponse{Cursor: request.Cursor, Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true}
+				return &protocol.SyncResponse{Cursor: request.Cursor, Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true, IsForFormerCollector: true}
 			}
-			return l.HandleSync(&protocol.SyncRequest{Cursor: request.Cursor})
+			response := l.HandleSync(&protocol.SyncRequest{Cursor: request.Cursor})
+			response.IsForFormerCollector = true
+			return response
 		case *protocol.FetchRequest:
 			if !l.takeReadQuota(key) {
 				return protocol.Refuse(protocol.Unavailable, "former collector %s has exceeded its quota of requests", key)

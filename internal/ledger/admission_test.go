@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -49,6 +51,34 @@ func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
 	}
 	if answeredCount != 12 {
 		t.Errorf("%d fetches of the former collector are answered at once, expected 12", answeredCount)
+	}
+}
+
+func TestKeeperThatIsRemovedWhileDownLosesItsKeyAndDeniesNoRound(t *testing.T) {
+	c := newCluster(t, 1)
+	last, previous := c.peers.BuildRound(t, roundID), c.peers.Chain[0]
+	removed := c.findNode("keeper-2/0")
+	successor := *previous
+	successor.Start, successor.Previous, successor.Keepers = int64(roundID+60), previous.ComputeDigest(), previous.Keepers[:2]
+	c.peers.Chain = append(c.peers.Chain, &successor)
+	c.now = last.Times.GetExpiryTime().Add(time.Minute)
+	removed.runtime.SetTime(c.now)
+	for _, collector := range successor.ListCollectors() {
+		started := c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+		assert.RequireNoError(t, started.Merge(&protocol.Evidence{Round: roundID, Descriptor: &last.Signed}))
+	}
+	c.runFor(3 * time.Second)
+	if c.findNode("keeper-0/0").IsCollector(previous.Keepers[2].PublicKey) {
+		t.Error("the round without an outcome keeps the key admitted after its expiry")
+	}
+	for range 10 {
+		removed.runtime.SetTime(removed.runtime.Now().Add(time.Second))
+		removed.runtime.RunUntilIdle(removed, func(peer network.Collector, request protocol.Message) protocol.Message {
+			return c.findNode(peer.Address).AnswerFormerCollector(previous.Keepers[2].PublicKey, request)
+		})
+	}
+	if _, err := removed.ListRounds(); !errors.Is(err, ledger.ErrCatchingUp) {
+		t.Errorf("error is %v, expected ErrCatchingUp without the successor", err)
 	}
 }
 

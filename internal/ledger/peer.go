@@ -27,9 +27,9 @@ type peer struct {
 	isSynced bool
 	// missed is as backlog, for the first answer after the peer was last unreachable.
 	missed []protocol.RoundID
-	// isWithholding is that of the latest answer.
-	isWithholding bool
-	fetches       [maxFetchesPerPeer]fetch
+	// isWithholding and hasRemovedReceiver are from the latest answer.
+	isWithholding, hasRemovedReceiver bool
+	fetches                           [maxFetchesPerPeer]fetch
 
 	// clockSample and failedSample are as in peerClock. Their targets do not change.
 	clockSample, failedSample *clockSample

@@ -73,7 +73,15 @@ func (l *Ledger) DescribeEntry(entry *Entry) RoundInfo { return describeEntry(en
 // it was opened, because it may have lost its copy. It must also stay current, unless no round starts without it.
 func (l *Ledger) isReadable() bool {
 	return l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasCaughtUpWith(key, 0) }) &&
-		(l.isInEveryQuorum() || l.hasReadQuorum(l.isCurrentWith))
+		(l.isInEveryQuorum() || l.hasReadQuorum(l.isCurrentWith)) && !l.lacksSuccessor()
+}
+
+// lacksSuccessor reports whether other collectors have removed this one by a successor that it has not installed. It
+// then cannot verify their rounds.
+func (l *Ledger) lacksSuccessor() bool {
+	return l.GetChain().GetLatest().HasCollector(l.env.Key.Public()) && l.hasReadQuorum(func(key identity.PublicKey) bool {
+		return l.hasEnoughNodes(key, func(p *peer) bool { return p.hasRemovedReceiver })
+	})
 }
 
 // hasReadQuorum reports whether isMatch holds for so many collectors that one of them holds each published result:

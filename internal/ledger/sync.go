@@ -112,7 +112,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 }
 
 func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, wasReachable bool) {
-	wasReachable = wasReachable && !p.isWithholding
+	wasReachable, p.hasRemovedReceiver = wasReachable && !p.isWithholding, response.IsForFormerCollector
 	if p.isWithholding = response.IsWithheld; p.isWithholding {
 		return
 	}

@@ -66,7 +66,11 @@ func ParseLines(name string, text []byte) (relays []Relay, err error) {
 	t := &table{layout: newRosterLayout(nil), errs: errorList{fileName: name}}
 	t.columns = t.required
 	delimiter := ','
-	for lineOffset := 0; len(text) > 0; {
+	comments, text := cutComments(text)
+	if publicKeyPattern.Match(comments) && !bytes.HasPrefix(comments, []byte(annotationPrefix)) {
+		return nil, fmt.Errorf("%s: a leading line starts with # but holds a public key: delete the line, or quote its first cell", name)
+	}
+	for lineOffset := bytes.Count(comments, []byte("\n")); len(text) > 0; {
 		if firstLine, _, _ := bytes.Cut(text, []byte("\n")); isHeader(firstLine) {
 			t.columns, delimiter = nil, findDelimiter(firstLine)
 		}

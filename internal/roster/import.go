@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -30,6 +31,8 @@ func Import(name string, data []byte, headings Headings) (*Roster, Repairs, erro
 	return imported, repairs, err
 }
 
+var roleAssignmentPattern = regexp.MustCompile(`(?i)\b(guard|exit)['"\s]*[:=]`)
+
 // parseFlags returns the roles among a directory's flags, such as "Exit,Fast,Running". It refuses a flag in which
 // other punctuation adjoins a role, such as "exit=false", which may or may not assign that role.
 func parseFlags(cell string) (roles Role, _ error) {
@@ -37,6 +40,9 @@ func parseFlags(cell string) (roles Role, _ error) {
 		return unicode.IsSpace(character) || strings.ContainsRune(`,;|/+[]{}()'"`, character)
 	}
 	isPunctuation := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
+	if assignment := roleAssignmentPattern.FindString(cell); assignment != "" {
+		return 0, fmt.Errorf("flag %.40q has a value: list only the flags that are set", assignment)
+	}
 	for flag := range strings.FieldsFuncSeq(cell, isSeparator) {
 		for word := range strings.FieldsFuncSeq(flag, isPunctuation) {
 			role, err := ParseRole(word)

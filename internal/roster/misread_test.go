@@ -31,9 +31,12 @@ func TestCommentsPrecedeTheHeader(t *testing.T) {
 			t.Errorf("%q: roster %v, error %v", text, parsed, err)
 		}
 	}
-	for _, prefix := range []string{"# ", "#", " # "} {
+	for _, prefix := range []string{"# ", "#", " # ", "\t# "} {
 		_, err := parseText("# note\n" + strings.Replace(cleanText, "relay-10", prefix+"relay-10", 1))
 		assert.ExpectError(t, err, "r.csv:4: line starts with #")
+	}
+	if relays, err := ParseLines("lines", []byte(keyReplacer.Replace("# From Alice\na,KEY1,alice,exit\n"))); err != nil || len(relays) != 1 {
+		t.Errorf("lines after a comment give %v, error %v", relays, err)
 	}
 	expected.Relays[0].Name = "#1"
 	if parsed, err := Parse("r.csv", writeText(t, expected)); err != nil || parsed.ComputeDigest() != expected.ComputeDigest() {
@@ -61,7 +64,7 @@ func TestStrayQuotesSwallowNoRow(t *testing.T) {
 		_, err := importText(strings.ReplaceAll(header+"a,KEY1,\"Alice,guard,1\nb,KEY2,rack 19\",exit,2\n", ",", delimiter))
 		assert.ExpectError(t, err, "d.csv:2: the quotes of cell 3 enclose 2 lines")
 	}
-	if imported, err := importText(header + "a,KEY1,\"Alice,\nBerlin\",guard,1\n"); err != nil || imported.Relays[0].Operator != "Alice, Berlin" {
+	if imported, err := importText(header + "a,KEY1,\"Alice, 1, a, b,\nBerlin\",guard,1\n"); err != nil || imported.Relays[0].Operator != "Alice, 1, a, b, Berlin" {
 		t.Errorf("a cell of two lines gives the roster %v, error %v", imported, err)
 	}
 }
@@ -77,7 +80,7 @@ func TestImportReadsOrRefusesEveryRole(t *testing.T) {
 			t.Errorf("%q: roster %v, error %v, expected the roles %q", flags, imported, err, expected)
 		}
 	}
-	for _, flags := range []string{"exit=false", "guard-exit", "<Exit>", "!Exit"} {
+	for _, flags := range []string{"exit=false", "exit = false", "{'Exit': False}", "guard-exit", "<Exit>", "!Exit"} {
 		_, err := importFlags(flags)
 		assert.ExpectError(t, err, "d.csv:2: flag")
 	}

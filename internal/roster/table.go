@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -148,16 +149,22 @@ func (t *table) checkRowText(text []byte, record []string) error {
 	if t.columns == nil {
 		return nil
 	}
-	if bytes.HasPrefix(bytes.TrimLeft(text, " \r\n"), []byte("#")) {
+	if bytes.HasPrefix(bytes.TrimLeft(text, strings.Replace(" \t\r\n", string(t.delimiter), "", 1)), []byte("#")) {
 		return errors.New("line starts with #, but comments must precede the header: delete the line, or quote its first cell to keep it as a row")
 	}
 	for index, cell := range record {
-		// Two stray quotes in one column enclose all delimiters of a row for each line break between them.
-		if lineBreakCount := strings.Count(cell, "\n"); lineBreakCount > 0 && strings.Count(cell, string(t.delimiter)) >= len(t.columns)-1 {
+		if lineBreakCount := strings.Count(cell, "\n"); lineBreakCount > 0 && t.holdsRow(cell) {
 			return fmt.Errorf("the quotes of cell %d enclose %d lines that look like rows: remove the stray quote, or the line breaks", index+1, lineBreakCount+1)
 		}
 	}
 	return nil
+}
+
+var publicKeyPattern = regexp.MustCompile(`[[:xdigit:]]{64}`)
+
+// holdsRow reports whether cell has what two stray quotes in one column enclose: the other cells of at least one row.
+func (t *table) holdsRow(cell string) bool {
+	return strings.Count(cell, string(t.delimiter)) >= len(t.columns)-1 && (!slices.Contains(t.columns, publicKeyColumn) || publicKeyPattern.MatchString(cell))
 }
 
 // addRecord returns an error after which no further row can be read.

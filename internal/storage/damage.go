@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -11,15 +12,25 @@ import (
 // maxTornTailSize bounds the bytes that are searched for an intact record. A longer rest of a log counts as damage.
 const maxTornTailSize = 16 << 20
 
+// MarkCorruption adds node.ErrCorrupt to the error of a read if it reports a bad sector or damage that the file system
+// has found. Those last, so a restart would fail on them again.
+func MarkCorruption(err error) error {
+	if slices.ContainsFunc(corruptionErrors, func(target error) bool { return errors.Is(err, target) }) {
+		return fmt.Errorf("%w: %w", node.ErrCorrupt, err)
+	}
+	return err
+}
+
 // removeInvalidTail truncates the log at its first invalid record, whose error is cause. Intact records after that one
 // go too: a prefix is a state that the log once had, which every role tolerates as an old disk, and a log with a hole is not.
 func (l *appendLog) removeInvalidTail(fileSize int64, cause error) error {
 	tailSize := fileSize - l.size.Load()
 	tail := make([]byte, min(tailSize, maxTornTailSize))
-	if _, err := l.file.ReadAt(tail, l.size.Load()); err != nil {
+	_, err := l.readAt(tail, l.size.Load())
+	if err != nil && !errors.Is(MarkCorruption(err), node.ErrCorrupt) {
 		return err
 	}
-	if tailSize > maxTornTailSize || !isTornTail(tail) {
+	if err != nil || tailSize > maxTornTailSize || !isTornTail(tail) {
 		l.store.reportDamage(fmt.Errorf("%w; removed the %d bytes from there on, which held acknowledged records unless power was lost during their write", cause, tailSize))
 	}
 	return l.truncate()

@@ -23,8 +23,9 @@ type appendLog struct {
 	store *Store
 	name  string
 	file  *os.File
-	// sync is syncData, except in tests.
-	sync func(*os.File) error
+	// sync is syncData, and readAt is file.ReadAt, except in tests.
+	sync   func(*os.File) error
+	readAt func([]byte, int64) (int, error)
 	// size is the length of the durable prefix of the file. Read does not wait for an Append.
 	size atomic.Int64
 
@@ -46,6 +47,7 @@ func (s *Store) OpenLog(name string, visit func(position int64, record []byte)) 
 	if err != nil {
 		return nil, err
 	}
+	log.readAt = log.file.ReadAt
 	if err := log.replay(visit); err != nil {
 		return nil, errors.Join(err, log.file.Close())
 	}
@@ -84,11 +86,11 @@ func (l *appendLog) readRecord(position, end int64, buffer *[]byte) (payload []b
 			return fmt.Errorf("%w: %d bytes exceed the log's size of %d", node.ErrCorrupt, size, end)
 		}
 		*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
-		_, err := l.file.ReadAt(*buffer, position)
+		_, err := l.readAt(*buffer, position)
 		if errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: the file was truncated", node.ErrCorrupt)
 		}
-		return err
+		return MarkCorruption(err)
 	}
 	err = read(RecordHeaderSize)
 	if err == nil {

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -118,11 +117,8 @@ func (s *Store) createParent(path string) error {
 func (s *Store) Read(name string) (data []byte, err error) {
 	err = s.withPath(name, func(path string) error {
 		record, err := os.ReadFile(path)
-		// A bad sector or a checksum error of the file system lasts, so a restart would fail on it again.
-		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
-			return fmt.Errorf("%w: %w", node.ErrCorrupt, err)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return MarkCorruption(err)
 		}
 		data, err = ParseRecord(record)
 		if err != nil {

@@ -48,7 +48,7 @@ func convertRounds(rounds []ledger.RoundInfo) []results.RoundEntry {
 func (h *handler) resolveRoundList(*http.Request) (resource, error) {
 	rounds, err := h.Ledger.ListRounds()
 	return resource{
-		key: "/v1/rounds " + hashValues(rounds), contentType: typeJSON, cacheControl: cacheNever,
+		key: "/v1/rounds " + hashValues(rounds), contentType: typeJSON, cacheControl: cacheNever, isDownload: len(rounds) > maxHistoryRoundCount,
 		build: func() ([]byte, error) { return json.Marshal(convertRounds(rounds)) },
 	}, err
 }

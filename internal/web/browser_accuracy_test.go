@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/web"
 	"github.com/kalvane/kalcount/internal/web/webtest"
 )
@@ -30,7 +31,11 @@ func newDailyCollector(t *testing.T, relayCount, dayCount int, change func(colle
 }
 
 func TestBrowserShowsEveryThresholdOfARound(t *testing.T) {
-	collector, today := newDailyCollector(t, 10, 1, nil), webtest.GetToday()
+	collector, today := newDailyCollector(t, 5, 1, func(collector *webtest.Collector, _ int) {
+		for index := range collector.Roster.Relays {
+			collector.Roster.Relays[index].Roles = roster.Guard | roster.Exit
+		}
+	}), webtest.GetToday()
 	collector.SetRound(today, ledger.Counting, "")
 	collector.SetProgress(node.RoundProgress{
 		ID: today.String(), Detail: "collecting", ListedCount: 12, RequiredCount: 8, EnrolledCount: 12, ReportedCount: 10,
@@ -40,7 +45,8 @@ func TestBrowserShowsEveryThresholdOfARound(t *testing.T) {
 	baseURL := collector.StartServer(t)
 	b := startBrowser(t, baseURL)
 	requireText(t, b.readPage(fmt.Sprint(baseURL, "/rounds/", today, "/progress")), "Too few relays have reported", "Role exit: 5 needed, 6 enrolled, 4 reported")
-	requireText(t, strings.Join(strings.Fields(b.readPage(fmt.Sprint(baseURL, "/rounds/", today-webtest.Day))), " "), "Relays needed 6 of 10", "Of role exit ")
+	// 60% would be 3 relays, but 2 may collude and 3 more are needed.
+	requireText(t, strings.Join(strings.Fields(b.readPage(fmt.Sprint(baseURL, "/rounds/", today-webtest.Day))), " "), "Relays needed 5 of 5", "Of role exit 5 of 5", "Of role guard 5 of 5")
 }
 
 func TestBrowserBlamesNoRelayForACollectorsOutage(t *testing.T) {

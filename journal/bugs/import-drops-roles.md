@@ -8,7 +8,7 @@
 
 **Fix.** Brackets, `/` and `+` separate flags too. A role next to any other punctuation, as in `exit=false`, is refused.
 
-**Not chosen, or failed.** Splitting at all punctuation would read `!Exit` as the role.
+**Not chosen, or failed.** Splitting at all punctuation would read `!Exit` as the role. The first fix still read `{"exit": false}` as one, as an independent model showed.
 
 **Cost.** A listing with a flag such as `bad_exit` is refused until that is respelled.
 

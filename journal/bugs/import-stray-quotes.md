@@ -6,10 +6,10 @@
 
 **Cause.** CSV quoting made 61 lines one cell, and truncating the operator hid it.
 
-**Fix.** A cell with a line break is refused if it holds as many delimiters as a row does.
+**Fix.** A cell with a line break is refused if it holds as many delimiters as a row does, and a public key where rows have one.
 
 **Not chosen, or failed.** Refusing every line break in a cell would refuse ordinary notes from a spreadsheet.
 
-**Cost.** A note of several lines with that many delimiters must be edited.
+**Cost.** None found. The first rule lacked the key, and refused a postal address on two lines.
 
 **Test.** `TestStrayQuotesSwallowNoRow`.

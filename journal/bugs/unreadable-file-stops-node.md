@@ -6,8 +6,10 @@
 
 **Cause.** Only a wrong checksum counted as corruption. Exiting helps after a failed write, but not with a bad sector.
 
-**Fix.** `Store.Read` reports EIO and EBADMSG as corruption, so the file counts as missing and is fetched again.
+**Fix.** EIO, EBADMSG and EUCLEAN from a read are corruption: a file counts as missing and is fetched again, and a log ends before that record.
 
-**Cost.** A transient read error now acts as an old disk. A log that cannot be read still stops the node.
+**Not chosen, or failed.** The first fix missed logs and EUCLEAN, as an independent model showed.
 
-**Test.** `TestUnreadableFileIsCorruptAndCanBeReplaced`.
+**Cost.** A transient read error now acts as an old disk.
+
+**Test.** `TestUnreadableFileIsCorruptAndCanBeReplaced`, `TestUnreadableRecordEndsItsLog`.

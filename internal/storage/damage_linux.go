@@ -1,0 +1,6 @@
+package storage
+
+import "syscall"
+
+// corruptionErrors has the errors with which ext4 and XFS report a wrong checksum and a damaged inode.
+var corruptionErrors = []error{syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN}
