@@ -3,11 +3,14 @@ package daemon
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -43,6 +46,9 @@ func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context) (err error) {
 			for _, directory := range directories {
 				err = errors.Join(err, worker.EraseExpiredKeys(directory, now))
 			}
+			if err == nil && !slices.ContainsFunc(keys, func(times protocol.Times) bool { return now.Before(times.GetExpiryTime()) }) {
+				d.removeKeyLocation()
+			}
 			return err
 		}
 		select {
@@ -50,6 +56,17 @@ func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context) (err error) {
 			return err
 		case <-time.After(timeRequestInterval):
 		}
+	}
+}
+
+// removeKeyLocation keeps the next start, whose clock may be earlier, from waiting for keys that this one has erased.
+// If it fails, that start says which file to delete.
+func (d *daemon) removeKeyLocation() {
+	if _, err := os.Stat(filepath.Join(d.config.StateDirectory, worker.LocationFileName)); err != nil {
+		return
+	}
+	if store, err := storage.Open(d.config.StateDirectory); err == nil {
+		_ = errors.Join(store.Remove(worker.LocationFileName), store.Close())
 	}
 }
 

@@ -64,6 +64,20 @@ func TestFailedStartErasesOnlyExpiredKeys(t *testing.T) {
 	}
 }
 
+func TestKeeperDoesNotWaitForKeysThatAFailedStartHasErased(t *testing.T) {
+	cfg, lagging := configtest.NewNode(t, config.Keeper, 1), isolatedOptions
+	lagging.WrapRuntime = func(runtime node.Runtime) node.Runtime { return laggingRuntime{runtime} }
+	createRoundKey(t, cfg, -2*time.Hour)
+	startNode(t, cfg, lagging)()
+	failing := *cfg
+	failing.IdentityKey += ".missing"
+	assert.ExpectError(t, Run(t.Context(), &failing, isolatedOptions), ".missing")
+	startNode(t, cfg, lagging)
+	if report, err := status.Fetch(t.Context(), cfg); err != nil || strings.Contains(report.Headline, "waiting for its round keys") {
+		t.Errorf("the report is %+v with error %v, expected a running keeper", report, err)
+	}
+}
+
 // laggingRuntime has a wall clock that is a day behind.
 type laggingRuntime struct{ node.Runtime }
 

@@ -1,0 +1,57 @@
+package keeper_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// checkVote offers proposal to both slots, and fails unless the keeper then has a vote.
+func (c *cluster) checkVote(proposal *protocol.Proposal, slots ...int) error {
+	for _, slot := range slots {
+		c.sendRequest(slot, c.buildAdvance(proposal, 0))
+		if c.runFor(recoveryTime); c.nodes[slot].GetLedger().Get(roundID).Inventory.Votes.Has(0) {
+			return nil
+		}
+	}
+	return errors.New("two nodes run with their disks, and the keeper does not vote")
+}
+
+func TestKeyCreatedWithoutOneNodeSurvivesLossOfAnother(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.nodes[2].isStopped = true
+	c.describeRound(0)
+	c.enrollRelays(0)
+	c.runFor(roundID.Time().Sub(c.now))
+	c.nodes[1].isStopped = true
+	c.startNode(2, c.nodes[2].disk)
+	c.runFor(recoveryTime)
+	knownissue.ExpectFailure(t, "key-with-two-shares", c.checkVote(c.buildProposal(), 0, 2))
+}
+
+// Node 0 agrees to both proposals, and fails before it receives either ballot.
+func TestVoteSurvivesLossOfNodeThatAgreedToTwoProposals(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.castLoneBallot(1, c.buildProposal())
+	c.castLoneBallot(2, c.buildProposal(7))
+	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+	c.runFor(recoveryTime)
+	knownissue.ExpectFailure(t, "two-tallies-split-ballots", c.checkVote(c.buildProposal(), 1, 2))
+}
+
+func TestKeeperWithRevertedKeyDirectoryRefusesSecondChain(t *testing.T) {
+	f := newFixture(t, 1)
+	round := f.describeRound(roundID)
+	snapshot := f.RoundKeys[f.index].Clone()
+	f.enrollRelays(round)
+	f.RoundKeys[f.index] = snapshot
+	f.restartKeeper()
+	var violation error
+	if isHeld(f.sendRequest(f.buildPartsRequest(nodetest.BuildContribution(t, round, 0, 1).Enrollment))) {
+		violation = errors.New("the keeper has held two chains of one relay")
+	}
+	knownissue.ExpectFailure(t, "keepers-forget-chain", violation)
+}
