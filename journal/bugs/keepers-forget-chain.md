@@ -1,0 +1,17 @@
+# Keepers forgot a relay's chain, and a second run was included
+
+Found by an independent model, reproducing the known limits.
+
+**How it showed.** With an old `state/` at one node of each keeper while another was down, a restarted relay was included without 5,000,000 confirmed events.
+
+**Cause.** The part log was in `state/`, so a node could keep its key and lose the chains that it had confirmed under it. An old log also has the marker of completeness.
+
+**Fix.** The log is in the round key directory, which is never restored: a node loses both or neither. Logs of both releases are moved there at the start. The tally compares chains too.
+
+**Tried or rejected.** Waiting for every keeper's tag, or merging both siblings after every start, would hold back all acknowledgments during an ordinary outage. A separate file of chains needs a second sync per batch, and would not keep the parts.
+
+**Still open.** A keeper whose key directory is reverted, or whose log is corrupt, holds a second chain. A wrong total needs that at a majority of keepers, and a tally that has forgotten too. Take one execution in which a run enrolled, acknowledged events and died, and all those disks went back to before the enrollment, and one in which that run never started. Every party that the second run reaches has the same state in both, and in the second it must be included.
+
+**Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too.
+
+**Test.** `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`; expected to fail: `TestKeeperWithRevertedKeyDirectoryRefusesSecondChain`.
