@@ -39,6 +39,9 @@ type roundRecord struct {
 	// difference nor that of two checkpoints is a count.
 	Vector []byte           `cbor:"vector,omitempty"`
 	Report *protocol.Report `cbor:"report,omitempty"`
+	// Time, in Unix milliseconds, and Boot are set for an unverified report.
+	Time int64       `cbor:"time,omitempty"`
+	Boot *bootRecord `cbor:"boot,omitempty"`
 }
 
 func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
@@ -48,6 +51,10 @@ func (r *Relay) saveReport(round *roundState) {
 		// The rest of the progress would make the file's size depend on the timing of the source and of the confirmation.
 		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain}
 		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
+		if round.Phase == unverified {
+			record.Time, record.Boot = r.observeClock().UnixMilli(), new(r.describeBoot())
+			record.Progress.Phase, record.Progress.SealError = unverified, round.SealError
+		}
 		round.isReportSaved = r.recordStorageOutcome(r.env.Store.Write(formatReportName(round.ID), codec.Encode(record)))
 	}
 }
@@ -61,6 +68,8 @@ func (r *Relay) writeCheckpoint() error {
 	}
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() {
+			// The next run charges an unverified report with the time since this write, if a reboot comes between.
+			round.isReportSaved = round.isReportSaved && round.Phase != unverified
 			r.saveReport(round)
 			continue
 		}
@@ -128,6 +137,10 @@ func (r *Relay) restoreReport(name string) {
 	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
 		if round := r.restoreRound(&record); round != nil {
 			round.Phase, round.enrollment, round.report, round.isReportSaved = sealed, &record.Enrollment, record.Report, true
+			if record.Boot != nil {
+				round.Phase = unverified
+				r.restoreSealError(round, &record)
+			}
 			return
 		}
 	}

@@ -68,6 +68,9 @@ func (r *Relay) computeClockError(round *roundState) time.Duration {
 
 // computeSpareAllowance returns what the gaps, the clock error and the outages leave of max_source_gap.
 func (r *Relay) computeSpareAllowance(round *roundState, now time.Time) time.Duration {
+	if round.Phase == unverified {
+		return round.getAllowance() - round.SealError - r.clock.Offset.Abs()
+	}
 	outageError, _ := r.computeOutageError(round, now)
 	return round.getAllowance() - r.computeGap(round, now) - r.computeClockError(round) - outageError
 }
@@ -133,6 +136,7 @@ func (r *Relay) moveOffset(now time.Time, change time.Duration) {
 // addCorrection makes room by dropping the oldest entry, or by merging it into the next if a held round needs it.
 func (r *Relay) addCorrection(added correction) {
 	added.Size = min(added.Size, maxCorrectionSize)
+	r.chargeUnverifiedRounds(added.Size)
 	entries := append(r.clock.Corrections, added)
 	if len(entries) > maxCorrectionCount {
 		if oldest, next := entries[0], entries[1]; oldest.Through >= r.computeOldestTick(r.env.Now())*1000 {

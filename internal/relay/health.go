@@ -113,5 +113,6 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 }
 
 var phaseDetails = map[phase]string{
-	described: "enrolls once a source is connected", enrolling: "enrolling", counting: "enrolled", sealed: "reporting", reported: "report confirmed",
+	described: "enrolls once a source is connected", enrolling: "enrolling", counting: "enrolled",
+	unverified: "sealed, and waiting for the collectors' time", sealed: "reporting", reported: "report confirmed",
 }

@@ -17,6 +17,8 @@ const (
 	enrolling phase = "enrolling"
 	// counting: it counts and acknowledges.
 	counting phase = "counting"
+	// unverified: the vector is a report, which awaits a reading of the collectors' time.
+	unverified phase = "unverified"
 	// sealed: the vector is a report, which the tally does not have.
 	sealed phase = "sealed"
 	// reported: the tally has the report.
@@ -39,12 +41,15 @@ var (
 	vectorCreated     = transition{described: enrolling}
 	enrollmentHeld    = transition{enrolling: counting, fencing: excluded}
 	vectorSealed      = transition{counting: sealed}
+	vectorSealedEarly = transition{counting: unverified}
+	sealVerified      = transition{unverified: sealed}
+	sealRevoked       = transition{unverified: excluded}
 	reportConfirmed   = transition{sealed: reported}
 	countsIncomplete  = transition{described: fencing, enrolling: fencing, counting: excluded}
-	chainRefused      = transition{described: refused, enrolling: refused, counting: refused, sealed: refused, fencing: refused}
+	chainRefused      = transition{described: refused, enrolling: refused, counting: refused, unverified: refused, sealed: refused, fencing: refused}
 	conflictConfirmed = transition{refused: conflicted}
 	confirmationLost  = transition{reported: sealed, conflicted: refused}
-	roundRejected     = transition{described: excluded, enrolling: excluded, counting: excluded, sealed: excluded, fencing: excluded, refused: excluded}
+	roundRejected     = transition{described: excluded, enrolling: excluded, counting: excluded, unverified: excluded, sealed: excluded, fencing: excluded, refused: excluded}
 )
 
 // isCounting reports whether ticks are still added to the round.
@@ -57,7 +62,7 @@ func (p phase) awaitsKeepers() bool { return p == described || p == enrolling ||
 // enrollment or conflict, another run could report the round without them.
 func (p phase) awaitsCollectors() bool { return p.awaitsKeepers() || p == refused }
 
-func (p phase) isSealed() bool { return p == sealed || p == reported }
+func (p phase) isSealed() bool { return p == unverified || p == sealed || p == reported }
 
 func (p phase) isGivenUp() bool { return !p.isCounting() && !p.isSealed() }
 

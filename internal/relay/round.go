@@ -23,6 +23,8 @@ type roundProgress struct {
 	HasTicks bool `cbor:"has_ticks"`
 	// SourceLead is the most by which a source's ticks have run ahead of the wall clock, or its clock behind. It adds to the clock error.
 	SourceLead time.Duration `cbor:"source_lead"`
+	// SealError is the gaps and the clock error of an unverified report, without the present offset.
+	SealError time.Duration `cbor:"seal_error,omitempty"`
 	// LearnedCountLimit, if it is set, keeps the daemons that began after the round's end from being required in it.
 	LearnedCountLimit *int `cbor:"learned_count_limit,omitempty"`
 }
@@ -89,12 +91,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.needsVector() && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
 		r.createVectorAhead(round)
 	}
-	if round.Phase == counting && r.pollSealTime(round, alarm) && !r.admitRecordedRuns(alarm.Now) {
-		round.report, round.classifier = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes()), nil
-		round.applyTransition(vectorSealed)
-		// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.
-		r.saveReport(round)
-	}
+	r.stepSeal(round, alarm)
 }
 
 // pollEnrollmentTime requires a source, because a forgotten copy of the relay would otherwise win every round.
@@ -106,7 +103,7 @@ func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
 		alarm.PollDeadline(round.GetEnrollTime().Add(round.enrollDelay)) && hasSource && alarm.Now.Unix() < round.Times.End
 }
 
-// pollSealTime reports whether the round has ended, is covered, and has passed a reading of the collectors' time.
+// pollSealTime reports whether the round has ended and is covered.
 //
 // The time that a source needs for its last tick depends on its events, so the relay seals only on a grid of a
 // hundredth of the grace period, which hides that time from the tally.
@@ -129,7 +126,7 @@ func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 		slot := max(grace/100, time.Millisecond)
 		round.sealAt = end.Add(alarm.Now.Sub(end).Truncate(slot) + slot + round.reportDelay)
 	}
-	return alarm.PollDeadline(round.sealAt) && round.timeRequestCount == 0
+	return alarm.PollDeadline(round.sealAt)
 }
 
 // pollClockReadingTime reports whether to read the collectors' time for the seal. A relay whose report is delayed reads it
@@ -138,7 +135,7 @@ func (r *Relay) pollClockReadingTime(round *roundState, alarm *node.Alarm) bool 
 	if !alarm.PollDeadline(alarm.Now.Add(r.clock.retryAt - r.env.GetUptime())) {
 		return false
 	}
-	if round.reportDelay == 0 {
+	if round.reportDelay == 0 || round.Phase == unverified {
 		return alarm.PollDeadline(round.Times.GetEndTime())
 	}
 	return !round.sealAt.IsZero() && alarm.PollDeadline(round.sealAt)

@@ -226,6 +226,11 @@ func (s *Session) endTick(last int64) {
 	}
 	s.discardTick()
 	if last > s.source.Cursor {
+		for _, round := range s.relay.rounds {
+			if round.overlaps(s.source.Cursor+1, last) {
+				s.relay.giveUp(round, sealRevoked, "a source's ticks arrived after it was sealed")
+			}
+		}
 		s.relay.advanceCursor(s.source, last)
 	}
 }

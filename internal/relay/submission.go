@@ -67,7 +67,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 	case phase == refused && (r.sources.hasSourceIn(round) || alarm.Now.Before(round.ID.Time()) && r.sources.countCovering() > 0):
 		return conflictRequest
 	case round.enrollment == nil:
-	case phase.isCounting() && round.timeRequestCount > 0 && r.pollClockReadingTime(round, alarm):
+	case (phase.isCounting() || phase == unverified) && round.timeRequestCount > 0 && r.pollClockReadingTime(round, alarm):
 		return timeRequest
 	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
 		return enrollRequest

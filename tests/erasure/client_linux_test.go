@@ -64,6 +64,8 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 	relay := harness.NewNetwork(t, harness.Options{
 		RelayCount: 4, KeeperCount: 2, RoundDuration: time.Minute, ReportGrace: time.Second, PublishTimeout: time.Minute,
 	}).Relays[0]
+	// No tally runs, and without one a relay in batch mode acknowledges nothing.
+	assert.RequireNoError(t, relay.SetConfigValue("source_mode", "continuous"))
 	command := exec.CommandContext(t.Context(), os.Args[0])
 	command.Env, command.Stderr = append(os.Environ(), sourceSocketVariable+"="+relay.GetEventSocket()), os.Stderr
 	_, err := command.StdinPipe()
