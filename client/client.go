@@ -2,8 +2,9 @@
 //
 // A daemon calls Open once, Send or a typed helper from any goroutine, and Close before it exits.
 // The client groups events into ticks of one second and keeps each tick in memory until the relay
-// acknowledges it, so a relay restart neither loses nor repeats an event. That buffer holds raw
-// events; Options bounds its age and size. docs/event-protocol.md specifies the protocol.
+// acknowledges it, so a clean restart of the relay within Options.Retention neither loses nor
+// repeats an event. That buffer holds raw events; Options bounds its age and size.
+// docs/event-protocol.md specifies the protocol.
 package client
 
 import (

@@ -1,9 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/tick"
 )
+
+// minStall is the longest time between two calls of MarkCaughtUp that is not declared to the relay.
+const minStall = 500 * time.Millisecond
 
 func (c *Client) isForwarder() bool { return c.options.MaxLag > 0 }
 
@@ -20,9 +26,13 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	if c.stopCause != nil || !c.isForwarder() {
 		return false
 	}
-	s, previousUptime := c.getRecordingStream(), c.clock.uptime
+	s, previousUptime, previousTick := c.getRecordingStream(), c.clock.uptime, c.clock.tick
 	steadyTick, step := c.clock.update()
-	hasLagged = c.clock.uptime-previousUptime > c.options.MaxLag
+	lag := c.clock.uptime - previousUptime
+	hasLagged = lag > c.options.MaxLag
+	if !hasLagged && lag > minStall && steadyTick > previousTick {
+		s.declareStall(previousTick, steadyTick, lag)
+	}
 	if hasLagged {
 		c.loseTicks(steadyTick)
 		c.lastHeartbeat = c.clock.uptime // Later ones may be unread.
@@ -36,6 +46,14 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 		c.loseTicks(c.clock.tick) // The backlog goes in this tick.
 	}
 	return hasLagged
+}
+
+// declareStall reconnects, so that the relay can charge a stall across a round's boundary before it has that round's last tick.
+func (s *stream) declareStall(first, last int64, duration time.Duration) {
+	s.stall = tick.Stall{First: cmp.Or(s.stall.First, first), Last: last, Milliseconds: max(s.stall.Milliseconds, duration.Milliseconds())}
+	if s.session != nil {
+		s.session.cancel(errResynchronizing)
+	}
 }
 
 // RecordHeartbeat declares that a forwarder has evidence that the writer of its events is running. The source covers the

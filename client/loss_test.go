@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestBlockTimeoutIsADeclaredLoss(t *testing.T) {
@@ -57,14 +59,34 @@ func TestCloseFailsIfTheRoundOfCountedEventsIsLostLater(t *testing.T) {
 	}
 }
 
-func TestStallBelowMaxLagEndsNoCoverage(t *testing.T) {
+func TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage(t *testing.T) {
 	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
 		time.Sleep(1700 * time.Millisecond)
 		s.client.RecordHeartbeat()
 		s.client.MarkCaughtUp()
+		s.stall = tick.Stall{First: 100, Last: 101, Milliseconds: 1700}
+		s.acceptHello(100, 99)
 		s.forwardFor(time.Second)
 		s.client.RecordHeartbeat()
 		s.expectLines(`["tick",100]`, `["end",101]`)
+		s.writeReply(tick.Ack{Tick: 101, Counted: true})
+		s.stopRelay()
+		s.startRelay()
+		s.stall = tick.Stall{}
+		s.expectHello(100, 101)
+	})
+}
+
+func TestForwarderFilesAnEventOfAStallUnderItsOwnTick(t *testing.T) {
+	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
+		time.Sleep(1500 * time.Millisecond) // The event is written now.
+		actual, err := s.client.Send([]byte("a"))
+		assert.RequireNoError(t, err)
+		var violation error
+		if actual != 101 && !s.client.MarkCaughtUp() {
+			violation = fmt.Errorf("an event of tick 101 is in tick %d, without a loss", actual)
+		}
+		knownissue.ExpectFailure(s.T, "forwarder-stall-moves-events", violation)
 	})
 }
 

@@ -232,6 +232,10 @@ func (c *Client) writeTicks(ctx context.Context, connection net.Conn, current *s
 			}
 		}
 		c.mutex.Lock()
+		if ctx.Err() != nil { // The next hello must precede any further line.
+			c.mutex.Unlock()
+			return nil
+		}
 		if current.isDelivered = current.saidGoodbye; current.isDelivered {
 			c.notifyWaiters()
 		} else if !current.stream.finished {

@@ -10,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-var errResynchronizing = errors.New("reconnecting because a partly sent tick has left the buffer")
+var errResynchronizing = errors.New("reconnecting to declare a loss or a stall")
 
 // stream is the sequence of ticks of one source ID. Client.mutex guards it.
 //
@@ -34,6 +34,7 @@ type stream struct {
 	isLossOnly   bool
 	session      *session // the current connection, or nil
 	lastRejected tick.EventError
+	stall        tick.Stall
 	// These are the fields of tick.Hello and tick.Goodbye, in milliseconds.
 	startedAt, stepTotal, steppedAt, coveredUntil int64
 }
@@ -52,7 +53,7 @@ func (c *Client) startStream(startedAt int64, isBatch bool) *stream {
 func (s *stream) buildHello() tick.Hello {
 	return tick.Hello{
 		Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch,
-		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt,
+		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt, Stall: s.stall,
 	}
 }
 
@@ -159,7 +160,9 @@ func (c *Client) releaseTicks(s *stream, last int64) (eventCount int64) {
 		batchCount++
 	}
 	s.batches = slices.Delete(s.batches, 0, batchCount)
-	s.released = max(s.released, last)
+	if s.released = max(s.released, last); s.released >= s.stall.Last {
+		s.stall = tick.Stall{}
+	}
 	c.notifyWaiters()
 	return eventCount
 }

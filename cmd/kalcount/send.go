@@ -114,7 +114,7 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	command.Flags().DurationVar(&s.timeout, "timeout", time.Minute,
 		"longest wait for the relay: to start counting, to free buffer space, and to acknowledge the last event")
 	command.Flags().DurationVar(&s.maxLag, "max-lag", defaultMaxLag,
-		"with --follow or --continuous: longest stall of this command, and longest time between heartbeats; keep it below max_source_gap")
+		"with --follow or --continuous: longest stall of this command, and longest time between heartbeats")
 	return command
 }
 

@@ -79,6 +79,11 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 		return
 	}
 	round.Exclusion = fmt.Sprintf(format, arguments...)
+	for _, source := range r.sources.Known {
+		if source.Start < round.Times.End && source.acknowledged >= round.Times.End-1 && source.session != nil {
+			source.revocation = fmt.Sprintf("round %s: %s", round.ID, round.Exclusion)
+		}
+	}
 	if round.report != nil {
 		r.env.DeleteOrExit(formatReportName(round.ID))
 	}

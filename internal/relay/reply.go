@@ -56,12 +56,12 @@ func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
 	return tick.Welcome{Next: next, Counting: reason == "", NeedsSource: needsSource, Reason: reason}
 }
 
-// buildBye describes the round of the source's last tick. If that round now lacks a source, a daemon may be restarting,
+// buildBye describes the round of the source's last tick, or an earlier one that no acknowledgment has revoked. If the round now lacks a source, a daemon may be restarting,
 // so its bye only names the condition.
 func (r *Relay) buildBye(source *sourceState) tick.Bye {
 	last := max(source.Cursor, source.Start)
-	if reason, _ := r.explainUncounted(source, last); reason != "" {
-		return tick.Bye{Reason: reason}
+	if reason, _ := r.explainUncounted(source, last); reason != "" || source.revocation != "" {
+		return tick.Bye{Reason: cmp.Or(reason, source.revocation)}
 	}
 	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.GetEndTime()) > round.getAllowance() {
 		const format = "round %s counts only if a daemon connects within max_source_gap (%s); %s"

@@ -179,6 +179,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 		source.EndedAt = 0
 	}
 	r.recordReportedSteps(hello, now)
+	r.recordStall(hello.Stall)
 	r.limitRebootErrors(hello)
 	r.skipTicks(source, hello.Acknowledged)
 	source.hasDelivered = false

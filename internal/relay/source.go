@@ -43,6 +43,8 @@ type sourceState struct {
 	isEndedByStep bool
 	// hasDelivered is set once a tick has followed the latest hello, so that Cursor is not that of an unread backlog.
 	hasDelivered bool
+	// revocation names a round that was given up after all of its ticks had been acknowledged.
+	revocation string
 	// statedLag is by how much the latest hello was behind the wall clock, and lag the part that is proven.
 	statedLag, lag time.Duration
 	// stopTimeout is from the latest hello. saidGoodbyeAt is an uptime.

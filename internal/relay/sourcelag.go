@@ -22,6 +22,13 @@ func (s *sourceState) recordStatedLag(hello tick.Hello, now time.Time) (isSettle
 	return s.lag > 0 || lag == 0
 }
 
+// recordStall charges a forwarder's stall to the rounds between which it may have moved events.
+func (r *Relay) recordStall(stall tick.Stall) {
+	if r.findRound(stall.First) != r.findRound(stall.Last) || r.findRound(stall.First) == nil {
+		r.recordLead(stall.First, stall.Last, time.Duration(min(stall.Milliseconds, maxCorrectionSize.Milliseconds()))*time.Millisecond)
+	}
+}
+
 // recordLaggingTicks charges a source's lag to the rounds of its ticks up to last, and to those in which their events happened.
 func (r *Relay) recordLaggingTicks(source *sourceState, last int64, now time.Time) {
 	if source.lag > 0 {

@@ -103,6 +103,7 @@ func validate(m Message) error {
 			checkRange("start", m.Start, MaxTick), checkRange("acknowledged", m.Acknowledged, MaxTick),
 			checkRange("start_ms", m.StartMilliseconds, maxMilliseconds), checkRange("stepped_at_ms", m.SteppedAtMilliseconds, maxMilliseconds),
 			checkRange("now_ms", m.NowMilliseconds, maxMilliseconds), checkRange("stop_timeout_ms", m.StopTimeoutMilliseconds, maxMilliseconds),
+			checkRange("stall.first", m.Stall.First, MaxTick), checkRange("stall.last", m.Stall.Last, MaxTick), checkRange("stall.ms", m.Stall.Milliseconds, maxMilliseconds),
 		)
 	case Goodbye:
 		return checkRange("at_ms", m.AtMilliseconds, maxMilliseconds)

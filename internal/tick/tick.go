@@ -51,6 +51,15 @@ type Hello struct {
 	NowMilliseconds int64 `json:"now_ms,omitempty"`
 	// StopTimeoutMilliseconds is the time that the source needs from a signal to its goodbye. A relay that is stopped with it waits that long.
 	StopTimeoutMilliseconds int64 `json:"stop_timeout_ms,omitempty"`
+	// Stall is set while a stall of a forwarder may have moved events between unacknowledged ticks.
+	Stall Stall `json:"stall,omitzero"`
+}
+
+// Stall says that events of the ticks from First to Last may be filed up to Milliseconds from their time.
+type Stall struct {
+	First        int64 `json:"first"`
+	Last         int64 `json:"last"`
+	Milliseconds int64 `json:"ms"`
 }
 
 // Welcome is the relay's answer to Hello.

@@ -10,4 +10,4 @@ Found by an independent model, testing the clients.
 
 **Cost.** None.
 
-**Test.** `TestStallBelowMaxLagEndsNoCoverage`.
+**Test.** `TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage`.

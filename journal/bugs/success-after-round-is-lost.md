@@ -6,8 +6,8 @@ Found by an independent model, testing the clients.
 
 **Cause.** Only an uncounted acknowledgment that itself covered an event was an error. A declared loss without a buffered event was none. `--follow` ignored these errors.
 
-**Fix.** `Close` fails after any declared loss, and if any tick since the first event is uncounted. All forms of `send` end through the same function.
+**Fix.** `Close` fails after any declared loss, and if any tick since the first event is uncounted. All forms of `send` end through the same function. A round that is lost after its last acknowledgment makes the `bye` uncounted.
 
 **Cost.** The source does not know the rounds' boundaries, so it also fails if a later round without any of its events is lost. A follower that has seen a lost round exits 1 when it is stopped.
 
-**Tests.** `TestCloseFailsIfTheRoundOfCountedEventsIsLostLater`, `TestFollowFailsIfItsEventsAreNotCounted`.
+**Tests.** `TestCloseFailsIfTheRoundOfCountedEventsIsLostLater`, `TestFollowFailsIfItsEventsAreNotCounted`, `TestByeRevokesARoundThatIsLostAfterItsLastAcknowledgment`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,5 +116,34 @@ func TestStoppingRelayWaitsOnlyForASourceThatMayBeStoppingToo(t *testing.T) {
 		if f.advanceTo(12.5); f.relay.HasStoppingSource(signaledAt) {
 			t.Errorf("%s: the relay waits after the goodbye", name)
 		}
+	}
+}
+
+func TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary(t *testing.T) {
+	for stall, expected := range map[tick.Stall]int64{
+		{First: startTick + 50, Last: startTick + 53, Milliseconds: 3000}: 60,
+		{First: startTick + 59, Last: startTick + 60, Milliseconds: 1500}: 60,
+		{First: startTick + 57, Last: startTick + 60, Milliseconds: 3000}: noReport,
+	} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		d := f.startRecordableDaemon()
+		f.advanceTo(float64(stall.First - startTick))
+		d.disconnect()
+		d.hello.Stall, d.isDisconnected = stall, false
+		f.requireCounts(expected, expected)
+	}
+}
+
+func TestByeRevokesARoundThatIsLostAfterItsLastAcknowledgment(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	d := f.startRecordableDaemon()
+	f.advanceTo(59.5)
+	f.isCutOff = true // The relay cannot seal.
+	f.advanceTo(62)
+	f.connectSource(formatLine(tick.Hello{Version: tick.Version, Source: "lost", Start: startTick + 30, Acknowledged: startTick + 30, Batch: true}) + goodbye)
+	d.stop()
+	f.advanceBy(timeStep)
+	if bye := findReply[tick.Bye](d); bye.Counted || !strings.Contains(bye.Reason, "are lost") {
+		t.Errorf("bye is %+v, expected the loss of the first round", bye)
 	}
 }
