@@ -98,7 +98,7 @@ func listApprovedByMajority(nodes []PeerStatus, listApproved func(protocol.Keepe
 }
 
 // listFailingNodes returns the nodes of a collector whose latest poll has failed at or after since, and whether the
-// collector cannot work without them. One node of three or more may fail. After a pause of this node, that poll can be old.
+// collector cannot work without them. A minority may fail. After a pause of this node, that poll can be old.
 func (l *Ledger) listFailingNodes(key identity.PublicKey, since time.Time) (failing []*peer, isDown bool) {
 	nodeCount := len(l.peersByCollector[key])
 	if key == l.env.Key.Public() {
@@ -113,7 +113,7 @@ func (l *Ledger) listFailingNodes(key identity.PublicKey, since time.Time) (fail
 			}
 		}
 	}
-	return failing, failingUsableCount >= min(usableCount, 2)
+	return failing, usableCount-failingUsableCount < node.ComputeMajority(usableCount)
 }
 
 // ListDownCollectors returns the names of the other collectors of generation that have too few nodes that answer.

@@ -19,13 +19,17 @@ func HashRelay(relay identity.PublicKey) int {
 // FindShard returns the shard of a relay.
 func (d *Descriptor) FindShard(relay identity.PublicKey) int { return HashRelay(relay) % d.ShardCount }
 
+// CountReplicas returns how many of a tally's nodeCount nodes store each register. It is the greatest odd number, so that
+// every majority of the nodes has a majority of the replicas.
+func CountReplicas(nodeCount int) int { return (nodeCount - 1) | 1 }
+
 // ListShardNodes returns the slots of the tally's nodes that store a shard, in order of preference. Every node is first
 // for equally many shards, and the shards of one node have different second nodes, which divides its load if it fails.
 func (d *Descriptor) ListShardNodes(shard int) []int {
 	nodeCount := d.TallyNodeCount
 	first, turn := shard%nodeCount, shard/nodeCount
 	slots := []int{first}
-	for index := range min(network.ReplicaCount, nodeCount) - 1 {
+	for index := range CountReplicas(nodeCount) - 1 {
 		slots = append(slots, (first+1+(turn+index)%(nodeCount-1))%nodeCount)
 	}
 	return slots

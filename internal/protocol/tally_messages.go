@@ -53,24 +53,27 @@ type PagePosition struct {
 
 // RegisterDelta is a register's value without the pages up to Base, which the receiver is expected to hold.
 type RegisterDelta struct {
-	Head  []byte       `cbor:"head"`
-	Base  PagePosition `cbor:"base"`
-	Pages [][]byte     `cbor:"pages,omitempty"`
-	Tail  []byte       `cbor:"tail"`
+	Head []byte `cbor:"head"`
+	// HeadDigest replaces Head if the receiver is expected to hold that too.
+	HeadDigest codec.Digest `cbor:"head_digest,omitzero"`
+	Base       PagePosition `cbor:"base"`
+	Pages      [][]byte     `cbor:"pages,omitempty"`
+	Tail       []byte       `cbor:"tail"`
 }
 
 // RegisterJoins holds, for each of a register's slots in order, the highest ballot of a join that is known to be granted.
 // Only the run with that ballot's Proposer votes for the slot.
-type RegisterJoins [network.ReplicaCount]RegisterBallot
+type RegisterJoins [network.MaxTallyNodeCount]RegisterBallot
 
 // RegisterRequest asks a replica to promise Version.Ballot and, if Value is set, to accept Value as Version.
 type RegisterRequest struct {
 	Name    string          `cbor:"name"`
 	Version RegisterVersion `cbor:"version"`
 	Value   *RegisterDelta  `cbor:"value,omitempty"`
-	// Known and KnownPages describe the sender's own replica in a request without Value.
+	// Known, KnownPages and KnownHead describe the sender's own replica in a request without Value.
 	Known      RegisterVersion `cbor:"known"`
 	KnownPages PagePosition    `cbor:"known_pages"`
+	KnownHead  codec.Digest    `cbor:"known_head,omitzero"`
 	// IsJoin marks the read by which the sender becomes a voter. A replica that is not yet a voter answers no other.
 	IsJoin bool          `cbor:"join,omitempty"`
 	Sender NodeRun       `cbor:"sender"`
@@ -80,7 +83,8 @@ type RegisterRequest struct {
 // RegisterResponse answers RegisterRequest. The request has succeeded if Promise is its ballot, Joins names its
 // sender, and LacksPages is not set.
 type RegisterResponse struct {
-	Slot int `cbor:"slot"`
+	Slot    int  `cbor:"slot"`
+	IsVoter bool `cbor:"voter,omitempty"`
 	// Proposer is that of the responder's own ballots.
 	Proposer uint64          `cbor:"proposer"`
 	Joins    RegisterJoins   `cbor:"joins"`
@@ -88,7 +92,7 @@ type RegisterResponse struct {
 	Accepted RegisterVersion `cbor:"accepted"`
 	// Value is set in the answer to a request without one, if Accepted is later than its Known.
 	Value *RegisterDelta `cbor:"value,omitempty"`
-	// LacksPages is set if the replica lacks the base of the request's value. Pages then describes what it holds.
+	// LacksPages is set if the replica lacks the base or the head of the request's value. Pages then describes what it holds.
 	LacksPages bool         `cbor:"lacks_pages,omitempty"`
 	Pages      PagePosition `cbor:"pages"`
 }

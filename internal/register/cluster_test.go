@@ -111,7 +111,7 @@ func (c *cluster) startNode(slot int) {
 	n.run = r
 	env := &node.Environment{Runtime: r, NodeIndex: slot, Store: r, Logger: slog.New(slog.DiscardHandler)}
 	r.register = register.Open(env, register.Options{
-		Name: "test", Slots: []int{0, 1, 2}[:len(c.nodes)],
+		Name: "test", Slots: []int{0, 1, 2, 3, 4}[:len(c.nodes)],
 		Sender: protocol.NodeRun{Slot: slot},
 		FindNode: func(slot int) (network.Collector, bool) {
 			return network.Collector{Address: strconv.Itoa(slot)}, c.nodes[slot].run != nil

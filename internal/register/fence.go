@@ -54,7 +54,7 @@ func (r *Register) AnnounceJoins(slot int) {
 	}
 }
 
-// checkResponder fails if another run has joined in the slot of the one that has answered a join, and may have votes that
+// checkResponder fails if another run has joined in the slot of the one that has answered, and may have votes that
 // the response lacks. The joins of all responses must have been merged.
 func (r *Register) checkResponder(response *protocol.RegisterResponse) error {
 	r.mutex.Lock()
@@ -63,4 +63,12 @@ func (r *Register) checkResponder(response *protocol.RegisterResponse) error {
 		return fmt.Errorf("another process than the responder has joined in slot %d", response.Slot)
 	}
 	return nil
+}
+
+// hasReplacedResponder reports whether a grant is of a run whose successor may have joined without reading this node, and so
+// without learning of its ballot. With three nodes a complete join reads both peers.
+func (r *Register) hasReplacedResponder(responses []*protocol.RegisterResponse) bool {
+	return len(r.Slots) > 3 && slices.ContainsFunc(responses, func(response *protocol.RegisterResponse) bool {
+		return response != nil && r.checkResponder(response) != nil
+	})
 }

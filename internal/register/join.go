@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// partialJoinDelay is how long a node that may join through one peer waits for the second peer. It exceeds minTimeout, so
+// partialJoinDelay is how long a node that may join partially waits for the silent peers. It exceeds minTimeout, so
 // that one lost message does not end the wait.
 const partialJoinDelay = minTimeout * 5 / 4
 
@@ -26,20 +26,27 @@ func (r *Register) join() {
 	request, known := r.newPromiseRequest()
 	request.IsJoin = true
 	node.RequestFromAll(r.env, nodes.endpoints, r.attachJoins(*request), r.getTimeout(), func(responses []*protocol.RegisterResponse, errs []error) {
-		isPreempted, answerCount := r.recordPromises(request, responses), 0
+		isPreempted, answerCount, voterCount := r.recordPromises(request, responses), 0, 0
 		for index, response := range responses {
 			if errs[index] == nil {
 				errs[index] = cmp.Or(nodes.checkResponse(index, response), r.checkResponder(response))
 			}
 			if errs[index] == nil {
 				answerCount++
+				if response.IsVoter {
+					voterCount++
+				}
 			} else {
 				responses[index] = nil
 			}
 		}
-		// If only an unreachable peer is silent, the duration is that of the timeout, and says nothing of the other.
+		// If only unreachable peers are silent, the duration is that of the timeout, and says nothing of the others.
 		if answerCount == peerCount || answerCount+countRefusals(errs) < max(nodes.reachableCount, 1) {
 			r.recordDuration(r.env.GetUptime()-startUptime, answerCount == peerCount, nodes.reachableCount > 0)
+		}
+		// Every majority that had an earlier run in this slot has one of so many voters.
+		if voterCount >= node.ComputeMajority(len(r.Slots)) {
+			answerCount = peerCount
 		}
 		// A peer that has found another run in this slot is not silent, and may form a majority with that run.
 		if slices.ContainsFunc(errs, func(err error) bool { return protocol.HasRefusalCode(err, protocol.Conflict) }) {
@@ -75,16 +82,16 @@ func (r *Register) mayJoinPartially() bool { return !r.isEvicted && r.AllowsPart
 // canJoin is false while a join needs a peer that is unreachable. It would only preempt the proposers that have a
 // majority without this node.
 func (r *Register) canJoin() bool {
-	return r.mayJoinPartially() || r.selectNodes(false, true).reachableCount == len(r.Slots)-1
+	return r.mayJoinPartially() || r.selectNodes(false, true).reachableCount >= node.ComputeMajority(len(r.Slots))
 }
 
 // recordJoinAnswers records that answerCount peers have answered a join that began at start, and reports whether it may end.
 func (r *Register) recordJoinAnswers(answerCount int, start time.Time) (isSufficient bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if answerCount == 0 || answerCount == len(r.Slots)-1 {
+	if isComplete := answerCount == len(r.Slots)-1; isComplete || answerCount+1 < node.ComputeMajority(len(r.Slots)) {
 		r.partialJoinStart = time.Time{}
-		return answerCount > 0
+		return isComplete
 	}
 	if r.partialJoinStart.IsZero() || r.partialJoinStart.After(start) {
 		r.partialJoinStart = start

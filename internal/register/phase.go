@@ -53,7 +53,7 @@ func (n nodeList) checkResponse(index int, response *protocol.RegisterResponse) 
 func (r *Register) runPhase(nodes nodeList, request *protocol.RegisterRequest, value Value, neededCount int, succeed func([]*protocol.RegisterResponse)) {
 	start, timeout := r.env.GetUptime(), r.getTimeout()
 	node.RequestQuorum(phaseRuntime{r.env, r, value}, nodes.endpoints, r.attachJoins(*request), timeout, neededCount, nodes.checkResponse, func(responses []*protocol.RegisterResponse, err error) {
-		if r.recordPromises(request, responses) {
+		if r.recordPromises(request, responses) || r.hasReplacedResponder(responses) {
 			err = errPreempted
 		}
 		if neededCount > 0 {

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 
 var (
 	errPreempted   = errors.New("a replica has promised a higher ballot")
-	errJoinBlocked = errors.New("the node is no voter until it has read both other replicas, and one is unreachable")
+	errJoinBlocked = errors.New("the node is no voter until it has read the other replicas, and too few are reachable")
 )
 
 // Change returns the value that is to follow current, and whether it differs from current.
@@ -112,7 +113,12 @@ func (r *Register) backOffAfterPreemption() {
 
 // startBackoff delays the next attempt, so that another proposer can prepare and commit undisturbed.
 func (r *Register) startBackoff(minimum time.Duration) {
-	backoff := max(backoffPhaseCount*r.latency, min(max(backoffPhaseCount*r.latency, minimum)<<min(r.failureCount, 10), maxBackoff))
+	// All nodes join all registers of a round at once, so their requests grow with the square of the number of nodes.
+	var joinDelay time.Duration
+	if !r.isVoter {
+		joinDelay = time.Duration(max(len(r.Slots)-3, 0)) * minRetryDelay
+	}
+	backoff := max(joinDelay, backoffPhaseCount*r.latency, min(max(backoffPhaseCount*r.latency, minimum)<<min(r.failureCount, 10), maxBackoff))
 	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.Random()%uint64(backoff))
 }
 
@@ -129,7 +135,7 @@ func (r *Register) newPromiseRequest() (*protocol.RegisterRequest, Value) {
 	defer r.mutex.Unlock()
 	version := protocol.RegisterVersion{Ballot: protocol.RegisterBallot{Counter: uint64(r.env.GetUptime().Milliseconds()) + r.counterOffset, Proposer: r.proposerID}}
 	r.observeBallot(version.Ballot)
-	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd(), Sender: r.Sender}, r.value
+	return &protocol.RegisterRequest{Name: r.Name, Version: version, Known: r.accepted, KnownPages: r.value.getEnd(), KnownHead: r.value.getHeadDigest(), Sender: r.Sender}, r.value
 }
 
 // prepare stores this node's promise before it asks the peers. A peer that joins then learns of the ballot from this node,
@@ -154,6 +160,9 @@ func (r *Register) commit(change Change, version protocol.RegisterVersion, base 
 		version.Sequence++
 	}
 	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeDelta(base.getEnd()), Sender: r.Sender}
+	if bytes.Equal(next.Head, base.Head) {
+		next.omitHead(request.Value)
+	}
 	r.runPhase(r.selectNodes(true, true), request, next, node.ComputeMajority(len(r.Slots)), func([]*protocol.RegisterResponse) {
 		r.mutex.Lock()
 		done := r.takeUpdate()

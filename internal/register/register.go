@@ -1,9 +1,10 @@
-// Package register is a compare-and-swap register on one or three nodes, without a log of commands or a leader
+// Package register is a compare-and-swap register on an odd number of nodes, without a log of commands or a leader
 // (CASPaxos). Each node is an acceptor, and proposes the changes of its own callers. A proposer that keeps its ballot
 // commits in one round trip and one write per node.
 //
 // A node cannot tell whether its disk is current, so after opening a register it votes only once it has joined: it has
-// read both peers under a new ballot. The peers record that ballot, and every message carries the recorded ballots, so an
+// read all peers, or a majority of the nodes that are voters, under a new ballot. With three nodes that is both peers.
+// The peers record that ballot, and every message carries the recorded ballots, so an
 // earlier run in the same slot votes no more. See journal/tally-replication.md.
 package register
 
@@ -30,7 +31,7 @@ type Options struct {
 	// FindNode returns the endpoint of another slot, and whether it has lately answered. The endpoint is the zero value
 	// if the slot has no address. It must not call the register.
 	FindNode func(slot int) (endpoint network.Collector, isReachable bool)
-	// AllowsPartialJoin reports whether this node may join through one peer if the other stays silent. That is safe only
+	// AllowsPartialJoin reports whether this node may complete a majority of the join itself if the others stay silent. That is safe only
 	// if the slot has no vote that the disk lacks. hasJoined is set if a run has joined with this disk before. It must not
 	// call the register.
 	AllowsPartialJoin func(hasJoined bool) bool
@@ -140,12 +141,14 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 			r.backOffAfterPreemption()
 		}
 	}
-	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, Proposer: r.proposerID, Joins: r.joins, Promise: r.promise, Accepted: r.accepted}
+	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, IsVoter: r.isVoter, Proposer: r.proposerID, Joins: r.joins, Promise: r.promise, Accepted: r.accepted}
 	switch {
 	case !isSenderCurrent || ballot != r.promise:
 		return response, false
 	case request.Value == nil && r.accepted.Compare(request.Known) > 0:
-		response.Value = r.value.encodeDelta(request.KnownPages)
+		if response.Value = r.value.encodeDelta(request.KnownPages); request.KnownHead == r.value.getHeadDigest() {
+			r.value.omitHead(response.Value)
+		}
 	case request.Value != nil && request.Version.Compare(r.accepted) > 0:
 		value, hasBase := r.value.applyDelta(request.Value)
 		if !hasBase {

@@ -23,12 +23,12 @@ type history struct {
 	// longest is the longest log that an update has returned.
 	longest []byte
 	// commitCounts is by slot.
-	commitCounts [3]int
+	commitCounts []int
 	violation    error
 }
 
-func newHistory(seed uint64) *history {
-	h := &history{cluster: newCluster(seed, 3, 0, 0)}
+func newHistory(seed uint64, nodeCount int) *history {
+	h := &history{cluster: newCluster(seed, nodeCount, 0, 0), commitCounts: make([]int, nodeCount)}
 	h.onStart = h.scheduleAppend
 	for _, n := range h.nodes {
 		n.clockOffset = h.drawDuration(time.Minute) * time.Duration(h.random.IntN(2))
@@ -86,8 +86,8 @@ func (h *history) waitForEveryNode() error {
 	h.drawDelay = func(_, _ int) time.Duration { return h.drawDuration(20 * time.Millisecond) }
 	h.reachesPredecessor = func(_, _ int) bool { return false }
 	h.startAllNodes()
-	h.commitCounts = [3]int{}
-	if !h.runUntil(time.Minute, func() bool { return slices.Min(h.commitCounts[:]) > 1 }) && h.violation == nil {
+	clear(h.commitCounts)
+	if !h.runUntil(time.Minute, func() bool { return slices.Min(h.commitCounts) > 1 }) && h.violation == nil {
 		return fmt.Errorf("liveness: the nodes have made %v commits in a minute without faults", h.commitCounts)
 	}
 	return h.violation
@@ -95,9 +95,9 @@ func (h *history) waitForEveryNode() error {
 
 // runWithWipes loses, delays and reorders messages and crashes any nodes. It wipes a disk once the previous one has
 // been refilled. If keepsPredecessors is set, the run of the old disk continues, and some links lead to it.
-func runWithWipes(seed uint64, keepsPredecessors bool) error {
-	h := newHistory(seed)
-	var isCut, isSlow, isOutdated [3][3]bool
+func runWithWipes(seed uint64, nodeCount int, keepsPredecessors bool) error {
+	h := newHistory(seed, nodeCount)
+	var isCut, isSlow, isOutdated [5][5]bool
 	h.reachesPredecessor = func(from, to int) bool { return isOutdated[from][to] }
 	h.drawDelay = func(from, to int) time.Duration {
 		switch {
@@ -116,13 +116,13 @@ func runWithWipes(seed uint64, keepsPredecessors bool) error {
 		if wiped >= 0 && h.commitCounts[wiped] > 0 {
 			wiped = -1
 		}
-		switch slot, other := h.random.IntN(3), h.random.IntN(3); h.random.IntN(8) {
+		switch slot, other := h.random.IntN(nodeCount), h.random.IntN(nodeCount); h.random.IntN(8) {
 		case 0:
 			isCut[slot][other] = true
 		case 1, 2:
 			isSlow[slot][other] = true
 		case 3:
-			isCut, isSlow = [3][3]bool{}, [3][3]bool{}
+			isCut, isSlow = [5][5]bool{}, [5][5]bool{}
 			h.startAllNodes()
 		case 4:
 			h.nodes[slot].run = nil
@@ -147,13 +147,13 @@ func runWithWipes(seed uint64, keepsPredecessors bool) error {
 }
 
 // runWithOldDisks restarts one node at a time from an earlier copy of its disk, while the others answer.
-func runWithOldDisks(seed uint64) error {
-	h := newHistory(seed)
+func runWithOldDisks(seed uint64, nodeCount int) error {
+	h := newHistory(seed, nodeCount)
 	h.drawDelay = func(_, _ int) time.Duration { return h.drawDuration(time.Millisecond << h.random.IntN(10)) }
 	h.taskDelay = func() time.Duration { return h.drawDuration(5 * time.Millisecond) }
 	h.startAllNodes()
 	for range 4 {
-		slot := h.random.IntN(3)
+		slot := h.random.IntN(nodeCount)
 		old := h.nodes[slot].store.Clone()
 		h.runFor(h.drawDuration(3 * time.Second))
 		h.nodes[slot].store, h.commitCounts[slot] = old, 0
@@ -165,13 +165,13 @@ func runWithOldDisks(seed uint64) error {
 	return h.waitForEveryNode()
 }
 
-// runWithLostMajority wipes two or three disks at once. Whatever the remaining one has must stay.
-func runWithLostMajority(seed uint64) error {
-	h := newHistory(seed)
+// runWithLostMajority wipes all disks or all but one at once. Whatever the remaining one has must stay.
+func runWithLostMajority(seed uint64, nodeCount int) error {
+	h := newHistory(seed, nodeCount)
 	h.drawDelay = func(_, _ int) time.Duration { return h.drawDuration(10 * time.Millisecond) }
 	h.startAllNodes()
 	h.runFor(h.drawDuration(3 * time.Second))
-	intactSlot := h.random.IntN(4)
+	intactSlot := h.random.IntN(nodeCount + 1)
 	for _, n := range h.nodes {
 		n.run = nil
 	}
@@ -189,17 +189,21 @@ func runWithLostMajority(seed uint64) error {
 	return h.waitForEveryNode()
 }
 
-func TestRandomSchedules(t *testing.T) {
-	for name, runSchedule := range map[string]func(uint64) error{
-		"wipes":         func(seed uint64) error { return runWithWipes(seed, false) },
-		"predecessors":  func(seed uint64) error { return runWithWipes(seed, true) },
+func TestRandomSchedules(t *testing.T) { runRandomSchedules(t, 3, *scheduleCount) }
+
+func TestSchedulesOfFiveNodes(t *testing.T) { runRandomSchedules(t, 5, *scheduleCount/3) }
+
+func runRandomSchedules(t *testing.T, nodeCount int, seedCount uint64) {
+	for name, runSchedule := range map[string]func(uint64, int) error{
+		"wipes":         func(seed uint64, nodeCount int) error { return runWithWipes(seed, nodeCount, false) },
+		"predecessors":  func(seed uint64, nodeCount int) error { return runWithWipes(seed, nodeCount, true) },
 		"old disks":     runWithOldDisks,
 		"lost majority": runWithLostMajority,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range *scheduleCount {
-				if err := runSchedule(seed); err != nil {
+			for seed := range seedCount {
+				if err := runSchedule(seed, nodeCount); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}

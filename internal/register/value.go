@@ -95,12 +95,29 @@ func (v Value) encodeDelta(base protocol.PagePosition) *protocol.RegisterDelta {
 	return delta
 }
 
+// getHeadDigest returns the zero value for an empty head.
+func (v Value) getHeadDigest() codec.Digest {
+	if len(v.Head) == 0 {
+		return codec.Digest{}
+	}
+	return codec.HashBytes(v.Head)
+}
+
+// omitHead removes the head of v from delta, its encoding. Otherwise every read would send it to every replica.
+func (v Value) omitHead(delta *protocol.RegisterDelta) {
+	delta.Head, delta.HeadDigest = nil, v.getHeadDigest()
+}
+
 // applyDelta returns the value that delta encodes, unless v lacks its base.
 func (v Value) applyDelta(delta *protocol.RegisterDelta) (_ Value, hasBase bool) {
-	if !v.hasPages(delta.Base) {
+	isHeadOmitted := delta.HeadDigest != codec.Digest{}
+	if !v.hasPages(delta.Base) || isHeadOmitted && delta.HeadDigest != v.getHeadDigest() {
 		return Value{}, false
 	}
 	next := Value{Head: delta.Head, pages: slices.Clip(v.pages[:delta.Base.Count]), tail: delta.Tail}
+	if isHeadOmitted {
+		next.Head = v.Head
+	}
 	for _, data := range delta.Pages {
 		next.pages = append(next.pages, newPage(next.getEnd().Digest, data))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -44,7 +45,7 @@ func (t *Tally) findConnectedSince(generation *network.Generation) (since time.T
 func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, isOver bool) {
 	c := r.collection
 	end, isOver = t.findConnectedSince(c.round.Network)
-	end = findLatest(end, t.getReturnTime(), c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
+	end = findLatest(end, t.getReturnTime(), c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.progress.lastShardOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
 	siblings := t.listSiblings()
 	var unreachable []int
 	var nodeEvents []time.Time
@@ -73,17 +74,18 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	return end, isOver && !lacksShardMajority(c.round, unreachable)
 }
 
-// lacksShardMajority reports whether two of the given slots store the same shard.
+// lacksShardMajority reports whether the given slots are most of those that store some shard.
 func lacksShardMajority(round *protocol.Round, failingSlots []int) bool {
 	for index := 0; index < round.ShardCount && len(failingSlots) > 1; index++ {
-		if len(slices.DeleteFunc(round.ListShardNodes(index), func(slot int) bool { return slices.Contains(failingSlots, slot) })) < 2 {
+		slots := round.ListShardNodes(index)
+		if majority := node.ComputeMajority(len(slots)); len(slices.DeleteFunc(slots, func(slot int) bool { return slices.Contains(failingSlots, slot) })) < majority {
 			return true
 		}
 	}
 	return false
 }
 
-// isShardUnavailable reports whether a shard of r has two nodes that are unreachable or have not joined.
+// isShardUnavailable reports whether most nodes of a shard of r are unreachable or have not joined.
 func (t *Tally) isShardUnavailable(r *round) bool {
 	var failingSlots []int
 	siblings := t.listSiblings()
@@ -97,13 +99,6 @@ func (t *Tally) isShardUnavailable(r *round) bool {
 		}
 	}
 	return lacksShardMajority(r.collection.round, failingSlots)
-}
-
-// isThirdNodeUnreachable reports whether a node of round other than this one and the one in slot is unreachable.
-func (t *Tally) isThirdNodeUnreachable(round *protocol.Round, slot int) bool {
-	return slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
-		return sibling.Slot != slot && sibling.Slot < round.TallyNodeCount && !sibling.IsReachable
-	})
 }
 
 // computeDeadline gives relays a whole grace period after outageEnd, and lasts until extendedDeadline. It leaves half a

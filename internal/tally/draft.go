@@ -26,7 +26,7 @@ func chooseShardCount(nodeCount, relayCount int) int {
 // countUsableNodes returns the TallyNodeCount of a new descriptor.
 func (t *Tally) countUsableNodes() int { return network.CountUsableNodes(len(t.ledger.ListOwnNodes())) }
 
-// stepDrafts keeps open the register of the drafts, which a tally has one of for one node and one for more.
+// stepDrafts keeps open the register of the drafts, which a tally has one of for each number of replicas.
 func (t *Tally) stepDrafts(alarm *node.Alarm) *register.Register {
 	slots, drafts := listCoordinatorSlots(t.countUsableNodes()), t.drafts.Load()
 	if !slices.Contains(slots, t.env.NodeIndex) {

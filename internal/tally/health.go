@@ -235,7 +235,7 @@ func (t *Tally) checkReplicas(r *round, described *protocol.Round, timing ledger
 		problems = append(problems, node.Problem{
 			Kind:        node.RedundancyLost,
 			Description: fmt.Sprintf("%s has not read its part of round %s from the tally's other nodes, so it cannot replace one of them.", subject, described.ID),
-			Action:      "Have every node of the tally running, or run kalcount node replace for one that is gone. A node that has started during a round needs both other replicas of each shard.",
+			Action:      "Have every node of the tally running, or run kalcount node replace for one that is gone. A node that has started during a round must read a majority of the tally without itself.",
 		})
 	}
 	c := r.collection

@@ -133,8 +133,9 @@ func TestKeyThatIsErasedAtTheVoteIsNotReportedAsLost(t *testing.T) {
 
 func TestRelaysOfAShardWithoutMajorityAreNotBlamed(t *testing.T) {
 	c := newReportingCluster(t, 5)
-	c.stopNode(1)
-	c.stopNode(2)
+	for slot := 1; slot <= 3; slot++ {
+		c.stopNode(slot)
+	}
 	c.advanceTo(c.round.GetReportDeadline().Add(5 * time.Second))
 	if absence := c.nodes[0].tally.GetAbsence(); absence != nil {
 		t.Errorf("the absence is %+v, expected none", absence)

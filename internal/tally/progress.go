@@ -89,9 +89,6 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.adoptResponse(c, response)
-				if response.IsJoining && t.isThirdNodeUnreachable(c.round, slot) {
-					r.coordinator.lastJoinWait = t.env.Now()
-				}
 				if response.IsJoining {
 					err = errJoining
 				} else {

@@ -34,8 +34,7 @@ type coordinator struct {
 	extendedDeadline time.Time
 	// retryDeadline is set once per outage, when the shards could first be closed.
 	retryDeadline time.Time
-	// lastJoinWait is when this node was last seen catching up or waiting to join a register, or another one joining while
-	// a third was unreachable. After a start a node waits for both peers, so the absence of one has then kept reports out.
+	// lastJoinWait is when this node was last seen catching up or waiting to join a register.
 	lastJoinWait time.Time
 	// lastRecordLoss is when a scan last found that a shard has lost records. Their relays need time to report again.
 	lastRecordLoss time.Time

@@ -14,7 +14,7 @@ import (
 func TestShardThatLosesRecordsWaitsForItsRelays(t *testing.T) {
 	for name, leadTime := range map[string]time.Duration{"before the first scan": 3 * time.Second, "after the first scan": 100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			c := newReportingCluster(t, 5)
+			c := newReportingCluster(t, 4)
 			c.sendReports(0xff)
 			c.advanceTo(c.round.GetReportDeadline().Add(-leadTime))
 			for slot := 1; slot < len(c.nodes); slot++ {

@@ -70,7 +70,7 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 		return c.answerWithRecord(requested, known)
 	}
 	if t.isCutOffFrom(s.register.Slots) {
-		return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard")
+		return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard, or too few for a majority")
 	}
 	return nil
 }

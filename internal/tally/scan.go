@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -20,7 +21,8 @@ const shardHedgeDelay = time.Second
 // scan is one read of every shard, which may close them. The tally's mutex guards it.
 type scan struct {
 	closes bool
-	// prefersOwnReplica makes this node the proposer of the shards that it stores. The closing then takes one round trip
+	// prefersOwnReplica makes this node the proposer of the shards of which it is one of the first three nodes.
+	// The closing then takes one round trip
 	// instead of two, but the node that takes the shard's reports has to prepare again.
 	prefersOwnReplica bool
 	start             time.Time
@@ -33,7 +35,7 @@ type scan struct {
 // shardQuery asks a shard's nodes in turn until one answers.
 type shardQuery struct {
 	// retries is in the order in which the shard's nodes are asked.
-	retries  [3]node.Retry
+	retries  [network.MaxTallyNodeCount]node.Retry
 	lastSent time.Time
 	response *protocol.ShardResponse
 	// known is what the previous scan has read, and after buildSnapshot what this one has.
@@ -71,7 +73,7 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 			continue
 		}
 		slots := c.round.ListShardNodes(index)
-		if own := slices.Index(slots, t.env.NodeIndex); own > 0 && s.prefersOwnReplica {
+		if own := slices.Index(slots, t.env.NodeIndex); own > 0 && own < network.ReplicaCount && s.prefersOwnReplica {
 			slots[0], slots[own] = slots[own], slots[0]
 		}
 		for rank, slot := range slots {

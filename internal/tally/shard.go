@@ -10,8 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// A replicated commit sends a whole sum to two nodes, so it waits for fullGroupLength operations or for commitInterval
-// after the previous one. See journal/tally-replication.md.
+// A replicated commit sends a whole sum to every peer. Per two peers, it waits for fullGroupLength operations or for
+// commitInterval after the previous one. See journal/tally-replication.md.
 const (
 	commitInterval  = 20 * time.Millisecond
 	fullGroupLength = 64
@@ -123,7 +123,7 @@ func (s *shard) beginCommit(alarm *node.Alarm) bool {
 	if s.isCommitting || len(s.waiting) == 0 {
 		return false
 	}
-	if len(s.register.Slots) > 1 && len(s.waiting) < fullGroupLength && !alarm.PollElapsed(s.lastCommit, commitInterval) {
+	if scale := len(s.register.Slots) / 2; len(s.waiting) < scale*fullGroupLength && !alarm.PollElapsed(s.lastCommit, time.Duration(scale)*commitInterval) {
 		return false
 	}
 	s.isCommitting, s.lastCommit = true, alarm.Now

@@ -21,7 +21,11 @@ const (
 
 // listCoordinatorSlots returns the slots that store a round's drafts and its proposal, in order of precedence.
 func listCoordinatorSlots(nodeCount int) []int {
-	return []int{0, 1, 2}[:min(nodeCount, network.ReplicaCount)]
+	slots := make([]int, protocol.CountReplicas(nodeCount))
+	for slot := range slots {
+		slots[slot] = slot
+	}
+	return slots
 }
 
 // listSiblings returns the status of the tally's other nodes, in the order of slots.
@@ -35,11 +39,12 @@ func findSibling(siblings []ledger.PeerStatus, slot int) ledger.PeerStatus {
 	return ledger.PeerStatus{}
 }
 
-// isCutOffFrom reports whether slots has other nodes, and the latest poll of each has failed.
+// isCutOffFrom reports whether the latest polls of so many of slots have failed that the rest are no majority.
 func (t *Tally) isCutOffFrom(slots []int) bool {
-	return len(slots) > 1 && !slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
-		return sibling.LastError == nil && slices.Contains(slots, sibling.Slot)
+	answering := slices.DeleteFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
+		return sibling.LastError != nil || !slices.Contains(slots, sibling.Slot)
 	})
+	return len(answering)+1 < node.ComputeMajority(len(slots))
 }
 
 func (t *Tally) openRegister(name string, slots []int, allowsPartialJoin func(hasJoined bool) bool) *register.Register {
@@ -170,7 +175,7 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, alarm *node.Alarm, timing l
 	} else if s.dueSince.IsZero() {
 		s.dueSince = alarm.Now
 	}
-	if t.env.NodeIndex >= network.ReplicaCount {
+	if t.env.NodeIndex >= max(protocol.CountReplicas(t.countUsableNodes()), network.ReplicaCount) {
 		return false
 	}
 	delay := time.Duration(0)

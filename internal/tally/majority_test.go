@@ -1,0 +1,45 @@
+package tally_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// Half of the relays report before the nodes stop, and never again.
+func TestAnyMajorityOfNodesPublishes(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount    int
+		stoppedSlots []int
+	}{{5, []int{3, 4}}, {5, []int{0, 2}}, {6, []int{0, 1}}, {9, []int{0, 1, 2, 3}}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			c := newReportingCluster(t, test.nodeCount)
+			c.sendReports(0x0f)
+			for _, slot := range test.stoppedSlots {
+				c.stopNode(slot)
+			}
+			c.advanceBy(time.Second)
+			c.sendReports(0xf0)
+			c.requireTotal(0xff)
+			c.advanceBy(time.Minute)
+			if c.findRunningNode().GetLedger().Get(roundID+180) == nil {
+				t.Error("the majority has described no further round")
+			}
+		})
+	}
+}
+
+func TestRestartedNodeJoinsThroughAMajorityOfVoters(t *testing.T) {
+	c := newReportingCluster(t, 5)
+	c.sendReports(0xff)
+	c.stopNode(0)
+	c.startNode(1, c.nodes[1].store)
+	c.advanceBy(3 * time.Second)
+	c.stopNode(2)
+	c.advanceBy(2 * c.Measurement.Schedule.ReportGrace)
+	if len(c.proposals) != 1 {
+		t.Errorf("the keepers have %d proposals, expected 1", len(c.proposals))
+	}
+	c.requireTotal(0xff)
+}
