@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -18,5 +19,17 @@ func TestAbsenceSkipsARoundThatAwaitsItsReceipts(t *testing.T) {
 	}
 	if absence := f.tally.GetAbsence(); absence == nil || absence.Round != (roundID+60).String() {
 		t.Errorf("the absence is %+v, expected that of the next round", absence)
+	}
+}
+
+// The relays of node 2 poll only there, and node 0 learns of their enrollments through node 1.
+func TestRelaysOfANodeBehindACutLinkAreNotAbsent(t *testing.T) {
+	c := newCluster(t, 3)
+	c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == "tally-2:7000" }
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(roundID.Time().Add(30 * time.Second))
+	if absence := c.nodes[0].tally.GetAbsence(); absence == nil || len(absence.Relays) > 0 {
+		t.Errorf("the absence is %+v, expected one without relays", absence)
 	}
 }

@@ -33,6 +33,8 @@ type clusterNode struct {
 	isCallLost func(protocol.Message) bool
 	// isPeerUnreachable, unless nil, selects the peers to which every request of this node fails.
 	isPeerUnreachable func(network.Collector) bool
+	// clockOffset is added to the node's wall clock.
+	clockOffset time.Duration
 	// announcedRelayCount is the argument of the latest AnnounceAdmission.
 	announcedRelayCount int
 }
@@ -66,6 +68,9 @@ func (c *cluster) startNode(slot int, store *nodetest.Store) {
 }
 
 func (c *cluster) stopNode(slot int) { c.nodes[slot].tally = nil }
+
+// Now implements node.Runtime.
+func (n *clusterNode) Now() time.Time { return n.Runtime.Now().Add(n.clockOffset) }
 
 // Call implements node.Runtime.
 func (n *clusterNode) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {

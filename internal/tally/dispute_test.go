@@ -1,12 +1,15 @@
 package tally_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
@@ -88,4 +91,33 @@ func TestCopyThatTheTallyLearnsOfTooLateExcludesItsRelay(t *testing.T) {
 		violation = fmt.Errorf("relay 7 is %s without the events of its copy", inclusion)
 	}
 	knownissue.ExpectFailure(t, "copy-reaches-tally-after-closing", violation)
+}
+
+func TestOnlyTheIncludedVectorIsSubtracted(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0xff)
+	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
+	included := f.contributions[7].Report
+	other, err := vector.FromBytes(f.round.GetShape(nodetest.GetRelayRoles(7)), bytes.Clone(included.Vector))
+	assert.RequireNoError(t, err)
+	difference := vector.New(other.GetShape())
+	difference.Counters()[0] = 1 << 20
+	difference.SetChecksums()
+	other.Subtract(difference)
+	f.sendFromRelay(7, f.round.SignReport(nodetest.GetRelayKey(7), included.Enrollment, other.Bytes()))
+	f.requireTotal(0xff)
+}
+
+func TestConflictAfterTheForecastExtendsTheDeadlineOfAShortSet(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		c := newReportingCluster(t, nodeCount)
+		c.sendReports(0xbf)
+		c.advanceTo(c.round.GetReportDeadline().Add(-time.Second))
+		slot := c.listRunningSlots(7)[0]
+		c.sendToNode(slot, 7, &protocol.ConflictNotice{Round: roundID})
+		c.requireRefusalCode(c.sendToNode(slot, 7, c.contributions[7].Report), protocol.Conflict)
+		c.advanceBy(4 * time.Second)
+		c.sendReports(0x40)
+		c.requireTotal(0x7f)
+	}
 }

@@ -158,8 +158,15 @@ func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 // held by all and no report is confirmed. That is no fault of the relays, and no reason to prune them.
 func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags, isReportDue bool) {
 	flags = t.mergeProgress(r, t.ledger.GetTiming())
+	// A node that this one cannot poll may be serving relays. Only their enrollments are passed on by the others.
+	isViewPartial := slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
+		return sibling.Slot < r.collection.round.TallyNodeCount && !sibling.IsReachable
+	})
+	for index := 0; index < len(flags) && isViewPartial; index++ {
+		flags[index] |= flagPolling
+	}
 	if len(t.ledger.ListDownCollectors(entry.Network)) == 0 {
-		return flags, t.env.Now().After(r.collection.round.GetReportDeadline())
+		return flags, !isViewPartial && t.env.Now().After(r.collection.round.GetReportDeadline())
 	}
 	flags = slices.Clone(flags)
 	for index := range flags {

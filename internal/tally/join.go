@@ -9,11 +9,20 @@ import (
 // firstUseName is the file that holds the time, in Unix milliseconds, since which this disk has been in use.
 const firstUseName = "first-use"
 
-// readLaterClock returns the later of the agreed time and this node's wall clock. The keepers can set the former, and
-// must not be able to backdate a run or a disk.
+// minPartialJoinLead leaves time for a join, the relays' retries and the votes, none of which shrinks with report_grace.
+const minPartialJoinLead = 12 * time.Second
+
+// readLaterClock returns the agreed time or, if every reachable node of the tally has a later wall clock, the earliest of
+// those. The keepers can set the former, and must not be able to backdate a run or a disk.
 func (t *Tally) readLaterClock() time.Time {
+	var offset time.Duration
+	for _, sibling := range t.listSiblings() {
+		if sibling.IsReachable {
+			offset = min(offset, sibling.ClockOffset)
+		}
+	}
 	now := t.env.Now()
-	return findLatest(now, t.ledger.ConvertToWallClock(now))
+	return findLatest(now, t.ledger.ConvertToWallClock(now).Add(offset))
 }
 
 // recordFirstUse dates a new disk once the time is confirmed, and again if a clock was ahead then.
@@ -43,7 +52,7 @@ func (t *Tally) isRunOlderThan(round *protocol.Round) bool {
 
 // getPartialJoinTime returns the last instant at which nodes that are back must still publish round.
 func getPartialJoinTime(round *protocol.Round) time.Time {
-	return round.Times.GetExpiryTime().Add(-round.Measurement.Schedule.ReportGrace)
+	return round.Times.GetExpiryTime().Add(-max(round.Measurement.Schedule.ReportGrace, minPartialJoinLead))
 }
 
 // allowsPartialJoin is register.Options.AllowsPartialJoin for the registers of round. A run that has started during the

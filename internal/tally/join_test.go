@@ -51,3 +51,28 @@ func TestRestartedMajorityPublishesBeforeTheExpiry(t *testing.T) {
 	c.startNode(1, c.nodes[1].store)
 	c.requireTotal(0x7f)
 }
+
+func TestNodeWhoseClockIsAheadJoinsNewRoundsWithOnePeer(t *testing.T) {
+	c := newCluster(t, 3)
+	c.stopNode(2)
+	c.nodes[1].clockOffset = 24 * time.Hour
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(c.round.Times.GetEndTime())
+	c.sendReports(0xff)
+	c.requireTotal(0xff)
+}
+
+func TestPartialJoinLeavesTimeToReportUnderAShortGrace(t *testing.T) {
+	c := newCluster(t, 3)
+	c.Measurement.Schedule.ReportGrace = 2 * time.Second
+	*c.settings = *c.BuildSettings()
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(c.round.Times.GetEndTime())
+	c.stopNode(2)
+	c.startNode(0, c.nodes[0].store)
+	c.advanceTo(c.round.Times.GetExpiryTime().Add(-5 * time.Second))
+	c.sendReports(0xff)
+	c.requireTotal(0xff)
+}

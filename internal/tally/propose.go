@@ -67,7 +67,8 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	// Shortly before the expiry there is no time to wait for an earlier coordinator after the deadline.
 	lastWait := findLatest(c.round.Times.GetExpiryTime().Add(-2*c.round.Measurement.Schedule.ReportGrace), c.round.GetReportDeadline())
 	state.isActive = state.isActive || state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), alarm, timing)
-	if !state.isActive {
+	// The attempts of a node that is cut off would only preempt the one that has taken over.
+	if !state.isActive || t.isCutOffFrom(c.proposal.Slots) {
 		return
 	}
 	isClosed := latest != nil && latest.sum.IsAllocated() && latest.shortfall == nil
@@ -99,12 +100,12 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	}
 }
 
-// chooseScan begins the scan that is due, if any. A shard closes only with all records of the snapshot, so one that
-// meets the thresholds allows the closing whatever its age, unless a conflict takes a needed report out meanwhile.
+// chooseScan begins the scan that is due, if any. A shard closes only with all records of the snapshot. A conflict can take
+// a report out of those, so the closing follows a scan from after the deadline, unless no further relay could report.
 func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, recordCount := state.snapshot, c.recordCount.Load()
-	closes := latest != nil && isDeadlineDue && latest.shortfall == nil
+	closes := latest != nil && isDeadlineDue && latest.shortfall == nil && (latest.isFinal || !latest.start.Before(deadline))
 	switch {
 	case closes:
 		state.deadline = deadline
@@ -128,7 +129,7 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 			return
 		}
 	}
-	state.scan = &scan{closes: closes, prefersOwnReplica: closes || latest == nil, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
+	state.scan = &scan{closes: closes, prefersOwnReplica: latest == nil || isDeadlineDue && latest.shortfall == nil, start: alarm.Now, recordCount: recordCount, shards: make([]shardQuery, len(c.shards))}
 	if latest != nil {
 		for index := range latest.shards {
 			state.scan.shards[index].known = latest.shards[index].known

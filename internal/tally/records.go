@@ -9,9 +9,10 @@ import (
 )
 
 // The log of a shard's register is a sequence of records. A record is the byte of an inclusion and a 4-byte relay index,
-// followed for protocol.Included by the enrollment's digest. disputedRecord replaces the byte of an inclusion that is
-// disputed. The byte closingRecord alone ends the log.
+// followed for protocol.Included, which only v0.2.0 has written, by the enrollment's digest. includedRecord and
+// disputedRecord replace that byte, and add the digest of the report's vector. The byte closingRecord alone ends the log.
 const (
+	includedRecord   = 0xfd
 	disputedRecord   = 0xfe
 	closingRecord    = 0xff
 	recordHeaderSize = 5
@@ -21,6 +22,8 @@ const (
 type relayRecord struct {
 	inclusion  protocol.Inclusion
 	enrollment codec.Digest
+	// vector is the digest of the included vector, so that no other is ever subtracted.
+	vector codec.Digest
 	// isDisputed is set if another run of an included relay has had a source. The sum cannot give the report back, so the
 	// relay is asked for it again.
 	isDisputed bool
@@ -35,13 +38,13 @@ func (r relayRecord) merge(requested relayRecord) relayRecord {
 		return requested
 	case r.inclusion == protocol.Included && requested.inclusion == protocol.Conflicted:
 		r.isDisputed = true
-	case r.isDisputed && r.includes(requested):
+	case r.isDisputed && r.includes(requested) && r.vector == requested.vector:
 		return relayRecord{inclusion: protocol.Conflicted}
 	}
 	return r
 }
 
-// includes reports whether r and other both include the same report.
+// includes reports whether r and other both include a report with the same enrollment.
 func (r relayRecord) includes(other relayRecord) bool {
 	return r.inclusion == protocol.Included && other.inclusion == protocol.Included && r.enrollment == other.enrollment
 }
@@ -55,10 +58,12 @@ func appendRecord(data []byte, relayIndex int, record relayRecord) []byte {
 	kind := byte(record.inclusion)
 	if record.isDisputed {
 		kind = disputedRecord
+	} else if record.inclusion == protocol.Included {
+		kind = includedRecord
 	}
 	data = binary.LittleEndian.AppendUint32(append(data, kind), uint32(relayIndex))
 	if record.inclusion == protocol.Included {
-		data = append(data, record.enrollment[:]...)
+		data = append(append(data, record.enrollment[:]...), record.vector[:]...)
 	}
 	return data
 }
@@ -67,8 +72,9 @@ func appendRecord(data []byte, relayIndex int, record relayRecord) []byte {
 func readRecords(data []byte, relayCount int, visit func(relayIndex int, record relayRecord)) (isClosed bool, _ error) {
 	for len(data) > 0 && data[0] != closingRecord {
 		record, size := relayRecord{inclusion: protocol.Inclusion(data[0])}, recordHeaderSize
-		if data[0] == disputedRecord {
-			record = relayRecord{inclusion: protocol.Included, isDisputed: true}
+		if data[0] == includedRecord || data[0] == disputedRecord {
+			record = relayRecord{inclusion: protocol.Included, isDisputed: data[0] == disputedRecord}
+			size += len(record.vector)
 		}
 		if record.inclusion == protocol.Included {
 			size += len(record.enrollment)
@@ -80,7 +86,8 @@ func readRecords(data []byte, relayCount int, visit func(relayIndex int, record 
 		if uint64(relayIndex) >= uint64(relayCount) {
 			return false, fmt.Errorf("shard record names relay %d of %d", relayIndex, relayCount)
 		}
-		copy(record.enrollment[:], data[recordHeaderSize:size])
+		digests := data[recordHeaderSize:size]
+		copy(record.vector[:], digests[copy(record.enrollment[:], digests):])
 		visit(int(relayIndex), record)
 		data = data[size:]
 	}

@@ -3,6 +3,7 @@ package tally
 import (
 	"errors"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -33,6 +34,8 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 			respond(protocol.Refuse(protocol.Rejected, "%v", err))
 		})
 	} else {
+		// The signature is never stored, so the digest cannot confirm a guess of the vector.
+		record.vector = codec.HashValue([]codec.Digest{codec.HashBytes(report.Signature), codec.HashBytes(report.Vector)})
 		s.submitRecord(relayIndex, record, masked, respond)
 	}
 }
@@ -65,8 +68,8 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 		return c.answerWithRecord(requested, findProposedRecord(entry, relayIndex, requested))
 	}
 	known, isClosed := s.getRecord(relayIndex)
-	known.isDisputed = known.isDisputed || known.includes(requested) && c.isDisputedAtSibling(relayIndex)
-	if known.isFinal() && known.merge(requested) == known || isClosed || !entry.NeedsMasks() {
+	isRepetitionNeeded := known.includes(requested) && (known.isDisputed || c.isDisputedAtSibling(relayIndex))
+	if known.isFinal() && known.merge(requested) == known && !isRepetitionNeeded || isClosed || !entry.NeedsMasks() {
 		return c.answerWithRecord(requested, known)
 	}
 	if t.isCutOffFrom(s.register.Slots) {
