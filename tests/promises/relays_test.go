@@ -59,8 +59,9 @@ var relayScenarios = []scenario{
 		fault{22, "relay-4", record.SourceStop, 2}, fault{23, "relay-4", record.Stop, 0.5}, fault{26, "relay-4", record.SourceStop, 2}, fault{27, "relay-4", record.Rollback, 0.5},
 	),
 	newScenario("sources_and_relays_fail_together", []expectation{expectExcluded(3, 4, 6), {check.MustPublish, []int{5, 6}, []int{3}}, expectExcluded(6)},
-		// A new source starts while its relay is away, and the relay returns after the round's end.
-		fault{14, "relay-1", record.SourceStop, 3}, fault{16, "relay-1", record.Stop, 6},
+		// A new source starts while its relay is away, and the relay returns after the round's end. Only a source that
+		// reports clock steps covers such an outage, so these relays have even indexes.
+		fault{14, "relay-0", record.SourceStop, 3}, fault{16, "relay-0", record.Stop, 6},
 		fault{14, "relay-2", record.SourceStop, 3}, fault{16, "relay-2", record.Pause, 6},
 		// A source dies in the last tick, while its relay is stopped, and just before its relay stops.
 		fault{19.5, "relay-3", record.SourceCrash, 0},
