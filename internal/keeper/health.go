@@ -139,11 +139,15 @@ func (k *Keeper) formatAwaitedCollectors(entry *ledger.Entry) string {
 	return entry.Network.Tally.Name
 }
 
-// countParticipants takes the counts from the proposal, because the parts are of no use after the vote.
+// countParticipants takes the counts from the proposal, because the parts are of no use after the vote. They are
+// unknown at a node that does not hold the parts.
 func (k *Keeper) countParticipants(entry *ledger.Entry, progress *node.RoundProgress) {
 	if entry.Proposal == nil {
-		if log := k.findPartLog(entry.ID); log != nil {
+		known := (*k.summaries.Load())[entry.ID]
+		if log := k.findPartLog(entry.ID); log != nil && !known.isOutside && (known.isSingle || !slices.Contains(known.joiningSlots, k.env.NodeIndex)) {
 			progress.EnrolledCount = log.countRelays()
+		} else {
+			progress.ListedCount, progress.RequiredCount = 0, 0
 		}
 		return
 	}

@@ -49,3 +49,18 @@ func TestSiblingWithoutAnswerIsReportedBeforeItsPollFails(t *testing.T) {
 		t.Errorf("problems are %v, expected lost redundancy", health.Problems)
 	}
 }
+
+func TestNodeWithoutPartsReportsNoCounts(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.describeRound(0)
+	c.enrollRelays(0)
+	c.setAddressCount(nodeCount)
+	c.startNode(1, newDisk())
+	c.startNode(2, newDisk())
+	c.runFor(recoveryTime)
+	for slot, expected := range []int{nodetest.RelayCount, 0, 0} {
+		if progress := c.nodes[slot].GetHealth().Rounds[0]; progress.ListedCount != expected || progress.EnrolledCount != expected {
+			t.Errorf("node %d reports %+v, expected %d listed and enrolled relays", slot, progress, expected)
+		}
+	}
+}

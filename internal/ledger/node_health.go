@@ -50,6 +50,11 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 				Kind: node.CollectorUnreachable, Description: fmt.Sprintf("%s The other nodes of %s cannot finish round %s.", description, nodes.Name, stalled.ID),
 				Action: fmt.Sprintf("Its operator starts it with its disk before %s. Only if that disk is lost, its operator runs kalcount node replace.", stalled.GetExpiryTime().Format(time.RFC3339)),
 			})
+		case l.lacksAnnouncement(endpoints[0], failing, now):
+			health.Problems = append(health.Problems, node.Problem{
+				Kind: node.CollectorUnreachable, Description: fmt.Sprintf("%s The other nodes of %s create no round key until they have reached it once.", description, nodes.Name),
+				Action: "Its operator starts it, or runs kalcount node replace if it is gone.",
+			})
 		case len(failing) > 0 && len(endpoints) >= network.ReplicaCount && (nodes.IsOwn || isTally):
 			health.Problems = append(health.Problems, node.Problem{
 				Kind: node.RedundancyLost, Description: description,

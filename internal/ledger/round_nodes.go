@@ -21,13 +21,27 @@ func (l *Ledger) lacksOnlyNode(entry *Entry, collector network.Collector, since 
 	if collector.PublicKey == entry.Network.Tally.PublicKey {
 		return entry.Round.TallyNodeCount == 1
 	}
-	// Without node 0's announcement, the other nodes hold no key.
-	var hasAnswer, isSplit bool
+	first, hasAnswer := l.findFirstSplitRound(collector)
+	return hasAnswer && (first == 0 || entry.ID < first)
+}
+
+// findFirstSplitRound returns the earliest KeeperStatus.FirstSplitRound of a keeper's other nodes, or 0, and whether
+// any of them has answered.
+func (l *Ledger) findFirstSplitRound(collector network.Collector) (first protocol.RoundID, hasAnswer bool) {
 	for _, p := range l.peersByCollector[collector.PublicKey] {
 		hasAnswer = hasAnswer || !p.LastContact.IsZero()
-		isSplit = isSplit || p.Keeper.FirstSplitRound != 0 && entry.ID >= p.Keeper.FirstSplitRound
+		if announced := p.Keeper.FirstSplitRound; announced != 0 && (first == 0 || announced < first) {
+			first = announced
+		}
 	}
-	return hasAnswer && !isSplit
+	return first, hasAnswer
+}
+
+// lacksAnnouncement reports whether node 0 of a keeper fails before its other nodes have heard from it. They then create no key.
+func (l *Ledger) lacksAnnouncement(collector network.Collector, failing []*peer, now time.Time) bool {
+	first, hasAnswer := l.findFirstSplitRound(collector)
+	return hasAnswer && first == 0 && l.GetChain().At(now.Unix()).FindKeeper(collector.PublicKey) >= 0 &&
+		slices.ContainsFunc(failing, func(p *peer) bool { return p.Slot == 0 })
 }
 
 // isBlocked reports whether every other node of a keeper that answers lists a round in KeeperStatus.BlockedRounds.

@@ -50,3 +50,13 @@ func TestRoundThatTheOtherNodesCannotFinishIsReportedAndExplained(t *testing.T) 
 		})
 	}
 }
+
+func TestKeeperWhoseFirstNodeHasNeverRunIsUnreachable(t *testing.T) {
+	c := newCluster(t, 3)
+	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{})
+	c.findNode("keeper-1/0").isDown = true
+	c.runFor(2 * time.Second)
+	if tally := c.findNode("tally/0"); len(tally.listProblems(node.CollectorUnreachable)) != 1 || len(tally.listProblems(node.RedundancyLost)) > 0 {
+		t.Errorf("the tally reports %q as unreachable and %q as lost redundancy", tally.listProblems(node.CollectorUnreachable), tally.listProblems(node.RedundancyLost))
+	}
+}

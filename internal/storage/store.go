@@ -49,6 +49,19 @@ func Open(directory string) (*Store, error) {
 	return store, nil
 }
 
+// OpenForLogs is Open for a directory whose only files of the Store are logs without a subdirectory. It reads and
+// changes nothing else in it.
+func OpenForLogs(directory string) (*Store, error) {
+	root, err := LockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := root.Sync(); err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &Store{path: filepath.Clean(directory), root: root, durableSubdirectories: map[string]bool{}}, nil
+}
+
 // recoverDirectory removes temporary files and syncs the directory. A process that crashed between a rename and
 // the sync of its directory leaves a file that is visible but would not survive a power loss.
 func (s *Store) recoverDirectory(path string) error {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -20,6 +21,41 @@ func TestDirectoryNameNeedNotBeUTF8(t *testing.T) {
 	// The worker's error contains the path.
 	if _, err := keys.Add(node.KeyID{}, smallScope, nil); !errors.Is(err, node.ErrRoundKeyLost) {
 		t.Errorf("Add without a key returns %v, expected %v", err, node.ErrRoundKeyLost)
+	}
+}
+
+// A volume can have directories of other programs, which the keeper's user may be unable to read.
+func TestOpenEntersNoSubdirectory(t *testing.T) {
+	directory := t.TempDir()
+	foreign := filepath.Join(directory, ".snapshots", ".tmp-1")
+	assert.RequireNoError(t, errors.Join(os.Mkdir(filepath.Dir(foreign), 0o700), os.WriteFile(foreign, nil, 0o600)))
+	openKeys(t, directory)
+	_, err := os.Stat(foreign)
+	assert.RequireNoError(t, err)
+}
+
+// unreadableFile fails its first errorCount reads with EIO.
+type unreadableFile struct {
+	*bytes.Reader
+	errorCount int
+}
+
+func (f *unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.errorCount--; f.errorCount >= 0 {
+		return 0, syscall.EIO
+	}
+	return f.Reader.ReadAt(buffer, offset)
+}
+
+func TestKeyIsLostOnlyIfItStaysUnreadable(t *testing.T) {
+	keys, _ := createKey(t)
+	content, err := os.ReadFile(keys.getKeyPath(testKeyID))
+	assert.RequireNoError(t, err)
+	for errorCount, expected := range map[int]error{readAttemptCount - 1: nil, readAttemptCount: node.ErrRoundKeyLost} {
+		file := &unreadableFile{bytes.NewReader(content), errorCount}
+		if _, err := readKeyInfo(file, file.Size(), testKeyID); !errors.Is(err, expected) {
+			t.Errorf("after %d failed reads the error is %v, expected %v", errorCount, err, expected)
+		}
 	}
 }
 

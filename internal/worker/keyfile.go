@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -58,10 +59,32 @@ func appendPlacementRecord(content []byte, placement protocol.Placement) []byte 
 	return storage.AppendRecord(content, payload)
 }
 
+// A key file counts as lost, and is erased, only after readAttemptCount errors that report a bad sector or inode.
+const (
+	readAttemptCount = 4
+	readRetryDelay   = 250 * time.Millisecond
+)
+
+// retryUnreadable repeats read while it fails with such an error. The last one wraps node.ErrRoundKeyLost.
+func retryUnreadable(read func() error) error {
+	for attempt := 1; ; attempt++ {
+		if err := read(); !errors.Is(storage.MarkCorruption(err), node.ErrCorrupt) {
+			return err
+		} else if attempt == readAttemptCount {
+			return fmt.Errorf("%w: %w", node.ErrRoundKeyLost, err)
+		}
+		time.Sleep(readRetryDelay)
+	}
+}
+
 // readKeyRecord returns the payload of a record of a key file. Corruption wraps node.ErrRoundKeyLost.
 func readKeyRecord(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	record := make([]byte, size)
-	count, err := file.ReadAt(record, offset)
+	var count int
+	err := retryUnreadable(func() (err error) {
+		count, err = file.ReadAt(record, offset)
+		return err
+	})
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
@@ -148,7 +171,11 @@ type openFunc func(name string, flag int, mode os.FileMode) (*os.File, error)
 
 // useKeyFile opens a key file for use. A missing file wraps both node.ErrRoundKeyLost and fs.ErrNotExist.
 func useKeyFile(openFile openFunc, path string, flag int, use func(file *os.File, size int64) error) error {
-	file, err := openFile(path, flag, 0o600)
+	var file *os.File
+	err := retryUnreadable(func() (err error) {
+		file, err = openFile(path, flag, 0o600)
+		return err
+	})
 	if errors.Is(err, fs.ErrNotExist) && flag&os.O_CREATE == 0 {
 		return fmt.Errorf("%w: %w", node.ErrRoundKeyLost, err)
 	} else if err != nil {

@@ -36,8 +36,8 @@ var _ node.RoundKeys = (*RoundKeys)(nil)
 // OpenRoundKeys locks a directory of round keys, which it creates if necessary. The executable must call
 // RunAndExitIfRequested.
 func OpenRoundKeys(directory string) (*RoundKeys, error) {
-	// Open syncs the directory: the previous process may have crashed before it synced a creation or an erasure.
-	store, err := storage.Open(directory)
+	// OpenForLogs syncs the directory: the previous process may have crashed before it synced a creation or an erasure.
+	store, err := storage.OpenForLogs(directory)
 	if err != nil {
 		return nil, fmt.Errorf("round_key_directory: %w", err)
 	}

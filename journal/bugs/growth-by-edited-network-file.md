@@ -8,6 +8,6 @@ Found by an independent model, reproducing the known limits.
 
 **Fix.** Nodes 1 and 2 split no key without node 0's announcement.
 
-**Cost.** A new three-node keeper needs node 0 once before its first round.
+**Cost.** A new three-node keeper needs node 0 once before its first round, and `status` says so.
 
 **Test.** `TestNodesAddedToTheNetworkFileSplitNoKeyWithoutFirstNode`.
