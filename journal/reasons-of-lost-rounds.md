@@ -1,5 +1,7 @@
 # The reason of a round without a result
 
+Since changed: the deadline [leaves relays time to retry](bugs/late-return-excludes-relays.md) also after an outage that ends in the voting time.
+
 **Problem.** A public page says why a round was lost. In v0.1.0 each abort vote carried the keepers that its signer judged absent, and the reason was inferred from those sets. The promise check compared reasons with the injected faults, and kept finding
 healthy keepers named. The tally signed no vote, so a dead tally and too few relays gave the same sentence.
 

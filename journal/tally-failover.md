@@ -1,5 +1,7 @@
 # How a relay chooses a node of the tally
 
+Since changed: a probe [waits for the upload](bugs/slow-links-collapse-tally.md) that it follows, and the retry limit [outlasts the last round](bugs/first-round-after-long-outage.md).
+
 ## Problem
 
 A node that dies silently closes no connection, and a request to it times out after 30 s or more. That may add at most 3 s to a report's confirmation. But a tally in the report burst is slow too,
