@@ -62,7 +62,7 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	}
 	if cfg.Role == config.Relay {
 		for _, name := range relayFileNames {
-			visitOptional(name, filepath.Join(filepath.Dir(cfg.Path), name))
+			visitOptional(name, cfg.GetRelayFilePath(name))
 		}
 		return err
 	}

@@ -1,8 +1,6 @@
 package config
 
 import (
-	"path/filepath"
-
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -10,7 +8,7 @@ import (
 const LearnedNetworkFileName = "learned-network"
 
 func (c *Config) getLearnedNetworkPath() string {
-	return filepath.Join(filepath.Dir(c.Path), LearnedNetworkFileName)
+	return c.GetRelayFilePath(LearnedNetworkFileName)
 }
 
 // ReadLearnedNetwork implements relay.NetworkBackup.

@@ -10,11 +10,17 @@ import (
 	"strings"
 )
 
-// GetSourceCountPath returns the file in which a relay keeps the most daemons that have fed it at once. It is beside the
-// configuration, so that it outlives the state directory.
-func (c *Config) GetSourceCountPath() string {
-	return filepath.Join(filepath.Dir(c.Path), "source-count")
+// GetRelayFilePath returns the path of a file that a relay keeps beside its configuration, so that it outlives the state
+// directory. Several relays can share a directory, so any name of the configuration other than FileName is a prefix.
+func (c *Config) GetRelayFilePath(name string) string {
+	if filepath.Base(c.Path) != FileName {
+		return c.Path + "." + name
+	}
+	return filepath.Join(filepath.Dir(c.Path), name)
 }
+
+// GetSourceCountPath returns the file with the most daemons that have fed a relay at once.
+func (c *Config) GetSourceCountPath() string { return c.GetRelayFilePath("source-count") }
 
 // ReadSourceCount implements relay.SourceCountBackup.
 func (c *Config) ReadSourceCount() (int, error) {

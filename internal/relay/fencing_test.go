@@ -104,6 +104,12 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.startRelay()
 			f.tally.areKeepersDown = false
 		}, []int64{60, 60}},
+		"the same with an untimed daemon": {func(f *fixture, _ *daemon) {
+			f.tally.areKeepersDown = true
+			f.advanceTo(15)
+			f.startRelay()
+			f.tally.areKeepersDown = false
+		}, []int64{noReport, 60}},
 		"collectors down at the start": {func(f *fixture, d *daemon) {
 			f.advanceTo(55)
 			f.isCutOff = true

@@ -124,6 +124,14 @@ func TestStepsThatTheRelayMissedLeaveEvidence(t *testing.T) {
 			f.advanceTo(25)
 			f.startRelay()
 		}, []int64{120, 120}},
+		"the same with untimed daemons, whose outage has the round's start": {func(f *fixture, d *daemon) {
+			f.options.SourceCount = 2
+			f.stopRelay()
+			f.startDaemon()
+			f.replaceDaemon(d, 20, 20)
+			f.advanceTo(25)
+			f.startRelay()
+		}, []int64{noReport, 120}},
 	})
 }
 

@@ -10,6 +10,8 @@ Found by an independent model, reproducing the known limits.
 
 **Not chosen.** Learning nothing, and excluding a relay with more daemons than declared, would stop every such relay at the upgrade. A backup from before the second daemon lacks the number either way.
 
+**Failed attempt.** With one name per directory, relays whose configurations share a directory took each other's number, as an independent model showed. Any name other than `config.toml` is now a prefix.
+
 **Cost.** One more file. [A daemon that has never connected](undeclared-daemon-is-missed.md) remains.
 
-**Test.** `TestSourceCountOutlivesTheStateDirectory`, `TestResetSourcesRemovesBothRecords`.
+**Test.** `TestSourceCountOutlivesTheStateDirectory`, `TestResetSourcesRemovesBothRecords`, `TestRelaysInOneDirectoryKeepTheirOwnSourceCounts`.
