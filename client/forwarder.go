@@ -84,15 +84,21 @@ func (c *Client) EndCoverage() {
 	}
 }
 
-// ReportEarlierLoss declares that an event of a time before Open reached no source. The relay does not report that round.
-func (c *Client) ReportEarlierLoss(eventTime time.Time) {
+// EndEarlierSource says goodbye for a batch source that an earlier run has left to stand for the time from start on, in which no
+// run read events. If lastEventTime is not zero, events until then have reached no source, and the relay does not report their rounds.
+func (c *Client) EndEarlierSource(source string, start, lastEventTime time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.stopCause == nil {
-		lost := c.startStream(min(toTick(eventTime), c.clock.tick)*1000, true)
-		lost.released, lost.finished, lost.isWaiting, lost.isLossOnly = lost.start, true, false, true
-		c.streams, c.hasLoss = slices.Insert(c.streams[:len(c.streams)-1], 0, lost), true
+	if c.stopCause != nil {
+		return
 	}
+	earlier := c.startStream(min(toTick(start), c.clock.tick)*1000, true)
+	earlier.source, earlier.finished, earlier.isWaiting, earlier.hasNoTicks, earlier.announced = source, true, false, true, true
+	if !lastEventTime.IsZero() {
+		earlier.open = max(earlier.start, min(toTick(lastEventTime), c.clock.tick))
+		earlier.released, c.hasLoss = earlier.open, true
+	}
+	c.streams = slices.Insert(c.streams[:len(c.streams)-1], 0, earlier)
 }
 
 // ReportLoss declares that events of the current tick, or of an unacknowledged one, never reached Send.

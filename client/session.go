@@ -252,7 +252,7 @@ func (s *session) appendOutput(output []byte) []byte {
 		return output
 	}
 	// A goodbye without a tick needs no welcome, so a paused relay finds it behind the hello.
-	if s.stream.isProbe || s.stream.isLossOnly || (s.stream.isWaiting && s.stream.finished) {
+	if s.stream.isProbe || s.stream.hasNoTicks || (s.stream.isWaiting && s.stream.finished) {
 		s.saidGoodbye = true
 		return appendControl(output, tick.Goodbye{})
 	}

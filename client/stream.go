@@ -30,8 +30,8 @@ type stream struct {
 	// isProbe is set once the relay has told a waiting job that it does not count. Each later connection only reads a welcome,
 	// and says goodbye, so that a job which waits neither holds a connection nor looks like a crashed source.
 	isProbe bool
-	// isLossOnly is set for a stream whose hello declares its only tick lost.
-	isLossOnly   bool
+	// hasNoTicks is set for a stream that consists of its hello and its goodbye.
+	hasNoTicks   bool
 	session      *session // the current connection, or nil
 	lastRejected tick.EventError
 	stall        tick.Stall

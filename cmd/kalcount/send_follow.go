@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/logfile"
@@ -38,7 +40,7 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		return err
 	}
 	defer follower.Close()
-	modifiedAt := follower.GetModificationTime()
+	openedAt, modifiedAt, changedAt := time.Now(), follower.GetModificationTime(), follower.GetChangeTime()
 	isBeingWritten := time.Since(modifiedAt) <= idleLogTimeout
 	options := s.buildOptions()
 	options.Batch, options.OnRejected, options.OnWarning = true, nil, nil // The numbers of a log's lines are unknown.
@@ -49,28 +51,58 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	follower.HandleWriterExit = s.source.EndCoverage
 	fmt.Fprintf(s.stderr, `%s: following; unless the relay has source_mode = "batch", the log needs the line {"type":"heartbeat"} every second`+"\n", s.inputName)
 	runDirectory := runfile.FindDirectory(socketPath)
-	if stoppedAt := runDirectory.GetStop(s.inputName); !stoppedAt.IsZero() && modifiedAt.After(stoppedAt) {
-		s.source.ReportEarlierLoss(modifiedAt)
-		fmt.Fprintf(s.stderr, "%s: the round of its last write will not count: it was written while this command was stopped\n", s.inputName)
-	}
-	_ = runDirectory.RemoveStop(s.inputName) // A record that remains can only cost a round.
+	s.reportMissedLines(runDirectory, modifiedAt, changedAt)
 	if isBeingWritten {
 		s.reportLoss("the log was already being written; start this command before the daemon")
 	}
+	// A slow disk must not delay the first poll. Without the mark, only the next start after a crash knows less.
+	var marking sync.WaitGroup
+	defer marking.Wait()
+	marking.Go(func() { _ = runDirectory.SaveMark(runfile.GetReadMark(s.inputName), openedAt) })
 
 	lastPollAt, err := s.pollUntilIdle(ctx, follower, func() error { return sendErr })
 	if err != nil {
 		return s.abortRun(err.Error())
 	}
-	// The log has been idle for idleLogTimeout, so a margin for the resolution of file times hides no line.
-	err = runDirectory.SaveStop(s.inputName, lastPollAt.Add(-time.Second))
-	if err != nil && !hasHeartbeats {
-		return s.abortRun(fmt.Sprintf("the log has no heartbeat, and the next start could not tell whether it has missed lines: %v", err))
-	}
 	if err := follower.CheckLastLine(); err != nil {
 		s.reportLoss(err.Error())
 	}
-	return s.finishRun(ctx, nil)
+	marking.Wait()
+	// The log has been idle for idleLogTimeout, so a margin for the resolution of file times hides no line.
+	stoppedAt := lastPollAt.Add(-time.Second)
+	if hasHeartbeats {
+		err = s.finishRun(ctx, nil)
+		_ = runDirectory.SaveMark(runfile.GetReadMark(s.inputName), stoppedAt) // Without it, later lines are in a gap.
+		return err
+	}
+	// No gap shows the lines that follow, so the relay must wait for the next start.
+	if err := runDirectory.SaveMark(runfile.GetPauseMark(s.inputName), stoppedAt); err != nil {
+		return s.abortRun(fmt.Sprintf("the log has no heartbeat, and the next start could not tell whether it has missed lines: %v", err))
+	}
+	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat, so the current round counts only if this command starts again\n", s.inputName)
+	// The relay would withhold the bye once it has found the run.
+	err = s.finishRun(ctx, nil)
+	return errors.Join(err, runDirectory.SaveRun(runfile.BuildPauseHello(s.inputName, stoppedAt)))
+}
+
+// reportMissedLines tells the relay whether the log has changed since an earlier follower last read it.
+func (s *eventSender) reportMissedLines(runDirectory runfile.Directory, modifiedAt, changedAt time.Time) {
+	const message = "%s: the round of its last change will not count: this command was not running then\n"
+	readAt, pausedAt := runDirectory.GetMarkTime(runfile.GetReadMark(s.inputName)), runDirectory.GetMarkTime(runfile.GetPauseMark(s.inputName))
+	switch {
+	case !pausedAt.IsZero():
+		if changedAt.After(pausedAt) {
+			fmt.Fprintf(s.stderr, message, s.inputName)
+		} else {
+			changedAt = time.Time{}
+		}
+		hello := runfile.BuildPauseHello(s.inputName, pausedAt)
+		s.source.EndEarlierSource(hello.Source, time.Unix(hello.Start, 0), changedAt)
+		_ = runDirectory.RemoveMark(runfile.GetPauseMark(s.inputName)) // A mark that remains can only cost a round.
+	case !readAt.IsZero() && modifiedAt.After(readAt):
+		fmt.Fprintf(s.stderr, message, s.inputName)
+		s.source.EndEarlierSource(rand.Text(), modifiedAt, modifiedAt)
+	}
 }
 
 // pollUntilIdle polls until ctx has ended and the log has been idle for idleLogTimeout, and returns the time of the last poll.

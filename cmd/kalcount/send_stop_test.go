@@ -124,17 +124,38 @@ func TestFollowerOfAnIdleLogStopsCleanlyAndNoticesLaterLines(t *testing.T) {
 		if r := relay.GetRecord(); err != nil || !slices.Equal(r.Events, []string{`{"n":1}`}) || r.GapCount != 0 {
 			t.Fatalf("error is %v and record is %+v, expected the unterminated line and no loss", err, r)
 		}
+		// The relay waits for the recorded run, until the next start ends it.
+		runs, err := runfile.FindDirectory(relay.SocketPath).ListRuns()
+		if err != nil || len(runs) != 1 {
+			t.Fatalf("runs are %+v with error %v, expected one", runs, err)
+		}
+		assert.RequireNoError(t, runfile.FindDirectory(relay.SocketPath).RemoveRun(runs[0]))
 		l = startFollowing(t, relay, l.path)
+		relay.WaitUntil(func(r ticktest.Record) bool { return slices.Contains(r.TicklessSources, runs[0].Source) })
 	}
 	_, err := l.stop()
 	assert.RequireNoError(t, err)
 
-	// The line is older than --max-lag, and newer than the stop.
 	l.appendLines(`{"n":2}`)
-	assert.RequireNoError(t, runfile.FindDirectory(relay.SocketPath).SaveStop(l.path, time.Now().Add(-time.Hour)))
-	assert.RequireNoError(t, os.Chtimes(l.path, time.Time{}, time.Now().Add(-time.Minute)))
+	assert.RequireNoError(t, os.Rename(l.path, l.path+".1"))
 	if _, err := startFollowing(t, relay, l.path).stop(); !errors.Is(err, client.ErrDiscarded) || relay.GetRecord().GapCount != 1 {
 		t.Errorf("error is %v and record is %+v, expected a loss", err, relay.GetRecord())
+	}
+}
+
+func TestFollowerNoticesLinesSinceTheStartOfOneThatCrashed(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	directory, path := runfile.FindDirectory(relay.SocketPath), filepath.Join(t.TempDir(), "events.jsonl")
+	assert.RequireNoError(t, errors.Join(
+		directory.Create(-1), directory.SaveMark(runfile.GetReadMark(path), time.Now().Add(-time.Hour)),
+		os.WriteFile(path, []byte("{}\n"), 0o600), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)),
+	))
+	if _, err := startFollowing(t, relay, path).stop(); !errors.Is(err, client.ErrDiscarded) || relay.GetRecord().GapCount != 1 {
+		t.Errorf("error is %v and record is %+v, expected a loss", err, relay.GetRecord())
+	}
+	if readAt := directory.GetMarkTime(runfile.GetReadMark(path)); time.Since(readAt) > 30*time.Minute {
+		t.Errorf("the mark is at %v, expected the last start", readAt)
 	}
 }
 

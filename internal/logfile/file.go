@@ -3,6 +3,7 @@ package logfile
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -19,6 +20,8 @@ var fingerprintSeed = maphash.MakeSeed()
 
 var errTruncated = fmt.Errorf("%w: the file was truncated or overwritten; rotate it by renaming, not with copytruncate", ErrLinesLost)
 
+var errIncompleteLine = fmt.Errorf("%w: the writer has left an incomplete line", ErrLinesLost)
+
 // openFile is one file of a log, under any name.
 type openFile struct {
 	file *os.File
@@ -33,6 +36,7 @@ type openFile struct {
 	// isSuperseded is set once the file has been read to its end after its writer had moved to a newer one.
 	isSuperseded bool
 	history      *fileHistory
+	watchID      int
 }
 
 // fileID identifies a file under all of its names.
@@ -85,13 +89,43 @@ func (f *openFile) readLines(buffer []byte) (err error) {
 	}
 }
 
+// isCopyOf reports whether f has the last bytes that were read from original at the same offset. A shorter original proves nothing,
+// because each run of a daemon may begin alike.
+func (f *openFile) isCopyOf(original *openFile, buffer []byte) bool {
+	if original.offset < fingerprintBytes {
+		return false
+	}
+	data, _ := f.readAt(buffer[:fingerprintBytes], original.offset-fingerprintBytes) // A later read reports an error.
+	defer clear(data)
+	return maphash.Bytes(fingerprintSeed, data) == original.fingerprint
+}
+
+// readLastLines is readLines after the exit of a writer. An incomplete line is a lost event, also if the next writer has continued it.
+func (f *openFile) readLastLines(buffer []byte) error {
+	handleLine, hasInvalidLine := f.splitter.HandleLine, false
+	f.splitter.HandleLine = func(line []byte) {
+		hasInvalidLine = hasInvalidLine || (len(line) > 0 && !json.Valid(line))
+		handleLine(line)
+	}
+	defer func() { f.splitter.HandleLine = handleLine }()
+	switch err := f.readLines(buffer); {
+	case err != nil:
+		return err
+	case !f.history.hasWriter:
+		return f.checkLastLine()
+	case hasInvalidLine:
+		return errIncompleteLine
+	}
+	return nil
+}
+
 // checkLastLine is for a file that its writer has left. It drops an incomplete line, which is then a lost event.
 func (f *openFile) checkLastLine() error {
 	if len(bytes.TrimSpace(f.splitter.partial)) == 0 {
 		return nil
 	}
 	f.splitter.reset(false)
-	return fmt.Errorf("%w: the writer has left an incomplete line", ErrLinesLost)
+	return errIncompleteLine
 }
 
 // skipToEnd drops the lines that have begun so far.

@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -37,6 +39,8 @@ type Follower struct {
 	history directoryHistory
 	// replacementCounts counts, since the last poll, the new directories and links at each step of path.
 	replacementCounts map[watchedName]int
+	// lastReplacementIndex is the history's eventIndex at the last of those.
+	lastReplacementIndex int
 	// files are the files that path has led to, oldest first. hadFile is set if it led to one at the last poll.
 	files      []*openFile
 	hadFile    bool
@@ -54,6 +58,7 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 		return nil, err
 	}
 	f := &Follower{path: path, handleLine: handleLine, watcher: events, buffer: make([]byte, ReadBytes), lastPollAt: time.Now()}
+	f.history.pollIndex = firstPollIndex
 	f.root, _ = os.Open("/") // The lock on the log's directory works without it.
 	err = f.openNewFiles()
 	for _, file := range f.files {
@@ -74,6 +79,16 @@ func (f *Follower) GetModificationTime() time.Time {
 	return f.files[len(f.files)-1].info.ModTime()
 }
 
+// GetChangeTime returns the time of the last write to the log, or of its rotation or removal.
+func (f *Follower) GetChangeTime() time.Time {
+	var status unix.Stat_t
+	if len(f.files) > 0 && unix.Fstat(int(f.files[len(f.files)-1].file.Fd()), &status) == nil ||
+		f.directory != nil && unix.Fstat(int(f.directory.file.Fd()), &status) == nil {
+		return time.Unix(status.Ctim.Unix())
+	}
+	return time.Now()
+}
+
 // Poll handles the new lines, and reports whether the log has grown. After an error other than ErrLinesLost, call Close.
 func (f *Follower) Poll() (hasData bool, err error) {
 	startedAt := time.Now()
@@ -83,10 +98,7 @@ func (f *Follower) Poll() (hasData bool, err error) {
 		return false, err
 	}
 	for index, file := range f.files {
-		if err := f.recordLoss(f.applyHistory(file, index == len(f.files)-1)); err != nil {
-			return false, err
-		}
-		err := file.readLines(f.buffer)
+		err := f.readFile(file, index == len(f.files)-1)
 		if errors.Is(err, errTruncated) && file.isSuperseded {
 			file.history = nil // It is being shredded.
 		} else if err := f.recordLoss(err); err != nil {
@@ -108,20 +120,23 @@ func (f *Follower) recordLoss(err error) error {
 	return err
 }
 
-// applyHistory acts on what the events have shown of file since the last poll.
-func (f *Follower) applyHistory(file *openFile, isNewest bool) error {
-	isCopy, hasWriterExited := file.history.isCopy, file.history.hasWriterExited
-	file.history.isCopy, file.history.hasWriterExited = false, false
-	if isCopy {
+// readFile handles the new lines of file, in the light of its events since the last poll.
+func (f *Follower) readFile(file *openFile, isNewest bool) error {
+	history := file.history
+	isCopy, hasWriterExited := history.isCopy || (history.isSuspect && history.name == f.history.log.name), history.hasWriterExited
+	history.isCopy, history.isSuspect, history.hasWriterExited = false, false, false
+	switch {
+	case isCopy:
 		return f.skipOldLines(file, errReplaced)
-	}
-	if !hasWriterExited || !isNewest { // A writer closes a rotated file to open its successor.
-		return nil
-	}
-	if f.HandleWriterExit != nil {
+	case !hasWriterExited:
+		return file.readLines(f.buffer)
+	case !isNewest || f.HandleWriterExit == nil: // A writer closes a rotated file to open its successor.
+	case history.hasWriter: // The new lines include those of the next writer.
 		f.HandleWriterExit()
+	default:
+		defer f.HandleWriterExit()
 	}
-	return file.checkLastLine()
+	return file.readLastLines(f.buffer)
 }
 
 // closeUnusedFiles closes the rotated files that are in excess, shredded, or deleted and replaced. An open file keeps its events on the disk.
@@ -133,6 +148,7 @@ func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 		if file.history == nil || (isReplaced && isDeleted(file.info)) || len(f.files)-index > maxOpenFileCount {
 			file.splitter.Flush()
 			f.unlockFile(file)
+			f.watcher.removeWatch(file.watchID)
 			file.close()
 			f.files = slices.Delete(f.files, index, index+1)
 		}

@@ -1,6 +1,9 @@
 package logfile
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 type eventKind int
 
@@ -9,6 +12,7 @@ const (
 	fileMovedFrom
 	fileMovedTo
 	fileDeleted
+	fileOpened
 	fileWritten
 	writerClosed
 	readerClosed
@@ -40,24 +44,35 @@ type fileHistory struct {
 	predecessor *fileHistory
 	// mayBeWritten is unset from the file's creation until its first write.
 	mayBeWritten bool
-	// isCopy is set if the file may hold lines that were not appended to the log.
+	// isCopy is set if the file was written before it became the log.
 	isCopy bool
-	// isRead is set once another process has read the file.
-	isRead bool
+	// isSuspect is set if its creator has filled and closed it as an editor does. A writer that does so to rotate it also renames it.
+	isSuspect bool
 	// isNew is set from the file's creation until a writer closes it.
 	isNew bool
-	// isFilledByCreator is set if that close came at once, after a write, and until the next write.
-	isFilledByCreator bool
 	// hasWriter is set from a write until a writer closes the file.
 	hasWriter bool
-	// hasWriterExited is set when a writer that has kept the file open closes it without a last write, as in a crash.
-	hasWriterExited bool
-	// These are values of directoryHistory.pollIndex: at the creation, when hasWriter was set, and at the last write.
-	creationPoll, firstWritePoll, lastWritePoll int
+	// hadLastingWriter is set if the last writer to close the file had kept it open. hasWriterExited is set with it, for one poll.
+	hadLastingWriter, hasWriterExited bool
+	// These are values of directoryHistory.pollIndex, or zero: at the creation, the first write, the last opening, the last close by a
+	// reader, and the close by a creator that has written.
+	creationPoll, firstWritePoll, openPoll, readPoll, fillPoll int
+	// firstFillEvent is the value of directoryHistory.eventIndex at the first close after a write, or zero.
+	firstFillEvent int
 }
 
-// maxCopyPollCount is the most polls after its creation in which a closed file is taken for a copy. Later, its writer is the daemon.
-const maxCopyPollCount = 20
+// mayHaveCopy reports whether a successor that is filled and closed at once can be another program's work. It is not if nobody
+// has read the file, and its writer opens it for each line.
+func (f *fileHistory) mayHaveCopy() bool {
+	return f != nil && (f.readPoll > 0 || f.hasWriter || f.hadLastingWriter)
+}
+
+const (
+	// firstPollIndex is far from zero, which stands for no poll.
+	firstPollIndex = 100
+	// maxCopyPollCount is the most polls after its creation in which a closed file can be a copy without a reader of its predecessor.
+	maxCopyPollCount = 20
+)
 
 // directoryHistory follows the files of the log's directory through their renames.
 type directoryHistory struct {
@@ -69,9 +84,9 @@ type directoryHistory struct {
 	// renameCount increases whenever one of those files gains or loses a name.
 	renameCount int
 	// moved is the file between the two events of a rename.
-	moved       *fileHistory
-	movedCookie uint32
-	pollIndex   int
+	moved                 *fileHistory
+	movedCookie           uint32
+	pollIndex, eventIndex int
 	// isComplete is set if no event has been missed since the last poll.
 	isComplete bool
 }
@@ -99,7 +114,7 @@ func (h *directoryHistory) handleEvent(event fileEvent) {
 	if event.kind == eventsDropped {
 		h.reset(h.log)
 	}
-	if event.watchID != h.log.watchID {
+	if h.eventIndex++; event.watchID != h.log.watchID {
 		return
 	}
 	switch file := h.files[event.name]; {
@@ -114,18 +129,13 @@ func (h *directoryHistory) handleEvent(event fileEvent) {
 		h.moved, h.movedCookie = file, event.cookie
 		h.removeName(event.name)
 	case event.kind == fileWritten:
-		if !file.hasWriter {
-			file.firstWritePoll = h.pollIndex
-		}
-		file.mayBeWritten, file.hasWriter, file.isFilledByCreator, file.lastWritePoll = true, true, false, h.pollIndex
+		file.mayBeWritten, file.hasWriter, file.firstWritePoll = true, true, cmp.Or(file.firstWritePoll, h.pollIndex)
+	case event.kind == fileOpened:
+		file.openPoll = h.pollIndex
 	case event.kind == writerClosed:
 		h.recordWriterClose(file)
 	case event.kind == readerClosed:
-		file.isRead = true
-		// cp closes its source last.
-		if next := h.latest; next != nil && next.predecessor == file && next.isFilledByCreator && h.pollIndex-next.lastWritePoll <= 1 {
-			next.isCopy = true
-		}
+		h.recordReaderClose(file)
 	}
 }
 
@@ -153,16 +163,36 @@ func (h *directoryHistory) removeName(name string) {
 	}
 }
 
-// recordWriterClose detects the copy that an editor saves under the log's name: its creator fills and closes it at once, and
+// recordWriterClose detects the copy that an editor or a filter saves under the log's name: its creator fills and closes it, and
 // has read its predecessor, or is not the writer of that.
 func (h *directoryHistory) recordWriterClose(file *fileHistory) {
-	if previous := file.predecessor; previous != nil && file.isNew && file.hasWriter && h.pollIndex-file.creationPoll <= maxCopyPollCount {
-		file.isFilledByCreator = true
-		file.isCopy = file.isCopy || previous.isRead || previous.hasWriter
+	if file.hasWriter {
+		file.firstFillEvent = cmp.Or(file.firstFillEvent, h.eventIndex)
+	}
+	if previous := file.predecessor; previous != nil && file.isNew && file.hasWriter {
+		isQuick := h.pollIndex-file.creationPoll <= maxCopyPollCount
+		file.isSuspect = h.pollIndex-previous.readPoll <= 1 || (isQuick && previous.mayHaveCopy())
+		file.fillPoll = h.pollIndex
 	}
 	// A writer that opens the file for each line keeps it open across at most one poll.
-	if file.hasWriter && file.lastWritePoll < h.pollIndex && h.pollIndex-file.firstWritePoll > 1 {
-		file.hasWriterExited = true
+	file.hadLastingWriter = h.pollIndex-file.openPoll > 1
+	file.isNew, file.hasWriter, file.hasWriterExited = false, false, file.hasWriterExited || file.hadLastingWriter
+}
+
+// recordReaderClose completes recordWriterClose for a program that closes its source last, as cp does.
+func (h *directoryHistory) recordReaderClose(file *fileHistory) {
+	file.readPoll = h.pollIndex
+	if next := h.latest; next != nil && next.predecessor == file && h.pollIndex-next.fillPoll <= 1 {
+		next.isSuspect = true
 	}
-	file.isNew, file.hasWriter = false, false
+}
+
+// changeLogName follows a link that has moved within the directory at the event linkEvent. Its daemon may have begun the new file just before.
+func (h *directoryHistory) changeLogName(name string, linkEvent int) {
+	h.log.name = name
+	if file := h.files[name]; file != nil && !file.hasBeenLog && file.creationPoll > 0 {
+		h.addName(name, file)
+		isOld := file.firstWritePoll > 0 && h.pollIndex-file.firstWritePoll > maxCopyPollCount
+		file.isCopy = isOld || (file.firstFillEvent > 0 && file.firstFillEvent < linkEvent && file.predecessor.mayHaveCopy())
+	}
 }

@@ -43,7 +43,7 @@ func (f *Follower) openNewFiles() error {
 	info, err := os.Stat(resolved.target.directory)
 	isNewDirectory := err == nil && (f.directory == nil || !os.SameFile(info, f.directory.info))
 	if isNewDirectory || (err == nil && resolved.target.name != f.directory.logName) {
-		err = f.changeTarget(resolved.target)
+		err = f.changeTarget(resolved.target, isNewDirectory)
 	} else {
 		replacementCount = 0
 	}
@@ -62,7 +62,7 @@ func (f *Follower) openNewFiles() error {
 	switch {
 	case unexplained != nil && !isExplained:
 		return f.recordLoss(f.skipOldLines(unexplained, errUnexplained))
-	case unexplained != nil && !f.isRecent(getCreationTime(unexplained)):
+	case unexplained != nil && f.mayHoldOldLines(unexplained):
 		return f.recordLoss(f.skipOldLines(unexplained, errReplaced))
 	case isNewDirectory || hasLeftUnseen || (unexplained != nil && replacementCount == 0):
 		return f.recordLoss(f.checkForUnreadFile())
@@ -86,8 +86,14 @@ func (f *Follower) readEvents() {
 	f.watcher.readEvents(func(event fileEvent) {
 		if _, isStep := f.replacementCounts[event.watchedName]; isStep && (event.kind == fileCreated || event.kind == fileMovedTo) {
 			f.replacementCounts[event.watchedName]++
+			f.lastReplacementIndex = f.history.eventIndex + 1
 		} else if event.kind == eventsDropped {
 			clear(f.replacementCounts)
+		}
+		for _, file := range f.files {
+			if event.kind == readerClosed && event.watchID == file.watchID {
+				f.history.recordReaderClose(file.history)
+			}
 		}
 		f.history.handleEvent(event)
 	})
@@ -109,14 +115,18 @@ func (f *Follower) watchSteps(steps []directoryEntry) {
 }
 
 // changeTarget moves the lock and the history to the directory and name that path now leads to.
-func (f *Follower) changeTarget(target directoryEntry) error {
+func (f *Follower) changeTarget(target directoryEntry, isNewDirectory bool) error {
 	if f.directory != nil {
 		if _, _, err := f.openSuccessors(); err != nil {
 			return err
 		}
 		f.directory.file.Close()
 	}
-	f.history.reset(watchedName{f.watcher.addWatch(target.directory, true), target.name})
+	if isNewDirectory || f.directory == nil {
+		f.history.reset(watchedName{f.watcher.addWatch(target.directory, true), target.name})
+	} else {
+		f.history.changeLogName(target.name, f.lastReplacementIndex)
+	}
 	var err error
 	f.directory, err = lockDirectory(target)
 	return err
@@ -198,7 +208,7 @@ func (f *Follower) openNames(names []string) (opened map[string]*openFile, hasFi
 func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile, err error) {
 	h := &f.history
 	addFile := func(file *openFile, history *fileHistory) {
-		file.history, f.files = history, append(f.files, file)
+		file.history, file.watchID, f.files = history, f.watcher.addReaderWatch(file.file), append(f.files, file)
 		err = cmp.Or(err, f.lockFile(file))
 	}
 	h.unopened = slices.DeleteFunc(h.unopened, func(history *fileHistory) bool {
@@ -217,6 +227,11 @@ func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile,
 		addFile(unexplained, h.adoptLog())
 	}
 	return unexplained, err
+}
+
+// mayHoldOldLines judges the newest file, of which no event has shown the beginning.
+func (f *Follower) mayHoldOldLines(file *openFile) bool {
+	return !f.isRecent(getCreationTime(file)) || !f.isRecent(file.info.ModTime()) || (len(f.files) > 1 && file.isCopyOf(f.files[len(f.files)-2], f.buffer))
 }
 
 // skipOldLines drops the lines of a file that could count twice, and returns loss unless the file is empty.

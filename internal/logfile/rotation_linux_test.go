@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 )
@@ -183,27 +184,90 @@ func TestRotationWithoutFileEventsIsALoss(t *testing.T) {
 }
 
 func TestOnlyALastingWriterIsReportedWhenItExits(t *testing.T) {
-	l, exitCount := openTestLog(t, ""), 0
-	l.follower.HandleWriterExit = func() { exitCount++ }
-	for range 4 {
-		writer := l.openWriter("")
-		l.writeText(writer, "{1}\n")
-		l.expectPoll(nil, "{1}")
-		assert.RequireNoError(t, writer.Close())
+	for name, test := range map[string]struct {
+		lastText, nextText string
+		expectedErr        error
+		expected           []string
+	}{
+		"idle":                    {},
+		"busy":                    {"{}\n", "", nil, []string{"{}"}},
+		"incomplete line":         {"{}\n{half", "", ErrLinesLost, []string{"{}"}},
+		"restart":                 {"{}\n", "{}\n", nil, []string{"{}", "{}"}},
+		"restart within its line": {"{half", "{}\n", ErrLinesLost, []string{"{half{}"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, exitCount := openTestLog(t, ""), 0
+			l.follower.HandleWriterExit = func() { exitCount++ }
+			writer := l.openWriter("")
+			for range 4 {
+				lineWriter := l.openWriter("")
+				l.writeText(writer, "{}\n")
+				l.writeText(lineWriter, "{}\n")
+				l.expectPoll(nil, "{}", "{}")
+				assert.RequireNoError(t, lineWriter.Close())
+				l.expectPoll(nil)
+			}
+			l.writeText(writer, test.lastText)
+			assert.RequireNoError(t, writer.Close())
+			if test.nextText != "" {
+				l.appendText("", test.nextText)
+			}
+			if l.expectPoll(test.expectedErr, test.expected...); exitCount != 1 {
+				t.Errorf("exitCount is %d, expected 1", exitCount)
+			}
+		})
 	}
-	for index, test := range []struct {
-		lastText    string
-		expectedErr error
-	}{{"\n", nil}, {"\n{half", ErrLinesLost}} {
-		writer := l.openWriter("")
-		l.writeText(writer, "{2}"+test.lastText)
-		l.expectPoll(nil, "{2}")
+}
+
+func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
+	for _, script := range []string{
+		"mv events.jsonl ../backup; grep -v invalid ../backup > events.jsonl",
+		"mv events.jsonl old; echo '{}' > events.jsonl",
+		"cd ..; cp -a logs new; mv logs old; mv new logs",
+		"cp events.jsonl new; ln -sf logs/new ../link",
+		"cp events.jsonl ../new; ln -sf new ../link",
+	} {
+		t.Run(script, func(t *testing.T) {
+			directory := t.TempDir()
+			assert.RequireNoError(t, errors.Join(os.Mkdir(directory+"/logs", 0o700), os.Symlink("logs/events.jsonl", directory+"/link")))
+			l, expected := openTestLogAt(t, directory+"/logs/events.jsonl", directory+"/link"), slices.Repeat([]string{"{}"}, 100)
+			writer := l.openWriter("")
+			l.writeText(writer, strings.Join(expected, "\n")+"\n")
+			l.expectPoll(nil, expected...)
+			l.expectPoll(nil)
+			l.expectPoll(nil)
+			assert.RequireNoError(t, writer.Close())
+			l.runShell(script)
+			l.expectPoll(ErrLinesLost)
+		})
+	}
+}
+
+func TestSlowCopyIsALossWhenItEnds(t *testing.T) {
+	l, backupPath := openTestLog(t, "{old}\n"), filepath.Join(t.TempDir(), "backup")
+	assert.RequireNoError(t, os.Rename(l.path, backupPath))
+	source, err := os.Open(backupPath)
+	assert.RequireNoError(t, err)
+	writer := l.openWriter("")
+	for range 2 * maxCopyPollCount {
+		l.writeText(writer, "{old}\n")
+		l.expectPoll(nil, "{old}")
+	}
+	assert.RequireNoError(t, errors.Join(writer.Close(), source.Close()))
+	l.expectPoll(ErrLinesLost)
+}
+
+func TestLinkMayMoveToAFileThatWasCreatedEarlier(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	l := openTestLogAt(t, path, path)
+	l.runShell("touch a b; ln -s a events.jsonl")
+	for range 2 * maxCopyPollCount {
 		l.expectPoll(nil)
-		assert.RequireNoError(t, writer.Close())
-		if l.expectPoll(test.expectedErr); exitCount != index+1 {
-			t.Errorf("exitCount is %d, expected %d", exitCount, index+1)
-		}
 	}
+	time.Sleep(timestampTolerance) // No call sets a creation time.
+	l.expectPoll(nil)
+	l.runShell("ln -sf b events.jsonl; echo {1} >> b")
+	l.expectPoll(nil, "{1}")
 }
 
 // expectLocked follows path in a second process, because a lock belongs to a process.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 var eventKinds = map[uint32]eventKind{
 	unix.IN_CREATE: fileCreated, unix.IN_MOVED_FROM: fileMovedFrom, unix.IN_MOVED_TO: fileMovedTo, unix.IN_DELETE: fileDeleted,
-	unix.IN_MODIFY: fileWritten, unix.IN_CLOSE_WRITE: writerClosed, unix.IN_CLOSE_NOWRITE: readerClosed, unix.IN_Q_OVERFLOW: eventsDropped,
+	unix.IN_OPEN: fileOpened, unix.IN_MODIFY: fileWritten, unix.IN_CLOSE_WRITE: writerClosed, unix.IN_CLOSE_NOWRITE: readerClosed, unix.IN_Q_OVERFLOW: eventsDropped,
 }
 
 // watcher reads the kernel's file events. The kernel queues them in order, also while the process is stopped.
@@ -33,9 +34,18 @@ func openWatcher() (*watcher, error) {
 func (w *watcher) addWatch(directory string, isDetailed bool) int {
 	mask := uint32(unix.IN_ONLYDIR | unix.IN_MASK_ADD | unix.IN_EXCL_UNLINK | unix.IN_CREATE | unix.IN_MOVED_TO)
 	if isDetailed {
-		mask |= unix.IN_MOVED_FROM | unix.IN_DELETE | unix.IN_MODIFY | unix.IN_CLOSE
+		mask |= unix.IN_MOVED_FROM | unix.IN_DELETE | unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE
 	}
 	id, err := unix.InotifyAddWatch(w.descriptor, directory, mask)
+	if err != nil {
+		return noWatchID
+	}
+	return id
+}
+
+// addReaderWatch returns the ID in the events of the readers of file, in whatever directory it is, or noWatchID.
+func (w *watcher) addReaderWatch(file *os.File) int {
+	id, err := unix.InotifyAddWatch(w.descriptor, fmt.Sprint("/proc/self/fd/", file.Fd()), unix.IN_CLOSE_NOWRITE)
 	if err != nil {
 		return noWatchID
 	}

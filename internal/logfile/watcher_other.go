@@ -2,13 +2,17 @@
 
 package logfile
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 // watcher has no events, because kqueue merges those of a directory and omits the names.
 type watcher struct{}
 
 func openWatcher() (*watcher, error)           { return &watcher{}, nil }
 func (*watcher) addWatch(string, bool) int     { return noWatchID }
+func (*watcher) addReaderWatch(*os.File) int   { return noWatchID }
 func (*watcher) removeWatch(int)               {}
 func (*watcher) readEvents(func(fileEvent))    {}
 func (*watcher) close()                        {}

@@ -66,28 +66,45 @@ func (d Directory) ListRuns() (hellos []tick.Hello, err error) {
 	return hellos, err
 }
 
-func (d Directory) formatStopPath(logPath string) string {
+func hashLogPath(logPath string) string {
 	absolute, _ := filepath.Abs(logPath) // Without a working directory, a relative path names no log.
-	return filepath.Join(string(d), fmt.Sprintf("stop-%.16x", sha256.Sum256([]byte(absolute))))
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(absolute)))
 }
 
-// SaveStop records that a follower has sent every line that the log at logPath got until stoppedAt.
-func (d Directory) SaveStop(logPath string, stoppedAt time.Time) error {
-	_ = d.RemoveStop(logPath) // Only its owner can set the time of an earlier record.
-	return d.saveFile(d.formatStopPath(logPath), stoppedAt)
+// Mark is the name of a file whose time is one until which a follower has sent every line of its log.
+type Mark string
+
+// GetReadMark returns the mark that the follower of logPath sets when it starts and stops.
+func GetReadMark(logPath string) Mark { return Mark("read-" + hashLogPath(logPath)) }
+
+// GetPauseMark returns the mark that it sets when it stops without heartbeats, together with the run of BuildPauseHello.
+func GetPauseMark(logPath string) Mark { return Mark("pause-" + hashLogPath(logPath)) }
+
+// BuildPauseHello returns the hello of the source that stands for the time from pausedAt until the follower's next start.
+func BuildPauseHello(logPath string, pausedAt time.Time) tick.Hello {
+	start := pausedAt.Unix() + 1
+	return tick.Hello{Source: fmt.Sprint(hashLogPath(logPath), start), Start: start, StartMilliseconds: start * 1000, Batch: true}
 }
 
-// GetStop returns the argument of the last SaveStop, or zero.
-func (d Directory) GetStop(logPath string) time.Time {
-	info, err := os.Stat(d.formatStopPath(logPath))
+// SaveMark durably sets the time of mark.
+func (d Directory) SaveMark(mark Mark, markedAt time.Time) error {
+	_ = d.RemoveMark(mark) // Only its owner can set the time of an earlier file.
+	return d.saveFile(filepath.Join(string(d), string(mark)), markedAt)
+}
+
+// GetMarkTime returns the time of mark, or zero.
+func (d Directory) GetMarkTime(mark Mark) time.Time {
+	info, err := os.Stat(filepath.Join(string(d), string(mark)))
 	if err != nil {
 		return time.Time{}
 	}
 	return info.ModTime()
 }
 
-// RemoveStop removes the record of SaveStop.
-func (d Directory) RemoveStop(logPath string) error { return os.Remove(d.formatStopPath(logPath)) }
+// RemoveMark removes the file of mark.
+func (d Directory) RemoveMark(mark Mark) error {
+	return os.Remove(filepath.Join(string(d), string(mark)))
+}
 
 // saveFile durably creates an empty file. A zero modifiedAt is the current time.
 func (d Directory) saveFile(path string, modifiedAt time.Time) error {

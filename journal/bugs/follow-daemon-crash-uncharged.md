@@ -8,6 +8,9 @@ Found by an independent model, testing the clients.
 
 **Fix.** When a writer that has kept the log open closes it, coverage ends at the last heartbeat and resumes at the next. If it leaves an incomplete line, the round is lost. The manual now demands a flush of each event, as for `--continuous`, and then a crash loses nothing.
 
+**Wrong guess.** The first version ignored a close that followed a write in the same poll, to spare writers that open the log for each line. Another independent model showed that this hides the crash of any busy daemon.
+A close now counts unless the file was opened just before it, which does not depend on load.
+
 **Limit.** A daemon that buffers anyway loses its buffer within the gap limit. A crash with a buffer and a clean exit without one give the same bytes and the same file events, and a clean restart must keep the round.
 
 **Cost.** A daemon's restart within 2 s is now a gap of up to a second more than its downtime.

@@ -39,8 +39,9 @@ type Record struct {
 	Events     []string
 	HelloCount int
 	GapCount   int
-	// GoodbyeCount is the number of goodbyes that follow a tick, and ProbeCount that of the others.
-	GoodbyeCount, ProbeCount int
+	// GoodbyeCount is the number of goodbyes that follow a tick. TicklessSources has the source of each other one.
+	GoodbyeCount    int
+	TicklessSources []string
 	// CoveredTickCount is the number of applied ticks of sources that are not batch sources.
 	CoveredTickCount int64
 }
@@ -213,7 +214,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 		reply = tick.Ack{Tick: int64(m), Counted: r.behavior.UncountedReason == "", Reason: r.behavior.UncountedReason}
 	case tick.Goodbye:
 		if c.open == 0 {
-			r.record.ProbeCount++
+			r.record.TicklessSources = append(slices.Clip(r.record.TicklessSources), c.source)
 		} else {
 			r.applyTick(c, c.open)
 			r.record.GoodbyeCount++
