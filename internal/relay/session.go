@@ -140,6 +140,7 @@ func (s *Session) handleControl(message tick.Message) {
 		s.beginTick(int64(begin))
 	case isEnd && isActive && s.isTickOpen && int64(end) >= s.openTick:
 		s.endTick(int64(end))
+		s.checkDrift()
 	case isGoodbye && isActive:
 		s.handleGoodbye(goodbye)
 	default:

@@ -95,6 +95,42 @@ func TestSourceWhoseClockIsBehindExcludesTheRound(t *testing.T) {
 	}
 }
 
+// runDriftingSource runs a source whose clock is right at its first hello, and 4 s behind from then on.
+func runDriftingSource(t *testing.T, statesTime bool) *fixture {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	start := f.now.Unix()
+	hello := tick.Hello{Version: tick.Version, Source: "a", Start: start, StartMilliseconds: start * 1000, Acknowledged: start - 1}
+	connect := func(lag time.Duration) *relay.Session {
+		if statesTime {
+			hello.NowMilliseconds = f.now.Add(-lag).UnixMilli()
+		}
+		return f.connectSource(formatLine(hello))
+	}
+	session := connect(0)
+	for second := range 69 {
+		f.advanceTo(float64(second))
+		for _, isClosing := session.TakeOutput(nil); isClosing; _, isClosing = session.TakeOutput(nil) {
+			session = connect(4 * time.Second)
+		}
+		last := f.now.Unix() - 5
+		session.Consume([]byte(formatLine(tick.Begin(hello.Acknowledged+1)) + formatLine(tick.End(last))))
+		hello.Acknowledged = last
+	}
+	return f
+}
+
+func TestSourceWhoseClockDriftsBehindExcludesTheRound(t *testing.T) {
+	runDriftingSource(t, true).requireCounts(noReport)
+}
+
+func TestLagOfASourceThatStatesNoTimeIsNoticed(t *testing.T) {
+	var violation error
+	if runDriftingSource(t, false).readReport(0).IsAllocated() {
+		violation = errors.New("the relay has reported with a source that is 4 s behind, at a max_source_gap of 2 s")
+	}
+	knownissue.ExpectFailure(t, "released-source-clock-behind", violation)
+}
+
 func TestStoppingRelayWaitsOnlyForASourceThatMayBeStoppingToo(t *testing.T) {
 	for name, test := range map[string]struct {
 		stopTimeout time.Duration

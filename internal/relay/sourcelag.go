@@ -6,8 +6,12 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-// minSourceLag is the least lag of a hello's time that is not taken for its transit.
-const minSourceLag = time.Second
+const (
+	// minSourceLag is the least lag of a hello's time that is not taken for its transit.
+	minSourceLag = time.Second
+	// maxLateDuration is the time for which a source's ticks may be later than its lag explains. A backlog is read sooner.
+	maxLateDuration = 30 * time.Second
+)
 
 // recordStatedLag compares the time in a hello with the wall clock. A hello can also be late after a pause of either side, so
 // only a second one in a row proves a lag. It returns false to ask for that one.
@@ -15,11 +19,25 @@ const minSourceLag = time.Second
 // A batch source claims no time, and may have sent its goodbye with the hello.
 func (s *sourceState) recordStatedLag(hello tick.Hello, now time.Time) (isSettled bool) {
 	lag := min(now.Sub(time.UnixMilli(hello.NowMilliseconds)), maxCorrectionSize)
-	if hello.NowMilliseconds == 0 || hello.Batch || lag < minSourceLag {
+	s.statesTime, s.lateSince = hello.NowMilliseconds != 0 && !hello.Batch, 0
+	if !s.statesTime || lag < minSourceLag {
 		lag = 0
 	}
 	s.lag, s.statedLag = min(lag, s.statedLag), lag
 	return s.lag > 0 || lag == 0
+}
+
+// checkDrift asks for another hello if the ticks of the source stay late, as they do if its clock has drifted since the last one.
+func (s *Session) checkDrift() {
+	source, uptime := s.source, s.relay.env.GetUptime()
+	switch lateness := s.relay.env.Now().Sub(time.Unix(source.Cursor+1, 0)); {
+	case !source.statesTime || lateness <= source.lag+2*minSourceLag:
+		source.lateSince = 0
+	case source.lateSince == 0:
+		source.lateSince = uptime
+	case uptime-source.lateSince > maxLateDuration:
+		s.refuse(true, "the source's ticks are late: state its time in another hello")
+	}
 }
 
 // recordStall charges a forwarder's stall to the rounds between which it may have moved events.

@@ -11,7 +11,7 @@ Found by an independent model, testing the clients.
 **Wrong guess.** The first version ignored a close that followed a write in the same poll, to spare writers that open the log for each line. Another independent model showed that this hides the crash of any busy daemon.
 A close now counts unless the file was opened just before it, which does not depend on load.
 
-**Limit.** A daemon that buffers anyway loses its buffer within the gap limit. A crash with a buffer and a clean exit without one give the same bytes and the same file events, and a clean restart must keep the round.
+**Remainder.** [A daemon that buffers anyway](follow-unflushed-buffer.md).
 
 **Cost.** A daemon's restart within 2 s is now a gap of up to a second more than its downtime.
 
