@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -84,6 +85,25 @@ func (s *simulator) planApprovals() {
 			})
 		}
 	}
+	if s.seed%3 == 0 && !s.hasRoundDurationChange {
+		s.planWithdrawal()
+	}
+}
+
+// planWithdrawal has one collector approve its first files again, before or after the first descriptor with the new ones.
+// It uses a generator of its own, which leaves the seed's other draws as they are.
+func (s *simulator) planWithdrawal() {
+	s.statistics["change: withdrawal"]++
+	random := rand.New(rand.NewPCG(uint64(s.seed), 0))
+	c := s.collectors[random.IntN(len(s.collectors))]
+	s.runAt(s.schedule.RoundDuration+time.Duration(random.Int64N(int64(2*s.schedule.RoundDuration))), func() {
+		s.writeLog(c.name, "withdraws its later approvals")
+		installed := c.nodes[0].settings
+		c.withdrawn = slices.Concat(node.ListDigests(installed.Measurements[1:]), node.ListDigests(installed.Rosters[1:]))
+		c.install(func(settings *node.Settings) {
+			settings.Measurements, settings.Rosters = settings.Measurements[:1], settings.Rosters[:1]
+		})
+	})
 }
 
 // planSuccessor replaces the tally, a keeper or both from the third round on, and relays learn of it from the tally. Every

@@ -87,6 +87,8 @@ type collector struct {
 	replicatedAt time.Duration
 	// mayLoseState is false for a majority of the keepers, on which fencing relies.
 	mayLoseState bool
+	// withdrawn holds the digests of the files that the operator has approved and then withdrawn.
+	withdrawn []codec.Digest
 	// readableProposals holds, by descriptor, the proposal whose sum of masks a keeper's disks have given.
 	readableProposals map[codec.Digest]codec.Digest
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -39,8 +40,10 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 		return
 	}
 	for _, keeper := range entry.Network.Keepers {
-		settings := s.findCollector(keeper.PublicKey).nodes[0].settings
-		if node.FindApproved(settings.Measurements, entry.Round.MeasurementDigest) == nil || node.FindApproved(settings.Rosters, entry.Round.Roster) == nil {
+		c := s.findCollector(keeper.PublicKey)
+		// A withdrawal can come too late.
+		approved := slices.Concat(node.ListDigests(c.nodes[0].settings.Measurements), node.ListDigests(c.nodes[0].settings.Rosters), c.withdrawn)
+		if !slices.Contains(approved, entry.Round.MeasurementDigest) || !slices.Contains(approved, entry.Round.Roster) {
 			s.reportViolation("approval", "%s uses a file that %s has not approved", round, keeper.Name)
 		}
 	}
