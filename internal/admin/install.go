@@ -147,13 +147,20 @@ func (c networkChange) checkInstallation(ctx context.Context, chain network.Chai
 
 // checkReplacement refuses a chain that drops a generation in use, or endorsements that relays rely on.
 func (c networkChange) checkReplacement(installed, chain network.Chain) error {
-	if err := CheckHistory(c.config, installed, chain, c.now); err != nil || len(installed) == 1 {
+	if err := CheckHistory(c.config, installed, chain, c.now); err != nil {
 		return err
+	}
+	if DropsEndorsedGeneration(installed, chain) {
+		return fmt.Errorf("generation %d is fully endorsed and may have reached relays, so it cannot be withdrawn", len(installed))
+	}
+	if c.config.Role != config.Relay {
+		if err := checkNoEndorsementMissed(c.config, c.key, installed, chain); err != nil {
+			return err
+		}
 	}
 	isWithdrawal, isEndorsed := config.CountCommonGenerations(installed, chain) < len(installed), len(listMissingEndorsers(installed)) == 0
 	switch {
-	case isWithdrawal && isEndorsed:
-		return fmt.Errorf("generation %d is fully endorsed and may have reached relays, so it cannot be withdrawn", len(installed))
+	case len(installed) == 1:
 	case isWithdrawal && c.config.Role != config.Relay:
 		return checkWithdrawal(c.output, c.config, c.key, installed, c.now)
 	case isEndorsed && c.config.Role == config.Tally && installed.GetLatest().Start > c.now.Unix() && len(listMissingEndorsers(chain[:len(installed)])) > 0:

@@ -38,6 +38,45 @@ func CheckHistory(cfg *config.Config, installed, replacement network.Chain, now 
 	return historyErr
 }
 
+// DropsEndorsedGeneration reports whether replacement lacks the latest generation of installed, a fully endorsed successor.
+func DropsEndorsedGeneration(installed, replacement network.Chain) bool {
+	return len(installed) > 1 && config.CountCommonGenerations(installed, replacement) < len(installed) && len(listMissingEndorsers(installed)) == 0
+}
+
+// checkNoEndorsementMissed checks, for a collector with several nodes, that neither those nor the tally have a fully endorsed
+// successor that chain lacks. This node may have missed it, and its siblings would copy chain.
+func checkNoEndorsementMissed(cfg *config.Config, key identity.PrivateKey, installed, chain network.Chain) error {
+	nodes, err := loadCollectorNodes(cfg)
+	if err != nil || len(nodes.collector.OtherAddresses) == 0 {
+		// The command may be the one that makes the settings valid.
+		return nil
+	}
+	memberships, err := loadStoredMemberships(cfg)
+	if err != nil {
+		return err
+	}
+	collectors := []network.Collector{nodes.collector}
+	if tally := installed.GetLatest().Tally; tally.PublicKey != key.Public() {
+		collectors = append(collectors, tally.WithMembership(memberships[tally.PublicKey]))
+	}
+	var endpoints []network.Collector
+	for _, collector := range collectors {
+		for _, address := range collector.ListAddresses() {
+			endpoints = append(endpoints, collector.At(address))
+		}
+	}
+	// This node is busy with this command.
+	for _, answer := range askNodes(key, slices.Delete(endpoints, cfg.NodeIndex, cfg.NodeIndex+1), true) {
+		if answer.err != nil || !answer.IsEndorsed || len(answer.Generations) < 2 {
+			continue
+		}
+		if count := len(answer.Generations); len(chain) < count || chain[count-1].ComputeDigest() != answer.Generations[count-1] {
+			return fmt.Errorf("%s at %s has a fully endorsed generation %d, which cannot be withdrawn: install a file that has it", answer.node.Name, answer.node.Address, count)
+		}
+	}
+	return nil
+}
+
 // askPreviousCollectors asks the other collectors of the generation before the latest of chain.
 func askPreviousCollectors(cfg *config.Config, key identity.PrivateKey, chain network.Chain) ([]nodeAnswer, error) {
 	memberships, err := loadStoredMemberships(cfg)

@@ -177,3 +177,16 @@ func TestExportUpdatesTheGenerationInForce(t *testing.T) {
 	assert.RequireNoError(t, ExportNetwork(t.Context(), &output, cfg, filepath.Join(t.TempDir(), "current.toml")))
 	assert.ExpectText(t, output.String(), "tally at a:1 and b:1 and c:1", "keeper-b at moved:1")
 }
+
+func TestNodeThatHasMissedAnEndorsementCannotDropIt(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	for keyNumber, role := range []config.Role{config.Tally, config.Keeper} {
+		stale := configtest.NewNode(t, role, keyNumber)
+		stale.NodeIndex = 1
+		addresses := []string{configtest.NewChain()[0].ListCollectors()[keyNumber].Address, "b:1", "c:1"}
+		assert.RequireNoError(t, stale.InstallMembership(network.SignMembership(configtest.NewKey(keyNumber), 1, addresses)))
+		assert.ExpectError(t, s.install(stale, s.originalPath), "fully endorsed generation 2")
+		assert.RequireNoError(t, s.install(stale, s.path))
+	}
+}

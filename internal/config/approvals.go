@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,6 +24,7 @@ import (
 
 const (
 	// MaxApprovedCount is the number of latest approvals that count besides the file in use. It bounds memory.
+	// Here and in LogWindowSize, successive approvals of one file count as one.
 	MaxApprovedCount = 8
 	// LogWindowSize is the number of latest approvals that are read. It suffices to tell which of those that count are
 	// withdrawn.
@@ -64,6 +64,8 @@ type Approval struct {
 
 	kind    Kind
 	content Content
+	// age is the number of changes of the file from this approval to the latest.
+	age int
 }
 
 // contentDigests maps the kind and hash of each valid text that this process has parsed to its digest.
@@ -110,13 +112,23 @@ func (c *Config) LoadApprovalLog(kind Kind) (*ApprovalLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	olderCount := max(len(approvals)-LogWindowSize, 0)
-	log := &ApprovalLog{Window: approvals[olderCount:], older: approvals[:olderCount], config: c, kind: kind}
-	for _, approval := range log.Window {
+	olderCount := len(approvals)
+	for ; olderCount > 0; olderCount-- {
+		approval := *approvals[olderCount-1]
 		if err := approval.read(); err != nil {
 			return nil, err
 		}
+		if olderCount < len(approvals) {
+			if approval.age = approvals[olderCount].age; approval.Digest != approvals[olderCount].Digest {
+				approval.age++
+			}
+		}
+		if approval.age == LogWindowSize {
+			break
+		}
+		approvals[olderCount-1] = &approval
 	}
+	log := &ApprovalLog{Window: approvals[olderCount:], older: approvals[:olderCount], config: c, kind: kind}
 	markVoid(log.Window)
 	markWithdrawn(log.Window)
 	return log, nil
@@ -137,8 +149,8 @@ func markVoid(approvals []*Approval) {
 // among the preceding MaxApprovedCount.
 func markWithdrawn(approvals []*Approval) {
 	for index, approval := range approvals {
-		for earlierIndex := index - 1; earlierIndex >= max(index-MaxApprovedCount, 0) && !approval.IsVoid; earlierIndex-- {
-			if earlier := approvals[earlierIndex]; earlier.Digest == approval.Digest && !earlier.IsWithdrawn && !earlier.IsVoid {
+		for earlierIndex := index - 1; earlierIndex >= 0 && approvals[earlierIndex].age-approval.age <= MaxApprovedCount && !approval.IsVoid; earlierIndex-- {
+			if earlier := approvals[earlierIndex]; earlier.Digest == approval.Digest && !earlier.IsVoid {
 				for _, withdrawn := range approvals[earlierIndex+1 : index] {
 					withdrawn.IsWithdrawn = true
 				}
@@ -172,8 +184,15 @@ func (l *ApprovalLog) Lacks(version int64) bool {
 	isCovered := func(approval *Approval) bool {
 		return approval.Version == version || !approval.HasTimedName && approval.Version > version
 	}
-	isTooOld := len(l.Window) == LogWindowSize && version < l.Window[0].Version
+	isTooOld := len(l.Window) > 0 && l.Window[0].age == LogWindowSize-1 && version < l.Window[0].Version
 	return version >= MinTimedVersion && !isTooOld && !slices.ContainsFunc(l.Window, isCovered)
+}
+
+// IsRepetition reports whether an approval with the given version and digest would lie between two of the same file, and
+// so would be pruned.
+func (l *ApprovalLog) IsRepetition(version int64, digest codec.Digest) bool {
+	index := slices.IndexFunc(l.Window, func(later *Approval) bool { return later.Version > version })
+	return index > 0 && l.Window[index-1].Digest == digest && l.Window[index].Digest == digest
 }
 
 // AddApproved stores text, which the caller has validated, as a person's latest approval of its kind. The caller holds
@@ -183,7 +202,7 @@ func (c *Config) AddApproved(kind Kind, text []byte) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if err := createMissingDirectory(c.ApprovedDirectory); err != nil {
+	if err := createReadableDirectory(c.ApprovedDirectory); err != nil {
 		return "", err
 	}
 	if len(approvals) == 0 {
@@ -237,20 +256,34 @@ func (l *ApprovalLog) isOverriddenByWrongClock(added *Approval) bool {
 	return digest != l.GetLatest().Digest && slices.ContainsFunc(l.Window, func(earlier *Approval) bool { return earlier.Digest == digest && earlier.Version < added.Version })
 }
 
-// pruneApprovals deletes, before the window, the followed rosters and the repetitions, so that neither a signer nor a
-// script can fill the disk. A file that it fails to delete is not read again.
+// pruneApprovals deletes the followed rosters before the window, and each approval between two of the same file, so that
+// neither a signer nor a script can fill the disk. A file that it fails to delete changes no approval.
 func (c *Config) pruneApprovals(kind Kind) {
-	approvals, _ := c.listApprovals(kind)
-	var laterText []byte
-	// One copy from another node adds at most LogWindowSize approvals.
-	olderCount := max(len(approvals)-LogWindowSize, 0)
-	for _, approval := range slices.Backward(approvals[max(olderCount-LogWindowSize, 0):olderCount]) {
-		text, err := os.ReadFile(approval.Path)
+	log, err := c.LoadApprovalLog(kind)
+	if err != nil {
+		return
+	}
+	isFollowed := func(approval *Approval) bool {
+		return kind == RosterKind && roster.ParseFollowRecord(approval.Text) != nil
+	}
+	var needless []*Approval
+	for _, approval := range log.older[max(len(log.older)-LogWindowSize, 0):] {
+		if approval.Text, err = os.ReadFile(approval.Path); err == nil && isFollowed(approval) {
+			needless = append(needless, approval)
+		}
+	}
+	for index := 1; index < len(log.Window)-1; index++ {
+		earlier, approval, later := log.Window[index-1], log.Window[index], log.Window[index+1]
+		// A person's approval before a followed roster is its baseline.
+		if earlier.age == later.age && !later.IsVoid && (isFollowed(approval) || !isFollowed(later)) {
+			needless = append(needless, approval)
+		}
+	}
+	for _, approval := range needless {
 		// The revision belongs to the last approval without a timed name, and would pass to an earlier one.
-		if err == nil && approval.HasTimedName && (roster.ParseFollowRecord(text) != nil || bytes.Equal(text, laterText)) {
+		if approval.HasTimedName {
 			_ = os.Remove(approval.Path)
 		}
-		laterText = text
 	}
 }
 

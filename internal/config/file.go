@@ -144,6 +144,17 @@ func createMissingDirectory(path string) error {
 	return errors.Join(inheritOwner(path), storage.SyncDirectory(filepath.Dir(path)))
 }
 
+// createReadableDirectory is createMissingDirectory for installed files, and so ignores the umask.
+func createReadableDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createMissingDirectory(path); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o755)
+}
+
 // CreateDirectory creates a node's directory, which must not exist, and calls populate. It then makes every entry
 // durable, with the owner that inheritOwner gives. After an error, the directory does not exist.
 func CreateDirectory(path string, populate func() error) error {

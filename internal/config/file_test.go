@@ -40,3 +40,15 @@ func TestFailedWriteReplacesNoFile(t *testing.T) {
 		t.Errorf("the directory has %v and the text %q, expected only the old file", entries, configtest.ReadFile(t, path))
 	}
 }
+
+func TestOnlyAChangeCreatesTheApprovedDirectoryAndTheNodeCanReadIt(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	defer syscall.Umask(syscall.Umask(0o077))
+	assert.RequireNoError(t, cfg.WithReadLock(func() error { return nil }))
+	_, err := os.Stat(cfg.ApprovedDirectory)
+	assert.ExpectError(t, err, "no such file")
+	assert.RequireNoError(t, cfg.WithLock(func() error { return nil }))
+	if info, err := os.Stat(cfg.ApprovedDirectory); err != nil || info.Mode().Perm() != 0o755 {
+		t.Errorf("the directory is %v (error %v), expected mode 0755", info, err)
+	}
+}

@@ -86,14 +86,16 @@ func (c *Config) callLocked(operation int, call func() error) error {
 	if c.Role == Relay {
 		path = filepath.Dir(c.Network)
 	}
-	// A node whose directory is read-only has no approved directory, and no command can change its files.
-	if err := createMissingDirectory(path); err != nil && operation&syscall.LOCK_EX == 0 {
-		return call()
-	} else if err != nil {
-		return err
+	if operation&syscall.LOCK_EX != 0 {
+		if err := createReadableDirectory(path); err != nil {
+			return err
+		}
 	}
 	directory, err := os.Open(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		// No change has begun.
+		return call()
+	} else if err != nil {
 		return err
 	}
 	defer directory.Close()

@@ -26,6 +26,9 @@ const (
 // ApprovedKinds lists the kinds that have an ApprovalLog.
 var ApprovedKinds = []Kind{MeasurementKind, RosterKind}
 
+// maxFingerprintedCount covers the window of a log, in which pruning leaves at most three approvals of a file in a row.
+const maxFingerprintedCount = 3 * LogWindowSize
+
 // GetCommand returns the command that installs a file of this kind.
 func (k Kind) GetCommand() string {
 	if k == NetworkKind {
@@ -103,7 +106,7 @@ func (c *Config) FingerprintSettings() string {
 			approvals, err := c.listApprovals(kind)
 			fmt.Fprintln(&fingerprint, err)
 			paths = append(paths, c.GetRevisionPath(kind), c.GetUsagePath(kind))
-			for _, approval := range approvals[max(len(approvals)-LogWindowSize, 0):] {
+			for _, approval := range approvals[max(len(approvals)-maxFingerprintedCount, 0):] {
 				paths = append(paths, approval.Path)
 			}
 		}

@@ -102,8 +102,12 @@ func (c *Config) RecordUsage(kind Kind, content Content, round protocol.RoundID,
 			// This release refuses the file in use, and the latest approval is its correction.
 			usage.RetiredVersion = latest.Version
 		default:
-			// The log, as restored from a backup, precedes the approval of the file in use.
-			usage.RetiredVersion, usage.RetiredDigest = latest.Version, latest.Digest
+			// A backup precedes the approval of the file in use. An approval with a timed name may follow the restore.
+			for _, approval := range log.Window {
+				if !approval.HasTimedName {
+					usage.RetiredVersion, usage.RetiredDigest = approval.Version, approval.Digest
+				}
+			}
 		}
 		return saveRecord(c.GetUsagePath(kind), usage)
 	})
@@ -134,15 +138,19 @@ func (l *ApprovalLog) findApproval(usage *usageRecord, isMatch func(*Approval) b
 
 // listInForce returns the approvals that count besides the file in use, oldest first, and the digests of retired files.
 func (l *ApprovalLog) listInForce(usage *usageRecord) (inForce []*Approval, retired []codec.Digest) {
-	for index, approval := range l.Window {
+	for _, approval := range l.Window {
 		switch {
 		case usage.retires(approval):
 			retired = append(retired, approval.Digest)
-		case approval.IsWithdrawn || approval.IsVoid || approval.Err != nil:
+		case approval.IsVoid || approval.Err != nil:
 		case usage != nil && approval.Digest == usage.Digest:
 			inForce = nil
-		case index >= len(l.Window)-MaxApprovedCount:
-			inForce = append(slices.DeleteFunc(inForce, func(earlier *Approval) bool { return earlier.Digest == approval.Digest }), approval)
+		default:
+			// Only a file's latest approval counts, also if that is withdrawn.
+			inForce = slices.DeleteFunc(inForce, func(earlier *Approval) bool { return earlier.Digest == approval.Digest })
+			if !approval.IsWithdrawn && approval.age < MaxApprovedCount {
+				inForce = append(inForce, approval)
+			}
 		}
 	}
 	// A file that was approved again is not retired, even if that approval is withdrawn.

@@ -1,15 +1,19 @@
 package daemon
 
 import (
+	"errors"
 	"io"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
 )
@@ -64,5 +68,61 @@ func TestBackupWithoutARevisionIsNotRevertedByAKnownFile(t *testing.T) {
 	assert.RequireNoError(t, err)
 	if missing := listMissingApprovals(log, offered[string(config.RosterKind)]); len(missing) > 0 {
 		t.Errorf("the restored node copies %v, expected nothing", missing)
+	}
+}
+
+func TestNodeKeepsAnEndorsedSuccessorThatASiblingsLaterFileLacks(t *testing.T) {
+	cfg, chain := configtest.NewNode(t, config.Tally, 0), configtest.NewChain()
+	previousText := []byte(configtest.ReadFile(t, cfg.Network))
+	successor := *chain[0]
+	successor.Start, successor.Previous = time.Now().AddDate(1, 0, 0).Unix(), chain[0].ComputeDigest()
+	for keyNumber := range chain[0].ListCollectors() {
+		successor.Endorsements = append(successor.Endorsements, successor.Endorse(configtest.NewKey(keyNumber)))
+	}
+	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, append(chain, &successor)))
+	assert.RequireNoError(t, cfg.WithLock(func() error { return installNetworkFile(cfg, previousText, 7) }))
+	files, err := describeSharedFiles(cfg)
+	assert.RequireNoError(t, err)
+	if offered := files[string(config.NetworkKind)][0]; offered.Digest != successor.ComputeDigest() || offered.Version <= 7 {
+		t.Errorf("the node offers %+v, expected the successor with a revision above 7", offered)
+	}
+}
+
+// The nodes have seen different subsets of the commands, and prune different approvals.
+func TestRandomLogsConvergeAndStopCopying(t *testing.T) {
+	const kind = config.RosterKind
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		nodes := []*config.Config{configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 1)}
+		copyApprovals := func(target, source *config.Config) (copyCount int) {
+			offered, offerErr := describeSharedFiles(source)
+			log, err := target.LoadApprovalLog(kind)
+			assert.RequireNoError(t, errors.Join(offerErr, err))
+			for _, file := range listMissingApprovals(log, offered[string(kind)]) {
+				text, err := readSharedFile(source, kind, file)
+				assert.RequireNoError(t, errors.Join(err, target.WithLock(func() error { return target.MergeApproval(kind, file.Version, text, nil) })))
+				copyCount++
+			}
+			return copyCount
+		}
+		for range 30 {
+			index := random.IntN(2)
+			if random.IntN(4) == 0 {
+				copyApprovals(nodes[index], nodes[1-index])
+			} else {
+				_, err := nodes[index].AddApproved(kind, []byte(configtest.FormatRoster(12+random.IntN(2+int(seed)%5))))
+				assert.RequireNoError(t, err)
+			}
+		}
+		copyCount := 0
+		for range 4 {
+			copyCount = copyApprovals(nodes[0], nodes[1]) + copyApprovals(nodes[1], nodes[0])
+		}
+		first, firstErr := nodes[0].LoadSettings()
+		second, err := nodes[1].LoadSettings()
+		assert.RequireNoError(t, errors.Join(firstErr, err))
+		if copyCount > 0 || !slices.Equal(node.ListDigests(first.Rosters), node.ListDigests(second.Rosters)) {
+			t.Errorf("seed %d: the nodes still copy %d files, and approve %.2s and %.2s", seed, copyCount, node.ListDigests(first.Rosters), node.ListDigests(second.Rosters))
+		}
 	}
 }

@@ -134,7 +134,9 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 	}
 	shared, sharedErr := describeSharedFiles(w.config)
 	settings, err := w.loadChecked(now)
-	if w.config.FingerprintSettings() != fingerprint {
+	// A change of several files may have paused between two of them.
+	isChanging := errors.Is(w.config.TryWithReadLock(func() error { return nil }), storage.ErrLocked)
+	if isChanging || w.config.FingerprintSettings() != fingerprint {
 		return false
 	}
 	if err := cmp.Or(err, sharedErr); err != nil {

@@ -18,8 +18,7 @@ import (
 // sharedFiles is the answer to a protocol.SettingsRequest.
 type sharedFiles = map[string][]protocol.InstalledFile
 
-// describeSharedFiles reads the installed files of a collector. A withdrawn approval is omitted, so that no node
-// holds it without its withdrawal.
+// describeSharedFiles reads the installed files of a collector.
 func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
 	files := sharedFiles{}
 	if cfg.Role == config.Relay {
@@ -38,7 +37,7 @@ func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
 			return nil, err
 		}
 		for _, approval := range log.Window {
-			if !approval.IsWithdrawn && !approval.IsVoid && approval.Err == nil {
+			if !approval.IsVoid && approval.Err == nil {
 				files[string(kind)] = append(files[string(kind)], protocol.InstalledFile{Version: approval.Version, Digest: approval.Digest, HasTimedName: approval.HasTimedName})
 			}
 		}
@@ -89,7 +88,7 @@ func listMissingApprovals(log *config.ApprovalLog, offered []protocol.InstalledF
 			return own.Digest == file.Digest && own.Version < config.MinTimedVersion
 		}
 		hasRevision := slices.ContainsFunc(log.Window, func(own *config.Approval) bool { return !own.HasTimedName && own.Version >= config.MinTimedVersion })
-		return !log.Lacks(file.Version) || !file.HasTimedName && !hasRevision && slices.ContainsFunc(log.Window, isUnordered)
+		return !log.Lacks(file.Version) || log.IsRepetition(file.Version, file.Digest) || !file.HasTimedName && !hasRevision && slices.ContainsFunc(log.Window, isUnordered)
 	})
 }
 
@@ -100,6 +99,13 @@ func installNetworkFile(cfg *config.Config, text []byte, revision int64) error {
 	chain, err := config.ParseNetwork(string(config.NetworkKind), text)
 	if err := cmp.Or(revisionErr, installedErr, err); err != nil || installedRevision >= revision {
 		return err
+	}
+	// The other node has missed an endorsement that is final. A later revision makes it copy this node's file.
+	if admin.DropsEndorsedGeneration(installed, chain) {
+		if text, err = os.ReadFile(cfg.Network); err != nil {
+			return err
+		}
+		return cfg.InstallNetworkText(text, revision+1)
 	}
 	if err := admin.CheckHistory(cfg, installed, chain, time.Now()); err != nil {
 		return err

@@ -160,21 +160,29 @@ func (f *siblingFollower) copyApprovals(ctx context.Context, sibling network.Col
 	if err != nil {
 		return err
 	}
-	for _, file := range listMissingApprovals(log, offered) {
-		text, err := f.fetchFile(ctx, sibling, kind, file)
-		if err != nil {
-			return err
-		}
-		baselineText, err := f.fetchBaseline(ctx, sibling, kind, text, file == offered[len(offered)-1])
-		if err != nil {
-			return err
-		}
-		if err := cfg.TryWithLock(func() error { return cfg.MergeApproval(kind, file.Version, text, baselineText) }); err != nil {
-			return err
-		}
-		f.daemon.logger.Info("copied a file from another node", "kind", kind, "digest", file.Digest, "address", sibling.Address)
+	missing := listMissingApprovals(log, offered)
+	if len(missing) == 0 {
+		return nil
 	}
-	return nil
+	texts, baselineTexts := make([][]byte, len(missing)), make([][]byte, len(missing))
+	for index, file := range missing {
+		if texts[index], err = f.fetchFile(ctx, sibling, kind, file); err != nil {
+			return err
+		}
+		if baselineTexts[index], err = f.fetchBaseline(ctx, sibling, kind, texts[index], index == len(missing)-1); err != nil {
+			return err
+		}
+	}
+	// Under one lock, so that the node loads no approval without its withdrawal.
+	return cfg.TryWithLock(func() error {
+		for index, file := range missing {
+			if err := cfg.MergeApproval(kind, file.Version, texts[index], baselineTexts[index]); err != nil {
+				return err
+			}
+			f.daemon.logger.Info("copied a file from another node", "kind", kind, "digest", file.Digest, "address", sibling.Address)
+		}
+		return nil
+	})
 }
 
 // fetchBaseline returns nil unless text is the sibling's latest approval, and a followed roster whose baseline this node lacks.

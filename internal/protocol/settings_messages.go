@@ -26,7 +26,7 @@ type SettingsResponse struct {
 	Files map[string][]InstalledFile `cbor:"files"`
 }
 
-// InstalledFile describes an approval that is not withdrawn, or the network file.
+// InstalledFile describes an approval, or the network file.
 type InstalledFile struct {
 	// Version is the revision for the network file, whose Digest is that of its latest generation.
 	Version int64        `cbor:"version"`

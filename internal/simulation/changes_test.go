@@ -94,7 +94,7 @@ func (s *simulator) planApprovals() {
 // It uses a generator of its own, which leaves the seed's other draws as they are.
 func (s *simulator) planWithdrawal() {
 	s.statistics["change: withdrawal"]++
-	random := rand.New(rand.NewPCG(uint64(s.seed), 0))
+	random := rand.New(rand.NewPCG(s.seed, 0))
 	c := s.collectors[random.IntN(len(s.collectors))]
 	s.runAt(s.schedule.RoundDuration+time.Duration(random.Int64N(int64(2*s.schedule.RoundDuration))), func() {
 		s.writeLog(c.name, "withdraws its later approvals")

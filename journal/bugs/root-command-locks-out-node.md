@@ -8,8 +8,10 @@ Found by an independent model, testing the operator's tools.
 
 **Fix.** It keeps both. What root creates for a node gets the owner of its directory. Another user is refused if the owner would lose access.
 
+**Failed attempts.** The first version let `backup` create `approved/`, under root's umask. Only a change creates it now, with mode 0755.
+
 **Rejected designs.** Dropping to the node's user would keep root from reading its own input files.
 
 **Cost.** None.
 
-**Test.** `TestRootLeavesEveryFileToTheNodesUser`, which needs root.
+**Test.** `TestRootLeavesEveryFileToTheNodesUser`, which needs root, and `TestOnlyAChangeCreatesTheApprovedDirectoryAndTheNodeCanReadIt`.

@@ -8,8 +8,10 @@ Found by an independent model, testing the operator's tools.
 
 **Fix.** Each command holds its own node's lock while it asks the other side's nodes, which answer from disk under a read lock. So one of two concurrent commands sees the other. The tally needs every node of every keeper to answer, and takes the highest revision. A keeper cannot withdraw once the tally has endorsed.
 
+An independent model then dropped an endorsed successor through a node that had missed it. Such a command now asks the siblings and the tally, and a node that has the successor answers a later file without it by raising its own revision.
+
 **Rejected designs.** A digest in the collectors' polls lags a command by up to a second, and so leaves the race. A majority of a keeper's nodes misses a withdrawal at a stopped one.
 
 **Cost.** The tally cannot endorse while any keeper's node is down. A keeper that cannot reach the tally withdraws all the same, and is told that it may be too late. One new message.
 
-**Test.** `TestWithdrawalAndTheTallysEndorsementExcludeEachOther`.
+**Test.** `TestWithdrawalAndTheTallysEndorsementExcludeEachOther`, `TestNodeThatHasMissedAnEndorsementCannotDropIt`, `TestNodeKeepsAnEndorsedSuccessorThatASiblingsLaterFileLacks`.
