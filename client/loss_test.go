@@ -78,16 +78,16 @@ func TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage(t *testing.T) {
 }
 
 func TestForwarderFilesAnEventOfAStallUnderItsOwnTick(t *testing.T) {
+	var violation error
 	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
 		time.Sleep(1500 * time.Millisecond) // The event is written now.
 		actual, err := s.client.Send([]byte("a"))
 		assert.RequireNoError(t, err)
-		var violation error
 		if actual != 101 && !s.client.MarkCaughtUp() {
 			violation = fmt.Errorf("an event of tick 101 is in tick %d, without a loss", actual)
 		}
-		knownissue.ExpectFailure(s.T, "forwarder-stall-moves-events", violation)
 	})
+	knownissue.ExpectFailure(t, "forwarder-stall-moves-events", violation)
 }
 
 func TestWriterExitIsAGapHoweverShort(t *testing.T) {
