@@ -8,6 +8,6 @@ Found by an independent model, reproducing the known limits.
 
 **Tried, on paper.** Storing the chain lets the next run continue it, but so could a copy or a restored disk, after the first run has acknowledged events. To stop that, each run must extend its chain once more after the start, before it acknowledges. Acknowledgments would then wait for the collectors at every round's start, and an outage there beyond the sources' `Retention` would exclude every relay. Today it excludes none.
 
-**Next step.** A run that finds a stored chain could continue it before the start, if the keepers from then on treat any report or enrollment of the shorter chain as a conflict. That alone fails when the first run dies after acknowledging, so it needs a model first.
+**Next step.** A run that finds a stored chain could continue it before the start, if the keepers from then on treat any report or enrollment of the shorter chain as a conflict. That alone fails when the first run dies after acknowledging, so it needs evidence that this run ended before the start. Within one boot, its process ID and start time would be that.
 
 **Test.** `TestCrashInTheEnrollWindow`, expected to fail.
