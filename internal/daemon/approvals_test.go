@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"path/filepath"
@@ -58,16 +59,34 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 
 var anyPortListeners = admin.Listeners{Listen: "127.0.0.1:0", HTTPListen: "127.0.0.1:0"}
 
-func TestBackupWithoutARevisionIsNotRevertedByAKnownFile(t *testing.T) {
-	restored, stale := configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 1)
-	configtest.WriteFile(t, restored.ApprovedDirectory+"/000001-roster.csv", configtest.FormatRoster(13))
-	configtest.WriteFile(t, stale.GetRevisionPath(config.RosterKind), "1700000000000\n")
-	offered, err := describeSharedFiles(stale)
-	assert.RequireNoError(t, err)
-	log, err := restored.LoadApprovalLog(config.RosterKind)
-	assert.RequireNoError(t, err)
-	if missing := listMissingApprovals(log, offered[string(config.RosterKind)]); len(missing) > 0 {
-		t.Errorf("the restored node copies %v, expected nothing", missing)
+func TestBackupWithoutARevisionCopiesOnlyFromALaterSibling(t *testing.T) {
+	// Each letter is an approval by an earlier release.
+	createNode := func(letters string) *config.Config {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		for index, letter := range letters {
+			path := fmt.Sprintf("%s/%06d-roster.csv", cfg.ApprovedDirectory, index)
+			if index == 0 {
+				path = cfg.Roster
+			}
+			configtest.WriteFile(t, path, configtest.FormatRoster(12+int(letter-'a')))
+		}
+		return cfg
+	}
+	for _, test := range []struct {
+		own, other    string
+		expectedCount int
+	}{
+		{"ab", "ab", 0}, {"ab", "a", 0}, {"aba", "ab", 0}, {"bcb", "abc", 0}, {"ab", "aab", 0},
+		{"ab", "aba", 1}, {"ab", "ba", 1}, {"abab", "ababa", 1}, {"a", "abc", 1}, {"abc", "bcd", 1}, {"a", "b", 1},
+	} {
+		restored, sibling := createNode(test.own), createNode(test.other)
+		configtest.WriteFile(t, sibling.GetRevisionPath(config.RosterKind), "1700000000000\n")
+		offered, offerErr := describeSharedFiles(sibling)
+		log, err := restored.LoadApprovalLog(config.RosterKind)
+		assert.RequireNoError(t, errors.Join(offerErr, err))
+		if missing := listMissingApprovals(log, offered[string(config.RosterKind)]); len(missing) != test.expectedCount {
+			t.Errorf("%q copies %d approvals of %q, expected %d", test.own, len(missing), test.other, test.expectedCount)
+		}
 	}
 }
 

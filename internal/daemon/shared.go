@@ -82,14 +82,36 @@ func readSharedFile(cfg *config.Config, kind config.Kind, file protocol.Installe
 
 // listMissingApprovals returns the approvals of another node that belong in log.
 func listMissingApprovals(log *config.ApprovalLog, offered []protocol.InstalledFile) []protocol.InstalledFile {
+	isBehind := precedesBackup(log, offered)
 	return slices.DeleteFunc(slices.Clone(offered), func(file protocol.InstalledFile) bool {
-		// A backup of an earlier release has no revision, and may be later than the other node's files.
-		isUnordered := func(own *config.Approval) bool {
-			return own.Digest == file.Digest && own.Version < config.MinTimedVersion
-		}
-		hasRevision := slices.ContainsFunc(log.Window, func(own *config.Approval) bool { return !own.HasTimedName && own.Version >= config.MinTimedVersion })
-		return !log.Lacks(file.Version) || log.IsRepetition(file.Version, file.Digest) || !file.HasTimedName && !hasRevision && slices.ContainsFunc(log.Window, isUnordered)
+		return !log.Lacks(file.Version) || log.IsRepetition(file.Version, file.Digest) || !file.HasTimedName && isBehind
 	})
+}
+
+// precedesBackup reports whether log stems from a backup of an earlier release, which has no revision, and holds the
+// offered approvals of that release in their order. The backup may lack the oldest of them.
+func precedesBackup(log *config.ApprovalLog, offered []protocol.InstalledFile) bool {
+	var own, other []codec.Digest
+	for _, approval := range log.Window {
+		if !approval.HasTimedName && approval.Version >= config.MinTimedVersion {
+			return false
+		} else if !approval.HasTimedName {
+			own = append(own, approval.Digest)
+		}
+	}
+	for _, file := range offered {
+		if !file.HasTimedName && (len(other) > 0 || slices.Contains(own, file.Digest)) {
+			other = append(other, file.Digest)
+		}
+	}
+	for _, digest := range slices.Compact(other) {
+		index := slices.Index(own, digest)
+		if index < 0 {
+			return false
+		}
+		own = own[index+1:]
+	}
+	return len(other) > 0
 }
 
 // installNetworkFile replaces the network file, unless that has the given revision or a later one. The caller holds the lock.

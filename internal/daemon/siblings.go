@@ -149,10 +149,9 @@ func (f *siblingFollower) copyNetworkFile(ctx context.Context, sibling network.C
 
 // copyApprovals adds what the log lacks of offered, oldest first. own is this node's offer.
 func (f *siblingFollower) copyApprovals(ctx context.Context, sibling network.Collector, kind config.Kind, own, offered []protocol.InstalledFile) error {
-	offered = slices.DeleteFunc(slices.Clone(offered), func(file protocol.InstalledFile) bool {
-		return file.Version < config.MinTimedVersion || slices.ContainsFunc(own, func(known protocol.InstalledFile) bool { return known.Version == file.Version })
-	})
-	if len(offered) == 0 {
+	if !slices.ContainsFunc(offered, func(file protocol.InstalledFile) bool {
+		return file.Version >= config.MinTimedVersion && !slices.ContainsFunc(own, func(known protocol.InstalledFile) bool { return known.Version == file.Version })
+	}) {
 		return nil
 	}
 	cfg := f.daemon.config
