@@ -56,9 +56,13 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 				Action: "Its operator starts it, or runs kalcount node replace if it is gone.",
 			})
 		case len(failing) > 0 && len(endpoints) >= network.ReplicaCount && (nodes.IsOwn || isTally):
+			margin := "another node"
+			if spareCount := len(endpoints) - len(failing) - node.ComputeMajority(len(endpoints)); spareCount > 0 {
+				margin = fmt.Sprintf("%d more nodes", spareCount+1)
+			}
 			health.Problems = append(health.Problems, node.Problem{
 				Kind: node.RedundancyLost, Description: description,
-				Action: fmt.Sprintf("Rounds go on, but would not survive the loss of another node of %s. Its operator restarts this one, or runs kalcount node replace.", nodes.Name),
+				Action: fmt.Sprintf("Rounds go on, but would not survive the loss of %s of %s. Its operator restarts this one, or runs kalcount node replace.", margin, nodes.Name),
 			})
 		}
 		for _, p := range l.peersByCollector[key] {

@@ -1,6 +1,7 @@
 package tally_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -29,4 +30,14 @@ func TestTallyThatLosesItsDiskMakesNoSecondProposal(t *testing.T) {
 		violation = fmt.Errorf("the keepers have %d masked sums of one round", len(f.proposals))
 	}
 	knownissue.ExpectFailure(t, "second-proposal-after-tally-amnesia", violation)
+}
+
+func TestTallyStoresNoReportWhileItHasOnlyOne(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x01)
+	var violation error
+	if f.store.Contains(f.contributions[0].Report.Vector[:8]) {
+		violation = errors.New("the store contains the masked counter of relay 0")
+	}
+	knownissue.ExpectFailure(t, "first-report-equals-its-sum", violation)
 }

@@ -121,3 +121,21 @@ func TestConflictAfterTheForecastExtendsTheDeadlineOfAShortSet(t *testing.T) {
 		c.requireTotal(0x7f)
 	}
 }
+
+// The requests arrive together. A node without replicas has not kept the repeated report, and asks for it once more.
+func TestReportThatIsRepeatedBehindAConflictIsSubtractedOnce(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		c := newReportingCluster(t, nodeCount)
+		slot, report := c.listRunningSlots(7)[0], c.contributions[7].Report
+		for _, request := range []protocol.Message{report, &protocol.ConflictNotice{Round: roundID}, report, report} {
+			c.nodes[slot].tally.Handle(nodetest.GetRelayKey(7).Public(), nodetest.CopyMessage(request), func(protocol.Message) {})
+		}
+		c.sendReports(0x7f)
+		if status := c.getRoundStatus(slot, 7); status.Reported || status.NeedsReport != (nodeCount == 1) {
+			t.Errorf("%d nodes: the status is %+v", nodeCount, status)
+		} else if status.NeedsReport {
+			c.requireRefusalCode(c.sendToNode(slot, 7, report), protocol.Conflict)
+		}
+		c.requireTotal(0x7f)
+	}
+}

@@ -6,9 +6,9 @@ groups:
       - record: kalcount:replicated_node
         expr: max_over_time(kalcount_collector_nodes{own="true",set="listed"}[7d]) >= 3 and on (instance) up{job="kalcount"}
 
-      # How many nodes of its own collector a node does not reach.
-      - record: kalcount:unreachable_siblings
-        expr: kalcount_collector_nodes{own="true",set="listed"} - ignoring (set) kalcount_collector_nodes{own="true",set="reachable"}
+      # How many more nodes of its own collector a node reaches, itself included, than it does not.
+      - record: kalcount:reachable_lead
+        expr: 2 * kalcount_collector_nodes{own="true",set="reachable"} - ignoring (set) kalcount_collector_nodes{own="true",set="listed"}
 
       - alert: KalcountNodeDown
         expr: up{job="kalcount"} == 0 unless on (instance) kalcount:replicated_node
@@ -30,12 +30,12 @@ groups:
           description: kalcount status names the node. Restart it, or run kalcount node replace.
 
       - alert: KalcountCollectorDown
-        expr: count by (collector) (kalcount:replicated_node) unless on (collector) kalcount:unreachable_siblings <= 1
+        expr: count by (collector) (kalcount:replicated_node) unless on (collector) kalcount:reachable_lead > 0
         for: 5m
         labels:
           severity: critical
         annotations:
-          summary: "Two or more nodes of {{ $labels.collector }} do not answer."
+          summary: "No majority of the nodes of {{ $labels.collector }} answers."
           description: Start them. A round is lost if they are still down at the round's expiry.
 
       # Each of these costs a round unless an operator acts. A node that is partitioned from its siblings does not
@@ -43,7 +43,7 @@ groups:
       - alert: KalcountRoundAtRisk
         expr: >-
           kalcount_problems{kind=~"collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"} > 0
-          unless on (instance) kalcount:unreachable_siblings > 1
+          unless on (instance) (kalcount:reachable_lead <= 0 and on (instance) kalcount:replicated_node)
         for: 10m
         labels:
           severity: critical

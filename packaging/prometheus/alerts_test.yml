@@ -81,6 +81,20 @@ tests:
         eval_time: 2h
         exp_samples: [{labels: '{alertname="KalcountCollectorDown",collector="a"}', value: 1}]
 
+  - name: a tally of five nodes is down only with the third
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kalcount",instance="t0"}', values: 1x60}
+      - {series: 'kalcount_collector_nodes{instance="t0",collector="tally",own="true",set="listed"}', values: 5x60}
+      - {series: 'kalcount_collector_nodes{instance="t0",collector="tally",own="true",set="reachable"}', values: 3x30 2x30}
+    promql_expr_test:
+      - expr: count by (alertname, collector) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 25m
+        exp_samples: []
+      - expr: count by (alertname, collector) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="KalcountCollectorDown",collector="tally"}', value: 1}]
+
   - name: a partitioned node raises only a warning, and its siblings still report a risk
     interval: 1m
     input_series:
