@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,7 +54,9 @@ func TestSendSaysGoodbyeAfterHangupWithClosedStandardError(t *testing.T) {
 			relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) == eventCount })
 		}
 		assert.RequireNoError(t, command.Process.Signal(syscall.SIGHUP))
-		input.Close() // SIGHUP is ignored under nohup.
+		if signal.Ignored(syscall.SIGHUP) { // The command inherits that from nohup.
+			input.Close()
+		}
 		if err := command.Wait(); err != nil || relay.GetRecord().GoodbyeCount != 1 {
 			t.Errorf("isClosed %t: error is %v and record is %+v, expected a goodbye", isClosed, err, relay.GetRecord())
 		}

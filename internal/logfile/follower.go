@@ -165,12 +165,12 @@ func (f *Follower) CheckLastLine() error {
 
 // Close closes the files and lets another process follow the log.
 func (f *Follower) Close() {
+	f.root.Close() // First, because another log can get the ID of a closed file.
 	for _, file := range f.files {
 		file.close()
 	}
 	if f.directory != nil {
 		f.directory.file.Close()
 	}
-	f.root.Close()
 	f.watcher.close()
 }
