@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
@@ -36,7 +37,12 @@ func (d Directory) Create(groupID int) error {
 	if err := os.Mkdir(string(d), 0o770); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(os.Chown(string(d), -1, groupID), os.Chmod(string(d), 0o770))
+	// The socket's directory may be shared, and a link there must not give the group another directory.
+	directory, err := os.OpenFile(string(d), os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Chown(-1, groupID), directory.Chmod(0o770), directory.Close())
 }
 
 func (d Directory) formatRunPath(hello tick.Hello) string {
