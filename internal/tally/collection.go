@@ -148,6 +148,11 @@ func (c *collection) discard() {
 	for _, replica := range c.registers {
 		replica.Close()
 	}
+	for _, s := range c.shards {
+		if s != nil {
+			s.discard()
+		}
+	}
 	c.fileMutex.Lock()
 	defer c.fileMutex.Unlock()
 	c.env.ExitOnError(c.log.Close())

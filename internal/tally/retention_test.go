@@ -20,6 +20,15 @@ func listRoundFiles(t *testing.T, store *nodetest.Store) (files []string) {
 	return files
 }
 
+func (f *fixture) signAborts() *protocol.Evidence {
+	aborts := make([]protocol.Abort, nodetest.KeeperCount)
+	for index := range aborts {
+		aborts[index].Cause = protocol.AbortExpired
+		f.round.SignAbort(f.GetKeeperKey(index), &aborts[index])
+	}
+	return &protocol.Evidence{Round: roundID, Aborts: aborts}
+}
+
 // Only node 0 has the proposal in its ledger when the keepers move the agreed time past the expiry and back.
 func TestKeeperClocksCannotCauseASecondProposal(t *testing.T) {
 	c := newReportingCluster(t, 3)
@@ -69,12 +78,7 @@ func TestCollectionFilesEndOnlyWithASignedOutcome(t *testing.T) {
 	if len(listRoundFiles(t, f.store)) == 0 {
 		t.Fatal("the expiry has deleted the round's files")
 	}
-	aborts := make([]protocol.Abort, nodetest.KeeperCount)
-	for index := range aborts {
-		aborts[index].Cause = protocol.AbortExpired
-		f.round.SignAbort(f.GetKeeperKey(index), &aborts[index])
-	}
-	assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: roundID, Aborts: aborts}))
+	assert.RequireNoError(t, f.tally.GetLedger().Merge(f.signAborts()))
 	f.advanceTo(f.runtime.Now().Add(10 * time.Second))
 	if files := listRoundFiles(t, f.store); len(files) > 0 {
 		t.Errorf("the aborted round still has the files %q", files)
@@ -87,5 +91,24 @@ func TestPublicationDeletesCollectionFiles(t *testing.T) {
 	f.requireTotal(0xff)
 	if files := listRoundFiles(t, f.store); len(files) > 0 {
 		t.Errorf("the published round still has the files %q", files)
+	}
+}
+
+// The second request waits for the commit interval, in which the round is aborted.
+func TestDiscardedCollectionAnswersItsWaitingOperations(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	n := c.nodes[c.listRunningSlots(7)[0]]
+	var answers []protocol.Message
+	for _, request := range []protocol.Message{c.contributions[7].Report, &protocol.ConflictNotice{Round: roundID}} {
+		n.tally.Handle(nodetest.GetRelayKey(7).Public(), nodetest.CopyMessage(request), func(answer protocol.Message) { answers = append(answers, answer) })
+		c.runUntilIdle()
+	}
+	if len(answers) != 1 {
+		t.Fatalf("%d requests have an answer, expected only the first", len(answers))
+	}
+	assert.RequireNoError(t, n.tally.GetLedger().Merge(c.signAborts()))
+	c.advanceBy(time.Second)
+	if len(answers) != 2 {
+		t.Error("the waiting request has no answer, so its memory is still reserved")
 	}
 }

@@ -40,6 +40,8 @@ type shard struct {
 	waitingSum   vector.Vector
 	isCommitting bool
 	lastCommit   time.Time
+	// isDiscarded is set once no Step follows, so that no operation waits for one.
+	isDiscarded bool
 }
 
 // operation is a request to change or read a shard.
@@ -119,11 +121,19 @@ func (s *shard) step(alarm *node.Alarm) {
 	s.beginCommit(alarm)
 }
 
+// discard fails the waiting operations and all later ones, which releases their memory. The register is closed already.
+func (s *shard) discard() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isDiscarded = true
+	s.beginCommit(node.NewAlarm(s.c.env.Now(), 0))
+}
+
 func (s *shard) beginCommit(alarm *node.Alarm) bool {
 	if s.isCommitting || len(s.waiting) == 0 {
 		return false
 	}
-	if scale := len(s.register.Slots) / 2; len(s.waiting) < scale*fullGroupLength && !alarm.PollElapsed(s.lastCommit, time.Duration(scale)*commitInterval) {
+	if scale := len(s.register.Slots) / 2; !s.isDiscarded && len(s.waiting) < scale*fullGroupLength && !alarm.PollElapsed(s.lastCommit, time.Duration(scale)*commitInterval) {
 		return false
 	}
 	s.isCommitting, s.lastCommit = true, alarm.Now
