@@ -71,6 +71,11 @@ var relayScenarios = []scenario{
 		fault{4, "relay-6", record.SourceStop, 3}, fault{7.8, "relay-6", record.SourceCrash, 3}, fault{7.8, "relay-6", record.Kill, 1},
 		fault{29, "relay-6", record.SourceStop, 3}, fault{33.2, "relay-6", record.SourceCrash, 2}, fault{33.2, "relay-6", record.Kill, 1},
 	),
+	// The same outages across the round's end, with sources that report no clock steps. The part in the next round is at the limit.
+	newScenario("untimed_daemons_in_an_outage_over_the_end", []expectation{expectExcluded(1, 3), expectUndecided(1, 3), published},
+		fault{14, "relay-1", record.SourceStop, 3}, fault{16, "relay-1", record.Stop, 6},
+		fault{14, "relay-3", record.SourceStop, 3}, fault{16, "relay-3", record.Pause, 6},
+	),
 	// The new source records events in the round's last 50 ms, or starts just after its end.
 	newScenario("source_starts_at_round_end", []expectation{published, published},
 		fault{17, "relay-1", record.SourceStop, 2.95}, fault{17, "relay-2", record.SourceStop, 2.999}, fault{17, "relay-3", record.SourceStop, 3.1},
