@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -54,4 +55,29 @@ func TestKeeperWithRevertedKeyDirectoryRefusesSecondChain(t *testing.T) {
 		violation = errors.New("the keeper has held two chains of one relay")
 	}
 	knownissue.ExpectFailure(t, "keepers-forget-chain", violation)
+}
+
+func TestKeyIsErasedAtItsTrueExpiryAlthoughPeersStopTheClock(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	for f.synchronize(); !f.runtime.Now().After(f.round.Times.GetExpiryTime()); f.runFor(time.Second) {
+		f.peerClockOffset -= time.Second
+	}
+	var violation error
+	if f.countRoundKeys() > 0 {
+		violation = errors.New("the keeper holds its key after the expiry")
+	}
+	knownissue.ExpectFailure(t, "held-back-time-delays-erasure", violation)
+}
+
+func TestClockJumpWithoutPeersCostsNoKey(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	f.runWithoutPeers(5 * time.Second)
+	f.requireKeyCount(1)
+	f.stepOwnClock(clockError)
+	f.runWithoutPeers(5 * time.Second)
+	var violation error
+	if f.countRoundKeys() == 0 {
+		violation = errors.New("the keeper has erased its key before the round's start")
+	}
+	knownissue.ExpectFailure(t, "isolated-clock-jump-erases-keys", violation)
 }

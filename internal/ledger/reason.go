@@ -64,12 +64,13 @@ func listUnansweredFacts(entry *Entry) (facts []string) {
 	return facts
 }
 
-// listBlockedFacts names each keeper that has told others that too few of its nodes hold the round key.
+// listBlockedFacts names each keeper that has told others that too few of its nodes hold the round key. That adds
+// nothing for an observer to which its nodes were down.
 func listBlockedFacts(entry *Entry) (facts []string) {
 	for index, collector := range entry.Network.ListCollectors() {
 		var observers protocol.CollectorSet
 		for observer, observation := range entry.Observations {
-			if observation.Blocked.Has(index) {
+			if observation.Blocked.Has(index) && !observation.Unanswered.Has(index) {
 				observers.Add(observer)
 			}
 		}

@@ -51,6 +51,17 @@ func TestRoundThatTheOtherNodesCannotFinishIsReportedAndExplained(t *testing.T) 
 	}
 }
 
+func TestReasonDoesNotAlsoCallAKeeperThatIsDownBlocked(t *testing.T) {
+	c, _ := newExpiringCluster(t, 3)
+	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{FirstSplitRound: 1, BlockedRounds: []protocol.RoundID{roundID}})
+	c.runFor(time.Second)
+	for _, isDown := range []bool{true, false} {
+		c.findNode("keeper-1/0").isDown, c.findNode("keeper-1/2").isDown = isDown, isDown
+		c.runFor(3 * time.Second)
+	}
+	c.requireReason("expired; keeper-1 did not answer tally, keeper-0, keeper-2; no vote from keeper-0, keeper-1, keeper-2")
+}
+
 func TestKeeperWhoseFirstNodeHasNeverRunIsUnreachable(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{})

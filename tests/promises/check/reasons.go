@@ -35,6 +35,13 @@ var reasonClauses = []reasonClause{
 	newClause(`expired`, false, hasExpired),
 	newClause(`aborted at the expiry by NAMES`, false, hasExpired),
 	newClause(`NAMES did not answer NAMES`, true, (*checker).isSilencePossible),
+	// The round's key is created up to three rounds before its start.
+	newClause(`NAMES reported too few nodes with the round key to NAMES`, true, func(c *checker, r round, _ record.Listing, groups []string) bool {
+		faultyCount, _ := c.countNodes(groups[0], func(node string) bool {
+			return !c.nodeFaults.isFaultFree(r.start.Add(-3*c.roundDuration), r.expiry, node)
+		})
+		return faultyCount >= 2
+	}),
 	newClause(`relays: (\d+) reported, (\d+) needed`, false, (*checker).isReportCountPossible),
 	newClause(`proposal signed by NAMES`, false, func(c *checker, r round, listing record.Listing, groups []string) bool {
 		return !slices.ContainsFunc(splitNames(groups[0]), func(keeper string) bool {

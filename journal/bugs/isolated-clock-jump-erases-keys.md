@@ -1,0 +1,11 @@
+# A clock that jumps ahead at a keeper without peers erases its keys
+
+Recorded with [the agreed clock](../agreed-clock.md#cost). Still open.
+
+**How it shows.** A keeper's node that reaches no other collector follows its wall clock. If that jumps past the expiry, the node erases its keys, and a keeper of one node loses its open rounds.
+
+**Cause.** Erasure must not wait for the network.
+
+**Why it is not fixed.** A wrong step of the wall clock, and a virtual machine that was paused past the expiry and then had its clock set right, give the node the same wall and monotonic readings. In the second case the keys must go, and erasure ranks above availability.
+
+**Test.** Expected to fail: `TestClockJumpWithoutPeersCostsNoKey`.
