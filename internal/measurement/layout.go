@@ -22,7 +22,8 @@ type Layout struct {
 	FirstCounters, FirstWords []int
 }
 
-// ComputeLayout returns the layout of the vector of a relay with the given roles.
+// ComputeLayout returns the layout of the vector of a relay with the given roles. Each statistic with Sum has an
+// overflow word; any other would need 2^63 events to overflow.
 func (m *Measurement) ComputeLayout(roles roster.Role) Layout {
 	layout := m.newEmptyLayout()
 	appendSegment := func(segment roster.Role) vector.Size {
@@ -31,6 +32,17 @@ func (m *Measurement) ComputeLayout(roles roster.Role) Layout {
 	exit := appendSegment(roster.Exit)
 	guard := appendSegment(roster.Guard)
 	layout.Shape = vector.NewShape(exit, guard, appendSegment(0))
+	for segmentIndex, segment := range []roster.Role{roster.Exit, roster.Guard, 0} {
+		ranges, offset := &layout.Shape.OverflowRanges[segmentIndex], 0
+		for index := range m.Statistics {
+			if statistic := &m.Statistics[index]; statistic.Role == segment && layout.FirstCounters[index] != Absent {
+				if len(statistic.Sum) > 0 {
+					*ranges = ranges.AppendRange(offset, statistic.GetBinCount())
+				}
+				offset += statistic.GetBinCount()
+			}
+		}
+	}
 	return layout
 }
 

@@ -21,7 +21,7 @@ func (p Parameters) WriteTopUp(seed [32]byte, m *measurement.Measurement, topUp 
 // writeSlices draws one Gaussian of k times the slice variance for k slices, so its cost does not grow with k. It
 // repeats the flips k times, which costs about as much as the bits that they flip.
 func (p Parameters) writeSlices(seed [32]byte, m *measurement.Measurement, layout measurement.Layout, sliceCounts SliceCounts, output vector.Vector) {
-	if output.GetShape() != layout.Shape {
+	if shape := output.GetShape(); shape != layout.Shape && shape != layout.Shape.OmitOverflowWords() {
 		panic("the shape of the noise's vector does not follow from the measurement and the roles")
 	}
 	generator := noise.NewGenerator(seed)

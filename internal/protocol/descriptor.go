@@ -20,12 +20,16 @@ import (
 // maxRoundID is a time in the year 3000. It keeps arithmetic on times from overflowing.
 const maxRoundID = 1 << 35
 
-// FormatVersion is the version of new descriptors and results. Protocols 2 and 3 both run rounds of version 2.
-const FormatVersion = 2
+const (
+	// FormatVersion is the version of new descriptors and results.
+	FormatVersion = 3
+	// uncheckedFormatVersion differs from FormatVersion only in that its vectors have no overflow words.
+	uncheckedFormatVersion = 2
+)
 
 // Descriptor fixes everything about a round before it starts.
 type Descriptor struct {
-	// Version is FormatVersion. It is absent in a descriptor of protocol 1.
+	// Version is FormatVersion, or 2 in a descriptor of protocol 2. It is absent in one of protocol 1.
 	Version int     `cbor:"version,omitempty"`
 	Round   RoundID `cbor:"round"`
 	// Revision starts at 1. A higher revision replaces a lower one until the round has a proposal.
@@ -95,7 +99,7 @@ func (r *Round) validate() error {
 	if duration := r.Measurement.Schedule.RoundDuration; r.ID <= 0 || r.ID > maxRoundID || int64(r.ID)%int64(duration/time.Second) != 0 {
 		return fmt.Errorf("start is not a multiple of round_duration %s", duration)
 	}
-	if r.Version != 0 && r.Version != FormatVersion {
+	if r.Version != 0 && !r.IsCurrentVersion() {
 		return fmt.Errorf("format version is %d, expected %d: upgrade kalcount", r.Version, FormatVersion)
 	}
 	if r.IsCurrentVersion() != r.Noise.IsSegmented() {
@@ -160,8 +164,10 @@ func (r *Round) VerifyDescriptorSignature(collector network.Collector, signature
 	return r.verify(collector.Name, collector.PublicKey, purposeDescriptor, r.Digest, signature)
 }
 
-// IsCurrentVersion reports whether the round has FormatVersion. Any other can be verified, but not run.
-func (d *Descriptor) IsCurrentVersion() bool { return d.Version == FormatVersion }
+// IsCurrentVersion reports whether the round has a format that this release runs. Format 1 can only be verified.
+func (d *Descriptor) IsCurrentVersion() bool {
+	return d.Version == FormatVersion || d.Version == uncheckedFormatVersion
+}
 
 // GetFormatVersion returns the version of the format of the round's result.
 func (d *Descriptor) GetFormatVersion() int { return max(d.Version, 1) }

@@ -53,8 +53,8 @@ func (r *Round) AssembleResult(relays *roster.Roster, proposal *Proposal, votes 
 	return &Result{r.GetFormatVersion(), r.Signed, relays, proposal, votes, releases, totals}, nil
 }
 
-// checkVersionRules makes the checks that only one format has. The declared noise of format 2 rests on the segments'
-// counts. Format 1 refused a total that format 2 publishes as implausible.
+// checkVersionRules makes the checks that depend on the format. Since format 2 the declared noise rests on the segments'
+// counts. Format 1 refused a total that later formats publish as implausible.
 func (r *Round) checkVersionRules(relays *roster.Roster, totals *Totals) error {
 	if r.IsCurrentVersion() {
 		thresholds, err := r.GetThresholds(relays)

@@ -14,7 +14,11 @@ func (r *Round) ComputeSumLayout() measurement.Layout {
 	if !r.IsCurrentVersion() {
 		return r.Measurement.ComputeUnsegmentedLayout()
 	}
-	return r.Measurement.ComputeLayout(measurement.AllRoles)
+	layout := r.Measurement.ComputeLayout(measurement.AllRoles)
+	if r.Version == uncheckedFormatVersion {
+		layout.Shape = layout.Shape.OmitOverflowWords()
+	}
+	return layout
 }
 
 // GetShape returns the shape of the vector of a relay with the given roles.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -13,6 +14,9 @@ import (
 type Totals struct {
 	// Counters has one noisy total per bin, statistic after statistic.
 	Counters []int64 `cbor:"counters"`
+	// Overflows has the ascending indexes of the statistics with a total outside the range of int64. Their counters are
+	// only congruent to their totals modulo 2^64.
+	Overflows []int `cbor:"overflows,omitempty"`
 	// SketchOneCounts has the number of set bits of each distinct count's sketch.
 	SketchOneCounts []int    `cbor:"sketch_one_counts"`
 	RelayCount      int      `cbor:"relay_count"`
@@ -65,8 +69,11 @@ func (t *Totals) GetCoverage(role roster.Role) *Coverage {
 // computeTotals reads the totals from the unmasked sum.
 func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum vector.Vector) Totals {
 	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: make([]int, len(r.Measurement.Distincts))}
-	layout := r.ComputeSumLayout()
+	layout, overflows := r.ComputeSumLayout(), sum.FindOverflows()
 	for index, firstCounter := range layout.FirstCounters {
+		if slices.Contains(overflows, firstCounter) {
+			totals.Overflows = append(totals.Overflows, index)
+		}
 		for _, word := range sum.Counters()[firstCounter:][:r.Measurement.Statistics[index].GetBinCount()] {
 			totals.Counters = append(totals.Counters, int64(word))
 		}

@@ -36,6 +36,8 @@ type DocumentCounter struct {
 	Sigma     float64 `json:"sigma"`
 	// Implausible is the same for all bins of a statistic.
 	Implausible bool `json:"implausible"`
+	// Overflow is set, with Implausible, in all bins of a statistic whose values are not its totals.
+	Overflow bool `json:"overflow,omitempty"`
 	// The whole network's total with its 95% interval. All three are nil if no honest figure exists.
 	NetworkEstimate *int64 `json:"network_estimate"`
 	NetworkLow      *int64 `json:"network_low"`
@@ -68,7 +70,7 @@ func (v *View) BuildDocument() *Document {
 			continue
 		}
 		for index, bin := range statistic.ListBins() {
-			counter := DocumentCounter{Statistic: statistic.Name, Bin: bin, Value: statistic.Values[index], Sigma: statistic.Sigma, Implausible: statistic.IsImplausible}
+			counter := DocumentCounter{Statistic: statistic.Name, Bin: bin, Value: statistic.Values[index], Sigma: statistic.Sigma, Implausible: statistic.IsImplausible, Overflow: statistic.HasOverflow}
 			if network, ok := statistic.EstimateNetwork(counter.Value); ok {
 				counter.NetworkEstimate, counter.NetworkLow, counter.NetworkHigh = &network.Value, &network.Low, &network.High
 			}

@@ -75,6 +75,9 @@ type columnEncoder struct {
 	appendQuoted func(text []byte, cell string) []byte
 }
 
+// reasonOverflow is the reason in the rows of a statistic whose values are not its totals.
+const reasonOverflow = "overflow"
+
 // CSVHeader is the first line of every CSV file. New columns go last, because programs may read by position.
 const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible,network_estimate,network_low,network_high\n"
 
@@ -115,7 +118,11 @@ func (e *columnEncoder) appendRound(text []byte, view *View) []byte {
 func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBin string) []byte {
 	beforeBin := e.appendCells(nil, 0, view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339), statistic.Name)
 	afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
-	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, "")
+	reason := ""
+	if statistic.HasOverflow {
+		reason = reasonOverflow
+	}
+	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, reason)
 	afterEstimate = append(strconv.AppendBool(afterEstimate, statistic.IsImplausible), e.labels[12]...)
 	for index, bin := range statistic.ListBins() {
 		if selectedBin != "" && bin != selectedBin {

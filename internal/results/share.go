@@ -27,7 +27,7 @@ func (v *View) FindShareBase(statistic *Statistic) ShareBase {
 	own := sumBins(statistic)
 	best, counter := own, statistic.Counter
 	for _, other := range v.Statistics {
-		if other.Counter == nil || other.Counter.Event != counter.Event || other.Counter.Role != counter.Role || !slices.Equal(other.Counter.Sum, counter.Sum) {
+		if other.Counter == nil || other.HasOverflow || other.Counter.Event != counter.Event || other.Counter.Role != counter.Role || !slices.Equal(other.Counter.Sum, counter.Sum) {
 			continue
 		}
 		if sum := sumBins(&other); sum.sigma < best.sigma && math.Abs(sum.total-own.total) < maxNoiseSigmas*math.Hypot(sum.sigma, own.sigma) {

@@ -42,6 +42,8 @@ type Statistic struct {
 	Coverage float64
 	// IsImplausible marks values that no honest traffic and noise explain. It applies to all bins.
 	IsImplausible bool
+	// HasOverflow marks a statistic with a total of 2^63 or more, whose Values are not its totals. It implies IsImplausible.
+	HasOverflow bool
 	// Exactly one of Counter and Distinct is set.
 	Counter  *measurement.Statistic
 	Distinct *measurement.Distinct
@@ -80,12 +82,12 @@ func (s *Statistic) IsLostInNoise(value int64) bool {
 }
 
 // Scale extrapolates value to the excluded relays, on the assumption that their traffic is proportional to their
-// weight. ok is false for a distinct count, which is not linear in the set of relays, and if Coverage is
-// so small that the estimate is undefined or overflows.
+// weight. ok is false for a distinct count, which is not linear in the set of relays, after an overflow,
+// and if Coverage is so small that the estimate is undefined or overflows.
 func (s *Statistic) Scale(value int64) (scaledValue int64, ok bool) {
 	// Adding an offset keeps the digits of a value above 2^53.
 	offset := math.Round(float64(value) * (1 - s.Coverage) / s.Coverage)
-	return value + int64(offset), s.Kind == KindCounter && math.Abs(float64(value)+offset) < math.MaxInt64
+	return value + int64(offset), s.Kind == KindCounter && !s.HasOverflow && math.Abs(float64(value)+offset) < math.MaxInt64
 }
 
 // EstimateNetwork returns the whole network's total for value. ok is false if no honest figure exists.

@@ -66,6 +66,9 @@ func (s *Statistic) annotateValue(value int64) string {
 	if s.IsImplausible {
 		notes = append(notes, "implausible")
 	}
+	if s.HasOverflow {
+		notes = append(notes, "overflow: not the total")
+	}
 	if s.Kind == KindLowerBound {
 		notes = append(notes, "lower bound: the sketch is saturated")
 	} else if s.IsLostInNoise(value) {

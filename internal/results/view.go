@@ -28,7 +28,7 @@ type View struct {
 
 // ListWarnings returns the sentences that a reader of the round's figures must see.
 func (v *View) ListWarnings() []string {
-	return slices.DeleteFunc([]string{v.describeImplausible(), v.describeMissingEstimates(), v.describeRejections()}, func(text string) bool { return text == "" })
+	return slices.DeleteFunc([]string{v.describeImplausible(), v.describeOverflows(), v.describeMissingEstimates(), v.describeRejections()}, func(text string) bool { return text == "" })
 }
 
 // describeRejections returns a sentence on the rejected events if their count exceeds its noise, and else "".
@@ -57,17 +57,31 @@ func (v *View) DescribeTopUp() string {
 
 // describeImplausible returns a sentence on the implausible statistics and distinct counts, or "" if there is none.
 func (v *View) describeImplausible() string {
-	var names []string
-	for _, statistic := range v.Statistics {
-		if statistic.IsImplausible {
-			names = append(names, statistic.Name)
-		}
-	}
-	if len(names) == 0 {
+	names := v.joinNames(func(statistic *Statistic) bool { return statistic.IsImplausible })
+	if names == "" {
 		return ""
 	}
-	return fmt.Sprintf("Implausible: %s. A total is far below zero or over %d times its expected_total, so a relay or a source probably sent false values.",
-		strings.Join(names, ", "), protocol.ImplausibleFactor)
+	return fmt.Sprintf("Implausible: %s. A total is far below zero, too large for its counter or over %d times its expected_total, so a relay or a source probably sent false values.",
+		names, protocol.ImplausibleFactor)
+}
+
+// describeOverflows returns a sentence on the statistics with an overflow, or "" if there is none.
+func (v *View) describeOverflows() string {
+	names := v.joinNames(func(statistic *Statistic) bool { return statistic.HasOverflow })
+	if names == "" {
+		return ""
+	}
+	return fmt.Sprintf("Overflow: %s. A total is 2^63 or more and does not fit its counter, so these values are not the totals.", names)
+}
+
+func (v *View) joinNames(isSelected func(*Statistic) bool) string {
+	var names []string
+	for index := range v.Statistics {
+		if isSelected(&v.Statistics[index]) {
+			names = append(names, v.Statistics[index].Name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // NewView returns the view of totals, which must have the shape of round.
@@ -75,9 +89,10 @@ func NewView(round *protocol.Round, totals *protocol.Totals) *View {
 	view := &View{Round: round, Totals: totals}
 	for index, values := range round.SplitCounters(totals) {
 		counter, sigma := &round.Measurement.Statistics[index], round.ComputeSigma(totals, index)
+		hasOverflow := slices.Contains(totals.Overflows, index)
 		statistic := Statistic{
 			Name: counter.Name, Kind: KindCounter, Values: values, Counter: counter, Sigma: sigma, Coverage: view.ComputeCoverage(counter.Role),
-			IsImplausible: protocol.IsImplausible(values, sigma, counter.ExpectedTotal.Float()),
+			IsImplausible: hasOverflow || protocol.IsImplausible(values, sigma, counter.ExpectedTotal.Float()), HasOverflow: hasOverflow,
 		}
 		if extrapolation, err := view.extrapolate(counter.Role); err == nil && !statistic.IsImplausible {
 			statistic.extrapolation = &extrapolation

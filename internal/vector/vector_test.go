@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-var shapes = []vector.Shape{{}, {CounterCount: 3}, {SketchWordCount: 2}, {CounterCount: 70, SketchWordCount: 67}, {SketchWordCount: 1091}, segmentedShape}
+var shapes = []vector.Shape{{}, {CounterCount: 3}, {SketchWordCount: 2}, {CounterCount: 70, SketchWordCount: 67}, {SketchWordCount: 1091}, segmentedShape, checkedShape}
 
 func newRandomVector(shape vector.Shape, seed byte) vector.Vector {
 	v := vector.New(shape)

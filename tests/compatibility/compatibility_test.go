@@ -22,9 +22,11 @@ import (
 var shouldUpdate = flag.Bool("update", false, "rewrite "+currentFixture)
 
 const (
-	currentFixture = "testdata/v2"
-	backupName     = "tally-backup.tar.gz"
-	keyName        = "identity.key"
+	currentFixture = "testdata/v3"
+	// version1Fixture is the only one whose open rounds cannot be continued.
+	version1Fixture = "testdata/v1"
+	backupName      = "tally-backup.tar.gz"
+	keyName         = "identity.key"
 )
 
 // The rounds of a fixture. When it was stopped, firstRound was published, only keeper 0 had voted in votingRound,
@@ -54,12 +56,13 @@ func TestMain(m *testing.M) {
 // commonPatterns and fixturePatterns name the kinds of file that a fixture must have, which would otherwise go untested.
 var (
 	commonPatterns = []string{
-		"keeper-0/state/ballots/" + votingRound.String(), "keeper-1/state/parts/" + votingRound.String(), "keeper-1/round-keys/*.key",
+		"keeper-0/state/ballots/" + votingRound.String(), "keeper-1/round-keys/*.key",
 		"relay-0/state/checkpoint", "relay-0/state/reports/" + votingRound.String(), "relay-0/state/schedule",
 	}
 	fixturePatterns = map[string][]string{
-		"testdata/v1": {"tally/state/enrollments/*", "tally/state/sums/*"},
-		"testdata/v2": {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*"},
+		version1Fixture: {"tally/state/enrollments/*", "tally/state/sums/*", "keeper-1/state/parts/" + votingRound.String()},
+		"testdata/v2":   {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", "keeper-1/state/parts/" + votingRound.String()},
+		currentFixture:  {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", fmt.Sprintf("keeper-1/round-keys/*%d-*-*.parts", int64(votingRound))},
 	}
 )
 
@@ -88,8 +91,8 @@ func checkState(t *testing.T, directory string) {
 	if _, err := n.collectors["tally"].GetLedger().ReadResult(votingRound); err == nil {
 		t.Fatalf("round %s is not open in the fixture", votingRound)
 	}
-	// The open rounds of an earlier protocol end without a result, and their keys go before they would expire.
-	isCurrentProtocol := directory == currentFixture
+	// The open rounds of protocol 1 end without a result, and their keys go before they would expire.
+	isCurrentProtocol := directory != version1Fixture
 	if !isCurrentProtocol {
 		n.advanceTo(stopOffset + 5)
 		for id := votingRound; id < laterRound; id += roundSeconds {

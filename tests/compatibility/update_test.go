@@ -17,7 +17,8 @@ import (
 
 const measurementText = `schedule = {round_duration = "60s", report_grace = "10s", publish_timeout = "30s"}
 privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 0.85, min_role_fraction = 0.6, max_colluding_fraction = 0.25}
-statistic = [{name = "exit_streams", event = "exit_stream", role = "exit", user_bound = 1}]
+statistic = [{name = "exit_streams", event = "exit_stream", role = "exit", user_bound = 1},
+             {name = "exit_bytes", event = "exit_stream", role = "exit", sum = ["bytes"], user_bound = 1}]
 distinct = [{name = "clients", event = "guard_connection", field = "client", epsilon = 0.5, bits = 1024, expected_total = 100}]
 `
 

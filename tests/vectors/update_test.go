@@ -34,6 +34,9 @@ statistic = [
   {name = "by_port", event = "exit_stream", role = "guard", user_bound = 2, group_by = "port", values = [20, 21, "none"]},
   {name = "streams", event = "exit_stream", role = "exit", user_bound = 1, expected_total = 1e4},
   {name = "by_size", event = "exit_stream", role = "exit", user_bound = 100, sum = ["bytes"], group_by = "bytes", edges = [10, 100]},
+  {name = "bytes", event = "exit_stream", role = "exit", user_bound = 100, sum = ["bytes"]},
+  {name = "guard_bytes", event = "connection", role = "guard", user_bound = 100, sum = ["bytes"]},
+  {name = "all_bytes", event = "connection", user_bound = 100, sum = ["bytes"]},
 ]
 distinct = [
   {name = "clients", event = "connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100},
@@ -183,6 +186,7 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	g.writeFile("round.result", "", encoded)
 	g.vectors.SliceCounts = countSlices(g.round, valid)
 	g.writeImplausibleResult(decodeValue[protocol.Result](g.t, encoded))
+	g.writeOverflowResult(decodeValue[protocol.Result](g.t, encoded))
 	edits := map[string]func(*protocol.Result){
 		"version":    func(r *protocol.Result) { r.Version++ },
 		"descriptor": func(r *protocol.Result) { r.Descriptor.Signatures[2] = r.Descriptor.Signatures[1] },
@@ -222,6 +226,30 @@ func (g *generator) writeImplausibleResult(result *protocol.Result) {
 	assert.RequireNoError(g.t, err)
 	g.writeFile("implausible.result", "", codec.Encode(result))
 	g.vectors.Files[len(g.vectors.Files)-1].Implausible = []string{"streams"}
+}
+
+// writeOverflowResult adds 2^64 to a bin of by_size, which changes none of the counters.
+func (g *generator) writeOverflowResult(result *protocol.Result) {
+	const statisticIndex = 3
+	tick := vector.New(g.round.Shape)
+	tick.Counters()[g.round.ComputeSumLayout().FirstCounters[statisticIndex]+1] = 1 << 62
+	tick.SetChecksums()
+	for range 4 {
+		g.viewSum(result.Proposal.MaskedSum).Add(tick)
+	}
+	g.signResult(result)
+	result, err := g.round.AssembleResult(g.Roster, result.Proposal, result.Votes, result.Releases)
+	assert.RequireNoError(g.t, err)
+	g.writeFile("overflow.result", "", codec.Encode(result))
+	file := &g.vectors.Files[len(g.vectors.Files)-1]
+	file.Implausible, file.Overflows = []string{"by_size"}, []string{"by_size"}
+
+	result.Totals.Overflows = nil
+	g.writeFile("invalid/overflows.result", "totals", codec.Encode(result))
+	// The last word is the checksum of the overflow words.
+	result.Proposal.MaskedSum[len(result.Proposal.MaskedSum)-1] ^= 1
+	g.signResult(result)
+	g.writeFile("invalid/overflow-checksum.result", "checksum", codec.Encode(result))
 }
 
 func (g *generator) writeSummaries(result *protocol.Result) {

@@ -24,11 +24,12 @@ import (
 )
 
 const (
-	directory         = "../../testdata/vectors/v2"
+	directory         = "../../testdata/vectors/v3"
+	version2Directory = "../../testdata/vectors/v2"
 	version1Directory = "../../testdata/vectors/v1"
 )
 
-var shouldUpdate = flag.Bool("update", false, "rewrite testdata/vectors/v2")
+var shouldUpdate = flag.Bool("update", false, "rewrite testdata/vectors/v3")
 
 // causeByFailure maps the name of each check to a part of the product's error for it.
 var causeByFailure = map[string]string{
@@ -42,6 +43,12 @@ func TestVectors(t *testing.T) {
 	if *shouldUpdate {
 		writeVectors(t)
 	}
+	for _, directory := range []string{version2Directory, directory} {
+		t.Run(filepath.Base(directory), func(t *testing.T) { checkVectors(t, directory) })
+	}
+}
+
+func checkVectors(t *testing.T, directory string) {
 	vectors, chain := loadVectors(t, directory)
 	round, result, err := protocol.VerifyResult(chain, readFile(t, directory, "round.result"))
 	assert.RequireNoError(t, err)
@@ -115,6 +122,9 @@ func checkFiles(t *testing.T, directory string) network.Chain {
 				if statistic.IsImplausible != slices.Contains(file.Implausible, statistic.Name) {
 					t.Errorf("%s is implausible: %t, expected only %q to be", statistic.Name, statistic.IsImplausible, file.Implausible)
 				}
+				if statistic.HasOverflow != slices.Contains(file.Overflows, statistic.Name) {
+					t.Errorf("%s has an overflow: %t, expected one only in %q", statistic.Name, statistic.HasOverflow, file.Overflows)
+				}
 			}
 		})
 	}
@@ -159,6 +169,9 @@ func completeMask(vectors *reference.Vectors, round *protocol.Round, share refer
 	residue := expansion.ComputeResidue()
 	share.Seed, share.Expansion = seed[:], expansion.Bytes()
 	share.Residue = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, residue.Counters), residue.Sketch)
+	if round.Version > 2 {
+		share.Residue = binary.LittleEndian.AppendUint64(share.Residue, residue.Overflow)
+	}
 	return share, nil
 }
 

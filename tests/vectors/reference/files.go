@@ -68,7 +68,7 @@ type Mask struct {
 	Encapsulation Bytes  `json:"encapsulation"`
 	Seed          Bytes  `json:"seed,omitempty"`
 	Expansion     Bytes  `json:"expansion,omitempty"`
-	// Residue is two little-endian words: that of the counters and that of the sketch.
+	// Residue is little-endian words: that of the counters, that of the sketch and, from version 3, that of the overflow words.
 	Residue Bytes `json:"residue,omitempty"`
 }
 
@@ -85,6 +85,8 @@ type File struct {
 	Failure string `json:"failure,omitempty"`
 	// Implausible names the statistics of a valid result that a reader must flag.
 	Implausible []string `json:"implausible,omitempty"`
+	// Overflows names those among them whose counters are not their totals.
+	Overflows []string `json:"overflows,omitempty"`
 }
 
 // Load reads vectors.json in directory.

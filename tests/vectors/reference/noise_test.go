@@ -104,14 +104,22 @@ func (r *round) hasDeficit(result object) (hasDeficit bool) {
 	return hasDeficit
 }
 
+func (r *round) listOverflows(result object) (names []string) {
+	for _, index := range getField[[]any](result, "totals", "overflows") {
+		names = append(names, getField[string](r.descriptor, "measurement", "statistics", int(index.(int64)), "name"))
+	}
+	return names
+}
+
 func (r *round) listImplausible(result object) (names []string) {
+	overflows := r.listOverflows(result)
 	r.visitStatistics(result, func(statistic any, values []float64, sigma float64) {
 		excess := 0.0
 		for _, value := range values {
 			excess += max(value-12*sigma, 0)
 		}
 		expectedTotal, err := strconv.ParseFloat(getField[string](statistic, "expected_total"), 64)
-		if slices.Min(values) < -12*sigma || err == nil && excess > 100*expectedTotal {
+		if slices.Contains(overflows, getField[string](statistic, "name")) || slices.Min(values) < -12*sigma || err == nil && excess > 100*expectedTotal {
 			names = append(names, getField[string](statistic, "name"))
 		}
 	})

@@ -31,16 +31,18 @@ func loadFixture(version string) *fixture {
 }
 
 func TestEveryVersion(t *testing.T) {
-	for _, version := range []string{"v1", "v2"} {
+	for _, version := range []string{"v1", "v2", "v3"} {
 		f := loadFixture(version)
 		t.Run(version+"/masks", f.checkMasks)
 		t.Run(version+"/signatures", f.checkSignatures)
 		t.Run(version+"/files", f.checkFiles)
+		if f.round.version > 1 {
+			t.Run(version+"/top-up", f.checkTopUp)
+		}
 	}
 }
 
-func TestTopUp(t *testing.T) {
-	f := loadFixture("v2")
+func (f *fixture) checkTopUp(t *testing.T) {
 	for index, privateKey := range f.vectors.RoundKeys {
 		mac := hmac.New(sha256.New, privateKey)
 		mac.Write(append([]byte("kalcount/v2/top-up\x00"), computeProposalDigest(getField[object](f.result, "proposal"))...))
@@ -89,12 +91,12 @@ func (f *fixture) checkMasks(t *testing.T) {
 		checkBytes(t, "seed", seed, expected.Seed)
 		share := expandSeed(seed, len(report))
 		checkBytes(t, "expansion", share, expected.Expansion)
-		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:], readWords(expected.Residue)) {
+		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:max(r.version, 2)], readWords(expected.Residue)) {
 			t.Errorf("%s: residue is %x, expected the words of %x", expected.Comment, residue, expected.Residue)
 		}
 		unmasked.subtractVector(share)
 	}
-	if !slices.Equal(unmasked.words, readWords(vectors.Unmasked)) || unmasked.computeResidue() != [2]uint64{} {
+	if !slices.Equal(unmasked.words, readWords(vectors.Unmasked)) || unmasked.computeResidue() != [3]uint64{} {
 		t.Errorf("the unmasked report is %x, expected the words of %x and a zero residue", unmasked.words, vectors.Unmasked)
 	}
 	for _, invalid := range vectors.InvalidMasks {
@@ -155,6 +157,9 @@ func (f *fixture) checkFiles(t *testing.T) {
 		if file.Failure == "" && filepath.Ext(file.Name) == ".result" {
 			if actual := f.round.listImplausible(decodeObject(f.readFile(file.Name))); !slices.Equal(actual, file.Implausible) {
 				t.Errorf("%s has the implausible statistics %q, expected %q", file.Name, actual, file.Implausible)
+			}
+			if actual := f.round.listOverflows(decodeObject(f.readFile(file.Name))); !slices.Equal(actual, file.Overflows) {
+				t.Errorf("%s has overflows in %q, expected %q", file.Name, actual, file.Overflows)
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 func findResultFailure(generations []Generation, data []byte) string {
 	result := decodeObject(data)
 	r, proposal := parseRound(generations, getField[[]byte](result, "descriptor", "body")), getField[object](result, "proposal")
-	if getField[int64](result, "version") != r.version || r.version > 2 {
+	if getField[int64](result, "version") != r.version || r.version > 3 {
 		return "version"
 	}
 	for index := range r.listCollectors() {
@@ -41,14 +41,14 @@ func findResultFailure(generations []Generation, data []byte) string {
 			return "threshold"
 		}
 	}
-	if total.computeResidue() != [2]uint64{} {
+	if total.computeResidue() != [3]uint64{} {
 		return "checksum"
 	}
 	result["totals"] = decodeObject(encodeValue(r.computeTotals(result, total)))
 	if r.version == 1 && r.hasDeficit(result) {
 		return "deficit"
 	}
-	if r.version == 2 && !r.hasSegmentsOfRoster(result) {
+	if r.version >= 2 && !r.hasSegmentsOfRoster(result) {
 		return "segments"
 	}
 	if !bytes.Equal(encodeValue(result), data) {
@@ -58,8 +58,11 @@ func findResultFailure(generations []Generation, data []byte) string {
 }
 
 func (r *round) computeTotals(result object, total *vector) object {
-	counters, oneCounts := []int64{}, []int{}
-	for _, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
+	counters, oneCounts, overflows := []int64{}, []int{}, []int{}
+	for index, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
+		if total.hasOverflow(getField[string](statistic, "name")) {
+			overflows = append(overflows, index)
+		}
 		for _, word := range total.byName[getField[string](statistic, "name")] {
 			counters = append(counters, int64(word))
 		}
@@ -73,6 +76,9 @@ func (r *round) computeTotals(result object, total *vector) object {
 	}
 	all := r.describeGroup(result, 0)
 	totals := object{"counters": counters, "sketch_one_counts": oneCounts, "relay_count": all.listedCount, "included_count": all.includedCount}
+	if len(overflows) > 0 {
+		totals["overflows"] = overflows
+	}
 	for role, name := range []string{"all", "guard", "exit"} {
 		totals[name] = r.computeCoverage(result, int64(role))
 	}

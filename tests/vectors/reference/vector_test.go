@@ -2,6 +2,8 @@ package reference
 
 import (
 	"encoding/binary"
+	"math"
+	"math/big"
 	"math/bits"
 	"slices"
 )
@@ -31,11 +33,14 @@ func readWords(data []byte) (words []uint64) {
 // vector holds the words of a vector, and views of them.
 type vector struct {
 	words []uint64
-	// counterCount words precede the counters' checksum.
-	counterCount int
+	// counterCount words precede the counters' checksum, and overflowOffset words the overflow words.
+	counterCount, overflowOffset int
 	// byName holds the words of each statistic and distinct count. The lists hold those of each segment.
 	byName                          map[string][]uint64
 	counterSegments, sketchSegments [][]uint64
+	// overflowsByName holds the one overflow word of each statistic that has one.
+	overflowsByName  map[string][]uint64
+	overflowSegments [][]uint64
 }
 
 // getSegmentRole returns the role of the segment of a statistic or distinct count.
@@ -48,13 +53,13 @@ func (r *round) getSegmentRole(entry any) int64 {
 
 // parseVector reads the vector of a relay with the given roles.
 func (r *round) parseVector(data []byte, roles int64) *vector {
-	v, offset := &vector{words: readWords(data), byName: map[string][]uint64{}}, 0
-	readSegments := func(key string, countWords func(entry any) int) (segments [][]uint64) {
+	v, offset := &vector{words: readWords(data), byName: map[string][]uint64{}, overflowsByName: map[string][]uint64{}}, 0
+	readSegments := func(key string, byName map[string][]uint64, countWords func(entry any) int) (segments [][]uint64) {
 		for _, role := range []int64{exitRole, guardRole, 0} {
 			start := offset
 			for _, entry := range getField[[]any](r.descriptor, "measurement", key) {
 				if r.getSegmentRole(entry) == role && roles&role == role {
-					v.byName[getField[string](entry, "name")] = v.words[offset : offset+countWords(entry)]
+					byName[getField[string](entry, "name")] = v.words[offset : offset+countWords(entry)]
 					offset += countWords(entry)
 				}
 			}
@@ -62,10 +67,21 @@ func (r *round) parseVector(data []byte, roles int64) *vector {
 		}
 		return segments
 	}
-	v.counterSegments = readSegments("statistics", countBins)
+	v.counterSegments = readSegments("statistics", v.byName, countBins)
 	v.counterCount, offset = offset, offset+1
-	v.sketchSegments = readSegments("distincts", func(distinct any) int { return int(getField[int64](distinct, "bits") / 64) })
-	if offset+1 != len(v.words) {
+	v.sketchSegments = readSegments("distincts", v.byName, func(distinct any) int { return int(getField[int64](distinct, "bits") / 64) })
+	offset++
+	v.overflowOffset = offset
+	v.overflowSegments = readSegments("statistics", v.overflowsByName, func(statistic any) int {
+		if r.version < 3 {
+			return 0
+		}
+		return min(len(getField[[]any](statistic, "sum")), 1)
+	})
+	if offset > v.overflowOffset {
+		offset++
+	}
+	if offset != len(v.words) {
 		panic("the vector's length does not follow from the measurement")
 	}
 	return v
@@ -74,16 +90,47 @@ func (r *round) parseVector(data []byte, roles int64) *vector {
 // subtractVector takes the encoding of a vector with the same segments.
 func (v *vector) subtractVector(data []byte) {
 	for index, word := range readWords(data) {
-		if index <= v.counterCount {
+		switch {
+		case index <= v.counterCount:
 			v.words[index] -= word
-		} else {
+		case index < v.overflowOffset:
 			v.words[index] ^= word
+		default:
+			v.words[index] = reduceInteger(new(big.Int).Sub(newInteger(v.words[index]), newInteger(word)))
 		}
 	}
 }
 
-func (v *vector) computeResidue() [2]uint64 {
-	residue := [2]uint64{v.words[v.counterCount], v.words[len(v.words)-1]}
+func newInteger(word uint64) *big.Int { return new(big.Int).SetUint64(word) }
+
+// reduceInteger returns value modulo 2^64 - 1.
+func reduceInteger(value *big.Int) uint64 {
+	return new(big.Int).Mod(value, newInteger(math.MaxUint64)).Uint64()
+}
+
+// hasOverflow takes the name of a statistic of an unmasked sum.
+func (v *vector) hasOverflow(name string) bool {
+	if len(v.overflowsByName[name]) == 0 {
+		return false
+	}
+	difference := newInteger(v.overflowsByName[name][0])
+	for _, counter := range v.byName[name] {
+		difference.Sub(difference, big.NewInt(int64(counter)))
+	}
+	return reduceInteger(difference) != 0
+}
+
+func (v *vector) computeResidue() [3]uint64 {
+	residue := [3]uint64{v.words[v.counterCount], v.words[v.overflowOffset-1]}
+	if v.overflowOffset < len(v.words) {
+		difference := newInteger(v.words[len(v.words)-1])
+		for _, segment := range v.overflowSegments {
+			for j, word := range segment {
+				difference.Sub(difference, new(big.Int).Lsh(newInteger(word), uint(j)))
+			}
+		}
+		residue[2] = reduceInteger(difference)
+	}
 	for _, segment := range v.counterSegments {
 		for j, counter := range segment {
 			p := uint64(j+1) * 0x9e3779b97f4a7c15
