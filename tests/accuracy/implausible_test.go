@@ -40,5 +40,5 @@ func TestExtremeValuesAndForeignEventsCostOnlyTheirStatistics(t *testing.T) {
 	}
 	output, err := exec.CommandContext(t.Context(), n.Binaries.Kalcount, "results", "--url", n.Tally.URL, "--network", n.GetNetworkFile(), "--round", roundID).CombinedOutput()
 	assert.RequireNoError(t, err)
-	assert.ExpectText(t, string(output), "Implausible: wrapped, inflated.", "Relays rejected about")
+	assert.ExpectText(t, string(output), "Implausible: wrapped, inflated.", "Overflow: wrapped.", "Relays rejected about")
 }
