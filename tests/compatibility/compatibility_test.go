@@ -62,7 +62,9 @@ var (
 	fixturePatterns = map[string][]string{
 		version1Fixture: {"tally/state/enrollments/*", "tally/state/sums/*", "keeper-1/state/parts/" + votingRound.String()},
 		"testdata/v2":   {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", "keeper-1/state/parts/" + votingRound.String()},
-		currentFixture:  {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", fmt.Sprintf("keeper-1/round-keys/*%d-*-*.parts", int64(votingRound))},
+		// v0.2.0 wrote this one with a statistic with sum, whose vectors differ between formats 2 and 3.
+		"testdata/v2-sum": {"tally/state/registers/*", "keeper-1/state/parts/" + votingRound.String()},
+		currentFixture:    {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", fmt.Sprintf("keeper-1/round-keys/*%d-*-*.parts", int64(votingRound))},
 	}
 )
 
@@ -135,10 +137,17 @@ func checkTotal(t *testing.T, evidence *ledger.Ledger, chain network.Chain, id p
 	t.Helper()
 	data, err := evidence.ReadResult(id)
 	assert.RequireNoError(t, err)
-	_, result, err := protocol.VerifyResult(chain, data)
+	round, result, err := protocol.VerifyResult(chain, data)
 	assert.RequireNoError(t, err)
 	if actual, expected := result.Totals.Counters[0], int64(roundSeconds*relayCount); actual != expected {
 		t.Errorf("round %s has the total %d, expected %d", id, actual, expected)
+	}
+	hasSum := len(round.Measurement.Statistics[1].Sum) > 0
+	if totals, expected := result.Totals, int64(1000*roundSeconds*relayCount); len(totals.Overflows) > 0 || hasSum && totals.Counters[1] != expected {
+		t.Errorf("round %s has the counters %d and the overflows %d, expected a sum of %d and none", id, totals.Counters, totals.Overflows, expected)
+	}
+	if id == laterRound && result.Version != protocol.FormatVersion {
+		t.Errorf("round %s was described after the upgrade and has version %d, expected %d", id, result.Version, protocol.FormatVersion)
 	}
 }
 

@@ -140,7 +140,7 @@ func (n *testNetwork) advanceTo(offset int64) {
 			n.runUntilIdle()
 			n.now = n.now.Add(time.Second / stepsPerTick)
 		}
-		lines := append(tick.Append(nil, tick.Begin(second)), `{"type":"exit_stream"}`+"\n"...)
+		lines := append(tick.Append(nil, tick.Begin(second)), `{"type":"exit_stream","bytes":1000}`+"\n"...)
 		for _, session := range n.sessions {
 			session.Consume(tick.Append(lines, tick.End(second)))
 			if output, isClosing := session.TakeOutput(nil); isClosing {
