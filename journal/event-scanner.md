@@ -79,6 +79,8 @@ skips the event. A value of a wrong type or out of range, and a missing `type`, 
 
 ## Totals of 2^63 and more
 
+Since format 3, [overflow words](bugs/total-wraps.md) detect every such total.
+
 A total from 2^63 to 2^64 reads as negative and gives no result. A larger one wraps and can be published. That takes 65,536 values of 2^48, or 18 EB.
 
 | option | outcome |
