@@ -148,6 +148,8 @@ type ProgressResponse struct {
 	LastKeeperOutage int64 `cbor:"last_keeper_outage,omitempty"`
 	// IsJoining is set while the node is no voter of one of the round's registers.
 	IsJoining bool `cbor:"is_joining,omitempty"`
+	// ReachableSlots has one bit per other node that answers the sender's polls.
+	ReachableSlots uint32 `cbor:"reachable_slots,omitempty"`
 }
 
 // ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.

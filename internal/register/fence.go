@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -47,10 +48,21 @@ func (r *Register) attachJoins(request protocol.RegisterRequest) *protocol.Regis
 // AnnounceJoins sends the recorded joins to the node in slot, if that stores the register. The caller does so when another run
 // may have had the slot's address meanwhile. The node then learns of its eviction while both peers can help it to join.
 func (r *Register) AnnounceJoins(slot int) {
-	if endpoint, _ := r.FindNode(slot); endpoint.Address != "" && slices.Contains(r.Slots, slot) && r.IsVoter() {
-		// No replica grants the zero ballot.
-		request := r.attachJoins(protocol.RegisterRequest{Name: r.Name, Sender: r.Sender})
-		r.env.Call(endpoint, request, r.getTimeout(), func(protocol.Message, error) {})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isVoter && slices.Contains(r.Slots, slot) && !slices.Contains(r.dueAnnouncements, slot) {
+		r.dueAnnouncements = append(r.dueAnnouncements, slot)
+		r.env.Wake()
+	}
+}
+
+// sendAnnouncements needs the mutex.
+func (r *Register) sendAnnouncements(alarm *node.Alarm) {
+	for ; len(r.dueAnnouncements) > 0 && r.pollPacer(alarm, 1); r.dueAnnouncements = r.dueAnnouncements[1:] {
+		if endpoint, _ := r.FindNode(r.dueAnnouncements[0]); endpoint.Address != "" {
+			// No replica grants the zero ballot.
+			r.env.Call(endpoint, &protocol.RegisterRequest{Name: r.Name, Sender: r.Sender, Joins: r.joins}, r.timeout, func(protocol.Message, error) {})
+		}
 	}
 }
 

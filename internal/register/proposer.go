@@ -76,6 +76,7 @@ func (r *Register) Step(alarm *node.Alarm) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.beginAttempt(alarm)
+	r.sendAnnouncements(alarm)
 }
 
 func (r *Register) beginAttempt(alarm *node.Alarm) bool {
@@ -83,7 +84,13 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 		return false
 	}
 	isBlocked := !r.isVoter && !r.canJoin()
-	if isBlocked && r.change == nil {
+	hasBallot := r.isVoter && r.version != protocol.RegisterVersion{} && r.version.Ballot == r.promise
+	requestCount := len(r.Slots) - 1
+	if r.isVoter {
+		// A commit follows the preparation.
+		requestCount *= 2
+	}
+	if isBlocked && r.change == nil || !isBlocked && !hasBallot && !r.pollPacer(alarm, requestCount) {
 		return false
 	}
 	r.isAttempting, r.backoffCount = true, 0
@@ -93,7 +100,7 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 		r.env.Go(func() { r.failAttempt(errJoinBlocked) })
 	case !r.isVoter:
 		r.env.Go(r.join)
-	case version != protocol.RegisterVersion{} && version.Ballot == r.promise:
+	case hasBallot:
 		r.env.Go(func() { r.commit(change, version, base) })
 	default:
 		r.env.Go(func() { r.prepare(change) })

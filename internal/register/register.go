@@ -38,6 +38,8 @@ type Options struct {
 	// Sender is that of this node's requests. The receiver calls Handle only for the run that holds the slot, because two
 	// runs would evict each other for ever. It refuses with protocol.Conflict a run that is known not to.
 	Sender protocol.NodeRun
+	// Pacer is shared by the registers of the node. It may be nil.
+	Pacer *Pacer
 }
 
 // Register is one node's replica and proposer. It is safe for concurrent use, and holds no lock while it calls the
@@ -64,6 +66,8 @@ type Register struct {
 	proposer
 	// partialJoinStart is when the first of the consecutive joins began that only one peer answered.
 	partialJoinStart time.Time
+	// dueAnnouncements lists the slots of the calls of AnnounceJoins that await the pacer.
+	dueAnnouncements []int
 }
 
 // replica is the acceptor's state.

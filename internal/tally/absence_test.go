@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -29,7 +30,20 @@ func TestRelaysOfANodeBehindACutLinkAreNotAbsent(t *testing.T) {
 	c.describeRound()
 	c.enrollRelays()
 	c.advanceTo(roundID.Time().Add(30 * time.Second))
-	if absence := c.nodes[0].tally.GetAbsence(); absence == nil || len(absence.Relays) > 0 {
-		t.Errorf("the absence is %+v, expected one without relays", absence)
+	if absence := c.nodes[0].tally.GetAbsence(); absence != nil {
+		t.Errorf("the absence is %+v, expected none", absence)
 	}
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "")
+}
+
+func TestNodeThatIsDownHidesNoAbsentRelay(t *testing.T) {
+	c := newCluster(t, 3)
+	c.stopNode(2)
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(roundID.Time().Add(30 * time.Second))
+	if absence := c.nodes[0].tally.GetAbsence(); absence == nil || len(absence.Relays) != len(c.contributions) {
+		t.Errorf("the absence is %+v, expected every relay, since none polls", absence)
+	}
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "can still report")
 }

@@ -62,7 +62,7 @@ func (t *Tally) GetHealth() node.Health {
 }
 
 // GetAbsence returns the relays that are missing in the oldest round that has started and has no proposal, or nil
-// if there is no such round, or running relays may still be reconnecting after an outage of this node or of a shard.
+// if there is no such round, a cut link hides a node, or running relays may still be reconnecting after an outage of this node or of a shard.
 func (t *Tally) GetAbsence() *node.Absence {
 	if _, isStalled := t.outages.findStorageStall(); isStalled {
 		return nil
@@ -72,7 +72,7 @@ func (t *Tally) GetAbsence() *node.Absence {
 	now := t.env.Now()
 	for _, entry := range t.ledger.ListOpen() {
 		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.NeedsMasks() && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
-			if t.isShardUnavailable(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
+			if t.isShardUnavailable(r) || t.isViewPartial(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
 				return nil
 			}
 			return r.collection.listAbsent(t.assessRelays(r, entry))
@@ -158,10 +158,7 @@ func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 // held by all and no report is confirmed. That is no fault of the relays, and no reason to prune them.
 func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags, isReportDue bool) {
 	flags = t.mergeProgress(r, t.ledger.GetTiming())
-	// A node that this one cannot poll may be serving relays. Only their enrollments are passed on by the others.
-	isViewPartial := slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
-		return sibling.Slot < r.collection.round.TallyNodeCount && !sibling.IsReachable
-	})
+	isViewPartial := t.isViewPartial(r)
 	for index := 0; index < len(flags) && isViewPartial; index++ {
 		flags[index] |= flagPolling
 	}

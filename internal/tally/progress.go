@@ -52,6 +52,8 @@ type siblingProgress struct {
 	lastPoll time.Time
 	flags    []relayFlags
 	digest   codec.Digest
+	// reachableSlots is that of the latest answer.
+	reachableSlots uint32
 	// joinedReturn is the node's ReachableSince as of the latest poll that it has answered as a voter of all its registers.
 	joinedReturn time.Time
 }
@@ -88,6 +90,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			defer t.mutex.Unlock()
 			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
+				sibling.reachableSlots = response.ReachableSlots
 				sibling.adoptResponse(c, response)
 				if response.IsJoining {
 					err = errJoining
@@ -126,6 +129,22 @@ func (s *siblingProgress) adoptResponse(c *collection, response *protocol.Progre
 	s.flags = response.Flags
 }
 
+// isViewPartial reports whether a node of r that this one cannot poll still answers another. It may be serving relays, of
+// which only the enrollments are passed on.
+func (t *Tally) isViewPartial(r *round) bool {
+	var unreachable, reachedByOthers uint32
+	for _, sibling := range t.listSiblings() {
+		if sibling.Slot >= len(r.progress.siblings) {
+			continue
+		} else if sibling.IsReachable {
+			reachedByOthers |= r.progress.siblings[sibling.Slot].reachableSlots
+		} else {
+			unreachable |= 1 << sibling.Slot
+		}
+	}
+	return unreachable&reachedByOthers != 0
+}
+
 // getSiblingFlags returns the union of the other nodes' flags for one relay.
 func (p *progress) getSiblingFlags(relayIndex int) (flags relayFlags) {
 	for index := range p.siblings {
@@ -160,6 +179,11 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
 	response := &protocol.ProgressResponse{IsJoining: c.isJoining()}
+	for _, sibling := range t.listSiblings() {
+		if sibling.IsReachable {
+			response.ReachableSlots |= 1 << sibling.Slot
+		}
+	}
 	if flags, digest := t.getSharedFlags(c); digest != request.Known {
 		response.Flags = flags
 	}

@@ -52,7 +52,7 @@ func (t *Tally) openRegister(name string, slots []int, allowsPartialJoin func(ha
 		sibling := findSibling(t.listSiblings(), slot)
 		return sibling.Collector, sibling.IsReachable
 	}
-	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, AllowsPartialJoin: allowsPartialJoin, Sender: t.ledger.GetRun()})
+	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, AllowsPartialJoin: allowsPartialJoin, Sender: t.ledger.GetRun(), Pacer: &t.pacer})
 }
 
 // announceJoins calls Register.AnnounceJoins for each sibling that has returned, or whose slot has a new holder.

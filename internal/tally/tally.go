@@ -34,6 +34,7 @@ type Tally struct {
 	ledger      *ledger.Ledger
 	incarnation uint64
 	buffers     operationBuffers
+	pacer       register.Pacer
 	outages     outageDetector
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64

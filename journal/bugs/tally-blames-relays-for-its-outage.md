@@ -6,10 +6,10 @@ Found by three independent models, testing the tools.
 
 **Cause.** The list took a missing request for a missing relay.
 
-**Fix.** There is no list while a shard lacks its majority, nor until relays can have reconnected. While a node is unreachable, only relays that never enrolled are listed.
+**Fix.** There is no list while a shard lacks its majority, nor until relays can have reconnected. Nor is there one at a node that cannot poll a sibling which another still reaches.
 
-**Failed attempts.** The first version ended the process if a status request came between a result and its receipts (`TestAbsenceSkipsARoundThatAwaitsItsReceipts`).
+**Failed attempts.** The first version ended the process if a status request came between a result and its receipts (`TestAbsenceSkipsARoundThatAwaitsItsReceipts`). The second took a dead node for a cut link, and hid every shortage (`TestNodeThatIsDownHidesNoAbsentRelay`).
 
-**Cost.** `too_few_relays` says less while a node is down.
+**Cost.** `too_few_relays` says less at such a node. Protocol: `ProgressResponse.ReachableSlots`.
 
 **Test.** `TestNoRelayIsAbsentUntilItCanHaveReconnected`, `TestRelaysOfAShardWithoutMajorityAreNotBlamed`, `TestRelaysOfANodeBehindACutLinkAreNotAbsent`.

@@ -10,6 +10,6 @@ Found by two independent models, testing the tally.
 
 **Failed attempts.** Going on without the shard was rejected: it drops the confirmed reports of relays that have died, and needs agreement on where the others report.
 
-**Cost.** None up to four nodes. Beyond, a commit goes to n - 1 peers instead of two, and waits (n - 1) / 2 times as long for its group. Every node stores all records, and the joins of a round take about n^3 small requests. The figures for 6 and 12 nodes were not measured again. With 7 nodes, a restart exceeds the simulation's limit of 400 calls per second; its layouts have up to 5.
+**Cost.** None up to four nodes. Beyond, a commit goes to n - 1 peers instead of two, and waits (n - 1) / 2 times as long for its group. Every node stores all records, and the joins of a round take about n^3 small requests. The figures for 6 and 12 nodes were not measured again. A node paces its joins and preparations, to 100 requests per second with five nodes: without that, 4 of 600 simulated schedules exceeded the limit of 400 calls per second after a pause or a start.
 
 **Test.** `TestAnyMajorityOfNodesPublishes`, `TestRestartedNodeJoinsThroughAMajorityOfVoters`, `TestSchedulesOfFiveNodes`.
