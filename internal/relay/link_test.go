@@ -85,10 +85,10 @@ func TestReportFailsOver(t *testing.T) {
 		}, 68.5, []int{1, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, shard := newClusterFixture(t, 4)
+			f, shard := newClusterFixture(t, 6)
 			f.advanceTo(test.second)
 			test.injectFault(shard)
-			f.requireConfirmation(test.latestSecond, shard, test.reportCounts...)
+			f.requireConfirmation(test.latestSecond, shard, append(test.reportCounts, 0, 0)...)
 		})
 	}
 }
@@ -292,8 +292,8 @@ func TestRelayLearnsTheSuccessorsNodesFromThePreviousTally(t *testing.T) {
 }
 
 func TestRelayRepeatsLostReportWhileTheShardsFirstNodeIsDown(t *testing.T) {
-	f, shard := newClusterFixture(t, 4)
-	f.requireConfirmation(61, shard, 1, 0, 0)
+	f, shard := newClusterFixture(t, 6)
+	f.requireConfirmation(61, shard, 1, 0, 0, 0, 0)
 	for _, node := range shard {
 		node.err = nodetest.ErrUnreachable
 	}
