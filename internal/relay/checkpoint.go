@@ -10,11 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// Names in the store.
-const (
-	checkpointName  = "checkpoint"
-	reportDirectory = "reports"
-)
+const checkpointName = "checkpoint"
 
 // checkpointRecord holds the unsealed rounds with the sources' cursors, in one atomic write.
 type checkpointRecord struct {
@@ -44,21 +40,6 @@ type roundRecord struct {
 	Boot *bootRecord `cbor:"boot,omitempty"`
 }
 
-func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
-
-func (r *Relay) saveReport(round *roundState) {
-	if !round.isReportSaved {
-		// The rest of the progress would make the file's size depend on the timing of the source and of the confirmation.
-		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain}
-		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
-		if round.Phase == unverified {
-			record.Time, record.Boot = r.observeClock().UnixMilli(), new(r.describeBoot())
-			record.Progress.Phase, record.Progress.SealError = unverified, round.SealError
-		}
-		round.isReportSaved = r.recordStorageOutcome(r.env.Store.Write(formatReportName(round.ID), codec.Encode(record)))
-	}
-}
-
 // writeCheckpoint saves a sealed round as its report, never as a vector that a later run could go on counting into.
 func (r *Relay) writeCheckpoint() error {
 	now := r.observeClock()
@@ -69,8 +50,9 @@ func (r *Relay) writeCheckpoint() error {
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() {
 			// The next run charges an unverified report with the time since this write, if a reboot comes between.
-			round.isReportSaved = round.isReportSaved && round.Phase != unverified
-			r.saveReport(round)
+			if !round.file.isCurrent || round.Phase == unverified {
+				r.recordStorageOutcome(r.prepareReportUpdate(round)())
+			}
 			continue
 		}
 		saved := roundRecord{Descriptor: round.Signed}
@@ -136,7 +118,7 @@ func (r *Relay) restoreReport(name string) {
 	var record roundRecord
 	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
 		if round := r.restoreRound(&record); round != nil {
-			round.Phase, round.enrollment, round.report, round.isReportSaved = sealed, &record.Enrollment, record.Report, true
+			round.Phase, round.enrollment, round.report, round.file.isCurrent = sealed, &record.Enrollment, record.Report, true
 			if record.Boot != nil {
 				round.Phase = unverified
 				r.restoreSealError(round, &record)

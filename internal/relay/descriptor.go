@@ -122,7 +122,8 @@ func (r *Relay) isAbandoned(round *roundState) bool {
 
 func (r *Relay) dropRound(round *roundState) {
 	if round.report != nil {
-		r.recordStorageOutcome(r.env.Store.Remove(formatReportName(round.ID)))
+		round.report = nil
+		r.startReportUpdate(round)
 		// No other descriptor may get the reported ticks again, with independent noise.
 		r.sources.ForgottenThrough = max(r.sources.ForgottenThrough, round.Times.End-1)
 	}

@@ -85,9 +85,10 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 		}
 	}
 	if round.report != nil {
-		r.env.DeleteOrExit(formatReportName(round.ID))
+		round.report = nil
+		r.env.ExitOnError(r.prepareReportUpdate(round)())
 	}
-	round.masked, round.classifier, round.report = vector.Vector{}, nil, nil
+	round.masked, round.classifier = vector.Vector{}, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
 	r.env.Wake()
 }

@@ -55,6 +55,9 @@ type Relay struct {
 	env     *node.Environment
 	options Options
 
+	// reportMutex orders the updates of the reports' files. Its holder does not take mutex.
+	reportMutex sync.Mutex
+
 	mutex     sync.Mutex
 	isStopped bool
 	// chain is the installed chain of settings, extended by the successors that tallies have sent.

@@ -52,8 +52,8 @@ type roundState struct {
 	blockedAt time.Time
 	sealAt    time.Time
 
-	report        *protocol.Report
-	isReportSaved bool
+	report *protocol.Report
+	file   reportFile
 }
 
 // overlaps reports whether the round has one of the ticks from first to last.

@@ -28,8 +28,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 		return
 	}
 	// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.
-	round.isReportSaved = false
-	r.saveReport(round)
+	r.startReportUpdate(round)
 }
 
 // pollUnverifiedSealTime requires that a reading has vouched for this boot's clock, or a clock that is ahead would end the round.

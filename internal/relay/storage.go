@@ -38,8 +38,8 @@ func (r *Relay) retryWrites() {
 		r.saveClock()
 	}
 	for _, round := range r.rounds {
-		if round.report != nil {
-			r.saveReport(round)
+		if round.report != nil && !round.file.isCurrent {
+			round.file.isCurrent = r.recordStorageOutcome(r.prepareReportUpdate(round)())
 		}
 	}
 	r.storage.isLogged = r.storage.err != nil

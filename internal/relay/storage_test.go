@@ -52,3 +52,24 @@ func TestBootWithAClockFarAheadKeepsASavedReport(t *testing.T) {
 	f.tally.nodes[0].reportRefusal = nil
 	f.requireCounts(1)
 }
+
+// The held task is the write of the report, on a disk that has stalled.
+func TestReportWaitsForItsFileOnlyUntilTheTimeout(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.advanceTo(59)
+	f.runtime.areTasksHeld = true
+	if f.advanceTo(60.5); len(f.runtime.heldTasks) != 1 || f.tally.reports[roundID] != nil {
+		t.Fatalf("%d writes are pending and the tally has the reports %v, expected one write and no report", len(f.runtime.heldTasks), f.tally.reports)
+	}
+	if f.advanceTo(61.5); f.tally.reports[roundID] == nil {
+		t.Fatal("the report waits for its file beyond a tenth of the grace period")
+	}
+	f.runtime.areTasksHeld = false
+	f.tally.closeRound(roundID)
+	f.advanceTo(62)
+	f.runtime.heldTasks[0]()
+	if names, _ := f.store.List("reports"); len(names) > 0 {
+		t.Errorf("a write that was late has left the reports %v of a closed round", names)
+	}
+}

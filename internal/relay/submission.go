@@ -71,7 +71,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 		return timeRequest
 	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
 		return enrollRequest
-	case phase == sealed:
+	case phase == sealed && round.pollReportSaved(alarm):
 		return reportRequest
 	}
 	return noRequest

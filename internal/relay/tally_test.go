@@ -139,6 +139,17 @@ type heldRuntime struct {
 	*nodetest.Runtime
 	fixture *fixture
 	calls   []*openCall
+	// heldTasks collects the tasks while areTasksHeld is set.
+	areTasksHeld bool
+	heldTasks    []func()
+}
+
+func (r *heldRuntime) Go(task func()) {
+	if r.areTasksHeld {
+		r.heldTasks = append(r.heldTasks, task)
+	} else {
+		r.Runtime.Go(task)
+	}
 }
 
 type openCall struct {

@@ -6,8 +6,10 @@ Found by an independent model, reproducing the known limits.
 
 **Cause.** For speed, a relay saved a report only when it was overdue.
 
-**Fix.** It saves the report before it sends it. If the write fails, it sends all the same and repeats the write.
+**Fix.** It saves the report before it sends it. If the write fails, or takes over a tenth of `report_grace`, it sends all the same. A failed write is repeated.
 
-**Cost.** One file and two fsyncs per relay in the report phase. With 6,500 relays on one disk, [that took](../relay-writes.md) the phase from 0.4 to 3.15 s; it was not measured again.
+**Failed attempt.** The first version wrote under the relay's mutex and without a timeout. With 6,500 relays on one disk and a grace period of 5 s, the report phase took 1.7 to 3.5 s, and one of three runs excluded 59 healthy relays.
 
-**Test.** `TestConfirmedReportOutlivesACrashAndTheTallysDisk`.
+**Cost.** One file and two fsyncs per relay in the report phase. That matters where [many relays share a disk](../relay-writes.md).
+
+**Test.** `TestConfirmedReportOutlivesACrashAndTheTallysDisk`, `TestReportWaitsForItsFileOnlyUntilTheTimeout`.
