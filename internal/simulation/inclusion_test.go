@@ -48,7 +48,7 @@ func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration)
 	return downtime <= s.schedule.GetMaxSourceGap()
 }
 
-// computeUnobservedTime returns the length of the outages across start or end in which no source reports clock steps. The
+// computeUnobservedTime returns the longer side of the outages across start or end in which no source reports clock steps. The
 // relay has read its clock at most a second before each, and knows no beginning of one that has cost its checkpoint.
 func (r *relayIdentity) computeUnobservedTime(start, end time.Duration) (total time.Duration) {
 	const margin = time.Second + 2*maxClockSkew
@@ -78,7 +78,7 @@ func (r *relayIdentity) computeUnobservedTime(start, end time.Duration) (total t
 		if to >= never || intervals.overlaps(stateLost|stateReverted, from, to) {
 			return maxWaitedStep * time.Second
 		}
-		total += to - from + time.Second
+		total += max(boundary-from+time.Second, to-boundary)
 	}
 	return total
 }

@@ -43,7 +43,7 @@ func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
 	return gap
 }
 
-// computeUnobservedTime returns an upper bound on the length of the outages of relay that reach a boundary of r, if its
+// computeUnobservedTime returns an upper bound on the longer side of the outages of relay that reach a boundary of r, if its
 // sources cannot vouch for the clock in them. The relay has read its clock at most a second before each, and knows no
 // beginning of one that has cost its checkpoint.
 func (c *checker) computeUnobservedTime(relay string, r round) (total time.Duration) {
@@ -52,12 +52,14 @@ func (c *checker) computeUnobservedTime(relay string, r round) (total time.Durat
 	}
 	for _, fault := range c.nodeFaults {
 		from, until := fault.Begin.Add(-time.Second), fault.End.Add(helloDelay+time.Second)
-		switch hasBoundary := from.Before(r.start) && until.After(r.start) || from.Before(r.end) && until.After(r.end); {
-		case fault.Node != relay || !hasBoundary:
-		case slices.Contains(crashActions, fault.Action):
-			total += r.end.Sub(r.start)
-		case fault.Action == record.Stop || fault.Action == record.Pause:
-			total += min(until.Sub(from), r.end.Sub(r.start))
+		for _, boundary := range []time.Time{r.start, r.end} {
+			switch {
+			case fault.Node != relay || !from.Before(boundary) || !until.After(boundary):
+			case slices.Contains(crashActions, fault.Action):
+				total += r.end.Sub(r.start)
+			case fault.Action == record.Stop || fault.Action == record.Pause:
+				total += min(max(boundary.Sub(from), fault.End.Add(helloDelay).Sub(boundary)), r.end.Sub(r.start))
+			}
 		}
 	}
 	return total
