@@ -2,6 +2,7 @@
 package logs_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -86,6 +87,11 @@ var faults = []struct {
 		l.startFollower()
 	}},
 	{"another log path", false, func(l *followedLog) { l.openWriter(l.path + "-elsewhere") }},
+	{"edit with a backup", false, func(l *followedLog) {
+		text, err := os.ReadFile(l.path)
+		assert.RequireNoError(l.T, errors.Join(err, os.WriteFile(l.path+".new", text, 0o600), os.Rename(l.path, l.path+".bak"), os.Rename(l.path+".new", l.path)))
+		l.openWriter(l.path)
+	}},
 	{"restart of the relay", true, func(l *followedLog) {
 		assert.RequireNoError(l.T, l.relay.Stop())
 		assert.RequireNoError(l.T, l.relay.Start())
