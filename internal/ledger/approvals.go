@@ -94,12 +94,10 @@ func (f *FileInUse[Content]) advance(entry *Entry, installed []node.Approved[*Co
 	}
 	isPending := node.FindApproved(node.RetireOlder(installed, f.Approved), digest) != nil
 	isRetired := !isPending && (node.FindApproved(installed, digest) != nil || slices.Contains(retired, digest))
-	// A revision can follow the descriptor of a later round.
-	isLatest := entry.ID >= f.Round || isPending && entry.Round.Revision > 1 && !entry.IsClosed()
-	if content == nil || isRetired || !isLatest {
+	if content == nil || isRetired || entry.ID < f.Round {
 		return false
 	}
-	*f = FileInUse[Content]{node.Approved[*Content]{Digest: digest, Content: content}, max(f.Round, entry.ID)}
+	*f = FileInUse[Content]{node.Approved[*Content]{Digest: digest, Content: content}, entry.ID}
 	return true
 }
 

@@ -57,3 +57,23 @@ func TestWipedLedgerKeepsTheInstalledFileInUse(t *testing.T) {
 		t.Errorf("approved rosters are %.4s after an earlier round has arrived, expected only %.4s", actual, inUse.Digest)
 	}
 }
+
+func TestEarlierRevisedRoundDoesNotCompleteALateWithdrawal(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	previous, next := node.ApproveRoster(peers.Roster), node.ApproveRoster(protocoltest.NewRoster(21))
+	descriptor := peers.BuildRound(t, roundID).Descriptor
+	descriptor.Revision = 2
+	revised := peers.SignRound(t, descriptor)
+	peers.Roster = next.Content.Roster
+	latest := peers.BuildRound(t, roundID+60)
+	settings := peers.BuildSettings()
+	settings.Rosters = []node.Approved[*node.Roster]{next, previous}
+	env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), settings, roundID.Time())
+	l := ledger.Open(env)
+	for _, round := range []*protocol.Round{latest, revised} {
+		assert.RequireNoError(t, l.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}))
+	}
+	if _, inUse := l.GetFilesInUse(); inUse.Digest != next.Digest {
+		t.Errorf("the roster in use is %.4s, expected %.4s, that of the latest round", inUse.Digest, next.Digest)
+	}
+}

@@ -8,8 +8,10 @@ Found by independent models, testing the operator's tools and the core.
 
 **Fix.** It is that of the latest round that this collector has signed, unless that file is retired.
 
+**Failed attempts.** The first version let a revision of an earlier round advance the file too. Once the simulation had withdrawals, seed 5001495 showed that this brought the bug back for any round with a revision.
+
 **Rejected designs.** Taking the latest round alone lets a withheld descriptor bring back a retired file, which an existing test forbids.
 
 **Cost.** `files-in-use` has two more fields.
 
-**Test.** `TestFileInUseIsThatOfTheLatestRound`.
+**Test.** `TestFileInUseIsThatOfTheLatestRound`, `TestEarlierRevisedRoundDoesNotCompleteALateWithdrawal`.
