@@ -112,6 +112,11 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	return nil
 }
 
+// ComputeSearchTime returns how much longer a relay takes to pass silentCount silent nodes than to leave one.
+func ComputeSearchTime(silentCount int) time.Duration {
+	return minProbeTimeout * time.Duration(max(silentCount*(silentCount+1)/2-1, 0))
+}
+
 // takeSearchAddress returns the members in turn, and only after them the addresses that the membership has replaced.
 func (s *Selector) takeSearchAddress() string {
 	index := s.attemptCount % len(s.addresses)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -55,11 +56,14 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		case sibling.IsReachable:
 			nodeEvents = append(nodeEvents, sibling.ReachableSince)
 		default:
-			// The node has failed by the poll that followed its last answer.
-			failure := sibling.LastContact.Add(timing.SyncInterval)
-			nodeEvents = append(nodeEvents, failure.Add(max(minFailoverTime-c.round.Measurement.Schedule.ReportGrace, 0)))
 			unreachable = append(unreachable, slot)
 		}
+	}
+	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(unreachable))
+	for _, slot := range unreachable {
+		// The node has failed by the poll that followed its last answer.
+		failure := findSibling(siblings, slot).LastContact.Add(timing.SyncInterval)
+		nodeEvents = append(nodeEvents, failure.Add(max(failoverTime-c.round.Measurement.Schedule.ReportGrace, 0)))
 	}
 	if count := len(nodeEvents); count > 1 {
 		slices.SortFunc(nodeEvents, time.Time.Compare)

@@ -43,3 +43,20 @@ func TestRestartedNodeJoinsThroughAMajorityOfVoters(t *testing.T) {
 	}
 	c.requireTotal(0xff)
 }
+
+// A relay passes three silent nodes in 6.6 s.
+func TestDeadlineAllowsForTheFailoverFromSeveralNodes(t *testing.T) {
+	c := newCluster(t, 7)
+	c.Measurement.Schedule.ReportGrace = 5 * time.Second
+	*c.settings = *c.BuildSettings()
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(c.round.Times.GetEndTime())
+	for slot := range 3 {
+		c.stopNode(slot)
+	}
+	c.sendReports(0x7f)
+	c.advanceTo(c.round.Times.GetEndTime().Add(7 * time.Second))
+	c.sendReports(0x80)
+	c.requireTotal(0xff)
+}
