@@ -82,7 +82,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	defer func() {
 		hasFailedToStart := err != nil && !hasStarted
 		if err = errors.Join(err, d.stop()); hasFailedToStart && cfg.Role == config.Keeper {
-			err = errors.Join(err, d.eraseKeysAfterFailedStart(ctx))
+			err = errors.Join(err, d.eraseKeysAfterFailedStart(ctx, err))
 		}
 	}()
 

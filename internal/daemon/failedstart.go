@@ -25,24 +25,28 @@ const (
 
 // eraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to
 // that. The wall clock may be wrong at boot, so it decides alone only if no other collector answers for a while.
-func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context) (err error) {
+func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context, cause error) (err error) {
 	var keys []protocol.Times
 	directories := slices.Compact([]string{d.config.RoundKeyDirectory, d.recordedKeyDirectory})
 	for _, directory := range directories {
 		listed, listErr := worker.ListKeyTimes(directory)
 		keys, err = append(keys, listed...), errors.Join(err, listErr)
 	}
-	for startedAt := time.Now(); ; {
+	for startedAt, isFirst := time.Now(), true; ; isFirst = false {
 		now := time.Now()
 		index := slices.IndexFunc(keys, func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) })
 		if index < 0 {
 			return err
 		}
+		timeout := keys[index].GetEndTime().Sub(keys[index].ID.Time()) / clockWaitsPerRound
+		if isFirst {
+			d.logger.Error("cannot start, and exits once it has checked the time and erased its expired round keys", "error", cause, "timeout", timeout)
+		}
 		latest := d.requestLatestTime()
 		if !latest.IsZero() && latest.Before(now) {
 			now = latest
 		}
-		if !latest.IsZero() || time.Since(startedAt) >= keys[index].GetEndTime().Sub(keys[index].ID.Time())/clockWaitsPerRound {
+		if !latest.IsZero() || time.Since(startedAt) >= timeout {
 			for _, directory := range directories {
 				err = errors.Join(err, worker.EraseExpiredKeys(directory, now))
 			}

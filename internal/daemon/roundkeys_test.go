@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -62,6 +63,18 @@ func TestFailedStartErasesOnlyExpiredKeys(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailedStartLogsItsErrorBeforeItWaits(t *testing.T) {
+	cfg, options := configtest.NewNode(t, config.Keeper, 1), isolatedOptions
+	var output strings.Builder
+	options.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	createRoundKey(t, cfg, -2*time.Hour)
+	cfg.IdentityKey += ".missing"
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	assert.ExpectError(t, Run(ctx, cfg, options), ".missing")
+	assert.ExpectText(t, output.String(), "cannot start", ".missing")
 }
 
 func TestKeeperDoesNotWaitForKeysThatAFailedStartHasErased(t *testing.T) {

@@ -10,7 +10,9 @@ Found by an independent model, reproducing the known limits.
 
 **Tried or rejected.** Waiting for every keeper's tag, or merging both siblings after every start, would hold back all acknowledgments during an ordinary outage. A separate file of chains needs a second sync per batch, and would not keep the parts.
 
-**Still open.** A keeper whose key directory is reverted, or whose log is corrupt, holds a second chain. A wrong total needs that at a majority of keepers, and a tally that has forgotten too. Take one execution in which a run enrolled, acknowledged events and died, and all those disks went back to before the enrollment, and one in which that run never started. Every party that the second run reaches has the same state in both, and in the second it must be included.
+**Still open.** A keeper whose key directory is reverted, or whose log is corrupt, holds a second chain. A wrong total needs that at a majority of keepers, and a tally that has forgotten too. For a copied or reverted relay and reverted key directories no fix exists. Take one execution in which a run enrolled, acknowledged events and died, and all those disks went back to before the enrollment, and one in which that run never started. Every party has the same state in both, and in the second the relay must be included.
+
+An independent model pointed out two cases that can be fixed, and are not yet. A relay that has crashed with its disk intact could sync that it has enrolled before its first acknowledgment. A keeper that has truncated a corrupt log knows that it may have forgotten chains, and could record that and refuse relays that it does not list.
 
 **Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too.
 
