@@ -43,6 +43,9 @@ func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
 	if successor.IsCollector(removedKey) || !successor.IsCollector(c.peers.Chain[1].Keepers[0].PublicKey) {
 		t.Error("expected only the keys of the successor to be admitted")
 	}
+	if limit := successor.GetFormerCollectorLimit(removedKey); limit != 16<<10 {
+		t.Errorf("request limit of the former collector is %d, expected 16 KiB", limit)
+	}
 	answeredCount := 0
 	for range 100 {
 		if _, isEvidence := successor.AnswerFormerCollector(removedKey, &protocol.FetchRequest{}).(*protocol.Evidence); isEvidence {
