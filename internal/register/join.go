@@ -21,7 +21,7 @@ const partialJoinDelay = minTimeout * 5 / 4
 // A peer that is not a voter answers too, with whatever its disk holds. After the loss of two or three disks, the
 // register therefore continues from the latest value that any node has.
 func (r *Register) join() {
-	nodes, start, startUptime := r.selectNodes(false, true), r.env.Now(), r.env.GetUptime()
+	nodes, start, startUptime := r.selectJoinPeers(), r.env.Now(), r.env.GetUptime()
 	peerCount := len(r.Slots) - 1
 	request, known := r.newPromiseRequest()
 	request.IsJoin = true
@@ -82,7 +82,33 @@ func (r *Register) mayJoinPartially() bool { return !r.isEvicted && r.AllowsPart
 // canJoin is false while a join needs a peer that is unreachable. It would only preempt the proposers that have a
 // majority without this node.
 func (r *Register) canJoin() bool {
-	return r.mayJoinPartially() || r.selectNodes(false, true).reachableCount >= node.ComputeMajority(len(r.Slots))
+	missingCount := node.ComputeMajority(len(r.Slots)) - r.selectNodes(false, true).reachableCount
+	canJoin := missingCount <= 0 || r.mayJoinPartially()
+	if missingCount != 1 {
+		r.isWaiting = false
+	} else if !canJoin && !r.isWaiting {
+		r.isWaiting, r.blockedSince = true, r.env.GetUptime()
+	}
+	return canJoin
+}
+
+// hasWaitedForPeers reports whether the peers that are unreachable have had their partialJoinDelay before a partial join
+// was allowed. That happens shortly before a deadline, so the join waits for them no more. It needs the mutex.
+func (r *Register) hasWaitedForPeers() bool {
+	return r.isWaiting && r.env.GetUptime()-r.blockedSince >= partialJoinDelay
+}
+
+// selectJoinPeers returns the recipients of a join.
+func (r *Register) selectJoinPeers() nodeList {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	nodes := r.selectNodes(false, true)
+	for index := len(nodes.slots) - 1; index >= 0 && r.hasWaitedForPeers(); index-- {
+		if _, isReachable := r.FindNode(nodes.slots[index]); !isReachable {
+			nodes.slots, nodes.endpoints = slices.Delete(nodes.slots, index, index+1), slices.Delete(nodes.endpoints, index, index+1)
+		}
+	}
+	return nodes
 }
 
 // recordJoinAnswers records that answerCount peers have answered a join that began at start, and reports whether it may end.
@@ -92,6 +118,9 @@ func (r *Register) recordJoinAnswers(answerCount int, start time.Time) (isSuffic
 	if isComplete := answerCount == len(r.Slots)-1; isComplete || answerCount+1 < node.ComputeMajority(len(r.Slots)) {
 		r.partialJoinStart = time.Time{}
 		return isComplete
+	}
+	if r.hasWaitedForPeers() {
+		return r.mayJoinPartially()
 	}
 	if r.partialJoinStart.IsZero() || r.partialJoinStart.After(start) {
 		r.partialJoinStart = start
@@ -109,7 +138,7 @@ func (r *Register) becomeVoter(ballot protocol.RegisterBallot, version protocol.
 	}
 	r.accepted, r.value, r.hasJoined = version, latest, true
 	r.isVoter, r.isAttempting, r.failureCount = r.isCurrentRun(r.joins), false, 0
-	r.isEvicted = !r.isVoter
+	r.isEvicted, r.isWaiting = !r.isVoter, false
 	r.revision++
 	r.deferUntilStored(func(bool) {})
 	r.endDeletedUpdate()

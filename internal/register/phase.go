@@ -3,6 +3,7 @@ package register
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
@@ -52,12 +53,14 @@ func (n nodeList) checkResponse(index int, response *protocol.RegisterResponse) 
 // fails the attempt. A higher promise counts as a response, so that a preempted proposer does not wait for a silent node.
 func (r *Register) runPhase(nodes nodeList, request *protocol.RegisterRequest, value Value, neededCount int, succeed func([]*protocol.RegisterResponse)) {
 	start, timeout := r.env.GetUptime(), r.getTimeout()
-	node.RequestQuorum(phaseRuntime{r.env, r, value}, nodes.endpoints, r.attachJoins(*request), timeout, neededCount, nodes.checkResponse, func(responses []*protocol.RegisterResponse, err error) {
+	refusalCount := new(atomic.Int64)
+	node.RequestQuorum(phaseRuntime{r.env, r, value, refusalCount}, nodes.endpoints, r.attachJoins(*request), timeout, neededCount, nodes.checkResponse, func(responses []*protocol.RegisterResponse, err error) {
 		if r.recordPromises(request, responses) || r.hasReplacedResponder(responses) {
 			err = errPreempted
 		}
 		if neededCount > 0 {
-			r.recordDuration(r.env.GetUptime()-start, err == nil, nodes.reachableCount >= neededCount)
+			// After a refusal the phase may have waited for an unreachable node alone, which no longer timeout would help.
+			r.recordDuration(r.env.GetUptime()-start, err == nil, nodes.reachableCount-int(refusalCount.Load()) >= neededCount)
 		}
 		if err != nil {
 			r.failAttempt(err)
@@ -109,8 +112,9 @@ func (r *Register) recordPromises(request *protocol.RegisterRequest, responses [
 // Its caller holds no lock, so it may run a callback before it returns.
 type phaseRuntime struct {
 	node.Runtime
-	register *Register
-	value    Value
+	register     *Register
+	value        Value
+	refusalCount *atomic.Int64
 }
 
 // Call implements node.Runtime for a *protocol.RegisterRequest.
@@ -124,6 +128,9 @@ func (p phaseRuntime) Call(peer network.Collector, message protocol.Message, tim
 	}
 	request := message.(*protocol.RegisterRequest)
 	send(request, func(answer protocol.Message, err error) {
+		if _, isRefusal := answer.(*protocol.Refusal); isRefusal {
+			p.refusalCount.Add(1)
+		}
 		if response, isResponse := answer.(*protocol.RegisterResponse); isResponse && response.LacksPages {
 			repeated := *request
 			repeated.Value = p.value.encodeDelta(response.Pages)

@@ -66,6 +66,9 @@ type Register struct {
 	proposer
 	// partialJoinStart is when the first of the consecutive joins began that only one peer answered.
 	partialJoinStart time.Time
+	// blockedSince is the uptime since which only a partial join has been possible and was not allowed, if isWaiting is set.
+	blockedSince time.Duration
+	isWaiting    bool
 	// dueAnnouncements lists the slots of the calls of AnnounceJoins that await the pacer.
 	dueAnnouncements []int
 }

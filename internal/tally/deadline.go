@@ -60,6 +60,10 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		}
 	}
 	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(unreachable))
+	if len(unreachable) > 0 {
+		// When a shard works again, its relays may be waiting at the node that is still silent.
+		end = findLatest(end, r.progress.lastShardOutage.Add(failoverTime-c.round.Measurement.Schedule.ReportGrace))
+	}
 	for _, slot := range unreachable {
 		// The node has failed by the poll that followed its last answer.
 		failure := findSibling(siblings, slot).LastContact.Add(timing.SyncInterval)
