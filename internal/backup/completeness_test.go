@@ -107,3 +107,22 @@ func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
 		t.Errorf("restored %d successors and %d sources (error %v), expected 1 and 2", len(update.Successors), sourceCount, err)
 	}
 }
+
+func TestFileInUseThatABackupLacksRetiresOnlyTheBackupsApprovals(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
+	assert.RequireNoError(t, err)
+	restored := backUpAndRestore(t, cfg)
+	_, approvalErr := restored.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(15)))
+	inUse, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(14)))
+	assert.RequireNoError(t, errors.Join(approvalErr, err, restored.RecordUsage(config.RosterKind, inUse, 60, false)))
+	settings, err := restored.LoadSettings()
+	assert.RequireNoError(t, err)
+	var sizes []int
+	for _, approved := range settings.Rosters {
+		sizes = append(sizes, len(approved.Content.Relays))
+	}
+	if !reflect.DeepEqual(sizes, []int{14, 15}) {
+		t.Errorf("the approved rosters have %v relays, expected 14 and 15", sizes)
+	}
+}

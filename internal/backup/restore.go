@@ -40,6 +40,10 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 		if err := extractArchive(file, partial); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
+		// loadNode reports an invalid configuration, under its final name.
+		if cfg, err := config.Load(filepath.Join(partial, config.FileName)); err == nil && cfg.Role != config.Relay {
+			return cfg.RecordRestore()
+		}
 		return nil
 	})
 	if err != nil {

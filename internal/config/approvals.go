@@ -253,7 +253,13 @@ func (l *ApprovalLog) isOverriddenByWrongClock(added *Approval) bool {
 		return false
 	}
 	digest := added.GetContent().ComputeDigest()
-	return digest != l.GetLatest().Digest && slices.ContainsFunc(l.Window, func(earlier *Approval) bool { return earlier.Digest == digest && earlier.Version < added.Version })
+	for _, earlier := range slices.Backward(l.Window) {
+		// If the log withdraws the file of added, that withdrawal prevails.
+		if earlier.Digest == digest {
+			return earlier.Version < added.Version && !earlier.IsWithdrawn
+		}
+	}
+	return false
 }
 
 // pruneApprovals deletes the followed rosters before the window, and each approval between two of the same file, so that

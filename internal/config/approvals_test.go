@@ -49,7 +49,7 @@ func TestApprovalsInForce(t *testing.T) {
 		"withdrawal crosses a descriptor":         {[]int{13, -13, 14, 13, -14}, []int{14, 13}},
 		"file in use outlasts the window":         {[]int{-12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29}, []int{12, 22, 23, 24, 25, 26, 27, 28, 29}},
 		"file in use was never approved here":     {[]int{13, -13, -14}, []int{14}},
-		"backup precedes the file in use":         {[]int{13, -14}, []int{14, 13}},
+		"approval may follow the file in use":     {[]int{13, -14}, []int{14, 13}},
 		"repetitions count as one approval":       {slices.Concat([]int{13, 14}, slices.Repeat([]int{15}, 20), []int{14}, slices.Repeat([]int{16}, 20)), []int{12, 13, 14, 16}},
 	} {
 		t.Run(name, func(t *testing.T) {

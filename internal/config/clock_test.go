@@ -35,3 +35,13 @@ func TestWithdrawalPrevailsOverAnApprovalWhoseWrongDateHasPassed(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "wrong-clock-reorders-approvals", violation)
 }
+
+func TestRepetitionDoesNotOverrideAWithdrawalFromTheFuture(t *testing.T) {
+	cfg, now := configtest.NewNode(t, config.Keeper, 1), time.Now()
+	assert.RequireNoError(t, cfg.WithLock(func() error {
+		return errors.Join(cfg.StoreApproval(config.RosterKind, now.Add(-time.Hour).UnixMicro(), []byte(configtest.FormatRoster(13))),
+			cfg.StoreApproval(config.RosterKind, now.Add(time.Hour).UnixMicro(), []byte(configtest.FormatRoster(12))),
+			cfg.MergeApproval(config.RosterKind, now.Add(-time.Minute).UnixMicro(), []byte(configtest.FormatRoster(13)), nil))
+	}))
+	expectRosters(t, cfg, 12)
+}

@@ -71,6 +71,24 @@ func saveRecord(path string, value any) error {
 	return ReplaceFiles(File{path, storage.AppendRecord(nil, codec.Encode(value)), true})
 }
 
+func (c *Config) getRestoredVersionPath(kind Kind) string {
+	return filepath.Join(c.ApprovedDirectory, ".restored-"+string(kind))
+}
+
+// RecordRestore stores where each approval log of a restored collector ends, for RecordUsage.
+func (c *Config) RecordRestore() error {
+	for _, kind := range ApprovedKinds {
+		versions, err := c.listVersions(kind)
+		if err == nil && len(versions) > 0 {
+			err = saveRecord(c.getRestoredVersionPath(kind), slices.Max(versions))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // RecordUsage stores that rounds use content from round on, which retires the earlier approvals. isRestored is set if the
 // node has read content from its state directory, and not from a descriptor.
 func (c *Config) RecordUsage(kind Kind, content Content, round protocol.RoundID, isRestored bool) error {
@@ -102,9 +120,13 @@ func (c *Config) RecordUsage(kind Kind, content Content, round protocol.RoundID,
 			// This release refuses the file in use, and the latest approval is its correction.
 			usage.RetiredVersion = latest.Version
 		default:
-			// A backup precedes the approval of the file in use. An approval with a timed name may follow the restore.
+			// A backup precedes the approval of the file in use, but an approval after the restore may follow it.
+			var restoredVersion int64
+			if _, err := loadRecord(c.getRestoredVersionPath(kind), &restoredVersion); err != nil {
+				return err
+			}
 			for _, approval := range log.Window {
-				if !approval.HasTimedName {
+				if !approval.HasTimedName || approval.Version <= restoredVersion {
 					usage.RetiredVersion, usage.RetiredDigest = approval.Version, approval.Digest
 				}
 			}

@@ -8,10 +8,14 @@ Found by an independent model, testing the operator's tools.
 
 **Fix.** A node that learns of a withdrawal while its latest approval is dated in the future repeats the withdrawal.
 
-**Still open** if the node returns after that date. Execution 1: node 2 approves at 12:00 with a clock that reads 13:00, and node 0 withdraws at 12:30. Execution 2: node 0 repeats the previous file at 12:30, and node 2 approves at 13:00. At 14:00 the nodes have the same files in both, and the right outcomes differ.
+**Still open** if the node returns after that date. Its files then equal those of an approval that really followed the withdrawal, because a version records only the wall clock. That is a limit of this format, and no impossibility.
 
-**Rejected designs.** Letting every concurrent withdrawal prevail would drop the later, confirmed approval of execution 2, which takes one fault and not two.
+**Next step.** Let `approve` take its version from the time that the other collectors report, and refuse a clock that disagrees. Where none answers, it can store the boot ID and the raw clock with the approval, from which the node corrects the date once it has the agreed time. Only a reboot in between would then remain.
+
+**Failed attempts.** The first version also repeated a sibling's approval of a file that the future entry had withdrawn, and so undid that withdrawal. An independent model found it.
+
+**Rejected designs.** Letting every concurrent withdrawal prevail would drop a confirmed approval that really was later, which takes one fault and not two.
 
 **Cost.** None.
 
-**Test.** `TestWithdrawalPrevailsOverAnApprovalFromTheFuture`; expected to fail: `TestWithdrawalPrevailsOverAnApprovalWhoseWrongDateHasPassed`.
+**Test.** `TestWithdrawalPrevailsOverAnApprovalFromTheFuture`, `TestRepetitionDoesNotOverrideAWithdrawalFromTheFuture`; expected to fail: `TestWithdrawalPrevailsOverAnApprovalWhoseWrongDateHasPassed`.
