@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -8,11 +9,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
 )
 
 // idleLogTimeout is the silence that shows the end of a daemon, whose heartbeats are a second apart. It does not grow
@@ -58,7 +61,11 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	// A slow disk must not delay the first poll. Without the mark, only the next start after a crash knows less.
 	var marking sync.WaitGroup
 	defer marking.Wait()
-	marking.Go(func() { _ = runDirectory.SaveMark(runfile.GetReadMark(s.inputName), openedAt) })
+	marking.Go(func() {
+		if runDirectory.SaveMark(runfile.GetStartMark(s.inputName), openedAt) == nil {
+			_ = runDirectory.RemoveMark(runfile.GetReadMark(s.inputName))
+		}
+	})
 
 	lastPollAt, err := s.pollUntilIdle(ctx, follower, func() error { return sendErr })
 	if err != nil {
@@ -73,23 +80,51 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	if hasHeartbeats {
 		err = s.finishRun(ctx, nil)
 		_ = runDirectory.SaveMark(runfile.GetReadMark(s.inputName), stoppedAt) // Without it, later lines are in a gap.
+		_ = runDirectory.RemoveMark(runfile.GetStartMark(s.inputName))
 		return err
 	}
 	// No gap shows the lines that follow, so the relay must wait for the next start.
+	if follower.HasRotatedFileInUse() {
+		return s.abortRun("the log has no heartbeat, and its writer may still append to a rotated file")
+	}
 	if err := runDirectory.SaveMark(runfile.GetPauseMark(s.inputName), stoppedAt); err != nil {
 		return s.abortRun(fmt.Sprintf("the log has no heartbeat, and the next start could not tell whether it has missed lines: %v", err))
 	}
 	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat, so the current round counts only if this command starts again\n", s.inputName)
-	// The relay would withhold the bye once it has found the run.
-	err = s.finishRun(ctx, nil)
-	return errors.Join(err, runDirectory.SaveRun(runfile.BuildPauseHello(s.inputName, stoppedAt)))
+	// The relay gets the pause before the goodbye, because a reboot may remove the run directory. It would withhold the bye if the
+	// pause were disconnected, or if it had found the run file.
+	hello := runfile.BuildPauseHello(s.inputName, stoppedAt)
+	connection, err := s.announceSource(socketPath, hello)
+	if err != nil {
+		err = s.finishRun(ctx, nil)
+		return errors.Join(err, runDirectory.SaveRun(hello))
+	}
+	defer connection.Close()
+	return s.finishRun(ctx, nil)
+}
+
+// announceSource returns a connection on which the relay has welcomed hello.
+func (s *eventSender) announceSource(socketPath string, hello tick.Hello) (net.Conn, error) {
+	connection, err := s.dial(s.interrupted, socketPath)
+	if err != nil {
+		return nil, err
+	}
+	_, err = connection.Write(tick.Append(nil, hello))
+	err = cmp.Or(err, connection.SetReadDeadline(time.Now().Add(sendShutdownTimeout)))
+	line, readErr := bufio.NewReader(connection).ReadBytes('\n')
+	reply, parseErr := tick.Parse(line)
+	if _, isWelcome := reply.(tick.Welcome); !isWelcome {
+		connection.Close()
+		return nil, cmp.Or(err, readErr, parseErr, errors.New("the relay has refused the connection"))
+	}
+	return connection, nil
 }
 
 // reportMissedLines tells the relay whether the log has changed since an earlier follower last read it.
 func (s *eventSender) reportMissedLines(runDirectory runfile.Directory, modifiedAt, changedAt time.Time) {
 	const message = "%s: the round of its last change will not count: this command was not running then\n"
 	readAt, pausedAt := runDirectory.GetMarkTime(runfile.GetReadMark(s.inputName)), runDirectory.GetMarkTime(runfile.GetPauseMark(s.inputName))
-	switch {
+	switch startedAt := runDirectory.GetMarkTime(runfile.GetStartMark(s.inputName)); {
 	case !pausedAt.IsZero():
 		if changedAt.After(pausedAt) {
 			fmt.Fprintf(s.stderr, message, s.inputName)
@@ -99,6 +134,11 @@ func (s *eventSender) reportMissedLines(runDirectory runfile.Directory, modified
 		hello := runfile.BuildPauseHello(s.inputName, pausedAt)
 		s.source.EndEarlierSource(hello.Source, time.Unix(hello.Start, 0), changedAt)
 		_ = runDirectory.RemoveMark(runfile.GetPauseMark(s.inputName)) // A mark that remains can only cost a round.
+	case !startedAt.IsZero(): // The follower has crashed, and it is unknown whether the log has heartbeats.
+		if changedAt.After(startedAt) {
+			fmt.Fprintf(s.stderr, message, s.inputName)
+			s.source.EndEarlierSource(rand.Text(), changedAt, changedAt)
+		}
 	case !readAt.IsZero() && modifiedAt.After(readAt):
 		fmt.Fprintf(s.stderr, message, s.inputName)
 		s.source.EndEarlierSource(rand.Text(), modifiedAt, modifiedAt)
@@ -129,9 +169,10 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 			defer release()
 		}
 		select {
-		case <-schedulePoll():
 		case <-waitExpired:
 			return polledAt, errors.New("the log is still being written; stop the daemon before this command")
+		default:
+			follower.Wait(computePollDelay())
 		}
 	}
 }

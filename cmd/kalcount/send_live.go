@@ -15,9 +15,9 @@ import (
 
 const livePollInterval = 100 * time.Millisecond
 
-// schedulePoll waits for the next multiple of livePollInterval, so that a tick closes at its second boundary.
-func schedulePoll() <-chan time.Time {
-	return time.After(livePollInterval - time.Duration(time.Now().Nanosecond())%livePollInterval)
+// computePollDelay returns the time until the next multiple of livePollInterval, so that a tick closes at its second boundary.
+func computePollDelay() time.Duration {
+	return livePollInterval - time.Duration(time.Now().Nanosecond())%livePollInterval
 }
 
 // openForwarder opens a source that starts at once, like a daemon, and lets the caller close its ticks.
@@ -70,7 +70,7 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 	var waitExpired <-chan struct{}
 	for inputDone, signaled := s.startInput(), ctx.Done(); ; {
 		select {
-		case <-schedulePoll():
+		case <-time.After(computePollDelay()):
 			s.markCaughtUp()
 			s.source.RecordHeartbeat()
 		case err := <-inputDone:

@@ -127,14 +127,15 @@ func TestFollowerOfAnIdleLogStopsCleanlyAndNoticesLaterLines(t *testing.T) {
 		if r := relay.GetRecord(); err != nil || !slices.Equal(r.Events, []string{`{"n":1}`}) || r.GapCount != 0 {
 			t.Fatalf("error is %v and record is %+v, expected the unterminated line and no loss", err, r)
 		}
-		// The relay waits for the recorded run, until the next start ends it.
-		runs, err := runfile.FindDirectory(relay.SocketPath).ListRuns()
-		if err != nil || len(runs) != 1 {
-			t.Fatalf("runs are %+v with error %v, expected one", runs, err)
+		// The relay knows the pause without the run directory, and waits for the next start to end it.
+		pausedAt := runfile.FindDirectory(relay.SocketPath).GetMarkTime(runfile.GetPauseMark(l.path))
+		source := runfile.BuildPauseHello(l.path, pausedAt).Source
+		if r := relay.GetRecord(); !slices.Contains(r.Sources, source) {
+			t.Fatalf("record is %+v, expected a hello of %s", r, source)
 		}
-		assert.RequireNoError(t, runfile.FindDirectory(relay.SocketPath).RemoveRun(runs[0]))
+		ticklessCount := len(relay.GetRecord().TicklessSources)
 		l = startFollowing(t, relay, l.path)
-		relay.WaitUntil(func(r ticktest.Record) bool { return slices.Contains(r.TicklessSources, runs[0].Source) })
+		relay.WaitUntil(func(r ticktest.Record) bool { return slices.Contains(r.TicklessSources[ticklessCount:], source) })
 	}
 	_, err := l.stop()
 	assert.RequireNoError(t, err)
@@ -151,13 +152,13 @@ func TestFollowerNoticesLinesSinceTheStartOfOneThatCrashed(t *testing.T) {
 	relay := ticktest.StartRelay(t, ticktest.Behavior{})
 	directory, path := runfile.FindDirectory(relay.SocketPath), filepath.Join(t.TempDir(), "events.jsonl")
 	assert.RequireNoError(t, errors.Join(
-		directory.Create(-1), directory.SaveMark(runfile.GetReadMark(path), time.Now().Add(-time.Hour)),
-		os.WriteFile(path, []byte("{}\n"), 0o600), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)),
+		directory.Create(-1), directory.SaveMark(runfile.GetStartMark(path), time.Now().Add(-time.Hour)),
+		os.WriteFile(path+".1", []byte("{}\n"), 0o600), os.WriteFile(path, nil, 0o600),
 	))
 	if _, err := startFollowing(t, relay, path).stop(); !errors.Is(err, client.ErrDiscarded) || relay.GetRecord().GapCount != 1 {
 		t.Errorf("error is %v and record is %+v, expected a loss", err, relay.GetRecord())
 	}
-	if readAt := directory.GetMarkTime(runfile.GetReadMark(path)); time.Since(readAt) > 30*time.Minute {
+	if readAt := directory.GetMarkTime(runfile.GetStartMark(path)); time.Since(readAt) > 30*time.Minute {
 		t.Errorf("the mark is at %v, expected the last start", readAt)
 	}
 }

@@ -89,15 +89,15 @@ func (f *openFile) readLines(buffer []byte) (err error) {
 	}
 }
 
-// isCopyOf reports whether f has the last bytes that were read from original at the same offset. A shorter original proves nothing,
-// because each run of a daemon may begin alike.
+// isCopyOf reports whether f begins like original, for half of the shorter one: a daemon may have appended to a copy already.
+// A few bytes prove nothing, because each run of a daemon may begin alike.
 func (f *openFile) isCopyOf(original *openFile, buffer []byte) bool {
-	if original.offset < fingerprintBytes {
-		return false
-	}
-	data, _ := f.readAt(buffer[:fingerprintBytes], original.offset-fingerprintBytes) // A later read reports an error.
-	defer clear(data)
-	return maphash.Bytes(fingerprintSeed, data) == original.fingerprint
+	length := min(f.info.Size(), original.offset, int64(len(buffer))) / 2
+	defer clear(buffer[:2*length])
+	// A later read reports an error.
+	data, _ := f.readAt(buffer[:length], 0)
+	originalData, _ := original.readAt(buffer[length:2*length], 0)
+	return 2*length >= fingerprintBytes && bytes.Equal(data, originalData)
 }
 
 // readLastLines is readLines after the exit of a writer. An incomplete line is a lost event, also if the next writer has continued it.

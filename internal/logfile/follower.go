@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	deletedFileTimeout = time.Minute
 	// maxOpenFileCount bounds the current file and the rotated ones, to which a writer may still append.
 	maxOpenFileCount = 16
+	// eventReadInterval is the least time between two reads of file events in Wait.
+	eventReadInterval = 5 * time.Millisecond
 )
 
 // ErrLinesLost is wrapped by the errors of Poll after which following continues.
@@ -79,21 +82,29 @@ func (f *Follower) GetModificationTime() time.Time {
 	return f.files[len(f.files)-1].info.ModTime()
 }
 
-// GetChangeTime returns the time of the last write to the log, or of its rotation or removal.
+// GetChangeTime returns the time of the last write to the log, of its rotation or removal, or of a change of a link on its path.
 func (f *Follower) GetChangeTime() time.Time {
 	var status unix.Stat_t
-	if len(f.files) > 0 && unix.Fstat(int(f.files[len(f.files)-1].file.Fd()), &status) == nil ||
-		f.directory != nil && unix.Fstat(int(f.directory.file.Fd()), &status) == nil {
-		return time.Unix(status.Ctim.Unix())
+	hasStatus := len(f.files) > 0 && unix.Fstat(int(f.files[len(f.files)-1].file.Fd()), &status) == nil ||
+		f.directory != nil && unix.Fstat(int(f.directory.file.Fd()), &status) == nil
+	resolved, err := resolvePath(f.path)
+	if !hasStatus || err != nil {
+		return time.Now()
 	}
-	return time.Now()
+	changedAt := time.Unix(status.Ctim.Unix())
+	for _, step := range resolved.steps {
+		if info, err := os.Lstat(filepath.Join(step.directory, step.name)); err == nil && info.Mode().Type() == os.ModeSymlink && info.ModTime().After(changedAt) {
+			changedAt = info.ModTime()
+		}
+	}
+	return changedAt
 }
 
 // Poll handles the new lines, and reports whether the log has grown. After an error other than ErrLinesLost, call Close.
 func (f *Follower) Poll() (hasData bool, err error) {
 	startedAt := time.Now()
 	f.loss = nil
-	f.history.pollIndex++
+	defer func() { f.history.pollIndex++ }()
 	if err := f.openNewFiles(); err != nil {
 		return false, err
 	}
@@ -109,6 +120,22 @@ func (f *Follower) Poll() (hasData bool, err error) {
 	f.closeUnusedFiles(startedAt)
 	f.lastPollAt = startedAt
 	return hasData, f.loss
+}
+
+// Wait sleeps for duration, and meanwhile reads the file events as they come. They have no times, and only their times tell a writer
+// that reopens its log from one that is restarted.
+func (f *Follower) Wait(duration time.Duration) {
+	for deadline := time.Now().Add(duration); ; {
+		f.watcher.waitForEvent(time.Until(deadline))
+		if now := time.Now(); now.Sub(deadline) <= maxReopenDuration {
+			f.history.promptReadAt = now
+		}
+		f.readEvents()
+		if f.history.promptReadAt = (time.Time{}); !time.Now().Before(deadline) {
+			return
+		}
+		time.Sleep(min(eventReadInterval, time.Until(deadline)))
+	}
 }
 
 // recordLoss keeps the first loss, which must not keep the other files from being read, and returns any other error.
@@ -129,7 +156,14 @@ func (f *Follower) readFile(file *openFile, isNewest bool) error {
 	case isCopy:
 		return f.skipOldLines(file, errReplaced)
 	case !hasWriterExited:
-		return file.readLines(f.buffer)
+		if err := file.readLines(f.buffer); err != nil || !history.isClosed || len(file.splitter.partial) == 0 {
+			return err
+		}
+		// The line may be one that a later writer has only just begun.
+		if f.readEvents(); history.isClosed {
+			return file.checkLastLine()
+		}
+		return nil
 	case !isNewest || f.HandleWriterExit == nil: // A writer closes a rotated file to open its successor.
 	case history.hasWriter: // The new lines include those of the next writer.
 		f.HandleWriterExit()
@@ -161,6 +195,14 @@ func (f *Follower) CheckLastLine() error {
 		return nil
 	}
 	return f.files[len(f.files)-1].checkLastLine()
+}
+
+// HasRotatedFileInUse reports whether the writer may still append to a file that no longer has the log's name.
+func (f *Follower) HasRotatedFileInUse() bool {
+	return slices.ContainsFunc(f.files, func(file *openFile) bool {
+		isRotated := file != f.files[len(f.files)-1] || !f.hadFile
+		return isRotated && !file.isSuperseded && !file.history.isClosed
+	})
 }
 
 // Close closes the files and lets another process follow the log.

@@ -3,6 +3,7 @@ package logfile
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 type eventKind int
@@ -54,6 +55,10 @@ type fileHistory struct {
 	hasWriter bool
 	// hadLastingWriter is set if the last writer to close the file had kept it open. hasWriterExited is set with it, for one poll.
 	hadLastingWriter, hasWriterExited bool
+	// exitedAt is the time at which hasWriterExited was set.
+	exitedAt time.Time
+	// isClosed is set from a writer's close until the next write or opening. isOwnOpenDue is set if the Follower's own comes next.
+	isClosed, isOwnOpenDue bool
 	// These are values of directoryHistory.pollIndex, or zero: at the creation, the first write, the last opening, the last close by a
 	// reader, and the close by a creator that has written.
 	creationPoll, firstWritePoll, openPoll, readPoll, fillPoll int
@@ -72,6 +77,8 @@ const (
 	firstPollIndex = 100
 	// maxCopyPollCount is the most polls after its creation in which a closed file can be a copy without a reader of its predecessor.
 	maxCopyPollCount = 20
+	// maxReopenDuration is the longest time in which a writer reopens its log. A new process needs longer.
+	maxReopenDuration = 10 * time.Millisecond
 )
 
 // directoryHistory follows the files of the log's directory through their renames.
@@ -89,6 +96,8 @@ type directoryHistory struct {
 	pollIndex, eventIndex int
 	// isComplete is set if no event has been missed since the last poll.
 	isComplete bool
+	// promptReadAt is the current time while events are read that have only just been queued, and otherwise zero.
+	promptReadAt time.Time
 }
 
 // reset forgets all names. A file that has the log's name afterwards, without an event, is unexplained.
@@ -130,8 +139,12 @@ func (h *directoryHistory) handleEvent(event fileEvent) {
 		h.removeName(event.name)
 	case event.kind == fileWritten:
 		file.mayBeWritten, file.hasWriter, file.firstWritePoll = true, true, cmp.Or(file.firstWritePoll, h.pollIndex)
+		file.isClosed = false
 	case event.kind == fileOpened:
-		file.openPoll = h.pollIndex
+		file.openPoll, file.isClosed, file.isOwnOpenDue = h.pollIndex, file.isClosed && file.isOwnOpenDue, false
+		if !h.promptReadAt.IsZero() && h.promptReadAt.Sub(file.exitedAt) <= maxReopenDuration {
+			file.hasWriterExited = false
+		}
 	case event.kind == writerClosed:
 		h.recordWriterClose(file)
 	case event.kind == readerClosed:
@@ -166,17 +179,22 @@ func (h *directoryHistory) removeName(name string) {
 // recordWriterClose detects the copy that an editor or a filter saves under the log's name: its creator fills and closes it, and
 // has read its predecessor, or is not the writer of that.
 func (h *directoryHistory) recordWriterClose(file *fileHistory) {
-	if file.hasWriter {
-		file.firstFillEvent = cmp.Or(file.firstFillEvent, h.eventIndex)
+	isFirstFill := file.hasWriter && file.firstFillEvent == 0
+	if isFirstFill {
+		file.firstFillEvent = h.eventIndex
 	}
-	if previous := file.predecessor; previous != nil && file.isNew && file.hasWriter {
-		isQuick := h.pollIndex-file.creationPoll <= maxCopyPollCount
+	// If another process has created the file, a writer that opens it for each line may fill it while logrotate reads the predecessor.
+	if previous := file.predecessor; previous != nil && isFirstFill && (file.isNew || previous.hadLastingWriter || previous.hasWriter) {
+		isQuick := file.isNew && h.pollIndex-file.creationPoll <= maxCopyPollCount
 		file.isSuspect = h.pollIndex-previous.readPoll <= 1 || (isQuick && previous.mayHaveCopy())
 		file.fillPoll = h.pollIndex
 	}
 	// A writer that opens the file for each line keeps it open across at most one poll.
 	file.hadLastingWriter = h.pollIndex-file.openPoll > 1
-	file.isNew, file.hasWriter, file.hasWriterExited = false, false, file.hasWriterExited || file.hadLastingWriter
+	if file.hadLastingWriter {
+		file.hasWriterExited, file.exitedAt = true, h.promptReadAt
+	}
+	file.isNew, file.hasWriter, file.isClosed = false, false, true
 }
 
 // recordReaderClose completes recordWriterClose for a program that closes its source last, as cp does.

@@ -91,7 +91,7 @@ func (f *Follower) readEvents() {
 			clear(f.replacementCounts)
 		}
 		for _, file := range f.files {
-			if event.kind == readerClosed && event.watchID == file.watchID {
+			if event.kind == readerClosed && event.watchID == file.watchID && file.history != nil {
 				f.history.recordReaderClose(file.history)
 			}
 		}
@@ -195,6 +195,9 @@ func (f *Follower) openNames(names []string) (opened map[string]*openFile, hasFi
 			opened[name] = nil
 			continue
 		} else if err == nil {
+			if history := f.history.files[name]; history != nil {
+				history.isOwnOpenDue = true
+			}
 			opened[name], err = newOpenFile(file, f.handleLine)
 		}
 		if err != nil {

@@ -219,11 +219,67 @@ func TestOnlyALastingWriterIsReportedWhenItExits(t *testing.T) {
 	}
 }
 
+func TestWriterThatReopensItsLogHasNotExited(t *testing.T) {
+	l, exitCount := openTestLog(t, ""), 0
+	l.follower.HandleWriterExit = func() { exitCount++ }
+	writer := l.openWriter("")
+	for _, isRestart := range []bool{false, true} {
+		for range 3 {
+			l.expectPoll(nil)
+		}
+		assert.RequireNoError(t, writer.Close())
+		if isRestart {
+			l.follower.Wait(2 * maxReopenDuration)
+		}
+		writer = l.openWriter("")
+		l.follower.Wait(time.Second)
+		if l.expectPoll(nil); (exitCount > 0) != isRestart {
+			t.Errorf("isRestart is %t and exitCount is %d", isRestart, exitCount)
+		}
+	}
+}
+
+func TestIncompleteLineOfAShortWriterIsALoss(t *testing.T) {
+	l := openTestLog(t, "")
+	l.runShell("printf '{}\\n{half' >> events.jsonl")
+	l.expectPoll(ErrLinesLost, "{}")
+	l.runShell("echo invalid >> events.jsonl")
+	l.expectPoll(nil, "invalid")
+}
+
+func TestRotatedFileIsInUseUntilItsWriterHasLeftIt(t *testing.T) {
+	l := openTestLog(t, "")
+	writer := l.openWriter("")
+	l.writeText(writer, "{}\n")
+	l.expectPoll(nil, "{}")
+	isInUse := []bool{l.follower.HasRotatedFileInUse()}
+	l.runShell("mv events.jsonl old; touch events.jsonl")
+	l.expectPoll(nil)
+	isInUse = append(isInUse, l.follower.HasRotatedFileInUse())
+	assert.RequireNoError(t, writer.Close())
+	l.expectPoll(nil)
+	if isInUse = append(isInUse, l.follower.HasRotatedFileInUse()); !slices.Equal(isInUse, []bool{false, true, false}) {
+		t.Errorf("HasRotatedFileInUse is %v before the rotation, after it, and after the close", isInUse)
+	}
+}
+
+func TestChangeTimeIncludesTheLinksOfThePath(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	l := openTestLogAt(t, path, path)
+	l.runShell("touch a; ln -s a events.jsonl; touch -h -d 2200-01-01 events.jsonl")
+	l.expectPoll(nil)
+	if changedAt := l.follower.GetChangeTime(); changedAt.Year() < 2199 {
+		t.Errorf("the change time is %v, expected that of the link", changedAt)
+	}
+}
+
 func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
 	for _, script := range []string{
 		"mv events.jsonl ../backup; grep -v invalid ../backup > events.jsonl",
 		"mv events.jsonl old; echo '{}' > events.jsonl",
 		"cd ..; cp -a logs new; mv logs old; mv new logs",
+		"mv events.jsonl old; touch events.jsonl; cp old events.jsonl",
+		"mkdir ../new; head -n 90 events.jsonl > ../new/events.jsonl; echo {1} >> ../new/events.jsonl; cd ..; mv logs old; mv new logs",
 		"cp events.jsonl new; ln -sf logs/new ../link",
 		"cp events.jsonl ../new; ln -sf new ../link",
 	} {

@@ -56,6 +56,12 @@ func (w *watcher) removeWatch(id int) {
 	_, _ = unix.InotifyRmWatch(w.descriptor, uint32(id)) // The watch of a removed directory is gone already.
 }
 
+// waitForEvent returns once an event is queued, or after timeout.
+func (w *watcher) waitForEvent(timeout time.Duration) {
+	limit := unix.NsecToTimespec(int64(max(timeout, 0)))
+	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(w.descriptor), Events: unix.POLLIN}}, &limit, nil) // After a signal, the caller waits again.
+}
+
 // readEvents handles the queued events.
 func (w *watcher) readEvents(handleEvent func(fileEvent)) {
 	for {

@@ -10,10 +10,11 @@ import (
 // watcher has no events, because kqueue merges those of a directory and omits the names.
 type watcher struct{}
 
-func openWatcher() (*watcher, error)           { return &watcher{}, nil }
-func (*watcher) addWatch(string, bool) int     { return noWatchID }
-func (*watcher) addReaderWatch(*os.File) int   { return noWatchID }
-func (*watcher) removeWatch(int)               {}
-func (*watcher) readEvents(func(fileEvent))    {}
-func (*watcher) close()                        {}
-func getCreationTime(file *openFile) time.Time { return file.info.ModTime() }
+func openWatcher() (*watcher, error)                { return &watcher{}, nil }
+func (*watcher) addWatch(string, bool) int          { return noWatchID }
+func (*watcher) addReaderWatch(*os.File) int        { return noWatchID }
+func (*watcher) removeWatch(int)                    {}
+func (*watcher) waitForEvent(timeout time.Duration) { time.Sleep(timeout) }
+func (*watcher) readEvents(func(fileEvent))         {}
+func (*watcher) close()                             {}
+func getCreationTime(file *openFile) time.Time      { return file.info.ModTime() }

@@ -185,8 +185,8 @@ func (s *Session) handleHello(hello tick.Hello) {
 	r.skipTicks(source, hello.Acknowledged)
 	source.hasDelivered = false
 	source.stopTimeout = time.Duration(min(hello.StopTimeoutMilliseconds, maxStopTimeout.Milliseconds())) * time.Millisecond
-	if !source.recordStatedLag(hello, now) {
-		s.refuse(true, "the time in the hello is behind the relay's clock")
+	// A batch source may have sent its goodbye with the hello, so it is refused only at its first tick.
+	if source.recordStatedLag(hello, now); !hello.Batch && s.refuseUnprovenLag() {
 		return
 	}
 	s.reply(r.buildWelcome(source, now))
@@ -194,6 +194,9 @@ func (s *Session) handleHello(hello tick.Hello) {
 }
 
 func (s *Session) beginTick(first int64) {
+	if s.refuseUnprovenLag() {
+		return
+	}
 	r := s.relay
 	// The source repeats ticks that retractFutureTimes has taken back, or goes on after its goodbye.
 	if first > s.source.Cursor {

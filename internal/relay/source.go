@@ -47,9 +47,11 @@ type sourceState struct {
 	revocation string
 	// statedLag is by how much the latest hello was behind the wall clock, and lag the part that is proven.
 	statedLag, lag time.Duration
-	// statesTime is set if the latest hello had now_ms. lateSince is the uptime since which ticks are later than lag, or zero.
-	statesTime bool
-	lateSince  time.Duration
+	lagStatedAt    time.Time
+	// statesTime is set if the latest hello had now_ms, and isLagUnproven if it was the first to lag.
+	// lateSince is the uptime since which ticks are later than lag, or zero.
+	statesTime, isLagUnproven bool
+	lateSince                 time.Duration
 	// stopTimeout is from the latest hello. saidGoodbyeAt is an uptime.
 	stopTimeout, saidGoodbyeAt time.Duration
 }

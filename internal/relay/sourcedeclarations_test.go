@@ -78,11 +78,14 @@ func TestSourceWhoseClockIsBehindExcludesTheRound(t *testing.T) {
 		f := newDescribedFixture(t, relay.ContinuousMode)
 		f.advanceTo(-1)
 		hello := tick.Hello{Version: tick.Version, Source: "a", Start: startTick - 10, StartMilliseconds: (startTick - 10) * 1000, Acknowledged: startTick - 11}
-		// The first hello has waited for a paused relay.
+		// The first two hellos have waited for a paused relay.
 		hello.NowMilliseconds = f.now.UnixMilli() - 5000
-		if _, isClosing := f.connectSource(formatLine(hello)).TakeOutput(nil); !isClosing {
-			t.Fatal("the relay has not asked for another hello")
+		for range 2 {
+			if _, isClosing := f.connectSource(formatLine(hello)).TakeOutput(nil); !isClosing {
+				t.Fatal("the relay has not asked for another hello")
+			}
 		}
+		f.advanceTo(-0.75)
 		hello.NowMilliseconds = f.now.UnixMilli() - lag*1000
 		session := f.connectSource(formatLine(hello))
 		for second, next := 0, hello.Start; second < 69; second++ {
@@ -93,6 +96,18 @@ func TestSourceWhoseClockIsBehindExcludesTheRound(t *testing.T) {
 		}
 		f.requireCounts(expected)
 	}
+}
+
+func TestBatchWhoseClockIsBehindExcludesTheRound(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.advanceTo(30)
+	hello := tick.Hello{Version: tick.Version, Source: "a", Start: startTick + 20, StartMilliseconds: (startTick + 20) * 1000, Acknowledged: startTick + 19, Batch: true}
+	hello.NowMilliseconds = hello.StartMilliseconds
+	for range 2 {
+		f.connectSource(formatLine(hello) + formatLine(tick.Begin(hello.Start)) + streamEvent + goodbye)
+		f.advanceTo(30.25)
+	}
+	f.requireCounts(noReport)
 }
 
 // runDriftingSource runs a source whose clock is right at its first hello, and 4 s behind from then on.
@@ -110,6 +125,7 @@ func runDriftingSource(t *testing.T, statesTime bool) *fixture {
 	for second := range 69 {
 		f.advanceTo(float64(second))
 		for _, isClosing := session.TakeOutput(nil); isClosing; _, isClosing = session.TakeOutput(nil) {
+			f.advanceBy(250 * time.Millisecond)
 			session = connect(4 * time.Second)
 		}
 		last := f.now.Unix() - 5

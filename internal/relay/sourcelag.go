@@ -9,22 +9,35 @@ import (
 const (
 	// minSourceLag is the least lag of a hello's time that is not taken for its transit.
 	minSourceLag = time.Second
+	// minHelloSpacing is the time after a refusal from which a hello is taken for an answer to it.
+	minHelloSpacing = 200 * time.Millisecond
 	// maxLateDuration is the time for which a source's ticks may be later than its lag explains. A backlog is read sooner.
 	maxLateDuration = 30 * time.Second
 )
 
 // recordStatedLag compares the time in a hello with the wall clock. A hello can also be late after a pause of either side, so
-// only a second one in a row proves a lag. It returns false to ask for that one.
-//
-// A batch source claims no time, and may have sent its goodbye with the hello.
-func (s *sourceState) recordStatedLag(hello tick.Hello, now time.Time) (isSettled bool) {
+// only a second one in a row proves a lag.
+func (s *sourceState) recordStatedLag(hello tick.Hello, now time.Time) {
 	lag := min(now.Sub(time.UnixMilli(hello.NowMilliseconds)), maxCorrectionSize)
-	s.statesTime, s.lateSince = hello.NowMilliseconds != 0 && !hello.Batch, 0
+	s.statesTime, s.lateSince = hello.NowMilliseconds != 0, 0
 	if !s.statesTime || lag < minSourceLag {
 		lag = 0
 	}
-	s.lag, s.statedLag = min(lag, s.statedLag), lag
-	return s.lag > 0 || lag == 0
+	// Several hellos can have waited for a paused relay, which reads them together.
+	if s.isLagUnproven && lag > 0 && now.Sub(s.lagStatedAt).Abs() < minHelloSpacing {
+		return
+	}
+	s.lag, s.statedLag, s.lagStatedAt = min(lag, s.statedLag), lag, now
+	s.isLagUnproven = s.lag == 0 && lag > 0
+}
+
+// refuseUnprovenLag asks for that second hello, and reports whether it has.
+func (s *Session) refuseUnprovenLag() bool {
+	isUnproven := s.source.isLagUnproven
+	if isUnproven {
+		s.refuse(true, "the time in the hello is behind the relay's clock")
+	}
+	return isUnproven
 }
 
 // checkDrift asks for another hello if the ticks of the source stay late, as they do if its clock has drifted since the last one.

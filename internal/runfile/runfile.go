@@ -80,7 +80,10 @@ func hashLogPath(logPath string) string {
 // Mark is the name of a file whose time is one until which a follower has sent every line of its log.
 type Mark string
 
-// GetReadMark returns the mark that the follower of logPath sets when it starts and stops.
+// GetStartMark returns the mark that the follower of logPath keeps until it stops cleanly.
+func GetStartMark(logPath string) Mark { return Mark("start-" + hashLogPath(logPath)) }
+
+// GetReadMark returns the mark that it sets when it stops after heartbeats.
 func GetReadMark(logPath string) Mark { return Mark("read-" + hashLogPath(logPath)) }
 
 // GetPauseMark returns the mark that it sets when it stops without heartbeats, together with the run of BuildPauseHello.
@@ -89,7 +92,8 @@ func GetPauseMark(logPath string) Mark { return Mark("pause-" + hashLogPath(logP
 // BuildPauseHello returns the hello of the source that stands for the time from pausedAt until the follower's next start.
 func BuildPauseHello(logPath string, pausedAt time.Time) tick.Hello {
 	start := pausedAt.Unix() + 1
-	return tick.Hello{Source: fmt.Sprint(hashLogPath(logPath), start), Start: start, StartMilliseconds: start * 1000, Batch: true}
+	source := fmt.Sprint(hashLogPath(logPath), start)
+	return tick.Hello{Version: tick.Version, Source: source, Start: start, StartMilliseconds: start * 1000, Acknowledged: start - 1, Batch: true}
 }
 
 // SaveMark durably sets the time of mark.

@@ -8,6 +8,8 @@ The same holds for a run that crashes before it connects, if it cannot write to 
 **Why no rule helps.** Take a machine with relays A and B, where B is not installed yet. In one execution A's daemon is down for a minute, while B's daemon runs with B's path and is killed.
 In the other, A's daemon runs for that minute with B's path, by mistake. Every process makes the same system calls, so no record anywhere tells them apart. The first is a clean restart that must keep A's round.
 
+That holds for today's interface, in which the path alone names the relay. A source that had to name its relay's key too could leave a record in one place per machine, which would break every existing source.
+
 **Tried.** The run directory, which ends the cases with the right path. A record per user, which the next run would find, was rejected: one mistyped path, or one other relay's daemon, would cost a round of every relay of that user.
 
 **What an operator can do.** The source logs that it cannot connect. A smaller `max_source_gap` bounds the error.

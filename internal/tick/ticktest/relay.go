@@ -36,7 +36,9 @@ type Behavior struct {
 // Record is what a Relay has observed.
 type Record struct {
 	// Events holds the valid lines of the applied ticks.
-	Events     []string
+	Events []string
+	// Sources has the ID of each hello.
+	Sources    []string
 	HelloCount int
 	GapCount   int
 	// GoodbyeCount is the number of goodbyes that follow a tick. TicklessSources has the source of each other one.
@@ -188,6 +190,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 	switch m := m.(type) {
 	case tick.Hello:
 		r.record.HelloCount++
+		r.record.Sources = append(slices.Clip(r.record.Sources), m.Source)
 		c.source, c.isBatch, c.ignoreEvents = m.Source, m.Batch, r.behavior.IgnoreEvents
 		if m.Warnings {
 			c.warningCauses = r.behavior.WarningCauses
