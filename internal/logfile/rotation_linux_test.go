@@ -229,7 +229,8 @@ func TestWriterThatReopensItsLogHasNotExited(t *testing.T) {
 		}
 		assert.RequireNoError(t, writer.Close())
 		if isRestart {
-			l.follower.Wait(2 * maxReopenDuration)
+			l.follower.Wait(maxReopenDuration)
+			time.Sleep(2 * maxReopenDuration)
 		}
 		writer = l.openWriter("")
 		l.follower.Wait(time.Second)
