@@ -3,16 +3,21 @@ package keeper_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // failingKeys fails to create and to bind keys.
@@ -59,6 +64,37 @@ func TestKeyErrorsStopTheNodeOrAreReported(t *testing.T) {
 				t.Errorf("the keeper stops with %v, expected %v", err, node.ErrRoundKeyStorage)
 			}
 		})
+	}
+}
+
+// unwritableKeys binds each key in a real directory, in which the binding cannot be written.
+type unwritableKeys struct {
+	*nodetest.RoundKeys
+	t *testing.T
+}
+
+func (k unwritableKeys) BindProposal(id node.KeyID, proposal codec.Digest) error {
+	directory := k.t.TempDir()
+	keyPath := filepath.Join(directory, fmt.Sprintf("%d-%d-%d.key", int64(id.Times.ID), id.Times.End, id.Times.Expiry))
+	// A directory in its place fails the write for every user, unlike a file mode.
+	assert.RequireNoError(k.t, errors.Join(os.WriteFile(keyPath, nil, 0o600), os.Mkdir(keyPath+"."+proposal.String(), 0o700)))
+	keys, err := worker.OpenRoundKeys(directory)
+	assert.RequireNoError(k.t, err)
+	defer keys.Close()
+	return keys.BindProposal(id, proposal)
+}
+
+func TestFailedWriteOfABindingStopsTheNodeAndNamesTheError(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	f.keeper = keeper.New(f.env, unwritableKeys{f.RoundKeys[f.index], t})
+	f.synchronize()
+	err := captureExit(func() { f.sendEvidence(f.buildEvidence(f.buildProposal(), 1)) })
+	if !errors.Is(err, syscall.EISDIR) || !errors.Is(err, node.ErrRoundKeyStorage) || f.hasVoted() {
+		t.Errorf("the keeper stops with %v and has voted: %t, expected the error of the write and no vote", err, f.hasVoted())
+	}
+	f.restartKeeper()
+	if f.sendProposal(f.buildProposal(), allKeepers).Release == nil {
+		t.Error("the keeper has not released after the repair")
 	}
 }
 

@@ -81,3 +81,23 @@ func TestClockJumpWithoutPeersCostsNoKey(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "isolated-clock-jump-erases-keys", violation)
 }
+
+// Nodes 0 and 2 are replaced while node 1 is offline, so their successors create a key for a revision.
+func TestDisksGiveNoKeyOfASupersededRevisionAfterTheVote(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.describeRound(0)
+	replacedFiles := c.listKeyFiles(0)
+	c.nodes[1].isStopped = true
+	c.restartNode(0, newDisk())
+	c.restartNode(2, newDisk())
+	c.runFor(recoveryTime)
+	c.describeRound(0)
+	c.runFor(recoveryTime)
+	c.enrollRelays(0)
+	c.requireRelease(0, c.buildProposal())
+	var violation error
+	if nodetest.CanRebuildKey(append(replacedFiles, c.listKeyFiles(1)...)...) {
+		violation = errors.New("a replaced disk and the offline one give the key of revision 1")
+	}
+	knownissue.ExpectFailure(t, "replaced-disk-gives-round-key", violation)
+}

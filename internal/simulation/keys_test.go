@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,16 +34,19 @@ func (h *host) listKeyFiles(id protocol.RoundID) (contents [][]byte) {
 
 // checkErasure checks invariant 8 for a keeper that has voted or aborted: the disks of its nodes together, offline
 // ones included, give no key of the round, described or not, and nor does the disk of a node that it has replaced.
-// After a vote that holds for all these disks together.
+// After a vote all these disks together do not give the described key either. For that of another revision, see
+// journal/bugs/replaced-disk-gives-round-key.md.
 func (s *simulator) checkErasure(round *observedRound, keeperIndex int) {
 	keeper := s.findCollector(round.Network.Keepers[keeperIndex].PublicKey)
 	var contents [][]byte
 	for _, h := range keeper.hosts {
 		own := h.listKeyFiles(round.ID)
-		if _, hasVoted := round.votes[keeperIndex]; hasVoted || keeper.nodes[h.slot] == h {
+		if keeper.nodes[h.slot] == h {
 			contents = append(contents, own...)
 		} else if nodetest.CanRebuildKey(own...) {
 			s.reportViolation("erasure", "the disk of %s gives the key of %s after the vote", h.name, round)
+		} else if _, hasVoted := round.votes[keeperIndex]; hasVoted {
+			contents = append(contents, slices.DeleteFunc(own, func(content []byte) bool { return !bytes.Contains(content, round.RoundKeys[keeperIndex]) })...)
 		}
 	}
 	if nodetest.CanRebuildKey(contents...) {

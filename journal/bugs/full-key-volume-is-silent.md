@@ -10,4 +10,4 @@ Found by an independent model, testing keepers.
 
 **Cost.** None.
 
-**Test.** `TestKeyErrorsStopTheNodeOrAreReported`, `TestFailedWriteOfWorkerIsStorageError`.
+**Test.** `TestKeyErrorsStopTheNodeOrAreReported`, `TestFailedWriteOfABindingStopsTheNodeAndNamesTheError`, `TestFailedWriteOfWorkerIsStorageError`.

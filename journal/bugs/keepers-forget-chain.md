@@ -16,4 +16,4 @@ An independent model pointed out two cases that can be fixed, and are not yet. A
 
 **Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too.
 
-**Test.** `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`; expected to fail: `TestKeeperWithRevertedKeyDirectoryRefusesSecondChain`.
+**Test.** `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles`, `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`; expected to fail: `TestKeeperWithRevertedKeyDirectoryRefusesSecondChain`.
