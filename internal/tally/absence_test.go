@@ -42,8 +42,12 @@ func TestNodeThatIsDownHidesNoAbsentRelay(t *testing.T) {
 	c.describeRound()
 	c.enrollRelays()
 	c.advanceTo(roundID.Time().Add(30 * time.Second))
-	if absence := c.nodes[0].tally.GetAbsence(); absence == nil || len(absence.Relays) != len(c.contributions) {
-		t.Errorf("the absence is %+v, expected every relay, since none polls", absence)
-	}
 	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "can still report")
+	if absence := c.nodes[0].tally.GetAbsence(); absence != nil {
+		t.Errorf("the absence is %+v, expected none while node 2 may be serving relays", absence)
+	}
+	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
+	if absence := c.nodes[0].tally.GetAbsence(); absence == nil || len(absence.Relays) != len(c.contributions) {
+		t.Errorf("the absence is %+v, expected every relay, since none has reported", absence)
+	}
 }

@@ -62,7 +62,7 @@ func (t *Tally) GetHealth() node.Health {
 }
 
 // GetAbsence returns the relays that are missing in the oldest round that has started and has no proposal, or nil
-// if there is no such round, a cut link hides a node, or running relays may still be reconnecting after an outage of this node or of a shard.
+// if there is no such round, an unreachable node may hide relays, or running relays may still be reconnecting after an outage of this node or of a shard.
 func (t *Tally) GetAbsence() *node.Absence {
 	if _, isStalled := t.outages.findStorageStall(); isStalled {
 		return nil
@@ -75,7 +75,14 @@ func (t *Tally) GetAbsence() *node.Absence {
 			if t.isShardUnavailable(r) || t.isViewPartial(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
 				return nil
 			}
-			return r.collection.listAbsent(t.assessRelays(r, entry))
+			flags, isReportDue := t.assessRelays(r, entry)
+			// A node that no sibling reaches may still hold the status requests of relays, until they have to report.
+			if !isReportDue && slices.ContainsFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
+				return sibling.Slot < entry.Round.TallyNodeCount && !sibling.IsReachable
+			}) {
+				return nil
+			}
+			return r.collection.listAbsent(flags, isReportDue)
 		}
 	}
 	return nil
