@@ -150,7 +150,8 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 	var lastLineAt time.Time
 	var waitExpired <-chan struct{}
 	for {
-		polledAt := time.Now()
+		// The last poll must follow the signal, or it could miss a line that precedes it.
+		polledAt, isStopping := time.Now(), ctx.Err() != nil
 		hasData, err := follower.Poll()
 		if errors.Is(err, logfile.ErrLinesLost) {
 			s.reportLoss(err.Error())
@@ -161,9 +162,9 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 			lastLineAt = time.Now()
 		}
 		s.markCaughtUp()
-		if ctx.Err() != nil && polledAt.Sub(lastLineAt) > idleLogTimeout {
+		if isStopping && polledAt.Sub(lastLineAt) > idleLogTimeout {
 			return polledAt, nil
-		} else if ctx.Err() != nil && waitExpired == nil {
+		} else if isStopping && waitExpired == nil {
 			var release func()
 			waitExpired, release = s.startWriterWait()
 			defer release()

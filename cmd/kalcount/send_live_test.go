@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,6 +45,9 @@ func startFollowingNewLog(t *testing.T) *followedLog {
 }
 
 func (l *followedLog) appendLines(lines ...string) {
+	// A child of a parallel test would hold the file open until its exec, like a second writer.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	assert.RequireNoError(l.T, err)
 	defer file.Close()

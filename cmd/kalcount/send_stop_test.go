@@ -10,12 +10,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 )
@@ -160,6 +162,26 @@ func TestFollowerNoticesLinesSinceTheStartOfOneThatCrashed(t *testing.T) {
 	}
 	if readAt := directory.GetMarkTime(runfile.GetStartMark(path)); time.Since(readAt) > 30*time.Minute {
 		t.Errorf("the mark is at %v, expected the last start", readAt)
+	}
+}
+
+func TestFollowerReadsALineThatPrecedesASignalDuringAPoll(t *testing.T) {
+	t.Parallel()
+	path, lineCount := filepath.Join(t.TempDir(), "events.jsonl"), 0
+	follower, err := logfile.Open(path, func([]byte) { lineCount++ })
+	assert.RequireNoError(t, err)
+	defer follower.Close()
+	sender := &eventSender{stderr: io.Discard, maxLag: time.Hour, interrupted: t.Context()}
+	assert.RequireNoError(t, sender.openForwarder(ticktest.StartRelay(t, ticktest.Behavior{}).SocketPath, client.Options{}))
+	defer sender.source.Abort()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	writeAndStop := sync.OnceValue(func() error {
+		defer stop()
+		return os.WriteFile(path, []byte("{}\n"), 0o600)
+	})
+	if _, err := sender.pollUntilIdle(ctx, follower, writeAndStop); err != nil || lineCount != 1 {
+		t.Errorf("lineCount is %d with error %v, expected 1", lineCount, err)
 	}
 }
 

@@ -53,7 +53,8 @@ type fileHistory struct {
 	isNew bool
 	// hasWriter is set from a write until a writer closes the file.
 	hasWriter bool
-	// hadLastingWriter is set if the last writer to close the file had kept it open. hasWriterExited is set with it, for one poll.
+	// hadLastingWriter is set if the last writer to close the file had kept it open for longer than a slow disk explains.
+	// hasWriterExited is set for one poll after the close of any writer that does not open the file for each line.
 	hadLastingWriter, hasWriterExited bool
 	// exitedAt is the time at which hasWriterExited was set.
 	exitedAt time.Time
@@ -190,8 +191,8 @@ func (h *directoryHistory) recordWriterClose(file *fileHistory) {
 		file.fillPoll = h.pollIndex
 	}
 	// A writer that opens the file for each line keeps it open across at most one poll.
-	file.hadLastingWriter = h.pollIndex-file.openPoll > 1
-	if file.hadLastingWriter {
+	file.hadLastingWriter = h.pollIndex-file.openPoll > maxCopyPollCount
+	if h.pollIndex-file.openPoll > 1 {
 		file.hasWriterExited, file.exitedAt = true, h.promptReadAt
 	}
 	file.isNew, file.hasWriter, file.isClosed = false, false, true

@@ -136,12 +136,21 @@ func (f *Follower) changeTarget(target directoryEntry, isNewDirectory bool) erro
 // returns that file if it is new and no event has shown it.
 func (f *Follower) openSuccessors() (unexplained *openFile, hasFile bool, err error) {
 	h := &f.history
+	// A file stays open across attempts, because its close would look like that of a program that copies it.
+	candidates := map[fileID]*openFile{}
+	defer func() {
+		for _, file := range candidates {
+			if !slices.Contains(f.files, file) {
+				file.close()
+			}
+		}
+	}()
 	for range maxAttemptCount {
 		renameCount, names := h.renameCount, []string{h.log.name}
 		for _, history := range h.unopened {
 			names = append(names, history.name)
 		}
-		opened, hasFile, err := f.openNames(names)
+		opened, hasFile, err := f.openNames(names, candidates)
 		if err == nil && len(opened)+len(h.unopened) > 0 {
 			err = f.directory.waitForEvents()
 			f.readEvents()
@@ -152,11 +161,6 @@ func (f *Follower) openSuccessors() (unexplained *openFile, hasFile bool, err er
 				f.adoptOpenLog()
 			}
 			return unexplained, hasFile, err
-		}
-		for _, file := range opened {
-			if file != nil {
-				file.close()
-			}
 		}
 		if err != nil {
 			return nil, false, err
@@ -174,8 +178,8 @@ func (f *Follower) adoptOpenLog() {
 }
 
 // openNames opens the files that are not open yet, by name, and reports whether names[0] exists. The value is nil for a file
-// that is to be opened later.
-func (f *Follower) openNames(names []string) (opened map[string]*openFile, hasFirst bool, err error) {
+// that is to be opened later. It takes files from candidates, and adds those that it opens.
+func (f *Follower) openNames(names []string, candidates map[fileID]*openFile) (opened map[string]*openFile, hasFirst bool, err error) {
 	opened = map[string]*openFile{}
 	for index, name := range names {
 		if _, isOpened := opened[name]; isOpened || name == "" {
@@ -189,10 +193,12 @@ func (f *Follower) openNames(names []string) (opened map[string]*openFile, hasFi
 		if id == nil || f.isOpen(*id) {
 			continue
 		}
+		if opened[name] = candidates[*id]; opened[name] != nil {
+			continue
+		}
 		file, err := f.directory.openName(name)
 		// logrotate creates an empty file before it sets the owner.
 		if errors.Is(err, fs.ErrNotExist) || (errors.Is(err, fs.ErrPermission) && size == 0) {
-			opened[name] = nil
 			continue
 		} else if err == nil {
 			if history := f.history.files[name]; history != nil {
@@ -203,6 +209,11 @@ func (f *Follower) openNames(names []string) (opened map[string]*openFile, hasFi
 		if err != nil {
 			return opened, false, err
 		}
+		if known := candidates[opened[name].getID()]; known != nil { // The name has changed since getFileID.
+			opened[name].close()
+			opened[name] = known
+		}
+		candidates[opened[name].getID()] = opened[name]
 	}
 	return opened, hasFirst, nil
 }

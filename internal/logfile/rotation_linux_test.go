@@ -274,6 +274,17 @@ func TestChangeTimeIncludesTheLinksOfThePath(t *testing.T) {
 	}
 }
 
+func TestFileThatAppearsDuringAPollIsNotTakenForCopied(t *testing.T) {
+	l := openTestLog(t, "")
+	l.runShell("echo {1} >> events.jsonl")
+	// The poll has read the events before the file's creation.
+	_, _, err := l.follower.openSuccessors()
+	assert.RequireNoError(t, err)
+	l.expectPoll(nil, "{1}")
+	l.runShell("mv events.jsonl old; echo {2} >> events.jsonl")
+	l.expectPoll(nil, "{2}")
+}
+
 func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
 	for _, script := range []string{
 		"mv events.jsonl ../backup; grep -v invalid ../backup > events.jsonl",
@@ -291,8 +302,9 @@ func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
 			writer := l.openWriter("")
 			l.writeText(writer, strings.Join(expected, "\n")+"\n")
 			l.expectPoll(nil, expected...)
-			l.expectPoll(nil)
-			l.expectPoll(nil)
+			for range maxCopyPollCount {
+				l.expectPoll(nil)
+			}
 			assert.RequireNoError(t, writer.Close())
 			l.runShell(script)
 			l.expectPoll(ErrLinesLost)

@@ -8,6 +8,8 @@ Found by an independent model, testing the clients.
 
 **Fix.** That silence is 2 s. Later lines are noticed through the [time of the stop](follow-without-heartbeats-stop.md).
 
+A stress test of this code showed that a signal during the poll of an idle log ended the follower without a last poll (`TestFollowerReadsALineThatPrecedesASignalDuringAPoll`).
+
 **Cost.** None.
 
 **Test.** `TestFollowerStopDoesNotWaitForMaxLag`.

@@ -12,6 +12,8 @@ Found by an independent model, testing the clients.
 Another independent model then got four copies past it: from another directory, with its directory, through a link, and slower than 2 s. So the follower watches the readers of each open file, wherever it is, keeps the
 directory's history when a link moves within it, and compares a file that no event explains with the end of its predecessor. The history also spares a link's new target that was created empty long before.
 
+CI then failed once: when a file appeared during a poll, the follower closed it to try again, and took that close for a reader's. It now keeps the file open.
+
 **Remainder.** [Copies that look like appended lines](follow-counts-appended-old-lines.md).
 
 **Cost.** A writer that opens the log for each line looks like an editor, so its rotation costs the round if another process has read the old log.
