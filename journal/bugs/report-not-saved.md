@@ -13,3 +13,14 @@ Found by an independent model, reproducing the known limits.
 **Cost.** One file and two fsyncs per relay in the report phase. That matters where [many relays share a disk](../relay-writes.md).
 
 **Test.** `TestConfirmedReportOutlivesACrashAndTheTallysDisk`, `TestReportWaitsForItsFileOnlyUntilTheTimeout`.
+
+**Measured** with `full-size.toml` on 32 shared cores and one disk, in turn with 5cb08d9. Each figure is the mean turnaround of one run's two rounds, in seconds.
+
+| Commit | Runs | 5cb08d9 |
+|---|---|---|
+| 3844e3c, the write under the relay's mutex | 4.92 (failed), 2.95, 3.77 | 2.84, 1.80, 1.22 |
+| 1595369, the same | 4.32 (failed), 3.40, 4.76 | 3.88, 1.98, 1.48 |
+| ee03c3c, the write beside it and with a timeout | 3.46, 3.37, 3.06 | 8.67, 1.80, 1.54 |
+
+The two failed runs lacked 59 and 58 more relays in round 1 than the workload expects. Their reports took 3.4 s, and the workload kills 195 relays 3 s after that round's end, which is the likely cause.
+These figures include every other fix at those commits.
