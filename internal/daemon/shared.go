@@ -151,7 +151,7 @@ func (s sharedFileServer) Handle(peer identity.PublicKey, request protocol.Messa
 	if peer == s.settings.key {
 		switch request := request.(type) {
 		case *protocol.SettingsRequest:
-			respond(&protocol.SettingsResponse{Files: *s.settings.shared.Load()})
+			respond(&protocol.SettingsResponse{Files: *s.settings.shared.Load(), Membership: s.settings.current.Load().Membership})
 			return
 		case *protocol.FileRequest:
 			if text, err := readSharedFile(s.settings.config, config.Kind(request.Kind), request.File); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
@@ -27,8 +28,8 @@ const (
 type siblingFollower struct {
 	daemon *daemon
 	ledger *ledger.Ledger
-	// failedMembership is the latest record whose failed installation has been logged.
-	failedMembership *network.Membership
+	// failedVersion is that of the latest membership whose failed installation has been logged.
+	failedVersion atomic.Uint64
 
 	mutex sync.Mutex
 	slots [network.MaxTallyNodeCount]siblingState
@@ -66,15 +67,14 @@ func (f *siblingFollower) run(ctx context.Context) {
 func (f *siblingFollower) installMembership(offered *network.Membership) {
 	d := f.daemon
 	settings, slot := d.settings.current.Load(), d.config.NodeIndex
-	if !offered.Supersedes(settings.Membership) || offered.Version == 0 {
+	if !offered.Supersedes(settings.Membership) || offered.Version == 0 || offered.Verify(d.settings.key) != nil {
 		return
 	}
 	own, err := d.config.FindOwnCollector(settings.Chain, d.settings.key)
 	if err == nil && slices.Index(offered.Addresses, own.WithMembership(settings.Membership).ListAddresses()[slot]) == slot {
 		err = d.config.TryWithLock(func() error { return d.config.InstallMembership(offered) })
 	}
-	if err != nil && !errors.Is(err, storage.ErrLocked) && offered != f.failedMembership {
-		f.failedMembership = offered
+	if err != nil && !errors.Is(err, storage.ErrLocked) && f.failedVersion.Swap(offered.Version) != offered.Version {
 		d.logger.Error("cannot install the latest membership", "error", err)
 	}
 }
@@ -113,6 +113,7 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 	if err != nil {
 		return nil
 	}
+	f.installMembership(response.Membership)
 	for _, kind := range slices.Concat([]config.Kind{config.NetworkKind}, config.ApprovedKinds) {
 		own, other := (*f.daemon.settings.shared.Load())[string(kind)], response.Files[string(kind)]
 		if len(own) == 0 || len(other) == 0 {

@@ -24,6 +24,8 @@ type SettingsRequest struct{}
 type SettingsResponse struct {
 	// Files has one element per kind of file, which is oldest first and ends in the latest.
 	Files map[string][]InstalledFile `cbor:"files"`
+	// Membership is the installed record. The ledger's polls spread it too, but can be a minute apart.
+	Membership *network.Membership `cbor:"membership,omitempty"`
 }
 
 // InstalledFile describes an approval, or the network file.
