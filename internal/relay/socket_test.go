@@ -97,7 +97,9 @@ func BenchmarkSocketEvents(b *testing.B) {
 	b.SetBytes(int64(len(lines) / eventsPerTick))
 	b.ResetTimer()
 	f.exchangeOverSocket(func(socket io.Writer) {
-		buffers := net.Buffers{[]byte(prologue)}
+		// The jump to the round's end is a pause of the relay, which would count against an untimed daemon.
+		hello := tick.Hello{Version: tick.Version, Source: "a", Start: startTick, StartMilliseconds: startTick * 1000, Acknowledged: startTick - 1, Batch: true}
+		buffers := net.Buffers{tick.Append(nil, hello)}
 		for offset := range tickCount {
 			buffers = append(buffers, tick.Append(nil, tick.Begin(startTick+offset)), lines, tick.Append(nil, tick.End(startTick+offset)))
 		}
