@@ -93,7 +93,7 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat, so the current round counts only if this command starts again\n", s.inputName)
 	// The relay gets the pause before the goodbye, because a reboot may remove the run directory. It would withhold the bye if the
 	// pause were disconnected, or if it had found the run file.
-	hello := runfile.BuildPauseHello(s.inputName, stoppedAt)
+	hello := runfile.BuildPauseHello(s.inputName, runDirectory.GetMarkTime(runfile.GetPauseMark(s.inputName))) // As the next start reads it.
 	connection, err := s.announceSource(socketPath, hello)
 	if err != nil {
 		err = s.finishRun(ctx, nil)

@@ -92,7 +92,7 @@ func GetPauseMark(logPath string) Mark { return Mark("pause-" + hashLogPath(logP
 // BuildPauseHello returns the hello of the source that stands for the time from pausedAt until the follower's next start.
 func BuildPauseHello(logPath string, pausedAt time.Time) tick.Hello {
 	start := pausedAt.Unix() + 1
-	source := fmt.Sprint(hashLogPath(logPath), start)
+	source := fmt.Sprint(hashLogPath(logPath), pausedAt.UnixNano()) // The relay ignores an ID that has ended.
 	return tick.Hello{Version: tick.Version, Source: source, Start: start, StartMilliseconds: start * 1000, Acknowledged: start - 1, Batch: true}
 }
 

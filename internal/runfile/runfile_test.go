@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/tick"
@@ -31,5 +32,12 @@ func TestCreateFollowsNoLink(t *testing.T) {
 	createErr := directory.Create(-1)
 	if info, err := os.Stat(otherPath); createErr == nil || err != nil || info.Mode().Perm() != 0o700 {
 		t.Errorf("Create returned %v, and the link's target is %v with error %v", createErr, info, err)
+	}
+}
+
+func TestTwoPausesInOneSecondAreTwoSources(t *testing.T) {
+	first, second := BuildPauseHello("log", time.Unix(1_800_000_000, 1e8)), BuildPauseHello("log", time.Unix(1_800_000_000, 2e8))
+	if first.Source == second.Source || len(first.Source) > tick.MaxSourceBytes {
+		t.Errorf("sources are %q and %q, expected two valid IDs", first.Source, second.Source)
 	}
 }

@@ -12,7 +12,8 @@ If it cannot write the record, it says no goodbye, as before.
 
 **Not chosen.** A plain goodbye turns the exclusion into a wrong total, and so did the first version if the follower came back after the round's end, or to a rotated log, as another independent model showed.
 So a log without heartbeats must be unchanged, by the change time of its file or directory. A mark at each start covers a follower's crash.
-A third model got lines past that: a reboot removed the run file with a tmpfs, a link moved, and a writer still used a rotated file. So the pause goes over the socket, links count as changes, and such a writer prevents the goodbye. The log's size or modification time in the record would depend on events.
+A third model got lines past that: a reboot removed the run file with a tmpfs, a link moved, and a writer still used a rotated file. So the pause goes over the socket, links count as changes, and such a writer prevents the goodbye.
+A fourth found that two stops in one second gave their pauses one ID, which the relay took for ended. The ID now has the mark's full time (`TestTwoPausesInOneSecondAreTwoSources`). The log's size or modification time in the record would depend on events.
 
 **Cost.** One empty file per log. A follower without heartbeats that stops for good, or whose log a reboot removes, still costs that round.
 
