@@ -39,7 +39,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	}
 	preferred := s.members[protocol.HashRelay(s.Env.Key.Public())%network.CountUsableNodes(len(s.members)):]
 	if round != nil {
-		s.heartbeatInterval = min(max(round.Measurement.Schedule.RoundDuration/2, time.Second), maxHeartbeatInterval)
+		s.heartbeatInterval = ComputeHeartbeatInterval(round)
 		s.RetryLimit = ComputeRetryLimit(round)
 		// After a late outage, the tally leaves relays a quarter of the grace period.
 		s.spread, preferred = min(max(s.Admission.Reconnection, 0), round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)
@@ -84,6 +84,11 @@ func (s *Selector) ChooseAddress(round *protocol.Round, failureCount int) string
 // ComputeRetryLimit returns the longest delay that keeps retries well inside the enroll window and the grace period.
 func ComputeRetryLimit(round *protocol.Round) time.Duration {
 	return min(round.Measurement.Schedule.ReportGrace, round.Measurement.Schedule.EnrollWindow) / 8
+}
+
+// ComputeHeartbeatInterval returns the time within which a relay without a request probes the node in use.
+func ComputeHeartbeatInterval(round *protocol.Round) time.Duration {
+	return min(max(round.Measurement.Schedule.RoundDuration/2, time.Second), maxHeartbeatInterval)
 }
 
 // ComputeStallTimeout returns the time after which a relay leaves a node that answers its probes, but not its request.

@@ -19,7 +19,7 @@ type Pacer struct {
 	drainedAt time.Duration
 }
 
-// pollPacer reports whether requestCount requests may be sent now, and if so counts them.
+// pollPacer reports whether requestCount requests may be sent now, and if so counts them. It needs the register's mutex.
 func (r *Register) pollPacer(alarm *node.Alarm, requestCount int) bool {
 	p, peerCount := r.Pacer, len(r.Slots)-1
 	if p == nil || peerCount <= 2 {
@@ -28,7 +28,9 @@ func (r *Register) pollPacer(alarm *node.Alarm, requestCount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	uptime := r.env.GetUptime()
-	if !alarm.PollDeadline(alarm.Now.Add(p.drainedAt - time.Second - uptime)) {
+	// The burst shrinks with the register's failures, so that the retries of a stuck round leave room for a new one.
+	burst := time.Second * 8 / time.Duration(8+r.failureCount)
+	if !alarm.PollDeadline(alarm.Now.Add(p.drainedAt - burst - uptime)) {
 		return false
 	}
 	p.drainedAt = max(p.drainedAt, uptime) + time.Duration(requestCount)*time.Second*16/time.Duration(pacedRate*peerCount*peerCount)

@@ -51,3 +51,19 @@ func TestNodeThatIsDownHidesNoAbsentRelay(t *testing.T) {
 		t.Errorf("the absence is %+v, expected every relay, since none has reported", absence)
 	}
 }
+
+// Every relay polls node 2 until that dies, and no other node afterwards.
+func TestRelaysThatPolledADeadNodeDoNotCountAsRunningForEver(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(roundID.Time())
+	for index := range c.contributions {
+		c.getRoundStatus(2, index)
+	}
+	c.advanceBy(3 * time.Second)
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "")
+	c.stopNode(2)
+	c.advanceBy(40 * time.Second)
+	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "can still report")
+}

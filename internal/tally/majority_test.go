@@ -2,6 +2,7 @@ package tally_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -59,4 +60,29 @@ func TestDeadlineAllowsForTheFailoverFromSeveralNodes(t *testing.T) {
 	c.advanceTo(c.round.Times.GetEndTime().Add(7 * time.Second))
 	c.sendReports(0x80)
 	c.requireTotal(0xff)
+}
+
+// The first rounds have no reports and stay open. After the restarts, no node can join their registers.
+func TestRetriesOfStuckRoundsDoNotStarveANewOne(t *testing.T) {
+	const stuckCount = 8
+	c := newCluster(t, 5)
+	c.Measurement.Schedule.PublishTimeout = time.Hour
+	*c.settings = *c.BuildSettings()
+	c.advanceTo(roundID.Time().Add(stuckCount * time.Minute))
+	c.stopNode(4)
+	for _, slot := range []int{2, 3} {
+		c.startNode(slot, c.nodes[slot].store)
+	}
+	newID := roundID + (stuckCount+2)*60
+	c.advanceTo(newID.Time().Add(-30 * time.Second))
+	if c.nodes[0].tally.GetLedger().Get(newID) == nil {
+		t.Fatalf("round %s is not described", newID)
+	}
+	for _, n := range c.nodes[:4] {
+		for _, problem := range n.tally.GetHealth().Problems {
+			if strings.Contains(problem.Description, "This node has not read its part of round "+newID.String()) {
+				t.Error(problem.Description)
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -30,8 +31,8 @@ const (
 	monotonicFlags = flagEnrolling | flagEnrolled
 )
 
-// progress holds the other nodes' flags for one collection. Those of a node that has failed stay as they were.
-// No total depends on them. The tally's mutex guards it.
+// progress holds the other nodes' flags for one collection. Those of a node that has failed stay as they were, but
+// for flagPolling. No total depends on them. The tally's mutex guards it.
 type progress struct {
 	// siblings is indexed by slot.
 	siblings []siblingProgress
@@ -78,6 +79,9 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	statuses := t.listSiblings()
 	for slot := range state.siblings {
 		sibling, status := &state.siblings[slot], findSibling(statuses, slot)
+		if !status.IsReachable && alarm.Now.Sub(status.LastContact) > failover.ComputeHeartbeatInterval(c.round)+minFailoverTime {
+			sibling.clearPollingFlags()
+		}
 		isDue := alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || state.mayBeJoining(c.round, status)
 		if slot == t.env.NodeIndex || !isDue || !sibling.poll.Begin(alarm) {
 			continue
@@ -106,6 +110,14 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		state.countedAt = alarm.Now
 		t.recordParticipation(r, entry, timing)
 	}
+}
+
+// clearPollingFlags forgets who polled a failed node. Those that still run have turned to another by now.
+func (s *siblingProgress) clearPollingFlags() {
+	for index := 0; index < len(s.flags) && s.digest != (codec.Digest{}); index++ {
+		s.flags[index] &^= flagPolling
+	}
+	s.digest = codec.Digest{}
 }
 
 func (s *siblingProgress) adoptResponse(c *collection, response *protocol.ProgressResponse) {

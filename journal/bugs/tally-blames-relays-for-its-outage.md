@@ -6,7 +6,7 @@ Found by three independent models, testing the tools.
 
 **Cause.** The list took a missing request for a missing relay.
 
-**Fix.** There is no list while a shard lacks its majority, nor until relays can have reconnected. Nor is there one at a node that cannot poll a sibling which another still reaches. While no sibling reaches a node, there is a list only after the report deadline, since that node may be running. `too_few_relays` can then still count its relays as gone.
+**Fix.** There is no list while a shard lacks its majority, nor until relays can have reconnected. Nor is there one at a node that cannot poll a sibling which another still reaches. While no sibling reaches a node, there is a list only after the report deadline, since that node may be running. `too_few_relays` can then still count its relays as gone. A failed node's word that a relay polls lasts for that relay's heartbeat interval (`TestRelaysThatPolledADeadNodeDoNotCountAsRunningForEver`).
 
 **Failed attempts.** The first version ended the process if a status request came between a result and its receipts (`TestAbsenceSkipsARoundThatAwaitsItsReceipts`). The second took a dead node for a cut link, and hid every shortage (`TestNodeThatIsDownHidesNoAbsentRelay`).
 
