@@ -166,7 +166,7 @@ func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster,
 	}
 	absence := report.Absence
 	if absence == nil {
-		return nil, fmt.Errorf("the tally is collecting for no round that has started, or has just returned and relays are still reconnecting. Its status is: %s", report.Headline)
+		return nil, fmt.Errorf("the tally is collecting for no round that has started, cannot reach one of its nodes, or has just returned and relays are still reconnecting. Its status is: %s", report.Headline)
 	}
 	fmt.Fprintf(output, "In round %s, the tally has no %s from %s.\n", absence.Round, absence.Message, formatCount(len(absence.Relays), "relay"))
 	isAbsent := map[identity.PublicKey]bool{}
