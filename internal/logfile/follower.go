@@ -49,6 +49,8 @@ type Follower struct {
 	hadFile    bool
 	buffer     []byte
 	lastPollAt time.Time
+	// waitEndedAt is the deadline of the last Wait.
+	waitEndedAt time.Time
 	// loss is the first loss of the current poll.
 	loss error
 }
@@ -105,7 +107,11 @@ func (f *Follower) Poll() (hasData bool, err error) {
 	startedAt := time.Now()
 	f.loss = nil
 	defer func() { f.history.pollIndex++ }()
-	if err := f.openNewFiles(); err != nil {
+	if startedAt.Sub(f.waitEndedAt) <= maxReopenDuration {
+		f.history.promptReadAt = startedAt
+	}
+	err = f.openNewFiles()
+	if f.history.promptReadAt = (time.Time{}); err != nil {
 		return false, err
 	}
 	for index, file := range f.files {
@@ -132,6 +138,7 @@ func (f *Follower) Wait(duration time.Duration) {
 		}
 		f.readEvents()
 		if f.history.promptReadAt = (time.Time{}); !time.Now().Before(deadline) {
+			f.waitEndedAt = deadline
 			return
 		}
 		time.Sleep(min(eventReadInterval, time.Until(deadline)))
@@ -150,20 +157,20 @@ func (f *Follower) recordLoss(err error) error {
 // readFile handles the new lines of file, in the light of its events since the last poll.
 func (f *Follower) readFile(file *openFile, isNewest bool) error {
 	history := file.history
-	isCopy, hasWriterExited := history.isCopy || (history.isSuspect && history.name == f.history.log.name), history.hasWriterExited
-	history.isCopy, history.isSuspect, history.hasWriterExited = false, false, false
+	isCopy := history.isCopy || (history.isSuspect && history.name == f.history.log.name)
+	// A writer that has only just closed the file may yet reopen it, so the next poll decides.
+	hasWriterExited := history.hasWriterExited && time.Since(history.exitedAt) > maxReopenDuration
+	history.isCopy, history.isSuspect, history.hasWriterExited = false, false, history.hasWriterExited && !hasWriterExited
 	switch {
 	case isCopy:
 		return f.skipOldLines(file, errReplaced)
 	case !hasWriterExited:
-		if err := file.readLines(f.buffer); err != nil || !history.isClosed || len(file.splitter.partial) == 0 {
+		// A line that has only just appeared may be part of a write in progress, whatever another writer has closed.
+		previousOffset := file.offset
+		if err := file.readLines(f.buffer); err != nil || !history.isClosed || file.offset != previousOffset {
 			return err
 		}
-		// The line may be one that a later writer has only just begun.
-		if f.readEvents(); history.isClosed {
-			return file.checkLastLine()
-		}
-		return nil
+		return file.checkLastLine()
 	case !isNewest || f.HandleWriterExit == nil: // A writer closes a rotated file to open its successor.
 	case history.hasWriter: // The new lines include those of the next writer.
 		f.HandleWriterExit()

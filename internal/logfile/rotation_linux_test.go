@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -240,10 +241,42 @@ func TestWriterThatReopensItsLogHasNotExited(t *testing.T) {
 	}
 }
 
+func TestWriteInProgressIsNoLossWhenAnotherWriterCloses(t *testing.T) {
+	l := openTestLog(t, "")
+	writer := l.openWriter("")
+	l.writeText(writer, "{ha")
+	assert.RequireNoError(t, l.openWriter("").Close())
+	l.expectPoll(nil)
+	l.writeText(writer, "lf}\n")
+	l.expectPoll(nil, "{half}")
+}
+
+func TestReopeningMayStraddleAPoll(t *testing.T) {
+	// The fake clock stands still during system calls.
+	synctest.Test(t, func(t *testing.T) {
+		l, exitCount := openTestLog(t, "{old}\n"), 0
+		l.follower.HandleWriterExit = func() { exitCount++ }
+		writer := l.openWriter("")
+		for range 3 {
+			l.expectPoll(nil)
+		}
+		l.follower.Wait(0)
+		assert.RequireNoError(t, writer.Close())
+		l.expectPoll(nil)
+		l.openWriter("")
+		l.follower.Wait(0)
+		time.Sleep(time.Second)
+		if l.expectPoll(nil); exitCount != 0 {
+			t.Errorf("exitCount is %d, expected 0", exitCount)
+		}
+	})
+}
+
 func TestIncompleteLineOfAShortWriterIsALoss(t *testing.T) {
 	l := openTestLog(t, "")
 	l.runShell("printf '{}\\n{half' >> events.jsonl")
-	l.expectPoll(ErrLinesLost, "{}")
+	l.expectPoll(nil, "{}")
+	l.expectPoll(ErrLinesLost)
 	l.runShell("echo invalid >> events.jsonl")
 	l.expectPoll(nil, "invalid")
 }

@@ -10,10 +10,11 @@ Found by an independent model, testing the clients.
 
 **Wrong guess.** The first version ignored a close that followed a write in the same poll, to spare writers that open the log for each line. Another independent model showed that this hides the crash of any busy daemon.
 A close now counts unless the file was opened just before it, which does not depend on load.
-That excluded a daemon which reopens its log every second. File events have no times, so the follower now reads them as they come, and spares a close that an opening follows within 10 ms. Any writer's incomplete line is a loss.
+That excluded a daemon which reopens its log every second. File events have no times, so the follower now reads them as they come, and spares a close that an opening follows within 10 ms. That holds across a poll too.
+Any writer's incomplete line is a loss once it has outlasted a poll. Declaring it at once excluded a daemon with several workers, whose write in progress a poll can see.
 
 **Remainder.** [A daemon that buffers anyway](follow-unflushed-buffer.md).
 
 **Cost.** A daemon's restart within 2 s is now a gap of up to a second more than its downtime. The follower of a busy log wakes 200 times a second.
 
-**Tests.** `TestOnlyALastingWriterIsReportedWhenItExits`, `TestWriterExitIsAGapHoweverShort`, `TestWriterThatReopensItsLogHasNotExited`, `TestIncompleteLineOfAShortWriterIsALoss`.
+**Tests.** `TestOnlyALastingWriterIsReportedWhenItExits`, `TestWriterExitIsAGapHoweverShort`, `TestWriterThatReopensItsLogHasNotExited`, `TestReopeningMayStraddleAPoll`, `TestIncompleteLineOfAShortWriterIsALoss`, `TestWriteInProgressIsNoLossWhenAnotherWriterCloses`.
