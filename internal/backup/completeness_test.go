@@ -109,7 +109,16 @@ func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
 }
 
 func TestFileInUseThatABackupLacksRetiresOnlyTheBackupsApprovals(t *testing.T) {
-	cfg := configtest.NewNode(t, config.Keeper, 1)
+	checkRetirementAfterRestore(t, configtest.NewNode(t, config.Keeper, 1))
+
+	withRounds := configtest.NewNode(t, config.Keeper, 1)
+	first, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(configtest.RelayCount)))
+	assert.RequireNoError(t, errors.Join(err, withRounds.RecordUsage(config.RosterKind, first, 30, false)))
+	checkRetirementAfterRestore(t, withRounds)
+}
+
+// checkRetirementAfterRestore approves one roster before a backup and one after its restore, and then uses a third.
+func checkRetirementAfterRestore(t *testing.T, cfg *config.Config) {
 	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
 	assert.RequireNoError(t, err)
 	restored := backUpAndRestore(t, cfg)

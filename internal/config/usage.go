@@ -111,22 +111,24 @@ func (c *Config) RecordUsage(kind Kind, content Content, round protocol.RoundID,
 				return isValid && computeDeclaredDigest(other) == computeDeclaredDigest(usage.Measurement)
 			})
 		}
-		switch latest := log.GetLatest(); {
+		var restoredVersion int64
+		if _, err := loadRecord(c.getRestoredVersionPath(kind), &restoredVersion); err != nil {
+			return err
+		}
+		switch {
 		case approval != nil:
 			usage.RetiredVersion, usage.RetiredDigest = approval.Version, usage.Digest
-		case previous != nil:
-			usage.RetiredVersion, usage.RetiredDigest = previous.RetiredVersion, previous.RetiredDigest
-		case isRestored:
+		case previous == nil && isRestored:
 			// This release refuses the file in use, and the latest approval is its correction.
-			usage.RetiredVersion = latest.Version
+			usage.RetiredVersion = log.GetLatest().Version
 		default:
-			// A backup precedes the approval of the file in use, but an approval after the restore may follow it.
-			var restoredVersion int64
-			if _, err := loadRecord(c.getRestoredVersionPath(kind), &restoredVersion); err != nil {
-				return err
+			if previous != nil {
+				usage.RetiredVersion, usage.RetiredDigest = previous.RetiredVersion, previous.RetiredDigest
 			}
+			// A backup precedes the approval of the file in use, but an approval after the restore may follow it.
 			for _, approval := range log.Window {
-				if !approval.HasTimedName || approval.Version <= restoredVersion {
+				isFromBackup := restoredVersion > 0 && (approval.Version <= restoredVersion || !approval.HasTimedName)
+				if (isFromBackup || previous == nil && !approval.HasTimedName) && !previous.retires(approval) {
 					usage.RetiredVersion, usage.RetiredDigest = approval.Version, approval.Digest
 				}
 			}
