@@ -53,9 +53,9 @@ type fileHistory struct {
 	isNew bool
 	// hasWriter is set from a write until a writer closes the file.
 	hasWriter bool
-	// hadLastingWriter is set if the last writer to close the file had kept it open for longer than a slow disk explains.
+	// hadLastingWriter is set if the last writer to close the file had kept it open, and hadLongWriter if longer than a slow disk explains.
 	// hasWriterExited is set for one poll after the close of any writer that does not open the file for each line.
-	hadLastingWriter, hasWriterExited bool
+	hadLastingWriter, hadLongWriter, hasWriterExited bool
 	// exitedAt is the time at which hasWriterExited was set.
 	exitedAt time.Time
 	// isClosed is set from a writer's close until the next write or opening. isOwnOpenDue is set if the Follower's own comes next.
@@ -70,7 +70,7 @@ type fileHistory struct {
 // mayHaveCopy reports whether a successor that is filled and closed at once can be another program's work. It is not if nobody
 // has read the file, and its writer opens it for each line.
 func (f *fileHistory) mayHaveCopy() bool {
-	return f != nil && (f.readPoll > 0 || f.hasWriter || f.hadLastingWriter)
+	return f != nil && (f.readPoll > 0 || f.hasWriter || f.hadLongWriter)
 }
 
 const (
@@ -191,8 +191,8 @@ func (h *directoryHistory) recordWriterClose(file *fileHistory) {
 		file.fillPoll = h.pollIndex
 	}
 	// A writer that opens the file for each line keeps it open across at most one poll.
-	file.hadLastingWriter = h.pollIndex-file.openPoll > maxCopyPollCount
-	if h.pollIndex-file.openPoll > 1 {
+	file.hadLastingWriter, file.hadLongWriter = h.pollIndex-file.openPoll > 1, h.pollIndex-file.openPoll > maxCopyPollCount
+	if file.hadLastingWriter {
 		file.hasWriterExited, file.exitedAt = true, h.promptReadAt
 	}
 	file.isNew, file.hasWriter, file.isClosed = false, false, true

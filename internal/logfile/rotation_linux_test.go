@@ -335,7 +335,11 @@ func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
 			writer := l.openWriter("")
 			l.writeText(writer, strings.Join(expected, "\n")+"\n")
 			l.expectPoll(nil, expected...)
-			for range maxCopyPollCount {
+			idlePollCount := 2
+			if strings.Contains(script, "old; echo") { // Without a reader of the old log, only a long run of its writer is evidence.
+				idlePollCount = maxCopyPollCount
+			}
+			for range idlePollCount {
 				l.expectPoll(nil)
 			}
 			assert.RequireNoError(t, writer.Close())

@@ -15,6 +15,6 @@ So a log without heartbeats must be unchanged, by the change time of its file or
 A third model got lines past that: a reboot removed the run file with a tmpfs, a link moved, and a writer still used a rotated file. So the pause goes over the socket, links count as changes, and such a writer prevents the goodbye.
 A fourth found that two stops in one second gave their pauses one ID, which the relay took for ended. The ID now has the mark's full time (`TestTwoPausesInOneSecondAreTwoSources`). The log's size or modification time in the record would depend on events.
 
-**Cost.** One empty file per log. A follower without heartbeats that stops for good, or whose log a reboot removes, still costs that round.
+**Cost.** One empty file per log. After a follower's crash, a rotation before its next start costs the round of that rotation too. A follower without heartbeats that stops for good, or whose log a reboot removes, still costs that round.
 
 **Test.** `TestFollowerOfAnIdleLogStopsCleanlyAndNoticesLaterLines`, `TestFollowerNoticesLinesSinceTheStartOfOneThatCrashed`.
