@@ -1,8 +1,6 @@
 package keeper
 
 import (
-	"bytes"
-
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -30,14 +28,14 @@ func (a *advance) requestAgreement(digest codec.Digest) {
 }
 
 // acceptProposal agrees if the node could complete a ballot for the proposal with the given digest. Of two nodes that
-// ask each other at once, the one with the greater digest gives up its request, and so does one whose request is overdue.
-func (k *Keeper) acceptProposal(r *replica, digest codec.Digest) *protocol.Refusal {
+// ask each other at once, the one with the greater slot gives up its request, and so does one whose request is overdue.
+func (k *Keeper) acceptProposal(r *replica, senderSlot int, digest codec.Digest) *protocol.Refusal {
 	if r.hasBallot() && r.record.Proposal == digest {
 		return nil
 	}
 	entry := k.refreshReplica(r)
 	hasOther := entry != nil && entry.Proposal != nil && entry.Inventory.Proposal != digest && !r.isBoundToOtherProposal
-	hasPrecedence := r.pendingProposal != codec.Digest{} && bytes.Compare(r.pendingProposal[:], digest[:]) < 0 && k.env.GetUptime() < r.pendingDeadline
+	hasPrecedence := r.pendingProposal != codec.Digest{} && r.pendingProposal != digest && k.env.NodeIndex < senderSlot && k.env.GetUptime() < r.pendingDeadline
 	if hasOther || hasPrecedence || !k.holdsKey(r.times.ID, heldKey.isShare) {
 		return protocol.Refuse(protocol.Unavailable, "node %d has no share of round %s for this proposal", k.env.NodeIndex, r.times.ID)
 	}

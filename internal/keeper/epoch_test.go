@@ -88,3 +88,16 @@ func TestVoteSurvivesJoinAndRestartsAfterAnyTask(t *testing.T) {
 		c.requireRelease(int(seed/2%2), c.buildProposal())
 	}
 }
+
+// The refresh voids the predecessor's share, but only its incarnation keeps it from a release or an abort.
+func TestPredecessorGetsNoConsentThatNeedsNoShare(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	predecessor := protocol.ReplicaState{Placement: *c.getKeyInfo(2).Placement, IsMember: true}
+	c.restartNode(2, newDisk())
+	c.runFor(recoveryTime)
+	c.requireRelease(0, c.buildProposal())
+	var answer protocol.Message
+	request := &protocol.ReplicaRequest{Times: c.round.Times, Sender: predecessor, IsRelease: true}
+	c.nodes[0].Handle(c.GetKeeperKey(0).Public(), request, func(message protocol.Message) { answer = message })
+	nodetest.RequireRefusal(t, answer, "has been replaced")
+}

@@ -203,7 +203,7 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	case request.Draft != nil:
 		refusal = k.checkDraftKey(draft)
 	case request.Proposal != (codec.Digest{}):
-		refusal = k.acceptProposal(r, request.Proposal)
+		refusal = k.acceptProposal(r, request.Sender.Placement.Slot, request.Proposal)
 	case request.Ballot != nil:
 		refusal = k.acceptBallot(r, request)
 	case request.IsRelease:
