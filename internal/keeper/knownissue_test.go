@@ -101,3 +101,15 @@ func TestDisksGiveNoKeyOfASupersededRevisionAfterTheVote(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "replaced-disk-gives-round-key", violation)
 }
+
+func TestKeeperSignsNoNewDraftWithoutOverflowWords(t *testing.T) {
+	f := newFixture(t, 1)
+	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
+	descriptor := f.DraftDescriptor(t, roundID)
+	descriptor.Version = 2
+	var violation error
+	if _, isRefused := f.sendRequest(f.buildDescribeRequest(descriptor)).(*protocol.Refusal); !isRefused {
+		violation = errors.New("the keeper signs a first draft of format 2")
+	}
+	knownissue.ExpectFailure(t, "new-draft-of-format-2", violation)
+}

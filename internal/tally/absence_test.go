@@ -1,12 +1,14 @@
 package tally_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // The entry of a round with a result has neither its descriptor nor its proposal, and stays open until the receipts arrive.
@@ -66,4 +68,27 @@ func TestRelaysThatPolledADeadNodeDoNotCountAsRunningForEver(t *testing.T) {
 	c.stopNode(2)
 	c.advanceBy(40 * time.Second)
 	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "can still report")
+}
+
+// Every relay polls node 2, which runs but reaches no sibling.
+func TestRelaysOfAnIsolatedNodeAreNotTooFew(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	c.enrollRelays()
+	for _, n := range c.nodes[:2] {
+		n.isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == "tally-2:7000" }
+	}
+	c.nodes[2].isPeerUnreachable = func(peer network.Collector) bool { return peer.PublicKey == c.round.Network.Tally.PublicKey }
+	for c.advanceTo(roundID.Time()); c.nodes[0].Runtime.Now().Before(roundID.Time().Add(40 * time.Second)); c.advanceBy(5 * time.Second) {
+		for index := range c.contributions {
+			c.sendToNode(2, index, &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: c.round.Digest}}})
+		}
+	}
+	var violation error
+	for _, problem := range c.nodes[0].tally.GetHealth().Problems {
+		if problem.Kind == node.TooFewRelays {
+			violation = errors.New(problem.Description)
+		}
+	}
+	knownissue.ExpectFailure(t, "isolated-node-blames-relays", violation)
 }
