@@ -75,7 +75,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "check RECORD...",
 		Short:   "Check the records of the machines of a run, and write its summary",
-		Long:    "Check the records of the machines of a run, and write its summary.\n\nThe record of a machine without relays may be missing.",
+		Long:    "Check the records of the machines of a run, and write its summary.\n\nThe record of a machine without relays may be missing, if one with a tally node or keeper 0's first node is given.",
 		Example: "  kalcount-testnet check --workload w.toml --output-dir out *.example.org/record.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (err error) {

@@ -19,6 +19,9 @@ const inputMeasurement = `[privacy]
 epsilon = 1
 delta = 1e-6
 
+[rejected_events]
+user_bound = 1
+
 [[statistic]]
 name = "bytes"
 event = "stream"

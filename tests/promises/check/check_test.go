@@ -137,6 +137,12 @@ func addHealthInOutage(problems ...string) func(*record.Record) {
 	}
 }
 
+// reportAfterGrowth adds the third node of keeper-1 at growthTime, and reports collector_unreachable while node is paused.
+func reportAfterGrowth(growthTime int, node string) func(*record.Record) {
+	return editReplicated(addHealth(record.HealthPath, 0, "collector_unreachable"),
+		newFault("keeper-1-node-2", record.Unlisted, -99, growthTime), newFault(node, record.Pause, 49, 51))
+}
+
 // keepShares leaves the share of round 0 on nodes after its result.
 func keepShares(nodes ...string) func(*record.Record) {
 	return func(r *record.Record) {
@@ -283,6 +289,9 @@ var editedRecords = []struct {
 	{"returned node reported", "redundancy", editReplicated(addHealth(record.HealthPath, 0, "redundancy_lost"), newFault("tally-node-1", record.Kill, 25, 35))},
 	{"lost node in the metrics", "", editReplicated(addHealth(record.MetricsPath, 1, "redundancy_lost"), newFault("tally-node-1", record.Kill, 35, 90))},
 	{"lost node counted as reachable", "redundancy", editReplicated(addHealth(record.MetricsPath, 0, "redundancy_lost"), newFault("tally-node-1", record.Kill, 35, 90))},
+	{"only node of a round reported", "", reportAfterGrowth(5, "keeper-1")},
+	{"other node of a grown keeper reported", "false-alarm", reportAfterGrowth(5, "keeper-1-node-1")},
+	{"node 0 reported long after the growth", "false-alarm", reportAfterGrowth(-45, "keeper-1")},
 	{"outage reported", "", addHealthInOutage("collector_unreachable", "no_descriptor")},
 	{"outage not reported", "outage-reported", addHealthInOutage()},
 	{"one node reported as an outage", "false-alarm", editReplicated(addHealth(record.HealthPath, 0, "collector_unreachable"), newFault("keeper-1", record.Kill, 35, 90))},

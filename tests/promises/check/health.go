@@ -53,8 +53,22 @@ func (c *checker) checkOutageReported(health record.Health, from, to time.Time) 
 	}
 }
 
-// checkFalseAlarms checks that a node reports no collector as unreachable while each has a majority. As long as no
-// whole collector or collector's clock has ever failed, only relays can cause a lasting problem but redundancy_lost.
+// lacksOnlyNode reports whether node 0 of a collector fails between from and to, while a round can be open that was
+// described before the collector's third node was added, at most two rounds ahead. Such a round runs on node 0 alone.
+func (c *checker) lacksOnlyNode(collector string, from, to time.Time) bool {
+	nodes := c.Setup.ListNodes(collector)
+	return len(nodes) >= 3 && slices.ContainsFunc(c.nodeFaults, func(growth record.Fault) bool {
+		if growth.Node != nodes[2] || growth.Action != record.Unlisted {
+			return false
+		}
+		closingTime, _ := c.findClosingTime(c.findRoundAt(growth.End.Add(2 * c.roundDuration)))
+		return from.Before(closingTime) && !c.nodeFaults.isFaultFree(from, getEarlier(to, closingTime), nodes[0])
+	})
+}
+
+// checkFalseAlarms checks that a node reports no collector as unreachable while each has a majority, and every node
+// that an open round runs on alone. As long as no whole collector or collector's clock has ever failed, only relays
+// can cause a lasting problem but redundancy_lost.
 func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
 	if !c.partyFaults.isFaultFree(from, to, c.collectors...) {
 		return
@@ -69,7 +83,10 @@ func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
 		possibleKinds = append(possibleKinds, "no_descriptor")
 	}
 	if slices.ContainsFunc(health.Problems, func(kind string) bool {
-		return kind == "collector_unreachable" || (!hasEarlierFault && !slices.Contains(possibleKinds, kind))
+		if kind == "collector_unreachable" {
+			return !slices.ContainsFunc(c.collectors, func(collector string) bool { return c.lacksOnlyNode(collector, from, to) })
+		}
+		return !hasEarlierFault && !slices.Contains(possibleKinds, kind)
 	}) {
 		c.addHealthViolation("false-alarm", health, "every collector has had a majority")
 	}

@@ -1,0 +1,14 @@
+# Two tests of the wide promise check were wrong about today's product
+
+**Found by** the wide promise check, which CI does not run.
+
+**How it showed.** `runbook_add_nodes_while_the_first_restarts` reported `collector_unreachable` as a false alarm. `TestInputsThatAreMisspelledShowOrCountOnce` found too large a sigma for `rejected_events`.
+
+**Cause.** Both checks were wrong. A round that was described before a collector had three nodes runs on node 0 alone, so [the alarm](status-ignores-round-nodes.md) is true while that node is down.
+The second test relied on the former default bound, which [leaked a count](rejected-events-reveals-count.md).
+
+**Fix.** The checker accepts that one alarm, and only while node 0 fails and such a round can be open. The second test's measurement states the former bound. No limit, timing or fault has changed.
+
+**Cost.** None.
+
+**Test.** Three edited records in `tests/promises/check`: the alarm is accepted for node 0, and rejected for another node or after those rounds.
