@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/user"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
@@ -53,7 +54,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
 	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, NetworkBackup: d.config, RawClock: openRawClock(d.logger)}
-	options.RunDirectory = runDirectory
+	options.RunDirectory, options.LockID = runDirectory, identifyLock(d.config.StateDirectory, options.RawClock.BootID)
 	if d.config.SourceMode == config.BatchSourceMode {
 		options.SourceMode = relay.BatchMode
 	}
@@ -77,6 +78,16 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil
 	})
 	return machine, nil
+}
+
+// identifyLock returns relay.Options.LockID for a locked directory, or "" if it is unknown. The kernel reuses neither number
+// while a process holds the directory open, so a copy never has the value of a running relay.
+func identifyLock(directory, bootID string) string {
+	var stat syscall.Stat_t
+	if err := syscall.Stat(directory, &stat); err != nil || bootID == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s/%016x/%016x", bootID, stat.Dev, stat.Ino)
 }
 
 // addSocketProblem reports an event socket that has been removed, and that err keeps the relay from creating again.

@@ -80,6 +80,7 @@ func (r *Relay) restore() {
 	schedule := r.loadSchedule()
 	r.updateChain()
 	r.loadSourceCount()
+	r.loadChains()
 	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
 		r.restoreReport(reportDirectory + "/" + name)
 	}

@@ -96,6 +96,11 @@ func TestOneChainCountsPerRound(t *testing.T) {
 		"crash in the enroll window": {func(f *fixture, _ *daemon) {
 			f.advanceTo(50)
 			f.startRelay()
+		}, []int64{conflict, 60, 60}},
+		"power loss in the enroll window": {func(f *fixture, _ *daemon) {
+			f.advanceTo(50)
+			f.bootCount++
+			f.startRelay()
 		}, []int64{conflict, conflict, 60}},
 		"crash before the keepers hold an enrollment": {func(f *fixture, _ *daemon) {
 			f.useTimedDaemons()

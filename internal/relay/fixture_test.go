@@ -122,6 +122,7 @@ func (m *machine) startRelay() {
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
 	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
 	m.options.RawClock = relay.RawClock{BootID: fmt.Sprintf("%02d-%04d", slices.Index(m.fixture.machines, m), m.bootCount), Read: func() time.Duration { return m.rawOrigin + m.runtime.GetUptime() }}
+	m.options.LockID = m.options.RawClock.BootID
 	m.relay = relay.New(env, m.options)
 	for _, d := range m.daemons {
 		d.session = nil

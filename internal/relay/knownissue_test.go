@@ -67,11 +67,12 @@ func TestEventTypeThatResemblesNoMeasuredType(t *testing.T) {
 	knownissue.ExpectFailure(t, "unlike-event-type-is-ignored", violation)
 }
 
-func TestCrashInTheEnrollWindow(t *testing.T) {
+func TestPowerLossInTheEnrollWindow(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.useTimedDaemons()
 	f.startDaemon()
 	f.advanceTo(-3)
+	f.bootCount++
 	f.startRelay()
 	knownissue.ExpectFailure(t, "crash-in-enroll-window", f.checkReported())
 }

@@ -61,6 +61,8 @@ func (r *Relay) installVector(round *roundState, layered maskedVector, err error
 	case err != nil:
 		r.env.Logger.Error("cannot mask the counters", "error", err)
 	case !round.needsVector():
+	case r.lacksStoredChain(round):
+		r.giveUp(round, chainRefused, conflictReason)
 	case len(round.Chain) >= protocol.MaxEnrollmentCount:
 		r.giveUp(round, roundRejected, "the relay has reached the limit of %d enrollments", protocol.MaxEnrollmentCount)
 	default:

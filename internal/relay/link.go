@@ -189,6 +189,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	if r.adoptDescriptors(status.Descriptors, status.Roles) || isChanged {
 		r.saveSchedule()
 	}
+	r.inheritChains(status.Time)
 	l.Admission = *cmp.Or(status.Admission, &protocol.Admission{})
 }
 

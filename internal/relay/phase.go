@@ -27,7 +27,7 @@ const (
 	fencing phase = "fencing"
 	// excluded: it has given up, and has nothing to send.
 	excluded phase = "excluded"
-	// refused: a keeper holds the chain of another run. If the round has a source, the tally must learn of that.
+	// refused: a keeper or the state directory holds the chain of another run. If the round has a source, the tally must learn of that.
 	refused phase = "refused"
 	// conflicted: the tally has recorded the conflict.
 	conflicted phase = "conflicted"

@@ -48,6 +48,9 @@ type Options struct {
 	// RunDirectory may be nil.
 	RunDirectory RunDirectory
 	RawClock     RawClock
+	// LockID identifies the lock on the state directory, and its boot: two runs with equal values cannot overlap in time.
+	// If it is empty, no run continues the chain of one that has crashed.
+	LockID string
 }
 
 // Relay implements node.Machine.
@@ -55,8 +58,8 @@ type Relay struct {
 	env     *node.Environment
 	options Options
 
-	// reportMutex orders the updates of the reports' files. Its holder does not take mutex.
-	reportMutex sync.Mutex
+	// fileMutex orders the updates of each stateFile. Its holder does not take mutex.
+	fileMutex sync.Mutex
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -69,6 +72,7 @@ type Relay struct {
 	// rounds is ordered by start, and no two overlap.
 	rounds   []*roundState
 	schedule scheduleWriter
+	chains   chainStore
 
 	sources    sourceTable
 	sessions   []*Session
@@ -171,6 +175,9 @@ func (r *Relay) Shutdown() error {
 		return nil
 	}
 	r.isStopped = true
+	if !r.chains.file.isCurrent {
+		r.recordStorageOutcome(r.prepareChainUpdate()())
+	}
 	err := errors.Join(r.writeCheckpoint(), r.schedule.closeLog())
 	for _, session := range slices.Clone(r.sessions) {
 		session.acknowledge()

@@ -1,9 +1,6 @@
 package relay
 
 import (
-	"sync/atomic"
-	"time"
-
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -15,19 +12,9 @@ const (
 	saveTimeoutDivisor = 10
 )
 
-// reportFile is the state of a round's file in reportDirectory.
-type reportFile struct {
-	// version identifies the latest update. An earlier one that has not begun is skipped.
-	version atomic.Int64
-	// isCurrent is set once that update has succeeded. startedAt is zero unless it is running.
-	isCurrent bool
-	startedAt time.Time
-}
-
 func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
 
 // prepareReportUpdate returns a function that writes the round's present report, or removes the file if it has none.
-// That function needs only reportMutex.
 func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 	var data []byte
 	if round.report != nil {
@@ -40,34 +27,11 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 		}
 		data = codec.Encode(record)
 	}
-	version := round.file.version.Add(1)
-	round.file.isCurrent, round.file.startedAt = false, time.Time{}
-	return func() error {
-		r.reportMutex.Lock()
-		defer r.reportMutex.Unlock()
-		switch {
-		case round.file.version.Load() != version:
-			return nil
-		case data == nil:
-			return r.env.Store.Remove(formatReportName(round.ID))
-		}
-		return r.env.Store.Write(formatReportName(round.ID), data)
-	}
+	return r.prepareFileUpdate(&round.file, formatReportName(round.ID), data)
 }
 
-// startReportUpdate updates the file without the relay's mutex, so that a slow disk delays no tick and no request.
 func (r *Relay) startReportUpdate(round *roundState) {
-	update, version := r.prepareReportUpdate(round), round.file.version.Load()
-	round.file.startedAt = r.env.Now()
-	r.env.Go(func() {
-		err := update()
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if round.file.version.Load() == version {
-			round.file.isCurrent, round.file.startedAt = r.recordStorageOutcome(err), time.Time{}
-			r.env.Wake()
-		}
-	})
+	r.startFileUpdate(&round.file, r.prepareReportUpdate(round), func() {})
 }
 
 // pollReportSaved reports whether the report's write has ended or timed out.

@@ -44,7 +44,9 @@ type roundState struct {
 	maskRetry node.Retry
 	// enrollment is nil until this run has signed one for the descriptor.
 	enrollment *protocol.Enrollment
-	submission submission
+	// isChainUnsaved is set from the keepers' confirmation of that enrollment until the write of its chain has ended.
+	isChainUnsaved bool
+	submission     submission
 
 	// timeRequestCount is the number of readings of the collectors' time that this run may still need before it seals.
 	timeRequestCount int
@@ -53,7 +55,7 @@ type roundState struct {
 	sealAt    time.Time
 
 	report *protocol.Report
-	file   reportFile
+	file   stateFile
 }
 
 // overlaps reports whether the round has one of the ticks from first to last.
@@ -88,7 +90,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase.isCounting() {
 		r.checkBlockedSources(round, alarm)
 	}
-	if round.needsVector() && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
+	if round.needsVector() && !r.canInheritChain(round, alarm.Now) && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
 		r.createVectorAhead(round)
 	}
 	r.stepSeal(round, alarm)

@@ -1,6 +1,9 @@
 package relay
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // storageRetryInterval is the time between two attempts to repeat the writes after a storage error.
 const storageRetryInterval = 10 * time.Second
@@ -10,8 +13,8 @@ type storageState struct {
 	// err is the latest error since every file was last written. retryAt is the uptime of the next attempt.
 	err     error
 	retryAt time.Duration
-	// isLogged is set once the present series of errors is in the log.
-	isLogged bool
+	// isRetrying is set from the start of an attempt until its first error or its end.
+	isRetrying bool
 }
 
 // recordStorageOutcome reports whether an operation has succeeded. Its success says nothing about an earlier failure.
@@ -19,28 +22,34 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 	if err == nil {
 		return true
 	}
-	if !r.storage.isLogged {
+	if r.storage.err == nil {
 		r.env.Logger.Error("cannot store the relay's state", "error", err)
 	}
-	r.storage = storageState{err: err, retryAt: r.env.GetUptime() + storageRetryInterval, isLogged: true}
+	r.storage = storageState{err: err, retryAt: r.env.GetUptime() + storageRetryInterval}
 	return false
 }
 
-// retryWrites writes every file that a restart needs. Only that clears a storage error.
+// retryWrites writes every file that a restart needs. Only the success of all those writes clears a storage error.
 func (r *Relay) retryWrites() {
-	if r.storage.err == nil || r.env.GetUptime() < r.storage.retryAt {
+	if r.storage.isRetrying && r.chains.file.isCurrent &&
+		!slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.report != nil && !round.file.isCurrent }) {
+		r.storage = storageState{}
+	}
+	if r.storage.err == nil || r.storage.isRetrying || r.env.GetUptime() < r.storage.retryAt {
 		return
 	}
-	r.storage.err = nil
+	r.storage.isRetrying = true
 	r.saveSchedule()
 	r.saveSourceCount()
 	if r.clock.Offset != 0 || len(r.clock.Corrections) > 0 {
 		r.saveClock()
 	}
+	if r.chains.file.needsRetry() {
+		r.startChainUpdate()
+	}
 	for _, round := range r.rounds {
-		if round.report != nil && !round.file.isCurrent {
-			round.file.isCurrent = r.recordStorageOutcome(r.prepareReportUpdate(round)())
+		if round.report != nil && round.file.needsRetry() {
+			r.startReportUpdate(round)
 		}
 	}
-	r.storage.isLogged = r.storage.err != nil
 }

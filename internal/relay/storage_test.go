@@ -73,3 +73,24 @@ func TestReportWaitsForItsFileOnlyUntilTheTimeout(t *testing.T) {
 		t.Errorf("a write that was late has left the reports %v of a closed round", names)
 	}
 }
+
+// A task runs without the relay's mutex, so a write in one delays no tick and no request.
+func TestFailedWriteOfAReportIsRepeatedInATask(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.advanceTo(59)
+	f.isDiskFull = true
+	f.advanceTo(65)
+	f.isDiskFull, f.runtime.areTasksHeld = false, true
+	f.advanceTo(85)
+	if names, _ := f.store.List("reports"); len(names) > 0 || len(f.runtime.heldTasks) != 1 {
+		t.Fatalf("the reports %v are stored and %d tasks are pending, expected none and 1", names, len(f.runtime.heldTasks))
+	}
+	f.requireHealth("no space left", node.StorageFailing)
+	f.releaseTasks()
+	f.advanceTo(87)
+	if names, _ := f.store.List("reports"); len(names) != 1 {
+		t.Errorf("the reports %v are stored, expected one", names)
+	}
+	f.requireHealth("will count")
+}

@@ -120,7 +120,7 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed}
 		callTally(r, l, round, request, max(round.Times.GetEndTime().Sub(now), 0)+timeout, func(*protocol.Confirmation) {
 			s.needsEnrollment = false
-			round.applyTransition(enrollmentHeld)
+			r.recordHeldEnrollment(round)
 		})
 	case reportRequest, conflictRequest:
 		request, confirm := protocol.Message(round.report), r.confirmReport

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// chainsName is the state file with the chains that the keepers have held. With it, a run that follows a crash begins no
+	// second chain, even if the collectors have forgotten the first.
+	chainsName = "chains"
+	// maxStoredChainCount exceeds the number of rounds that can be enrolled and not ended, which is two per generation.
+	maxStoredChainCount = 8
+)
+
+// chainRecord is the latest chain of one round that the keepers have held for a run with this state directory.
+type chainRecord struct {
+	Chain protocol.Chain `cbor:"chain"`
+	// LockID is Options.LockID of the run that signed the chain's last enrollment.
+	LockID string `cbor:"lock_id"`
+}
+
+// chainStore is the content and the state of the file chainsName.
+type chainStore struct {
+	records map[protocol.RoundID]chainRecord
+	file    stateFile
+}
+
+// recordHeldEnrollment handles the keepers' confirmation. The round's acknowledgments wait until the write has ended.
+func (r *Relay) recordHeldEnrollment(round *roundState) {
+	if !round.applyTransition(enrollmentHeld) {
+		return
+	}
+	records := r.chains.records
+	records[round.ID], round.isChainUnsaved = chainRecord{round.Chain, r.options.LockID}, true
+	if len(records) > maxStoredChainCount {
+		delete(records, slices.Min(slices.Collect(maps.Keys(records))))
+	}
+	r.startChainUpdate()
+}
+
+// startChainUpdate releases the acknowledgments after a failed write too, because a full disk must not cost the round.
+func (r *Relay) startChainUpdate() {
+	r.startFileUpdate(&r.chains.file, r.prepareChainUpdate(), func() {
+		for _, round := range r.rounds {
+			round.isChainUnsaved = false
+		}
+	})
+}
+
+func (r *Relay) prepareChainUpdate() (update func() error) {
+	return r.prepareFileUpdate(&r.chains.file, chainsName, codec.Encode(r.chains.records))
+}
+
+func (r *Relay) loadChains() {
+	r.chains.records, r.chains.file.isCurrent = map[protocol.RoundID]chainRecord{}, true
+	r.env.LoadOrExit(chainsName, &r.chains.records)
+}
+
+// lacksStoredChain reports whether the next enrollment for the round would fork the stored chain.
+func (r *Relay) lacksStoredChain(round *roundState) bool {
+	stored := r.chains.records[round.ID].Chain
+	return len(round.Chain) < len(stored) || !slices.Equal(round.Chain[:len(stored)], stored)
+}
+
+// canInheritChain reports whether the run that signed the round's stored chain has ended, before the round's start by the
+// wall clock. It has ended because this run holds its lock.
+func (r *Relay) canInheritChain(round *roundState, now time.Time) bool {
+	lockID := r.chains.records[round.ID].LockID
+	return lockID != "" && lockID == r.options.LockID && len(round.Chain) == 0 && round.Phase == described && now.Before(round.ID.Time())
+}
+
+// inheritChains continues each chain whose run has ended before the round's start, and so has acknowledged none of its events.
+// collectorTime, in Unix milliseconds, is from an answer to this run, so neither an old disk nor a wrong clock can forge that.
+func (r *Relay) inheritChains(collectorTime int64) {
+	for _, round := range r.rounds {
+		if r.canInheritChain(round, r.env.Now()) && collectorTime < round.ID.Time().UnixMilli() {
+			round.Chain = r.chains.records[round.ID].Chain
+		}
+	}
+}
