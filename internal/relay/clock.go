@@ -69,7 +69,7 @@ func (r *Relay) computeClockError(round *roundState) time.Duration {
 // computeSpareAllowance returns what the gaps, the clock error and the outages leave of max_source_gap.
 func (r *Relay) computeSpareAllowance(round *roundState, now time.Time) time.Duration {
 	if round.Phase == unverified {
-		return round.getAllowance() - round.SealError - r.clock.Offset.Abs()
+		return round.getAllowance() - round.SealError - round.SourceLead - r.clock.Offset.Abs()
 	}
 	outageError, _ := r.computeOutageError(round, now)
 	return round.getAllowance() - r.computeGap(round, now) - r.computeClockError(round) - outageError

@@ -104,6 +104,8 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 		progress.Detail = "excluded: " + round.Exclusion
 	case round.Phase == described && now.Before(enrollTime):
 		progress.Detail = "enrolls at " + enrollTime.Format(time.RFC3339)
+	case round.Phase == unverified && r.explainPendingTicks(round, now) != "":
+		progress.Detail = "sealed, and withheld: " + r.explainPendingTicks(round, now)
 	case round.Phase == counting && progress.State == "closing":
 		progress.Detail = "not sealed: " + cmp.Or(r.explainPendingTicks(round, now), "waiting for late sources, the collectors' time or the sealing time")
 	default:

@@ -23,8 +23,10 @@ type roundProgress struct {
 	HasTicks bool `cbor:"has_ticks"`
 	// SourceLead is the most by which a source's ticks have run ahead of the wall clock, or its clock behind. It adds to the clock error.
 	SourceLead time.Duration `cbor:"source_lead"`
-	// SealError is the gaps and the clock error of an unverified report, without the present offset.
+	// SealError is the gaps and the clock error of an unverified report, without the present offset and SourceLead.
 	SealError time.Duration `cbor:"seal_error,omitempty"`
+	// SealedCursors holds, by source ID, the last tick that an unverified report has of each source.
+	SealedCursors map[string]int64 `cbor:"sealed_cursors,omitempty"`
 	// LearnedCountLimit, if it is set, keeps the daemons that began after the round's end from being required in it.
 	LearnedCountLimit *int `cbor:"learned_count_limit,omitempty"`
 }

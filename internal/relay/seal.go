@@ -16,13 +16,14 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 		if isVerified {
 			round.applyTransition(vectorSealed)
 		} else {
-			round.SealError = round.getAllowance() - r.computeSpareAllowance(round, alarm.Now) - r.clock.Offset.Abs()
+			round.SealError = round.getAllowance() - r.computeSpareAllowance(round, alarm.Now) - round.SourceLead - r.clock.Offset.Abs()
+			round.SealedCursors = r.sources.listCursorsIn(round)
 			round.applyTransition(vectorSealedEarly)
 		}
 	case round.Phase == unverified && r.computeSpareAllowance(round, alarm.Now) < 0 && isVerified:
 		r.giveUp(round, sealRevoked, "its gaps and the clock error that is possible since its end exceed max_source_gap (%s); %s", round.getAllowance(), clockAdvice)
 		return
-	case round.Phase == unverified && isVerified:
+	case round.Phase == unverified && isVerified && r.explainPendingTicks(round, alarm.Now) == "":
 		round.applyTransition(sealVerified)
 	default:
 		return

@@ -112,6 +112,17 @@ func (t *sourceTable) hasSourceIn(round *roundState) bool {
 	return round.HasTicks || slices.ContainsFunc(t.Known, func(s *sourceState) bool { return round.overlaps(s.Start, s.computeLastTick()) })
 }
 
+// listCursorsIn returns, by ID, the last tick in the round of each source that has delivered one.
+func (t *sourceTable) listCursorsIn(round *roundState) map[string]int64 {
+	cursors := map[string]int64{}
+	for _, source := range t.Known {
+		if round.overlaps(source.Start, source.Cursor) {
+			cursors[source.ID] = min(source.Cursor, round.Times.End-1)
+		}
+	}
+	return cursors
+}
+
 // forgetBefore removes the disconnected sources that have ended before a tick.
 func (t *sourceTable) forgetBefore(tick int64) {
 	t.Known = slices.DeleteFunc(t.Known, func(known *sourceState) bool {
@@ -152,6 +163,10 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 		r.recordLead(now.Unix(), hello.Start, time.Unix(hello.Start, 0).Sub(now))
 	}
 	admitted := &sourceState{ID: hello.Source, Start: hello.Start, Cursor: hello.Start - 1, SyncedTick: hello.Acknowledged + 1, StartedAt: hello.Start * 1000}
+	// An unverified report from before a crash has the source's ticks up to the cursor at its seal.
+	for _, round := range r.rounds {
+		admitted.Cursor = max(admitted.Cursor, round.SealedCursors[hello.Source])
+	}
 	if hello.StartMilliseconds/1000 == hello.Start {
 		admitted.StartedAt = hello.StartMilliseconds
 	} else if now.Unix() == hello.Start && r.interruptedAt.Unix() < hello.Start {
@@ -214,7 +229,7 @@ func (r *Relay) skipTicks(source *sourceState, last int64) {
 func (r *Relay) giveUpTicks(first, last int64, cause string) {
 	for _, round := range r.rounds {
 		if round.overlaps(first, last) {
-			r.giveUp(round, countsIncomplete, "a source's ticks from %s to %s %s", formatTick(first), formatTick(last), cause)
+			r.giveUp(round, ticksLost, "a source's ticks from %s to %s %s", formatTick(first), formatTick(last), cause)
 		}
 	}
 }
