@@ -19,7 +19,7 @@ func (p *process) startRole() {
 	switch p.role {
 	case relayRole:
 		options := relay.Options{Masker: masker{p}, RawClock: relay.RawClock{BootID: fmt.Sprint(p.name, "/", p.bootCount), Read: p.readRawClock}}
-		options.SourceCountBackup = &p.identity.sourceCountBackup
+		options.SourceCountBackup, options.LockID = &p.identity.sourceCountBackup, options.RawClock.BootID
 		if p.identity.isBatch {
 			options.SourceMode = relay.BatchMode
 		}

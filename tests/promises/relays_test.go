@@ -31,14 +31,19 @@ var relayScenarios = []scenario{
 		fault{8, "relay-6", record.Stop, 14}, fault{28, "relay-6", record.SourceStop, 2}, fault{33, "relay-6", record.Stop, 0},
 		fault{5, "relay-7", record.Stop, 3}, fault{18, "relay-7", record.Stop, 4}, fault{38, "relay-7", record.Pause, 4},
 	),
-	newScenario("relay_crashes", []expectation{expectExcluded(0, 1, 2, 6), expectExcluded(3, 4, 6, 7), expectExcluded(5)},
+	newScenario("relay_crashes", []expectation{expectExcluded(0, 1, 2, 6), {check.MustPublish, []int{3, 4, 7}, []int{6}}, expectExcluded(5)},
 		fault{6, "relay-0", record.Kill, 1},
 		fault{3, "relay-1", record.Stop, 1}, fault{7, "relay-1", record.Kill, 1},
 		fault{8, "relay-2", record.SourceCrash, 1},
-		// A crash in the enroll window costs two rounds.
+		// It keeps round 1 only if it reaches the tally before the start, for which it has less than the settle time.
 		fault{16, "relay-6", record.Kill, 1},
 		fault{27, "relay-3", record.Wipe, 1}, fault{27, "relay-7", record.Kill, 1},
 		fault{38, "relay-4", record.Partition, 16}, fault{58, "relay-5", record.Pause, 18},
+	),
+	newScenario("relay_crashes_in_the_enroll_window", []expectation{expectExcluded(2, 3, 6, 7), expectExcluded(2, 3)},
+		// Each has enrolled for round 1. relay-2 returns after its start, and relay-3 without its disk.
+		fault{13, "relay-6", record.Kill, 1}, fault{13, "relay-7", record.Kill, 1},
+		fault{13, "relay-2", record.Kill, 8}, fault{13, "relay-3", record.Wipe, 1},
 	),
 	newScenario("relay_old_disks", []expectation{expectExcluded(1, 2, 3, 6), expectExcluded(2, 4, 6), expectExcluded(4)},
 		fault{3, "relay-1", record.Stop, 1}, fault{8, "relay-1", record.Rollback, 1},
@@ -58,7 +63,7 @@ var relayScenarios = []scenario{
 		fault{14, "relay-3", record.SourceStop, 3}, fault{15, "relay-3", record.Stop, 1}, fault{26, "relay-3", record.SourceStop, 3}, fault{27, "relay-3", record.Rollback, 1},
 		fault{22, "relay-4", record.SourceStop, 2}, fault{23, "relay-4", record.Stop, 0.5}, fault{26, "relay-4", record.SourceStop, 2}, fault{27, "relay-4", record.Rollback, 0.5},
 	),
-	newScenario("sources_and_relays_fail_together", []expectation{expectExcluded(3, 4, 6), {check.MustPublish, []int{5, 6}, []int{3}}, expectExcluded(6)},
+	newScenario("sources_and_relays_fail_together", []expectation{expectExcluded(3, 4, 6), {check.MustPublish, []int{5, 6}, []int{3}}, published},
 		// A new source starts while its relay is away, and the relay returns after the round's end. Only a source that
 		// reports clock steps covers such an outage, so these relays have even indexes.
 		fault{14, "relay-0", record.SourceStop, 3}, fault{16, "relay-0", record.Stop, 6},
