@@ -58,7 +58,8 @@ type HeldRound struct {
 	Round      RoundID      `cbor:"round"`
 	Descriptor codec.Digest `cbor:"descriptor"`
 	// HasGivenUp is set while the relay does not expect to report the round. A late source can clear it again.
-	HasGivenUp bool `cbor:"has_given_up,omitempty"`
+	HasGivenUp bool    `cbor:"has_given_up,omitempty"`
+	Consent    Consent `cbor:"consent,omitzero"`
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round that it holds.
@@ -103,6 +104,8 @@ type RoundStatus struct {
 	// Conflicted is set once the relay's conflict is durable, and NeedsEnrollment while this node or a keeper lacks its enrollment.
 	Conflicted      bool `cbor:"conflicted,omitempty"`
 	NeedsEnrollment bool `cbor:"needs_enrollment,omitempty"`
+	// Commitment is that of the proposal for which the tally asks the relay's consent.
+	Commitment Commitment `cbor:"commitment,omitzero"`
 }
 
 // EnrollRequest carries a relay's enrollment to the tally. The answer is a Confirmation.

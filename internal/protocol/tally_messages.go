@@ -17,6 +17,8 @@ var tallyMessageTypes = []reflect.Type{
 	reflect.TypeFor[*ProgressRequest](),
 	reflect.TypeFor[*ProgressResponse](),
 	reflect.TypeFor[*ResendRequest](),
+	reflect.TypeFor[*ConsentRequest](),
+	reflect.TypeFor[*ConsentResponse](),
 }
 
 // RegisterBallot orders the proposers of a register. Proposer is random for each run of a node, so that no two runs
@@ -160,4 +162,21 @@ type ResendRequest struct {
 	// RelayIndexes has one element per element of Enrollments.
 	Enrollments  []codec.Digest `cbor:"enrollments"`
 	RelayIndexes []int          `cbor:"relay_indexes"`
+}
+
+// ConsentRequest makes a node ask its relays for their consent to Commitment, and reads what they have answered.
+type ConsentRequest struct {
+	Round      RoundID      `cbor:"round"`
+	Descriptor codec.Digest `cbor:"descriptor"`
+	Commitment Commitment   `cbor:"commitment"`
+}
+
+// ConsentResponse answers ConsentRequest.
+type ConsentResponse struct {
+	// Levels has one element per relay, as defined in package tally.
+	Levels []byte `cbor:"levels"`
+	// RunStart is when the node's process started, in Unix milliseconds by its own wall clock.
+	RunStart int64 `cbor:"run_start"`
+	// IsContested is set if that process has seen another commitment of the round.
+	IsContested bool `cbor:"contested,omitempty"`
 }
