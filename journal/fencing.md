@@ -1,6 +1,7 @@
 # One chain of enrollments per relay and round
 
-Acknowledgments now also wait for [a stored conflict](bugs/refused-copy-is-forgotten.md) and, in batch mode, for [a current status](bugs/uncounted-batch-and-reverted-disk.md).
+A relay now [stores its chain](bugs/keepers-forget-chain.md), and [continues it after a crash](bugs/crash-in-enroll-window.md) before the round's start.
+Acknowledgments also wait for [a stored conflict](bugs/refused-copy-is-forgotten.md) and, in batch mode, for [a current status](bugs/uncounted-batch-and-reverted-disk.md).
 
 ## Problem
 

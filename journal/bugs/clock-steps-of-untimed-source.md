@@ -15,3 +15,7 @@ Found by an independent model, reproducing the known limits.
 **Cost.** A relay with an untimed source loses both rounds around an outage that extends over `max_source_gap` to either side of their boundary. As shipped that is 864 s, and the source's `Retention` of 900 s already ended a longer one. The checks of liveness exempt exactly such outages.
 
 **Test.** `TestUntimedSourceCannotVouchForAnOutageAcrossABoundary`, `TestUntimedSourceThatWasBehindCostsTheRoundAfterADiskLoss`, and `TestSchedules`, which now omits no clock fault.
+
+**A scenario that the rule outdated.** `set_changes_after_forecast` paused a relay with an untimed source until 6 s after a boundary, at a limit of 4 s, and expected its inclusion. The relay reads the same lines and clocks as when the clock steps back at the boundary and returns, which moves those 6 s to the previous round. The scenario now pauses a relay with a timed source, and its `_untimed` form keeps the old workload.
+
+A timer with `TFD_TIMER_CANCEL_ON_SET` would show a paused process that the kernel's clock was set. It was not adopted: it covers neither a restart nor a slew, and no test may set a machine's clock, so each test of a wrong clock would pass for a right one.

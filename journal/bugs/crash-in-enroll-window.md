@@ -1,13 +1,19 @@
-# Open: a crash in the enroll window costs the next round too
+# A crash in the enroll window cost the next round too; a power loss still does
 
 Found by an independent model, reproducing the known limits.
 
-**How it showed.** A relay crashes after it has enrolled, restarts before the round's start, counts all of it, and is excluded as `conflict`.
+**How it showed.** A relay crashed after it had enrolled, restarted before the round's start, counted all of it, and was excluded as `conflict`.
 
-**Cause.** Keepers hold the first chain, and the next run cannot continue it.
+**Cause.** Keepers hold the first chain, and the next run could not continue it.
 
-**Tried, on paper.** Storing the chain lets the next run continue it, but so could a copy or a restored disk, after the first run has acknowledged events. To stop that, each run must extend its chain once more after the start, before it acknowledges. Acknowledgments would then wait for the collectors at every round's start, and an outage there beyond the sources' `Retention` would exclude every relay. Today it excludes none.
+**Fix.** The [stored chain](keepers-forget-chain.md) names the lock of the run that signed it: the boot ID, and the state directory's device and inode. A run that holds the same lock knows that the other has ended. If it also gets a status whose time precedes the round's start, that run ended before the start, and has acknowledged no event of the round. It then extends the chain.
 
-**Next step.** A run that finds a stored chain could continue it before the start, if the keepers from then on treat any report or enrollment of the shorter chain as a conflict. That alone fails when the first run dies after acknowledging, so it needs evidence that this run ended before the start. Within one boot, its process ID and start time would be that.
+A copy has another lock, and an old disk comes too late for that status, whatever its clock says. Two runs that inherit one chain fork it, and the keepers refuse one.
 
-**Test.** `TestCrashInTheEnrollWindow`, expected to fail.
+**Not chosen.** A process ID with its start time looks ended from another PID namespace of the same boot.
+
+**Still open.** After a power loss, and outside Linux, the lock proves nothing. In one execution the machine has rebooted. In the other, a copy of its disk has booted elsewhere, and the original goes on to acknowledge events and dies. The new run and the collectors get the same inputs in both, unless every run speaks to the keepers once more after the start, before it acknowledges. An outage of the collectors at a round's start beyond the sources' `Retention` would then exclude every relay. Today it excludes none.
+
+**Cost.** None beyond that file.
+
+**Test.** `TestCrashInTheEnrollWindowKeepsTheNextRound`, `TestChainIsNotInheritedFromARunThatCanHaveAcknowledgedEvents`, `relay_crashes_in_the_enroll_window`; expected to fail: `TestPowerLossInTheEnrollWindow`.

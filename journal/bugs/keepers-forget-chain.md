@@ -8,12 +8,14 @@ Found by an independent model, reproducing the known limits.
 
 **Fix.** The log is in the round key directory, which is never restored: a node loses both or neither. Logs of both releases are moved there at the start. The tally compares chains too.
 
+An independent model pointed out that a crashed relay with an intact disk need not rely on the keepers. It now syncs each held chain to the file `chains` before its first acknowledgment, and signs no enrollment that forks a stored chain. Writing before the enrollment instead would have excluded a relay that crashes while the keepers are down. If the write fails, the relay acknowledges all the same, because a full disk must not cost the round, and repeats it.
+
 **Tried or rejected.** Waiting for every keeper's tag, or merging both siblings after every start, would hold back all acknowledgments during an ordinary outage. A separate file of chains needs a second sync per batch, and would not keep the parts.
 
 **Still open.** A keeper whose key directory is reverted, or whose log is corrupt, holds a second chain. A wrong total needs that at a majority of keepers, and a tally that has forgotten too. For a copied or reverted relay and reverted key directories no fix exists. Take one execution in which a run enrolled, acknowledged events and died, and all those disks went back to before the enrollment, and one in which that run never started. Every party has the same state in both, and in the second the relay must be included.
 
-An independent model pointed out two cases that can be fixed, and are not yet. A relay that has crashed with its disk intact could sync that it has enrolled before its first acknowledgment. A keeper that has truncated a corrupt log knows that it may have forgotten chains, and could record that and refuse relays that it does not list.
+An independent model pointed out a case that can be fixed, and is not yet. A keeper that has truncated a corrupt log knows that it may have forgotten chains, and could record that and refuse relays that it does not list.
 
-**Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too.
+**Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too. A relay replaces one small file per enrollment.
 
-**Test.** `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles`, `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`; expected to fail: `TestKeeperWithRevertedKeyDirectoryRefusesSecondChain`.
+**Test.** `TestCrashedRelayBeginsNoSecondChainAtCollectorsThatHaveForgottenTheFirst`, `TestAcknowledgmentWaitsForTheWriteOfTheChain`, `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles`, `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`; expected to fail: `TestKeeperWithRevertedKeyDirectoryRefusesSecondChain`.
