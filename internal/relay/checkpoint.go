@@ -33,8 +33,9 @@ type roundRecord struct {
 	Enrollment protocol.Enrollment       `cbor:"enrollment"`
 	// Vector is empty if the round has no tick. It has one layer more than the live vector, so that neither their
 	// difference nor that of two checkpoints is a count.
-	Vector []byte           `cbor:"vector,omitempty"`
-	Report *protocol.Report `cbor:"report,omitempty"`
+	Vector  []byte           `cbor:"vector,omitempty"`
+	Report  *protocol.Report `cbor:"report,omitempty"`
+	Consent protocol.Consent `cbor:"consent,omitzero"`
 	// Time, in Unix milliseconds, and Boot are set for an unverified report.
 	Time int64       `cbor:"time,omitempty"`
 	Boot *bootRecord `cbor:"boot,omitempty"`
@@ -120,6 +121,7 @@ func (r *Relay) restoreReport(name string) {
 	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
 		if round := r.restoreRound(&record); round != nil {
 			round.Phase, round.enrollment, round.report, round.file.isCurrent = sealed, &record.Enrollment, record.Report, true
+			round.consent = consentState{given: record.Consent, hasOtherRecipient: true}
 			if record.Boot != nil {
 				round.Phase = unverified
 				r.restoreSealError(round, &record)

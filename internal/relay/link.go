@@ -83,7 +83,7 @@ func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
 	for _, round := range l.rounds {
 		hasGivenUp := r.options.SourceMode == ContinuousMode &&
 			(round.Phase.isGivenUp() || round.Phase.isCounting() && r.explainRisk(round, r.env.Now()) != "")
-		held = append(held, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest, HasGivenUp: hasGivenUp})
+		held = append(held, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest, HasGivenUp: hasGivenUp, Consent: round.getStoredConsent()})
 	}
 	return held
 }
@@ -201,6 +201,7 @@ func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Sta
 		if round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || roundStatus.Closed {
 			continue
 		}
+		r.applyCommitment(round, roundStatus.Commitment, status.Incarnation)
 		isMissing := round.Phase == reported && !roundStatus.Reported || round.Phase == conflicted && !roundStatus.Conflicted
 		switch targets := l.ListRoundAddresses(round.Round); {
 		case slices.Contains(targets, address):

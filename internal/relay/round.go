@@ -56,8 +56,9 @@ type roundState struct {
 	blockedAt time.Time
 	sealAt    time.Time
 
-	report *protocol.Report
-	file   stateFile
+	report  *protocol.Report
+	file    stateFile
+	consent consentState
 }
 
 // overlaps reports whether the round has one of the ticks from first to last.
