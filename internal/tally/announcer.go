@@ -76,6 +76,9 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, held := range request.Rounds {
+		t.recordConsent(peer, held)
+	}
 	a := &t.announcer
 	p := a.pollers[peer]
 	if p == nil {

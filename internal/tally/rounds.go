@@ -14,10 +14,11 @@ type round struct {
 	id protocol.RoundID
 	// scope names the generation for which closing is sized.
 	scope protocol.Scope
-	// collection is nil while the roster is missing and once no masks are needed. progress and coordinator belong to it.
+	// collection is nil while the roster is missing and once no masks are needed. progress, coordinator and consents belong to it.
 	collection  *collection
 	progress    progress
 	coordinator coordinator
+	consents    consentTable
 	closing     closing
 	// closedAt is when this run of the node saw the round's outcome.
 	closedAt time.Time
@@ -50,6 +51,7 @@ func (t *Tally) updateRounds() {
 		if r.collection == nil && isCollecting && !slices.Contains(t.discarding, formatCollectionName(entry.Round)) {
 			r.collection = t.openCollection(entry.Round, entry.Roster)
 			r.progress, r.coordinator = progress{siblings: make([]siblingProgress, entry.Round.TallyNodeCount)}, coordinator{}
+			r.consents = consentTable{firstSeen: r.consents.firstSeen, isContested: r.consents.isContested}
 		}
 		if r.collection != nil {
 			collections = append(collections, r.collection)

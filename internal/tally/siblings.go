@@ -139,6 +139,8 @@ func (t *Tally) handleSibling(request protocol.Message, respond func(protocol.Me
 		})
 	case *protocol.ProgressRequest:
 		withCollection(request.Round, request.Descriptor, func(c *collection) { respond(t.answerProgress(c, request)) })
+	case *protocol.ConsentRequest:
+		withCollection(request.Round, request.Descriptor, func(c *collection) { respond(t.answerConsent(c, request)) })
 	case *protocol.ResendRequest:
 		withCollection(request.Round, request.Descriptor, func(c *collection) { respond(c.resendParts(request)) })
 	default:

@@ -57,6 +57,7 @@ func (r *round) describeRelay(peer identity.PublicKey, status *protocol.RoundSta
 	if !isListed {
 		return
 	}
+	status.Commitment = r.consents.offered
 	flags, s := r.progress.getSiblingFlags(relayIndex), c.findShard(relayIndex)
 	if s != nil {
 		record, _ := s.getRecord(relayIndex)
