@@ -39,6 +39,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		getNetworkUpdate = machine.GetLedger().GetNetworkUpdate
 	} else {
 		d.services.Go(func() { d.watchRoundKeys(ctx, d.roundKeys) })
+		d.environment.RawClock = openRawClock(d.logger)
 		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
 	}
 	d.addCloser(d.runtime.tasks.stop)

@@ -88,7 +88,8 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	if signatures := round.Signed.Signatures; len(signatures) != 1 || round.VerifyDescriptorSignature(round.Network.Tally, signatures[0]) != nil {
 		return protocol.Refuse(protocol.Rejected, "draft of round %s lacks the tally's signature", round.ID)
 	}
-	if !round.IsCurrentVersion() {
+	// A round of format 2 may finish, but the tally gives its revisions and pending drafts the present format.
+	if round.Version != protocol.FormatVersion {
 		return protocol.Refuse(protocol.Rejected, "draft of round %s has format version %d, expected %d", round.ID, round.Version, protocol.FormatVersion)
 	}
 	if node.FindApproved(approvals.Measurements, round.MeasurementDigest) == nil {

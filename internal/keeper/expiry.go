@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // getClockTimeout returns the uptime from which a node whose clock no other collector has confirmed relies on it.
@@ -56,21 +55,6 @@ func (k *Keeper) scheduleExpiries(alarm *node.Alarm) {
 // isExpired reports whether a round has expired, by the agreed time or by the uptime.
 func (k *Keeper) isExpired(r *replica) bool {
 	return k.hasPassed(r.times.GetExpiryTime()) || r.deadline != 0 && k.env.GetUptime() >= r.deadline
-}
-
-// applyKeyDeadline bounds the life of a round's keys by the uptime, because the other collectors can hold back the
-// agreed time. The deadline is one round's duration after the expiry as the first trusted reading predicts it.
-func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
-	if now, isTrusted := k.readTrustedClock(); isTrusted && r.times.Expiry > r.deadlineExpiry {
-		start := r.times.ID.Time()
-		duration := r.times.GetEndTime().Sub(start)
-		lead := min(start.Sub(now), protocol.MaxRoundsAhead*duration)
-		r.deadline, r.deadlineExpiry = k.env.GetUptime()+max(lead+r.times.GetExpiryTime().Sub(start), 0)+duration, r.times.Expiry
-	}
-	alarm.ScheduleStep(r.times.GetExpiryTime())
-	if r.deadline != 0 && k.pollUptimeDeadline(alarm, r.deadline) || k.isExpired(r) {
-		k.abstain(r)
-	}
 }
 
 // erasingRuntime erases the keys that seem expired before it stops the node. A node whose state directory fails at

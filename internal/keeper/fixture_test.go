@@ -32,6 +32,7 @@ type fixture struct {
 	keeper   *keeper.Keeper
 	// peerClockOffset is how far the other collectors' clocks are ahead of the keeper's wall clock.
 	peerClockOffset time.Duration
+	rawClock        node.RawClock
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -70,7 +71,7 @@ func (f *fixture) enrollRelays(round *protocol.Round) {
 
 func (f *fixture) startKeeper(now time.Time) {
 	f.env, f.runtime = nodetest.NewEnvironment(f.GetKeeperKey(f.index), f.store, f.settings, now)
-	f.env.GetSettings = func() *node.Settings { return f.settings }
+	f.env.GetSettings, f.env.RawClock = func() *node.Settings { return f.settings }, f.rawClock
 	f.RoundKeys[f.index] = f.RoundKeys[f.index].Clone()
 	f.keeper = keeper.New(f.env, f.RoundKeys[f.index])
 }

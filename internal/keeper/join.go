@@ -52,6 +52,7 @@ func (k *Keeper) reconcileReplica(r *replica, entry *ledger.Entry) {
 		k.abstain(r)
 	}
 	k.updateMergedChains(r)
+	k.repairPartLog(r)
 }
 
 // mayJoin reports whether this process has had its slot's address since it learned of the round. One that has lost it

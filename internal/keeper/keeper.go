@@ -31,6 +31,9 @@ type Keeper struct {
 	decisionMutex sync.Mutex
 	// replicas is ordered by round.
 	replicas []*replica
+	// nextDeadlineSave and nextPartCountSave are uptimes.
+	nextDeadlineSave, nextPartCountSave time.Duration
+	savedPartCounts                     []partCount
 	// summaries is an immutable extract of replicas as of the latest Step.
 	summaries atomic.Pointer[map[protocol.RoundID]summary]
 
@@ -58,8 +61,10 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k.env = k.ledger.GetEnvironment()
 	k.restoreFirstSplitRound()
 	k.restoreReplicas()
+	k.restoreDeadlines()
 	k.eraseKeys(k.isKeyUsed)
 	k.restorePartLogs()
+	k.detectShortenedPartLogs()
 	k.summarizeReplicas()
 	return k
 }
@@ -112,6 +117,8 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 			k.recoverSeeds(entry)
 		}
 	}
+	k.saveDeadlines()
+	k.savePartCounts()
 	k.updateFirstSplitRound()
 	k.summarizeReplicas()
 }

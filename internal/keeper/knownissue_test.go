@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/knownissue"
@@ -43,15 +44,17 @@ func TestVoteSurvivesLossOfNodeThatAgreedToTwoProposals(t *testing.T) {
 	knownissue.ExpectFailure(t, "two-tallies-split-ballots", c.checkVote(c.buildProposal(), 1, 2))
 }
 
-func TestKeeperWithRevertedKeyDirectoryRefusesSecondChain(t *testing.T) {
+func TestKeeperWithRevertedDiskNoticesSecondChain(t *testing.T) {
 	f := newFixture(t, 1)
 	round := f.describeRound(roundID)
-	snapshot := f.RoundKeys[f.index].Clone()
+	keys, state := f.RoundKeys[f.index].Clone(), f.store.Clone()
 	f.enrollRelays(round)
-	f.RoundKeys[f.index] = snapshot
+	f.runFor(time.Second)
+	f.RoundKeys[f.index], f.store = keys, state
 	f.restartKeeper()
 	var violation error
-	if isHeld(f.sendRequest(f.buildPartsRequest(nodetest.BuildContribution(t, round, 0, 1).Enrollment))) {
+	answer := f.sendRequest(f.buildPartsRequest(nodetest.BuildContribution(t, round, 0, 1).Enrollment))
+	if tag := nodetest.RequireAnswer[protocol.PartsResponse](t, answer).Tags[0]; !tag.IsConflict && !tag.MayConflict {
 		violation = errors.New("the keeper has held two chains of one relay")
 	}
 	knownissue.ExpectFailure(t, "keepers-forget-chain", violation)
@@ -102,14 +105,20 @@ func TestDisksGiveNoKeyOfASupersededRevisionAfterTheVote(t *testing.T) {
 	knownissue.ExpectFailure(t, "replaced-disk-gives-round-key", violation)
 }
 
-func TestKeeperSignsNoNewDraftWithoutOverflowWords(t *testing.T) {
-	f := newFixture(t, 1)
-	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
-	descriptor := f.DraftDescriptor(t, roundID)
-	descriptor.Version = 2
+// The test has the disk of node 2, which has stopped, and is not at that node's address.
+func TestOneDiskObtainsNoKeyFromARunningSibling(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.nodes[2].isStopped = true
+	keys, info := nodetest.NewRoundKeys(c.nodes[2].keys.Clone()), c.getKeyInfo(2)
+	recipient, err := keys.GetRecipient(info.KeyID)
+	assert.RequireNoError(t, err)
+	poll := &protocol.ReplicaPoll{Key: c.round.RoundKeyDigests[0], Epoch: info.Epoch, Recipient: recipient}
+	request := &protocol.ReplicaRequest{Times: c.round.Times, Sender: protocol.ReplicaState{Placement: *info.Placement}, Poll: poll}
 	var violation error
-	if _, isRefused := f.sendRequest(f.buildDescribeRequest(descriptor)).(*protocol.Refusal); !isRefused {
-		violation = errors.New("the keeper signs a first draft of format 2")
-	}
-	knownissue.ExpectFailure(t, "new-draft-of-format-2", violation)
+	c.nodes[0].Handle(c.GetKeeperKey(0).Public(), request, func(answer protocol.Message) {
+		if share := nodetest.RequireAnswer[protocol.ReplicaResponse](t, answer).Share; share != nil && keys.CombineShares(info, [][]byte{share.Sealed}) == nil {
+			violation = errors.New("the disk of node 2 and one answer of node 0 give the round key")
+		}
+	})
+	knownissue.ExpectFailure(t, "one-disk-obtains-share", violation)
 }

@@ -28,6 +28,8 @@ type partLog struct {
 	times protocol.Times
 	// draftEnd is the latest end in a draft record, or 0 without any. It is read without waiting for an append.
 	draftEnd atomic.Int64
+	// durableCount is the length of order, likewise.
+	durableCount atomic.Int64
 	// incarnation identifies order, which may differ after a restart.
 	incarnation uint64
 	// offers is not part of the log, but is of use for the same time.
@@ -40,6 +42,9 @@ type partLog struct {
 	order      []codec.Digest
 	relays     map[identity.PublicKey]*relayChain
 	isComplete bool
+	// isDamaged is set from the loss of records until their repair. The first intactCount parts of order precede the loss.
+	isDamaged   atomic.Bool
+	intactCount int
 	// required holds the missing parts of a proposal. They are stored whatever their chain, since the vote checks none.
 	required map[codec.Digest]bool
 	// unrecovered lists the parts whose seeds the worker may lack.
@@ -49,6 +54,7 @@ type partLog struct {
 
 type storedPart struct {
 	position   int64
+	orderIndex int
 	relay      identity.PublicKey
 	descriptor unique.Handle[codec.Digest]
 }
@@ -66,6 +72,8 @@ type checkedPart struct {
 	*protocol.Enrollment
 	digest codec.Digest
 	err    error
+	// mayConflict is set by partLog.store, as mask.Tag.MayConflict.
+	mayConflict bool
 }
 
 func newPartLog(env *node.Environment, keys node.RoundKeys, times protocol.Times) *partLog {
@@ -73,6 +81,7 @@ func newPartLog(env *node.Environment, keys node.RoundKeys, times protocol.Times
 	var err error
 	p.log, err = keys.OpenPartLog(times, p.replayRecord)
 	env.ExitOnError(err)
+	p.durableCount.Store(int64(len(p.order)))
 	p.requeueParts()
 	return p
 }
@@ -81,6 +90,12 @@ func (p *partLog) replayRecord(position int64, record []byte) {
 	switch {
 	case bytes.Equal(record, completeMarker):
 		p.isComplete = true
+	case bytes.Equal(record, node.PartLogDamageRecord):
+		if !p.isDamaged.Swap(true) {
+			p.intactCount = len(p.order)
+		}
+	case bytes.Equal(record, repairRecord):
+		p.isDamaged.Store(false)
 	case len(record) <= maxDraftRecordSize:
 		var end int64
 		p.env.ExitOnError(codec.Decode(record, &end))
@@ -104,7 +119,7 @@ func (p *partLog) indexPart(header *protocol.EnrollmentHeader, digest codec.Dige
 	}
 	merged, isHeld := relay.chain.Merge(protocol.NewChain(header, digest))
 	relay.chain, relay.isForked = merged, relay.isForked || !isHeld
-	p.parts[digest], p.order = storedPart{position, header.Relay, unique.Make(header.Descriptor)}, append(p.order, digest)
+	p.parts[digest], p.order = storedPart{position, len(p.order), header.Relay, unique.Make(header.Descriptor)}, append(p.order, digest)
 }
 
 // admitsChain reports whether the chain of part extends, or is a prefix of, all that the log has of its relay.
@@ -150,12 +165,14 @@ func (p *partLog) store(parts []checkedPart, origin partOrigin) bool {
 			p.indexPart(&part.Header, part.digest, 0)
 			records = append(records, codec.Encode(part.Enrollment))
 		}
+		part.mayConflict = p.isDamaged.Load() && p.parts[part.digest].orderIndex >= p.intactCount
 	}
 	if len(records) == 0 {
 		return true
 	}
 	positions, err := p.log.Append(records)
 	p.env.ExitOnError(err)
+	p.durableCount.Store(int64(len(p.order)))
 	for index, digest := range p.order[firstIndex:] {
 		stored := p.parts[digest]
 		stored.position = positions[index]

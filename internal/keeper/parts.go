@@ -60,7 +60,9 @@ type partsAnswer struct {
 	tagRefusal *protocol.Refusal
 	// siblingConflicts holds the indexes of the parts that the consenting sibling does not hold.
 	siblingConflicts []int
-	siblingRefusal   *protocol.Refusal
+	// possibleSiblingConflicts holds the indexes of those that it holds with mask.Tag.MayConflict.
+	possibleSiblingConflicts []int
+	siblingRefusal           *protocol.Refusal
 }
 
 func (a *partsAnswer) finishTask() {
@@ -71,6 +73,12 @@ func (a *partsAnswer) finishTask() {
 	case a.siblingRefusal != nil:
 		a.respond(a.siblingRefusal)
 	default:
+		for index := range a.tags {
+			a.tags[index].MayConflict = a.tags[index].Refusal == "" && a.parts[index].mayConflict
+		}
+		for _, index := range a.possibleSiblingConflicts {
+			a.tags[index].MayConflict = a.tags[index].Refusal == ""
+		}
 		for _, index := range a.siblingConflicts {
 			a.tags[index] = newRefusalTag(errConflict)
 		}
@@ -99,6 +107,8 @@ func (k *Keeper) replicateParts(entry *ledger.Entry, answer *partsAnswer) {
 		for heldIndex, index := range indexes {
 			if heldIndex >= len(response.AreHeld) || !response.AreHeld[heldIndex] {
 				answer.siblingConflicts = append(answer.siblingConflicts, index)
+			} else if heldIndex < len(response.MayConflict) && response.MayConflict[heldIndex] {
+				answer.possibleSiblingConflicts = append(answer.possibleSiblingConflicts, index)
 			}
 		}
 	})
@@ -110,7 +120,7 @@ func verifyParts(round *protocol.Round, relays *node.Roster, keeperIndex int, en
 		digests, errs := round.VerifyParts(enrollments[start:end], keeperIndex)
 		for index := start; index < end; index++ {
 			header := &enrollments[index].Header
-			parts[index] = checkedPart{&enrollments[index], digests[index-start], errs[index-start]}
+			parts[index] = checkedPart{Enrollment: &enrollments[index], digest: digests[index-start], err: errs[index-start]}
 			if relayIndex, isListed := relays.Indexes[header.Relay]; !isListed {
 				parts[index].err = errors.New("relay is not in the roster")
 			} else if roles := relays.Relays[relayIndex].Roles; header.Roles != roles && parts[index].err == nil {

@@ -20,6 +20,8 @@ type partSync struct {
 	hasMore bool
 	// wasListed is set once a listing has reached the end of the log, and isMerged once its parts are stored.
 	wasListed, isMerged bool
+	// isMergedIntact is set once the node has had every part of the log at a time when that was not damaged.
+	isMergedIntact bool
 }
 
 func (s *partSync) isBehind() bool { return s.hasMore || len(s.missing) > 0 }
@@ -34,6 +36,7 @@ func (s *partSync) recordResponse(log *partLog, response *protocol.ReplicaRespon
 	s.cursor, s.missing, s.hasMore = response.Cursor, log.selectMissing(response.StoredParts), response.HasMore
 	s.wasListed = !s.hasMore
 	s.isMerged = s.isMerged || !s.isBehind()
+	s.isMergedIntact = s.isMergedIntact || !s.isBehind() && response.Cursor.Incarnation != 0 && !response.IsLogDamaged
 }
 
 // updateMergedChains decides when a run may answer that it holds an enrollment. Its log may be old, so it first merges
@@ -85,19 +88,19 @@ func (k *Keeper) checkSiblingsLackParts(r *replica) *protocol.Refusal {
 	return nil
 }
 
-// storeSiblingParts stores parts that a sibling has verified, and reports for each whether this node holds it.
-func (k *Keeper) storeSiblingParts(request *protocol.ReplicaRequest) (areHeld []bool, _ *protocol.Refusal) {
+// storeSiblingParts stores parts that a sibling has verified, and answers for each whether this node holds it.
+func (k *Keeper) storeSiblingParts(request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) *protocol.Refusal {
 	if refusal := k.checkMergedChains(request.Times.ID); refusal != nil {
-		return nil, refusal
+		return refusal
 	}
 	parts := digestParts(request.Parts.Parts)
 	if log := k.openPartLog(request.Times.ID); log == nil || !log.store(parts, fromSibling) {
-		return nil, protocol.Refuse(protocol.Unavailable, "node %d has stopped taking parts for round %s", k.env.NodeIndex, request.Times.ID)
+		return protocol.Refuse(protocol.Unavailable, "node %d has stopped taking parts for round %s", k.env.NodeIndex, request.Times.ID)
 	}
 	for _, part := range parts {
-		areHeld = append(areHeld, part.err == nil)
+		response.AreHeld, response.MayConflict = append(response.AreHeld, part.err == nil), append(response.MayConflict, part.mayConflict)
 	}
-	return areHeld, nil
+	return nil
 }
 
 func digestParts(enrollments []protocol.Enrollment) []checkedPart {
@@ -125,6 +128,7 @@ func (k *Keeper) listPartsForPoll(request *protocol.ReplicaRequest, response *pr
 	end := min(start+syncBatchLength, len(log.order))
 	response.StoredParts, response.HasMore = log.order[start:end:end], end < len(log.order)
 	response.Cursor = protocol.SyncCursor{Incarnation: log.incarnation, Sequence: uint64(end)}
+	response.IsLogDamaged = log.isDamaged.Load()
 }
 
 func (p *partLog) storeCopies(enrollments []protocol.Enrollment) {
@@ -148,15 +152,8 @@ func (p *partLog) selectMissing(digests []codec.Digest) []codec.Digest {
 // markComplete durably records that the log lacks nothing that its slot has held: the node has merged the logs of both
 // siblings, or has helped to create the key.
 func (p *partLog) markComplete() {
-	if p == nil {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isComplete && p.log != nil {
-		_, err := p.log.Append([][]byte{completeMarker})
-		p.env.ExitOnError(err)
-		p.isComplete = true
+	if p != nil && !p.hasCompleteMarker() {
+		p.appendMarker(completeMarker)
 	}
 }
 

@@ -58,6 +58,9 @@ type replica struct {
 	// deadline is the uptime at which the round expires at the latest, as computed for deadlineExpiry, or zero.
 	deadline       time.Duration
 	deadlineExpiry int64
+	// savedDeadline is the latest value of deadline that this run has stored.
+	savedDeadline       time.Duration
+	isDeadlinePredicted bool
 }
 
 func (k *Keeper) searchReplicas(id protocol.RoundID) (int, bool) {

@@ -152,7 +152,7 @@ func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.Replic
 	case request.Draft != nil:
 		draft, refusal = k.checkDraft(*request.Draft)
 	case request.Parts != nil:
-		response.AreHeld, refusal = k.storeSiblingParts(request)
+		refusal = k.storeSiblingParts(request, response)
 	}
 	if refusal != nil {
 		return refusal

@@ -13,8 +13,8 @@ import (
 // which it records beside the key: the tally can then complete the descriptor, and withhold it. Until then a key blocks no
 // overlapping round, and after its round's start it is erased.
 
-// noDraftEnd is recorded before a round's first key. A key without any record, such as one of an earlier release or one
-// whose log is lost, counts as listed in a draft.
+// noDraftEnd is recorded before a round's first key. A key without any record, such as one of an earlier release, or
+// with a damaged log counts as listed in a draft.
 const noDraftEnd = 1
 
 // beginDraftRecords precedes the storing of a key or share. The caller holds decisionMutex.
@@ -26,15 +26,8 @@ func (k *Keeper) beginDraftRecords(id protocol.RoundID) {
 
 // recordDraft durably records the consent to a draft with the given end. p may be nil.
 func (p *partLog) recordDraft(end int64) {
-	if p == nil || p.draftEnd.Load() >= end {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.log != nil {
-		_, err := p.log.Append([][]byte{codec.Encode(end)})
-		p.env.ExitOnError(err)
-		p.draftEnd.Store(end)
+	if p != nil && p.draftEnd.Load() < end {
+		p.appendMarker(codec.Encode(end))
 	}
 }
 
@@ -47,7 +40,7 @@ func (k *Keeper) getDraftEnd(id protocol.RoundID) (end int64) {
 		if key.Times.ID != id || !key.isStored() {
 			continue
 		}
-		if log := k.openPartLog(id); log == nil || log.draftEnd.Load() == 0 {
+		if log := k.openPartLog(id); log == nil || log.draftEnd.Load() == 0 || log.isDamaged.Load() {
 			end = max(end, key.Times.End)
 		} else if recorded := log.draftEnd.Load(); recorded != noDraftEnd {
 			end = max(end, recorded)

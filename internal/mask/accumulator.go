@@ -35,6 +35,8 @@ type Tag struct {
 	Refusal string
 	// IsConflict is set with Refusal if the keeper holds another chain of the relay.
 	IsConflict bool
+	// MayConflict is set without Refusal if the keeper has lost records, which may have held another chain of the relay.
+	MayConflict bool
 }
 
 // Sum is the sum of a keeper's masks over a set of enrollments.

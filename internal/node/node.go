@@ -52,6 +52,14 @@ type Server interface {
 	Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message))
 }
 
+// RawClock is a clock of the machine that is neither stepped nor slewed, and that all processes of one boot share.
+type RawClock struct {
+	// BootID differs between boots. If it is empty, every restart counts as a reboot.
+	BootID string
+	// Read returns the time since the boot. If it is nil, slews go unnoticed too.
+	Read func() time.Duration
+}
+
 // Environment is the set of dependencies that every role has.
 type Environment struct {
 	Runtime
@@ -64,6 +72,8 @@ type Environment struct {
 	Logger        *slog.Logger
 	// GetSettings returns the files that the operator has installed. Their contents are immutable.
 	GetSettings func() *Settings
+	// RawClock lets a keeper count the time in which it did not run. It may be zero.
+	RawClock RawClock
 	// AnnounceAdmission returns the time that this node of the tally needs for relayCount relays, or nil if it needs none.
 	// It is nil itself where the network has no measured capacity.
 	AnnounceAdmission func(relayCount int) *protocol.Admission

@@ -154,6 +154,8 @@ type ReplicaResponse struct {
 	Recipient []byte `cbor:"recipient,omitempty"`
 	// AreHeld has one element per part of the request, which is false if the node holds another chain of the relay.
 	AreHeld []bool `cbor:"held,omitempty"`
+	// MayConflict is the node's mask.Tag.MayConflict for each part of the request.
+	MayConflict []bool `cbor:"may_conflict,omitempty"`
 
 	// DraftEnd answers a poll with the latest end of the round in its descriptor or in a draft to which the node has
 	// consented. It is 0 if there is neither.
@@ -167,4 +169,6 @@ type ReplicaResponse struct {
 	StoredParts []codec.Digest `cbor:"stored_parts,omitempty"`
 	Cursor      SyncCursor     `cbor:"cursor"`
 	HasMore     bool           `cbor:"more,omitempty"`
+	// IsLogDamaged is set if the node has lost parts, and has not merged the intact logs of both siblings since.
+	IsLogDamaged bool `cbor:"log_damaged,omitempty"`
 }

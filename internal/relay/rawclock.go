@@ -1,18 +1,17 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+)
 
 // driftDivisor gives the greatest frequency error of a working clock, 500 ppm, which is also the limit of the kernel's
 // frequency correction. A slower slew cannot be told from that correction.
 const driftDivisor = 2000
 
-// RawClock is a clock of the machine that is neither stepped nor slewed, and that all processes of one boot share.
-type RawClock struct {
-	// BootID differs between boots. If it is empty, every restart counts as a reboot.
-	BootID string
-	// Read returns the time since the boot. If it is nil, slews go unnoticed too.
-	Read func() time.Duration
-}
+// RawClock is the clock by which a relay notices slews and reboots.
+type RawClock = node.RawClock
 
 // bootRecord relates the wall clock to the raw clock of one boot.
 type bootRecord struct {

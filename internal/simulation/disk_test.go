@@ -129,6 +129,9 @@ func (s store) OpenLog(name string, visit func(int64, []byte)) (node.Log, error)
 	content, found := s.disk.image[name]
 	if index := slices.IndexFunc(content, func(record []byte) bool { return record == nil }); index >= 0 || !found {
 		content = append(file{}, content[:max(index, 0)]...)
+		if found && strings.HasPrefix(name, partLogDirectory) {
+			content = append(content, node.PartLogDamageRecord)
+		}
 		if err := s.commit(name, content); err != nil {
 			return nil, err
 		}

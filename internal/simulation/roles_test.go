@@ -18,7 +18,7 @@ func (p *process) startRole() {
 	}
 	switch p.role {
 	case relayRole:
-		options := relay.Options{Masker: masker{p}, RawClock: relay.RawClock{BootID: fmt.Sprint(p.name, "/", p.bootCount), Read: p.readRawClock}}
+		options := relay.Options{Masker: masker{p}, RawClock: p.getRawClock()}
 		options.SourceCountBackup, options.LockID = &p.identity.sourceCountBackup, options.RawClock.BootID
 		if p.identity.isBatch {
 			options.SourceMode = relay.BatchMode
@@ -30,12 +30,17 @@ func (p *process) startRole() {
 		p.machine = p.relay
 	case keeperRole:
 		p.keys = nodetest.NewRoundKeys(store{p})
+		env.RawClock = p.getRawClock()
 		machine := keeper.New(env, p.keys)
 		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()
 	case tallyRole:
 		machine := tally.New(env)
 		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()
 	}
+}
+
+func (p *process) getRawClock() node.RawClock {
+	return node.RawClock{BootID: fmt.Sprint(p.name, "/", p.bootCount), Read: p.readRawClock}
 }
 
 // sourceCountBackup is the file beside a relay's configuration, which faults of the state directory spare and copies share.

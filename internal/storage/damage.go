@@ -23,7 +23,7 @@ func MarkCorruption(err error) error {
 
 // removeInvalidTail truncates the log at its first invalid record, whose error is cause. Intact records after that one
 // go too: a prefix is a state that the log once had, which every role tolerates as an old disk, and a log with a hole is not.
-func (l *appendLog) removeInvalidTail(fileSize int64, cause error) error {
+func (l *appendLog) removeInvalidTail(fileSize int64, cause error, visit func(position int64, record []byte)) error {
 	tailSize := fileSize - l.size.Load()
 	tail := make([]byte, min(tailSize, maxTornTailSize))
 	_, err := l.readAt(tail, l.size.Load())
@@ -32,7 +32,23 @@ func (l *appendLog) removeInvalidTail(fileSize int64, cause error) error {
 	}
 	if err != nil || tailSize > maxTornTailSize || !isTornTail(tail) {
 		l.store.reportDamage(fmt.Errorf("%w; removed the %d bytes from there on, which held acknowledged records unless power was lost during their write", cause, tailSize))
+		if l.store.DamageRecord != nil {
+			return l.replaceTail(l.store.DamageRecord, visit)
+		}
 	}
+	return l.truncate()
+}
+
+// replaceTail makes record the only one after the valid prefix. It overwrites before it truncates, so that no crash
+// leaves a log that looks intact and lacks record. A bad sector may refuse that write, and gets an append instead.
+func (l *appendLog) replaceTail(record []byte, visit func(position int64, record []byte)) error {
+	position, records := l.size.Load(), [][]byte{record}
+	if l.writeBatch(records) != nil {
+		if err := l.writeBatch(records); err != nil {
+			return err
+		}
+	}
+	visit(position, record)
 	return l.truncate()
 }
 

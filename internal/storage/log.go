@@ -65,7 +65,7 @@ func (l *appendLog) replay(visit func(position int64, record []byte)) error {
 	for position := int64(0); position < fileSize; position = l.size.Add(int64(len(buffer))) {
 		payload, err := l.readRecord(position, fileSize, &buffer)
 		if errors.Is(err, node.ErrCorrupt) {
-			return l.removeInvalidTail(fileSize, err)
+			return l.removeInvalidTail(fileSize, err, visit)
 		} else if err != nil {
 			return err
 		}

@@ -20,6 +20,8 @@ const temporaryPrefix = ".tmp-"
 type Store struct {
 	// OnDamage, if set before the first use, is called when OpenLog removes more than an interrupted append.
 	OnDamage func(error)
+	// DamageRecord, if set before the first use, is the record that then replaces what OpenLog removes.
+	DamageRecord []byte
 
 	path string
 

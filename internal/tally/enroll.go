@@ -25,7 +25,9 @@ type enrollment struct {
 	// residue is the sum of the tags of the keepers in tagged, which hold the enrollment.
 	tagged  protocol.KeeperSet
 	residue vector.Residue
-	refusal *protocol.Refusal
+	// mayConflict holds the keepers that may have forgotten another chain of the relay.
+	mayConflict protocol.KeeperSet
+	refusal     *protocol.Refusal
 	// respond answers the relay's latest request, and is nil if none is waiting.
 	respond     func(protocol.Message)
 	waitsForAll bool
@@ -97,9 +99,15 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 	if e.tagged.Has(keeperIndex) {
 		return
 	}
+	if tag.MayConflict {
+		e.mayConflict.Add(keeperIndex)
+	}
 	switch name := c.round.Network.Keepers[keeperIndex].Name; {
 	case tag.IsConflict:
 		e.refusal = protocol.Refuse(protocol.Conflict, "%s holds an enrollment of another run of this relay", name)
+	case tag.MayConflict && c.round.IsMajority(e.mayConflict):
+		// That majority suffices for another run to have acknowledged events.
+		e.refusal = protocol.Refuse(protocol.Conflict, "a majority of the keepers have lost enrollments, and may have held one of another run of this relay")
 	case tag.Refusal == "":
 		e.tagged.Add(keeperIndex)
 		e.residue = e.residue.Add(tag.Residue)

@@ -1,12 +1,17 @@
 # Collectors that hold back the time delay a key's erasure
 
-Recorded with [the keeper's replication](../keeper-replication.md#time). Still open.
+Found by a model, while designing [the keeper's replication](../keeper-replication.md#time). Partly fixed.
 
-**How it shows.** If the other collectors state too early a time, a keeper keeps the key of a round without an outcome for one round past its true expiry, and for about six more per restart.
+**How it showed.** If the other collectors stated too early a time, a keeper kept the key of a round without an outcome for one round past its true expiry, and for about six more per restart.
 
-**Cause.** Erasure follows the agreed time, and the uptime bounds it with a margin of one round.
+**Cause.** Erasure follows the agreed time. The uptime bounds it, but each run predicted that bound anew, from the time that the others stated.
 
-**Why it is not fixed.** A keeper whose clock runs fast among honest collectors, and one whose clock is right among collectors that hold back the time, see the same readings. Erasing in the second case loses the round in the first. The margin only sets the size of that trade.
-The further rounds per restart can be removed for restarts within one boot, by storing each deadline with the boot's ID and raw clock. That is not built.
+**Fix.** `state/key-deadlines` holds the time that remains of each bound, with the boot's ID and raw clock, and no later run extends it. Within one boot the downtime counts too. The file is renewed every 10 minutes, so a reboot loses at most those and its own duration.
 
-**Test.** Expected to fail: `TestKeyIsErasedAtItsTrueExpiryAlthoughPeersStopTheClock`. `TestKeyIsErasedAlthoughPeersStopTheClock` checks the bound.
+**Tried or rejected.** Deducting the raw time of a new boot would erase the keys of a node that moves to a machine which has long been running. A smaller margin gains nothing against collectors that hold back the time from before the key's creation.
+
+**Still open.** The first bound is one round after the expiry as the others predict it, and they can understate the time by up to four rounds when they ask for the key. Take one execution in which they do so and the keeper's clock is right, and one in which they are honest and its clock is that far ahead. It has the same wall, raw and remote readings in both, and in the second an earlier erasure would let one wrong clock cost the round.
+
+**Cost.** One small write per round, and one per 10 minutes.
+
+**Test.** `TestRestartsDoNotExtendTheLifeOfAKey`, `TestRunningTimeBeforeARebootCountsTowardsTheDeadline`, `TestRawClockOfAnotherBootCostsNoKey`; expected to fail: `TestKeyIsErasedAtItsTrueExpiryAlthoughPeersStopTheClock`.

@@ -8,4 +8,6 @@ Recorded with [the agreed clock](../agreed-clock.md#cost). Still open.
 
 **Why it is not fixed.** A wrong step of the wall clock, and a virtual machine that was paused past the expiry and then had its clock set right, give the node the same wall and monotonic readings. In the second case the keys must go, and erasure ranks above availability.
 
+The raw clock does not separate the two. A hypervisor that pauses a guest can stop its counter, so the raw, monotonic and boot clocks all stand still, the boot's ID stays, and the wall clock then steps: exactly the readings of a wrong step. Only the host knows that time has passed. Waiting for a peer would keep the key of a paused and disconnected machine for up to its remaining running time.
+
 **Test.** Expected to fail: `TestClockJumpWithoutPeersCostsNoKey`.

@@ -1,13 +1,15 @@
-# Keepers sign a new draft without overflow words
-
-**Open.**
+# Keepers signed a new draft without overflow words
 
 **Found by** an independent model, reading [the check for overflows](total-wraps.md).
 
-**Symptom.** A modified tally can describe a new round in format 2, whose totals can wrap unnoticed. The result's `version` shows it, and such a tally can already shift the masked sum.
+**Symptom.** A modified tally could describe a new round in format 2, whose totals can wrap unnoticed.
 
-**Cause.** Keepers accept format 2 so that the rounds of v0.2.0 continue, and do not tell those from new ones.
+**Cause.** One predicate served both for the rounds that may finish, which include those of v0.2.0, and for the drafts that may be signed.
 
-**Next step, not attempted.** Allow format 2 only as a revision of such a round, without losing a round whose draft is pending at the upgrade.
+**Fix.** A keeper signs drafts of format 3 only.
 
-**Test.** `TestKeeperSignsNoNewDraftWithoutOverflowWords`, expected to fail.
+**A wrong guess.** Format 2 seemed necessary for revisions of such rounds, and for a draft that is pending at the upgrade. The tally drafts both anew, in format 3 and with the next revision.
+
+**Cost.** None.
+
+**Test.** `TestKeeperSignsNoNewDraftWithoutOverflowWords`.

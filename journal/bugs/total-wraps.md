@@ -24,6 +24,6 @@ A statistic without `sum` would need 2^63 events.
 encodings of zero, so a mask of an overflow word is 2^-64 from uniform. All bins of an overflowed statistic are lost, and their `value` stays an integer, the total modulo 2^64, so that readers' programs still parse it.
 Rounds that v0.2.0 has described finish in format 2, without the check: their reports and checkpoints lack the word.
 
-**Limit.** Keepers still [sign a new draft of format 2](new-draft-of-format-2.md).
+Keepers [sign no new draft of format 2](new-draft-of-format-2.md).
 
 **Tests.** `TestTotalAboveTheCounterRangeIsExactOrFlagged`, `TestEveryOutputMarksAnOverflow`, `TestFindOverflowsAgreesWithIntegerArithmetic`, `TestResidueDetectsEveryBitFlip`, and `overflow.result` of the test vectors.

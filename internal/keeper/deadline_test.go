@@ -1,0 +1,65 @@
+package keeper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// runWithStoppedPeerClocks lets the given time pass for the keeper, and none for the other collectors.
+func (f *fixture) runWithStoppedPeerClocks(duration time.Duration) {
+	for range duration / time.Second {
+		f.peerClockOffset -= time.Second
+		f.runFor(time.Second)
+	}
+}
+
+func (f *fixture) bootMachine(bootID string) {
+	bootTime := f.runtime.Now()
+	f.rawClock = node.RawClock{BootID: bootID, Read: func() time.Duration { return f.runtime.Now().Sub(bootTime) }}
+	f.restartKeeper()
+}
+
+func TestRestartsDoNotExtendTheLifeOfAKey(t *testing.T) {
+	const downtime = 20 * time.Second
+	f := newScheduledFixture(t, 1)
+	f.bootMachine("first")
+	bound := f.round.Times.GetExpiryTime().Add(f.Measurement.Schedule.RoundDuration)
+	for bound.Sub(f.runtime.Now()) > 2*downtime {
+		f.runtime.SetTime(f.runtime.Now().Add(downtime))
+		f.peerClockOffset -= downtime
+		f.restartKeeper()
+		f.runWithStoppedPeerClocks(time.Second)
+	}
+	f.runWithStoppedPeerClocks(bound.Sub(f.runtime.Now()) - time.Second)
+	f.requireKeyCount(1)
+	f.runWithStoppedPeerClocks(time.Second)
+	f.requireKeyCount(0)
+}
+
+// The raw clock of another boot, or of another machine, says nothing of the time since the deadline was stored.
+func TestRawClockOfAnotherBootCostsNoKey(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	f.bootMachine("first")
+	f.rawClock = node.RawClock{BootID: "second", Read: func() time.Duration { return clockError }}
+	f.restartKeeper()
+	f.requireKeyCount(1)
+}
+
+func TestRunningTimeBeforeARebootCountsTowardsTheDeadline(t *testing.T) {
+	const runningTime = 10 * time.Minute
+	f := newFixture(t, 1)
+	f.Measurement.Schedule.PublishTimeout = 2 * runningTime
+	f.settings = f.BuildSettings()
+	f.bootMachine("first")
+	f.round = f.describeRound(roundID)
+	f.synchronize()
+	bound := f.round.Times.GetExpiryTime().Add(f.Measurement.Schedule.RoundDuration)
+	f.runWithStoppedPeerClocks(runningTime)
+	f.bootMachine("second")
+	f.runWithStoppedPeerClocks(bound.Sub(f.runtime.Now()) - time.Second)
+	f.requireKeyCount(1)
+	f.runWithStoppedPeerClocks(time.Second)
+	f.requireKeyCount(0)
+}

@@ -1,0 +1,13 @@
+# One disk of a keeper obtains the round key from a running node
+
+Found by a model, reading the threat model. Open.
+
+**How it shows.** Whoever has one node's disk, and reaches a running sibling before the vote, polls it as that node and gets its pieces. With the tally's help, and if no other keeper is honest, that unmasks the round's reports.
+
+**Cause.** A keeper's nodes share its identity key, which is on each disk, and a node needs a sibling's pieces after every restart.
+
+**Tried or rejected.** A sibling could seal its pieces only to a key that it has fetched from the slot's address. The identity key also signs the list of addresses, so its holder would first move the slot, as `kalcount node replace` does. A key per node is on the same disk.
+
+**Why it is not fixed.** Take one execution in which the operator moves a dead machine's disk to another host and starts it, and one in which a thief does. The siblings get the same messages in both, and in the first the round needs that node. Telling them apart takes a secret that is on no node's disk, such as an operator's offline key or a hardware module. Until then, encrypt the disks, and re-key the collector after a theft.
+
+**Test.** Expected to fail: `TestOneDiskObtainsNoKeyFromARunningSibling`.
