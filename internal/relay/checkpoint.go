@@ -24,6 +24,8 @@ type checkpointRecord struct {
 	UncheckedTime time.Duration `cbor:"unchecked_time,omitempty"`
 	Rounds        []roundRecord `cbor:"rounds"`
 	Sources       sourceTable   `cbor:"source_table"`
+	// UnconfirmedRounds lists the sealed rounds with isUnconfirmed.
+	UnconfirmedRounds []protocol.RoundID `cbor:"unconfirmed_rounds,omitempty"`
 }
 
 // roundRecord is a round in a checkpoint or, with Report, in a file of its own.
@@ -50,6 +52,9 @@ func (r *Relay) writeCheckpoint() error {
 	}
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() {
+			if round.isUnconfirmed {
+				record.UnconfirmedRounds = append(record.UnconfirmedRounds, round.ID)
+			}
 			// The next run charges an unverified report with the time since this write, if a reboot comes between.
 			if !round.file.isCurrent || round.Phase == unverified {
 				r.recordStorageOutcome(r.prepareReportUpdate(round)())
@@ -147,6 +152,9 @@ func (r *Relay) resume() {
 		if source.EndedAt == 0 {
 			source.EndedAt = now.UnixMilli()
 		}
+	}
+	for _, round := range r.rounds {
+		round.isUnconfirmed = slices.Contains(record.UnconfirmedRounds, round.ID)
 	}
 	for index := range record.Rounds {
 		r.resumeRound(&record.Rounds[index])

@@ -117,7 +117,7 @@ func (r *Relay) adviseOnSources() string {
 	case count > r.computeDeclaredSourceCount():
 		return fmt.Sprintf("%d sources have run at once, so keep as many connected, or run `kalcount reset-sources --config FILE` if there are fewer now", count)
 	case count > 1:
-		return fmt.Sprintf("keep %d sources connected to the event socket, or lower source_count", count)
+		return fmt.Sprintf("keep %d sources connected to the event socket, or lower source_count and run `kalcount reset-sources --config FILE`", count)
 	}
 	return "keep the relay daemon connected to the event socket or, to feed this relay by hand, set source_mode = \"batch\" in its config.toml"
 }

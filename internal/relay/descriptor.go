@@ -121,6 +121,10 @@ func (r *Relay) isAbandoned(round *roundState) bool {
 }
 
 func (r *Relay) dropRound(round *roundState) {
+	if round.HasTicks && round.Phase.isCounting() || round.Phase == unverified || round.Phase == sealed && round.isUnconfirmed {
+		r.env.Logger.Warn("a round has closed without a confirmed report", "round", round.ID)
+		r.revokeAcknowledgments(round, "it has closed, and the tally has confirmed no report of this relay")
+	}
 	if round.report != nil {
 		round.report = nil
 		r.startReportUpdate(round)

@@ -80,11 +80,7 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 		return
 	}
 	round.Exclusion = fmt.Sprintf(format, arguments...)
-	for _, source := range r.sources.Known {
-		if source.Start < round.Times.End && source.acknowledged >= round.Times.End-1 && source.session != nil {
-			source.revocation = fmt.Sprintf("round %s: %s", round.ID, round.Exclusion)
-		}
-	}
+	r.revokeAcknowledgments(round, round.Exclusion)
 	if round.report != nil {
 		round.report = nil
 		r.env.ExitOnError(r.prepareReportUpdate(round)())
@@ -92,4 +88,13 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 	round.masked, round.classifier = vector.Vector{}, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
 	r.env.Wake()
+}
+
+// revokeAcknowledgments makes the bye negative for each source that will get no further acknowledgment for the round.
+func (r *Relay) revokeAcknowledgments(round *roundState, reason string) {
+	for _, source := range r.sources.Known {
+		if source.Start < round.Times.End && source.acknowledged >= round.Times.End-1 {
+			source.Revocation = fmt.Sprintf("round %s: %s", round.ID, reason)
+		}
+	}
 }

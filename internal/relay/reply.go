@@ -60,8 +60,8 @@ func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
 // so its bye only names the condition.
 func (r *Relay) buildBye(source *sourceState) tick.Bye {
 	last := max(source.Cursor, source.Start)
-	if reason, _ := r.explainUncounted(source, last); reason != "" || source.revocation != "" {
-		return tick.Bye{Reason: cmp.Or(reason, source.revocation)}
+	if reason, _ := r.explainUncounted(source, last); reason != "" || source.Revocation != "" {
+		return tick.Bye{Reason: cmp.Or(reason, source.Revocation)}
 	}
 	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.GetEndTime()) > round.getAllowance() {
 		const format = "round %s counts only if a daemon connects within max_source_gap (%s); %s"

@@ -29,6 +29,8 @@ type roundProgress struct {
 	SealedCursors map[string]int64 `cbor:"sealed_cursors,omitempty"`
 	// LearnedCountLimit, if it is set, keeps the daemons that began after the round's end from being required in it.
 	LearnedCountLimit *int `cbor:"learned_count_limit,omitempty"`
+	// MinSourceCount is the number of daemons that were last required before the round's end. No later change lowers it.
+	MinSourceCount int `cbor:"min_source_count,omitempty"`
 }
 
 // roundState is the relay's state for one round ID.
@@ -59,6 +61,8 @@ type roundState struct {
 	report  *protocol.Report
 	file    stateFile
 	consent consentState
+	// isUnconfirmed is set from the seal until the first confirmation of the report. After a crash that is unknown, and it is not set.
+	isUnconfirmed bool
 }
 
 // overlaps reports whether the round has one of the ticks from first to last.
@@ -85,7 +89,7 @@ func (r *Relay) findRound(tick int64) *roundState {
 func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	// A reading that a wrong wall clock took for one after the end does not count.
 	if alarm.Now.Unix() < round.Times.End {
-		round.timeRequestCount = maxTimeRequestCount
+		round.timeRequestCount, round.MinSourceCount = maxTimeRequestCount, r.computeRequiredSourceCount()
 	}
 	if round.HasTicks && r.computeClockError(round) > round.getAllowance() {
 		r.giveUp(round, countsIncomplete, "this machine's clock differed from the collectors' time by more than max_source_gap (%s); %s", round.getAllowance(), clockAdvice)

@@ -35,6 +35,8 @@ type sourceState struct {
 	// line that states no time covers its whole tick. Without a goodbye, EndedAt is the time of the latest disconnection.
 	StartedAt int64 `cbor:"started_at"`
 	EndedAt   int64 `cbor:"ended_at"`
+	// Revocation names a round that was lost after all of its ticks had been acknowledged.
+	Revocation string `cbor:"revocation,omitempty"`
 
 	session *Session
 	// acknowledged is the latest tick that the source may be unable to send again.
@@ -43,8 +45,6 @@ type sourceState struct {
 	isEndedByStep bool
 	// hasDelivered is set once a tick has followed the latest hello, so that Cursor is not that of an unread backlog.
 	hasDelivered bool
-	// revocation names a round that was given up after all of its ticks had been acknowledged.
-	revocation string
 	// statedLag is by how much the latest hello was behind the wall clock, and lag the part that is proven.
 	statedLag, lag time.Duration
 	lagStatedAt    time.Time

@@ -42,15 +42,16 @@ func (r *Relay) computeRequiredSourceCount() int {
 // computeRoundSourceCount returns the number of daemons that must cover a round.
 func (r *Relay) computeRoundSourceCount(round *roundState) int {
 	if round.LearnedCountLimit == nil {
-		return r.computeRequiredSourceCount()
+		return max(round.MinSourceCount, r.computeRequiredSourceCount())
 	}
-	return max(r.computeDeclaredSourceCount(), min(r.overlap.sourceCount, *round.LearnedCountLimit))
+	return max(round.MinSourceCount, r.computeDeclaredSourceCount(), min(r.overlap.sourceCount, *round.LearnedCountLimit))
 }
 
-// learnOverlap remembers how many running sources share ticks for longer than the allowance. Sources that follow each
-// other can share ticks too, after a backward clock step, but do not run at once.
+// learnOverlap remembers how many running sources share ticks for longer than the allowance, also if as many are declared,
+// since the configuration can change. Sources that follow each other can share ticks too, after a backward clock step, but do
+// not run at once.
 func (r *Relay) learnOverlap(now time.Time) {
-	if len(r.rounds) == 0 || len(r.sessions) <= r.computeRequiredSourceCount() {
+	if len(r.rounds) == 0 || len(r.sessions) <= r.overlap.sourceCount {
 		return
 	}
 	// The batches of v0.1.0 have no batch flag, so batch mode takes an untimed source for one.
@@ -65,8 +66,10 @@ func (r *Relay) learnOverlap(now time.Time) {
 	}
 	latestStart := sharedUntil - r.rounds[len(r.rounds)-1].getAllowance().Milliseconds()
 	count := r.sources.countSources(func(source *sourceState) bool { return isDaemon(source) && source.StartedAt < latestStart })
-	if count > r.computeRequiredSourceCount() {
-		r.env.Logger.Warn("rounds now need more daemons than the configuration declares", "source_count", count)
+	if count > r.overlap.sourceCount {
+		if count > r.computeDeclaredSourceCount() {
+			r.env.Logger.Warn("rounds now need more daemons than the configuration declares", "source_count", count)
+		}
 		for _, round := range r.rounds {
 			earlierCount := r.sources.countSources(func(source *sourceState) bool { return isDaemon(source) && source.Start < round.Times.End })
 			if round.Times.End <= now.Unix() {
@@ -96,7 +99,7 @@ func (r *Relay) loadSourceCount() {
 	if backup := r.options.SourceCountBackup; backup != nil {
 		count, err := backup.ReadSourceCount()
 		r.env.ExitOnError(err)
-		if count != r.overlap.sourceCount {
+		if count > r.overlap.sourceCount || r.overlap.sourceCount > max(count, r.computeDeclaredSourceCount()) {
 			r.overlap.sourceCount = max(r.overlap.sourceCount, count)
 			r.saveSourceCount()
 		}

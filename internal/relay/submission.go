@@ -140,6 +140,7 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 
 func (r *Relay) confirmReport(round *roundState) {
 	if round.applyTransition(reportConfirmed) {
+		round.isUnconfirmed = false
 		r.env.Logger.Info("report confirmed", "round", round.ID)
 	}
 }

@@ -1,0 +1,68 @@
+package relay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/tick"
+)
+
+// The first round closes at second 75, and the daemon says goodbye at second 80.
+func TestByeShowsWhetherAClosedRoundHadTheReport(t *testing.T) {
+	refuseReports := func(f *fixture, _ *daemon) {
+		f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
+	}
+	for name, test := range map[string]struct {
+		run       func(*fixture, *daemon)
+		isCounted bool
+	}{
+		"confirmed report": {func(*fixture, *daemon) {}, true},
+		"confirmed report, and a relay that is down until the round has closed": {func(f *fixture, _ *daemon) {
+			f.advanceTo(65)
+			f.stopRelay()
+			f.tally.closeRound(roundID)
+			f.startRelay()
+		}, true},
+		"suspended second source": {func(f *fixture, _ *daemon) {
+			f.connectSource(formatLine(tick.Hello{Version: tick.Version, Source: "suspended", Start: startTick + 57, Acknowledged: startTick + 56, Batch: true}))
+		}, false},
+		"unconfirmed report": {refuseReports, false},
+		"unconfirmed report, and a restart": {func(f *fixture, d *daemon) {
+			refuseReports(f, d)
+			f.advanceTo(65)
+			f.restartCleanly()
+		}, false},
+		"restart after the round has closed": {func(f *fixture, d *daemon) {
+			refuseReports(f, d)
+			f.advanceTo(70)
+			f.tally.closeRound(roundID)
+			f.advanceBy(time.Second / 2)
+			f.restartCleanly()
+		}, false},
+		"daemon that is reconnecting when the round closes": {func(f *fixture, d *daemon) {
+			refuseReports(f, d)
+			f.advanceTo(70)
+			d.disconnect()
+			f.tally.closeRound(roundID)
+			f.advanceBy(time.Second / 2)
+			d.isDisconnected = false
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, relay.ContinuousMode)
+			f.useTimedDaemons()
+			d := f.startDaemon()
+			f.advanceTo(57)
+			test.run(f, d)
+			f.advanceTo(75)
+			f.tally.closeRound(roundID)
+			f.advanceTo(80)
+			d.stop()
+			if f.advanceTo(81); !d.hasEnded || findReply[tick.Bye](d).Counted != test.isCounted {
+				t.Errorf("the bye is %+v and the daemon has ended: %t, expected counted to be %t", findReply[tick.Bye](d), d.hasEnded, test.isCounted)
+			}
+		})
+	}
+}
