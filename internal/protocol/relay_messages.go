@@ -20,6 +20,7 @@ var relayMessageTypes = []reflect.Type{
 	reflect.TypeFor[*ConflictNotice](),
 	reflect.TypeFor[*TimeRequest](),
 	reflect.TypeFor[*TimeResponse](),
+	reflect.TypeFor[*SequenceRequest](),
 }
 
 // relayRequestTypes lists what a peer that is no collector may send. None nests arrays. A former collector polls and fetches.
@@ -29,6 +30,7 @@ var relayRequestTypes = []reflect.Type{
 	reflect.TypeFor[*Report](),
 	reflect.TypeFor[*ConflictNotice](),
 	reflect.TypeFor[*TimeRequest](),
+	reflect.TypeFor[*SequenceRequest](),
 	reflect.TypeFor[*SyncRequest](),
 	reflect.TypeFor[*FetchRequest](),
 }
@@ -127,8 +129,18 @@ type ConflictNotice struct {
 	Round RoundID `cbor:"round"`
 }
 
+// SequenceRequest carries a number that a relay raises while it counts a round. The answer is a Confirmation, or the refusal
+// Conflict if the node has had a higher one: the relay's memory has then been reverted.
+type SequenceRequest struct {
+	Round    RoundID `cbor:"round"`
+	Sequence uint32  `cbor:"sequence"`
+}
+
 // TimeRequest asks for the collectors' time.
-type TimeRequest struct{}
+type TimeRequest struct {
+	// Sequence is set in the request that precedes a report, which is refused like a SequenceRequest.
+	Sequence SequenceRequest `cbor:"sequence,omitzero"`
+}
 
 // TimeResponse answers TimeRequest.
 type TimeResponse struct {

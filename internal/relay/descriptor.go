@@ -84,7 +84,7 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 		if isSame || old.Phase.isSealed() || r.sources.hasReached(old.ID) && !verified.Supersedes(old.Round) {
 			return false
 		}
-		progress.Chain, progress.HasTicks = old.Chain, old.HasTicks
+		progress.Chain, progress.Sequence, progress.HasTicks = old.Chain, old.Sequence, old.HasTicks
 		r.dropRound(old)
 	}
 	for _, round := range overlapping {

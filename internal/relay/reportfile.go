@@ -23,7 +23,7 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report, Consent: round.consent.given}
 		if round.Phase == unverified {
 			record.Time, record.Boot = r.observeClock().UnixMilli(), new(r.describeBoot())
-			record.Progress.Phase, record.Progress.SealedCursors = unverified, round.SealedCursors
+			record.Progress.Phase, record.Progress.Sequence, record.Progress.SealedCursors = unverified, round.Sequence, round.SealedCursors
 			record.Progress.SealError, record.Progress.SourceLead = round.SealError, round.SourceLead
 		}
 		data = codec.Encode(record)

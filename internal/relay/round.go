@@ -19,6 +19,8 @@ type roundProgress struct {
 	Exclusion string `cbor:"exclusion,omitempty"`
 	// Chain ends in the latest enrollment that this run, or the one whose checkpoint it resumed, has signed.
 	Chain protocol.Chain `cbor:"chain"`
+	// Sequence is the number of the next SequenceRequest, and at least that of every earlier one.
+	Sequence uint32 `cbor:"sequence,omitempty"`
 	// HasTicks is set once a source has closed or lost a tick of the round, empty or not.
 	HasTicks bool `cbor:"has_ticks"`
 	// SourceLead is the most by which a source's ticks have run ahead of the wall clock, or its clock behind. It adds to the clock error.
@@ -57,6 +59,8 @@ type roundState struct {
 	// blockedAt is when a source began to wait for an acknowledgment that explainMissingTicks withholds.
 	blockedAt time.Time
 	sealAt    time.Time
+	// sequenceConfirmedAt is when the tally confirmed this run's latest SequenceRequest.
+	sequenceConfirmedAt time.Time
 
 	report  *protocol.Report
 	file    stateFile

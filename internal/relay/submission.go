@@ -13,7 +13,7 @@ const (
 	// minRequestTimeout keeps a short grace period from cutting off an upload that is making progress.
 	minRequestTimeout = 30 * time.Second
 
-	conflictReason = "the keepers hold the enrollment of another run: this relay has crashed or lost its disk since it enrolled, or a copy of it is running"
+	conflictReason = "another run has enrolled for it: this relay has crashed, lost its disk or been reverted to a snapshot since, or a copy of it is running"
 )
 
 type requestKind uint8
@@ -24,6 +24,7 @@ const (
 	timeRequest
 	reportRequest
 	conflictRequest
+	sequenceRequest
 )
 
 // requestTarget identifies a request to one run of one node.
@@ -73,6 +74,8 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 		return enrollRequest
 	case phase == sealed && round.pollReportSaved(alarm):
 		return reportRequest
+	case phase == counting && r.pollSequenceTime(round, alarm):
+		return sequenceRequest
 	}
 	return noRequest
 }
@@ -112,9 +115,12 @@ func (r *Relay) avoidNode(l *link, round *roundState, cause error) {
 
 func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	s, timeout, sentAt := &round.submission, round.computeRequestTimeout(), r.env.GetUptime()
+	sequence := protocol.SequenceRequest{Round: round.ID, Sequence: round.Sequence}
 	switch s.target.kind {
+	case sequenceRequest:
+		callTally(r, l, round, &sequence, timeout, func(*protocol.Confirmation) { round.advanceSequence(r.env.Now()) })
 	case timeRequest:
-		callTally(r, l, round, new(protocol.TimeRequest), timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response.Time, sentAt) })
+		callTally(r, l, round, &protocol.TimeRequest{Sequence: sequence}, timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response.Time, sentAt) })
 	case enrollRequest:
 		// The answer waits for the keepers. At the round's end the request for the time supersedes it.
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed}

@@ -43,6 +43,7 @@ type mockNode struct {
 	reportRefusal *protocol.Refusal
 	tags          []codec.Digest
 	requests      []protocol.Message
+	sequences     map[protocol.RoundID]uint32
 }
 
 func newMockTally(addresses ...string) *mockTally {
@@ -51,7 +52,7 @@ func newMockTally(addresses ...string) *mockTally {
 		confirmedAt: map[protocol.RoundID]time.Time{}, conflicts: map[protocol.RoundID]bool{},
 	}
 	for index, address := range addresses {
-		tally.nodes = append(tally.nodes, &mockNode{address: address, incarnation: uint64(index+1) << 32})
+		tally.nodes = append(tally.nodes, &mockNode{address: address, incarnation: uint64(index+1) << 32, sequences: map[protocol.RoundID]uint32{}})
 	}
 	return tally
 }
@@ -68,7 +69,15 @@ func (m *mockTally) closeRound(id protocol.RoundID) {
 }
 
 // restart gives the node a new incarnation without tags.
-func (n *mockNode) restart() { n.incarnation, n.tags, n.err = n.incarnation+1, nil, nil }
+func (n *mockNode) restart() {
+	n.incarnation, n.tags, n.err = n.incarnation+1, nil, nil
+	clear(n.sequences)
+}
+
+func (n *mockNode) recordSequence(request protocol.SequenceRequest) (isAccepted bool) {
+	n.sequences[request.Round] = max(n.sequences[request.Round], request.Sequence)
+	return n.sequences[request.Round] == request.Sequence
+}
 
 func countRequests[Request any](nodes ...*mockNode) (count int) {
 	for _, node := range nodes {
@@ -86,7 +95,14 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 	switch request := request.(type) {
 	case *protocol.StatusRequest:
 		return m.answerStatus(node, request, now)
+	case *protocol.SequenceRequest:
+		if !node.recordSequence(*request) {
+			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
+		}
 	case *protocol.TimeRequest:
+		if !node.recordSequence(request.Sequence) {
+			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
+		}
 		return &protocol.TimeResponse{Time: now.Add(m.timeOffset).UnixMilli()}
 	case *protocol.EnrollRequest:
 		if m.areKeepersDown {

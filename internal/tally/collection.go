@@ -71,6 +71,8 @@ type relayState struct {
 	isPartMissing bool
 	// isDisputedAtSibling is set once another node has shown a disputed record of the relay.
 	isDisputedAtSibling bool
+	// sequence is the highest number of the relay's SequenceRequests.
+	sequence uint32
 	// chain is the longest that a majority of the keepers are known to have held.
 	chain protocol.Chain
 }

@@ -178,7 +178,10 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 		t.handleConflictNotice(peer, request, respond)
 		return
 	case *protocol.TimeRequest:
-		respond(t.answerTime())
+		respond(t.answerTimeRequest(peer, request))
+		return
+	case *protocol.SequenceRequest:
+		respond(t.answerSequence(peer, request))
 		return
 	case *protocol.StatusRequest:
 		if t.GetRequestLimit(peer) > 0 {
