@@ -31,6 +31,8 @@ type clusterNode struct {
 	isDown, isSilent bool
 	// cannotDial fails the calls of this node, and none to it.
 	cannotDial bool
+	// cannotFetch fails only its FetchRequests.
+	cannotFetch bool
 	// routes maps an address that this node dials to the one that its calls reach instead.
 	routes map[string]string
 	// A node with hangsAtFetch answers nothing from its first FetchRequest on.
@@ -119,7 +121,7 @@ func (c *cluster) runFor(duration time.Duration) {
 	for end := c.now.Add(duration); ; c.now = c.now.Add(interval) {
 		for _, n := range slices.Repeat(c.nodes, 2) {
 			respond := func(peer network.Collector, request protocol.Message) protocol.Message {
-				if n.cannotDial {
+				if _, isFetch := request.(*protocol.FetchRequest); n.cannotDial || isFetch && n.cannotFetch {
 					return nil
 				}
 				return c.respond(peer.At(cmp.Or(n.routes[peer.Address], peer.Address)), request)

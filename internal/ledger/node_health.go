@@ -28,6 +28,7 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 		endpoints := l.listEndpoints(key)
 		failing, isDown := l.listFailingNodes(key, time.Time{})
 		nodes := node.CollectorNodes{Name: endpoints[0].Name, PublicKey: key, IsOwn: key == ownKey, Unreachable: []string{}, IsDown: isDown}
+		nodes.IsIncoming = l.GetChain().IsIncoming(key, now, l.getRoundDuration())
 		for _, endpoint := range endpoints {
 			nodes.Addresses = append(nodes.Addresses, endpoint.Address)
 		}
@@ -40,6 +41,11 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 		description := strings.Join(failures, "; ") + "."
 		stalled, isStalled := l.findStalledRound(endpoints[0], now)
 		switch {
+		case nodes.IsIncoming && isDown:
+			health.Problems = append(health.Problems, node.Problem{
+				Kind: node.ApprovalMissing, Description: description + " A later generation adds it, and no round needs it yet.",
+				Action: "Its operator installs the network file, approves the measurement and the roster, and starts it two rounds before that generation.",
+			})
 		case isDown:
 			health.Problems = append(health.Problems, node.Problem{
 				Kind: node.CollectorUnreachable, Description: description,
@@ -75,6 +81,15 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 			}
 		}
 	}
+}
+
+// getRoundDuration returns that of the latest open round, or 0.
+func (l *Ledger) getRoundDuration() time.Duration {
+	if len(l.open) == 0 {
+		return 0
+	}
+	latest := l.open[len(l.open)-1]
+	return latest.Times.GetEndTime().Sub(latest.ID.Time())
 }
 
 func (p *peer) describe(nodeCount int) string {

@@ -25,8 +25,8 @@ type peer struct {
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
 	backlog  []protocol.RoundID
 	isSynced bool
-	// missed is as backlog, for the first answer after the peer was last unreachable.
-	missed []protocol.RoundID
+	// pendingSince has the time at which each round of pending was announced, or zero if the peer was unreachable before.
+	pendingSince map[protocol.RoundID]time.Time
 	// isWithholding and hasRemovedReceiver are from the latest answer.
 	isWithholding, hasRemovedReceiver bool
 	fetches                           [maxFetchesPerPeer]fetch
@@ -71,7 +71,8 @@ func (p *peer) restartSync() {
 }
 
 func (p *peer) removePending(id protocol.RoundID) {
-	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog, &p.missed} {
+	delete(p.pendingSince, id)
+	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog} {
 		if index, found := slices.BinarySearch(*ids, id); found {
 			*ids = slices.Delete(*ids, index, index+1)
 		}
@@ -88,9 +89,14 @@ func (p *peer) isReachable(now time.Time, timing Timing) bool {
 	return !p.LastContact.IsZero() && p.sync.LastError == nil && now.Sub(p.LastContact).Abs() <= timing.SyncTimeout
 }
 
-// isCurrent reports whether the peer answers, and the ledger has fetched what it missed while the peer did not.
+// isCurrent reports whether the peer answers, and the ledger has stored all that the peer held one SyncTimeout ago.
 func (p *peer) isCurrent(now time.Time, timing Timing) bool {
-	return p.isReachable(now, timing) && len(p.missed) == 0 && !p.isWithholding
+	for _, announcedAt := range p.pendingSince {
+		if now.Sub(announcedAt).Abs() > timing.SyncTimeout {
+			return false
+		}
+	}
+	return p.isReachable(now, timing) && !p.isWithholding
 }
 
 // updatePeers makes the peers every other node of the active generations' collectors, and of this one. A node at a new
@@ -120,7 +126,7 @@ func (l *Ledger) updatePeers(now time.Time) {
 			if key == keys[0] && slot == l.env.NodeIndex {
 				continue
 			}
-			p := &peer{inventories: map[protocol.RoundID]protocol.Inventory{}}
+			p := &peer{inventories: map[protocol.RoundID]protocol.Inventory{}, pendingSince: map[protocol.RoundID]time.Time{}}
 			if index := slices.IndexFunc(previous[key], func(known *peer) bool { return known.Slot == slot && known.Address == endpoint.Address }); index >= 0 {
 				p = previous[key][index]
 			}

@@ -29,6 +29,24 @@ func TestCutOffNodeDeniesNoPublishedRound(t *testing.T) {
 	}
 }
 
+func TestNodeThatPollsButStoresNothingDeniesNoPublishedRound(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	stalled, published := c.findNode("keeper-0/2"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	stalled.cannotFetch = true
+	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+	c.runFor(2 * stalled.GetTiming().SyncTimeout)
+	_, listErr := stalled.ListRounds()
+	if _, err := stalled.ReadResult(published.Round.ID); !errors.Is(err, ledger.ErrCatchingUp) || !errors.Is(listErr, ledger.ErrCatchingUp) {
+		t.Errorf("errors are %v for the result and %v for the list, expected ErrCatchingUp", err, listErr)
+	}
+	stalled.cannotFetch = false
+	c.runFor(stalled.GetTiming().SyncTimeout)
+	if rounds, err := stalled.ListRounds(); err != nil || len(rounds) != 1 {
+		t.Errorf("rounds are %v with error %v, expected the published one", rounds, err)
+	}
+}
+
 func TestOnlyNodeOfACollectorListsItsRoundsWhileTheOthersAreDown(t *testing.T) {
 	c := newCluster(t, 1)
 	c.runFor(time.Second)

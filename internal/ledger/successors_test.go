@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
@@ -35,6 +37,23 @@ func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
 		c.runFor(40 * time.Second)
 		if actual := c.findNode("keeper-0/0").GetPeerStatus(successor.Keepers[1].PublicKey).Address; actual != expected {
 			t.Errorf("the address at %s is %q, expected %q", c.now, actual, expected)
+		}
+	}
+}
+
+func TestIncomingCollectorIsUnreachableOnlyOnceARoundNeedsIt(t *testing.T) {
+	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
+	c.appendSuccessor(func(g *network.Generation) {
+		g.Keepers = append(g.Keepers, network.Collector{Name: "incoming", Address: "incoming/0", PublicKey: key.Public()})
+		g.Start = c.now.Add(3 * time.Minute).Unix()
+	})
+	observer := c.findNode("keeper-0/0")
+	descriptor := c.peers.SignDescriptor(c.peers.DraftDescriptor(t, roundID+60))
+	assert.RequireNoError(t, observer.Merge(&protocol.Evidence{Round: roundID + 60, Descriptor: &descriptor}))
+	for _, expected := range []node.ProblemKind{node.ApprovalMissing, node.CollectorUnreachable} {
+		c.runFor(40 * time.Second)
+		if problems := slices.Concat(observer.listProblems(node.ApprovalMissing), observer.listProblems(node.CollectorUnreachable)); len(problems) != 1 || len(observer.listProblems(expected)) != 1 {
+			t.Errorf("problems at %s are %q, expected one of kind %s", c.now, problems, expected)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -140,14 +141,19 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 	if !p.isSynced {
 		p.isSynced, p.backlog = true, slices.Clone(p.pending)
 	}
-	if !wasReachable {
-		p.missed = slices.Clone(p.pending)
+	for _, id := range p.pending {
+		if !wasReachable {
+			p.pendingSince[id] = time.Time{}
+		} else if _, isKnown := p.pendingSince[id]; !isKnown {
+			p.pendingSince[id] = p.LastContact
+		}
 	}
 	isSettled := func(id protocol.RoundID) bool {
 		_, isPending := slices.BinarySearch(p.pending, id)
 		return !isPending
 	}
-	p.backlog, p.missed = slices.DeleteFunc(p.backlog, isSettled), slices.DeleteFunc(p.missed, isSettled)
+	p.backlog = slices.DeleteFunc(p.backlog, isSettled)
+	maps.DeleteFunc(p.pendingSince, func(id protocol.RoundID, _ time.Time) bool { return isSettled(id) })
 }
 
 // HandleSync answers a SyncRequest. The caller adds its approvals, and a keeper its round keys.

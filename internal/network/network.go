@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -134,6 +135,13 @@ func (c Chain) At(roundStart int64) *Generation {
 		index--
 	}
 	return c[index]
+}
+
+// IsIncoming reports whether rounds do not need the collector with key yet: the first generation that lists it starts over two
+// rounds after now, and so cannot be described.
+func (c Chain) IsIncoming(key identity.PublicKey, now time.Time, roundDuration time.Duration) bool {
+	index := slices.IndexFunc(c, func(generation *Generation) bool { return generation.HasCollector(key) })
+	return index > 0 && c[index].Start > now.Add(2*roundDuration).Unix()
 }
 
 // FindCollector returns the entry of key that applies at a Unix time: that of the latest started generation that lists it,

@@ -60,6 +60,8 @@ type CollectorNodes struct {
 	Unreachable []string `json:"unreachable"`
 	// IsDown is set if the collector cannot work without those nodes.
 	IsDown bool `json:"down"`
+	// IsIncoming is set while no round needs the collector yet.
+	IsIncoming bool `json:"incoming,omitempty"`
 }
 
 // RoundProgress describes a round that has no outcome yet.

@@ -38,7 +38,9 @@ func (r *Relay) GetHealth() node.Health {
 		health.Headline = fmt.Sprintf("%s; %s.", description, action)
 		addProblem(kind, strings.ToUpper(action[:1])+action[1:]+".", "%s.", description)
 	}
+	var roundDuration time.Duration
 	for _, round := range r.rounds {
+		roundDuration = round.Measurement.Schedule.RoundDuration
 		health.Rounds = append(health.Rounds, r.describeRound(round, now))
 		if round.Phase == enrolling && min(now.Sub(round.ID.Time()), r.env.GetUptime()) > maxEnrollmentWait {
 			addProblem(node.CollectorUnreachable, "Check that the tally and a majority of the keepers are running. The round counts if they are back in time.",
@@ -46,6 +48,9 @@ func (r *Relay) GetHealth() node.Health {
 		}
 	}
 	for _, l := range r.links {
+		if r.chain.IsIncoming(l.tally.PublicKey, now, roundDuration) {
+			continue
+		}
 		if err := l.LastError; err != nil && (!awaitsApproval || !errors.Is(err, node.ErrKeyNotListed)) {
 			addProblem(node.CollectorUnreachable, node.SuggestAction(err, "Check outbound connections to that address. Counting goes on meanwhile."),
 				"The tally at %s does not answer: %v.", strings.Join(l.ListAddresses(), ", "), err)

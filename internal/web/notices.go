@@ -23,6 +23,9 @@ func (p *pageRequest) listNotices() (notices []notice) {
 	}
 	var downNames, degradedNames []string
 	for _, nodes := range p.health.Nodes {
+		if nodes.IsIncoming {
+			continue
+		}
 		if nodes.IsDown {
 			downNames = append(downNames, nodes.Name)
 		} else if hasLostRedundancy(nodes) {

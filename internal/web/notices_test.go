@@ -70,6 +70,12 @@ func TestSiteShowsNodesWithoutTheirAddresses(t *testing.T) {
 	forbidText(t, body, ".invalid")
 }
 
+func TestSiteShowsNoOutageOfAnIncomingCollector(t *testing.T) {
+	collector, addresses := webtest.NewCollector(2, 10), []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	collector.SetNodes(node.CollectorNodes{Name: "keeper-c", Addresses: addresses, Unreachable: addresses, IsDown: true, IsIncoming: true})
+	forbidText(t, getBody(t, web.NewHandler(collector.GetSource()), "/about"), "keeper-c")
+}
+
 func TestErrorsArePagesForBrowsersAndTextForPrograms(t *testing.T) {
 	handler := web.NewHandler(webtest.NewCollector(2, 10).GetSource())
 	for _, test := range []struct {

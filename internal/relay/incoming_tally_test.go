@@ -1,0 +1,27 @@
+package relay_test
+
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/relay"
+)
+
+func TestSilentTallyOfASuccessorIsAProblemOnlyTwoRoundsBeforeItsStart(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.AddGeneration("test", roundID+180, nodetest.KeeperCount)
+	successor := f.Chain[1]
+	successor.Tally.Address = "incoming.invalid:7000"
+	for index, collector := range f.Chain[0].ListCollectors() {
+		successor.Endorsements[index] = successor.Endorse(f.Keys[collector.PublicKey])
+	}
+	f.tally.news.Successors = f.Chain[1:]
+	f.startRelay()
+	f.sendBatch(0)
+	f.advanceTo(20)
+	f.requireHealth("will count")
+	f.sendBatch(62)
+	f.advanceTo(70)
+	f.requireHealth("incoming.invalid", node.CollectorUnreachable)
+}
