@@ -25,6 +25,12 @@ func (r *Round) GetLastVotingTime() time.Time {
 	return r.Times.GetExpiryTime().Add(-min(max(grace/20, minVotingTime), grace/2))
 }
 
+// GetConsentCutoff returns an instant that precedes the last voting time on every machine whose clock is nearly right.
+func (r *Round) GetConsentCutoff() time.Time {
+	lastVotingTime := r.GetLastVotingTime()
+	return lastVotingTime.Add(-r.Times.GetExpiryTime().Sub(lastVotingTime) / 2)
+}
+
 // CountRequiredConsents returns how many of includedCount included relays must consent to a proposal. all is the threshold
 // of all relays. A quorum shares an honest relay with every other quorum, and with every set that may be proposed.
 // A smaller set needs all of its relays, so two such sets have no honest relay in common.
@@ -69,6 +75,6 @@ func (r *Round) authenticateCommitment(key identity.PrivateKey, commitment Commi
 type Consent struct {
 	Commitment Commitment `cbor:"commitment"`
 	// IsTimely is set if no earlier run of the tally can have proposed this relay's report without consent: the relay
-	// consented before Round.GetLastVotingTime by its own clock, or had sent its report only to the run that asked.
+	// consented before Round.GetConsentCutoff by its own clock, or had sent its report only to the run that asked.
 	IsTimely bool `cbor:"timely,omitempty"`
 }

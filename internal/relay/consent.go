@@ -29,7 +29,7 @@ func (r *Relay) applyCommitment(round *roundState, commitment protocol.Commitmen
 		return
 	}
 	isSoleRecipient := c.recipient == incarnation && !c.hasOtherRecipient
-	c.given = protocol.Consent{Commitment: commitment, IsTimely: isSoleRecipient || r.env.Now().Before(round.GetLastVotingTime())}
+	c.given = protocol.Consent{Commitment: commitment, IsTimely: isSoleRecipient || r.env.Now().Before(round.GetConsentCutoff())}
 	r.startReportUpdate(round)
 }
 

@@ -76,7 +76,7 @@ func TestLateConsentIsTimelyOnlyForTheSoleRecipientOfTheReport(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newReportedFixture(t)
 			test.interrupt(f)
-			f.advanceTo(f.rounds[0].GetLastVotingTime().Sub(roundID.Time()).Seconds())
+			f.advanceTo(f.rounds[0].GetConsentCutoff().Sub(roundID.Time()).Seconds())
 			expected := protocol.Consent{Commitment: protocol.Commitment{1}, IsTimely: test.isTimely}
 			if actual := f.offerCommitment(expected.Commitment); actual != expected {
 				t.Errorf("the consent is %+v, expected %+v", actual, expected)

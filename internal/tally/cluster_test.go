@@ -109,6 +109,15 @@ func (c *cluster) runUntilIdle() {
 			}
 		}
 	}
+	listNodes := func(relayIndex int) (nodes []*tally.Tally) {
+		for _, slot := range c.listRunningSlots(relayIndex) {
+			nodes = append(nodes, c.nodes[slot].tally)
+		}
+		return nodes
+	}
+	if c.consentAsRelays(listNodes) {
+		c.runUntilIdle()
+	}
 }
 
 // runUntil advances the time in steps that are shorter than a poll's timeout, until isDone or for at most limit.
@@ -143,6 +152,7 @@ func (c *cluster) describeRound() {
 
 // sendToNode returns the answer that the node gives within a second, or nil.
 func (c *cluster) sendToNode(slot, relayIndex int, request protocol.Message) (answer protocol.Message) {
+	c.recordRecipient(c.nodes[slot].tally, relayIndex, request)
 	c.nodes[slot].tally.Handle(nodetest.GetRelayKey(relayIndex).Public(), nodetest.CopyMessage(request), func(message protocol.Message) { answer = nodetest.CopyMessage(message) })
 	c.runUntil(time.Second, func() bool { return answer != nil })
 	return answer

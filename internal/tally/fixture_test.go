@@ -40,6 +40,11 @@ type fixture struct {
 	// proposals holds every proposal that the tally has sent, by digest.
 	proposals map[codec.Digest]*protocol.Proposal
 	offers    *[nodetest.KeeperCount]protocol.OfferCache
+	// consents is indexed by relay. silentRelays has a bit for each relay that the fixture does not ask for its consent.
+	consents     [nodetest.RelayCount]protocol.Consent
+	silentRelays uint8
+	// reportRecipients lists, by relay, the runs that have been sent its report.
+	reportRecipients [nodetest.RelayCount][]*tally.Tally
 }
 
 // newFixture returns a tally that is about to describe roundID.
@@ -92,6 +97,9 @@ func (f *fixture) restartTally() {
 func (f *fixture) runUntilIdle() {
 	f.pollAsKeeper(f.tally)
 	f.runtime.RunUntilIdle(f.tally, f.answerCall)
+	if f.consentAsRelays(func(int) []*tally.Tally { return []*tally.Tally{f.tally} }) {
+		f.runUntilIdle()
+	}
 }
 
 // pollAsKeeper shows a node of the tally that requests reach it.
@@ -174,6 +182,7 @@ func (f *fixture) sendFrom(peer identity.PublicKey, request protocol.Message) (a
 }
 
 func (f *fixture) sendFromRelay(relayIndex int, request protocol.Message) protocol.Message {
+	f.recordRecipient(f.tally, relayIndex, request)
 	return f.sendFrom(nodetest.GetRelayKey(relayIndex).Public(), request)
 }
 
