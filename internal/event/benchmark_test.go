@@ -85,7 +85,7 @@ func BenchmarkReadStream(b *testing.B) {
 		b.ReportAllocs()
 		for index := 0; b.Loop(); index++ {
 			var values [16]fieldValue
-			if offset := scanObject(lines[index&(len(lines)-1)], 0, 1, fields, values[:]); offset < 0 {
+			if offset := scanObject(lines[index&(len(lines)-1)], 0, fields, values[:]); offset < 0 {
 				b.Fatalf("invalid JSON at offset %d", ^offset)
 			}
 		}

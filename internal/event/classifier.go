@@ -7,9 +7,9 @@ package event
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/kalvane/kalcount/internal/confine"
-	"github.com/kalvane/kalcount/internal/measurement"
 )
 
 // MaxLineBytes is the length limit of an event, without its line terminator.
@@ -23,13 +23,20 @@ var errCounterOverflow = errors.New("would take a counter to 2^63 within one tic
 // typeField is the index of "type" in Classifier.fields.
 const typeField = 0
 
-// Classifier is a compiled measurement. It is immutable and safe for concurrent use.
+// maxStackFieldCount keeps the field values within the stack that confine.Run erases.
+const maxStackFieldCount = 256
+
+// Classifier is a compiled measurement. It is safe for concurrent use.
 type Classifier struct {
 	fields nameIndex
 	types  nameIndex
 	// plans holds the plan of each name in types.
 	plans           []typePlan
 	rejectedCounter int
+
+	// heapValues holds the field values of a line if there are more than maxStackFieldCount. Between lines it is zero.
+	heapMutex  sync.Mutex
+	heapValues []fieldValue
 }
 
 // typePlan is everything that the measurement does with the events of one type.
@@ -76,7 +83,7 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn fu
 	if len(line) > MaxLineBytes {
 		line = trimSuffix(trimSuffix(line, '\n'), '\r')
 	}
-	// The field values are on the stack, in the smallest of three arrays that fits the measurement.
+	// The field values are in the smallest of three arrays that fits the measurement.
 	switch fieldCount := len(c.fields.names); {
 	case len(line) > MaxLineBytes:
 		err = c.rejectLine(nil, counters, ErrLineTooLong)
@@ -84,12 +91,12 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn fu
 		var values [16]fieldValue
 		err = c.countLine(line, values[:fieldCount], counters, touched, warn)
 		confine.Erase(values[:fieldCount])
-	case fieldCount <= 256:
-		var values [256]fieldValue
+	case fieldCount <= maxStackFieldCount:
+		var values [maxStackFieldCount]fieldValue
 		err = c.countLine(line, values[:fieldCount], counters, touched, warn)
 		confine.Erase(values[:fieldCount])
 	default:
-		err = c.countLineWithMaxFields(line, counters, touched, warn)
+		err = c.countLineOnHeap(line, counters, touched, warn)
 	}
 	return err
 }
@@ -102,13 +109,14 @@ func (c *Classifier) rejectLine(plan *typePlan, counters []uint64, cause error) 
 	return cause
 }
 
-// countLineWithMaxFields is not inlined, so that other measurements do not pay for its stack frame.
-//
-//go:noinline
-func (c *Classifier) countLineWithMaxFields(line []byte, counters, touched []uint64, warn func(string)) error {
-	var values [measurement.MaxFieldCount + 1]fieldValue
-	defer confine.Erase(values[:len(c.fields.names)])
-	return c.countLine(line, values[:], counters, touched, warn)
+func (c *Classifier) countLineOnHeap(line []byte, counters, touched []uint64, warn func(string)) error {
+	c.heapMutex.Lock()
+	defer c.heapMutex.Unlock()
+	if c.heapValues == nil {
+		c.heapValues = make([]fieldValue, len(c.fields.names))
+	}
+	defer confine.Erase(c.heapValues)
+	return c.countLine(line, c.heapValues, counters, touched, warn)
 }
 
 func trimSuffix(line []byte, suffix byte) []byte {
@@ -127,7 +135,7 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 	if line[offset] != '{' {
 		return c.rejectLine(nil, counters, errors.New("malformed event: the line is not a JSON object"))
 	}
-	offset = scanObject(line, offset, 1, &c.fields, values)
+	offset = scanObject(line, offset, &c.fields, values)
 	if offset < 0 {
 		return c.rejectLine(nil, counters, fmt.Errorf("malformed event: invalid JSON, invalid UTF-8 or nesting beyond %d levels at byte %d", maxDepth, ^offset+1))
 	}

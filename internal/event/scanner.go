@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 )
 
-// maxDepth bounds the nesting of arrays and objects in a line, and with it the scanner's recursion.
+// maxDepth bounds the nesting of arrays and objects in a line.
 const maxDepth = 100
 
 // Each scan function takes the offset at which a JSON production starts and returns the offset after
@@ -39,8 +39,8 @@ type fieldValue struct {
 // noFields is the empty set of fields, for nested objects.
 var noFields nameIndex
 
-// scanObject scans the object at offset. It stores the members that fields names in values.
-func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fieldValue) int {
+// scanObject scans the event at offset. It stores the members that fields names in values.
+func scanObject(line []byte, offset int, fields *nameIndex, values []fieldValue) int {
 	offset = skipSpace(line, offset+1)
 	if hasByte(line, offset, '}') {
 		return offset + 1
@@ -60,7 +60,7 @@ func scanObject(line []byte, offset, depth int, fields *nameIndex, values []fiel
 			value = &values[index]
 		}
 		isDuplicate := value.kind != kindAbsent
-		offset = scanValue(line, skipSpace(line, offset), depth, value)
+		offset = scanValue(line, skipSpace(line, offset), value)
 		if offset < 0 {
 			return offset
 		}
@@ -87,43 +87,56 @@ func scanKey(line []byte, offset int, fields *nameIndex) (end, index int) {
 	return scanByte(line, skipSpace(line, end), ':'), fields.findText(line[offset+1:end-1], kind)
 }
 
-func scanArray(line []byte, offset, depth int) int {
-	offset = skipSpace(line, offset+1)
-	if hasByte(line, offset, ']') {
-		return offset + 1
-	}
+// scanComposite scans an array or object that is a member of the event. It does not recurse, because the stack that
+// confine.Run erases has no room for maxDepth frames.
+func scanComposite(line []byte, offset int) int {
+	// closers[:openCount] holds the closing byte of each open array and object.
+	var closers [maxDepth - 1]byte
 	var ignored fieldValue
-	for {
-		offset = scanValue(line, offset, depth, &ignored)
-		if offset < 0 {
-			return offset
+	for openCount := 0; ; {
+		isValueComplete := true
+		switch {
+		case !hasByte(line, offset, '[') && !hasByte(line, offset, '{'):
+			offset = scanValue(line, offset, &ignored)
+		case openCount == len(closers):
+			return ^offset
+		default:
+			// The brackets and the braces have the same distance in ASCII.
+			closers[openCount] = line[offset] + (']' - '[')
+			offset = skipSpace(line, offset+1)
+			isValueComplete = hasByte(line, offset, closers[openCount])
+			openCount++
 		}
-		offset = skipSpace(line, offset)
-		if !hasByte(line, offset, ',') {
-			return scanByte(line, offset, ']')
+		for isValueComplete {
+			if offset < 0 || openCount == 0 {
+				return offset
+			}
+			if offset = skipSpace(line, offset); hasByte(line, offset, ',') {
+				offset = skipSpace(line, offset+1)
+				break
+			}
+			openCount--
+			offset = scanByte(line, offset, closers[openCount])
 		}
-		offset = skipSpace(line, offset+1)
+		if closers[openCount-1] == '}' {
+			if offset, _ = scanKey(line, offset, &noFields); offset < 0 {
+				return offset
+			}
+			offset = skipSpace(line, offset)
+		}
 	}
 }
 
-// scanValue scans a value that lies inside depth arrays and objects.
-func scanValue(line []byte, offset, depth int, value *fieldValue) (end int) {
+func scanValue(line []byte, offset int, value *fieldValue) (end int) {
 	if offset >= len(line) {
 		return ^offset
 	}
-	switch first := line[offset]; first {
+	switch line[offset] {
 	case '"':
 		end, value.kind = scanString(line, offset)
 		value.start, value.end = uint16(offset+1), uint16(end-1)
 	case '{', '[':
-		value.kind = kindComposite
-		if depth == maxDepth {
-			return ^offset
-		}
-		if first == '[' {
-			return scanArray(line, offset, depth+1)
-		}
-		return scanObject(line, offset, depth+1, &noFields, nil)
+		end, value.kind = scanComposite(line, offset), kindComposite
 	case 't':
 		end = scanLiteral(line, offset, "true")
 		value.kind, value.start, value.end = kindBoolean, uint16(offset), uint16(end)
