@@ -113,8 +113,14 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 }
 
 // ComputeSearchTime returns how much longer a relay takes to pass silentCount silent nodes than to leave one.
-func ComputeSearchTime(silentCount int) time.Duration {
-	return minProbeTimeout * time.Duration(max(silentCount*(silentCount+1)/2-1, 0))
+// admission is what its node has announced.
+func ComputeSearchTime(silentCount int, admission protocol.Admission, round *protocol.Round) time.Duration {
+	return (minProbeTimeout + computeSpread(admission, round)) * time.Duration(max(silentCount*(silentCount+1)/2-1, 0))
+}
+
+// computeSpread is at most a quarter of the grace period, which is what the tally leaves relays after a late outage.
+func computeSpread(admission protocol.Admission, round *protocol.Round) time.Duration {
+	return min(max(admission.Reconnection, 0), round.Measurement.Schedule.ReportGrace/4)
 }
 
 // takeSearchAddress returns the members in turn, and only after them the addresses that the membership has replaced.

@@ -41,8 +41,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	if round != nil {
 		s.heartbeatInterval = ComputeHeartbeatInterval(round)
 		s.RetryLimit = ComputeRetryLimit(round)
-		// After a late outage, the tally leaves relays a quarter of the grace period.
-		s.spread, preferred = min(max(s.Admission.Reconnection, 0), round.Measurement.Schedule.ReportGrace/4), s.listShardMembers(round)
+		s.spread, preferred = computeSpread(s.Admission, round), s.listShardMembers(round)
 		s.queueTime = min(max(s.Admission.Enrollment, s.Admission.Report, 0), round.Measurement.Schedule.ReportGrace/4)
 	}
 	// The addresses of the network file stay in the list in case the stored membership is outdated.

@@ -50,6 +50,7 @@ func (r *Relay) writeCheckpoint() error {
 	if !r.clock.hasLastReading {
 		record.UncheckedTime = max(r.env.GetUptime()-r.clock.checkedAt, time.Millisecond)
 	}
+	r.clearRecentDisconnections(now)
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() {
 			if round.isUnconfirmed {
@@ -76,6 +77,18 @@ func (r *Relay) writeCheckpoint() error {
 		record.Rounds = append(record.Rounds, saved)
 	}
 	return r.env.Store.Write(checkpointName, codec.Encode(record))
+}
+
+// clearRecentDisconnections stores as connected the sources that may still be reconnecting, and so can run in the downtime.
+func (r *Relay) clearRecentDisconnections(now time.Time) {
+	if len(r.rounds) == 0 {
+		return
+	}
+	for _, source := range r.sources.Known {
+		if !source.HasSaidGoodbye && now.Sub(time.UnixMilli(source.EndedAt)) < r.rounds[0].computeReconnectDelay() {
+			source.EndedAt = 0
+		}
+	}
 }
 
 // restore loads sealed rounds first, then checkpointed ones, then mere descriptors: each takes precedence over

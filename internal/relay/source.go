@@ -218,6 +218,11 @@ func (r *Relay) computeOldestTick(now time.Time) int64 {
 
 // skipTicks records that a source has lost its ticks up to and including last.
 func (r *Relay) skipTicks(source *sourceState, last int64) {
+	// retractFutureTimes may have moved the cursor before the source's start, where it has no tick to lose.
+	if cursor := min(last, source.Start-1); cursor > source.Cursor {
+		r.giveUpTicks(source.Start, source.Start, "came ahead of their time")
+		source.Cursor = cursor
+	}
 	if last > source.Cursor {
 		r.giveUpTicks(source.Cursor+1, last, "are lost")
 		// A source that has discarded ticks up to the current one or beyond files that time under the next one.

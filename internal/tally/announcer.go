@@ -40,6 +40,8 @@ type announcer struct {
 	isIsolated bool
 	// failingNodeCount is the number of the tally's nodes whose latest poll has failed. The others share their relays.
 	failingNodeCount int
+	// admission is from the latest status. It stands for that of the other nodes too.
+	admission protocol.Admission
 
 	pollers map[identity.PublicKey]*poller
 	// waiting lists the pollers with a pending request in order of arrival. The first dueCount of them predate token.

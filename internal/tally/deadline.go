@@ -55,7 +55,7 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 			unreachable = append(unreachable, slot)
 		}
 	}
-	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(unreachable))
+	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(unreachable), t.announcer.admission, c.round)
 	if len(unreachable) > 0 {
 		// When a shard works again, its relays may be waiting at the node that is still silent.
 		end = findLatest(end, r.progress.lastShardOutage.Add(failoverTime-c.round.Measurement.Schedule.ReportGrace))

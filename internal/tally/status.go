@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 	status.AwaitsApproval = len(collections) > 0 && !isListedAnywhere
 	if t.env.AnnounceAdmission != nil {
 		status.Admission = t.env.AnnounceAdmission(ownRelayCount)
+		t.announcer.admission = *cmp.Or(status.Admission, new(protocol.Admission))
 	}
 	for _, held := range request.Rounds {
 		entry := t.ledger.Get(held.Round)

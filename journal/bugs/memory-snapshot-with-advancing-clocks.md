@@ -1,11 +1,23 @@
-# Open: a revert to a memory snapshot loses events if the clocks advance with it
+# A revert to a memory snapshot lost events if the clocks advanced with it; one that the tally misses still does
 
 Found by an independent model, reading the journal.
 
 **How it showed.** In a unit test only: the relay and its daemon have the state of second 20 at second 40, and the report lacks 20 s.
 
-**Two executions.** In one, the machine is cut off from the tally, counts for 20 s and is reverted. In the other, it is paused for 20 s. Without help from the hypervisor, every party ends with the same state, and a pause must keep the round. A revert that leaves any of the wall, monotonic and raw clocks behind is caught, or is within `max_source_gap`.
+**Cause.** To the reverted machine, that is a pause. A revert that leaves any of the wall, monotonic and raw clocks behind was already caught, or within `max_source_gap`.
 
-**Next step.** Many hypervisors change a *VM generation ID* at a revert, which the relay could watch; that was not built, for want of a machine to test it on. While the tally is reachable it could be a witness: the relay sends a sequence number several times per `max_source_gap`, and gives up if the tally has seen a higher one. Or sources declare their stalls, and one that coincides with the relay's pause is a gap, which would cost every long pause of a machine its round. These two change a protocol; neither was built.
+**Fix.** The tally is a witness. While a relay counts, it sends a sequence number four times per `max_source_gap`, at most every 30 s, and once more with its reading of the time before the report. It raises the number only after a confirmation, so it cannot overtake the tally's while it is cut off. A node refuses a number below one that it has had, and the relay is then excluded as `conflict`. That takes two numbers from the lost execution, which three intervals contain. No pause can cause it.
 
-**Test.** `TestRevertToAMemorySnapshotWhoseClocksAdvance`, expected to fail.
+The times follow from the relay's key and the schedule, and the content from the answers, so neither shows its load.
+
+**Still open.** A revert is missed if it goes back less than 90 s or three quarters of `max_source_gap`, if the lost execution did not reach the tally, or if the node that heard it has restarted or is no longer in use. For the second there is no fix without the hypervisor. In one execution the machine is cut off, counts, and is reverted. In the other it is paused for as long. Every party ends in the same state, and a pause must keep the round.
+
+**Not chosen.**
+
+- The *VM generation ID*: no interface was found by which Linux shows it to an unprivileged service, and no machine here could be reverted to test one.
+- Taking every pause for a gap would exclude the relays of a machine that is merely paused, or overloaded in short rounds.
+- Storing the numbers in the shards' registers would cost a replicated write per request.
+
+**Cost.** A new message of protocol 3. With the shipped schedule a relay sends one every 216 s, which is 30 a second from 6,500 relays. Rounds of up to 60 s have none.
+
+**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`; expected to fail: `TestRevertToAMemorySnapshotWhoseClocksAdvance`.
