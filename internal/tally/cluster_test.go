@@ -20,6 +20,8 @@ type cluster struct {
 	messageCount int
 	// noiseSeedCount counts the seeds that the nodes have drawn. Each seed is its own number.
 	noiseSeedCount byte
+	// admission is what every node announces.
+	admission *protocol.Admission
 }
 
 // clusterNode is the runtime of one run. tally is nil once the run has ended.
@@ -62,7 +64,7 @@ func (c *cluster) startNode(slot int, store *nodetest.Store) {
 	}
 	env.AnnounceAdmission = func(relayCount int) *protocol.Admission {
 		n.announcedRelayCount = relayCount
-		return nil
+		return c.admission
 	}
 	n.tally, c.nodes[slot] = tally.New(env), n
 }
