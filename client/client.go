@@ -51,6 +51,9 @@ type Status struct {
 	IsDelivered bool
 	// Reason says why Connected or Counting is false.
 	Reason string
+	// SourceID names the source that records new events, from the Unix millisecond StartMilliseconds on. A clock step changes it.
+	SourceID          string
+	StartMilliseconds int64
 
 	// SentCount is the number of events passed to Send and filed under a tick. It is the sum of
 	// the next four counts.
@@ -147,6 +150,9 @@ func (c *Client) GetStatus() Status {
 	defer c.mutex.Unlock()
 	status := c.status
 	status.PendingCount = status.SentCount - status.CountedCount - status.UncountedCount - status.DiscardedCount
+	if len(c.streams) > 0 {
+		status.SourceID, status.StartMilliseconds = c.getRecordingStream().source, c.getRecordingStream().startedAt
+	}
 	status.IsDelivered = !slices.ContainsFunc(c.streams, func(s *stream) bool { return !s.isDelivered() })
 	return status
 }
@@ -188,6 +194,10 @@ func (c *Client) Close(ctx context.Context) error {
 	if c.stopCause == nil {
 		if !c.isForwarder() {
 			c.advanceClock()
+		}
+		if c.getRecordingStream().heldTick != 0 {
+			c.loseCurrentTick()
+			c.holdTicks(0)
 		}
 		c.markCovered(0)
 		c.stopCause = ErrClosed

@@ -16,7 +16,8 @@ func TestClockStepEndsTheSourceAtItsOldTime(t *testing.T) {
 			s.sendEvent("a", 100)
 			s.clockOffset.Add(stepSeconds * int64(time.Second))
 			s.sendEvent("b", 100+stepSeconds)
-			if s.acceptGoodbye(100+stepSeconds, `["tick",100]`, "a", `["goodbye",{"at_ms":100500}]`) == firstSource {
+			goodbye := fmt.Sprintf(`["goodbye",{"at_ms":100500,"step_ms":%d,"stepped_at_ms":%d}]`, 1000*max(stepSeconds, -stepSeconds), 100_500+1000*max(stepSeconds, 0))
+			if s.acceptGoodbye(100+stepSeconds, `["tick",100]`, "a", goodbye) == firstSource {
 				s.Error("the source ID did not change")
 			}
 			time.Sleep(time.Second / 2)
@@ -31,10 +32,10 @@ func TestIdleSourceLeavesNoTickAheadAfterStepAndReturn(t *testing.T) {
 		time.Sleep(time.Second / 2)
 		s.clockOffset.Add(int64(24 * time.Hour))
 		time.Sleep(time.Second)
-		s.acceptGoodbye(86_501, `["tick",100]`, `["end",100]`, `["tick",101]`, `["goodbye",{"at_ms":101000}]`)
+		s.acceptGoodbye(86_501, `["tick",100]`, `["end",100]`, `["tick",101]`, `["goodbye",{"at_ms":101000,"step_ms":86400000,"stepped_at_ms":86501000}]`)
 		s.clockOffset.Add(int64(-24 * time.Hour))
 		time.Sleep(time.Second)
-		s.acceptGoodbye(102, `["tick",86501]`, `["end",86501]`, `["tick",86502]`, `["goodbye",{"at_ms":86502000}]`)
+		s.acceptGoodbye(102, `["tick",86501]`, `["end",86501]`, `["tick",86502]`, `["goodbye",{"at_ms":86502000,"step_ms":86400000,"stepped_at_ms":86502000}]`)
 	})
 }
 
@@ -46,7 +47,7 @@ func TestSmallClockStepsAddUp(t *testing.T) {
 		s.expectLines(`["tick",100]`, `["end",100]`)
 		s.clockOffset.Add(int64(900 * time.Millisecond))
 		s.sendEvent("b", 102)
-		s.acceptGoodbye(102, `["tick",101]`, "a", `["goodbye",{"at_ms":100500}]`)
+		s.acceptGoodbye(102, `["tick",101]`, "a", `["goodbye",{"at_ms":100500,"step_ms":1500,"stepped_at_ms":102000}]`)
 	})
 }
 
@@ -73,7 +74,7 @@ func TestClockStepExpiresNoTick(t *testing.T) {
 		s.stepMilliseconds, s.steppedAt = (2 * DefaultRetention).Milliseconds(), 1_901_000
 		s.acceptHello(100, 99)
 		s.stepMilliseconds, s.steppedAt = 0, 0
-		s.acceptGoodbye(1901, `["tick",100]`, "a", `["end",100]`, `["tick",101]`, `["goodbye",{"at_ms":101000}]`)
+		s.acceptGoodbye(1901, `["tick",100]`, "a", `["end",100]`, `["tick",101]`, `["goodbye",{"at_ms":101000,"step_ms":1800000,"stepped_at_ms":1901000}]`)
 		s.writeReply(tick.Ack{Tick: 1900, Counted: true})
 		s.expectCounts(0, 1, 0, 0)
 	})

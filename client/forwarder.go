@@ -48,6 +48,49 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	return hasLagged
 }
 
+// GetTick returns the tick of the last call of MarkCaughtUp, or of Open.
+func (c *Client) GetTick() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.clock.tick
+}
+
+// AdvanceTick declares that the rest of a forwarder's backlog was written at writtenAt or later, and returns its least tick.
+func (c *Client) AdvanceTick(writtenAt time.Time) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// After a clock step, the recording stream is still on the old clock.
+	first := max(c.clock.tick, min(toTick(writtenAt), toTick(c.options.Now()), toTick(c.clock.origin.Add(c.clock.getUptime()))))
+	if c.stopCause == nil && c.isForwarder() {
+		c.openTick(first)
+	}
+	return first
+}
+
+// HoldTicks keeps the ticks from first on open at the relay until the next call, so that ReportLoss still includes them. A forwarder
+// calls it before MarkCaughtUp while it cannot tell whether those ticks are complete, and otherwise with 0. Close loses held ticks.
+func (c *Client) HoldTicks(first int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stopCause == nil {
+		c.holdTicks(first)
+	}
+}
+
+func (c *Client) holdTicks(first int64) {
+	for index, s := range c.streams {
+		heldTick := first
+		// A stream that has finished needs no hold for the ticks that its successor has too.
+		if s.finished && (s.heldTick == 0 || first >= c.streams[index+1].start) {
+			heldTick = 0
+		}
+		if s.heldTick != heldTick {
+			s.heldTick = heldTick
+			s.wakeWriter()
+		}
+	}
+}
+
 // declareStall reconnects, so that the relay can charge a stall across a round's boundary before it has that round's last tick.
 func (s *stream) declareStall(first, last int64, duration time.Duration) {
 	s.stall = tick.Stall{First: cmp.Or(s.stall.First, first), Last: last, Milliseconds: max(s.stall.Milliseconds, duration.Milliseconds())}
@@ -102,7 +145,7 @@ func (c *Client) EndEarlierSource(source string, start, lastEventTime time.Time)
 }
 
 // ReportLoss declares that events of the current tick, or of an unacknowledged one, never reached Send.
-// The relay does not report that round.
+// The relay reports none of their rounds. For a forwarder, it concerns only the ticks that it has not closed, or holds.
 func (c *Client) ReportLoss() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -113,17 +156,29 @@ func (c *Client) ReportLoss() {
 
 func (c *Client) loseCurrentTick() {
 	c.endWaiting()
+	if recording := c.getRecordingStream(); !c.isForwarder() {
+		for _, s := range c.streams {
+			// The relay may have applied these ticks, and then acknowledged alone would not concern them.
+			if first := s.released + 1; first < s.open || (s.finished && !s.isProbe) {
+				recording.lostFrom = min(cmp.Or(recording.lostFrom, first), first)
+			}
+		}
+	}
 	c.loseTicks(toTick(c.clock.origin.Add(c.clock.getUptime())))
 }
 
-// loseTicks discards the recording stream through last, or through its open tick if that is later, and reconnects, because
-// only a hello declares a loss at once. The caller holds c.mutex.
+// loseTicks discards the held streams, and the recording one through last or through its open tick if that is later. It reconnects,
+// because only a hello declares a loss at once. The caller holds c.mutex.
 func (c *Client) loseTicks(last int64) {
-	s := c.getRecordingStream()
-	s.open = max(s.open, last)
-	c.status.DiscardedCount += c.releaseTicks(s, s.open)
-	c.hasLoss = true
-	if s.session != nil {
-		s.session.cancel(errResynchronizing)
+	recording := c.getRecordingStream()
+	recording.open, c.hasLoss = max(recording.open, last), true
+	for _, s := range c.streams {
+		if s != recording && s.heldTick == 0 {
+			continue
+		}
+		c.status.DiscardedCount += c.releaseTicks(s, s.open)
+		if s.session != nil {
+			s.session.cancel(errResynchronizing)
+		}
 	}
 }

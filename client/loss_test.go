@@ -18,6 +18,7 @@ func TestBlockTimeoutIsADeclaredLoss(t *testing.T) {
 		s.sendEvent(largeEvent, 100)
 		_, err := s.client.Send([]byte(largeEvent))
 		s.expectError(err, ErrBlockTimeout)
+		s.lostFrom = 100
 		s.acceptHello(100, 105)
 		closed := s.startClose()
 		s.writeReply(tick.Bye{Counted: true})
@@ -123,4 +124,50 @@ func TestRunIsRecordedUntilTheRelayKnowsIt(t *testing.T) {
 	relay.Start()
 	assert.RequireNoError(t, running.Close(t.Context()))
 	expectRunCount(1)
+}
+
+func TestRunFileThatARelayHasRemovedIsCreatedAgain(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay.Stop()
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, directory.Create(-1))
+	defer openClient(t, relay, Options{}).Abort()
+	for range 2 {
+		relay.WaitUntil(func(ticktest.Record) bool {
+			runs, _ := directory.ListRuns() // The timeout shows an error.
+			return len(runs) == 1 && directory.RemoveRun(runs[0]) == nil
+		})
+	}
+}
+
+func TestReportLossNamesTheFirstUnacknowledgedTick(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		time.Sleep(2 * time.Second)
+		s.expectLines(`["tick",100]`, `["end",100]`, `["tick",101]`, `["end",101]`)
+		s.writeReply(tick.Ack{Tick: 100, Counted: true})
+		s.client.ReportLoss()
+		time.Sleep(reconnectInterval)
+		s.lostFrom = 101
+		s.acceptHello(100, 102)
+	})
+}
+
+func TestBlockTimeoutRestartsWithEachRejection(t *testing.T) {
+	options := Options{BufferBytes: MinBufferBytes, BlockTimeout: 5 * time.Second, OnRejected: func(Rejection) {}}
+	runScript(t, options, func(s *script) {
+		s.sendEvent(largeEvent, 100)
+		s.sendEvent(largeEvent, 100)
+		result := make(chan error, 1)
+		go func() {
+			_, err := s.client.Send([]byte(largeEvent))
+			result <- err
+		}()
+		for line := range 2 {
+			time.Sleep(4 * time.Second)
+			s.writeReply(tick.EventError{Tick: 100, Line: line})
+		}
+		s.writeReply(tick.Ack{Tick: 100, Counted: true})
+		s.expectError(<-result, nil)
+	})
 }

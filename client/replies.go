@@ -90,7 +90,9 @@ func (c *Client) handleWelcome(current *session, m tick.Welcome) {
 	defer c.notifyWaiters()
 	defer s.wakeWriter()
 	current.welcomed, c.isReachable = true, true
-	c.attemptCount++
+	if c.attemptCount++; current.hasLostFrom {
+		s.lostFrom = 0
+	}
 	c.status.Connected, c.status.Counting, c.status.Reason = true, m.Counting && !s.isProbe && s == c.getRecordingStream(), ""
 	if !m.Counting {
 		c.status.Reason = "the relay is not counting: " + m.Reason

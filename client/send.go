@@ -75,11 +75,16 @@ func (c *Client) hasSpace(requiredBytes int) bool {
 	return c.bufferedBytes+requiredBytes <= c.options.BufferBytes
 }
 
-// waitForSpace reports whether there is space, or the client has stopped, within BlockTimeout.
-func (c *Client) waitForSpace(requiredBytes int) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), c.options.BlockTimeout)
-	defer cancel()
-	return c.waitUntil(ctx, func() bool { return c.hasSpace(requiredBytes) || c.stopCause != nil })
+// waitForSpace reports whether there is space, or the client has stopped, before a BlockTimeout passes without a rejection. A relay
+// that answers each line of a large tick needs long for it.
+func (c *Client) waitForSpace(requiredBytes int) (isDone bool) {
+	for rejectedCount := int64(-1); !isDone && rejectedCount != c.status.RejectedCount; {
+		rejectedCount = c.status.RejectedCount
+		ctx, cancel := context.WithTimeout(context.Background(), c.options.BlockTimeout)
+		isDone = c.waitUntil(ctx, func() bool { return c.hasSpace(requiredBytes) || c.stopCause != nil })
+		cancel()
+	}
+	return isDone
 }
 
 // SendExitStream sends the exit_stream event of a stream that has ended. It returns as Send does.

@@ -31,6 +31,7 @@ type session struct {
 	cancel context.CancelCauseFunc // closes the connection
 
 	welcomed    bool
+	hasLostFrom bool  // its hello has declared stream.lostFrom
 	next        int64 // first tick that has not been closed on this connection
 	begun       bool  // the Begin line of next has been sent
 	offset      int   // bytes of next's batch that have been sent
@@ -87,19 +88,30 @@ func (c *Client) waitForPredecessors(s *stream) {
 		defer c.mutex.Unlock()
 		return c.waitUntil(ctx, isNext)
 	}
-	ctx, cancel := context.WithTimeout(c.background, reconnectInterval)
-	defer cancel()
-	if !waitUntilNext(ctx) {
-		c.saveRunFile(s)
-		waitUntilNext(c.background)
+	for c.background.Err() == nil {
+		ctx, cancel := context.WithTimeout(c.background, reconnectInterval)
+		isDone := waitUntilNext(ctx)
+		if cancel(); isDone {
+			return
+		}
+		if !c.hasHeldConnection() {
+			c.saveRunFile(s)
+		}
 	}
 }
 
+// hasHeldConnection reports whether the relay waits for a stream whose ticks are held, and so would notice a crash.
+func (c *Client) hasHeldConnection() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.streams, func(s *stream) bool { return s.heldTick != 0 && s.session != nil && s.session.welcomed })
+}
+
 // saveRunFile tells a relay that may not know s to wait for it. Otherwise a crash would pass for time without a daemon.
-// A batch job needs no file, because its caller sees the failure.
+// A batch job needs no file, because its caller sees the failure. The file is created again if a relay has read and removed it.
 func (c *Client) saveRunFile(s *stream) {
 	c.mutex.Lock()
-	hello, isDue := s.buildHello(), !s.hasRunFile && !c.isBatchJob() && c.background.Err() == nil
+	hello, isDue := s.buildHello(), !c.isBatchJob() && c.background.Err() == nil
 	c.mutex.Unlock()
 	if isDue && c.runDirectory.SaveRun(hello) == nil {
 		c.mutex.Lock()
@@ -155,7 +167,7 @@ func (c *Client) runSession(s *stream) (*session, error) {
 	if c.stopCause == nil && !c.isForwarder() {
 		c.advanceClock() // The hello must report every step that the relay may have missed.
 	}
-	current := &session{stream: s, cancel: cancel, next: s.released + 1, writable: make(chan struct{}, 1)}
+	current := &session{stream: s, cancel: cancel, next: s.released + 1, hasLostFrom: s.lostFrom != 0, writable: make(chan struct{}, 1)}
 	s.session, s.announced = current, true
 	hello := s.buildHello()
 	hello.NowMilliseconds, hello.StopTimeoutMilliseconds = toMilliseconds(c.options.Now()), c.options.StopTimeout.Milliseconds()
@@ -266,13 +278,14 @@ func (s *session) appendOutput(output []byte) []byte {
 		}
 		s.next = s.stream.released + 1
 	}
+	firstUnclosed, isEnding := s.stream.getFirstUnclosedTick(), s.stream.finished && s.stream.heldTick == 0
 	for len(output) < flushBytes {
 		b := s.stream.findBatch(s.next)
-		isClosed := s.next < s.stream.open
-		hasEvents := b != nil && b.tick == s.next && (isClosed || s.stream.finished || b.length >= flushBytes)
+		isClosed := s.next < firstUnclosed
+		hasEvents := b != nil && b.tick == s.next && (isClosed || isEnding || b.length >= flushBytes)
 		// An open tick below flushBytes is not begun, so the source writes once a second. A goodbye
 		// always follows a Begin line, or it would declare discarded ticks empty.
-		if !s.begun && (hasEvents || isClosed || s.stream.finished) {
+		if !s.begun && (hasEvents || isClosed || isEnding) {
 			output = appendControl(output, tick.Begin(s.next))
 			s.begun = true
 		}
@@ -282,15 +295,17 @@ func (s *session) appendOutput(output []byte) []byte {
 			output = append(growZeroing(output, len(data)), data...)
 			s.offset += len(data)
 		case isClosed:
-			last := s.stream.open - 1
+			last := firstUnclosed - 1
 			if following := s.stream.findBatch(s.next + 1); following != nil {
-				last = following.tick - 1
+				last = min(last, following.tick-1)
 			}
 			output = appendControl(output, tick.End(last))
 			s.next, s.begun, s.offset = last+1, false, 0
-		case s.stream.finished:
+		case isEnding:
 			s.saidGoodbye = true
-			return appendControl(output, tick.Goodbye{AtMilliseconds: s.stream.coveredUntil})
+			return appendControl(output, tick.Goodbye{
+				AtMilliseconds: s.stream.coveredUntil, StepMilliseconds: s.stream.stepTotal, SteppedAtMilliseconds: s.stream.steppedAt,
+			})
 		default:
 			return output
 		}
@@ -300,7 +315,7 @@ func (s *session) appendOutput(output []byte) []byte {
 
 // appendControl appends a Begin, End or Goodbye line.
 func appendControl(output []byte, m tick.Message) []byte {
-	const maxLineBytes = 48
+	const maxLineBytes = 128
 	return tick.Append(growZeroing(output, maxLineBytes), m)
 }
 

@@ -25,6 +25,8 @@ type stream struct {
 	announced  bool     // a hello, or a run file, may have reached the relay
 	hasRunFile bool
 	finished   bool // goodbye follows the open tick
+	// heldTick is the first tick that may not be closed on a connection, or 0. See Client.HoldTicks.
+	heldTick int64
 	// isWaiting is set for a batch job until it has an event or the relay counts. It has nothing to lose, so it sends no tick.
 	isWaiting bool
 	// isProbe is set once the relay has told a waiting job that it does not count. Each later connection only reads a welcome,
@@ -35,6 +37,8 @@ type stream struct {
 	session      *session // the current connection, or nil
 	lastRejected tick.EventError
 	stall        tick.Stall
+	// lostFrom is Hello.LostFrom until a welcome has answered it.
+	lostFrom int64
 	// These are the fields of tick.Hello and tick.Goodbye, in milliseconds.
 	startedAt, stepTotal, steppedAt, coveredUntil int64
 }
@@ -53,7 +57,7 @@ func (c *Client) startStream(startedAt int64, isBatch bool) *stream {
 func (s *stream) buildHello() tick.Hello {
 	return tick.Hello{
 		Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch,
-		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt, Stall: s.stall,
+		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt, Stall: s.stall, LostFrom: s.lostFrom,
 	}
 }
 
@@ -68,6 +72,9 @@ func (s *stream) wakeWriter() {
 
 // isDelivered reports whether the whole stream, with its goodbye, has been written to its connection.
 func (s *stream) isDelivered() bool { return s.session != nil && s.session.isDelivered }
+
+// getFirstUnclosedTick returns the first tick that a connection may not close with an End line.
+func (s *stream) getFirstUnclosedTick() int64 { return min(s.open, cmp.Or(s.heldTick, s.open)) }
 
 func (s *stream) getOpenBatch(created time.Duration, eventIndex int64) *batch {
 	if len(s.batches) == 0 || s.batches[len(s.batches)-1].tick != s.open {
@@ -118,8 +125,9 @@ func (c *Client) replaceStream(isBatch bool, step time.Duration) {
 			s.steppedAt = max(s.steppedAt, c.clock.milliseconds, c.clock.computeTimeBefore(step))
 		}
 	}
+	heldTick := c.getRecordingStream().heldTick
 	c.finishStream()
-	c.startStream(c.clock.milliseconds, isBatch)
+	c.startStream(c.clock.milliseconds, isBatch).heldTick = heldTick
 }
 
 func (c *Client) finishStream() {

@@ -1,6 +1,7 @@
 # A log is followed without a stored position, and covers only the time between heartbeats
 
 Rotations are now followed by [file events](bugs/follow-skips-rotated-file.md), and a clean stop leaves [its time](bugs/follow-without-heartbeats-stop.md).
+Heartbeats can be [numbered](bugs/follow-unflushed-buffer.md), and the comment of `internal/logfile` has the follower's invariants.
 
 ## Problem
 

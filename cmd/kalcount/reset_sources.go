@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
@@ -19,7 +20,8 @@ func newResetSourcesCommand() *cobra.Command {
 		Use:   "reset-sources --config FILE",
 		Short: "Tell a relay that fewer daemons feed it than before",
 		Long: `A relay remembers the most daemons that have fed it at once, and reports a round only if as many cover it.
-This command resets that number to source_count, or in batch mode to none. The relay may be running; it notices within a second.`,
+This command resets that number to source_count, or in batch mode to none. The relay may be running; it notices within a second.
+It also ends the wait for each log without heartbeats whose follower has stopped. Start the other followers again afterwards.`,
 		Example: "  kalcount reset-sources --config myrelay/config.toml",
 		Args:    cobra.NoArgs,
 	}
@@ -29,6 +31,9 @@ This command resets that number to source_count, or in batch mode to none. The r
 			if err := removeDurably(path); err != nil {
 				return err
 			}
+		}
+		if err := runfile.FindDirectory(cfg.EventSocket).RemoveAllLogRuns(); err != nil {
+			return err
 		}
 		text := fmt.Sprintf("Rounds now need source_count = %d sources.", max(cfg.SourceCount, 1))
 		if cfg.SourceMode == config.BatchSourceMode {

@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"log"
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +39,8 @@ type eventSender struct {
 	lines       lineNumberIndex
 	// isRegularFile allows event counts in the output. Those of a pipe or a followed log can be a relay's live counts, which no log may hold.
 	isRegularFile bool
+	// inputID is the same in a repetition of a batch. It is empty for a device, such as a terminal, which holds no batch.
+	inputID string
 	// hasStarted is unset while waitUntilCounting prints an outage itself.
 	hasStarted atomic.Bool
 }
@@ -62,7 +66,10 @@ a daemon too, or source_mode = "batch" in its config.toml. To have such a relay 
 Two forms run for as long as a daemon does, and cover that time:
 
   --follow      sends the lines that are appended to a log, also after the log is renamed and created again.
-                It covers the time in which the daemon writes {"type":"heartbeat"} to the log every second.
+                It covers the time in which the daemon writes a heartbeat to the log every second:
+                  {"type":"heartbeat","sequence":0,"event_count":0,"time_ms":1800000000000}
+                sequence counts the run's heartbeats, and event_count the events since the previous one.
+                At a clean exit, a further one has "last":true. A bare {"type":"heartbeat"} proves less.
                 If it may have missed a line, as after copytruncate or its own restart, the round does not count.
   --continuous  covers the time in which a pipe is open. Its writer must be the daemon itself, not tail -f.
 
@@ -118,7 +125,7 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	return command
 }
 
-// inspectInput sets isRegularFile. It does not open the input, because opening a FIFO blocks until it has a writer.
+// inspectInput sets isRegularFile and inputID. It does not open the input, because opening a FIFO blocks until it has a writer.
 func (s *eventSender) inspectInput() (err error) {
 	var info os.FileInfo
 	if file, isFile := s.stdin.(*os.File); isFile {
@@ -127,6 +134,11 @@ func (s *eventSender) inspectInput() (err error) {
 		info, err = os.Stat(s.inputName)
 	}
 	s.isRegularFile = err == nil && info != nil && info.Mode().IsRegular()
+	if s.isRegularFile {
+		s.inputID = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, " ", info.ModTime().UnixNano())
+	} else if info != nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+		s.inputID = rand.Text() // Nothing shows that a later pipe has the same events.
+	}
 	return err
 }
 

@@ -9,12 +9,14 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/logfile"
+	"github.com/kalvane/kalcount/internal/runfile"
 )
 
 // maxDeniedDialCount is the number of consecutive permission errors, 250 ms apart, that fail the start. One is
@@ -31,15 +33,27 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	options := s.buildOptions()
 	options.Batch, options.BlockTimeout, options.Dial = true, s.timeout, detectDeniedAccess(s.dial, abortStart)
 	options.OnUncounted = func(string) {} // Close returns the reason.
+	startedAt, runDirectory := time.Now(), runfile.FindDirectory(socketPath)
 	s.source, err = client.Open(socketPath, options)
 	if err != nil {
 		return err
 	}
+	// A relay in batch mode must not take the time for one without a batch.
+	recordFailure := func() {
+		if s.inputID != "" {
+			_ = runDirectory.SaveFailedBatch(s.inputID, startedAt) // The exit status shows the failure in any case.
+		}
+	}
+	if !s.source.GetStatus().Connected {
+		recordFailure() // The relay may return before this command ends, or a crash may end it.
+	}
 	if err := s.waitUntilCounting(startContext); err != nil {
+		recordFailure()
 		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
 		return fmt.Errorf("no event was sent: %w", err)
 	}
 	s.hasStarted.Store(true)
+	_ = runDirectory.RemoveFailedBatches(s.inputID) // A record that remains can only cost a round.
 
 	select {
 	case err = <-s.startInput():

@@ -58,19 +58,32 @@ func (s *eventSender) startWriterWait() (expired <-chan struct{}, release func()
 	return ctx.Done(), func() { notice.Stop(); cancel() }
 }
 
-// closeSource says goodbye and waits for timeout. Once ctx has ended, it does not wait long for a bye that the relay withholds.
+// closeSource says goodbye and waits until timeout passes without a rejection. Once ctx has ended, it does not wait long for a bye that the relay withholds.
 func (s *eventSender) closeSource(ctx context.Context, timeout time.Duration) error {
-	closeContext, cancel := context.WithTimeoutCause(s.interrupted, timeout, fmt.Errorf("--timeout %v expired", timeout))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() {
-		for isDelivered := false; !isDelivered; isDelivered = s.source.GetStatus().IsDelivered {
+	closeContext, cancel := context.WithCancelCause(s.interrupted)
+	defer cancel(nil)
+	// waitWhileRejecting reports whether closeContext has outlasted the first interval without a rejection.
+	waitWhileRejecting := func(interval time.Duration) bool {
+		for rejectedCount := int64(-1); rejectedCount != s.source.GetStatus().RejectedCount; {
+			rejectedCount = s.source.GetStatus().RejectedCount
 			select {
 			case <-closeContext.Done():
-				return
-			case <-time.After(sendShutdownTimeout):
+				return false
+			case <-time.After(interval):
 			}
 		}
-		cancel()
+		return true
+	}
+	go func() {
+		if waitWhileRejecting(timeout) {
+			cancel(fmt.Errorf("--timeout %v expired", timeout))
+		}
+	}()
+	defer context.AfterFunc(ctx, func() {
+		for isDone := false; !isDone; {
+			isDone = !waitWhileRejecting(sendShutdownTimeout) || s.source.GetStatus().IsDelivered
+		}
+		cancel(nil)
 	})()
 	return s.source.Close(closeContext)
 }

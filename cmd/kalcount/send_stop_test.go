@@ -19,6 +19,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 )
 
@@ -153,15 +154,17 @@ func TestFollowerNoticesLinesSinceTheStartOfOneThatCrashed(t *testing.T) {
 	t.Parallel()
 	relay := ticktest.StartRelay(t, ticktest.Behavior{})
 	directory, path := runfile.FindDirectory(relay.SocketPath), filepath.Join(t.TempDir(), "events.jsonl")
+	crashed := tick.Hello{Source: "crashed", StartMilliseconds: time.Now().Add(-time.Hour).UnixMilli(), Batch: true}
 	assert.RequireNoError(t, errors.Join(
-		directory.Create(-1), directory.SaveMark(runfile.GetStartMark(path), time.Now().Add(-time.Hour)),
+		directory.Create(-1), directory.SaveLogRun(path, crashed),
 		os.WriteFile(path+".1", []byte("{}\n"), 0o600), os.WriteFile(path, nil, 0o600),
 	))
 	if _, err := startFollowing(t, relay, path).stop(); !errors.Is(err, client.ErrDiscarded) || relay.GetRecord().GapCount != 1 {
 		t.Errorf("error is %v and record is %+v, expected a loss", err, relay.GetRecord())
 	}
-	if readAt := directory.GetMarkTime(runfile.GetStartMark(path)); time.Since(readAt) > 30*time.Minute {
-		t.Errorf("the mark is at %v, expected the last start", readAt)
+	pause := runfile.BuildPauseHello(path, directory.GetMarkTime(runfile.GetPauseMark(path)))
+	if runs, err := directory.ListAllLogRuns(); err != nil || !slices.Equal(runs, []tick.Hello{pause}) {
+		t.Errorf("the log runs are %+v with error %v, expected only the last pause", runs, err)
 	}
 }
 

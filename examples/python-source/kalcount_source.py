@@ -63,12 +63,15 @@ class Stream:
         self.step_seconds = 0.0  # The total size of the steps that have ended this stream and later ones.
         self.stepped_at = 0.0  # The latest time that the clock showed before or after one of them.
         self.closed_at = 0.0
-        self.has_run_file = False
         self.is_delivered = False  # The goodbye has been written to the current connection.
 
     def compute_time(self) -> float:
         """Return the current time, had the clock not stepped since the stream began."""
         return self.clock_origin + time.monotonic()
+
+    def get_step_fields(self) -> dict[str, int]:
+        """Return the fields with which hello and goodbye report the clock steps."""
+        return {"step_ms": int(self.step_seconds * 1000), "stepped_at_ms": int(self.stepped_at * 1000)}
 
 
 class Source:
@@ -106,6 +109,11 @@ class Source:
             stream.ticks.setdefault(stream.open, bytearray()).extend(line)
             self._buffered_bytes += len(line)
         return stream.open
+
+    async def wait_for_space(self) -> None:
+        """Wait until half of the buffer is free. A batch job calls it, because a full buffer discards a tick."""
+        while self._streams and not self._closing.is_set() and self._buffered_bytes > BUFFER_BYTES // 2:
+            await asyncio.sleep(RECONNECT_SECONDS)
 
     async def close(self, timeout_seconds: float = 60) -> bool:
         """Say goodbye, and return whether the relay counted every event."""
@@ -190,10 +198,9 @@ class Source:
 
     def _save_run_file(self, stream: Stream) -> None:
         """Tell a relay that may not know stream to wait for it. Otherwise a crash would pass for downtime."""
-        if not self._is_batch and not stream.has_run_file:
-            with contextlib.suppress(OSError):
-                os.close(os.open(self._format_run_path(stream), os.O_WRONLY | os.O_CREAT, 0o600))
-                stream.has_run_file = True
+        if not self._is_batch:
+            with contextlib.suppress(OSError):  # The file exists, unless a relay has read and removed it.
+                os.close(os.open(self._format_run_path(stream), os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
                 directory = os.open(f"{self._socket_path}.sources", os.O_RDONLY)
                 try:
                     os.fsync(directory)
@@ -212,8 +219,7 @@ class Source:
             "acknowledged": stream.released,
             "warnings": True,
             "batch": self._is_batch,
-            "step_ms": int(stream.step_seconds * 1000),
-            "stepped_at_ms": int(stream.stepped_at * 1000),
+            **stream.get_step_fields(),
         }
         writer.write(encode_line(["hello", hello]))
         writing: asyncio.Task[None] | None = None
@@ -221,7 +227,7 @@ class Source:
             while (line := await reader.readline()).endswith(b"\n"):
                 name, body = json.loads(line)
                 if name == "welcome":
-                    self._is_in_outage = stream.has_run_file = False
+                    self._is_in_outage = False
                     with contextlib.suppress(OSError):
                         os.remove(self._format_run_path(stream))
                     if not stream.is_finished:
@@ -270,7 +276,8 @@ class Source:
                 with contextlib.suppress(OSError):  # The reader reconnects.
                     await writer.drain()
             elif stream.is_finished:
-                writer.write(lines + encode_line(["goodbye", {"at_ms": int(stream.closed_at * 1000)}]))
+                goodbye = {"at_ms": int(stream.closed_at * 1000), **stream.get_step_fields()}
+                writer.write(lines + encode_line(["goodbye", goodbye]))
                 with contextlib.suppress(OSError):
                     await writer.drain()
                     stream.is_delivered = True
@@ -290,6 +297,7 @@ async def send_standard_input(socket_path: str) -> bool:
             input_result.set_result(cause)
 
     async def send_lines(lines: list[bytes]) -> None:
+        await source.wait_for_space()
         for line in lines:
             if (text := line.removeprefix(codecs.BOM_UTF8).strip()) and not input_result.done():
                 source.send_line(text)

@@ -152,3 +152,18 @@ func TestSourceLogsOutageOnce(t *testing.T) {
 	}
 	assert.RequireNoError(t, command.Wait())
 }
+
+func TestProgramWaitsForSpaceInItsBuffer(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{IgnoreEvents: true})
+	command, stderr := newSourceCommand(t, relay)
+	line := `{"a":"` + strings.Repeat("x", 60_000) + "\"}\n"
+	blocks := make([]io.Reader, 3000)
+	for index := range blocks {
+		blocks[index] = strings.NewReader(line)
+	}
+	command.Stdin = io.MultiReader(blocks...)
+	if err := command.Run(); err != nil || relay.GetRecord().GapCount != 0 {
+		t.Errorf("error is %v with output %q and record %+v", err, stderr, relay.GetRecord())
+	}
+}

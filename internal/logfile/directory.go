@@ -1,7 +1,6 @@
 package logfile
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -109,11 +108,8 @@ func startsWithEvent(file *openFile, buffer []byte) (isEvent bool) {
 	defer clear(data)
 	isFirst := true
 	splitter := Splitter{HandleLine: func(line []byte) {
-		var event struct {
-			Type string `json:"type"`
-		}
 		if isFirst && len(line) > 0 {
-			isFirst, isEvent = false, json.Unmarshal(line, &event) == nil && event.Type != ""
+			isFirst, isEvent = false, parseEventType(line) != ""
 		}
 	}}
 	splitter.Split(data)

@@ -3,7 +3,6 @@ package logfile
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -20,35 +19,47 @@ var fingerprintSeed = maphash.MakeSeed()
 
 var errTruncated = fmt.Errorf("%w: the file was truncated or overwritten; rotate it by renaming, not with copytruncate", ErrLinesLost)
 
-var errIncompleteLine = fmt.Errorf("%w: the writer has left an incomplete line", ErrLinesLost)
+// readTime says when a byte was read. It is zero for none.
+type readTime struct {
+	tick      int64
+	pollIndex int
+	readAt    time.Time
+}
 
 // openFile is one file of a log, under any name.
 type openFile struct {
 	file *os.File
-	// info is from the last read.
+	// readBytes is like file.ReadAt.
+	readBytes func(buffer []byte, offset int64) (int, error)
+	// info is from the last poll.
 	info   os.FileInfo
 	offset int64
 	// fingerprint is the hash of the bytes before offset. It detects a file that was truncated and has grown again.
 	fingerprint uint64
 	splitter    Splitter
+	// firstData is for the file's first new byte, and incompleteLine for the first byte of the line that the splitter holds.
+	firstData, incompleteLine readTime
 	// lastDataAt is the time of the last read that returned new bytes.
 	lastDataAt time.Time
 	// isSuperseded is set once the file has been read to its end after its writer had moved to a newer one.
 	isSuperseded bool
-	history      *fileHistory
-	watchID      int
+	isShredded   bool
+	// hadLinesAtOpen is set if the file was not empty when the Follower started.
+	hadLinesAtOpen bool
+	history        *fileHistory
+	watchID        int
 }
 
 // fileID identifies a file under all of its names.
 type fileID struct{ device, inode uint64 }
 
-func newOpenFile(file *os.File, handleLine func([]byte)) (*openFile, error) {
+func newOpenFile(file *os.File) (*openFile, error) {
 	info, err := file.Stat()
 	if err != nil {
 		file.Close()
 		return nil, err
 	}
-	return &openFile{file: file, info: info, fingerprint: maphash.Bytes(fingerprintSeed, nil), splitter: Splitter{HandleLine: handleLine}}, nil
+	return &openFile{file: file, readBytes: file.ReadAt, info: info, fingerprint: maphash.Bytes(fingerprintSeed, nil)}, nil
 }
 
 func (f *openFile) getID() fileID {
@@ -61,70 +72,44 @@ func (f *openFile) close() {
 	f.file.Close()
 }
 
-// readLines handles the lines up to the size that the file has now. After errTruncated it continues at the end.
-func (f *openFile) readLines(buffer []byte) (err error) {
-	if f.info, err = f.file.Stat(); err != nil {
-		return err
-	}
+// readLines handles the lines up to the size in f.info. After errTruncated it continues at the end.
+func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
 	for {
-		knownBytes := int(min(f.offset, fingerprintBytes))
-		data, err := f.readAt(buffer, f.offset-int64(knownBytes))
+		knownBytes := min(f.offset, fingerprintBytes)
+		length := min(knownBytes+max(f.info.Size()-f.offset, 0), int64(len(buffer)))
+		data, err := f.readAt(buffer[:length], f.offset-knownBytes)
 		if err != nil {
 			return err
 		}
-		if len(data) < knownBytes || maphash.Bytes(fingerprintSeed, data[:knownBytes]) != f.fingerprint {
+		if int64(len(data)) < knownBytes || maphash.Bytes(fingerprintSeed, data[:knownBytes]) != f.fingerprint {
 			clear(data)
 			return cmp.Or(f.skipToEnd(), errTruncated)
 		}
-		if len(data) > knownBytes {
-			f.lastDataAt = time.Now()
-			f.advanceOffset(f.offset+int64(len(data)-knownBytes), data)
-			f.splitter.Split(data[knownBytes:])
+		if int64(len(data)) > knownBytes {
+			f.lastDataAt, f.firstData = time.Now(), cmp.Or(f.firstData, now)
+			f.advanceOffset(f.offset+int64(len(data))-knownBytes, data)
+			if f.splitter.Split(data[knownBytes:]); f.splitter.hasSkipped {
+				loss = errIncompleteLine
+			}
 		}
 		clear(data)
 		if len(data) < len(buffer) || f.offset >= f.info.Size() {
-			f.splitter.flushObject()
-			return nil
+			break
 		}
 	}
-}
-
-// isCopyOf reports whether f begins like original, for half of the shorter one: a daemon may have appended to a copy already.
-// A few bytes prove nothing, because each run of a daemon may begin alike.
-func (f *openFile) isCopyOf(original *openFile, buffer []byte) bool {
-	length := min(f.info.Size(), original.offset, int64(len(buffer))) / 2
-	defer clear(buffer[:2*length])
-	// A later read reports an error.
-	data, _ := f.readAt(buffer[:length], 0)
-	originalData, _ := original.readAt(buffer[length:2*length], 0)
-	return 2*length >= fingerprintBytes && bytes.Equal(data, originalData)
-}
-
-// readLastLines is readLines after the exit of a writer. An incomplete line is a lost event, also if the next writer has continued it.
-func (f *openFile) readLastLines(buffer []byte) error {
-	handleLine, hasInvalidLine := f.splitter.HandleLine, false
-	f.splitter.HandleLine = func(line []byte) {
-		hasInvalidLine = hasInvalidLine || (len(line) > 0 && !json.Valid(line))
-		handleLine(line)
+	if f.splitter.flushObject(); len(bytes.TrimSpace(f.splitter.partial)) > 0 {
+		f.incompleteLine = cmp.Or(f.incompleteLine, now)
 	}
-	defer func() { f.splitter.HandleLine = handleLine }()
-	switch err := f.readLines(buffer); {
-	case err != nil:
-		return err
-	case !f.history.hasWriter:
-		return f.checkLastLine()
-	case hasInvalidLine:
-		return errIncompleteLine
-	}
-	return nil
+	return loss
 }
 
-// checkLastLine is for a file that its writer has left. It drops an incomplete line, which is then a lost event.
-func (f *openFile) checkLastLine() error {
-	if len(bytes.TrimSpace(f.splitter.partial)) == 0 {
+// dropIncompleteLine gives up the line that the splitter holds, if any.
+func (f *openFile) dropIncompleteLine() error {
+	if f.incompleteLine.readAt.IsZero() {
 		return nil
 	}
-	f.splitter.reset(false)
+	f.incompleteLine = readTime{}
+	f.splitter.reset(true)
 	return errIncompleteLine
 }
 
@@ -137,6 +122,7 @@ func (f *openFile) skipToEnd() (err error) {
 	data, err := f.readAt(make([]byte, f.info.Size()-start), start)
 	defer clear(data)
 	f.advanceOffset(start+int64(len(data)), data)
+	f.incompleteLine = readTime{}
 	f.splitter.reset(len(data) > 0 && data[len(data)-1] != '\n')
 	return err
 }
@@ -147,7 +133,7 @@ func (f *openFile) advanceOffset(offset int64, data []byte) {
 }
 
 func (f *openFile) readAt(buffer []byte, offset int64) ([]byte, error) {
-	byteCount, err := f.file.ReadAt(buffer, offset)
+	byteCount, err := f.readBytes(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}

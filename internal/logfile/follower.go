@@ -1,7 +1,15 @@
 // Package logfile reads the lines that another process appends to a log, across rotations.
 //
-// A Follower passes on each line once, or reports that lines may be lost. It learns which files have had the log's name from
-// the kernel's file events. It stores and logs no position, because that is a count of the log's events. See journal/log-files.md.
+// A Follower passes on each line once, or reports that lines may be lost. That rests on five invariants:
+//
+//  1. Each file that has had the log's name is read from its first byte. The kernel's file events name them (rotation.go).
+//  2. A file only grows (file.go).
+//  3. Each byte becomes part of a line that is not torn, within MaxLineDuration. Only content decides that (line.go).
+//  4. No line is a copy, and none has died with its writer. Numbered heartbeats prove that (heartbeat.go). Without them, the
+//     Follower recognizes a copy that replaces the log (copy.go), and a writer's exit (activity.go).
+//  5. A loss concerns no tick before GetFirstUnverifiedTick, as of the previous poll, or else before that of its own.
+//
+// It stores and logs no position, because that is a count of the log's events. See journal/log-files.md.
 package logfile
 
 import (
@@ -22,6 +30,8 @@ const (
 	maxOpenFileCount = 16
 	// eventReadInterval is the least time between two reads of file events in Wait.
 	eventReadInterval = 5 * time.Millisecond
+	// defaultMaxLineDuration is the value of MaxLineDuration after Open.
+	defaultMaxLineDuration = 2 * time.Second
 )
 
 // ErrLinesLost is wrapped by the errors of Poll after which following continues.
@@ -29,8 +39,13 @@ var ErrLinesLost = errors.New("lines may be lost")
 
 // Follower reads one log. It is not safe for concurrent use.
 type Follower struct {
-	// HandleWriterExit, if set, is called when the log's writer has closed it, and may have lost lines that it had buffered.
+	// HandleHeartbeat, if set, is called before a heartbeat is passed on. writtenAt is zero unless it is numbered. It returns
+	// the tick under which the caller files the lines that follow.
+	HandleHeartbeat func(writtenAt time.Time) (tick int64)
+	// HandleWriterExit, if set, is called when the log's daemon has exited.
 	HandleWriterExit func()
+	// MaxLineDuration is the longest time from a line's first byte, or from the time in a heartbeat, to its last byte.
+	MaxLineDuration time.Duration
 
 	path       string
 	handleLine func(line []byte)
@@ -42,15 +57,19 @@ type Follower struct {
 	history directoryHistory
 	// replacementCounts counts, since the last poll, the new directories and links at each step of path.
 	replacementCounts map[watchedName]int
-	// lastReplacementIndex is the history's eventIndex at the last of those.
-	lastReplacementIndex int
+	// ownReadWatchID is the watch of the file that the Follower has just read, or noWatchID.
+	ownReadWatchID int
+	chain          heartbeatChain
+	hasHeartbeats  bool
+	// now belongs to the current poll.
+	now readTime
 	// files are the files that path has led to, oldest first. hadFile is set if it led to one at the last poll.
 	files      []*openFile
 	hadFile    bool
 	buffer     []byte
 	lastPollAt time.Time
-	// waitEndedAt is the deadline of the last Wait.
-	waitEndedAt time.Time
+	// observedAt is the latest time until which Wait, and the reads that have followed it at once, have seen each event promptly.
+	observedAt time.Time
 	// loss is the first loss of the current poll.
 	loss error
 }
@@ -63,11 +82,13 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 		return nil, err
 	}
 	f := &Follower{path: path, handleLine: handleLine, watcher: events, buffer: make([]byte, ReadBytes), lastPollAt: time.Now()}
-	f.history.pollIndex = firstPollIndex
+	f.MaxLineDuration, f.ownReadWatchID = defaultMaxLineDuration, noWatchID
+	f.history.pollIndex, f.history.watched = firstPollIndex, map[int]*fileHistory{}
 	f.root, _ = os.Open("/") // The lock on the log's directory works without it.
 	err = f.openNewFiles()
 	for _, file := range f.files {
 		err = cmp.Or(err, file.skipToEnd())
+		file.hadLinesAtOpen = file.offset > 0
 	}
 	if err != nil {
 		f.Close()
@@ -103,21 +124,29 @@ func (f *Follower) GetChangeTime() time.Time {
 }
 
 // Poll handles the new lines, and reports whether the log has grown. After an error other than ErrLinesLost, call Close.
-func (f *Follower) Poll() (hasData bool, err error) {
+// tick is the one under which the caller files these lines.
+func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 	startedAt := time.Now()
-	f.loss = nil
+	f.now, f.loss = readTime{tick, f.history.pollIndex, startedAt}, nil
 	defer func() { f.history.pollIndex++ }()
-	if startedAt.Sub(f.waitEndedAt) <= maxReopenDuration {
-		f.history.promptReadAt = startedAt
-	}
-	err = f.openNewFiles()
-	if f.history.promptReadAt = (time.Time{}); err != nil {
+	if err := f.openNewFiles(); err != nil {
 		return false, err
+	}
+	// With the sizes from newest to oldest, no line of a writer that moves to the next file is read before an earlier one.
+	for _, file := range slices.Backward(f.files) {
+		if file.info, err = file.file.Stat(); err != nil {
+			return false, err
+		}
+		// An empty file has no bytes whose change would show that it was written and truncated again.
+		if file.offset == 0 && file.info.Size() == 0 && file.history.writeCount > 1 {
+			f.loss = cmp.Or(f.loss, errTruncated)
+		}
+		file.history.writeCount = 0
 	}
 	for index, file := range f.files {
 		err := f.readFile(file, index == len(f.files)-1)
 		if errors.Is(err, errTruncated) && file.isSuperseded {
-			file.history = nil // It is being shredded.
+			file.isShredded = true
 		} else if err := f.recordLoss(err); err != nil {
 			return false, err
 		}
@@ -134,11 +163,9 @@ func (f *Follower) Wait(duration time.Duration) {
 	for deadline := time.Now().Add(duration); ; {
 		f.watcher.waitForEvent(time.Until(deadline))
 		if now := time.Now(); now.Sub(deadline) <= maxReopenDuration {
-			f.history.promptReadAt = now
+			f.observedAt = now
 		}
-		f.readEvents()
-		if f.history.promptReadAt = (time.Time{}); !time.Now().Before(deadline) {
-			f.waitEndedAt = deadline
+		if f.readEvents(); !time.Now().Before(deadline) {
 			return
 		}
 		time.Sleep(min(eventReadInterval, time.Until(deadline)))
@@ -157,37 +184,86 @@ func (f *Follower) recordLoss(err error) error {
 // readFile handles the new lines of file, in the light of its events since the last poll.
 func (f *Follower) readFile(file *openFile, isNewest bool) error {
 	history := file.history
-	isCopy := history.isCopy || (history.isSuspect && history.name == f.history.log.name)
-	// A writer that has only just closed the file may yet reopen it, so the next poll decides.
-	hasWriterExited := history.hasWriterExited && time.Since(history.exitedAt) > maxReopenDuration
-	history.isCopy, history.isSuspect, history.hasWriterExited = false, false, history.hasWriterExited && !hasWriterExited
-	switch {
-	case isCopy:
-		return f.skipOldLines(file, errReplaced)
-	case !hasWriterExited:
-		// A line that has only just appeared may be part of a write in progress, whatever another writer has closed.
-		previousOffset := file.offset
-		if err := file.readLines(f.buffer); err != nil || !history.isClosed || file.offset != previousOffset {
-			return err
+	// A writer closes a rotated file to open its successor.
+	if history.takeWriterExit() && isNewest && !f.chain.isNumbered && f.HandleWriterExit != nil {
+		if history.hasWriter { // The new lines include those of the next writer.
+			f.HandleWriterExit()
+		} else {
+			defer f.HandleWriterExit()
 		}
-		return file.checkLastLine()
-	case !isNewest || f.HandleWriterExit == nil: // A writer closes a rotated file to open its successor.
-	case history.hasWriter: // The new lines include those of the next writer.
-		f.HandleWriterExit()
-	default:
-		defer f.HandleWriterExit()
 	}
-	return file.readLastLines(f.buffer)
+	if history.hasOldLines || f.isCopy(file) {
+		err := f.skipOldLines(file, errReplaced)
+		history.hasOldLines, history.isCopyReported = false, err != nil && history.firstClosePoll > 0
+		return err
+	}
+	if err := file.readLines(f.buffer, f.now); err != nil || f.now.readAt.Sub(file.incompleteLine.readAt) <= f.MaxLineDuration {
+		return err
+	}
+	return file.dropIncompleteLine()
+}
+
+// checkLine passes on a line of file, and records the loss that its content shows.
+func (f *Follower) checkLine(file *openFile, line []byte) {
+	file.incompleteLine = readTime{}
+	switch {
+	case isTorn(line):
+		f.loss = cmp.Or(f.loss, errIncompleteLine)
+	case isHeartbeat(line):
+		f.checkHeartbeat(parseHeartbeat(line))
+	case beginsObject(line):
+		f.loss = cmp.Or(f.loss, f.chain.addEvent())
+	}
+	f.handleLine(line)
+}
+
+func (f *Follower) checkHeartbeat(next heartbeat) {
+	// It was written after the last poll. Either reading of the wall clock may be the earlier one, after a step.
+	earliest := time.UnixMilli(min(f.lastPollAt.UnixMilli(), f.now.readAt.UnixMilli())).Add(-f.MaxLineDuration)
+	f.loss = cmp.Or(f.loss, f.chain.addHeartbeat(next, f.now.tick, earliest))
+	f.hasHeartbeats = true
+	var writtenAt time.Time
+	if f.chain.isNumbered {
+		writtenAt = time.UnixMilli(f.chain.milliseconds)
+	}
+	if f.HandleHeartbeat != nil {
+		f.now.tick = f.HandleHeartbeat(writtenAt)
+		f.chain.tick = f.now.tick
+	}
+	if f.chain.isNumbered && next.IsLast && f.HandleWriterExit != nil {
+		f.HandleWriterExit()
+	}
+}
+
+// GetFirstUnverifiedTick returns the first tick of an earlier poll whose lines a later one can still find lost, or 0.
+func (f *Follower) GetFirstUnverifiedTick() int64 {
+	var ticks []int64
+	if f.chain.isRunning {
+		ticks = append(ticks, f.chain.tick)
+	}
+	for _, file := range f.files {
+		if !file.incompleteLine.readAt.IsZero() {
+			ticks = append(ticks, file.incompleteLine.tick)
+		}
+		if f.mayBecomeCopy(file) {
+			ticks = append(ticks, file.firstData.tick)
+		}
+	}
+	if len(ticks) == 0 {
+		return 0
+	}
+	return slices.Min(ticks)
 }
 
 // closeUnusedFiles closes the rotated files that are in excess, shredded, or deleted and replaced. An open file keeps its events on the disk.
 func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 	for index := len(f.files) - 2; index >= 0; index-- {
 		file, newest := f.files[index], f.files[len(f.files)-1]
-		isReplaced := !newest.lastDataAt.IsZero() && newest.lastDataAt.Sub(file.lastDataAt) > deletedFileTimeout
+		isReplaced := !newest.lastDataAt.IsZero() && newest.lastDataAt.Sub(file.lastDataAt) > deletedFileTimeout && !f.mayBecomeCopy(newest)
 		file.isSuperseded = file.lastDataAt.Before(pollStartedAt) && (file.isSuperseded || newest.lastDataAt.After(file.lastDataAt))
-		if file.history == nil || (isReplaced && isDeleted(file.info)) || len(f.files)-index > maxOpenFileCount {
-			file.splitter.Flush()
+		if file.isShredded || (isReplaced && isDeleted(file.info)) || len(f.files)-index > maxOpenFileCount {
+			f.loss = cmp.Or(f.loss, file.dropIncompleteLine())
+			delete(f.history.watched, file.watchID)
 			f.unlockFile(file)
 			f.watcher.removeWatch(file.watchID)
 			file.close()
@@ -196,13 +272,22 @@ func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 	}
 }
 
-// CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends in an incomplete line.
-func (f *Follower) CheckLastLine() error {
-	if len(f.files) == 0 {
-		return nil
+// CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends within a line, or within a run.
+func (f *Follower) CheckLastLine() (loss error) {
+	if f.chain.isRunning {
+		loss = errRunCrashed
 	}
-	return f.files[len(f.files)-1].checkLastLine()
+	for _, file := range f.files {
+		loss = cmp.Or(loss, file.dropIncompleteLine())
+	}
+	return loss
 }
+
+// HasHeartbeats reports whether a poll has read a heartbeat.
+func (f *Follower) HasHeartbeats() bool { return f.hasHeartbeats }
+
+// HasFile reports whether the log has existed since Open.
+func (f *Follower) HasFile() bool { return len(f.files) > 0 }
 
 // HasRotatedFileInUse reports whether the writer may still append to a file that no longer has the log's name.
 func (f *Follower) HasRotatedFileInUse() bool {

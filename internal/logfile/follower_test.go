@@ -20,6 +20,7 @@ type testLog struct {
 	path     string
 	follower *Follower
 	lines    []string
+	tick     int64
 }
 
 func openTestLog(t *testing.T, contents string) *testLog {
@@ -53,10 +54,24 @@ func (l *testLog) renameFile(oldSuffix, newSuffix string) {
 	assert.RequireNoError(l.T, os.Rename(l.path+oldSuffix, l.path+newSuffix))
 }
 
+// poll files the lines under the number of the poll.
+func (l *testLog) poll() error {
+	l.tick++
+	_, err := l.follower.Poll(l.tick)
+	return err
+}
+
+func (l *testLog) expectUnverified(expected int64) {
+	l.Helper()
+	if actual := l.follower.GetFirstUnverifiedTick(); actual != expected {
+		l.Fatalf("the first unverified tick is %d, expected %d", actual, expected)
+	}
+}
+
 func (l *testLog) expectPoll(expectedErr error, expected ...string) {
 	l.Helper()
 	l.lines = nil
-	if _, err := l.follower.Poll(); !errors.Is(err, expectedErr) || !slices.Equal(l.lines, expected) {
+	if err := l.poll(); !errors.Is(err, expectedErr) || !slices.Equal(l.lines, expected) {
 		l.Fatalf("lines are %.100q with error %v, expected %.100q with %v", l.lines, err, expected, expectedErr)
 	}
 }
@@ -65,7 +80,7 @@ func TestFollowerStartsAtTheNextWholeLine(t *testing.T) {
 	l := openTestLog(t, "{old}\n{half")
 	l.expectPoll(nil)
 	l.appendText("", "}\n{1}\r\n{2")
-	l.expectPoll(nil, "{1}")
+	l.expectPoll(ErrLinesLost, "{1}")
 	l.appendText("", "}\n")
 	l.expectPoll(nil, "{2}")
 }

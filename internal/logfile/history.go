@@ -1,7 +1,6 @@
 package logfile
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -14,6 +13,7 @@ const (
 	fileMovedTo
 	fileDeleted
 	fileOpened
+	fileAccessed
 	fileWritten
 	writerClosed
 	readerClosed
@@ -40,55 +40,27 @@ type fileEvent struct {
 type fileHistory struct {
 	// name is empty once the file has left the directory.
 	name string
-	// hasBeenLog is set once the file has had the log's name. predecessor had it before.
-	hasBeenLog  bool
-	predecessor *fileHistory
+	// hasBeenLog is set once the file has had the log's name. isAdopted is set if no event has shown its creation.
+	hasBeenLog, isAdopted bool
 	// mayBeWritten is unset from the file's creation until its first write.
 	mayBeWritten bool
-	// isCopy is set if the file was written before it became the log.
-	isCopy bool
-	// isSuspect is set if its creator has filled and closed it as an editor does. A writer that does so to rotate it also renames it.
-	isSuspect bool
-	// isNew is set from the file's creation until a writer closes it.
-	isNew bool
-	// hasWriter is set from a write until a writer closes the file.
-	hasWriter bool
-	// hadLastingWriter is set if the last writer to close the file had kept it open, and hadLongWriter if longer than a slow disk explains.
-	// hasWriterExited is set for one poll after the close of any writer that does not open the file for each line.
-	hadLastingWriter, hadLongWriter, hasWriterExited bool
-	// exitedAt is the time at which hasWriterExited was set.
-	exitedAt time.Time
-	// isClosed is set from a writer's close until the next write or opening. isOwnOpenDue is set if the Follower's own comes next.
-	isClosed, isOwnOpenDue bool
-	// These are values of directoryHistory.pollIndex, or zero: at the creation, the first write, the last opening, the last close by a
-	// reader, and the close by a creator that has written.
-	creationPoll, firstWritePoll, openPoll, readPoll, fillPoll int
-	// firstFillEvent is the value of directoryHistory.eventIndex at the first close after a write, or zero.
-	firstFillEvent int
+	// hasOldLines is set if the file was written before it became the log.
+	hasOldLines    bool
+	isCopyReported bool
+	fileActivity
 }
 
-// mayHaveCopy reports whether a successor that is filled and closed at once can be another program's work. It is not if nobody
-// has read the file, and its writer opens it for each line.
-func (f *fileHistory) mayHaveCopy() bool {
-	return f != nil && (f.readPoll > 0 || f.hasWriter || f.hadLongWriter)
-}
-
-const (
-	// firstPollIndex is far from zero, which stands for no poll.
-	firstPollIndex = 100
-	// maxCopyPollCount is the most polls after its creation in which a closed file can be a copy without a reader of its predecessor.
-	maxCopyPollCount = 20
-	// maxReopenDuration is the longest time in which a writer reopens its log. A new process needs longer.
-	maxReopenDuration = 10 * time.Millisecond
-)
+// firstPollIndex is far from zero, which stands for no poll.
+const firstPollIndex = 100
 
 // directoryHistory follows the files of the log's directory through their renames.
 type directoryHistory struct {
 	log   watchedName
 	files map[string]*fileHistory
-	// latest is the last file that has had the log's name. unopened are those that the Follower has yet to open, oldest first.
-	latest   *fileHistory
+	// unopened are the files that have had the log's name, and that the Follower has yet to open, oldest first.
 	unopened []*fileHistory
+	// watched are those that it has open, by the ID of the watch on their readers.
+	watched map[int]*fileHistory
 	// renameCount increases whenever one of those files gains or loses a name.
 	renameCount int
 	// moved is the file between the two events of a rename.
@@ -113,43 +85,39 @@ func (h *directoryHistory) reset(log watchedName) {
 // adoptLog returns the history of the file that has the log's name, also if no event has shown it.
 func (h *directoryHistory) adoptLog() *fileHistory {
 	if h.files[h.log.name] == nil {
-		h.files[h.log.name] = &fileHistory{name: h.log.name, mayBeWritten: true}
+		h.files[h.log.name] = &fileHistory{name: h.log.name, isAdopted: true, mayBeWritten: true, fileActivity: fileActivity{firstOpenEvent: h.eventIndex}}
 	}
-	h.latest = h.files[h.log.name]
-	h.latest.hasBeenLog = true
-	return h.latest
+	h.files[h.log.name].hasBeenLog = true
+	return h.files[h.log.name]
 }
 
 func (h *directoryHistory) handleEvent(event fileEvent) {
 	if event.kind == eventsDropped {
 		h.reset(h.log)
+		for _, file := range h.watched {
+			file.isRead = true
+		}
 	}
-	if h.eventIndex++; event.watchID != h.log.watchID {
+	h.eventIndex++
+	if file := h.watched[event.watchID]; file != nil {
+		h.recordRead(file, event.kind)
+	}
+	if event.watchID != h.log.watchID {
 		return
 	}
 	switch file := h.files[event.name]; {
 	case event.kind == fileCreated:
-		h.addName(event.name, &fileHistory{isNew: true, creationPoll: h.pollIndex})
+		h.addName(event.name, &fileHistory{})
 	case event.kind == fileMovedTo && h.moved != nil && event.cookie == h.movedCookie:
 		h.addName(event.name, h.moved)
 	case event.kind == fileMovedTo:
-		h.addName(event.name, &fileHistory{mayBeWritten: true})
+		h.addName(event.name, &fileHistory{isAdopted: true, mayBeWritten: true})
 	case file == nil:
 	case event.kind == fileMovedFrom || event.kind == fileDeleted:
 		h.moved, h.movedCookie = file, event.cookie
 		h.removeName(event.name)
-	case event.kind == fileWritten:
-		file.mayBeWritten, file.hasWriter, file.firstWritePoll = true, true, cmp.Or(file.firstWritePoll, h.pollIndex)
-		file.isClosed = false
-	case event.kind == fileOpened:
-		file.openPoll, file.isClosed, file.isOwnOpenDue = h.pollIndex, file.isClosed && file.isOwnOpenDue, false
-		if !h.promptReadAt.IsZero() && h.promptReadAt.Sub(file.exitedAt) <= maxReopenDuration {
-			file.hasWriterExited = false
-		}
-	case event.kind == writerClosed:
-		h.recordWriterClose(file)
-	case event.kind == readerClosed:
-		h.recordReaderClose(file)
+	default:
+		h.recordActivity(file, event.kind)
 	}
 }
 
@@ -157,11 +125,7 @@ func (h *directoryHistory) addName(name string, file *fileHistory) {
 	h.removeName(name)
 	file.name, h.files[name] = name, file
 	if name == h.log.name && !file.hasBeenLog {
-		file.hasBeenLog, file.predecessor, file.isCopy = true, h.latest, file.mayBeWritten
-		if h.latest != nil {
-			h.latest.predecessor = nil
-		}
-		h.latest, h.unopened = file, append(h.unopened, file)
+		file.hasBeenLog, file.hasOldLines, h.unopened = true, file.mayBeWritten, append(h.unopened, file)
 	}
 	if file.hasBeenLog {
 		h.renameCount++
@@ -177,41 +141,11 @@ func (h *directoryHistory) removeName(name string) {
 	}
 }
 
-// recordWriterClose detects the copy that an editor or a filter saves under the log's name: its creator fills and closes it, and
-// has read its predecessor, or is not the writer of that.
-func (h *directoryHistory) recordWriterClose(file *fileHistory) {
-	isFirstFill := file.hasWriter && file.firstFillEvent == 0
-	if isFirstFill {
-		file.firstFillEvent = h.eventIndex
-	}
-	// If another process has created the file, a writer that opens it for each line may fill it while logrotate reads the predecessor.
-	if previous := file.predecessor; previous != nil && isFirstFill && (file.isNew || previous.hadLastingWriter || previous.hasWriter) {
-		isQuick := file.isNew && h.pollIndex-file.creationPoll <= maxCopyPollCount
-		file.isSuspect = h.pollIndex-previous.readPoll <= 1 || (isQuick && previous.mayHaveCopy())
-		file.fillPoll = h.pollIndex
-	}
-	// A writer that opens the file for each line keeps it open across at most one poll.
-	file.hadLastingWriter, file.hadLongWriter = h.pollIndex-file.openPoll > 1, h.pollIndex-file.openPoll > maxCopyPollCount
-	if file.hadLastingWriter {
-		file.hasWriterExited, file.exitedAt = true, h.promptReadAt
-	}
-	file.isNew, file.hasWriter, file.isClosed = false, false, true
-}
-
-// recordReaderClose completes recordWriterClose for a program that closes its source last, as cp does.
-func (h *directoryHistory) recordReaderClose(file *fileHistory) {
-	file.readPoll = h.pollIndex
-	if next := h.latest; next != nil && next.predecessor == file && h.pollIndex-next.fillPoll <= 1 {
-		next.isSuspect = true
-	}
-}
-
-// changeLogName follows a link that has moved within the directory at the event linkEvent. Its daemon may have begun the new file just before.
-func (h *directoryHistory) changeLogName(name string, linkEvent int) {
+// changeLogName follows a link that has moved within the directory. Its daemon may have begun the new file just before.
+func (h *directoryHistory) changeLogName(name string) {
 	h.log.name = name
-	if file := h.files[name]; file != nil && !file.hasBeenLog && file.creationPoll > 0 {
+	if file := h.files[name]; file != nil && !file.hasBeenLog && !file.isAdopted {
 		h.addName(name, file)
-		isOld := file.firstWritePoll > 0 && h.pollIndex-file.firstWritePoll > maxCopyPollCount
-		file.isCopy = isOld || (file.firstFillEvent > 0 && file.firstFillEvent < linkEvent && file.predecessor.mayHaveCopy())
+		file.hasOldLines = file.firstWritePoll > 0 && h.pollIndex-file.firstWritePoll > maxCopyPollCount
 	}
 }

@@ -11,7 +11,7 @@ import (
 // pollRepeatedly returns the losses of three polls.
 func (l *testLog) pollRepeatedly() (loss error) {
 	for range 3 {
-		_, err := l.follower.Poll()
+		err := l.poll()
 		assert.RequireNoError(l.T, l.follower.recordLoss(err))
 		loss = errors.Join(loss, err)
 	}
@@ -27,22 +27,4 @@ func TestReopeningThatIsReadLateIsNoExit(t *testing.T) {
 	l.openWriter("")
 	assert.RequireNoError(t, l.pollRepeatedly()) // No Wait has read the events promptly.
 	knownissue.ExpectFailure(t, "follow-reopening-under-load", violation)
-}
-
-func TestLineThatIsAppendedInTwoOpeningsIsNoLoss(t *testing.T) {
-	l := openTestLog(t, "")
-	l.runShell(`printf '{"a":' >> events.jsonl`)
-	violation := l.pollRepeatedly()
-	l.runShell("echo '1}' >> events.jsonl")
-	knownissue.ExpectFailure(t, "follow-line-in-two-openings", errors.Join(violation, l.pollRepeatedly()))
-}
-
-func TestIncompleteLineThatAnotherWriterContinuesIsALoss(t *testing.T) {
-	l := openTestLog(t, "")
-	l.runShell(`printf '{"a":' >> events.jsonl; echo '{"a":2}' >> events.jsonl`)
-	var violation error
-	if l.pollRepeatedly() == nil && len(l.lines) == 1 {
-		violation = errors.New("two events have become one invalid line, and no loss is reported")
-	}
-	knownissue.ExpectFailure(t, "follow-continued-incomplete-line", violation)
 }

@@ -15,13 +15,13 @@ func TestUnflushedBufferOfACrashedWriterIsALoss(t *testing.T) {
 	file := l.openWriter("")
 	l.writeText(file, "{}\n")
 	for range 3 {
-		_, err := l.follower.Poll()
+		_, err := l.follower.Poll(1)
 		assert.RequireNoError(t, err)
 	}
 	_, err := bufio.NewWriter(file).WriteString("{}\n")
 	assert.RequireNoError(t, errors.Join(err, file.Close()))
 	var violation error
-	if _, err := l.follower.Poll(); err == nil && len(l.lines) < 2 {
+	if _, err := l.follower.Poll(1); err == nil && len(l.lines) < 2 {
 		violation = errors.New("an event is missing, and no loss is reported")
 	}
 	knownissue.ExpectFailure(t, "follow-unflushed-buffer", violation)
@@ -35,7 +35,7 @@ func TestOldLinesThatAreAppendedDoNotCountAgain(t *testing.T) {
 	assert.RequireNoError(t, err)
 	l.appendText("", string(oldLines))
 	var violation error
-	if _, err := l.follower.Poll(); err == nil && len(l.lines) > 1 {
+	if _, err := l.follower.Poll(1); err == nil && len(l.lines) > 1 {
 		violation = errors.New("a line has counted twice, and no loss is reported")
 	}
 	knownissue.ExpectFailure(t, "follow-counts-appended-old-lines", violation)

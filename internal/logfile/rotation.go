@@ -60,6 +60,7 @@ func (f *Follower) openNewFiles() error {
 	isExplained, hasLeftUnseen := replacementCount > 0 || !f.hadFile, f.hadFile && !hasFile && !f.history.isComplete
 	f.hadFile, f.history.isComplete = hasFile, f.history.log.watchID != noWatchID
 	switch {
+	case f.chain.isRunning: // The heartbeats show a file that was skipped or copied.
 	case unexplained != nil && !isExplained:
 		return f.recordLoss(f.skipOldLines(unexplained, errUnexplained))
 	case unexplained != nil && f.mayHoldOldLines(unexplained):
@@ -83,20 +84,30 @@ func (f *Follower) resolveSteadily() (resolved resolvedPath, err error) {
 }
 
 func (f *Follower) readEvents() {
+	f.history.promptReadAt = time.Time{}
+	if now := time.Now(); now.Sub(f.observedAt) <= maxReopenDuration {
+		f.observedAt, f.history.promptReadAt = now, now
+	}
 	f.watcher.readEvents(func(event fileEvent) {
 		if _, isStep := f.replacementCounts[event.watchedName]; isStep && (event.kind == fileCreated || event.kind == fileMovedTo) {
 			f.replacementCounts[event.watchedName]++
-			f.lastReplacementIndex = f.history.eventIndex + 1
 		} else if event.kind == eventsDropped {
 			clear(f.replacementCounts)
 		}
-		for _, file := range f.files {
-			if event.kind == readerClosed && event.watchID == file.watchID && file.history != nil {
-				f.history.recordReaderClose(file.history)
-			}
+		if event.kind != fileAccessed || event.watchID != f.ownReadWatchID {
+			f.history.handleEvent(event)
 		}
-		f.history.handleEvent(event)
 	})
+}
+
+// readUnobserved reads file, and discards the event of that read, which looks like another process's.
+func (f *Follower) readUnobserved(file *openFile, buffer []byte, offset int64) (int, error) {
+	f.readEvents()
+	byteCount, err := file.file.ReadAt(buffer, offset)
+	f.ownReadWatchID = file.watchID
+	f.readEvents()
+	f.ownReadWatchID = noWatchID
+	return byteCount, err
 }
 
 // watchSteps restarts replacementCounts, and removes the watches that are no longer needed.
@@ -125,7 +136,7 @@ func (f *Follower) changeTarget(target directoryEntry, isNewDirectory bool) erro
 	if isNewDirectory || f.directory == nil {
 		f.history.reset(watchedName{f.watcher.addWatch(target.directory, true), target.name})
 	} else {
-		f.history.changeLogName(target.name, f.lastReplacementIndex)
+		f.history.changeLogName(target.name)
 	}
 	var err error
 	f.directory, err = lockDirectory(target)
@@ -173,7 +184,8 @@ func (f *Follower) openSuccessors() (unexplained *openFile, hasFile bool, err er
 // adoptOpenLog restores the history of the newest file after dropped events.
 func (f *Follower) adoptOpenLog() {
 	if len(f.files) > 0 && f.history.files[f.history.log.name] == nil {
-		f.files[len(f.files)-1].history = f.history.adoptLog()
+		file, history := f.files[len(f.files)-1], f.history.adoptLog()
+		file.history, history.isRead, f.history.watched[file.watchID] = history, true, history
 	}
 }
 
@@ -204,7 +216,7 @@ func (f *Follower) openNames(names []string, candidates map[fileID]*openFile) (o
 			if history := f.history.files[name]; history != nil {
 				history.isOwnOpenDue = true
 			}
-			opened[name], err = newOpenFile(file, f.handleLine)
+			opened[name], err = newOpenFile(file)
 		}
 		if err != nil {
 			return opened, false, err
@@ -223,6 +235,9 @@ func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile,
 	h := &f.history
 	addFile := func(file *openFile, history *fileHistory) {
 		file.history, file.watchID, f.files = history, f.watcher.addReaderWatch(file.file), append(f.files, file)
+		file.splitter.HandleLine = func(line []byte) { f.checkLine(file, line) }
+		file.readBytes = func(buffer []byte, offset int64) (int, error) { return f.readUnobserved(file, buffer, offset) }
+		h.watched[file.watchID] = history
 		err = cmp.Or(err, f.lockFile(file))
 	}
 	h.unopened = slices.DeleteFunc(h.unopened, func(history *fileHistory) bool {
@@ -232,7 +247,7 @@ func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile,
 			f.loss = cmp.Or(f.loss, errSkipped)
 		} else if file != nil {
 			// A hard link gives an old file a name without a write.
-			history.isCopy = history.isCopy || !f.isRecent(file.info.ModTime())
+			history.hasOldLines = history.hasOldLines || !f.isRecent(file.info.ModTime())
 			addFile(file, history)
 		}
 		return !isNew || file != nil
@@ -245,7 +260,7 @@ func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile,
 
 // mayHoldOldLines judges the newest file, of which no event has shown the beginning.
 func (f *Follower) mayHoldOldLines(file *openFile) bool {
-	return !f.isRecent(getCreationTime(file)) || !f.isRecent(file.info.ModTime()) || (len(f.files) > 1 && file.isCopyOf(f.files[len(f.files)-2], f.buffer))
+	return !f.isRecent(getCreationTime(file)) || !f.isRecent(file.info.ModTime())
 }
 
 // skipOldLines drops the lines of a file that could count twice, and returns loss unless the file is empty.
@@ -265,7 +280,7 @@ func (f *Follower) checkForUnreadFile() error {
 			continue
 		}
 		if file, err := f.directory.openName(name); err == nil {
-			if candidate, err := newOpenFile(file, nil); err == nil {
+			if candidate, err := newOpenFile(file); err == nil {
 				isUnread := f.isRecent(getCreationTime(candidate)) && startsWithEvent(candidate, f.buffer)
 				if candidate.close(); isUnread {
 					return errSkipped

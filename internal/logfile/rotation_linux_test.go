@@ -81,7 +81,7 @@ func TestConcurrentRotationLosesAndRepeatsNoLine(t *testing.T) {
 	hasLoss := false
 	for isLast := false; !isLast; {
 		isLast = len(isDone) > 0
-		_, err := l.follower.Poll()
+		_, err := l.follower.Poll(1)
 		hasLoss = hasLoss || errors.Is(err, ErrLinesLost)
 		assert.RequireNoError(t, l.follower.recordLoss(err))
 	}
@@ -213,6 +213,7 @@ func TestOnlyALastingWriterIsReportedWhenItExits(t *testing.T) {
 			if test.nextText != "" {
 				l.appendText("", test.nextText)
 			}
+			l.follower.MaxLineDuration = -1
 			if l.expectPoll(test.expectedErr, test.expected...); exitCount != 1 {
 				t.Errorf("exitCount is %d, expected 1", exitCount)
 			}
@@ -272,15 +273,6 @@ func TestReopeningMayStraddleAPoll(t *testing.T) {
 	})
 }
 
-func TestIncompleteLineOfAShortWriterIsALoss(t *testing.T) {
-	l := openTestLog(t, "")
-	l.runShell("printf '{}\\n{half' >> events.jsonl")
-	l.expectPoll(nil, "{}")
-	l.expectPoll(ErrLinesLost)
-	l.runShell("echo invalid >> events.jsonl")
-	l.expectPoll(nil, "invalid")
-}
-
 func TestRotatedFileIsInUseUntilItsWriterHasLeftIt(t *testing.T) {
 	l := openTestLog(t, "")
 	writer := l.openWriter("")
@@ -321,7 +313,9 @@ func TestFileThatAppearsDuringAPollIsNotTakenForCopied(t *testing.T) {
 func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
 	for _, script := range []string{
 		"mv events.jsonl ../backup; grep -v invalid ../backup > events.jsonl",
-		"mv events.jsonl old; echo '{}' > events.jsonl",
+		"text=$(head -n 2 events.jsonl); mv events.jsonl old; echo \"$text\" > events.jsonl",
+		"mv events.jsonl old; tail -n 1 old > events.jsonl",
+		"mv events.jsonl old; sed 's/{}/{ }/' old > events.jsonl",
 		"cd ..; cp -a logs new; mv logs old; mv new logs",
 		"mv events.jsonl old; touch events.jsonl; cp old events.jsonl",
 		"mkdir ../new; head -n 90 events.jsonl > ../new/events.jsonl; echo {1} >> ../new/events.jsonl; cd ..; mv logs old; mv new logs",
@@ -335,11 +329,7 @@ func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
 			writer := l.openWriter("")
 			l.writeText(writer, strings.Join(expected, "\n")+"\n")
 			l.expectPoll(nil, expected...)
-			idlePollCount := 2
-			if strings.Contains(script, "old; echo") { // Without a reader of the old log, only a long run of its writer is evidence.
-				idlePollCount = maxCopyPollCount
-			}
-			for range idlePollCount {
+			for range 2 {
 				l.expectPoll(nil)
 			}
 			assert.RequireNoError(t, writer.Close())

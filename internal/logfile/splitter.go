@@ -21,18 +21,21 @@ type Splitter struct {
 
 	// partial has a fixed capacity, because a growing slice would leave copies of an event in freed memory.
 	partial []byte
-	// isSkipping drops the bytes up to the next newline.
+	// isSkipping drops the rest of a line whose start is gone, unless an object begins instead: then that line's writer has ended.
 	isSkipping bool
+	// hasSkipped is set if the last Split has dropped such bytes.
+	hasSkipped bool
 }
 
 // Split handles the lines that data completes.
 func (s *Splitter) Split(data []byte) {
-	for len(data) > 0 {
+	for s.hasSkipped = false; len(data) > 0; {
 		part, rest, isComplete := bytes.Cut(data, []byte("\n"))
 		data = rest
+		s.isSkipping = s.isSkipping && !beginsObject(part)
 		switch {
 		case s.isSkipping:
-			s.isSkipping = !isComplete
+			s.isSkipping, s.hasSkipped = !isComplete, s.hasSkipped || len(bytes.TrimSpace(part)) > 0
 		case isComplete && len(s.partial) == 0:
 			s.emitLine(part)
 		default:

@@ -13,7 +13,8 @@ import (
 
 var eventKinds = map[uint32]eventKind{
 	unix.IN_CREATE: fileCreated, unix.IN_MOVED_FROM: fileMovedFrom, unix.IN_MOVED_TO: fileMovedTo, unix.IN_DELETE: fileDeleted,
-	unix.IN_OPEN: fileOpened, unix.IN_MODIFY: fileWritten, unix.IN_CLOSE_WRITE: writerClosed, unix.IN_CLOSE_NOWRITE: readerClosed, unix.IN_Q_OVERFLOW: eventsDropped,
+	unix.IN_OPEN: fileOpened, unix.IN_ACCESS: fileAccessed, unix.IN_MODIFY: fileWritten,
+	unix.IN_CLOSE_WRITE: writerClosed, unix.IN_CLOSE_NOWRITE: readerClosed, unix.IN_Q_OVERFLOW: eventsDropped,
 }
 
 // watcher reads the kernel's file events. The kernel queues them in order, also while the process is stopped.
@@ -45,7 +46,7 @@ func (w *watcher) addWatch(directory string, isDetailed bool) int {
 
 // addReaderWatch returns the ID in the events of the readers of file, in whatever directory it is, or noWatchID.
 func (w *watcher) addReaderWatch(file *os.File) int {
-	id, err := unix.InotifyAddWatch(w.descriptor, fmt.Sprint("/proc/self/fd/", file.Fd()), unix.IN_CLOSE_NOWRITE)
+	id, err := unix.InotifyAddWatch(w.descriptor, fmt.Sprint("/proc/self/fd/", file.Fd()), unix.IN_ACCESS|unix.IN_CLOSE_NOWRITE)
 	if err != nil {
 		return noWatchID
 	}

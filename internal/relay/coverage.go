@@ -64,7 +64,7 @@ func (r *Relay) explainMissingTicks(round *roundState, now time.Time) string {
 	for _, source := range r.sources.Known {
 		// A source that disconnected before the round began is taken to have ended then.
 		if source.session == nil && !source.HasSaidGoodbye && round.overlaps(source.Cursor+1, source.computeLastTick()) {
-			return fmt.Sprintf("a source disconnected without a goodbye, and its ticks after %s are missing", formatTick(source.Cursor))
+			return fmt.Sprintf("a source disconnected without a goodbye, and its ticks after %s are missing%s", formatTick(source.Cursor), r.adviseOnAbsentSource(source))
 		}
 	}
 	spare := r.computeSpareAllowance(round, now)
@@ -104,7 +104,7 @@ func (r *Relay) explainPendingTicks(round *roundState, now time.Time) string {
 			return fmt.Sprintf("a source has not yet sent its ticks after %s", formatTick(source.Cursor))
 		}
 	}
-	return r.explainMissingTicks(round, now)
+	return cmp.Or(r.explainMissingTicks(round, now), r.explainFailedBatch(round))
 }
 
 // adviseOnSources says what an operator can do about gaps.

@@ -40,7 +40,7 @@ func TestBatchThatNeverReachesTheRelay(t *testing.T) {
 	f.advanceTo(10)
 	f.sendBatch(1)
 	f.stopRelay()
-	f.sendBatch(5).kill()
+	f.sendBatch(5).kill() // It leaves no file in the run directory.
 	f.startRelay()
 	knownissue.ExpectFailure(t, "undelivered-batch-is-missed", f.checkExactOrExcluded(6))
 }
@@ -97,24 +97,4 @@ func TestClockStepInADowntimeWithinTheAllowance(t *testing.T) {
 	f.replaceDaemon(d, 20, 20)
 	f.startRelay()
 	knownissue.ExpectFailure(t, "clock-step-charged-twice", f.checkReported())
-}
-
-// The first ID's hello precedes the step, and the second ID has ended before the clock returns. So no hello reports a step.
-func TestBatchUnderAClockThatIsBehindOnlyInAPause(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
-	f.useTimedDaemons()
-	f.advanceTo(5)
-	first := f.startDaemon()
-	first.hello.Batch = true
-	f.advanceTo(6)
-	f.pauseRelay(func() {
-		first.stop()
-		f.stepClock(-15 * time.Second)
-		second := f.startDaemon()
-		second.hello.Batch = true
-		f.advanceTo(10)
-		second.stop()
-		f.stepClock(15 * time.Second)
-	})
-	knownissue.ExpectFailure(t, "batch-step-in-relay-pause", f.checkExactOrExcluded(5))
 }

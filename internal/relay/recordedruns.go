@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -14,12 +16,22 @@ type RunDirectory interface {
 	// ListRuns returns the first hello of each source.
 	ListRuns() ([]tick.Hello, error)
 	RemoveRun(tick.Hello) error
+	// ListAllLogRuns returns the first hello of each source that stands for a log without heartbeats.
+	ListAllLogRuns() ([]tick.Hello, error)
+	// ListFailedBatches returns the start of each batch that could not be sent and has not been repeated. It forgets those before oldest.
+	ListFailedBatches(oldest time.Time) ([]time.Time, error)
 }
+
+// failedBatchRetention is the time for which a failed batch is kept that precedes all held rounds, because the relay may yet adopt its round.
+const failedBatchRetention = 7 * 24 * time.Hour
 
 type runListing struct {
 	// dueAt is the uptime of the next listing.
 	dueAt     time.Duration
 	hasFailed bool
+	// These are from the last listing.
+	logRuns       []tick.Hello
+	failedBatches []time.Time
 }
 
 // pollRecordedRuns lists the directory at the start and about once a second, because a run is taken to have lasted until it is found.
@@ -37,15 +49,15 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 		return false
 	}
 	hellos, err := r.options.RunDirectory.ListRuns()
+	logRuns, logErr := r.options.RunDirectory.ListAllLogRuns()
+	failedBatches, batchErr := r.options.RunDirectory.ListFailedBatches(time.Unix(r.computeOldestTick(now), 0).Add(-failedBatchRetention))
+	hasNewBatch := len(failedBatches) > len(r.runListing.failedBatches)
+	r.runListing.logRuns, r.runListing.failedBatches, err = logRuns, failedBatches, cmp.Or(err, logErr, batchErr)
+	for _, hello := range logRuns {
+		hasAdmitted = r.admitRecordedRun(hello, now) || hasAdmitted
+	}
 	for _, hello := range hellos {
-		if !slices.ContainsFunc(r.sources.Known, func(known *sourceState) bool { return known.ID == hello.Source }) {
-			if source, err := r.admitSource(hello, now); err != nil {
-				r.giveUpTicks(hello.Start, now.Unix(), "cannot be taken: "+err.Error())
-			} else {
-				source.IsBatch, source.EndedAt = hello.Batch, now.UnixMilli()
-			}
-			hasAdmitted = true
-		}
+		hasAdmitted = r.admitRecordedRun(hello, now) || hasAdmitted
 		if removeErr := r.options.RunDirectory.RemoveRun(hello); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
@@ -54,8 +66,50 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 		r.env.Logger.Warn("cannot use the run directory beside the event socket", "error", err)
 	}
 	r.runListing.hasFailed = err != nil
-	if hasAdmitted {
+	if hasAdmitted || hasNewBatch {
 		r.env.Wake()
 	}
-	return hasAdmitted
+	return hasAdmitted || hasNewBatch
+}
+
+func (r *Relay) findSource(id string) *sourceState {
+	if index := slices.IndexFunc(r.sources.Known, func(known *sourceState) bool { return known.ID == id }); index >= 0 {
+		return r.sources.Known[index]
+	}
+	return nil
+}
+
+// admitRecordedRun takes the source to have run until now, also one that has been connected earlier.
+func (r *Relay) admitRecordedRun(hello tick.Hello, now time.Time) (isNew bool) {
+	if source := r.findSource(hello.Source); source != nil {
+		if source.session == nil && !source.HasSaidGoodbye {
+			source.EndedAt = now.UnixMilli()
+		}
+		return false
+	}
+	if source, err := r.admitSource(hello, now); err != nil {
+		r.giveUpTicks(hello.Start, now.Unix(), "cannot be taken: "+err.Error())
+	} else {
+		source.IsBatch, source.EndedAt = hello.Batch, now.UnixMilli()
+	}
+	return true
+}
+
+// adviseOnAbsentSource returns the end of the sentence that says that source is disconnected.
+func (r *Relay) adviseOnAbsentSource(source *sourceState) string {
+	if slices.ContainsFunc(r.runListing.logRuns, func(hello tick.Hello) bool { return hello.Source == source.ID }) {
+		return "; start `kalcount send --follow` again, or run `kalcount reset-sources --config FILE` if its log is retired"
+	}
+	return ""
+}
+
+// explainFailedBatch says why a round cannot be reported unless a batch is repeated, or returns "". In continuous mode, a batch
+// that its sender knows to be unsent must not cost the daemon's round.
+func (r *Relay) explainFailedBatch(round *roundState) string {
+	for _, startedAt := range r.runListing.failedBatches {
+		if r.options.SourceMode == BatchMode && round.overlaps(startedAt.Unix(), startedAt.Unix()) {
+			return fmt.Sprintf("the `kalcount send` of %s has sent nothing; send its file again, or remove its batch-* file from the run directory", formatTick(startedAt.Unix()))
+		}
+	}
+	return ""
 }

@@ -182,6 +182,9 @@ func (s *Session) handleHello(hello tick.Hello) {
 	r.recordReportedSteps(hello, now)
 	r.recordStall(hello.Stall)
 	r.limitRebootErrors(hello)
+	if hello.LostFrom != 0 {
+		r.giveUpTicks(hello.LostFrom, hello.Acknowledged, "lack events")
+	}
 	r.skipTicks(source, hello.Acknowledged)
 	source.hasDelivered = false
 	source.stopTimeout = time.Duration(min(hello.StopTimeoutMilliseconds, maxStopTimeout.Milliseconds())) * time.Millisecond
@@ -250,6 +253,7 @@ func (s *Session) handleGoodbye(goodbye tick.Goodbye) {
 	if s.isTickOpen {
 		s.endTick(s.openTick)
 	}
+	s.relay.recordStepsOfGoodbye(s.source, goodbye)
 	s.source.HasSaidGoodbye, s.isByeDue, s.source.saidGoodbyeAt = true, true, s.relay.env.GetUptime()
 	s.source.EndedAt = cmp.Or(goodbye.AtMilliseconds, s.source.EndedAt, s.relay.env.Now().UnixMilli())
 	s.relay.env.Wake()

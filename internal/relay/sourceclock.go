@@ -26,6 +26,18 @@ func (r *Relay) recordReportedSteps(hello tick.Hello, now time.Time) {
 	}
 }
 
+// recordStepsOfGoodbye takes the steps that have ended a source during a pause of the relay, in which the clock may have returned too.
+// The relay has seen any other step itself, or in the source's hello.
+func (r *Relay) recordStepsOfGoodbye(source *sourceState, goodbye tick.Goodbye) {
+	if goodbye.StepMilliseconds == 0 || source.isEndedByStep {
+		return
+	}
+	now := r.observeClock()
+	if slices.ContainsFunc(r.clock.outages, func(entry outage) bool { return entry.Until/1000 >= source.Cursor }) {
+		r.recordReportedSteps(tick.Hello{StepMilliseconds: goodbye.StepMilliseconds, SteppedAtMilliseconds: goodbye.SteppedAtMilliseconds}, now)
+	}
+}
+
 // recordOverlap takes an untimed new ID that begins before the end of an untimed ID that has said goodbye for a backward
 // step, unless it can be another daemon's. The clock may have stepped forward again at any time since.
 func (r *Relay) recordOverlap(hello tick.Hello, now time.Time) {

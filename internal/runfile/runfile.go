@@ -45,8 +45,12 @@ func (d Directory) Create(groupID int) error {
 	return errors.Join(directory.Chown(-1, groupID), directory.Chmod(0o770), directory.Close())
 }
 
+func formatRunName(hello tick.Hello) string {
+	return fmt.Sprintf(runNameFormat, hello.StartMilliseconds, hello.Batch, hello.Source)
+}
+
 func (d Directory) formatRunPath(hello tick.Hello) string {
-	return filepath.Join(string(d), fmt.Sprintf(runNameFormat, hello.StartMilliseconds, hello.Batch, hello.Source))
+	return filepath.Join(string(d), formatRunName(hello))
 }
 
 // SaveRun records a source that is running, but cannot connect. hello.Source must be valid in a file name.
@@ -61,15 +65,18 @@ func (d Directory) RemoveRun(hello tick.Hello) error { return os.Remove(d.format
 func (d Directory) ListRuns() (hellos []tick.Hello, err error) {
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
-		hello := tick.Hello{Version: tick.Version}
-		_, err := fmt.Sscanf(entry.Name(), runNameFormat, &hello.StartMilliseconds, &hello.Batch, &hello.Source)
-		hello.Start = hello.StartMilliseconds / 1000
-		hello.Acknowledged = hello.Start - 1
-		if err == nil && hello.Start > 0 && hello.Start <= tick.MaxTick && d.formatRunPath(hello) == filepath.Join(string(d), entry.Name()) {
+		if hello, isValid := parseRunName(entry.Name()); isValid {
 			hellos = append(hellos, hello)
 		}
 	}
 	return hellos, err
+}
+
+func parseRunName(name string) (hello tick.Hello, isValid bool) {
+	_, err := fmt.Sscanf(name, runNameFormat, &hello.StartMilliseconds, &hello.Batch, &hello.Source)
+	hello.Version, hello.Start = tick.Version, hello.StartMilliseconds/1000
+	hello.Acknowledged = hello.Start - 1
+	return hello, err == nil && hello.Start > 0 && hello.Start <= tick.MaxTick && formatRunName(hello) == name
 }
 
 func hashLogPath(logPath string) string {
@@ -80,10 +87,7 @@ func hashLogPath(logPath string) string {
 // Mark is the name of a file whose time is one until which a follower has sent every line of its log.
 type Mark string
 
-// GetStartMark returns the mark that the follower of logPath keeps until it stops cleanly.
-func GetStartMark(logPath string) Mark { return Mark("start-" + hashLogPath(logPath)) }
-
-// GetReadMark returns the mark that it sets when it stops after heartbeats.
+// GetReadMark returns the mark that the follower of logPath sets at the first heartbeat, and when it stops after one.
 func GetReadMark(logPath string) Mark { return Mark("read-" + hashLogPath(logPath)) }
 
 // GetPauseMark returns the mark that it sets when it stops without heartbeats, together with the run of BuildPauseHello.
@@ -125,6 +129,10 @@ func (d Directory) saveFile(path string, modifiedAt time.Time) error {
 	if err := errors.Join(os.Chtimes(path, modifiedAt, modifiedAt), file.Sync(), file.Close()); err != nil {
 		return err
 	}
+	return d.syncEntries()
+}
+
+func (d Directory) syncEntries() error {
 	directory, err := os.Open(string(d))
 	if err != nil {
 		return err

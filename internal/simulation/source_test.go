@@ -190,7 +190,7 @@ func (s *source) handleReply(message tick.Message) {
 func (s *source) sendGoodbye(at time.Time) {
 	if !s.isStopping {
 		if !s.daemon.host.hasReleasedClients {
-			s.goodbye.AtMilliseconds = at.UnixMilli()
+			s.goodbye = tick.Goodbye{AtMilliseconds: at.UnixMilli(), StepMilliseconds: s.stepSize.Milliseconds(), SteppedAtMilliseconds: s.steppedAt}
 		}
 		s.writeLog("says goodbye in tick %s", convertTick(s.getOpenTick().first))
 		s.isStopping = true

@@ -100,13 +100,13 @@ func validate(m Message) error {
 			return fmt.Errorf("source has %d bytes, expected 1 to %d", len(m.Source), MaxSourceBytes)
 		}
 		return cmp.Or(
-			checkRange("start", m.Start, MaxTick), checkRange("acknowledged", m.Acknowledged, MaxTick),
+			checkRange("start", m.Start, MaxTick), checkRange("acknowledged", m.Acknowledged, MaxTick), checkRange("lost_from", m.LostFrom, MaxTick),
 			checkRange("start_ms", m.StartMilliseconds, maxMilliseconds), checkRange("stepped_at_ms", m.SteppedAtMilliseconds, maxMilliseconds),
 			checkRange("now_ms", m.NowMilliseconds, maxMilliseconds), checkRange("stop_timeout_ms", m.StopTimeoutMilliseconds, maxMilliseconds),
 			checkRange("stall.first", m.Stall.First, MaxTick), checkRange("stall.last", m.Stall.Last, MaxTick), checkRange("stall.ms", m.Stall.Milliseconds, maxMilliseconds),
 		)
 	case Goodbye:
-		return checkRange("at_ms", m.AtMilliseconds, maxMilliseconds)
+		return cmp.Or(checkRange("at_ms", m.AtMilliseconds, maxMilliseconds), checkRange("stepped_at_ms", m.SteppedAtMilliseconds, maxMilliseconds))
 	case Welcome:
 		return checkRange("next", m.Next, MaxTick)
 	case Begin:

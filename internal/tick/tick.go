@@ -37,6 +37,8 @@ type Hello struct {
 	// Acknowledged is the last tick that the source can no longer send, because it was
 	// acknowledged or discarded. It is Start-1 at first.
 	Acknowledged int64 `json:"acknowledged"`
+	// LostFrom, unless it is zero, declares that the ticks from it to Acknowledged lack events, even those that the relay has applied.
+	LostFrom int64 `json:"lost_from,omitempty"`
 	// Warnings asks for Warning lines. A source that does not know them would fail on one.
 	Warnings bool `json:"warnings,omitempty"`
 	// Batch marks a source that does not observe events as they happen, such as a file. Its events count and its lost
@@ -83,7 +85,10 @@ type End int64
 // Goodbye closes the open tick, if any, and ends the source, which covers no later time.
 type Goodbye struct {
 	// AtMilliseconds is the Unix time until which the source has covered time. Zero leaves it to the relay.
-	AtMilliseconds int64 `json:"at_ms"`
+	AtMilliseconds int64 `json:"at_ms,omitempty"`
+	// These are as in Hello. They tell a relay that was paused of a step after the last hello.
+	StepMilliseconds      int64 `json:"step_ms,omitempty"`
+	SteppedAtMilliseconds int64 `json:"stepped_at_ms,omitempty"`
 }
 
 // Ack acknowledges every tick up to and including Tick.
@@ -145,7 +150,7 @@ func (m Warning) appendLine(buffer []byte) []byte    { return appendObject(buffe
 func (m Refused) appendLine(buffer []byte) []byte    { return appendObject(buffer, "refused", m) }
 
 func (m Goodbye) appendLine(buffer []byte) []byte {
-	if m.AtMilliseconds == 0 {
+	if m == (Goodbye{}) {
 		return append(buffer, `["goodbye"]`...)
 	}
 	return appendObject(buffer, "goodbye", m)

@@ -1,4 +1,4 @@
-# Open: a clock that is behind only during a relay's pause moves a batch out of its round
+# A clock that is behind only during a relay's pause moved a batch out of its round
 
 Found by the simulation, in a range of seeds that had never run (5,005,219). It has not been shown with real processes.
 
@@ -6,6 +6,10 @@ Found by the simulation, in a range of seeds that had never run (5,005,219). It 
 
 **Cause.** Only a hello reports a step. The ID that the step ended was connected already, and got its `bye` without another hello. No source ran when the clock returned. In continuous mode the gap would show it.
 
-**Next step.** The goodbye, or the next ID's hello, should carry the step. Nothing was tried yet.
+**Fix.** A goodbye carries `step_ms` and `stepped_at_ms` too. The relay takes them if it was paused until that source's last tick or later, and the hello had none.
 
-**Test.** `TestBatchUnderAClockThatIsBehindOnlyInAPause`, expected to fail.
+**Not chosen.** Taking every goodbye's step would charge each step that the relay has seen itself twice. Reconnecting for another hello would do the same.
+
+**Cost.** Two optional fields in the event protocol.
+
+**Tests.** `TestBatchUnderAClockThatIsBehindOnlyInAPause`, `TestStepThatTheRelayHasSeenIsNotChargedAgainByAGoodbye`, and that seed.

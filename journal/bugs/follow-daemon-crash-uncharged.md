@@ -1,5 +1,7 @@
 # A followed daemon's crash was neither a loss nor a gap
 
+Incomplete lines are now [judged by their content](follow-continued-incomplete-line.md). The rule for a close applies only without [numbered heartbeats](follow-unflushed-buffer.md), and a reader no longer hides one (`TestReaderDoesNotHideAWritersExit`).
+
 Found by an independent model, testing the clients.
 
 **How it showed.** A daemon flushed its log with each heartbeat, and was killed and restarted 6 times. The relay was included without 6 s of traffic, at a `max_source_gap` of 2 s.

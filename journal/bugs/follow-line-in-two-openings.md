@@ -1,11 +1,13 @@
-# A line that is appended in two openings of a followed log costs the round (open)
+# A line that was appended in two openings of a followed log cost the round
 
 Found by an independent model, testing the fixes of `send --follow`.
 
-**How it shows.** A script appends half a line, closes the log, and appends the rest over 100 ms later. The relay is excluded. v0.2.0 counted the line.
+**How it showed.** A script appended half a line, closed the log, and appended the rest over 100 ms later. The relay was excluded. v0.2.0 counted the line.
 
-**Cause.** An [incomplete line whose writer has closed the log](follow-daemon-crash-uncharged.md) is taken for a lost event.
+**Cause.** An incomplete line whose writer had closed the log was taken for a lost event.
 
-**Next step.** Keep the tick open, and decide when the line ends. Until then, append each line in one write.
+**Fix.** [The follower holds the tick open](follow-continued-incomplete-line.md), and decides when the line ends or after `--max-lag`.
 
-**Test.** `TestLineThatIsAppendedInTwoOpeningsIsNoLoss`, expected to fail.
+**Cost.** None.
+
+**Test.** `TestLineThatIsAppendedInTwoOpeningsIsNoLoss`.

@@ -1,5 +1,7 @@
 # `send --follow` counted a copy of the log again
 
+The rule for copies described here was [replaced](follow-copy-rule.md).
+
 Found by an independent model, testing the clients.
 
 **How it showed.** After `sed -i.bak` on the log, 372 to 456 events were published for 160.

@@ -1,4 +1,4 @@
-# On overloaded cores, a reopening of a followed log is a gap (open)
+# On overloaded cores, a reopening of a followed log is a gap (open without numbered heartbeats)
 
 Found by an independent model, testing the fixes of `send --follow`.
 
@@ -6,6 +6,9 @@ Found by an independent model, testing the fixes of `send --follow`.
 
 **Cause.** File events have no times, so [a reopening differs from a restart](follow-daemon-crash-uncharged.md) only if the follower reads them within 10 ms.
 
-**Next step.** A run ID in the heartbeat would need no timing. Until then, keep the log open.
+**Two executions.** While the follower is not scheduled, one daemon reopens its log, and another is killed with a full buffer and restarted. The follower then reads the same events and lines.
+Sparing both would let repeated crashes lose more than `max_source_gap`.
+
+**Fix for other logs.** With [numbered heartbeats](follow-unflushed-buffer.md) a close means nothing (`TestOnlyTheLastHeartbeatEndsANumberedRun`).
 
 **Test.** `TestReopeningThatIsReadLateIsNoExit`, expected to fail.

@@ -1,11 +1,13 @@
-# After a follower's crash, a rotation costs its round too (open)
+# After a follower's crash, a rotation cost its round too
 
 Found by an independent model, testing the fixes of `send --follow`.
 
-**How it shows.** The follower is killed in one round. In the next, the log is rotated without a new line before the follower starts. Both rounds are lost, where v0.2.0 lost only the first.
+**How it showed.** The follower was killed in one round. In the next, the log was rotated without a new line before the follower started. Both rounds were lost, where v0.2.0 lost only the first.
 
-**Cause.** The follower [cannot tell](follow-without-heartbeats-stop.md) whether the rotated file got lines meanwhile, nor whether the log has heartbeats.
+**Cause.** The follower could not tell whether the rotated file had got lines meanwhile, nor whether the log has heartbeats.
 
-**Next step.** Record the first heartbeat in the run directory: for such a log, the time is a gap anyway.
+**Fix.** The first heartbeat leaves a read mark. For such a log the time is a gap anyway, so a crash is now treated like a clean stop.
 
-**Test.** `TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss`, expected to fail.
+**What stays.** Without heartbeats, a rotated file that got lines and was deleted leaves what a rotation without lines leaves. Those rounds [are lost](stopped-follower-reports-zeros.md), and the manual says so.
+
+**Test.** `TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss`.

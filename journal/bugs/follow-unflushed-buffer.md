@@ -1,4 +1,4 @@
-# A followed daemon that buffers its events loses them in a crash, as a gap (open)
+# A followed daemon that buffers its events loses them in a crash, as a gap (open with bare heartbeats)
 
 Found by an independent model, testing the clients. It is the rest of [a fixed bug](follow-daemon-crash-uncharged.md).
 
@@ -7,8 +7,13 @@ Found by an independent model, testing the clients. It is the rest of [a fixed b
 **Why no rule helps.** One daemon writes a heartbeat, has no traffic for 0.9 s, and exits cleanly. Another writes a heartbeat, buffers events for 0.9 s, and is killed. The log, its times and the file events are the same,
 and the first restart must keep the round.
 
-That holds for the bare heartbeat. A daemon that named its run, and wrote a last line at a clean exit, would make a crash visible; it could as well flush.
+That holds for the bare heartbeat.
 
-**What an operator can do.** Flush each event, as the manual now demands.
+**Fix for other logs.** A numbered heartbeat has its sequence number in the run, the count of events since the previous one, and its time, and a run ends with one that has `last`. The follower holds each tick until the next heartbeat confirms it.
+That shows a crash, a failed write, a skipped file and appended old lines, without file events. The count is per heartbeat, so that no line holds a relay's running total. A time is stronger than a run's ID: it shows a copy of a run that this follower has never seen.
 
-**Test.** `TestUnflushedBufferOfACrashedWriterIsALoss`, expected to fail.
+The model test showed that a copy which begins with a recent last heartbeat can fit the chain, so a heartbeat must not precede its predecessor. A count cannot show a lost event and an appended one between the same two heartbeats.
+
+**Cost.** With numbered heartbeats, a daemon's crash costs the round even if it had flushed everything, as any source's does.
+
+**Tests.** `TestNumberedHeartbeatsShowEveryLossAndRepetition`, `TestRunFromBeforeTheStartIsNotCountedAgain`, `TestNumberedLogNeedsNoFileEvents`. `TestUnflushedBufferOfACrashedWriterIsALoss`, with no numbers, is expected to fail.

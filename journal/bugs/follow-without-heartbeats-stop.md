@@ -1,5 +1,7 @@
 # Every stop of a follower of a log without heartbeats cost the round
 
+The mark at each start was replaced by a [log run](stopped-follower-reports-zeros.md).
+
 Found by an independent model, testing the clients.
 
 **How it showed.** In batch mode, a restart of the follower on an idle log excluded the relay.

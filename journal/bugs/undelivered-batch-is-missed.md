@@ -1,13 +1,16 @@
-# Open: batch mode reports without a batch that never reached the relay
+# Batch mode reported without a batch that never reached the relay (open if no `send` records it)
 
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** A `send` fails while the relay is down, nobody repeats it, and the relay is included without its events. So it is with a daemon that sends no `start_ms`, in batch mode.
 
-**Two executions.** In one, a job never starts `send`. In the other, the day has no further batch. The relay and the collectors get the same inputs, and batch mode promises to report the second. This does not hold for a `send` that runs and fails, which knows of its batch.
+**Two executions.** In one, a job never starts `send`. In the other, the day has no further batch. The relay and the collectors get the same inputs, and batch mode promises to report the second.
 
-**Tried.** [Daemons](batch-mode-hides-lost-daemon.md) are now covered in this mode too.
+**Fix.** A `send` that cannot connect, or fails before its first event, leaves a file with its start time in the run directory. A relay in batch mode does not seal that round while the file exists.
+The name has a hash of the input's inode and modification time, so a repetition removes it once the relay counts, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
 
-**Next step.** A `send` that fails could leave a run file, as a daemon does. That would exclude the relay also where the batch is then repeated, unless the repetition removes the file; it was not built. A job that never starts needs a statement that a round is complete, sent with or without events. That is a new control line and a scheduled command at every batch relay.
+**Not chosen.** In continuous mode the file is ignored, because [a failed `send` must not cost a daemon's round](waiting-send-looks-like-a-crash.md). Recognizing a pipe by its content would store a function of the events.
 
-**Test.** `TestBatchThatNeverReachesTheRelay`, expected to fail.
+**Cost.** A pipe that fails costs the round even if it is repeated, unless the operator removes its file.
+
+**Tests.** `TestFailedBatchIsRecordedUntilTheSameFileIsSent`, `TestFailedBatchCostsItsRoundInBatchModeUnlessItIsRepeated`. `TestBatchThatNeverReachesTheRelay`, which leaves no file, is expected to fail.

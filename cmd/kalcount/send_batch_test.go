@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick/ticktest"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+)
+
+func TestFailedBatchIsRecordedUntilTheSameFileIsSent(t *testing.T) {
+	t.Parallel()
+	relay, path := ticktest.StartRelay(t, ticktest.Behavior{}), filepath.Join(t.TempDir(), "events.jsonl")
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, errors.Join(directory.Create(-1), os.WriteFile(path, []byte("{}\n"), 0o600), os.WriteFile(path+".2", nil, 0o600)))
+	send := func(isSuccess bool, expectedCount int, arguments ...string) {
+		t.Helper()
+		_, sendErr := runSendCommand(t.Context(), relay, nil, arguments...)
+		if records, err := directory.ListFailedBatches(time.Time{}); (sendErr == nil) != isSuccess || err != nil || len(records) != expectedCount {
+			t.Errorf("%q: the records are %v with errors %v and %v, expected %d", arguments, records, sendErr, err, expectedCount)
+		}
+	}
+	relay.Stop()
+	send(false, 0, "--timeout=10ms", os.DevNull)
+	send(false, 1, "--timeout=10ms", path)
+	relay.Start()
+	send(true, 1, path+".2")
+	send(true, 0, path)
+}
+
+// slowConnection delivers one byte of the relay's replies per millisecond.
+type slowConnection struct{ net.Conn }
+
+func (c slowConnection) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Millisecond)
+	return c.Conn.Read(buffer[:1])
+}
+
+func TestSendWaitsWhileTheRelayRejectsLines(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	sender := &eventSender{stdin: strings.NewReader(strings.Repeat("invalid\n", 120)), stderr: io.Discard, timeout: 5 * time.Second, interrupted: t.Context()}
+	sender.dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
+		connection, err := unixsocket.Dial(ctx, socketPath)
+		return slowConnection{connection}, err
+	}
+	if err := sender.sendBatch(t.Context(), relay.SocketPath); err == nil || errors.Is(err, client.ErrNoBye) {
+		t.Errorf("error is %v, expected only the rejections", err)
+	}
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick/ticktest"
+)
+
+func startFollowingWithRunDirectory(t *testing.T) (*followedLog, runfile.Directory) {
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, directory.Create(-1))
+	return startFollowing(t, relay, filepath.Join(t.TempDir(), "events.jsonl")), directory
+}
+
+func (l *followedLog) waitForLogRunCount(directory runfile.Directory, expected int) {
+	l.Helper()
+	l.relay.WaitUntil(func(ticktest.Record) bool {
+		runs, err := directory.ListAllLogRuns()
+		return err == nil && len(runs) == expected
+	})
+}
+
+func TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss(t *testing.T) {
+	t.Parallel()
+	l, directory := startFollowingWithRunDirectory(t)
+	l.waitForLogRunCount(directory, 1)
+	l.appendLines(heartbeatLine)
+	l.waitForLogRunCount(directory, 0)
+	// A crash would leave the run directory as it is now.
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	assert.RequireNoError(t, os.Rename(string(directory), string(runfile.FindDirectory(relay.SocketPath))))
+	_, err := l.stop()
+	assert.RequireNoError(t, errors.Join(err, os.Rename(l.path, l.path+".1"), os.WriteFile(l.path, nil, 0o600)))
+	_, err = startFollowing(t, relay, l.path).stop()
+	assert.RequireNoError(t, err)
+}
+
+func TestOnlyALogThatHasExistedKeepsItsRunAfterAStop(t *testing.T) {
+	t.Parallel()
+	l, directory := startFollowingWithRunDirectory(t)
+	for _, test := range []struct {
+		changeLog     func() error
+		expectedCount int
+	}{
+		{func() error { return nil }, 0},
+		{func() error { return os.WriteFile(l.path, nil, 0o600) }, 1},
+		{func() error { return os.Remove(l.path) }, 1},
+		{func() error { return nil }, 1},
+	} {
+		assert.RequireNoError(t, test.changeLog())
+		_, _ = l.stop() // It reports a change of the log's directory.
+		if runs, err := directory.ListAllLogRuns(); err != nil || len(runs) != test.expectedCount {
+			t.Errorf("the log runs are %+v with error %v, expected %d", runs, err, test.expectedCount)
+		}
+		l = startFollowing(t, l.relay, l.path)
+	}
+	_, _ = l.stop()
+}
+
+func TestFollowerLosesTheRoundOnlyIfANumberedRunHasNoLastHeartbeat(t *testing.T) {
+	t.Parallel()
+	for isLast, expectedErr := range map[bool]error{true: nil, false: client.ErrDiscarded} {
+		const format = `{"type":"heartbeat","sequence":%d,"event_count":%d,"time_ms":%d,"last":%t}`
+		relay, path := ticktest.StartRelay(t, ticktest.Behavior{}), filepath.Join(t.TempDir(), "events.jsonl")
+		ctx, stop := context.WithCancel(t.Context())
+		result := make(chan error, 1)
+		go func() {
+			_, err := runSendCommand(ctx, relay, nil, "--follow", "--max-lag=1h", path)
+			result <- err
+		}()
+		relay.WaitUntil(func(r ticktest.Record) bool { return r.HelloCount > 0 })
+		now := time.Now().UnixMilli()
+		(&followedLog{T: t, path: path}).appendLines(fmt.Sprintf(format, 0, 0, now, false), "{}", fmt.Sprintf(format, 1, 1, now, isLast))
+		stop()
+		if err, r := <-result, relay.GetRecord(); !errors.Is(err, expectedErr) || (r.GapCount == 0) != isLast {
+			t.Errorf("isLast %t: error is %v and record is %+v", isLast, err, r)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package logfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// The messages omit the counts, which are live ones.
+var (
+	errRunCrashed       = fmt.Errorf(`%w: the daemon has stopped without a heartbeat that has "last"`, ErrLinesLost)
+	errSequenceMismatch = fmt.Errorf(`%w: the "sequence" of a heartbeat does not follow the previous one`, ErrLinesLost)
+	errCountMismatch    = fmt.Errorf(`%w: the "event_count" of a heartbeat differs from the events since the previous one`, ErrLinesLost)
+	errOldHeartbeat     = fmt.Errorf(`%w: the "time_ms" of a heartbeat is old, as in a copy of earlier lines`, ErrLinesLost)
+	errEventOutsideRun  = fmt.Errorf("%w: an event is outside the numbered heartbeats of a run", ErrLinesLost)
+	errBareHeartbeat    = fmt.Errorf("%w: a heartbeat without numbers follows numbered ones", ErrLinesLost)
+)
+
+// heartbeat is a line of the type "heartbeat". It is numbered if it has the three numbers, and otherwise bare.
+type heartbeat struct {
+	// Sequence is 0 in the first heartbeat of a daemon's run.
+	Sequence *int64 `json:"sequence"`
+	// EventCount is the number of events since the run's previous heartbeat.
+	EventCount   *int64 `json:"event_count"`
+	Milliseconds *int64 `json:"time_ms"`
+	IsLast       bool   `json:"last"`
+}
+
+func (h heartbeat) isNumbered() bool {
+	return h.Sequence != nil && h.EventCount != nil && h.Milliseconds != nil
+}
+
+func isHeartbeat(line []byte) bool {
+	return bytes.Contains(line, []byte(`"heartbeat"`)) && parseEventType(line) == "heartbeat"
+}
+
+// parseHeartbeat returns a bare heartbeat if a field has another type.
+func parseHeartbeat(line []byte) (parsed heartbeat) {
+	if json.Unmarshal(line, &parsed) != nil {
+		return heartbeat{}
+	}
+	return parsed
+}
+
+// heartbeatChain checks a log against its numbered heartbeats, which prove that no event is missing or repeated.
+type heartbeatChain struct {
+	// isNumbered is set if the last heartbeat was. isRunning is set if another one must follow it.
+	isNumbered, isRunning bool
+	// These belong to the last heartbeat: its fields, the tick of its poll, and the events since.
+	sequence, milliseconds, tick, eventCount int64
+}
+
+func (c *heartbeatChain) addEvent() error {
+	if c.eventCount++; c.isNumbered && !c.isRunning {
+		return errEventOutsideRun
+	}
+	return nil
+}
+
+// addHeartbeat checks next, which was read in tick and must not be older than earliest. After a loss, the chain continues from it.
+func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, earliest time.Time) error {
+	previous := *c
+	if !next.isNumbered() {
+		if *c = (heartbeatChain{}); previous.isNumbered {
+			return errBareHeartbeat
+		}
+		return nil
+	}
+	// A heartbeat that precedes the previous one is a copy, unless the clock has stepped back since.
+	isRepeated := *next.Milliseconds < previous.milliseconds && previous.milliseconds <= time.Now().UnixMilli()
+	if *next.Milliseconds < earliest.UnixMilli() || isRepeated {
+		c.isNumbered, c.isRunning = true, false
+		return errOldHeartbeat
+	}
+	*c = heartbeatChain{isNumbered: true, isRunning: !next.IsLast, sequence: *next.Sequence, milliseconds: *next.Milliseconds, tick: tick}
+	switch {
+	case *next.Sequence == 0 && previous.isRunning:
+		return errRunCrashed
+	case *next.Sequence == 0:
+		previous.eventCount = 0
+	case !previous.isRunning || *next.Sequence != previous.sequence+1:
+		return errSequenceMismatch
+	}
+	if *next.EventCount != previous.eventCount {
+		return errCountMismatch
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package logfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// maxBraceCount bounds the quadratic search for an event at the end of an invalid line.
+const maxBraceCount = 1024
+
+var errIncompleteLine = fmt.Errorf("%w: a writer has left an incomplete line", ErrLinesLost)
+
+// isTorn reports whether line is what a partial write leaves: the start of an object, or any text with the next writer's event
+// appended. Any other invalid line is the relay's to reject.
+func isTorn(line []byte) bool {
+	if len(line) >= maxLineBytes || json.Valid(line) {
+		return false
+	}
+	isObject := beginsObject(line)
+	if isObject && (line[len(line)-1] != '}' || errors.Is(json.NewDecoder(bytes.NewReader(line)).Decode(&struct{}{}), io.ErrUnexpectedEOF)) {
+		return true
+	}
+	for end, braceCount := len(line), 0; braceCount < maxBraceCount; braceCount++ {
+		if end = bytes.LastIndexByte(line[:end], '{'); end <= 0 {
+			return false
+		}
+		if json.Valid(line[end:]) {
+			return isObject || parseEventType(line[end:]) != ""
+		}
+	}
+	return isObject
+}
+
+func beginsObject(line []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(line, " \t"), []byte("{")) }
+
+// parseEventType returns "" if line is not an event.
+func parseEventType(line []byte) string {
+	var event struct {
+		Type string `json:"type"`
+	}
+	if json.Unmarshal(line, &event) != nil {
+		return ""
+	}
+	return event.Type
+}

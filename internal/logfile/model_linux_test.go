@@ -1,0 +1,374 @@
+package logfile
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomSchedulesAreExactOrLost")
+	seedCount = flag.Uint64("seed-count", 300, "number of its schedules")
+)
+
+const (
+	modelPollInterval  = 100 * time.Millisecond
+	modelTickPollCount = 10
+	modelPollCount     = 150
+)
+
+// logModel drives a writer, its operator and a Follower on real files, with a fake clock. Each tick is a round: it must be exact
+// or lost, and no tick may be lost in a schedule without a fault.
+type logModel struct {
+	*testLog
+	random *rand.Rand
+	// heartbeatKind is "none", "bare" or "numbered". With isUniform, all events are equal.
+	heartbeatKind        string
+	isPerLine, isUniform bool
+	isRunning            bool
+	writer               *os.File
+	// pendingText is the rest of a write that a poll has seen in progress. pendingSteps run after the next polls, one each.
+	pendingText  string
+	pendingSteps []func()
+	// sequence and eventCount are those of the next heartbeat.
+	sequence, eventCount          int
+	pollIndex                     int
+	rotationCount, fileEventCount int
+	// firstLinePoll is that of the first write to the current file, or 0. isRotationPending is set until the writer has reopened.
+	firstLinePoll     int
+	isRotationPending bool
+
+	written, counted map[int64][]string
+	isLost           map[int64]bool
+	unverifiedTick   int64
+	hasFault         bool
+	// nextNumberedFaultPoll keeps a lost event and an appended one from having one heartbeat, whose count would be right.
+	nextNumberedFaultPoll int
+	trace                 []string
+}
+
+func (m *logModel) getTick() int64 { return int64(1 + m.pollIndex/modelTickPollCount) }
+
+func (m *logModel) startFollower() {
+	var err error
+	m.follower, err = Open(m.path, func(line []byte) {
+		if parseEventType(line) == "event" {
+			m.counted[m.getTick()] = append(m.counted[m.getTick()], string(line))
+		}
+	})
+	assert.RequireNoError(m.T, err)
+}
+
+// recordLoss loses the ticks that the caller of a Follower still holds.
+func (m *logModel) recordLoss(err error) {
+	if assert.RequireNoError(m.T, m.follower.recordLoss(err)); err != nil {
+		m.trace = append(m.trace, fmt.Sprintf("%d: %v", m.pollIndex, err))
+		for tick := m.getTick(); tick == m.getTick() || (m.unverifiedTick > 0 && tick >= m.unverifiedTick); tick-- {
+			m.isLost[tick] = true
+		}
+	}
+}
+
+func (m *logModel) runPoll() {
+	time.Sleep(modelPollInterval)
+	_, err := m.follower.Poll(m.getTick())
+	m.recordLoss(err)
+	m.unverifiedTick = m.follower.GetFirstUnverifiedTick()
+	m.pollIndex++
+}
+
+func (m *logModel) closeWriter() {
+	if m.writer != nil {
+		assert.RequireNoError(m.T, m.writer.Close())
+	}
+	m.writer, m.isRotationPending = nil, false
+}
+
+func (m *logModel) writeLog(text string) {
+	if m.writer == nil {
+		m.writer = m.openWriter("")
+	}
+	if m.writeText(m.writer, text); m.firstLinePoll == 0 && !m.isRotationPending {
+		m.firstLinePoll = m.pollIndex + 1
+	}
+	if m.isPerLine {
+		m.closeWriter()
+	}
+}
+
+// createEvent returns the line of an event that happens now.
+func (m *logModel) createEvent() string {
+	line := `{"type":"event"}`
+	if !m.isUniform {
+		line = fmt.Sprintf(`{"type":"event","n":%d}`, m.random.Int())
+	}
+	m.written[m.getTick()] = append(m.written[m.getTick()], line)
+	m.eventCount, m.fileEventCount = m.eventCount+1, m.fileEventCount+1
+	return line + "\n"
+}
+
+func (m *logModel) writeHeartbeat(isLast bool) {
+	switch m.heartbeatKind {
+	case "numbered":
+		time.Sleep(time.Millisecond) // A whole run within one millisecond is like its copy.
+		m.writeLog(formatHeartbeat(m.sequence, m.eventCount, isLast))
+	case "bare":
+		m.writeLog(`{"type":"heartbeat"}` + "\n")
+	}
+	m.sequence, m.eventCount = m.sequence+1, 0
+}
+
+func (m *logModel) startWriter() {
+	if !m.isRunning {
+		m.isRunning, m.sequence, m.eventCount = true, 0, 0
+		m.writeHeartbeat(false)
+	}
+}
+
+func (m *logModel) stopWriter() {
+	if m.isRunning {
+		m.writeHeartbeat(true)
+		m.closeWriter()
+		m.isRunning = false
+	}
+}
+
+// renameLog returns the new path of the log, or "" if there is none.
+func (m *logModel) renameLog() string {
+	m.rotationCount++
+	path := fmt.Sprint(m.path, ".", m.rotationCount)
+	if os.Rename(m.path, path) != nil {
+		return ""
+	}
+	m.firstLinePoll, m.fileEventCount, m.isRotationPending = 0, 0, m.writer != nil
+	return path
+}
+
+func (m *logModel) rotateLog() {
+	// After a log of one event, a per-line writer's equal event is like a copy of it.
+	if (m.isUniform && m.isPerLine && m.fileEventCount == 1) || m.renameLog() == "" {
+		return
+	}
+	if m.random.IntN(2) == 0 {
+		assert.RequireNoError(m.T, m.openWriter("").Close())
+	}
+	if m.random.IntN(2) == 0 && m.writer != nil {
+		m.pendingSteps = []func(){func() {}, m.closeWriter}
+	} else {
+		m.closeWriter()
+	}
+}
+
+// replaceWithCopy saves some of the log's lines as a filter or an editor does, possibly across a poll.
+func (m *logModel) replaceWithCopy(isFilter bool) {
+	// A last line or a few of them that return alone are like a per-line writer's. The end of a log is the usual part to keep.
+	if m.stopWriter(); len(m.readEventLines(m.path)) < 2 {
+		return
+	}
+	path := m.renameLog()
+	var output *os.File
+	if isFilter {
+		output = m.openWriter("")
+	}
+	lines := m.readEventLines(path)
+	if lines = lines[m.random.IntN(len(lines)-1):]; !isFilter {
+		output = m.openWriter("")
+	}
+	m.writeText(output, strings.Join(lines, ""))
+	m.pendingSteps = slices.Repeat([]func(){func() {}}, m.random.IntN(maxCopyPollCount/2))
+	closeOutput := func() { assert.RequireNoError(m.T, output.Close()) }
+	if len(m.pendingSteps) == 0 {
+		closeOutput()
+	} else {
+		m.pendingSteps[len(m.pendingSteps)-1] = closeOutput
+	}
+}
+
+func (m *logModel) readEventLines(path string) (lines []string) {
+	data, _ := os.ReadFile(path) // An absent log has no line.
+	for line := range bytes.Lines(data) {
+		if parseEventType(line) == "event" {
+			lines = append(lines, string(line))
+		}
+	}
+	return lines
+}
+
+// isLikeACopy reports whether the writer's close would now leave what an editor leaves. Numbered heartbeats tell them apart.
+func (m *logModel) isLikeACopy() bool {
+	return m.heartbeatKind != "numbered" && !m.isPerLine && m.firstLinePoll > 0 && m.pollIndex-m.firstLinePoll <= maxCopyPollCount && m.isUniform
+}
+
+var healthyActions = map[string]func(m *logModel){
+	"rotate": (*logModel).rotateLog,
+	"read":   func(m *logModel) { m.readEventLines(m.path) },
+	"delete": func(m *logModel) {
+		if path := fmt.Sprint(m.path, ".", m.rotationCount-1); m.rotationCount > 1 {
+			_ = os.Remove(path) // It may be gone.
+		}
+	},
+	"reopen": func(m *logModel) {
+		if !m.isLikeACopy() {
+			m.closeWriter()
+		}
+	},
+	"stop": func(m *logModel) {
+		if !m.isLikeACopy() {
+			m.stopWriter()
+		}
+	},
+	"start": (*logModel).startWriter,
+	"write in two parts": func(m *logModel) {
+		if m.isRunning && m.pollIndex%modelTickPollCount < modelTickPollCount-1 {
+			line := m.createEvent()
+			length := 1 + m.random.IntN(len(line)-2)
+			m.writeLog(line[:length])
+			m.pendingText = line[length:]
+		}
+	},
+	"write an invalid line": func(m *logModel) {
+		if m.isRunning {
+			m.writeLog("invalid\n")
+		}
+	},
+	"restart the follower": func(m *logModel) {
+		if m.isRunning {
+			return
+		}
+		for range 2*modelTickPollCount + 1 {
+			m.runPoll()
+		}
+		m.recordLoss(m.follower.CheckLastLine())
+		m.follower.Close()
+		m.startFollower()
+		m.unverifiedTick = 0
+	},
+}
+
+var faultActions = map[string]func(m *logModel){
+	"crash within a line": func(m *logModel) {
+		if m.isRunning {
+			line := m.createEvent()
+			m.writeLog(line[:1+m.random.IntN(len(line)-2)])
+			m.closeWriter()
+			m.isRunning = false
+		}
+	},
+	"copytruncate": func(m *logModel) {
+		if len(m.readEventLines(m.path)) > 0 {
+			assert.RequireNoError(m.T, os.Truncate(m.path, 0))
+			m.pendingSteps = []func(){func() {}}
+		}
+	},
+	"filter": func(m *logModel) { m.replaceWithCopy(true) },
+	"edit":   func(m *logModel) { m.replaceWithCopy(false) },
+	"move a copy in": func(m *logModel) {
+		assert.RequireNoError(m.T, errors.Join(os.WriteFile(m.path+".new", []byte(strings.Join(m.readEventLines(m.path), "")), 0o600), os.Rename(m.path+".new", m.path)))
+		m.closeWriter()
+	},
+	"rotate out of the directory": func(m *logModel) {
+		if os.Rename(m.path, filepath.Join(m.TempDir(), "old")) == nil {
+			m.closeWriter()
+			m.firstLinePoll = 0
+		}
+	},
+}
+
+// numberedFaultActions are those that only numbered heartbeats show.
+var numberedFaultActions = map[string]func(m *logModel){
+	"crash with a buffer": func(m *logModel) {
+		if m.isRunning {
+			m.createEvent()
+			m.closeWriter()
+			m.isRunning = false
+		}
+	},
+	"fail a write": func(m *logModel) {
+		if m.isRunning {
+			m.createEvent()
+		}
+	},
+	"append old lines": func(m *logModel) {
+		if data, err := os.ReadFile(m.path); err == nil {
+			m.appendOnce(string(data[bytes.LastIndexByte(data[:m.random.IntN(len(data)+1)], '\n')+1:]))
+		}
+	},
+}
+
+func (m *logModel) runAction(actions map[string]func(*logModel)) {
+	name := slices.Sorted(maps.Keys(actions))[m.random.IntN(len(actions))]
+	m.trace = append(m.trace, fmt.Sprintf("%d: %s", m.pollIndex, name))
+	actions[name](m)
+}
+
+// runStep is what happens between two polls.
+func (m *logModel) runStep(hasFaults bool) {
+	if m.pendingText != "" {
+		m.writeLog(m.pendingText)
+		m.pendingText = ""
+	}
+	if m.isRunning && m.pollIndex%modelTickPollCount == 3 {
+		m.writeHeartbeat(false)
+	}
+	for m.isRunning && m.random.IntN(2) == 0 {
+		m.writeLog(m.createEvent())
+	}
+	switch choice := m.random.IntN(100); {
+	case len(m.pendingSteps) > 0:
+		m.pendingSteps[0]()
+		m.pendingSteps = m.pendingSteps[1:]
+	case choice < 25:
+		m.runAction(healthyActions)
+	case choice < 40:
+		m.startWriter()
+	case choice < 43 && hasFaults:
+		m.hasFault, m.nextNumberedFaultPoll = true, m.pollIndex+2*modelTickPollCount
+		m.runAction(faultActions)
+	case choice < 46 && hasFaults && m.heartbeatKind == "numbered" && m.follower.HasHeartbeats() && m.pollIndex >= m.nextNumberedFaultPoll:
+		m.hasFault, m.nextNumberedFaultPoll = true, m.pollIndex+2*modelTickPollCount
+		m.runAction(numberedFaultActions)
+	}
+}
+
+func runSchedule(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	m := &logModel{
+		testLog: &testLog{T: t, path: filepath.Join(t.TempDir(), "events.jsonl")}, random: random,
+		heartbeatKind: []string{"none", "bare", "numbered"}[random.IntN(3)], isPerLine: random.IntN(2) == 0, isUniform: random.IntN(2) == 0,
+		written: map[int64][]string{}, counted: map[int64][]string{}, isLost: map[int64]bool{},
+	}
+	m.startFollower()
+	defer func() { m.follower.Close() }()
+	hasFaults := random.IntN(3) > 0
+	for m.startWriter(); m.pollIndex < modelPollCount || m.pendingText != "" || len(m.pendingSteps) > 0 || m.isLikeACopy(); m.runPoll() {
+		m.runStep(hasFaults)
+	}
+	m.stopWriter()
+	m.runPoll()
+	m.recordLoss(m.follower.CheckLastLine())
+	for tick := range m.getTick() + 1 {
+		isExact := slices.Equal(slices.Sorted(slices.Values(m.written[tick])), slices.Sorted(slices.Values(m.counted[tick])))
+		if (m.isLost[tick] && !m.hasFault) || (!m.isLost[tick] && !isExact) {
+			t.Fatalf("seed %d (heartbeats %s, isPerLine %t, isUniform %t): tick %d has %d of %d events, and isLost is %t:\n%s", seed,
+				m.heartbeatKind, m.isPerLine, m.isUniform, tick, len(m.counted[tick]), len(m.written[tick]), m.isLost[tick], strings.Join(m.trace, "\n"))
+		}
+	}
+}
+
+func TestRandomSchedulesAreExactOrLost(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		synctest.Test(t, func(t *testing.T) { runSchedule(t, seed) })
+	}
+}

@@ -1,0 +1,69 @@
+package relay_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/runfile"
+)
+
+func newFixtureWithRunDirectory(t *testing.T, mode relay.SourceMode) (*fixture, runfile.Directory) {
+	f, directory := newDescribedFixture(t, mode), runfile.FindDirectory(filepath.Join(t.TempDir(), "events.sock"))
+	assert.RequireNoError(t, directory.Create(-1))
+	f.options.RunDirectory = directory
+	f.restartCleanly()
+	return f, directory
+}
+
+func TestLogWithoutAFollowerCostsEveryRoundUntilItIsRetired(t *testing.T) {
+	for isRetired, expected := range map[bool]int64{false: noReport, true: 0} {
+		f, directory := newFixtureWithRunDirectory(t, relay.BatchMode)
+		f.advanceTo(5)
+		f.sendBatch(1)
+		f.advanceTo(10)
+		assert.RequireNoError(t, directory.SaveLogRun("log", runfile.BuildPauseHello("log", f.readClock())))
+		if f.advanceTo(30); isRetired {
+			assert.RequireNoError(t, directory.RemoveAllLogRuns())
+		}
+		f.requireCounts(noReport, expected)
+	}
+}
+
+func TestFailedBatchCostsItsRoundInBatchModeUnlessItIsRepeated(t *testing.T) {
+	for isRepeated, expected := range map[bool]int64{false: noReport, true: 6} {
+		f, directory := newFixtureWithRunDirectory(t, relay.BatchMode)
+		f.advanceTo(10)
+		f.sendBatch(1)
+		f.stopRelay()
+		assert.RequireNoError(t, directory.SaveFailedBatch("file", f.readClock()))
+		f.startRelay()
+		if f.advanceTo(30); isRepeated {
+			assert.RequireNoError(t, directory.RemoveFailedBatches("file"))
+			f.sendBatch(5)
+		}
+		f.requireCounts(expected, 0)
+	}
+}
+
+func TestFailedBatchDoesNotCostADaemonsRound(t *testing.T) {
+	f, directory := newFixtureWithRunDirectory(t, relay.ContinuousMode)
+	f.startDaemon()
+	f.advanceTo(10)
+	assert.RequireNoError(t, directory.SaveFailedBatch("file", f.readClock()))
+	f.requireCounts(60, 60)
+}
+
+func TestRunFileOfAKnownSourceShowsThatItHasGoneOn(t *testing.T) {
+	f, directory := newFixtureWithRunDirectory(t, relay.ContinuousMode)
+	first := f.startRecordableDaemon()
+	f.advanceTo(-1.5)
+	first.disconnect()
+	f.advanceTo(0.5)
+	assert.RequireNoError(t, directory.SaveRun(first.hello))
+	f.advanceTo(1)
+	first.kill()
+	f.startRecordableDaemon()
+	f.requireCounts(noReport, 60)
+}

@@ -1,0 +1,21 @@
+# The follower missed a copy after a per-line writer, and took a job's new log for a copy
+
+Found by an independent model, testing the fixes of `send --follow`.
+
+**How it showed.** `mv log old; touch log; cp old log` counted twice if the writer opened the log for each line. A plain rotation between two jobs excluded the relay.
+
+**Cause.** Whether a new file could be a copy depended on how long the old file's writer had kept it open, which says nothing about the new one.
+
+**Fix.** One rule, in `internal/logfile/copy.go`. Another process has read an earlier file; the new file's first writer has closed it quickly; and either the read fell within that opening, or the new file repeats its predecessor's events.
+While a new file can still turn out to be a copy, its ticks are held. A log with [numbered heartbeats](follow-unflushed-buffer.md) needs none of this.
+
+**Why not content alone.** In both scripts the old and the new file hold one equal line, and only the read of the old file differs. For the same reason `mv log old; echo EVENT > log` without a reader is a rotation: `>` and `>>` give the same events.
+Single lines recur in healthy logs, so the comparison is of consecutive pairs. It reads the old file when it is needed, because hashes in memory would be a record of clients.
+
+**Wrong guess.** Assuming a reader for every log that was not empty at the start excluded jobs with equal events after each restart of the follower. It is now assumed only for a log with heartbeats.
+
+**Found by the model test.** `TestRandomSchedulesAreExactOrLost` runs seeded writers, readers, rotations, copies and crashes on real files. It showed that a line which is written to an empty log and truncated within one poll was no loss; two writes that leave a file empty now are one.
+
+**Cost.** After another process has read the old log, a job that writes several of its events again in one opening, as the first in a new file, costs the round. An editor's save looks the same.
+
+**Tests.** `TestOnlyACopyOfAShortWritersLogIsALoss`, `TestCopyAfterAPerLineWriterIsALoss`, `TestCopyThatStraddlesAPollIsALossFromItsFirstLine`, `TestTruncationOfAnEmptyLogIsALossOnlyAfterAWrite`.
