@@ -4,8 +4,8 @@ Found by an independent model, reproducing the known limits.
 
 **How it showed.** With `source_count` unset, one daemon covers the round and another has a wrong socket path. The relay is included without the second.
 
-**Two executions.** In one, the second daemon runs and talks to nobody. In the other, it does not exist. The relay and the collectors get the same inputs, and must include the second.
+**Cause: two executions.** In one, the second daemon runs and talks to nobody. In the other, it does not exist. The relay and the collectors get the same inputs, and must include the second.
 
-**Tried.** The learned number now [outlives the state directory](source-count-lost-with-state.md). Requiring `source_count` would only turn the omission into a false statement.
+**Tried.** The learned number now [outlives the state directory](source-count-lost-with-state.md). It also [outlives a change of the configuration](mode-switch-forgets-daemon.md), and a daemon with the right path that cannot connect leaves a run file. Requiring `source_count` would only turn the omission into a false statement.
 
 **Test.** `TestUndeclaredDaemonThatNeverConnects`, expected to fail.

@@ -1,0 +1,13 @@
+# Open: a dishonest tally can tell an idle relay from a busy one by its response time
+
+Found by an independent model, [measuring side channels](../load-side-channels.md#limits).
+
+**How it showed.** A mock tally answered at the start of each second, and timed the next request. Over 585 samples the mean was 2.03 to 2.09 ms at idle relays, and 2.15 to 2.33 ms from 7 to 10,000 events a second. The busy rates hardly differed.
+
+**Cause.** Counting a tick takes time that depends on its events, on the processor that also serves the connection.
+
+**Tried.** A random delay and a second thread did not remove such differences.
+
+**Not built.** Sending requests only on a coarse grid of times would delay every failover and consent, and leave the transport's own replies as samples. Padding every tick to the largest relay's work would still leave the load of the daemon itself on the same machine.
+
+**Test.** `TestWorkPerTickAtTwoEventRates`, expected to fail. It compares the work, and times nothing.
