@@ -21,10 +21,14 @@ func openRawClock(logger *slog.Logger) relay.RawClock {
 	return relay.RawClock{BootID: strings.TrimSpace(string(bootID)), Read: readRawClock}
 }
 
-func readRawClock() time.Duration {
+func readRawClock() time.Duration { return readKernelClock(unix.CLOCK_MONOTONIC_RAW) }
+
+func readMonotonicClock() time.Duration { return readKernelClock(unix.CLOCK_MONOTONIC) }
+
+func readKernelClock(clockID int32) time.Duration {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading); err != nil {
-		panic(err) // Unreachable: every kernel that Go supports has this clock.
+	if err := unix.ClockGettime(clockID, &reading); err != nil {
+		panic(err) // Unreachable: every kernel that Go supports has both clocks.
 	}
 	return time.Duration(reading.Nano())
 }

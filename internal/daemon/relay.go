@@ -54,6 +54,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
 	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, NetworkBackup: d.config, RawClock: openRawClock(d.logger)}
+	options.ReadMonotonicClock = readMonotonicClock
 	options.RunDirectory, options.LockID = runDirectory, identifyLock(d.config.StateDirectory, options.RawClock.BootID)
 	if d.config.SourceMode == config.BatchSourceMode {
 		options.SourceMode = relay.BatchMode

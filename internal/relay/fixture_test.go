@@ -53,6 +53,8 @@ type machine struct {
 	// bootCount is the boot ID, and rawOrigin the raw clock at the runtime's uptime zero.
 	bootCount int
 	rawOrigin time.Duration
+	// slewedTime is the monotonic clock minus the raw clock.
+	slewedTime time.Duration
 	// isFrozen stops the machine with both of its clocks.
 	isCutOff, isFrozen bool
 	runtime            *heldRuntime
@@ -122,6 +124,7 @@ func (m *machine) startRelay() {
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
 	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
 	m.options.RawClock = relay.RawClock{BootID: fmt.Sprintf("%02d-%04d", slices.Index(m.fixture.machines, m), m.bootCount), Read: func() time.Duration { return m.rawOrigin + m.runtime.GetUptime() }}
+	m.options.ReadMonotonicClock = func() time.Duration { return m.options.RawClock.Read() + m.slewedTime }
 	m.options.LockID = m.options.RawClock.BootID
 	m.relay = relay.New(env, m.options)
 	for _, d := range m.daemons {

@@ -85,16 +85,14 @@ func TestRelayThatReceivesNothingAfterTheEnd(t *testing.T) {
 	knownissue.ExpectFailure(t, "report-needs-collectors-time", f.checkReported())
 }
 
-// The step of 1.5 s is within max_source_gap. The raw clock shows it, and the source reports it too.
-func TestClockStepInADowntimeWithinTheAllowance(t *testing.T) {
+// The step of 1.5 s is within max_source_gap. The time that it skips is a gap too.
+func TestForwardClockStepWithinTheAllowance(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.useTimedDaemons()
 	d := f.startDaemon()
 	f.advanceTo(20)
-	f.stopRelay()
-	f.stepClock(-1500 * time.Millisecond)
-	d.hello.StepMilliseconds, d.hello.SteppedAtMilliseconds = 1500, (startTick+20)*1000
-	f.replaceDaemon(d, 20, 20)
-	f.startRelay()
+	d.stop()
+	f.stepClock(1500 * time.Millisecond)
+	f.startDaemon()
 	knownissue.ExpectFailure(t, "clock-step-charged-twice", f.checkReported())
 }

@@ -53,6 +53,7 @@ func (r *Relay) recordDowntime(record *checkpointRecord, now time.Time) {
 		if movement.Abs() >= minClockStep {
 			r.env.Logger.Warn("the wall clock has moved while the relay was stopped", "step", movement)
 			r.moveOffset(now, movement)
+			r.recordDowntimeStep(record.Boot, movement, downtime)
 		}
 		r.addOutage(added)
 		return

@@ -50,6 +50,7 @@ func (f *fixture) slewClock(until float64, change time.Duration) {
 	stepCount := roundID.Time().Add(time.Duration(until*float64(time.Second))).Sub(f.now) / timeStep
 	for range stepCount {
 		f.clockOffset, f.rawOrigin = f.clockOffset+change/stepCount, f.rawOrigin-change/stepCount
+		f.slewedTime += change / stepCount
 		f.advanceBy(timeStep)
 	}
 }

@@ -18,6 +18,8 @@ type bootRecord struct {
 	ID string `cbor:"id"`
 	// Origin is the wall clock at raw time zero, in Unix milliseconds.
 	Origin int64 `cbor:"origin"`
+	// MonotonicOrigin is the wall clock at monotonic time zero, which only a step changes, or 0 if that is unknown.
+	MonotonicOrigin int64 `cbor:"monotonic_origin,omitempty"`
 }
 
 func (r *Relay) readRawClock() time.Duration {
@@ -53,7 +55,11 @@ func (r *Relay) describeBoot() bootRecord {
 	if r.options.RawClock.Read == nil {
 		return bootRecord{}
 	}
-	return bootRecord{r.options.RawClock.BootID, r.clock.origin.Add(r.clock.rawOrigin).UnixMilli()}
+	record := bootRecord{ID: r.options.RawClock.BootID, Origin: r.clock.origin.Add(r.clock.rawOrigin).UnixMilli()}
+	if r.options.ReadMonotonicClock != nil {
+		record.MonotonicOrigin = r.env.Now().Add(-r.options.ReadMonotonicClock()).UnixMilli()
+	}
+	return record
 }
 
 // measureMovementSince returns the net steps and slews of the wall clock since an earlier run stored record, which by the
@@ -65,4 +71,12 @@ func (r *Relay) measureMovementSince(record bootRecord, elapsed time.Duration) (
 	}
 	movement = limitOffset(time.UnixMilli(current.Origin).Sub(time.UnixMilli(record.Origin)))
 	return subtractDrift(movement, limitOffset(elapsed)-movement), true
+}
+
+// recordDowntimeStep passes on the movement of a downtime within one boot, unless a slew had a part in it.
+func (r *Relay) recordDowntimeStep(record bootRecord, movement, downtime time.Duration) {
+	step := limitOffset(time.UnixMilli(r.describeBoot().MonotonicOrigin).Sub(time.UnixMilli(record.MonotonicOrigin)))
+	if record.MonotonicOrigin != 0 && subtractDrift(step-movement, limitOffset(downtime)-step).Abs() < minClockStep {
+		r.sources.addMeasuredStep(step)
+	}
 }

@@ -48,6 +48,8 @@ type Options struct {
 	// RunDirectory may be nil.
 	RunDirectory RunDirectory
 	RawClock     RawClock
+	// ReadMonotonicClock returns the time since the boot by the clock of the uptime. It may be nil.
+	ReadMonotonicClock func() time.Duration
 	// LockID identifies the lock on the state directory, and its boot: two runs with equal values cannot overlap in time.
 	// If it is empty, no run continues the chain of one that has crashed.
 	LockID string

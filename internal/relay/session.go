@@ -179,7 +179,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 	if !source.HasSaidGoodbye {
 		source.EndedAt = 0
 	}
-	r.recordReportedSteps(hello, now)
+	r.recordReportedSteps(source, hello, now)
 	r.recordStall(hello.Stall)
 	r.limitRebootErrors(hello)
 	if hello.LostFrom != 0 {

@@ -35,6 +35,8 @@ type sourceState struct {
 	// line that states no time covers its whole tick. Without a goodbye, EndedAt is the time of the latest disconnection.
 	StartedAt int64 `cbor:"started_at"`
 	EndedAt   int64 `cbor:"ended_at"`
+	// MeasuredSteps is the total size of the clock steps that the relay has charged since it has known the source.
+	MeasuredSteps time.Duration `cbor:"measured_steps,omitempty"`
 	// Revocation names a round that was lost after all of its ticks had been acknowledged.
 	Revocation string `cbor:"revocation,omitempty"`
 

@@ -13,16 +13,25 @@ const maxWaitedStep = 60
 
 // recordReportedSteps takes from a hello what the source knows of the time in which the relay was down or paused. A source
 // does not know the offset, so a step counts as a correction in full. Each ID that the steps have ended repeats them.
-func (r *Relay) recordReportedSteps(hello tick.Hello, now time.Time) {
+//
+// Every step since the relay has known the source is in the reported total. If those that the relay has measured add up to
+// that, there has been no other. Subtracting a smaller sum would let a measured step explain an unseen one.
+func (r *Relay) recordReportedSteps(source *sourceState, hello tick.Hello, now time.Time) {
 	c := &r.clock
 	reported := correction{
 		Through: c.computeLatestTime(time.UnixMilli(cmp.Or(hello.SteppedAtMilliseconds, now.UnixMilli()))),
 		Size:    time.Duration(min(hello.StepMilliseconds, maxCorrectionSize.Milliseconds())) * time.Millisecond,
 	}
 	isRecorded := func(entry correction) bool { return entry.Through == reported.Through && entry.Size >= reported.Size }
-	if reported.Size > 0 && !slices.ContainsFunc(c.Corrections, isRecorded) {
+	if reported.Size > 0 && (reported.Size-source.MeasuredSteps).Abs() >= minClockStep && !slices.ContainsFunc(c.Corrections, isRecorded) {
 		r.addCorrection(reported)
 		r.saveClock()
+	}
+}
+
+func (t *sourceTable) addMeasuredStep(step time.Duration) {
+	for _, source := range t.Known {
+		source.MeasuredSteps = limitOffset(source.MeasuredSteps + limitOffset(step).Abs())
 	}
 }
 
@@ -34,7 +43,7 @@ func (r *Relay) recordStepsOfGoodbye(source *sourceState, goodbye tick.Goodbye) 
 	}
 	now := r.observeClock()
 	if slices.ContainsFunc(r.clock.outages, func(entry outage) bool { return entry.Until/1000 >= source.Cursor }) {
-		r.recordReportedSteps(tick.Hello{StepMilliseconds: goodbye.StepMilliseconds, SteppedAtMilliseconds: goodbye.SteppedAtMilliseconds}, now)
+		r.recordReportedSteps(source, tick.Hello{StepMilliseconds: goodbye.StepMilliseconds, SteppedAtMilliseconds: goodbye.SteppedAtMilliseconds}, now)
 	}
 }
 

@@ -1,13 +1,19 @@
-# Open: a clock step within `max_source_gap` can be charged twice
+# A clock step within `max_source_gap` can be charged twice
 
 Found by an independent model, reading the journal.
 
-**How it showed.** A step of 1.5 s in the relay's downtime excludes it at a limit of 2 s. A forward step also leaves a gap of its size, and a corrupt `clock` record counts as the largest correction.
+**How it showed.** A step of 1.5 s in the relay's downtime excluded it at a limit of 2 s.
 
-**Cause.** The relay measures the step, and the source reports it. A hello has only the total of its steps.
+**Cause.** The relay measured the step, and the source reported it. A hello has only the total of its steps.
 
-**Not chosen.** Subtracting what the relay has measured would let a step that it saw earlier explain an unseen step and its return, and so risk a wrong total to spare an exclusion.
+**Fix.** The relay adds up, per source, the steps that it has measured since it has known that source. Each is in the source's total. If the two agree within 0.1 s, there was no other step, and the report adds nothing. Across a downtime, the monotonic clock tells a step from a slew, which the source does not see.
 
-**Next step.** A hello that lists each step with its raw time could be matched exactly.
+**Not chosen.** Subtracting what the relay has measured would let a step that it saw explain an unseen step and its return.
 
-**Test.** `TestClockStepInADowntimeWithinTheAllowance`, expected to fail.
+**Still open.** A forward step also leaves a gap of its size. After a backward one, the source's last tick is ahead of the clock, which is charged as its lead. A corrupt `clock` record counts as the largest correction.
+
+**Tried, on paper.** Taking the skipped time out of the gaps undercharges when the clock steps back again: the round then passes through that time, and a real gap in it would be forgiven. An unseen return cannot be ruled out in an outage.
+
+**Cost.** One field per source in the checkpoint.
+
+**Test.** `TestReportedStepsAreChargedUnlessTheRelayHasMeasuredAll`; expected to fail: `TestForwardClockStepWithinTheAllowance`.
