@@ -63,13 +63,13 @@ func (c *clockRecord) computeLatestTime(now time.Time) int64 {
 }
 
 func (r *Relay) computeClockError(round *roundState) time.Duration {
-	return r.clock.computeError(int64(round.ID)*1000) + round.SourceLead
+	return r.clock.computeError(int64(round.ID)*1000) + round.sumSourceErrors()
 }
 
 // computeSpareAllowance returns what the gaps, the clock error and the outages leave of max_source_gap.
 func (r *Relay) computeSpareAllowance(round *roundState, now time.Time) time.Duration {
 	if round.Phase == unverified {
-		return round.getAllowance() - round.SealError - round.SourceLead - r.clock.Offset.Abs()
+		return round.getAllowance() - round.SealError - round.sumSourceErrors() - r.clock.Offset.Abs()
 	}
 	outageError, _ := r.computeOutageError(round, now)
 	return round.getAllowance() - r.computeGap(round, now) - r.computeClockError(round) - outageError

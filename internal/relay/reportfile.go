@@ -24,7 +24,7 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 		if round.Phase == unverified {
 			record.Time, record.Boot = r.observeClock().UnixMilli(), new(r.describeBoot())
 			record.Progress.Phase, record.Progress.Sequence, record.Progress.SealedCursors = unverified, round.Sequence, round.SealedCursors
-			record.Progress.SealError, record.Progress.SourceLead = round.SealError, round.SourceLead
+			record.Progress.SealError, record.Progress.sourceErrors = round.SealError, round.sourceErrors
 		}
 		data = codec.Encode(record)
 	}

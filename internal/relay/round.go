@@ -23,9 +23,8 @@ type roundProgress struct {
 	Sequence uint32 `cbor:"sequence,omitempty"`
 	// HasTicks is set once a source has closed or lost a tick of the round, empty or not.
 	HasTicks bool `cbor:"has_ticks"`
-	// SourceLead is the most by which a source's ticks have run ahead of the wall clock, or its clock behind. It adds to the clock error.
-	SourceLead time.Duration `cbor:"source_lead"`
-	// SealError is the gaps and the clock error of an unverified report, without the present offset and SourceLead.
+	sourceErrors
+	// SealError is the gaps and the clock error of an unverified report, without the present offset and the sourceErrors.
 	SealError time.Duration `cbor:"seal_error,omitempty"`
 	// SealedCursors holds, by source ID, the last tick that an unverified report has of each source.
 	SealedCursors map[string]int64 `cbor:"sealed_cursors,omitempty"`
@@ -33,6 +32,21 @@ type roundProgress struct {
 	LearnedCountLimit *int `cbor:"learned_count_limit,omitempty"`
 	// MinSourceCount is the number of daemons that were last required before the round's end. No later change lowers it.
 	MinSourceCount int `cbor:"min_source_count,omitempty"`
+}
+
+// sourceErrors holds the most by which sources have misdated events against the wall clock. Each kind can take its time from
+// the round at another boundary, so they add up.
+type sourceErrors struct {
+	// SourceLead is for ticks that have run ahead of the wall clock, and SourceLag for a source's clock that is behind it.
+	SourceLead time.Duration `cbor:"source_lead"`
+	SourceLag  time.Duration `cbor:"source_lag,omitempty"`
+	// StartStall and EndStall are for a forwarder's stalls across the round's start and end.
+	StartStall time.Duration `cbor:"start_stall,omitempty"`
+	EndStall   time.Duration `cbor:"end_stall,omitempty"`
+}
+
+func (e *sourceErrors) sumSourceErrors() time.Duration {
+	return e.SourceLead + e.SourceLag + e.StartStall + e.EndStall
 }
 
 // roundState is the relay's state for one round ID.

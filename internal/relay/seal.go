@@ -16,7 +16,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 		if isVerified {
 			round.applyTransition(vectorSealed)
 		} else {
-			round.SealError = round.getAllowance() - r.computeSpareAllowance(round, alarm.Now) - round.SourceLead - r.clock.Offset.Abs()
+			round.SealError = round.getAllowance() - r.computeSpareAllowance(round, alarm.Now) - round.sumSourceErrors() - r.clock.Offset.Abs()
 			round.SealedCursors = r.sources.listCursorsIn(round)
 			round.applyTransition(vectorSealedEarly)
 		}

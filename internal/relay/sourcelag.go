@@ -55,15 +55,26 @@ func (s *Session) checkDrift() {
 
 // recordStall charges a forwarder's stall to the rounds between which it may have moved events.
 func (r *Relay) recordStall(stall tick.Stall) {
-	if r.findRound(stall.First) != r.findRound(stall.Last) || r.findRound(stall.First) == nil {
-		r.recordLead(stall.First, stall.Last, time.Duration(min(stall.Milliseconds, maxCorrectionSize.Milliseconds()))*time.Millisecond)
+	size := time.Duration(min(stall.Milliseconds, maxCorrectionSize.Milliseconds())) * time.Millisecond
+	for _, round := range r.rounds {
+		if start := int64(round.ID); stall.First < start && start <= stall.Last {
+			round.StartStall = max(round.StartStall, size)
+		}
+		if stall.First < round.Times.End && round.Times.End <= stall.Last {
+			round.EndStall = max(round.EndStall, size)
+		}
 	}
 }
 
 // recordLaggingTicks charges a source's lag to the rounds of its ticks up to last, and to those in which their events happened.
 func (r *Relay) recordLaggingTicks(source *sourceState, last int64, now time.Time) {
 	if source.lag > 0 {
-		r.recordLead(source.Cursor+1, last+int64(source.lag/time.Second)+1, source.lag)
+		for _, round := range r.rounds {
+			if round.overlaps(source.Cursor+1, last+int64(source.lag/time.Second)+1) {
+				round.SourceLag = max(round.SourceLag, source.lag)
+				r.env.Wake()
+			}
+		}
 		// A closed tick bounds the lag, which a slew may have reduced.
 		source.lag = min(source.lag, max(now.Sub(time.Unix(last, 0)), 0))
 	}
