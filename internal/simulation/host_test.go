@@ -78,6 +78,7 @@ func (h *host) start() {
 		return
 	}
 	s.writeLog(h.name, "starts")
+	h.recordDaemonsStalledAtStart()
 	p := newProcess(h)
 	h.process, h.pausedUntil = p, s.now
 	p.execute(func() {

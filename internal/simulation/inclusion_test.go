@@ -105,3 +105,14 @@ func (s *simulator) hasHadTimeToReport(r *relayIdentity, round *observedRound) b
 	}
 	return isAvailable(end, end+reportTime) || isAvailable(deadline-reportTime, deadline)
 }
+
+// recordDaemonsStalledAtStart counts a daemon as absent until it can connect to a relay that starts now. The relay waits for
+// it only while no other source waits for an acknowledgment, so that applies only beside another daemon.
+func (h *host) recordDaemonsStalledAtStart() {
+	s := h.simulator
+	for index, d := range h.daemons {
+		if d != nil && len(h.daemons) > 1 && s.now < d.stalledUntil {
+			s.intervals = append(s.intervals, &faultInterval{relay: h.identity, index: index, effect: sourceAbsent, from: s.now, to: d.stalledUntil + reconnectInterval})
+		}
+	}
+}
