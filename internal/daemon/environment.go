@@ -9,10 +9,8 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // ownerFileName is the state file that holds the public key of the node that created the state directory.
@@ -51,9 +49,6 @@ func (d *daemon) openEnvironment() error {
 		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),
 		Key: key, Logger: d.logger, GetSettings: d.settings.current.Load,
 		NodeIndex: d.config.NodeIndex, DrawNoiseSeed: d.options.DrawNoiseSeed,
-	}
-	if d.environment.DrawNoiseSeed == nil {
-		d.environment.DrawNoiseSeed = func(protocol.RoundID) [32]byte { return worker.DrawNoiseSeed(nil) }
 	}
 	return nil
 }

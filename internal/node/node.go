@@ -66,7 +66,7 @@ type Environment struct {
 	Key identity.PrivateKey
 	// NodeIndex is the slot of this node among those of its collector, which all have Key.
 	NodeIndex int
-	// DrawNoiseSeed returns a fresh secret seed for the tally's top-up noise in the round with the given start.
+	// DrawNoiseSeed, unless nil, replaces the seed that the tally derives for its top-up noise. Only tests set it.
 	DrawNoiseSeed func(round protocol.RoundID) [32]byte
 	Store         Store
 	Logger        *slog.Logger

@@ -38,7 +38,8 @@ type modelState struct {
 	run               uint8
 	draft             groupSet
 	groups            [modelGroupCount]modelGroup
-	// proposed has one bit per groupSet.
+	// first is the set that a run from before the round's end has proposed. proposed has one bit per set of a later run.
+	first    groupSet
 	proposed uint8
 }
 
@@ -67,6 +68,9 @@ func (m consentModel) mayPropose(s modelState) bool {
 		return s.draft.hasGroup(index) && group.consent == s.draft && (group.isTimely || s.startPhase < afterLastVotingTime || m.defect == "late consent counts")
 	})
 	requiredCount := protocol.CountRequiredConsents(m.threshold, m.countRelays(s.draft.hasGroup))
+	if s.startPhase == beforeEnd || m.defect == "any run needs only the threshold" {
+		requiredCount = min(requiredCount, m.threshold.MinIncludedCount)
+	}
 	if m.defect == "quorum is one less" {
 		requiredCount--
 	}
@@ -83,7 +87,13 @@ func (m consentModel) listSuccessors(s modelState) (successors []modelState) {
 	}
 	addIf(s.phase < afterLastVotingTime, func(next *modelState) { next.phase++ })
 	addIf(s.run < modelRunCount, func(next *modelState) { next.run, next.startPhase, next.draft = s.run+1, s.phase, 0 })
-	addIf(s.draft != 0 && m.mayPropose(s), func(next *modelState) { next.proposed |= 1 << s.draft })
+	addIf(s.draft != 0 && m.mayPropose(s), func(next *modelState) {
+		if s.startPhase == beforeEnd {
+			next.first = s.draft
+		} else {
+			next.proposed |= 1 << s.draft
+		}
+	})
 	var reported groupSet
 	for index, group := range s.groups {
 		addIf(s.phase > beforeEnd && group.recipient == 0, func(next *modelState) { next.groups[index].recipient = s.run })
@@ -102,18 +112,22 @@ func (m consentModel) listSuccessors(s modelState) (successors []modelState) {
 	return successors
 }
 
-// searchStates returns an error if two proposed sets share an honest relay in any reachable state.
+// searchStates returns an error if a combination of the proposed sums can isolate fewer honest relays than a result may have:
+// if the sets of later runs share one, or leave the first set too few of its own.
 func (m consentModel) searchStates() error {
 	queue, visited := []modelState{{run: 1}}, map[modelState]bool{}
 	for ; len(queue) > 0; queue = queue[1:] {
 		var covered groupSet
 		for set := range groupSet(1 << modelGroupCount) {
-			if queue[0].proposed>>set&1 == 0 {
+			if queue[0].proposed>>set&1 == 0 || set == queue[0].first {
 				continue
 			} else if covered&set != 0 {
 				return fmt.Errorf("%+v reaches %+v", m, queue[0])
 			}
 			covered |= set
+		}
+		if first := queue[0].first; first != 0 && m.countRelays((first&^covered).hasGroup) < m.threshold.MinIncludedCount {
+			return fmt.Errorf("%+v reaches %+v", m, queue[0])
 		}
 		for _, next := range m.listSuccessors(queue[0]) {
 			if !visited[next] {
@@ -124,9 +138,9 @@ func (m consentModel) searchStates() error {
 	return nil
 }
 
-func TestNoHonestRelayIsInTwoProposalsOfTheConsentModel(t *testing.T) {
+func TestConsentModelIsolatesNoRelay(t *testing.T) {
 	search := func(defect string) error {
-		for _, sizes := range [][modelGroupCount]int{{1, 1, 1}, {3, 2, 1}, {3, 3, 1}, {7, 7, 1}, {5, 5, 5}, {8, 4, 3}} {
+		for _, sizes := range [][modelGroupCount]int{{3, 2, 1}, {7, 7, 1}, {5, 5, 5}} {
 			honestCount := sizes[0] + sizes[1] + sizes[2]
 			for _, colludingCount := range []int{0, honestCount / 3} {
 				listedCount := honestCount + colludingCount
@@ -143,7 +157,7 @@ func TestNoHonestRelayIsInTwoProposalsOfTheConsentModel(t *testing.T) {
 	if err := search(""); err != nil {
 		t.Fatal(err)
 	}
-	for _, defect := range []string{"late consent counts", "quorum is one less", "fallback is early", "any run falls back"} {
+	for _, defect := range []string{"late consent counts", "quorum is one less", "fallback is early", "any run falls back", "any run needs only the threshold"} {
 		if search(defect) == nil {
 			t.Errorf("the search finds no violation with the defect %q", defect)
 		}

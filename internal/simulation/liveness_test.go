@@ -139,7 +139,7 @@ func (s *simulator) isRecoverable(round *observedRound) bool {
 		slices.ContainsFunc(outages.filter(stateLost|stateReverted, end, closedAt), isKeeperOutage)
 	// Two tallies can describe a round twice, or split the ballots of a keeper's nodes.
 	isContested := outages.overlaps(tallyDuplicated, enrollAt, start) || len(s.collectors[1].nodes) > 1 && outages.overlaps(tallyDuplicated, end, closedAt)
-	return round.isReplicated && !isSecretLost && !isContested && !s.isTimeUndecided(start, closedAt) &&
+	return round.isReplicated && !isSecretLost && !s.hasForgottenConsent(round) && !isContested && !s.isTimeUndecided(start, closedAt) &&
 		(!s.hasOutage(start, expiry-grace, expiry) || !s.hasOutage(start, end-grace, min(end+3*grace, expiry)))
 }
 

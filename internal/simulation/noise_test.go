@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
@@ -42,11 +41,10 @@ func drawSeed() (seed [32]byte) {
 	return seed
 }
 
-func (p *process) drawTallyNoiseSeed(protocol.RoundID) [32]byte {
-	o := &p.simulator.observations
-	o.tallySeeds = append(o.tallySeeds, drawSeed())
-	return o.tallySeeds[len(o.tallySeeds)-1]
-}
+// drawTallyNoiseSeed replaces the tally's derivation, and like it gives every run the same seed.
+func (p *process) drawTallyNoiseSeed(id protocol.RoundID) [32]byte { return deriveTallyNoiseSeed(id) }
+
+func deriveTallyNoiseSeed(id protocol.RoundID) [32]byte { return codec.HashValue(id) }
 
 // subtractNoise returns the total of a published round without the included relays' slices and the collectors' top-ups.
 func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
@@ -91,16 +89,11 @@ func (s *simulator) redrawSlice(round *observedRound, header *protocol.Enrollmen
 	return protocoltest.DrawSlice(round.Round, roles, s.observations.layers[header.Layers[0]].noiseSeed)
 }
 
-// checkTallyNoise requires that the masked sum exceeds the included reports by exactly one top-up from a seed of the tally.
+// checkTallyNoise requires that the masked sum exceeds the included reports by exactly one top-up from the tally's seed.
 func (s *simulator) checkTallyNoise(round *observedRound, actual vector.Vector) {
-	isExpected := func(seed [32]byte) bool {
-		expected := vector.New(round.Shape)
-		round.AddTallyNoise(round.roster.Roster, round.result.Proposal.Inclusions, expected, func(protocol.RoundID) [32]byte { return seed })
-		return bytes.Equal(actual.Bytes(), expected.Bytes())
-	}
-	seeds := slices.Clone(s.observations.tallySeeds)
-	slices.Reverse(seeds)
-	if !slices.ContainsFunc(append(seeds, drawSeed()), isExpected) {
+	expected := vector.New(round.Shape)
+	round.AddTallyNoise(round.roster.Roster, round.result.Proposal.Inclusions, expected, deriveTallyNoiseSeed)
+	if !bytes.Equal(actual.Bytes(), expected.Bytes()) {
 		s.reportWrongTotal("the masked sum of %s is not the included reports plus the tally's top-up noise", round)
 	}
 }

@@ -27,9 +27,8 @@ type observations struct {
 	deliveries map[delivery]time.Duration
 	// failedPolls holds when a collector's poll of a node has failed.
 	failedPolls map[poll][]time.Duration
-	// tallySeeds holds every seed that a tally has drawn, and keyFiles every file that a keeper has written for a round key.
-	tallySeeds [][32]byte
-	keyFiles   [][]byte
+	// keyFiles holds every file that a keeper has written for a round key.
+	keyFiles [][]byte
 }
 
 type sentReport struct {
@@ -58,6 +57,8 @@ type observedRound struct {
 	confirmed map[*relayIdentity]protocol.Inclusion
 	// hasConflictNotice holds the relays of which a run has sent a ConflictNotice.
 	hasConflictNotice map[*relayIdentity]bool
+	// commitments lists those that a node of the tally has shown to a relay, once each.
+	commitments []protocol.Commitment
 	// proposal is the first that has left the tally, and votes and releases hold those of each keeper.
 	proposal *protocol.Proposal
 	votes    map[int]codec.Digest
@@ -164,6 +165,7 @@ func (c *call) observeResponse(message protocol.Message) {
 func (c *call) observeOutcome(message protocol.Message, err error) {
 	s, o := c.caller.simulator, &c.caller.simulator.observations
 	if status, isStatus := message.(*protocol.Status); isStatus {
+		o.recordCommitments(status)
 		for _, signed := range status.Descriptors {
 			o.deliveries[delivery{c.caller.host, codec.HashBytes(signed.Body)}] = s.now
 		}

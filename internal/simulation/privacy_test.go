@@ -39,7 +39,8 @@ func (p *process) checkVector(masked []byte, isResumable bool) {
 	o.vectors[firstWord] = leftVector{bytes.Clone(masked), isResumable}
 }
 
-// visitVectors calls visit for each masked vector in an encoded value, with the signature beside it or nil. It returns the value.
+// visitVectors calls visit for each masked vector in an encoded value, with the signature beside it or nil. It returns the value,
+// with its commitments cleared.
 func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)) (decoded any) {
 	if err := codec.Decode(data, &decoded); err != nil {
 		p.Exit(err)
@@ -55,6 +56,10 @@ func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)
 			if masked, _ := value["vector"].([]byte); len(masked) > 0 {
 				signature, _ := value["signature"].([]byte)
 				visit(masked, signature)
+			}
+			// A commitment is a function of the masked vectors.
+			if commitment, _ := value["commitment"].([]byte); len(commitment) > 0 {
+				clear(commitment)
 			}
 			for _, element := range value {
 				walk(element)

@@ -94,7 +94,8 @@ func (s *simulator) recordVote(round *observedRound, keeperIndex int, proposal c
 	}
 }
 
-// checkProposal requires that one proposal leaves a tally that has kept its state. The masked sums of two differ by single reports.
+// checkProposal requires that one proposal leaves a tally that has kept its state, and one masked sum any other. Two would
+// differ by single reports.
 func (p *process) checkProposal(id protocol.RoundID, proposal *protocol.Proposal) {
 	s := p.simulator
 	round := s.observations.findRound(id)
@@ -106,6 +107,8 @@ func (p *process) checkProposal(id protocol.RoundID, proposal *protocol.Proposal
 		}
 	case !bytes.Equal(round.proposal.Signature, proposal.Signature) && s.hasKeptState(round):
 		s.reportViolation("one proposal", "%s sends a second proposal for %s", p.name, round)
+	case !bytes.Equal(round.proposal.MaskedSum, proposal.MaskedSum) && !s.mayHaveIndependentFallback(round):
+		s.reportViolation("one proposal", "%s sends a second masked sum for %s", p.name, round)
 	}
 }
 

@@ -45,6 +45,9 @@ func (t *Tally) GetHealth() node.Health {
 			if shortfalls := r.collection.checkParticipation(entry, flags, isReportDue, progress); !t.isShardUnavailable(r) {
 				problems = append(problems, shortfalls...)
 			}
+			if entry.Proposal == nil {
+				problems = append(problems, t.checkConsents(r, progress, timing)...)
+			}
 		}
 		if t.isCollecting(entry) {
 			problems = append(problems, t.checkReplicas(r, entry.Round, timing)...)

@@ -20,7 +20,7 @@ const (
 
 // coordinator is this node's volatile state on the way to a round's proposal:
 //
-//	read the shards -> at the deadline, if the thresholds hold, close them -> write the proposal's register -> sign
+//	read the shards -> at the deadline, if the thresholds hold, close them -> write the proposal's register -> consent -> sign
 //
 // A node that takes over starts from the beginning, and finds what an earlier one has closed or written.
 type coordinator struct {
@@ -43,6 +43,8 @@ type coordinator struct {
 	update   node.Retry
 	// hasBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
 	hasBallot bool
+	// pending is set once this node has read a committed draft.
+	pending *pendingProposal
 }
 
 func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
@@ -56,6 +58,10 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		state.lastJoinWait = alarm.Now
 	}
 	if !alarm.PollDeadline(forecastTime) || !isCaughtUp {
+		return
+	}
+	if state.pending != nil {
+		t.stepConsent(r, alarm, timing)
 		return
 	}
 	outageEnd, isOutageOver := t.findOutageEnd(r, timing)
@@ -178,7 +184,7 @@ func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timi
 }
 
 // updateProposal reads the proposal's register and, if isDrafting is set, writes a draft to it while it is empty. The
-// register is written once, and only its committed content is signed, so one masked sum leaves the tally.
+// register is written once, and only its committed content is offered to the relays, so the nodes do not split their consent.
 func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, deadline := state.snapshot, state.deadline
@@ -196,15 +202,17 @@ func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) 
 		}
 		return register.Value{Head: draft}, true
 	}, func(committed register.Value, err error) {
+		var pending *pendingProposal
 		if len(committed.Head) > 0 {
-			t.signProposal(c, committed.Head)
+			proposal := new(protocol.Proposal)
+			t.env.ExitOnError(codec.Decode(committed.Head, proposal))
+			pending = c.newPendingProposal(proposal)
 		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if r.collection == c {
 			state.update.End(t.env, err, timing.SyncInterval)
-			state.hasBallot = true
-			r.closing.isActive = r.closing.isActive || len(committed.Head) > 0
+			state.hasBallot, state.pending = true, pending
 		}
 		t.env.Wake()
 	})
@@ -225,14 +233,10 @@ func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, deadlin
 	}
 	sum := vector.New(c.round.Shape)
 	sum.Add(closed.sum)
-	c.round.AddTallyNoise(c.roster.Roster, inclusions, sum, c.env.DrawNoiseSeed)
+	getSeed := c.env.DrawNoiseSeed
+	if getSeed == nil {
+		getSeed = func(protocol.RoundID) [32]byte { return c.round.DeriveTallyNoiseSeed(c.env.Key, closed.reports) }
+	}
+	c.round.AddTallyNoise(c.roster.Roster, inclusions, sum, getSeed)
 	return &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: inclusions, Enrollments: closed.enrollments, MaskedSum: sum.Bytes()}
-}
-
-func (t *Tally) signProposal(c *collection, encoded []byte) {
-	proposal := new(protocol.Proposal)
-	t.env.ExitOnError(codec.Decode(encoded, proposal))
-	c.round.SignProposal(t.env.Key, proposal)
-	t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
-	t.ledger.Propose(c.round.ID, proposal)
 }

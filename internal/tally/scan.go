@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,6 +50,8 @@ type snapshot struct {
 	// inclusions and enrollments are those of a proposal, without the relays that have only enrolled.
 	inclusions  []protocol.Inclusion
 	enrollments []byte
+	// reports is the hash of the included reports' digests. It is secret.
+	reports codec.Digest
 	// isFinal is set if no relay can report any more, and sum is allocated if every shard is closed.
 	isFinal bool
 	sum     vector.Vector
@@ -105,7 +108,7 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 	relayCount := len(c.roster.Relays)
 	result := &snapshot{scan: s, inclusions: make([]protocol.Inclusion, relayCount)}
-	digests, sum := make([]codec.Digest, relayCount), vector.New(c.round.Shape)
+	records, sum := make([]relayRecord, relayCount), vector.New(c.round.Shape)
 	finalCount, closedCount := 0, 0
 	for index := range s.shards {
 		query := &s.shards[index]
@@ -113,7 +116,7 @@ func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 		result.hasLostRecords = result.hasLostRecords || !query.known.IsPrefixOf(response.Records)
 		query.response, query.known = nil, protocol.NewRecordPrefix(response.Records)
 		isClosed, err := readRecords(response.Records, relayCount, func(relayIndex int, record relayRecord) {
-			result.inclusions[relayIndex], digests[relayIndex] = record.inclusion, record.enrollment
+			result.inclusions[relayIndex], records[relayIndex] = record.inclusion, record
 		})
 		if len(response.Sum) > 0 {
 			shardSum, shapeErr := vector.FromBytes(c.round.Shape, response.Sum)
@@ -132,14 +135,17 @@ func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 		result.sum = sum
 	}
 	result.enrollments = make([]byte, 0, relayCount*len(codec.Digest{}))
+	reports := sha256.New()
 	for index, inclusion := range result.inclusions {
 		if inclusion == protocol.Included {
-			result.enrollments = append(result.enrollments, digests[index][:]...)
+			result.enrollments = append(result.enrollments, records[index].enrollment[:]...)
+			reports.Write(records[index].vector[:])
 		}
 		if (relayRecord{inclusion: inclusion}).isFinal() {
 			finalCount++
 		}
 	}
+	result.reports = codec.Digest(reports.Sum(nil))
 	result.isFinal = finalCount == relayCount || result.sum.IsAllocated()
 	result.shortfall = c.round.CheckInclusions(c.roster.Roster, result.inclusions)
 	return result, nil

@@ -1,24 +1,42 @@
-# Open: a tally that forgets its proposal signs a second
+# A tally that forgot its proposal signed a second
 
 Found by an independent model, testing known limits.
 
-**How it shows.** All keepers are dishonest. They keep their keys, and hide the first proposal. The honest tally loses its disk or gets an old one, one relay dies, and the others report again. The two masked sums differ by that relay's count.
-A tally of three nodes needs two such disks, or one while another node stays unreachable until one grace period before the expiry. A copy of a node has the same effect in a partition that lasts as long, or if it has run since before the round.
+**How it showed.** All keepers were dishonest: they kept their keys, and hid the first proposal. The honest tally lost its disks or got old ones, one relay died, and the others reported again. The two masked sums differed by that relay's count.
 
-**Two executions.** In both, all reports are confirmed, the relays then lose contact, and the tally returns after the deadline with an empty disk. In the first it had sent its proposal, and in the second it had not. Relays and the restored tally see the same, and the keepers say the same.
-So the tally can only do one of two things: not propose after such a return, or not propose while the relays are out of contact. The manual promises both: a restored tally loses no round, and confirmed reports count when their relays are gone.
+**Cause.** Only the tally's disks said that it had proposed, and no process can tell its current disk from an old one.
 
-**Attempts.**
+**Fix.** The relays remember. A masked sum leaves the tally in one of two ways ([protocol](../../docs/protocol.md#consent)).
 
+1. A quorum of the included relays has stored its commitment. Each stores one per round.
+2. The tally's processes have run since before the round's end, so their memory is the evidence. They need only the consent of a set that meets the thresholds, which every quorum meets in an honest relay.
+   From the last voting time on they need none, which keeps the reports of relays that have died.
+
+A later run must not follow a proposal without consent. So a consent counts only if it, or the run that asks, precedes a cutoff before the last voting time, or if the relay has sent its report to no other run.
+The top-up's seed now follows from the reports' signatures and the tally's key. A restored tally that gets the same reports thus rebuilds the same sum, for which it has the consents already.
+
+**Model.** `TestConsentModelIsolatesNoRelay` searches all states of three runs with any disks, lost messages and colluding relays. It finds a violation when any one of five conditions is left out. It has no replicas and no clock errors.
+
+**Why the round waits without a quorum.** A tally whose relays are silent cannot tell dead ones from cut-off ones. If it proposed at once, a restored tally could not tell that execution from one in which its predecessor had stopped a moment earlier, and no restarted tally could propose.
+
+**Failed attempts.**
+
+- *Fresh noise per run.* The difference of two sums is still one relay's count with noise alone, which the brief forbids.
+- *A mask layer under a secret of the tally.* On disk, an old disk has it. In memory, every restart needs the relays to mask again, and they cannot know whether the first run has proposed.
 - *A disk that is newer than the round's end never proposes.* This does not cover an old disk.
-- *A relay says that its report was confirmed and forgotten, and a tally that hears so after the deadline does not propose.* This loses every round whose tally is restored after its deadline, and misses a disk that has the reports but not the closing.
-- *Relays consent to the set.* More than (n + c) / 2 must, which is 62.5% by default, so it loses rounds with 40% missing, and those whose relays have died after their reports.
+- *A plain quorum of (n + c) / 2.* That is 62.5% by default, so a round with 40% missing would wait. A set below the quorum now needs all of its relays, and the quorum is large enough to meet every such set.
+- *A quorum for every run.* The promise check kills half of the relays after their reports, and requires a prompt result. Hence the lower count of a run that has not restarted.
+- *One instant for both rules.* The simulation's nodes differ by 0.1 s. One proposed without consent, and its successor started before that instant by another clock. Hence the cutoff.
 
-**Design.** Split the time at T, half a grace period before the expiry, by the relays' and the tally's own clocks.
+**Cost.**
 
-1. Before T, the masked sum leaves the tally only once more than (n + c) / 2 relays have stored the digest of the set and of the top-up's seed. Each does so for one digest per round.
-2. After T, a tally proposes without consent if its processes have run since before the round's end, or all relays that answer have consented to nothing else and have not been confirmed by a state that it lacks.
+- One more exchange with the relays and one more write at each. Suspended connections add up to a poll interval.
+- A round whose surviving relays miss the thresholds is published just before its expiry. If most of the tally's nodes have restarted since its end, it needs the quorum or is lost.
+- With the shipped thresholds, an amnesia and 20% of the relays consenting twice can give a second sum. The two then differ by at least 35% of the relays.
+- A tally that loses its disks between the consent and keeper 0's copy of the proposal loses the round, unless it gets the same reports again. It asks for consent only while keeper 0 answers.
+- A tally that starts after the cutoff loses the round if an earlier run has had the reports.
+- Two tallies that split the consents lose the round.
 
-Rule 1 alone is complete. Rule 2 keeps the promises, and leaves only old disks whose missing relays are all silent. Every round would take one more exchange with the relays, up to a poll interval if their connections are suspended. It has been neither modelled nor built.
+[What remains](second-proposal-from-concurrent-tally.md).
 
-**Test.** `TestTallyThatLosesItsDiskMakesNoSecondProposal`, expected to fail.
+**Test.** `TestTallyThatLosesItsDiskMakesNoSecondProposal`, `TestClusterThatLosesEveryDiskMakesNoSecondProposal`, `TestRelayConsentsToOneCommitmentPerRound`, and the simulation's `TestTallyAmnesiaGivesNoSecondMaskedSum`.
