@@ -45,7 +45,8 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 	}
 	// The listing is written after the lock is released, because its reader may be slow.
 	var listing bytes.Buffer
-	approve := func() error { return approveContent(&listing, cfg, kind, path, text, content, isDryRun) }
+	knowsSiblings := isDryRun || copyFromSiblings(&listing, cfg, kind)
+	approve := func() error { return approveContent(&listing, cfg, kind, path, text, content, isDryRun, knowsSiblings) }
 	if isDryRun {
 		err = approve()
 	} else {
@@ -64,7 +65,7 @@ func checkStoredRoster(text []byte, checked config.Content) error {
 	return err
 }
 
-func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path string, text []byte, content config.Content, isDryRun bool) error {
+func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path string, text []byte, content config.Content, isDryRun, knowsSiblings bool) error {
 	log, err := cfg.LoadApprovalLog(kind)
 	if err != nil {
 		return err
@@ -102,7 +103,7 @@ func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path
 		fmt.Fprintln(output, "Nothing was approved (dry run).")
 	}
 	// A repetition withdraws what another node has approved without the knowledge of this one.
-	if isDryRun || isRepeated && !mayHaveSiblings(cfg) {
+	if isDryRun || isRepeated && knowsSiblings {
 		return nil
 	}
 	storedPath, err := cfg.AddApproved(kind, text)
@@ -112,11 +113,6 @@ func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path
 	listOtherApprovals(output, cfg, kind)
 	fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n", storedPath)
 	return nil
-}
-
-func mayHaveSiblings(cfg *config.Config) bool {
-	nodes, err := loadCollectorNodes(cfg)
-	return err == nil && len(nodes.collector.OtherAddresses) > 0 || !isMissing(cfg.Membership)
 }
 
 // listOtherApprovals names the files that rounds may use besides the latest approval and the file in use.

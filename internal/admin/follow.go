@@ -70,7 +70,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	default:
 		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", signed.ComputeDigest(), formatTime(signedAt), formatTime(latest.Time))
 	}
-	if sightedAt, version := loadEarlySighting(cfg); sightedAt == signedAt.UnixNano() && version != latest.NextVersion && latest.Record == nil {
+	if sightedAt, version := loadEarlySighting(cfg); sightedAt == signedAt.UnixNano() && version != latest.Version && latest.Record == nil {
 		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", signed.ComputeDigest(), formatTime(signedAt))
 	}
 	baseline := latest.Roster
@@ -94,8 +94,8 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	if latest.Record == nil {
 		others = append(others, config.File{Path: cfg.GetBaselinePath(), Data: latest.Text, IsInstalled: true})
 	}
-	// Every node that follows the roster gives it the same version.
-	return cfg.StoreApproval(config.RosterKind, max(signedAt.UnixMicro(), latest.NextVersion), text, others...)
+	entry := latest.Log.Entries.NewFollowed(signed.ComputeDigest(), baseline.ComputeDigest(), signedAt.UnixNano())
+	return latest.Log.AddEntry(entry, text, others...)
 }
 
 // recordEarlySighting stores the position of the approval log at which the node has first seen a roster that is dated
@@ -105,10 +105,10 @@ func recordEarlySighting(cfg *config.Config, signedAt time.Time) error {
 	if sightedAt, _ := loadEarlySighting(cfg); err != nil || sightedAt == signedAt.UnixNano() {
 		return err
 	}
-	return config.ReplaceFiles(config.File{Path: filepath.Join(cfg.ApprovedDirectory, earlySightingName), Data: fmt.Appendln(nil, signedAt.UnixNano(), latest.NextVersion), IsInstalled: true})
+	return config.ReplaceFiles(config.File{Path: filepath.Join(cfg.ApprovedDirectory, earlySightingName), Data: fmt.Appendln(nil, signedAt.UnixNano(), latest.Version), IsInstalled: true})
 }
 
-// loadEarlySighting returns the date of that roster in Unix nanoseconds and its config.LatestRoster.NextVersion, or zeros.
+// loadEarlySighting returns the date of that roster in Unix nanoseconds and its config.LatestRoster.Version, or zeros.
 func loadEarlySighting(cfg *config.Config) (signedAt, version int64) {
 	text, _ := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, earlySightingName))
 	_, _ = fmt.Sscan(string(text), &signedAt, &version)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	approvallog "github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
@@ -50,8 +51,8 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 			assert.RequireNoError(t, f.offer(f.sign(relayCount), relayCount))
 		}
 	}
-	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/[0-9]*"); len(paths) != config.LogWindowSize {
-		t.Errorf("%d followed rosters are stored, expected %d", len(paths), config.LogWindowSize)
+	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/[0-9]*"); len(paths) != approvallog.MaxFollowedCount {
+		t.Errorf("%d followed rosters are stored, expected %d", len(paths), approvallog.MaxFollowedCount)
 	}
 	// A copy of the installed files, as in a backup or a new node, has the same baseline.
 	var err error

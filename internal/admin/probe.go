@@ -50,15 +50,20 @@ func DescribeInstalledNetwork(cfg *config.Config) *protocol.NetworkResponse {
 var callNode = func(key identity.PrivateKey, endpoint network.Collector) (*protocol.NetworkResponse, error) {
 	client := transport.NewClient(key, nil)
 	defer client.Close()
-	var response *protocol.NetworkResponse
+	return callAndWait[protocol.NetworkResponse](client, endpoint, &protocol.NetworkRequest{}, probeTimeout)
+}
+
+func callAndWait[Response any](client *transport.Client, endpoint network.Collector, request protocol.Message, timeout time.Duration) (response *Response, err error) {
 	errs := make(chan error, 1)
-	client.Call(endpoint, &protocol.NetworkRequest{}, probeTimeout, func(message protocol.Message, err error) {
-		if response, _ = message.(*protocol.NetworkResponse); response == nil && err == nil {
+	client.Call(endpoint, request, timeout, func(message protocol.Message, err error) {
+		if refusal, isRefusal := message.(*protocol.Refusal); isRefusal && err == nil {
+			err = refusal
+		} else if response, _ = any(message).(*Response); response == nil && err == nil {
 			err = fmt.Errorf("the answer is %v", message)
 		}
 		errs <- err
 	})
-	err := <-errs
+	err = <-errs
 	return response, err
 }
 

@@ -88,7 +88,10 @@ func (w archiveWriter) addNode(cfg *config.Config) (omissions []string, err erro
 	if err != nil || cfg.Role == config.Relay {
 		return nil, err
 	}
-	_, usageErr := os.Stat(cfg.GetUsagePath(config.MeasurementKind))
+	usageRound, err := cfg.LoadUsageRound(config.MeasurementKind)
+	if err != nil {
+		return nil, err
+	}
 	missingResults, recordCount := map[string]bool{}, 0
 	for _, directory := range ledger.ListDirectories() {
 		corruptNames, err := visitLedgerDirectory(cfg, directory, func(name string, record, payload []byte) error {
@@ -114,7 +117,7 @@ func (w archiveWriter) addNode(cfg *config.Config) (omissions []string, err erro
 	for _, name := range slices.Sorted(maps.Keys(missingResults)) {
 		omissions = append(omissions, name+" is missing")
 	}
-	if recordCount == 0 && usageErr == nil {
+	if recordCount == 0 && usageRound > 0 {
 		omissions = append(omissions, fmt.Sprintf("the collector has had rounds, but %s holds none", cfg.StateDirectory))
 	}
 	return omissions, nil

@@ -31,7 +31,7 @@ func backUpAndRestore(t *testing.T, cfg *config.Config) *config.Config {
 func TestBackupHoldsEveryResultOrFails(t *testing.T) {
 	cfg, volume := configtest.NewNode(t, config.Tally, 0), t.TempDir()
 	create := func() error { return Create(cfg, t.TempDir()+"/backup.tar.gz") }
-	assert.RequireNoError(t, cfg.RecordUsage(config.MeasurementKind, measurement.Default(), 60, false))
+	assert.RequireNoError(t, cfg.RecordUsage(config.MeasurementKind, measurement.Default(), 60))
 	assert.ExpectError(t, create(), "holds none")
 
 	id, err := protocol.ParseRoundID(roundName)
@@ -72,7 +72,7 @@ func TestCopiesKeepEveryVersion(t *testing.T) {
 		revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
 		log, err := cfg.LoadApprovalLog(config.RosterKind)
 		assert.RequireNoError(t, errors.Join(revisionErr, err))
-		return []int64{revision, log.GetLatestVersion()}
+		return []int64{revision, log.GetLatest().Entry.Version}
 	}
 	copied, err := CopyInstalledFiles(cfg, t.TempDir())
 	assert.RequireNoError(t, err)
@@ -113,7 +113,7 @@ func TestFileInUseThatABackupLacksRetiresOnlyTheBackupsApprovals(t *testing.T) {
 
 	withRounds := configtest.NewNode(t, config.Keeper, 1)
 	first, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(configtest.RelayCount)))
-	assert.RequireNoError(t, errors.Join(err, withRounds.RecordUsage(config.RosterKind, first, 30, false)))
+	assert.RequireNoError(t, errors.Join(err, withRounds.RecordUsage(config.RosterKind, first, 30)))
 	checkRetirementAfterRestore(t, withRounds)
 }
 
@@ -124,7 +124,7 @@ func checkRetirementAfterRestore(t *testing.T, cfg *config.Config) {
 	restored := backUpAndRestore(t, cfg)
 	_, approvalErr := restored.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(15)))
 	inUse, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(14)))
-	assert.RequireNoError(t, errors.Join(approvalErr, err, restored.RecordUsage(config.RosterKind, inUse, 60, false)))
+	assert.RequireNoError(t, errors.Join(approvalErr, err, restored.ReplayUsage(config.RosterKind, []config.Usage{{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}})))
 	settings, err := restored.LoadSettings()
 	assert.RequireNoError(t, err)
 	var sizes []int

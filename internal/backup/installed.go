@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
@@ -69,7 +70,7 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	visitOptional(config.MembershipFileName, cfg.Membership)
 	sources := []string{cfg.GetBaselinePath(), cfg.GetEndorsedPath(), cfg.GetRevisionPath(config.NetworkKind)}
 	for _, kind := range config.ApprovedKinds {
-		sources = append(sources, cfg.GetRevisionPath(kind), cfg.GetUsagePath(kind))
+		sources = append(sources, cfg.GetRevisionPath(kind), cfg.GetLogPath(kind), cfg.GetUsagePath(kind), cfg.GetRestoredPath(kind))
 		err = errors.Join(err, visitApprovals(cfg, kind, visit))
 	}
 	for _, source := range sources {
@@ -78,13 +79,14 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	return err
 }
 
-// visitApprovals visits the window of the log, under the same versions.
+// visitApprovals visits the texts that the log reads, under the same names.
 func visitApprovals(cfg *config.Config, kind config.Kind, visit visitor) error {
 	log, err := cfg.LoadApprovalLog(kind)
 	if err != nil {
 		return err
 	}
-	for _, approval := range log.Window {
+	isImported := func(approval *config.Approval) bool { return slices.Contains(log.Imported, approval) }
+	for _, approval := range slices.Concat(log.Imported, slices.DeleteFunc(log.Files, isImported)) {
 		// The target of a link may be any file, and only a valid approval is known to be public.
 		if info, err := os.Lstat(approval.Path); approval.Err != nil && (err != nil || !info.Mode().IsRegular()) {
 			continue

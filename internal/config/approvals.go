@@ -12,29 +12,21 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
-// A collector's approvals of one kind form a log: a set of immutable files, each named by its version. Its nodes merge
-// their logs by union, and what is approved follows from the log alone. See journal/bugs/withdrawn-approval-is-used.md.
+// A node stores an approval.Log of each kind as one record, and the text of an entry in a file that is named by its
+// version. The record is written first, so every such file has an entry, and an entry may lack its file. The first
+// approval and the numbered files of v0.2.0 and earlier are imported at each load, and never rewritten.
 
-const (
-	// MaxApprovedCount is the number of latest approvals that count besides the file in use. It bounds memory.
-	// Here and in LogWindowSize, successive approvals of one file count as one.
-	MaxApprovedCount = 8
-	// LogWindowSize is the number of latest approvals that are read. It suffices to tell which of those that count are
-	// withdrawn.
-	LogWindowSize = 2 * MaxApprovedCount
-	// MinTimedVersion is the least version that is a time, in Unix microseconds, and so comparable between nodes. The
-	// first approval has version 0, and releases up to v0.2.0 numbered the later ones from 1.
-	MinTimedVersion = 1_000_000_000_000
-	// maxVersionLead is how far a version may be ahead of this node's clock if both clocks are right.
-	maxVersionLead = 5 * time.Second
-)
+// MaxApprovedCount is the number of most recently approved files that count besides the file in use.
+const MaxApprovedCount = approval.MaxFileCount
 
 // Content is a *measurement.Measurement or a *roster.Roster.
 type Content interface{ ComputeDigest() codec.Digest }
@@ -47,43 +39,42 @@ func (k Kind) Parse(path string, text []byte) (Content, error) {
 	return roster.Parse(path, text)
 }
 
-// Approval is an element of an ApprovalLog.
+// Approval is the stored text of an entry.
 type Approval struct {
-	Version int64
-	// HasTimedName is set if the file's name holds a Version of at least MinTimedVersion.
-	HasTimedName bool
-	Path         string
-	Text         []byte
+	Entry approval.Entry
+	Path  string
+	Text  []byte
 	// Err is why Text is invalid, although an earlier release may have accepted it. Digest is then the hash of Text.
-	Err    error
+	Err error
+	// Digest is that of Text, which differs from that of Entry after an edit of the file.
 	Digest codec.Digest
-	// IsWithdrawn is set if the approvals before and after this one are of the same file.
-	IsWithdrawn bool
-	// IsVoid marks a followed roster whose node lacked the preceding approval by a person, and so used another baseline.
-	IsVoid bool
 
+	file    approval.File
 	kind    Kind
 	content Content
-	// age is the number of changes of the file from this approval to the latest.
-	age int
 }
 
 // contentDigests maps the kind and hash of each valid text that this process has parsed to its digest.
 var contentDigests sync.Map
 
-func (a *Approval) read() (err error) {
-	if a.Text, err = textfile.Read(a.Path, roster.MaxFileBytes); err != nil {
-		return err
+func readApproval(kind Kind, path string) (*Approval, error) {
+	text, err := textfile.Read(path, roster.MaxFileBytes)
+	if err != nil {
+		return nil, err
 	}
-	a.Digest = codec.HashBytes(a.Text)
-	cacheKey := string(a.kind) + a.Digest.String()
+	return newApproval(kind, path, text), nil
+}
+
+func newApproval(kind Kind, path string, text []byte) *Approval {
+	a := &Approval{Path: path, Text: text, Digest: codec.HashBytes(text), kind: kind}
+	cacheKey := string(kind) + a.Digest.String()
 	if digest, isCached := contentDigests.Load(cacheKey); isCached {
 		a.Digest = digest.(codec.Digest)
 	} else if content := a.GetContent(); content != nil {
 		a.Digest = content.ComputeDigest()
 		contentDigests.Store(cacheKey, a.Digest)
 	}
-	return nil
+	return a
 }
 
 // GetContent returns the parsed text, or nil if that is invalid.
@@ -98,199 +89,183 @@ func (a *Approval) GetContent() Content {
 
 // ApprovalLog is a snapshot of a node's approvals of one kind.
 type ApprovalLog struct {
-	// Window holds the latest LogWindowSize approvals, oldest first.
-	Window []*Approval
-	// older holds the earlier approvals, which are not read.
-	older  []*Approval
+	Entries approval.Log
+	// Files holds the latest approval of each of the last MaxApprovedCount files, oldest first, withdrawn ones too.
+	Files []*Approval
+	// Imported holds the first approval and the numbered ones, oldest first.
+	Imported []*Approval
+
+	// stored lacks the entries of Imported. paths maps the version of each entry that has a file to that file.
+	stored approval.Log
+	paths  map[int64]string
 	config *Config
 	kind   Kind
 }
 
+// GetLogPath returns the path of the record of the entries, which exists from the second approval on.
+func (c *Config) GetLogPath(kind Kind) string {
+	return filepath.Join(c.ApprovedDirectory, ".log-"+string(kind))
+}
+
 // LoadApprovalLog reads the approvals of one kind.
 func (c *Config) LoadApprovalLog(kind Kind) (*ApprovalLog, error) {
-	approvals, err := c.listApprovals(kind)
+	log := &ApprovalLog{paths: map[int64]string{}, config: c, kind: kind}
+	importedPaths, versions, err := c.listApprovalFiles(kind)
+	if err == nil {
+		err = log.importFiles(importedPaths)
+	}
+	if err == nil {
+		_, err = loadRecord(c.GetLogPath(kind), &log.stored)
+	}
 	if err != nil {
 		return nil, err
 	}
-	olderCount := len(approvals)
-	for ; olderCount > 0; olderCount-- {
-		approval := *approvals[olderCount-1]
-		if err := approval.read(); err != nil {
-			return nil, err
-		}
-		if olderCount < len(approvals) {
-			if approval.age = approvals[olderCount].age; approval.Digest != approvals[olderCount].Digest {
-				approval.age++
-			}
-		}
-		if approval.age == LogWindowSize {
-			break
-		}
-		approvals[olderCount-1] = &approval
-	}
-	log := &ApprovalLog{Window: approvals[olderCount:], older: approvals[:olderCount], config: c, kind: kind}
-	markVoid(log.Window)
-	markWithdrawn(log.Window)
-	return log, nil
-}
-
-func markVoid(approvals []*Approval) {
-	var reviewed *Approval
-	for _, approval := range approvals {
-		if record := roster.ParseFollowRecord(approval.Text); record == nil || approval.kind != RosterKind {
-			reviewed = approval
-		} else {
-			approval.IsVoid = reviewed != nil && reviewed.HasTimedName && reviewed.Err == nil && reviewed.Digest != record.Baseline
+	log.Entries = log.Entries.Merge(log.stored...)
+	for _, entry := range log.Entries {
+		if _, hasFile := slices.BinarySearch(versions, entry.Version); hasFile && log.paths[entry.Version] == "" {
+			log.paths[entry.Version] = c.getApprovalPath(kind, entry.Version)
 		}
 	}
-}
-
-// markWithdrawn applies the rule that approving a file again withdraws the approvals since its previous one, if that is
-// among the preceding MaxApprovedCount.
-func markWithdrawn(approvals []*Approval) {
-	for index, approval := range approvals {
-		for earlierIndex := index - 1; earlierIndex >= 0 && approvals[earlierIndex].age-approval.age <= MaxApprovedCount && !approval.IsVoid; earlierIndex-- {
-			if earlier := approvals[earlierIndex]; earlier.Digest == approval.Digest && !earlier.IsVoid {
-				for _, withdrawn := range approvals[earlierIndex+1 : index] {
-					withdrawn.IsWithdrawn = true
-				}
-				break
-			}
+	for _, version := range versions {
+		// Without the record, the imported files would count as if nothing had withdrawn them.
+		if path := c.getApprovalPath(kind, version); log.paths[version] == "" && !isMissing(path) {
+			return nil, fmt.Errorf("%s is not listed in %s: if kalcount approve did not write it, move it out and run kalcount approve on it; "+
+				"if that list is corrupt or deleted, replace the node or restore a backup", path, c.GetLogPath(kind))
 		}
 	}
+	return log, log.readFiles()
 }
 
-// GetLatest returns the latest approval that is not void, or nil.
-func (l *ApprovalLog) GetLatest() *Approval {
-	for _, approval := range slices.Backward(l.Window) {
-		if !approval.IsVoid {
-			return approval
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (l *ApprovalLog) importFiles(paths []string) error {
+	var files []approval.Entry
+	for _, path := range paths {
+		imported, err := readApproval(l.kind, path)
+		if err != nil {
+			return err
 		}
+		file := approval.Entry{Digest: imported.Digest}
+		if record := roster.ParseFollowRecord(imported.Text); record != nil && !record.SignedAt.IsZero() {
+			file.SignedAt = record.SignedAt.UnixNano()
+		}
+		l.Imported, files = append(l.Imported, imported), append(files, file)
+	}
+	l.Entries = approval.Import(files)
+	for index, entry := range l.Entries {
+		l.Imported[index].Entry, l.paths[entry.Version] = entry, paths[index]
 	}
 	return nil
 }
 
-// GetLatestVersion returns the highest version, or -1.
-func (l *ApprovalLog) GetLatestVersion() int64 {
-	if len(l.Window) == 0 {
-		return -1
+func (l *ApprovalLog) readFiles() (err error) {
+	for _, file := range l.Entries.ListFiles() {
+		index := slices.IndexFunc(file.Latest, func(entry approval.Entry) bool { return l.paths[entry.Version] != "" })
+		if index < 0 {
+			continue
+		}
+		var stored *Approval
+		entry := file.Latest[index]
+		if index := slices.IndexFunc(l.Imported, func(imported *Approval) bool { return imported.Entry.Version == entry.Version }); index >= 0 {
+			stored = l.Imported[index]
+		} else if stored, err = readApproval(l.kind, l.paths[entry.Version]); err != nil {
+			return err
+		}
+		stored.Entry, stored.file = entry, file
+		l.Files = append(l.Files, stored)
 	}
-	return l.Window[len(l.Window)-1].Version
+	return nil
 }
 
-// Lacks reports whether another node's approval with the given version would enter the window. The approvals without a
-// timed name stand for everything up to their revision.
-func (l *ApprovalLog) Lacks(version int64) bool {
-	isCovered := func(approval *Approval) bool {
-		return approval.Version == version || !approval.HasTimedName && approval.Version > version
+// GetLatest returns the latest approval that is not withdrawn, or else the latest one, or nil.
+func (l *ApprovalLog) GetLatest() (latest *Approval) {
+	for _, stored := range l.Files {
+		if latest == nil || latest.file.IsWithdrawn || !stored.file.IsWithdrawn {
+			latest = stored
+		}
 	}
-	isTooOld := len(l.Window) > 0 && l.Window[0].age == LogWindowSize-1 && version < l.Window[0].Version
-	return version >= MinTimedVersion && !isTooOld && !slices.ContainsFunc(l.Window, isCovered)
-}
-
-// IsRepetition reports whether an approval with the given version and digest would lie between two of the same file, and
-// so would be pruned.
-func (l *ApprovalLog) IsRepetition(version int64, digest codec.Digest) bool {
-	index := slices.IndexFunc(l.Window, func(later *Approval) bool { return later.Version > version })
-	return index > 0 && l.Window[index-1].Digest == digest && l.Window[index].Digest == digest
+	return latest
 }
 
 // AddApproved stores text, which the caller has validated, as a person's latest approval of its kind. The caller holds
 // the lock.
 func (c *Config) AddApproved(kind Kind, text []byte) (path string, err error) {
-	approvals, err := c.listApprovals(kind)
+	return c.AddApprovedAt(kind, text, time.Now())
+}
+
+// AddApprovedAt is AddApproved with the given wall clock time, which only names the file.
+func (c *Config) AddApprovedAt(kind Kind, text []byte, now time.Time) (path string, err error) {
+	log, err := c.LoadApprovalLog(kind)
 	if err != nil {
 		return "", err
 	}
 	if err := createReadableDirectory(c.ApprovedDirectory); err != nil {
 		return "", err
 	}
-	if len(approvals) == 0 {
+	if len(log.Entries) == 0 {
 		path = c.getFirstPath(kind)
-		return path, ReplaceFiles(c.formatRevision(kind, time.Now().UnixMilli()), File{path, text, true})
+		return path, ReplaceFiles(c.formatRevision(kind, now.UnixMilli()), File{path, text, true})
 	}
 	// Two nodes never choose the same version.
-	version := max(approvals[len(approvals)-1].Version, time.Now().UnixMicro(), MinTimedVersion)
-	version = (version/network.MaxTallyNodeCount+1)*network.MaxTallyNodeCount + int64(c.NodeIndex)
-	return c.getApprovalPath(kind, version), c.StoreApproval(kind, version, text)
-}
-
-// StoreApproval writes others, and then a validated text as the approval with the given version. The caller holds the lock.
-func (c *Config) StoreApproval(kind Kind, version int64, text []byte, others ...File) error {
-	if err := ReplaceFiles(append(others, File{c.getApprovalPath(kind, version), text, true})...); err != nil {
-		return err
-	}
-	c.pruneApprovals(kind)
-	return nil
-}
-
-// MergeApproval stores another node's approval if the log lacks it. baselineText is the baseline of a followed roster, or
-// nil, and is stored if that roster becomes the latest approval. The caller holds the lock.
-func (c *Config) MergeApproval(kind Kind, version int64, text, baselineText []byte) error {
-	log, err := c.LoadApprovalLog(kind)
-	if err != nil || !log.Lacks(version) {
-		return err
-	}
-	added := &Approval{Version: version, Text: text, kind: kind}
-	markVoid(append(slices.Clone(log.Window), added))
-	if baselineText != nil && version > log.GetLatestVersion() && !added.IsVoid {
-		return c.StoreApproval(kind, version, text, File{c.GetBaselinePath(), baselineText, true})
-	}
-	// A withdrawal is repeated first, because no later poll offers it once it is stored.
-	if log.isOverriddenByWrongClock(added) {
-		if _, err := c.AddApproved(kind, text); err != nil {
-			return err
-		}
-	}
-	return c.StoreApproval(kind, version, text)
-}
-
-// isOverriddenByWrongClock reports whether added is a person's withdrawal that the latest approval follows only by a
-// version in the future. The order of the commands is then unknown, and the withdrawal prevails.
-func (l *ApprovalLog) isOverriddenByWrongClock(added *Approval) bool {
-	limit := time.Now().Add(maxVersionLead).UnixMicro()
-	if added.Version > limit || l.GetLatestVersion() <= limit || roster.ParseFollowRecord(added.Text) != nil || added.GetContent() == nil {
-		return false
-	}
-	digest := added.GetContent().ComputeDigest()
-	for _, earlier := range slices.Backward(l.Window) {
-		// If the log withdraws the file of added, that withdrawal prevails.
-		if earlier.Digest == digest {
-			return earlier.Version < added.Version && !earlier.IsWithdrawn
-		}
-	}
-	return false
-}
-
-// pruneApprovals deletes the followed rosters before the window, and each approval between two of the same file, so that
-// neither a signer nor a script can fill the disk. A file that it fails to delete changes no approval.
-func (c *Config) pruneApprovals(kind Kind) {
-	log, err := c.LoadApprovalLog(kind)
+	const step = network.MaxTallyNodeCount
+	entry := log.Entries.NewCommand(newApproval(kind, string(kind), text).Digest, (now.UnixMicro()/step+1)*step+int64(c.NodeIndex), step)
+	usage, _, err := c.loadUsage(kind)
 	if err != nil {
-		return
+		return "", err
 	}
-	isFollowed := func(approval *Approval) bool {
-		return kind == RosterKind && roster.ParseFollowRecord(approval.Text) != nil
+	entry.Round = int64(usage.Round)
+	return c.getApprovalPath(kind, entry.Version), log.AddEntry(entry, text)
+}
+
+// AddEntry is Add for an entry that this node has made.
+func (l *ApprovalLog) AddEntry(entry approval.Entry, text []byte, others ...File) error {
+	var laterVersions []int64
+	path := l.config.GetRestoredPath(l.kind)
+	if isRestored, err := loadRecord(path, &laterVersions); err != nil {
+		return err
+	} else if isRestored {
+		others = append(others, formatRecord(path, append(laterVersions, entry.Version)))
 	}
-	var needless []*Approval
-	for _, approval := range log.older[max(len(log.older)-LogWindowSize, 0):] {
-		if approval.Text, err = os.ReadFile(approval.Path); err == nil && isFollowed(approval) {
-			needless = append(needless, approval)
+	return l.Add(approval.Log{entry}, map[int64][]byte{entry.Version: text}, others...)
+}
+
+// Add stores entries, the texts that belong to any of the log's versions, and before them others. It deletes the texts
+// that no longer count, so that neither a signer nor a script can fill the disk. The caller has held the lock since
+// LoadApprovalLog.
+func (l *ApprovalLog) Add(entries approval.Log, texts map[int64][]byte, others ...File) error {
+	merged, files := l.Entries.Merge(entries...), others
+	stored := slices.DeleteFunc(slices.Clone(merged), func(entry approval.Entry) bool {
+		return entry.Origin == approval.Imported && l.Entries.Contains(entry.Version) && !l.stored.Contains(entry.Version)
+	})
+	if !slices.EqualFunc(stored, l.stored, func(a, b approval.Entry) bool { return a.Version == b.Version }) {
+		files = append(files, formatRecord(l.config.GetLogPath(l.kind), stored))
+	}
+	for _, entry := range merged {
+		if text := texts[entry.Version]; text != nil && l.paths[entry.Version] == "" {
+			files = append(files, File{l.config.getApprovalPath(l.kind, entry.Version), text, true})
 		}
 	}
-	for index := 1; index < len(log.Window)-1; index++ {
-		earlier, approval, later := log.Window[index-1], log.Window[index], log.Window[index+1]
-		// A person's approval before a followed roster is its baseline.
-		if earlier.age == later.age && !later.IsVoid && (isFollowed(approval) || !isFollowed(later)) {
-			needless = append(needless, approval)
+	for _, entry := range l.stored {
+		if path := l.paths[entry.Version]; path != "" && entry.Origin == approval.Followed && !merged.Contains(entry.Version) {
+			if err := errors.Join(os.Remove(path), storage.SyncDirectory(l.config.ApprovedDirectory)); err != nil {
+				return err
+			}
 		}
 	}
-	for _, approval := range needless {
-		// The revision belongs to the last approval without a timed name, and would pass to an earlier one.
-		if approval.HasTimedName {
-			_ = os.Remove(approval.Path)
+	if err := ReplaceFiles(files...); err != nil {
+		return err
+	}
+	for _, file := range merged.ListFiles() {
+		for _, version := range file.Repeated {
+			if latest := file.Latest[0].Version; l.paths[version] != "" && (l.paths[latest] != "" || texts[latest] != nil) {
+				_ = os.Remove(l.paths[version]) // A text that remains changes no approval.
+			}
 		}
 	}
+	return nil
 }
 
 func (c *Config) getFirstPath(kind Kind) string {
@@ -308,36 +283,13 @@ func (c *Config) getApprovalPath(kind Kind, version int64) string {
 	return filepath.Join(c.ApprovedDirectory, formatApprovedName(version, kind))
 }
 
-// listApprovals returns every approval, oldest first, without reading it. The file that the configuration names is the
-// first; the approved directory holds the later ones.
-func (c *Config) listApprovals(kind Kind) (approvals []*Approval, err error) {
-	revision, revisionErr := c.LoadRevision(kind)
-	versions, err := c.listVersions(kind)
-	if err := errors.Join(revisionErr, err); err != nil {
-		return nil, err
-	}
-	if _, err := os.Lstat(c.getFirstPath(kind)); !errors.Is(err, fs.ErrNotExist) {
-		approvals = append(approvals, &Approval{Path: c.getFirstPath(kind), kind: kind})
-	}
-	for _, version := range versions {
-		approvals = append(approvals, &Approval{Version: version, HasTimedName: version >= MinTimedVersion, Path: c.getApprovalPath(kind, version), kind: kind})
-	}
-	for _, approval := range slices.Backward(approvals) {
-		if !approval.HasTimedName && revision > 0 {
-			// In v0.2.0, a collector that had only followed rosters counted its revision from 1.
-			approval.Version = max(revision*1000, MinTimedVersion+revision)
-			break
-		}
-	}
-	return approvals, nil
-}
-
-// listVersions refuses a file of another name, which the operator may believe to be approved. It skips hidden files,
-// among them those that ReplaceFiles is writing.
-func (c *Config) listVersions(kind Kind) (versions []int64, err error) {
+// listApprovalFiles returns the files to import, oldest first, and the sorted versions of the others. It refuses a file of
+// another name, which the operator may believe to be approved. It skips hidden files, among them those that
+// ReplaceFiles is writing.
+func (c *Config) listApprovalFiles(kind Kind) (importedPaths []string, versions []int64, err error) {
 	entries, err := os.ReadDir(c.ApprovedDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, entry := range entries {
 		prefix, _, _ := strings.Cut(entry.Name(), "-")
@@ -346,9 +298,15 @@ func (c *Config) listVersions(kind Kind) (versions []int64, err error) {
 		case name == formatApprovedName(version, kind):
 			versions = append(versions, version)
 		case name != formatApprovedName(version, MeasurementKind) && name != formatApprovedName(version, RosterKind) && name[0] != '.':
-			return nil, fmt.Errorf("%s was not written by kalcount approve: move it out and run kalcount approve on it", filepath.Join(c.ApprovedDirectory, name))
+			return nil, nil, fmt.Errorf("%s was not written by kalcount approve: move it out and run kalcount approve on it", filepath.Join(c.ApprovedDirectory, name))
 		}
 	}
 	slices.Sort(versions)
-	return versions, nil
+	if !isMissing(c.getFirstPath(kind)) {
+		importedPaths = append(importedPaths, c.getFirstPath(kind))
+	}
+	for ; len(versions) > 0 && versions[0] < approval.MinVersion; versions = versions[1:] {
+		importedPaths = append(importedPaths, c.getApprovalPath(kind, versions[0]))
+	}
+	return importedPaths[max(len(importedPaths)-approval.MaxImportedCount, 0):], versions, nil
 }

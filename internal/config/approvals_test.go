@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -23,17 +25,31 @@ func parseRoster(t *testing.T, size int) *roster.Roster {
 	return relays
 }
 
-func expectRosters(t *testing.T, cfg *config.Config, expectedSizes ...int) {
-	t.Helper()
+func listRosterSizes(t *testing.T, cfg *config.Config) (sizes []int) {
 	settings, err := cfg.LoadSettings()
 	assert.RequireNoError(t, err)
-	var sizes []int
 	for _, approved := range settings.Rosters {
 		sizes = append(sizes, len(approved.Content.Relays))
 	}
-	if !slices.Equal(sizes, expectedSizes) {
+	return sizes
+}
+
+func expectRosters(t *testing.T, cfg *config.Config, expectedSizes ...int) {
+	t.Helper()
+	if sizes := listRosterSizes(t, cfg); !slices.Equal(sizes, expectedSizes) {
 		t.Errorf("approved rosters are %v, expected %v", sizes, expectedSizes)
 	}
+}
+
+func approveRoster(t *testing.T, cfg *config.Config, size int, now time.Time) {
+	_, err := cfg.AddApprovedAt(config.RosterKind, []byte(configtest.FormatRoster(size)), now)
+	assert.RequireNoError(t, err)
+}
+
+func mergeApprovals(t *testing.T, target, source *config.Config) {
+	fetch := func(request *protocol.FileRequest) ([]byte, error) { return admin.ReadApprovalFile(source, request) }
+	_, err := admin.CopyApprovals(target, config.RosterKind, fetch, target.WithLock)
+	assert.RequireNoError(t, err)
 }
 
 func TestApprovalsInForce(t *testing.T) {
@@ -41,16 +57,16 @@ func TestApprovalsInForce(t *testing.T) {
 		// A positive step approves a roster, and a negative one is a descriptor that uses it.
 		steps, expected []int
 	}{
-		"withdrawal by a file that is not in use": {[]int{-12, 13, 14, 13}, []int{12, 13}},
-		"withdrawal outlasts later approvals":     {[]int{13, 14, 13, 15, 16, 17, 18, 19, 20}, []int{13, 15, 16, 17, 18, 19, 20}},
-		"withdrawn file is approved again":        {[]int{-12, 13, 12, 13}, []int{12, 13}},
-		"file is withdrawn a second time":         {[]int{-12, 13, 14, 13, 14}, []int{12, 14}},
-		"late withdrawal":                         {[]int{13, -13, 12}, []int{13, 12}},
-		"withdrawal crosses a descriptor":         {[]int{13, -13, 14, 13, -14}, []int{14, 13}},
-		"file in use outlasts the window":         {[]int{-12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29}, []int{12, 22, 23, 24, 25, 26, 27, 28, 29}},
-		"file in use was never approved here":     {[]int{13, -13, -14}, []int{14}},
-		"approval may follow the file in use":     {[]int{13, -14}, []int{14, 13}},
-		"repetitions count as one approval":       {slices.Concat([]int{13, 14}, slices.Repeat([]int{15}, 20), []int{14}, slices.Repeat([]int{16}, 20)), []int{12, 13, 14, 16}},
+		"withdrawal by a file that is not in use":  {[]int{-12, 13, 14, 13}, []int{12, 13}},
+		"withdrawal outlasts later approvals":      {[]int{13, 14, 13, 15, 16, 17, 18, 19, 20}, []int{13, 15, 16, 17, 18, 19, 20}},
+		"withdrawn file is approved again":         {[]int{-12, 13, 12, 13}, []int{12, 13}},
+		"file is withdrawn a second time":          {[]int{-12, 13, 14, 13, 14}, []int{12, 14}},
+		"late withdrawal":                          {[]int{13, -13, 12}, []int{13, 12}},
+		"withdrawal crosses a descriptor":          {[]int{13, -13, 14, 13, -14}, []int{14, 13}},
+		"file in use outlasts the window":          {[]int{-12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29}, []int{12, 22, 23, 24, 25, 26, 27, 28, 29}},
+		"file in use was never approved here":      {[]int{13, -13, -14}, []int{14}},
+		"approval precedes an unknown file in use": {[]int{13, -14}, []int{14}},
+		"repetitions count as one approval":        {slices.Concat([]int{13, 14}, slices.Repeat([]int{15}, 20), []int{14}, slices.Repeat([]int{16}, 20)), []int{12, 13, 14, 16}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := configtest.NewNode(t, config.Keeper, 1)
@@ -59,7 +75,7 @@ func TestApprovalsInForce(t *testing.T) {
 					_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(step)))
 					assert.RequireNoError(t, err)
 				} else {
-					assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, parseRoster(t, -step), 60, false))
+					assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, parseRoster(t, -step), 60))
 				}
 			}
 			expectRosters(t, cfg, test.expected...)
@@ -75,9 +91,12 @@ func TestLogOfAnEarlierReleaseKeepsItsWithdrawalsAndOrder(t *testing.T) {
 	const revision = 1_700_000_000_000
 	configtest.WriteFile(t, cfg.GetRevisionPath(config.RosterKind), fmt.Sprintln(revision))
 	expectRosters(t, cfg, 12, 13)
-	// A sibling that has missed the withdrawal has an earlier revision.
-	assert.RequireNoError(t, cfg.MergeApproval(config.RosterKind, (revision-1)*1000, []byte(configtest.FormatRoster(14)), nil))
-	assert.RequireNoError(t, cfg.MergeApproval(config.RosterKind, (revision+1)*1000, []byte(configtest.FormatRoster(15)), nil))
+	sibling := configtest.NewNode(t, config.Keeper, 1)
+	for index, size := range []int{13, 14} {
+		configtest.WriteFile(t, fmt.Sprintf("%s/%06d-roster.csv", sibling.ApprovedDirectory, index+1), configtest.FormatRoster(size))
+	}
+	approveRoster(t, sibling, 15, time.Now())
+	mergeApprovals(t, cfg, sibling)
 	expectRosters(t, cfg, 12, 13, 15)
 }
 
@@ -91,7 +110,7 @@ func TestFileInUseWithAnEarlierReleasesDigestRetiresOnlyEarlierApprovals(t *test
 	assert.RequireNoError(t, err)
 	stored := *before.Measurements[1].Content
 	stored.Statistics = append(slices.Clone(stored.Statistics[:len(stored.Statistics)-1]), measurement.NewRejectedEventsStatistic(7))
-	assert.RequireNoError(t, cfg.RecordUsage(config.MeasurementKind, &stored, 0, true))
+	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Digest: stored.ComputeDigest(), Content: &stored}))
 	after, err := cfg.LoadSettings()
 	assert.RequireNoError(t, err)
 	if len(after.Measurements) != 3 || after.Measurements[0].Digest != stored.ComputeDigest() || after.Measurements[1].Digest != before.Measurements[1].Digest {
@@ -101,11 +120,17 @@ func TestFileInUseWithAnEarlierReleasesDigestRetiresOnlyEarlierApprovals(t *test
 
 func TestRosterFollowedFromAnOutdatedBaselineIsVoid(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
+	sibling, signedAt := configtest.NewNode(t, config.Keeper, 1), time.Now().Add(time.Hour)
+	approveRoster(t, cfg, 13, time.Now())
+	record := roster.FollowRecord{SignedAt: signedAt, Baseline: parseRoster(t, 12).ComputeDigest()}
+	log, err := sibling.LoadApprovalLog(config.RosterKind)
 	assert.RequireNoError(t, err)
-	signedAt := time.Now().Add(time.Hour)
-	text := roster.FollowRecord{SignedAt: signedAt, Baseline: parseRoster(t, 12).ComputeDigest()}.Annotate([]byte(configtest.SignRoster(t, 14, signedAt)))
-	assert.RequireNoError(t, cfg.MergeApproval(config.RosterKind, signedAt.UnixMicro(), text, nil))
+	entry := log.Entries.NewFollowed(parseRoster(t, 14).ComputeDigest(), record.Baseline, signedAt.UnixNano())
+	assert.RequireNoError(t, sibling.WithLock(func() error {
+		return log.AddEntry(entry, record.Annotate([]byte(configtest.SignRoster(t, 14, signedAt))))
+	}))
+	expectRosters(t, sibling, 12, 14)
+	mergeApprovals(t, cfg, sibling)
 	expectRosters(t, cfg, 12, 13)
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -100,8 +101,9 @@ type LatestRoster struct {
 	// Time is when a followed roster was signed, or when a person approved it. No roster that was signed by then is
 	// followed.
 	Time time.Time
-	// NextVersion exceeds every version in the log.
-	NextVersion int64
+	// Version is that of its entry in Log.
+	Version int64
+	Log     *ApprovalLog
 }
 
 // LoadLatestRoster reads the latest approved roster.
@@ -110,29 +112,35 @@ func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
 	if err != nil {
 		return nil, err
 	}
-	approval := log.GetLatest()
-	if approval == nil {
+	stored := log.GetLatest()
+	if stored == nil {
 		return nil, fmt.Errorf("%s: %w", c.Roster, os.ErrNotExist)
 	}
-	info, err := os.Stat(approval.Path)
-	if err := cmp.Or(approval.Err, err); err != nil {
+	info, statErr := os.Stat(stored.Path)
+	revision, err := c.LoadRevision(RosterKind)
+	if err := cmp.Or(stored.Err, statErr, err); err != nil {
 		return nil, err
 	}
 	latest := &LatestRoster{
-		Roster: approval.GetContent().(*roster.Roster), Text: approval.Text, Record: roster.ParseFollowRecord(approval.Text),
-		Time: info.ModTime(), NextVersion: max(log.GetLatestVersion()+1, MinTimedVersion),
+		Roster: stored.GetContent().(*roster.Roster), Text: stored.Text, Record: roster.ParseFollowRecord(stored.Text),
+		Time: info.ModTime(), Version: stored.Entry.Version, Log: log,
 	}
-	// Both are upper bounds: a copy has a later modification time, and a version exceeds that of a clock that was ahead.
-	if versionTime := time.UnixMicro(approval.Version); approval.Version >= MinTimedVersion && versionTime.Before(latest.Time) {
-		latest.Time = versionTime
+	// Each is an upper bound: a copy has a later modification time, and the clock of the command may have been ahead.
+	commandTime := time.UnixMicro(stored.Entry.Version)
+	if stored.Entry.Origin == approval.Imported {
+		commandTime = time.UnixMilli(revision)
 	}
 	if latest.Record != nil {
 		latest.Time = latest.Record.SignedAt
+	} else if commandTime.UnixMicro() >= approval.MinVersion && commandTime.Before(latest.Time) {
+		latest.Time = commandTime
 	}
-	// A person's approval follows each roster before it in the log, whatever the clock of the command was.
-	for _, earlier := range log.Window {
-		if record := roster.ParseFollowRecord(earlier.Text); record != nil && earlier.Version < approval.Version && !earlier.IsVoid && record.SignedAt.After(latest.Time) {
-			latest.Time = record.SignedAt
+	// A person's approval prevails over each roster that a node has followed without knowing it, whatever the clock of
+	// the command was.
+	for _, entry := range log.Entries {
+		isInterrupted := entry.Origin == approval.Followed && log.paths[entry.Version] == "" && log.Entries.IsLater(entry, stored.Entry)
+		if signedAt := time.Unix(0, entry.SignedAt); !isInterrupted && signedAt.After(latest.Time) {
+			latest.Time = signedAt
 		}
 	}
 	return latest, nil

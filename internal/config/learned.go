@@ -19,5 +19,5 @@ func (c *Config) ReadLearnedNetwork() (update protocol.NetworkUpdate, err error)
 
 // WriteLearnedNetwork implements relay.NetworkBackup.
 func (c *Config) WriteLearnedNetwork(update protocol.NetworkUpdate) error {
-	return saveRecord(c.getLearnedNetworkPath(), update)
+	return ReplaceFiles(formatRecord(c.getLearnedNetworkPath(), update))
 }

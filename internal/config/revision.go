@@ -15,7 +15,7 @@ import (
 )
 
 // A revision is the time, in Unix milliseconds, at which a command wrote a file whose name has no version: the network
-// file, or the latest such approval. Only a command raises it, so a file that an operator edits in place stays local.
+// file, or the latest imported approval. Only a command raises it, so a network file that an operator edits in place stays local.
 // See journal/adding-nodes.md.
 
 // GetRevisionPath returns the file that holds the revision of a kind.

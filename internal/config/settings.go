@@ -26,8 +26,8 @@ const (
 // ApprovedKinds lists the kinds that have an ApprovalLog.
 var ApprovedKinds = []Kind{MeasurementKind, RosterKind}
 
-// maxFingerprintedCount covers the window of a log, in which pruning leaves at most three approvals of a file in a row.
-const maxFingerprintedCount = 3 * LogWindowSize
+// maxFingerprintedCount is the number of latest texts in which a node notices an edit.
+const maxFingerprintedCount = 6 * MaxApprovedCount
 
 // GetCommand returns the command that installs a file of this kind.
 func (k Kind) GetCommand() string {
@@ -68,7 +68,7 @@ func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 // approving a corrected file is enough.
 func (c *Config) addApprovals(settings *node.Settings, kind Kind) error {
 	log, logErr := c.LoadApprovalLog(kind)
-	usage, usageErr := c.loadUsage(kind)
+	usage, _, usageErr := c.loadUsage(kind)
 	if err := errors.Join(logErr, usageErr); err != nil {
 		return err
 	}
@@ -77,14 +77,15 @@ func (c *Config) addApprovals(settings *node.Settings, kind Kind) error {
 	} else if latest.Err != nil {
 		return latest.Err
 	}
-	if usage != nil && kind == MeasurementKind {
+	if usage.Measurement != nil {
 		settings.Measurements, settings.FirstMeasurementRound = append(settings.Measurements, node.ApproveMeasurement(usage.Measurement)), usage.Round
-	} else if usage != nil {
+	} else if usage.Roster != nil {
 		settings.Rosters, settings.FirstRosterRound = append(settings.Rosters, node.ApproveRoster(usage.Roster)), usage.Round
+	} else if kind == RosterKind {
+		settings.UnknownRosterRound = usage.Round
 	}
-	inForce, retired := log.listInForce(usage)
-	settings.Retired = append(settings.Retired, retired...)
-	for _, approval := range inForce {
+	settings.Retired = append(settings.Retired, log.Entries.ListReplaced(usage.Digest, newVersionSet(usage.Retired))...)
+	for _, approval := range log.listPending(usage) {
 		switch content := approval.GetContent().(type) {
 		case *measurement.Measurement:
 			settings.Measurements = append(settings.Measurements, node.ApproveMeasurement(content))
@@ -103,11 +104,11 @@ func (c *Config) FingerprintSettings() string {
 	if c.Role != Relay {
 		paths = append(paths, c.Membership, c.GetRevisionPath(NetworkKind))
 		for _, kind := range ApprovedKinds {
-			approvals, err := c.listApprovals(kind)
-			fmt.Fprintln(&fingerprint, err)
-			paths = append(paths, c.GetRevisionPath(kind), c.GetUsagePath(kind))
-			for _, approval := range approvals[max(len(approvals)-maxFingerprintedCount, 0):] {
-				paths = append(paths, approval.Path)
+			importedPaths, versions, err := c.listApprovalFiles(kind)
+			fmt.Fprintln(&fingerprint, len(versions), err)
+			paths = append(append(paths, importedPaths...), c.GetLogPath(kind), c.GetUsagePath(kind))
+			for _, version := range versions[max(len(versions)-maxFingerprintedCount, 0):] {
+				paths = append(paths, c.getApprovalPath(kind, version))
 			}
 		}
 	}

@@ -1,198 +1,274 @@
 package config
 
 import (
+	"cmp"
 	"errors"
-	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// usageRecord holds the file of one kind that rounds use, and its position in the approval log. It is outside the state
-// directory, so that neither the loss of that directory nor a restore loses the file or approves a retired one again.
+// Every round that a collector has signed retires the approvals before that of its file. A node applies each such round,
+// in order: at its start those that it has missed, and then each as it is described. So a restored node, or one with an
+// old disk, retires what a running one has retired. See journal/bugs/restore-revives-retired-approval.md.
+
+// Usage says that a round has used a file.
+type Usage struct {
+	Round  protocol.RoundID
+	Digest codec.Digest
+	// Content is nil for a roster that the ledger lacks.
+	Content Content
+}
+
+// usageRecord holds the outcome of applying the rounds up to Round. It is outside the state directory, so that backups
+// hold it, and the loss of that directory does not lose the file in use.
 type usageRecord struct {
 	Round protocol.RoundID `cbor:"round"`
-	// Digest is not stored, because a later release may compute another.
-	Digest codec.Digest `cbor:"-"`
-	// One of Measurement and Roster is set.
+	// Digest is not stored, because a later release may compute another. It is zero unless one of Measurement and Roster
+	// is set.
+	Digest      codec.Digest             `cbor:"-"`
 	Measurement *measurement.Measurement `cbor:"measurement,omitempty"`
 	Roster      *roster.Roster           `cbor:"roster,omitempty"`
-	// The approvals before RetiredVersion are retired. So is that one while it has RetiredDigest, which an edit of the
-	// first approval changes, or a release that reads a file differently.
-	RetiredVersion int64        `cbor:"retired_version"`
-	RetiredDigest  codec.Digest `cbor:"retired_digest"`
+	// Retired holds the versions of the retired entries of the log.
+	Retired []int64 `cbor:"retired"`
+	// Missed is set if the log lacked the approval of the file in use.
+	Missed *missedApproval `cbor:"missed,omitempty"`
 }
 
-func (u *usageRecord) retires(approval *Approval) bool {
-	return u != nil && (approval.Version < u.RetiredVersion || approval.Version == u.RetiredVersion && approval.Digest == u.RetiredDigest)
+// missedApproval dates the entries that siblings supply while the log lacks the approval of the file in use.
+type missedApproval struct {
+	// PreviousRound is the latest that may have used another file.
+	PreviousRound protocol.RoundID `cbor:"previous_round"`
+	// Later holds the versions of the entries that were in the log then, and may follow that approval.
+	Later []int64 `cbor:"later"`
 }
 
-// GetUsagePath returns the path of the record of the file in use, which exists from the collector's first round on.
+func (u *usageRecord) setContent(content Content) {
+	u.Measurement, _ = content.(*measurement.Measurement)
+	u.Roster, _ = content.(*roster.Roster)
+	if u.Digest = (codec.Digest{}); content != nil {
+		u.Digest = content.ComputeDigest()
+	}
+}
+
+// retirePending advances the record to round, and retires the approvals of every file but the one in use.
+func (u *usageRecord) retirePending(log *ApprovalLog, round protocol.RoundID) {
+	isRetired := newVersionSet(u.Retired)
+	for _, entry := range log.Entries {
+		if entry.Digest != u.Digest && !isRetired[entry.Version] {
+			u.Retired = append(u.Retired, entry.Version)
+		}
+	}
+	u.Round = max(u.Round, round)
+}
+
+func newVersionSet(versions []int64) map[int64]bool {
+	set := map[int64]bool{}
+	for _, version := range versions {
+		set[version] = true
+	}
+	return set
+}
+
+// GetUsagePath returns the path of the record of the file in use, which exists from the node's first start on.
 func (c *Config) GetUsagePath(kind Kind) string {
 	return filepath.Join(c.ApprovedDirectory, ".in-use-"+string(kind))
 }
 
-// loadUsage returns nil if the record is missing or corrupt. A running node then writes it again.
-func (c *Config) loadUsage(kind Kind) (*usageRecord, error) {
-	usage := new(usageRecord)
-	if isFound, err := loadRecord(c.GetUsagePath(kind), usage); !isFound {
-		return nil, err
+// loadUsage returns the zero record if the file is missing or corrupt.
+func (c *Config) loadUsage(kind Kind) (usage *usageRecord, isFound bool, err error) {
+	usage = new(usageRecord)
+	if isFound, err = loadRecord(c.GetUsagePath(kind), usage); usage.Measurement != nil {
+		usage.setContent(usage.Measurement)
+	} else if usage.Roster != nil {
+		usage.setContent(usage.Roster)
 	}
-	if kind == MeasurementKind {
-		usage.Digest = usage.Measurement.ComputeDigest()
-	} else {
-		usage.Digest = usage.Roster.ComputeDigest()
-	}
-	return usage, nil
+	return usage, isFound, err
 }
 
-// loadRecord decodes a checksummed file that a node has written. A corrupt file counts as missing.
-func loadRecord(path string, value any) (isFound bool, err error) {
-	data, err := os.ReadFile(path)
-	if err == nil {
-		data, err = storage.ParseRecord(data)
-	}
-	if err == nil {
-		err = codec.Decode(data, value)
-	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
-		return false, nil
-	}
-	return err == nil, err
+// LoadUsageRound returns the round up to which the node has applied the rounds, or 0 before the first one.
+func (c *Config) LoadUsageRound(kind Kind) (protocol.RoundID, error) {
+	usage, _, err := c.loadUsage(kind)
+	return usage.Round, err
 }
 
-func saveRecord(path string, value any) error {
-	return ReplaceFiles(File{path, storage.AppendRecord(nil, codec.Encode(value)), true})
-}
-
-func (c *Config) getRestoredVersionPath(kind Kind) string {
+// GetRestoredPath returns the path of the versions that this node has approved since a restore. It exists until ReplayUsage.
+func (c *Config) GetRestoredPath(kind Kind) string {
 	return filepath.Join(c.ApprovedDirectory, ".restored-"+string(kind))
 }
 
-// RecordRestore stores where each approval log of a restored collector ends, for RecordUsage.
+// RecordRestore lets ReplayUsage tell the backup's approvals from later ones.
 func (c *Config) RecordRestore() error {
 	for _, kind := range ApprovedKinds {
-		versions, err := c.listVersions(kind)
-		if err == nil && len(versions) > 0 {
-			err = saveRecord(c.getRestoredVersionPath(kind), slices.Max(versions))
-		}
-		if err != nil {
+		if err := cmp.Or(createReadableDirectory(c.ApprovedDirectory), ReplaceFiles(formatRecord(c.GetRestoredPath(kind), []int64{}))); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// RecordUsage stores that rounds use content from round on, which retires the earlier approvals. isRestored is set if the
-// node has read content from its state directory, and not from a descriptor.
-func (c *Config) RecordUsage(kind Kind, content Content, round protocol.RoundID, isRestored bool) error {
-	usage := &usageRecord{Round: round, Digest: content.ComputeDigest()}
-	usage.Measurement, _ = content.(*measurement.Measurement)
-	usage.Roster, _ = content.(*roster.Roster)
+// changeUsage calls change under the lock, and stores the record if change says so.
+func (c *Config) changeUsage(kind Kind, change func(log *ApprovalLog, record *usageRecord, isFound bool) (isChanged bool)) error {
 	return c.TryWithLock(func() error {
-		previous, err := c.loadUsage(kind)
-		if err != nil || previous != nil && previous.Digest == usage.Digest {
+		log, logErr := c.LoadApprovalLog(kind)
+		record, isFound, err := c.loadUsage(kind)
+		if err := errors.Join(logErr, err); err != nil || !change(log, record, isFound) {
 			return err
 		}
-		log, err := c.LoadApprovalLog(kind)
-		if err != nil || len(log.Window) == 0 {
-			return err
-		}
-		approval := log.findApproval(previous, func(approval *Approval) bool { return approval.Digest == usage.Digest })
-		if approval == nil && usage.Measurement != nil {
-			approval = log.findApproval(previous, func(approval *Approval) bool {
-				other, isValid := approval.GetContent().(*measurement.Measurement)
-				return isValid && computeDeclaredDigest(other) == computeDeclaredDigest(usage.Measurement)
-			})
-		}
-		var restoredVersion int64
-		if _, err := loadRecord(c.getRestoredVersionPath(kind), &restoredVersion); err != nil {
-			return err
-		}
-		switch {
-		case approval != nil:
-			usage.RetiredVersion, usage.RetiredDigest = approval.Version, usage.Digest
-		case previous == nil && isRestored:
-			// This release refuses the file in use, and the latest approval is its correction.
-			usage.RetiredVersion = log.GetLatest().Version
-		default:
-			if previous != nil {
-				usage.RetiredVersion, usage.RetiredDigest = previous.RetiredVersion, previous.RetiredDigest
-			}
-			// A backup precedes the approval of the file in use, but an approval after the restore may follow it.
-			for _, approval := range log.Window {
-				isFromBackup := restoredVersion > 0 && (approval.Version <= restoredVersion || !approval.HasTimedName)
-				if (isFromBackup || previous == nil && !approval.HasTimedName) && !previous.retires(approval) {
-					usage.RetiredVersion, usage.RetiredDigest = approval.Version, approval.Digest
-				}
-			}
-		}
-		return saveRecord(c.GetUsagePath(kind), usage)
+		return ReplaceFiles(formatRecord(c.GetUsagePath(kind), record))
 	})
 }
 
-// computeDeclaredDigest omits rejected_events, whose default bound differs between releases.
+// InitializeUsage creates a missing record from stored, the latest round in the state directory, or the zero value. It must
+// precede the fetching of rounds. The log of a node without a record, as from v0.2.0, is as new as that directory.
+func (c *Config) InitializeUsage(kind Kind, stored Usage) error {
+	if _, isFound, err := c.loadUsage(kind); isFound || err != nil {
+		return err
+	}
+	return c.changeUsage(kind, func(log *ApprovalLog, record *usageRecord, _ bool) bool {
+		if record.Round = stored.Round; stored.Digest != (codec.Digest{}) {
+			// If this release refuses the file in use, the latest approval is its correction.
+			var correction []int64
+			if latest := log.GetLatest(); latest != nil {
+				correction = append(correction, latest.Entry.Version)
+			}
+			log.applyUsage(record, stored, correction)
+			record.Missed = nil
+		}
+		return true
+	})
+}
+
+// ReplayUsage applies the rounds that the node has missed, oldest first.
+func (c *Config) ReplayUsage(kind Kind, missed []Usage) error {
+	var laterVersions []int64
+	isRestored, err := loadRecord(c.GetRestoredPath(kind), &laterVersions)
+	if err == nil && len(missed) > 0 {
+		err = c.changeUsage(kind, func(log *ApprovalLog, record *usageRecord, _ bool) bool {
+			for _, usage := range missed {
+				// As in the ledger, a descriptor that was withheld brings back no retired file, although a backup may lack the
+				// approval that did. So may an old disk, whose other approvals that one has then withdrawn.
+				if !isRestored && slices.Contains(log.Entries.ListReplaced(record.Digest, newVersionSet(record.Retired)), usage.Digest) {
+					record.retirePending(log, usage.Round)
+				} else {
+					log.applyUsage(record, usage, laterVersions)
+				}
+			}
+			return true
+		})
+	}
+	if err != nil || !isRestored {
+		return err
+	}
+	return os.Remove(c.GetRestoredPath(kind))
+}
+
+// RecordUsage applies a round that has just been described.
+func (c *Config) RecordUsage(kind Kind, content Content, round protocol.RoundID) error {
+	usage := Usage{round, content.ComputeDigest(), content}
+	return c.changeUsage(kind, func(log *ApprovalLog, record *usageRecord, _ bool) bool {
+		if usage.Digest == record.Digest || round < record.Round {
+			return false
+		}
+		// Any earlier round may have used the previous file.
+		record.Round = max(record.Round, round-1)
+		log.applyUsage(record, usage, nil)
+		return true
+	})
+}
+
+// applyUsage makes the file of usage the one in use. If the log lacks its approval, that followed every entry but
+// laterVersions.
+func (l *ApprovalLog) applyUsage(record *usageRecord, usage Usage, laterVersions []int64) {
+	previousRound := record.Round
+	if record.Round = max(record.Round, usage.Round); usage.Digest == record.Digest {
+		return
+	}
+	isRetired, content := l.findRetired(record), usage.Content
+	versions, isApproved := l.Entries.ListRetired(usage.Digest, isRetired)
+	for _, stored := range slices.Concat(l.Files, l.Imported) {
+		if content == nil && stored.Digest == usage.Digest {
+			content = stored.GetContent()
+		}
+		if !isApproved && hasEqualDeclarations(stored, usage.Content) {
+			versions, isApproved = l.Entries.ListRetired(stored.Entry.Digest, isRetired)
+		}
+	}
+	for _, version := range versions {
+		isRetired[version] = isRetired[version] || isApproved || !slices.Contains(laterVersions, version)
+	}
+	record.Retired = nil
+	for _, entry := range l.Entries {
+		if isRetired[entry.Version] {
+			record.Retired = append(record.Retired, entry.Version)
+		}
+	}
+	if record.Missed = nil; !isApproved {
+		record.Missed = &missedApproval{previousRound, laterVersions}
+	}
+	record.setContent(content)
+}
+
+// hasEqualDeclarations reports whether both are measurements that differ at most in rejected_events, whose default bound
+// differs between releases.
+func hasEqualDeclarations(stored *Approval, content Content) bool {
+	first, isMeasurement := content.(*measurement.Measurement)
+	if !isMeasurement {
+		return false
+	}
+	second, isValid := stored.GetContent().(*measurement.Measurement)
+	return isValid && computeDeclaredDigest(first) == computeDeclaredDigest(second)
+}
+
 func computeDeclaredDigest(m *measurement.Measurement) codec.Digest {
 	declared := *m
 	declared.Statistics = slices.DeleteFunc(slices.Clone(m.Statistics), func(s measurement.Statistic) bool { return s.Name == measurement.RejectedEventsName })
 	return declared.ComputeDigest()
 }
 
-// findApproval returns the earliest match in the window, or else the latest one before it, or nil. It skips the
-// approvals that usage retires.
-func (l *ApprovalLog) findApproval(usage *usageRecord, isMatch func(*Approval) bool) *Approval {
-	for _, approval := range l.Window {
-		if !usage.retires(approval) && isMatch(approval) {
-			return approval
+// findRetired returns the set of retired versions, among them those that siblings have supplied since record was written.
+func (l *ApprovalLog) findRetired(record *usageRecord) map[int64]bool {
+	isRetired := newVersionSet(record.Retired)
+	if versions, isApproved := l.Entries.ListRetired(record.Digest, isRetired); isApproved {
+		maps.Copy(isRetired, newVersionSet(versions))
+	} else if missed := record.Missed; missed != nil {
+		// A command that was made under an earlier file may precede the missed approval.
+		for _, entry := range l.Entries {
+			isLater := protocol.RoundID(entry.Round) > missed.PreviousRound || slices.Contains(missed.Later, entry.Version)
+			isRetired[entry.Version] = isRetired[entry.Version] || !isLater && entry.Origin != approval.Followed
 		}
 	}
-	for _, approval := range slices.Backward(l.older) {
-		if candidate := *approval; !usage.retires(approval) && candidate.read() == nil && !usage.retires(&candidate) && isMatch(&candidate) {
-			return &candidate
-		}
-	}
-	return nil
+	return isRetired
 }
 
-// listInForce returns the approvals that count besides the file in use, oldest first, and the digests of retired files.
-func (l *ApprovalLog) listInForce(usage *usageRecord) (inForce []*Approval, retired []codec.Digest) {
-	for _, approval := range l.Window {
-		switch {
-		case usage.retires(approval):
-			retired = append(retired, approval.Digest)
-		case approval.IsVoid || approval.Err != nil:
-		case usage != nil && approval.Digest == usage.Digest:
-			inForce = nil
-		default:
-			// Only a file's latest approval counts, also if that is withdrawn.
-			inForce = slices.DeleteFunc(inForce, func(earlier *Approval) bool { return earlier.Digest == approval.Digest })
-			if !approval.IsWithdrawn && approval.age < MaxApprovedCount {
-				inForce = append(inForce, approval)
-			}
+// listPending returns the approvals that count besides the file in use, oldest first.
+func (l *ApprovalLog) listPending(record *usageRecord) (pending []*Approval) {
+	isRetired := l.findRetired(record)
+	for _, stored := range l.Files {
+		isInForce := slices.ContainsFunc(stored.file.Latest, func(entry approval.Entry) bool { return !isRetired[entry.Version] })
+		if isInForce && !stored.file.IsWithdrawn && stored.Err == nil && stored.Digest != record.Digest {
+			pending = append(pending, stored)
 		}
 	}
-	// A file that was approved again is not retired, even if that approval is withdrawn.
-	return inForce, slices.DeleteFunc(retired, func(digest codec.Digest) bool {
-		return slices.ContainsFunc(l.Window, func(approval *Approval) bool { return approval.Digest == digest && !usage.retires(approval) })
-	})
+	return pending
 }
 
 // ListPending returns the approvals that count besides the file in use, oldest first.
 func (l *ApprovalLog) ListPending() ([]*Approval, error) {
-	usage, err := l.config.loadUsage(l.kind)
-	inForce, _ := l.listInForce(usage)
-	return inForce, err
+	record, _, err := l.config.loadUsage(l.kind)
+	return l.listPending(record), err
 }
 
 // IsLatestInForce reports whether rounds use the latest approval or may yet use it.
 func (l *ApprovalLog) IsLatestInForce() (bool, error) {
-	usage, err := l.config.loadUsage(l.kind)
+	record, _, err := l.config.loadUsage(l.kind)
 	latest := l.GetLatest()
-	return latest != nil && (!usage.retires(latest) || usage.Digest == latest.Digest), err
+	return latest != nil && (latest.Digest == record.Digest || slices.Contains(l.listPending(record), latest)), err
 }

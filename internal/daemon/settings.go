@@ -6,16 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
@@ -32,10 +31,8 @@ type settingsWatcher struct {
 	logger *slog.Logger
 	// ledger is nil on a relay. It can refuse the chain of current.
 	ledger *ledger.Ledger
-	// recordedDigests holds the file in use that Config.RecordUsage was last given, and restoredDigests the one at the start.
-	recordedDigests, restoredDigests map[config.Kind]codec.Digest
-	// usageRetryTime is when a failed Config.RecordUsage is repeated.
-	usageRetryTime time.Time
+	// recorders is empty on a relay.
+	recorders []*usageRecorder
 
 	current atomic.Pointer[node.Settings]
 	problem atomic.Pointer[node.Problem]
@@ -63,41 +60,27 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 	if err != nil {
 		return nil, err
 	}
-	w.current.Store(settings)
+	initial := *settings
+	initial.AwaitsHistory = w.awaitsHistory()
+	w.current.Store(&initial)
 	w.shared.Store(&shared)
 	return w, cfg.CheckSettings(settings, key)
 }
 
-// attachLedger must precede the first request to a collector, which until then may approve files that the state of an
-// earlier release has retired.
+// attachLedger must precede the ledger's first step, and the first request to a collector, which until then may approve
+// files that the state of an earlier release has retired.
 func (w *settingsWatcher) attachLedger(l *ledger.Ledger) {
-	measurementInUse, rosterInUse := l.GetFilesInUse()
-	w.ledger, w.recordedDigests = l, map[config.Kind]codec.Digest{}
-	w.restoredDigests = map[config.Kind]codec.Digest{config.MeasurementKind: measurementInUse.Digest, config.RosterKind: rosterInUse.Digest}
+	w.ledger = l
+	for _, kind := range config.ApprovedKinds {
+		w.recorders = append(w.recorders, newUsageRecorder(w.config, kind, l, w.logger))
+	}
 	w.poll(time.Now())
 	w.poll(time.Now())
 }
 
-// recordUsage copies the ledger's files in use to the installed files.
-func (w *settingsWatcher) recordUsage(now time.Time) {
-	record := func(kind config.Kind, digest codec.Digest, content config.Content, round protocol.RoundID) {
-		if digest == w.recordedDigests[kind] || now.Before(w.usageRetryTime) {
-			return
-		}
-		if err := w.config.RecordUsage(kind, content, round, digest == w.restoredDigests[kind]); err == nil {
-			w.recordedDigests[kind] = digest
-		} else if !errors.Is(err, storage.ErrLocked) {
-			w.logger.Error("cannot record the file in use for backups: let the node write to approved_directory", "kind", kind, "error", err)
-			w.usageRetryTime = now.Add(time.Minute)
-		}
-	}
-	measurementInUse, rosterInUse := w.ledger.GetFilesInUse()
-	if measurementInUse.Content != nil {
-		record(config.MeasurementKind, measurementInUse.Digest, measurementInUse.Content, measurementInUse.Round)
-	}
-	if rosterInUse.Content != nil {
-		record(config.RosterKind, rosterInUse.Digest, rosterInUse.Content.Roster, rosterInUse.Round)
-	}
+// awaitsHistory returns node.Settings.AwaitsHistory for settings that are loaded now.
+func (w *settingsWatcher) awaitsHistory() bool {
+	return w.config.Role != config.Relay && (w.ledger == nil || slices.ContainsFunc(w.recorders, func(r *usageRecorder) bool { return !r.isReplayed }))
 }
 
 // run polls until ctx ends, and calls onChange after each reload.
@@ -121,15 +104,15 @@ func (w *settingsWatcher) run(ctx context.Context, onChange func()) {
 // poll reloads changed files and reports whether it did. It loads only files that are the same at two successive
 // polls and after loading, because the first half of a roster is a valid roster.
 func (w *settingsWatcher) poll(now time.Time) bool {
-	if w.ledger != nil {
-		w.recordUsage(now)
+	for _, recorder := range w.recorders {
+		recorder.poll(now)
 	}
 	fingerprint := w.config.FingerprintSettings()
 	if fingerprint != w.polledFingerprint {
 		w.polledFingerprint, w.retryTime = fingerprint, time.Time{}
 		return false
 	}
-	if fingerprint == w.loadedFingerprint && w.problem.Load() == nil || now.Before(w.retryTime) {
+	if fingerprint == w.loadedFingerprint && w.current.Load().AwaitsHistory == w.awaitsHistory() && w.problem.Load() == nil || now.Before(w.retryTime) {
 		return false
 	}
 	shared, sharedErr := describeSharedFiles(w.config)
@@ -162,6 +145,7 @@ func (w *settingsWatcher) loadChecked(now time.Time) (*node.Settings, error) {
 		return nil, err
 	}
 	previous := w.current.Load()
+	settings.AwaitsHistory = w.awaitsHistory()
 	// Rounds still refer to the previous copy of a roster.
 	for index, approved := range settings.Rosters {
 		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)

@@ -2,9 +2,7 @@ package daemon
 
 import (
 	"cmp"
-	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
@@ -16,7 +14,7 @@ import (
 )
 
 // sharedFiles is the answer to a protocol.SettingsRequest.
-type sharedFiles = map[string][]protocol.InstalledFile
+type sharedFiles = map[string]protocol.InstalledFile
 
 // describeSharedFiles reads the installed files of a collector.
 func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
@@ -30,88 +28,25 @@ func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
 	if err := cmp.Or(revisionErr, err); err != nil {
 		return nil, err
 	}
-	files[string(config.NetworkKind)] = []protocol.InstalledFile{{Version: revision, Digest: chain.GetLatest().ComputeDigest()}}
+	files[string(config.NetworkKind)] = protocol.InstalledFile{Revision: revision, Digest: chain.GetLatest().ComputeDigest()}
 	for _, kind := range config.ApprovedKinds {
 		log, err := cfg.LoadApprovalLog(kind)
 		if err != nil {
 			return nil, err
 		}
-		for _, approval := range log.Window {
-			if !approval.IsVoid && approval.Err == nil {
-				files[string(kind)] = append(files[string(kind)], protocol.InstalledFile{Version: approval.Version, Digest: approval.Digest, HasTimedName: approval.HasTimedName})
-			}
+		if latest := log.GetLatest(); latest != nil {
+			files[string(kind)] = protocol.InstalledFile{Digest: latest.Digest, Offer: codec.HashValue(log.GetOffer())}
 		}
 	}
 	return files, nil
 }
 
-// computeFileDigest validates the text of a file, and returns its protocol.InstalledFile.Digest.
-func computeFileDigest(kind config.Kind, text []byte) (digest codec.Digest, err error) {
-	if kind == config.NetworkKind {
-		chain, err := config.ParseNetwork(string(kind), text)
-		if err != nil {
-			return digest, err
-		}
-		return chain.GetLatest().ComputeDigest(), nil
-	}
-	content, err := kind.Parse(string(kind), text)
-	if err != nil {
-		return digest, err
-	}
-	return content.ComputeDigest(), nil
-}
-
-// readSharedFile returns the text of an installed file. The requester checks its digest.
-func readSharedFile(cfg *config.Config, kind config.Kind, file protocol.InstalledFile) ([]byte, error) {
-	switch {
-	case kind == config.NetworkKind:
+// readSharedFile answers a sibling's request. The sibling checks the digest.
+func readSharedFile(cfg *config.Config, request *protocol.FileRequest) ([]byte, error) {
+	if config.Kind(request.Kind) == config.NetworkKind {
 		return os.ReadFile(cfg.Network)
-	case kind == config.RosterKind && file.Version == 0:
-		return os.ReadFile(cfg.GetBaselinePath())
-	case slices.Contains(config.ApprovedKinds, kind):
-		log, err := cfg.LoadApprovalLog(kind)
-		if err != nil {
-			return nil, err
-		}
-		if index := slices.IndexFunc(log.Window, func(approval *config.Approval) bool { return approval.Version == file.Version }); index >= 0 {
-			return log.Window[index].Text, nil
-		}
 	}
-	return nil, fmt.Errorf("no installed %.40s has the version %d", kind, file.Version)
-}
-
-// listMissingApprovals returns the approvals of another node that belong in log.
-func listMissingApprovals(log *config.ApprovalLog, offered []protocol.InstalledFile) []protocol.InstalledFile {
-	isBehind := precedesBackup(log, offered)
-	return slices.DeleteFunc(slices.Clone(offered), func(file protocol.InstalledFile) bool {
-		return !log.Lacks(file.Version) || log.IsRepetition(file.Version, file.Digest) || !file.HasTimedName && isBehind
-	})
-}
-
-// precedesBackup reports whether log stems from a backup of an earlier release, which has no revision, and holds the
-// offered approvals of that release in their order. The backup may lack the oldest of them.
-func precedesBackup(log *config.ApprovalLog, offered []protocol.InstalledFile) bool {
-	var own, other []codec.Digest
-	for _, approval := range log.Window {
-		if !approval.HasTimedName && approval.Version >= config.MinTimedVersion {
-			return false
-		} else if !approval.HasTimedName {
-			own = append(own, approval.Digest)
-		}
-	}
-	for _, file := range offered {
-		if !file.HasTimedName && (len(other) > 0 || slices.Contains(own, file.Digest)) {
-			other = append(other, file.Digest)
-		}
-	}
-	for _, digest := range slices.Compact(other) {
-		index := slices.Index(own, digest)
-		if index < 0 {
-			return false
-		}
-		own = own[index+1:]
-	}
-	return len(other) > 0
+	return admin.ReadApprovalFile(cfg, request)
 }
 
 // installNetworkFile replaces the network file, unless that has the given revision or a later one. The caller holds the lock.
@@ -154,7 +89,7 @@ func (s sharedFileServer) Handle(peer identity.PublicKey, request protocol.Messa
 			respond(&protocol.SettingsResponse{Files: *s.settings.shared.Load(), Membership: s.settings.current.Load().Membership})
 			return
 		case *protocol.FileRequest:
-			if text, err := readSharedFile(s.settings.config, config.Kind(request.Kind), request.File); err != nil {
+			if text, err := readSharedFile(s.settings.config, request); err != nil {
 				respond(protocol.Refuse(protocol.Unavailable, "%v", err))
 			} else {
 				respond(&protocol.FileResponse{Text: text})

@@ -9,12 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
@@ -33,6 +34,9 @@ type siblingFollower struct {
 
 	mutex sync.Mutex
 	slots [network.MaxTallyNodeCount]siblingState
+	// mergedOffers holds, by slot and kind, the hashes of this node's and the sibling's offer at the latest merge. Only the
+	// poll of a slot uses its element.
+	mergedOffers [network.MaxTallyNodeCount]map[config.Kind][2]codec.Digest
 }
 
 type siblingState struct {
@@ -115,22 +119,22 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 	}
 	f.installMembership(response.Membership)
 	for _, kind := range slices.Concat([]config.Kind{config.NetworkKind}, config.ApprovedKinds) {
-		own, other := (*f.daemon.settings.shared.Load())[string(kind)], response.Files[string(kind)]
-		if len(own) == 0 || len(other) == 0 {
+		own, hasOwn := (*f.daemon.settings.shared.Load())[string(kind)]
+		other, hasOther := response.Files[string(kind)]
+		if !hasOwn || !hasOther {
 			continue
 		}
-		ownLatest, otherLatest := own[len(own)-1], other[len(other)-1]
 		var err error
 		if kind != config.NetworkKind {
-			err = f.copyApprovals(ctx, sibling, kind, own, other)
-		} else if otherLatest.Version > ownLatest.Version {
-			err = f.copyNetworkFile(ctx, sibling, otherLatest)
+			err = f.copyApprovals(ctx, slot, sibling, kind, [2]codec.Digest{own.Offer, other.Offer})
+		} else if other.Revision > own.Revision {
+			err = f.copyNetworkFile(ctx, sibling, other)
 		}
 		var description string
 		if err != nil {
 			description = fmt.Sprintf("This node lacks the %s that was installed at node %d (%s): %v.", kind, slot, sibling.Address, err)
-		} else if ownLatest.Digest != otherLatest.Digest {
-			description = fmt.Sprintf("The latest %s has the digest %.12s at node %d (%s), and %.12s at this node.", kind, otherLatest.Digest, slot, sibling.Address, ownLatest.Digest)
+		} else if own.Digest != other.Digest {
+			description = fmt.Sprintf("The latest %s has the digest %.12s at node %d (%s), and %.12s at this node.", kind, other.Digest, slot, sibling.Address, own.Digest)
 		}
 		if description != "" {
 			action := fmt.Sprintf("Run %s with the right file at any one node. The others copy it, if they may write to their directories.", kind.GetCommand())
@@ -141,79 +145,44 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 }
 
 func (f *siblingFollower) copyNetworkFile(ctx context.Context, sibling network.Collector, file protocol.InstalledFile) error {
-	text, err := f.fetchFile(ctx, sibling, config.NetworkKind, file)
+	text, err := f.fetchFile(ctx, sibling, &protocol.FileRequest{Kind: string(config.NetworkKind)})
 	if err != nil {
 		return err
 	}
-	return f.daemon.config.TryWithLock(func() error { return installNetworkFile(f.daemon.config, text, file.Version) })
+	chain, err := config.ParseNetwork(string(config.NetworkKind), text)
+	if err != nil {
+		return err
+	} else if digest := chain.GetLatest().ComputeDigest(); digest != file.Digest {
+		return fmt.Errorf("the file has the digest %s, expected %s", digest, file.Digest)
+	}
+	return f.daemon.config.TryWithLock(func() error { return installNetworkFile(f.daemon.config, text, file.Revision) })
 }
 
-// copyApprovals adds what the log lacks of offered, oldest first. own is this node's offer.
-func (f *siblingFollower) copyApprovals(ctx context.Context, sibling network.Collector, kind config.Kind, own, offered []protocol.InstalledFile) error {
-	if !slices.ContainsFunc(offered, func(file protocol.InstalledFile) bool {
-		return file.Version >= config.MinTimedVersion && !slices.ContainsFunc(own, func(known protocol.InstalledFile) bool { return known.Version == file.Version })
-	}) {
+// copyApprovals merges the sibling's approvals, unless offers, the hashes of both nodes' config.Offer, show that nothing is new.
+func (f *siblingFollower) copyApprovals(ctx context.Context, slot int, sibling network.Collector, kind config.Kind, offers [2]codec.Digest) error {
+	if offers[0] == offers[1] || f.mergedOffers[slot][kind] == offers {
 		return nil
 	}
 	cfg := f.daemon.config
-	log, err := cfg.LoadApprovalLog(kind)
+	isChanged, err := admin.CopyApprovals(cfg, kind, func(request *protocol.FileRequest) ([]byte, error) { return f.fetchFile(ctx, sibling, request) }, cfg.TryWithLock)
 	if err != nil {
 		return err
+	} else if isChanged {
+		f.daemon.logger.Info("copied a file from another node", "kind", kind, "address", sibling.Address)
 	}
-	missing := listMissingApprovals(log, offered)
-	if len(missing) == 0 {
-		return nil
+	if f.mergedOffers[slot] == nil {
+		f.mergedOffers[slot] = map[config.Kind][2]codec.Digest{}
 	}
-	texts, baselineTexts := make([][]byte, len(missing)), make([][]byte, len(missing))
-	for index, file := range missing {
-		if texts[index], err = f.fetchFile(ctx, sibling, kind, file); err != nil {
-			return err
-		}
-		if baselineTexts[index], err = f.fetchBaseline(ctx, sibling, kind, texts[index], index == len(missing)-1); err != nil {
-			return err
-		}
-	}
-	// Under one lock, so that the node loads no approval without its withdrawal.
-	return cfg.TryWithLock(func() error {
-		for index, file := range missing {
-			if err := cfg.MergeApproval(kind, file.Version, texts[index], baselineTexts[index]); err != nil {
-				return err
-			}
-			f.daemon.logger.Info("copied a file from another node", "kind", kind, "digest", file.Digest, "address", sibling.Address)
-		}
-		return nil
-	})
+	f.mergedOffers[slot][kind] = offers
+	return nil
 }
 
-// fetchBaseline returns nil unless text is the sibling's latest approval, and a followed roster whose baseline this node lacks.
-func (f *siblingFollower) fetchBaseline(ctx context.Context, sibling network.Collector, kind config.Kind, text []byte, isLatest bool) ([]byte, error) {
-	record := roster.ParseFollowRecord(text)
-	if record == nil || kind != config.RosterKind || !isLatest {
-		return nil, nil
-	}
-	if _, err := f.daemon.config.LoadBaseline(record); err == nil {
-		return nil, nil
-	}
-	baselineText, err := f.fetchFile(ctx, sibling, kind, protocol.InstalledFile{Digest: record.Baseline})
-	if errors.Is(err, errOtherDigest) {
-		// The sibling has a later baseline, whose own approval it offers.
-		return nil, nil
-	}
-	return baselineText, err
-}
-
-var errOtherDigest = errors.New("the file has another digest than announced")
-
-func (f *siblingFollower) fetchFile(ctx context.Context, sibling network.Collector, kind config.Kind, file protocol.InstalledFile) ([]byte, error) {
-	response, err := callSibling[protocol.FileResponse](ctx, f, sibling, &protocol.FileRequest{Kind: string(kind), File: file})
+func (f *siblingFollower) fetchFile(ctx context.Context, sibling network.Collector, request *protocol.FileRequest) ([]byte, error) {
+	response, err := callSibling[protocol.FileResponse](ctx, f, sibling, request)
 	if err != nil {
 		return nil, err
 	}
-	actual, err := computeFileDigest(kind, response.Text)
-	if err == nil && actual != file.Digest {
-		err = fmt.Errorf("%w: %s, expected %s", errOtherDigest, actual, file.Digest)
-	}
-	return response.Text, err
+	return response.Text, nil
 }
 
 func callSibling[Response any](ctx context.Context, f *siblingFollower, sibling network.Collector, request protocol.Message) (*Response, error) {

@@ -88,5 +88,5 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	for _, cfg := range []*config.Config{first, second} {
 		waitForReport(t, cfg, func(report *status.Report) bool { return !hasProblem(report, node.NodesDiffer) })
 	}
-	waitForReport(t, second, func(report *status.Report) bool { return len(report.Rosters) == 4 })
+	waitForReport(t, second, func(report *status.Report) bool { return len(report.Rosters) == 3 })
 }

@@ -99,6 +99,9 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	if relays == nil {
 		return protocol.Refuse(protocol.Rejected, "roster %s is not approved", round.Roster)
 	}
+	if !k.ledger.MaySignFiles(approvals, round.MeasurementDigest, round.Roster) {
+		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
+	}
 	if err := round.Noise.Check(&round.Measurement, relays.Roster); err != nil {
 		return protocol.Refuse(protocol.Rejected, "noise of round %s: %v", round.ID, err)
 	}

@@ -33,6 +33,7 @@ func (l *Ledger) GetApprovals() node.Settings {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	approvals := *l.env.GetSettings()
+	l.adoptInstalledFilesInUse(&approvals)
 	approvals.Chain = l.GetChain()
 	approvals.Measurements = node.RetireOlder(approvals.Measurements, l.measurementInUse.Approved)
 	approvals.Rosters = node.RetireOlder(approvals.Rosters, l.rosterInUse.Approved)
@@ -43,6 +44,7 @@ func (l *Ledger) GetApprovals() node.Settings {
 func (l *Ledger) GetFilesInUse() (FileInUse[measurement.Measurement], FileInUse[node.Roster]) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.adoptInstalledFilesInUse(l.env.GetSettings())
 	return l.measurementInUse, l.rosterInUse
 }
 
@@ -57,15 +59,22 @@ func (l *Ledger) restoreFilesInUse() {
 			l.rosterInUse = FileInUse[node.Roster]{node.Approved[*node.Roster]{Digest: stored.Roster, Content: relays}, stored.RosterRound}
 		}
 	}
-	settings := l.env.GetSettings()
+	l.adoptInstalledFilesInUse(l.env.GetSettings())
+	for _, entry := range slices.Backward(l.open) {
+		l.retireOlderFiles(entry)
+	}
+}
+
+// adoptInstalledFilesInUse takes the files in use from settings if those stem from a later round.
+func (l *Ledger) adoptInstalledFilesInUse(settings *node.Settings) {
 	if settings.FirstMeasurementRound > l.measurementInUse.Round {
 		l.measurementInUse = FileInUse[measurement.Measurement]{settings.Measurements[0], settings.FirstMeasurementRound}
 	}
 	if settings.FirstRosterRound > l.rosterInUse.Round {
 		l.rosterInUse = FileInUse[node.Roster]{settings.Rosters[0], settings.FirstRosterRound}
 	}
-	for _, entry := range slices.Backward(l.open) {
-		l.retireOlderFiles(entry)
+	if settings.UnknownRosterRound > l.rosterInUse.Round {
+		l.rosterInUse = FileInUse[node.Roster]{Round: settings.UnknownRosterRound}
 	}
 }
 
@@ -76,6 +85,7 @@ func (l *Ledger) retireOlderFiles(entry *Entry) {
 		return
 	}
 	settings := l.env.GetSettings()
+	l.adoptInstalledFilesInUse(settings)
 	hasNewMeasurement := l.measurementInUse.advance(entry, settings.Measurements, settings.Retired, entry.Round.MeasurementDigest, &entry.Round.Measurement)
 	hasNewRoster := l.rosterInUse.advance(entry, settings.Rosters, settings.Retired, entry.Round.Roster, entry.Roster)
 	if hasNewMeasurement || hasNewRoster {

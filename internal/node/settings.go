@@ -23,6 +23,10 @@ type Settings struct {
 	Rosters      []Approved[*Roster]
 	// If FirstMeasurementRound is not 0, that round has used the first of Measurements. FirstRosterRound is alike.
 	FirstMeasurementRound, FirstRosterRound protocol.RoundID
+	// If UnknownRosterRound is not 0, that round has used a roster that this node lacks.
+	UnknownRosterRound protocol.RoundID
+	// AwaitsHistory is set from a collector's start until the rounds that it has missed have retired their approvals.
+	AwaitsHistory bool
 	// Retired lists files that were approved before the ones in use, and not again.
 	Retired []codec.Digest
 }

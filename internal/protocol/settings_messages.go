@@ -22,25 +22,28 @@ type SettingsRequest struct{}
 
 // SettingsResponse answers SettingsRequest.
 type SettingsResponse struct {
-	// Files has one element per kind of file, which is oldest first and ends in the latest.
-	Files map[string][]InstalledFile `cbor:"files"`
+	// Files has one element per kind of file.
+	Files map[string]InstalledFile `cbor:"files"`
 	// Membership is the installed record. The ledger's polls spread it too, but can be a minute apart.
 	Membership *network.Membership `cbor:"membership,omitempty"`
 }
 
-// InstalledFile describes an approval, or the network file.
+// InstalledFile describes the network file, or the approvals of one kind.
 type InstalledFile struct {
-	// Version is the revision for the network file, whose Digest is that of its latest generation.
-	Version int64        `cbor:"version"`
-	Digest  codec.Digest `cbor:"digest"`
-	// HasTimedName is unset if Version is the revision of the first approval, or of one by an earlier release.
-	HasTimedName bool `cbor:"timed_name"`
+	// Revision is set for the network file.
+	Revision int64 `cbor:"revision"`
+	// Digest is that of the latest generation, or of the latest approval.
+	Digest codec.Digest `cbor:"digest"`
+	// Offer is the hash of the list of approvals that a FileRequest returns.
+	Offer codec.Digest `cbor:"offer"`
 }
 
-// FileRequest asks for the text of a file that a SettingsResponse lists, or with version 0 for a baseline roster.
+// FileRequest asks for the network file, or for the list of a kind's approvals, the text of one, or the baseline roster.
 type FileRequest struct {
-	Kind string        `cbor:"kind"`
-	File InstalledFile `cbor:"file"`
+	Kind string `cbor:"kind"`
+	// Version is that of an approval, or 0.
+	Version    int64 `cbor:"version"`
+	IsBaseline bool  `cbor:"baseline"`
 }
 
 // FileResponse answers FileRequest.

@@ -81,6 +81,10 @@ func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings
 		done(err)
 		return
 	}
+	if !t.ledger.MaySignFiles(approvals, chosen.measurement.Digest, descriptor.Roster) {
+		done(errors.New("the tally is catching up"))
+		return
+	}
 	descriptor.Sketches = t.chooseSketches(descriptor)
 	generation := approvals.Chain.At(int64(descriptor.Round))
 	keyRequest := &protocol.RoundKeyRequest{Round: descriptor.Round, Measurement: chosen.measurement.Digest}

@@ -27,7 +27,7 @@ var layers = []layer{
 	{"protocol", "keyshare mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover ledger register", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
-	{"system", "config runfile storage transport transport/wire worker", "primitives definitions protocol system"},
+	{"system", "approval config runfile storage transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "transport/peerserver", "primitives definitions protocol system"},
 	{"tools", "admin backup client estimate logfile plan results status web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system server tools programs"},

@@ -1,0 +1,155 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/transport"
+)
+
+// textFetchTimeout bounds a command's transfer of one file from a sibling that has answered.
+const textFetchTimeout = time.Minute
+
+// FetchFile sends a request to one sibling, and returns the text of its answer.
+type FetchFile func(*protocol.FileRequest) ([]byte, error)
+
+// ReadApprovalFile answers a request of CopyApprovals from the files on disk.
+func ReadApprovalFile(cfg *config.Config, request *protocol.FileRequest) ([]byte, error) {
+	kind := config.Kind(request.Kind)
+	if !slices.Contains(config.ApprovedKinds, kind) {
+		return nil, fmt.Errorf("%.40q is no kind of approval", kind)
+	} else if request.IsBaseline {
+		return os.ReadFile(cfg.GetBaselinePath())
+	}
+	log, err := cfg.LoadApprovalLog(kind)
+	if err != nil {
+		return nil, err
+	} else if request.Version == 0 {
+		return codec.Encode(log.GetOffer()), nil
+	}
+	if index := slices.IndexFunc(log.Files, func(stored *config.Approval) bool { return stored.Entry.Version == request.Version }); index >= 0 {
+		return log.Files[index].Text, nil
+	}
+	return nil, fmt.Errorf("no installed %s has the version %d", kind, request.Version)
+}
+
+// CopyApprovals merges a sibling's approvals of one kind into those of cfg. It stores them in one call of withLock, so
+// that the node loads no approval without its withdrawal.
+func CopyApprovals(cfg *config.Config, kind config.Kind, fetch FetchFile, withLock func(func() error) error) (isChanged bool, err error) {
+	var offer config.Offer
+	data, err := fetch(&protocol.FileRequest{Kind: string(kind)})
+	if err == nil {
+		err = codec.Decode(data, &offer)
+	}
+	if err != nil {
+		return false, err
+	}
+	log, err := cfg.LoadApprovalLog(kind)
+	if err != nil {
+		return false, err
+	}
+	texts, baselines := map[int64][]byte{}, map[codec.Digest][]byte{}
+	for _, entry := range log.ListMissingTexts(offer) {
+		text, err := fetch(&protocol.FileRequest{Kind: string(kind), Version: entry.Version})
+		if err == nil {
+			err = checkDigest(kind, text, entry.Digest)
+		}
+		if err == nil && kind == config.RosterKind {
+			err = fetchBaseline(cfg, fetch, text, baselines)
+		}
+		if texts[entry.Version] = text; err != nil {
+			return false, err
+		}
+	}
+	if len(texts) == 0 && codec.HashValue(log.Entries.Merge(offer.Entries...)) == codec.HashValue(log.Entries) {
+		return false, nil
+	}
+	return true, withLock(func() error {
+		log, err := cfg.LoadApprovalLog(kind)
+		if err != nil {
+			return err
+		}
+		var others []config.File
+		if files := log.Entries.Merge(offer.Entries...).ListFiles(); len(files) > 0 {
+			if record := roster.ParseFollowRecord(texts[files[len(files)-1].Latest[0].Version]); record != nil && baselines[record.Baseline] != nil {
+				others = append(others, config.File{Path: cfg.GetBaselinePath(), Data: baselines[record.Baseline], IsInstalled: true})
+			}
+		}
+		return log.Add(offer.Entries, texts, others...)
+	})
+}
+
+func checkDigest(kind config.Kind, text []byte, expected codec.Digest) error {
+	content, err := kind.Parse(string(kind), text)
+	if err == nil && content.ComputeDigest() != expected {
+		err = fmt.Errorf("the file has the digest %s, expected %s", content.ComputeDigest(), expected)
+	}
+	return err
+}
+
+// fetchBaseline adds to baselines that of the followed roster with the given text, unless this node has it. It adds nil if
+// the sibling has a later baseline.
+func fetchBaseline(cfg *config.Config, fetch FetchFile, text []byte, baselines map[codec.Digest][]byte) error {
+	record := roster.ParseFollowRecord(text)
+	if record == nil {
+		return nil
+	} else if _, isFetched := baselines[record.Baseline]; isFetched {
+		return nil
+	} else if _, err := cfg.LoadBaseline(record); err == nil {
+		return nil
+	}
+	baselineText, err := fetch(&protocol.FileRequest{Kind: string(config.RosterKind), IsBaseline: true})
+	// A withdrawal must not wait for a file that the sibling has lost.
+	if _, isRefused := errors.AsType[*protocol.Refusal](err); err != nil && !isRefused {
+		return err
+	}
+	if baselines[record.Baseline] = nil; checkDigest(config.RosterKind, baselineText, record.Baseline) == nil {
+		baselines[record.Baseline] = baselineText
+	}
+	return nil
+}
+
+// copyFromSiblings makes the next command follow those at the collector's other nodes, and reports whether all of them
+// have answered.
+func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) (isComplete bool) {
+	nodes, err := loadCollectorNodes(cfg)
+	if err != nil {
+		return isMissing(cfg.Membership)
+	}
+	addresses := nodes.collector.ListAddresses()
+	client := transport.NewClient(nodes.key, nil)
+	defer client.Close()
+	errs := make([]error, len(addresses))
+	var requests sync.WaitGroup
+	for slot, address := range addresses {
+		if slot == cfg.NodeIndex {
+			continue
+		}
+		requests.Go(func() {
+			timeout := probeTimeout
+			_, errs[slot] = CopyApprovals(cfg, kind, func(request *protocol.FileRequest) ([]byte, error) {
+				response, err := callAndWait[protocol.FileResponse](client, nodes.collector.At(address), request, timeout)
+				if timeout = textFetchTimeout; err != nil {
+					return nil, err
+				}
+				return response.Text, nil
+			}, cfg.WithLock)
+		})
+	}
+	requests.Wait()
+	for slot, err := range errs {
+		if err != nil {
+			fmt.Fprintf(output, "Cannot read the approvals of node %d (%s): %v. If it has a withdrawal that this node lacks, that also withdraws this file.\n", slot, addresses[slot], err)
+		}
+	}
+	return errors.Join(errs...) == nil
+}
