@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 )
@@ -33,9 +34,10 @@ checkpoint. If a result is missing or corrupt, the command writes the rest, says
 func newRestoreCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
-		Use:     "restore --dir DIR BACKUP_FILE",
-		Short:   "Create a node's directory from a backup",
-		Long:    "Create a node's directory from a backup. A restored collector fetches newer rounds from the others by itself.",
+		Use:   "restore --dir DIR BACKUP_FILE",
+		Short: "Create a node's directory from a backup",
+		Long: `Create a node's directory from a backup. A restored collector fetches newer rounds from the others by itself,
+and drops the approvals that those have retired. Repeat any approval or withdrawal that followed the backup.`,
 		Example: "  kalcount restore --dir mykeeper mykeeper.tar.gz",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -45,6 +47,9 @@ func newRestoreCommand() *cobra.Command {
 			}
 			if _, err := cfg.LoadSettings(); err != nil {
 				fmt.Fprintf(command.OutOrStdout(), "The node starts only after kalcount approve of a corrected file: %v\n", err)
+			}
+			if cfg.Role != config.Relay {
+				admin.ListPendingApprovals(command.OutOrStdout(), cfg)
 			}
 			if cfg.Role == config.Keeper {
 				fmt.Fprintf(command.OutOrStdout(), "Its round keys belong in %s: if that is another volume, mount it first.\n", cfg.RoundKeyDirectory)

@@ -129,6 +129,20 @@ func listOtherApprovals(output io.Writer, cfg *config.Config, kind config.Kind) 
 	}
 }
 
+// ListPendingApprovals names the files that a restored collector approves besides those in use.
+func ListPendingApprovals(output io.Writer, cfg *config.Config) {
+	for _, kind := range config.ApprovedKinds {
+		log, err := cfg.LoadApprovalLog(kind)
+		if err != nil {
+			continue
+		}
+		pending, _ := log.ListPending()
+		for _, stored := range pending {
+			fmt.Fprintf(output, "Approved and not in use at the backup: %s, digest %.12s. If you have withdrawn it since, do that again before the start.\n", stored.Path, stored.Digest)
+		}
+	}
+}
+
 // check returns why a, in which the file of changedKind is new, must not be approved.
 func (a approval) check(changedKind config.Kind) error {
 	if a.measurement != nil && a.roster != nil {

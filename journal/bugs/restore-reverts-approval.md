@@ -6,10 +6,10 @@ Found by an independent model, testing the operator's tools.
 
 **Cause.** Copies omitted the revisions, so any sibling prevailed.
 
-**Fix.** Copies keep every version. A backup of an earlier release has none, and so ignores a sibling whose approvals of that release it already holds in the same order. See [the approval log](withdrawn-approval-is-used.md).
+**Fix.** Copies keep every version. The approvals of an earlier release [merge by their contents](upgraded-node-misses-withdrawal.md).
 
 **Failed attempts.** Ignoring every file that the backup knew also ignored a sibling's withdrawal, as an independent model showed.
 
 **Cost.** None.
 
-**Test.** `TestCopiesKeepEveryVersion`, `TestBackupWithoutARevisionCopiesOnlyFromALaterSibling`.
+**Test.** `TestCopiesKeepEveryVersion`, `TestNodeThatWasDownAcrossTheUpgradeLearnsAnEarlierWithdrawal`.

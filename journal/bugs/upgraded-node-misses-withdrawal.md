@@ -1,11 +1,14 @@
-# A node that is down across the upgrade can miss a withdrawal (open)
+# A node that was down across the upgrade missed a withdrawal
 
 Found by the model that wrote [the approval log](withdrawn-approval-is-used.md), reading its migration.
 
-**How it shows.** Under v0.2.0, a node approves a file and stops. Its siblings withdraw the file and approve another. After the upgrade the node copies only the last of these, and keeps the withdrawn file until rounds use a later one. Its siblings outvote it, unless `node replace` runs beside it.
+**How it showed.** Under v0.2.0, a node approved a file and stopped. Its siblings withdrew the file and approved another. After the upgrade the node copied only the last of these, and kept the withdrawn file.
 
-**Cause.** The sequence numbers of v0.2.0 differ between nodes, so only the latest such approval, which the revision dates, is copied.
+**Cause.** The sequence numbers of v0.2.0 differ between nodes, so only the latest such approval, which the revision dates, was copied.
 
-**Next step.** Copy the sibling's whole list, with versions just below its revision. That was not attempted, for lack of time to test its effect on retired files.
+**Fix.** Each of those files gets a version from its digest and the digests before it. Lists that start alike merge into the longer one, and the revision, a clock reading, is not used.
+Lists that differ stay side by side, and a file that either has withdrawn is withdrawn. Every command of this release follows them all.
 
-**Test.** Expected to fail: `TestNodeThatWasDownAcrossTheUpgradeLearnsAnEarlierWithdrawal`.
+**Cost.** None. No file is rewritten.
+
+**Test.** `TestNodeThatWasDownAcrossTheUpgradeLearnsAnEarlierWithdrawal`, `TestRandomCommandsReviveNoApproval`.

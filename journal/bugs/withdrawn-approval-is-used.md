@@ -1,5 +1,7 @@
 # A withdrawn measurement or roster stayed approved
 
+> The log is now ordered [by causality](wrong-clock-reorders-approvals.md), and [every signed round](restore-revives-retired-approval.md) retires approvals. The versions, the window and the migration below are replaced.
+
 Found by an independent model, testing the operator's tools.
 
 **How it showed.** A keeper approved a file with epsilon 8, and withdrew it by approving the previous one, which was not in use yet. Rounds were published with epsilon 8. An upgrade that changed the digest of the file in use had the same effect.
@@ -19,4 +21,4 @@ Found by an independent model, testing the operator's tools.
 
 **Cost.** New file names in `approved/`, which v0.2.0 also loads; a changed message between siblings; 16 followed rosters on disk, and a copy of each file in use.
 
-**Test.** `TestFileInUseThatABackupLacksRetiresOnlyTheBackupsApprovals`, `TestRandomLogsConvergeAndStopCopying`, `TestApprovalsInForce`, `TestLogOfAnEarlierReleaseKeepsItsWithdrawalsAndOrder`, `TestFileInUseWithAnEarlierReleasesDigestRetiresOnlyEarlierApprovals`.
+**Test.** `TestFileInUseThatABackupLacksRetiresOnlyTheBackupsApprovals`, `TestRandomCommandsReviveNoApproval`, `TestApprovalsInForce`, `TestLogOfAnEarlierReleaseKeepsItsWithdrawalsAndOrder`, `TestFileInUseWithAnEarlierReleasesDigestRetiresOnlyEarlierApprovals`.

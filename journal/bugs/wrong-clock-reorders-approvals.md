@@ -1,21 +1,24 @@
-# An approval with a fast clock at a stopped node overrides a later withdrawal (partly open)
+# An approval with a fast clock at a stopped node overrode a later withdrawal
 
 Found by an independent model, testing the operator's tools.
 
 **How it showed.** The node returned, and its siblings copied the approval as the latest. Rounds used the withdrawn epsilon.
 
-**Cause.** Only clocks order the commands of nodes that have not heard from each other.
+**Cause.** Only clocks ordered the commands of nodes that had not heard from each other.
 
-**Fix.** A node that learns of a withdrawal while its latest approval is dated in the future repeats the withdrawal.
+**Fix.** Each command names the commands that its node knew (`internal/approval`), and no clock decides anything. One rule says what is withdrawn:
+an approval that some order consistent with this knowledge puts between two approvals of another file. That holds unless the approvals of that file are all earlier or all later, so it takes one pass.
 
-**Still open** if the node returns after that date. Its files then equal those of an approval that really followed the withdrawal, because a version records only the wall clock. That is a limit of this format, and no impossibility.
+- `approve` first copies from the siblings that answer, so commands are concurrent only across an outage. It names a sibling that does not.
+- A followed roster that is concurrent with a command does not count.
+- The entries are one checksummed record. A text without an entry is an error, so a lost record revives nothing.
 
-**Next step.** Let `approve` take its version from the time that the other collectors report, and refuse a clock that disagrees. Where none answers, it can store the boot ID and the raw clock with the approval, from which the node corrects the date once it has the agreed time. Only a reboot in between would then remain.
+**Failed attempts.** Repeating a withdrawal that a date in the future had overridden helped only until that date, and its first version undid another withdrawal.
+Sorting the log with withdrawals last has no answer if both sides have withdrawn and then approved. A counter of withdrawals lets the side with more of them win.
+Counting only a repetition that its node recognizes fails when the operator withdraws at a node that has missed the previous file too.
 
-**Failed attempts.** The first version also repeated a sibling's approval of a file that the future entry had withdrawn, and so undid that withdrawal. An independent model found it.
+**Cost.** An approval is dropped if a concurrent command may be a withdrawal, even if it really came later. `status` shows `approval_missing`, and approving again repairs it.
+`approve` waits up to 3 s for a silent sibling. The record grows by about 100 bytes per command. The messages between siblings changed.
 
-**Rejected designs.** Letting every concurrent withdrawal prevail would drop a confirmed approval that really was later, which takes one fault and not two.
-
-**Cost.** None.
-
-**Test.** `TestWithdrawalPrevailsOverAnApprovalFromTheFuture`, `TestRepetitionDoesNotOverrideAWithdrawalFromTheFuture`; expected to fail: `TestWithdrawalPrevailsOverAnApprovalWhoseWrongDateHasPassed`.
+**Test.** `TestWithdrawalPrevailsOverAConcurrentApprovalWithAnyClock`, `TestLostRecordOfTheLogRevivesNoApproval`, and `TestRandomCommandsReviveNoApproval`,
+which checks seeded schedules of approvals, withdrawals, copies, rounds, backups, restores and an upgrade, with clocks that are wrong by up to a year, against a model without clocks. `-model-seeds 1500` passed.
