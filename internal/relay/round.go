@@ -109,7 +109,12 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if alarm.Now.Unix() < round.Times.End {
 		round.timeRequestCount, round.MinSourceCount = maxTimeRequestCount, r.computeRequiredSourceCount()
 	}
-	if round.HasTicks && r.computeClockError(round) > round.getAllowance() {
+	switch clockError := r.computeClockError(round); {
+	case !round.HasTicks || clockError <= round.getAllowance():
+	case clockError-round.StartStall-round.EndStall <= round.getAllowance():
+		const format = "a source's stalls across its start and end, with any clock error, exceed max_source_gap (%s); give `kalcount send` enough CPU time"
+		r.giveUp(round, countsIncomplete, format, round.getAllowance())
+	default:
 		r.giveUp(round, countsIncomplete, "this machine's clock differed from the collectors' time by more than max_source_gap (%s); %s", round.getAllowance(), clockAdvice)
 	}
 	if round.Phase.isCounting() {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
@@ -32,6 +33,8 @@ func TestSourceErrorsAtBothBoundariesAddUp(t *testing.T) {
 		"two stalls": {func(f *fixture, d *daemon) {
 			declareStall(f, d, 0)
 			declareStall(f, d, 60)
+			f.advanceTo(59.5)
+			f.requireHealth("stalls across its start and end", node.RoundIncomplete)
 		}, []int64{noReport, 60}},
 		"two stalls and a restart": {func(f *fixture, d *daemon) {
 			declareStall(f, d, 0)
