@@ -89,3 +89,16 @@ func TestSharesRestOnTheMostPreciseTotal(t *testing.T) {
 		t.Errorf("share of an imprecise total is %q, expected none", share)
 	}
 }
+
+func TestHistogramIsNoShareBaseOfOtherStatistics(t *testing.T) {
+	sigma := int64(buildView(t, 1, 1, protocoltest.Outcome{}).FindStatistic("exit_streams_by_port").Sigma)
+	// A tenth of the events lack the histogram's field, which is within the noise of the sum of all ports.
+	view := buildView(t, 1, 1, protocoltest.Outcome{Counts: map[string][]int64{
+		"exit_streams_by_port": {500 * sigma, 500 * sigma}, "exit_streams_by_bytes_read": {900 * sigma},
+	}})
+	view.KeepStatistics([]string{"exit_streams_by_port", "exit_streams_by_bytes_read"})
+	assert.ExpectText(t, view.FindShareBase(view.FindStatistic("exit_streams_by_port")).FormatShare(250*sigma), "25.0% ± 1.6")
+
+	view = buildView(t, 1, 1, protocoltest.Outcome{Counts: map[string][]int64{"exit_streams": {1000 * sigma}, "exit_streams_by_bytes_read": {990 * sigma}}})
+	assert.ExpectText(t, view.FindShareBase(view.FindStatistic("exit_streams_by_bytes_read")).FormatShare(990*sigma), "100")
+}

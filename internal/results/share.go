@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/estimate"
+	"github.com/kalvane/kalcount/internal/measurement"
 )
 
 const (
@@ -25,9 +26,9 @@ type ShareBase struct {
 // 1,000 bins has 32 times the noise of one, so a statistic that adds up the same events in fewer bins is preferred.
 func (v *View) FindShareBase(statistic *Statistic) ShareBase {
 	own := sumBins(statistic)
-	best, counter := own, statistic.Counter
+	best := own
 	for _, other := range v.Statistics {
-		if other.Counter == nil || other.HasOverflow || other.Counter.Event != counter.Event || other.Counter.Role != counter.Role || !slices.Equal(other.Counter.Sum, counter.Sum) {
+		if other.Counter == nil || other.HasOverflow || !hasSameTotal(other.Counter, statistic.Counter) {
 			continue
 		}
 		if sum := sumBins(&other); sum.sigma < best.sigma && math.Abs(sum.total-own.total) < maxNoiseSigmas*math.Hypot(sum.sigma, own.sigma) {
@@ -41,6 +42,12 @@ func (v *View) FindShareBase(statistic *Statistic) ShareBase {
 	// NoiseSigmas, and would bias every share if they counted here.
 	best.total = max(best.total, sumValues(statistic.Values, func(value int64) bool { return float64(value) > maxNoiseSigmas*statistic.Sigma }))
 	return best
+}
+
+// hasSameTotal reports whether the bins of two statistics add up the same values. Edges omit the events without their field.
+func hasSameTotal(a, b *measurement.Statistic) bool {
+	omitsSameEvents := len(a.Edges)+len(b.Edges) == 0 || len(a.Edges) > 0 && len(b.Edges) > 0 && a.GroupBy == b.GroupBy
+	return omitsSameEvents && a.Event == b.Event && a.Role == b.Role && slices.Equal(a.Sum, b.Sum)
 }
 
 func sumBins(statistic *Statistic) ShareBase {
