@@ -103,6 +103,28 @@ func (s *simulator) planWithdrawal() {
 		c.install(func(settings *node.Settings) {
 			settings.Measurements, settings.Rosters = settings.Measurements[:1], settings.Rosters[:1]
 		})
+		// The first generation describes its last round before a late successor is installed.
+		s.runAt(max(s.now, s.successorInstalledAt)+propagationDelay, func() { s.reapproveFilesInUse(c, installed) })
+	})
+}
+
+// reapproveFilesInUse restores the approvals of an incoming collector that has withdrawn a file which only the others have
+// put in use. No round of its generation may be described without that approval.
+func (s *simulator) reapproveFilesInUse(c *collector, installed *node.Settings) {
+	usesWithdrawnFile := func(h *host) bool {
+		if h.process == nil || h.process.ledger == nil {
+			return false
+		}
+		measurement, roster := h.process.ledger.GetFilesInUse()
+		return slices.Contains(c.withdrawn, measurement.Digest) || slices.Contains(c.withdrawn, roster.Digest)
+	}
+	if s.chain[0].HasCollector(c.key.Public()) || !slices.ContainsFunc(s.hosts, usesWithdrawnFile) || slices.ContainsFunc(c.hosts, usesWithdrawnFile) {
+		return
+	}
+	s.writeLog(c.name, "approves the files in use again")
+	s.successorInstalledAt = s.now
+	c.install(func(settings *node.Settings) {
+		settings.Measurements, settings.Rosters = installed.Measurements, installed.Rosters
 	})
 }
 

@@ -12,3 +12,5 @@ The second test relied on the former default bound, which [leaked a count](rejec
 **Cost.** None.
 
 **Test.** Three edited records in `tests/promises/check`: the alarm is accepted for node 0, and rejected for another node or after those rounds.
+
+**A gap of the same kind in the simulation.** In seed 10,005,885 an incoming keeper withdrew the measurement that the others had put in use, and the check expected rounds all the same. None may be described without its approval. The simulated operator now approves the file again, as `status` advises, and rounds must then resume.
