@@ -39,6 +39,9 @@ type Proposal struct {
 	Deadline int64 `cbor:"deadline"`
 	// Inclusions has one element per relay of the roster.
 	Inclusions []Inclusion `cbor:"inclusions"`
+	// Disputed has the ascending indexes of the included relays of which another run has had a source. The tally has learned
+	// that too late to take their reports out, so the total may lack that run's events.
+	Disputed []int `cbor:"disputed,omitempty"`
 	// Enrollments is the concatenation of the included relays' enrollment digests, in roster order.
 	Enrollments []byte `cbor:"enrollments"`
 	// MaskedSum is the sum of the included relays' reports and the tally's top-up noise.
@@ -48,7 +51,11 @@ type Proposal struct {
 
 // ComputeDigest returns the digest of every field but the signature.
 func (p *Proposal) ComputeDigest() codec.Digest {
-	return codec.HashValue([]any{p.Descriptor, p.Deadline, p.Inclusions, codec.HashBytes(p.Enrollments), codec.HashBytes(p.MaskedSum)})
+	fields := []any{p.Descriptor, p.Deadline, p.Inclusions, codec.HashBytes(p.Enrollments), codec.HashBytes(p.MaskedSum)}
+	if len(p.Disputed) > 0 {
+		fields = append(fields, p.Disputed)
+	}
+	return codec.HashValue(fields)
 }
 
 // ListEnrollments returns the included relays' enrollment digests, in roster order.
@@ -58,6 +65,9 @@ func (p *Proposal) ListEnrollments() []codec.Digest { return codec.SplitDigests(
 func (p *Proposal) Includes(relayIndex int, enrollment codec.Digest) bool {
 	return relayIndex < len(p.Inclusions) && p.Inclusions[relayIndex] == Included && bytes.Contains(p.Enrollments, enrollment[:])
 }
+
+// AllowsDisputes reports whether the round's format has Proposal.Disputed.
+func (r *Round) AllowsDisputes() bool { return r.GetFormatVersion() >= 3 }
 
 // SignProposal sets the tally's signature on proposal.
 func (r *Round) SignProposal(key identity.PrivateKey, proposal *Proposal) {
@@ -73,6 +83,13 @@ func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 		} else if inclusion == Included {
 			includedCount++
 		}
+	}
+	previousIndex := -1
+	for _, index := range proposal.Disputed {
+		if !r.AllowsDisputes() || index <= previousIndex || index >= len(proposal.Inclusions) || proposal.Inclusions[index] != Included {
+			return codec.Digest{}, fmt.Errorf("proposal disputes relay %d, expected ascending indexes of included relays, and format 3 or later", index)
+		}
+		previousIndex = index
 	}
 	switch {
 	case proposal.Descriptor != r.Digest:

@@ -47,6 +47,7 @@ func (r *Round) AssembleResult(relays *roster.Roster, proposal *Proposal, votes 
 		return nil, fmt.Errorf("round %s: the total fails its checksum, so the masks did not cancel", r.ID)
 	}
 	totals := r.computeTotals(relays, proposal.Inclusions, total)
+	totals.DisputedCount = len(proposal.Disputed)
 	if err := r.checkVersionRules(relays, &totals); err != nil {
 		return nil, fmt.Errorf("round %s: %w", r.ID, err)
 	}

@@ -24,6 +24,8 @@ type Totals struct {
 	All             Coverage `cbor:"all"`
 	Guard           Coverage `cbor:"guard"`
 	Exit            Coverage `cbor:"exit"`
+	// DisputedCount is the length of Proposal.Disputed.
+	DisputedCount int `cbor:"disputed_count,omitempty"`
 }
 
 // Coverage compares the included relays of a role with all listed relays of the role. Format 1 has only the weights.

@@ -6,7 +6,7 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// Document is the content of totals.json. No list is nil.
+// Document is the content of totals.json. No list but Disputed is nil.
 type Document struct {
 	Round string    `json:"round"`
 	Start time.Time `json:"start"`
@@ -20,6 +20,8 @@ type Document struct {
 	Coverage     DocumentCoverage   `json:"coverage"`
 	Counters     []DocumentCounter  `json:"counters"`
 	Distinct     []DocumentDistinct `json:"distinct"`
+	// Disputed names the included relays whose counts may lack the events of a copy. It is omitted if it is empty.
+	Disputed []string `json:"disputed,omitempty"`
 }
 
 // DocumentCoverage holds the included share of each role's weight.
@@ -60,7 +62,7 @@ func (v *View) BuildDocument() *Document {
 		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.GetEndTime(),
 		Epsilon: budget.Epsilon.Float(), Delta: budget.Delta.Float(), TotalEpsilon: v.ComputeTotalEpsilon(),
 		Coverage: DocumentCoverage{v.ComputeCoverage(roster.Guard), v.ComputeCoverage(roster.Exit)},
-		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{},
+		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{}, Disputed: v.listDisputed(),
 	}
 	document.Included, document.Excluded = v.ListRelays()
 	for _, statistic := range v.Statistics {

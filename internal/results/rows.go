@@ -78,6 +78,9 @@ type columnEncoder struct {
 // reasonOverflow is the reason in the rows of a statistic whose values are not its totals.
 const reasonOverflow = "overflow"
 
+// reasonDisputed is the reason in the other rows of a round with a disputed relay.
+const reasonDisputed = "disputed"
+
 // CSVHeader is the first line of every CSV file. New columns go last, because programs may read by position.
 const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible,network_estimate,network_low,network_high\n"
 
@@ -121,6 +124,8 @@ func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Stat
 	reason := ""
 	if statistic.HasOverflow {
 		reason = reasonOverflow
+	} else if view.Totals.DisputedCount > 0 {
+		reason = reasonDisputed
 	}
 	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, reason)
 	afterEstimate = append(strconv.AppendBool(afterEstimate, statistic.IsImplausible), e.labels[12]...)

@@ -28,7 +28,7 @@ type View struct {
 
 // ListWarnings returns the sentences that a reader of the round's figures must see.
 func (v *View) ListWarnings() []string {
-	return slices.DeleteFunc([]string{v.describeImplausible(), v.describeOverflows(), v.describeMissingEstimates(), v.describeRejections()}, func(text string) bool { return text == "" })
+	return slices.DeleteFunc([]string{v.describeImplausible(), v.describeOverflows(), v.describeDisputes(), v.describeMissingEstimates(), v.describeRejections()}, func(text string) bool { return text == "" })
 }
 
 // describeRejections returns a sentence on the rejected events if their count exceeds its noise, and else "".
@@ -63,6 +63,28 @@ func (v *View) describeImplausible() string {
 	}
 	return fmt.Sprintf("Implausible: %s. A total is far below zero, too large for its counter or over %d times its expected_total, so a relay or a source probably sent false values.",
 		names, protocol.ImplausibleFactor)
+}
+
+// describeDisputes returns a sentence on the disputed relays, or "" if there is none. Only a result has their names.
+func (v *View) describeDisputes() string {
+	if v.Totals.DisputedCount == 0 {
+		return ""
+	}
+	const maxNameCount = 10
+	subject := fmt.Sprintf("%d of the included relays", v.Totals.DisputedCount)
+	if names := v.listDisputed(); len(names) > 0 && len(names) <= maxNameCount {
+		subject = strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("Disputed: %s. A second run of such a relay had a source in this round, so the totals may lack its events.", subject)
+}
+
+func (v *View) listDisputed() (names []string) {
+	if v.Result != nil {
+		for _, index := range v.Result.Proposal.Disputed {
+			names = append(names, v.Result.Roster.Relays[index].Name)
+		}
+	}
+	return names
 }
 
 // describeOverflows returns a sentence on the statistics with an overflow, or "" if there is none.

@@ -100,8 +100,14 @@ func (r *round) isSignedBy(collectorIndex int, purpose string, subject, signatur
 }
 
 func computeProposalDigest(proposal object) []byte {
-	return hashArray(proposal["descriptor"], proposal["deadline"], proposal["inclusions"],
-		hashBytes(getField[[]byte](proposal, "enrollments")), hashBytes(getField[[]byte](proposal, "masked_sum")))
+	fields := []any{
+		proposal["descriptor"], proposal["deadline"], proposal["inclusions"],
+		hashBytes(getField[[]byte](proposal, "enrollments")), hashBytes(getField[[]byte](proposal, "masked_sum")),
+	}
+	if disputed := getField[[]any](proposal, "disputed"); len(disputed) > 0 {
+		fields = append(fields, disputed)
+	}
+	return hashArray(fields...)
 }
 
 // deriveRoundKey is the key generation of MLKEM768-X25519.

@@ -76,6 +76,9 @@ func (r *round) computeTotals(result object, total *vector) object {
 	}
 	all := r.describeGroup(result, 0)
 	totals := object{"counters": counters, "sketch_one_counts": oneCounts, "relay_count": all.listedCount, "included_count": all.includedCount}
+	if disputed := getField[[]any](result, "proposal", "disputed"); len(disputed) > 0 {
+		totals["disputed_count"] = len(disputed)
+	}
 	if len(overflows) > 0 {
 		totals["overflows"] = overflows
 	}
