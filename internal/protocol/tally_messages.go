@@ -179,4 +179,6 @@ type ConsentResponse struct {
 	RunStart int64 `cbor:"run_start"`
 	// IsContested is set if that process has seen another commitment of the round.
 	IsContested bool `cbor:"contested,omitempty"`
+	// Conflicts has the indexes of the relays of which the node has had a ConflictNotice.
+	Conflicts []int `cbor:"conflicts,omitempty"`
 }

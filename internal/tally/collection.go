@@ -53,7 +53,7 @@ type collection struct {
 	relays      []relayState
 	unwritten   []unwrittenRecord
 	queues      []partQueue
-	// deferredConflicts holds, by relay index, the notices from before the start that no commit has taken.
+	// deferredConflicts holds, by relay index, the notices that no commit is known to have taken.
 	deferredConflicts map[int]*node.Retry
 	// cachedSize is the number of bytes of encapsulations that the enrollments hold in memory.
 	cachedSize int
@@ -69,6 +69,8 @@ type relayState struct {
 	isEnrolled bool
 	// isPartMissing is set while a keeper needs a part of an enrollment that this node lacks.
 	isPartMissing bool
+	// hasConflictNotice is set once this node has had one, whatever the shard has made of it.
+	hasConflictNotice bool
 	// isDisputedAtSibling is set once another node has shown a disputed record of the relay.
 	isDisputedAtSibling bool
 	// sequence is the highest number of the relay's SequenceRequests.

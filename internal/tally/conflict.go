@@ -17,9 +17,11 @@ func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.C
 		respond(refusal)
 		return
 	}
+	if entry := t.ledger.Get(notice.Round); s.c.deferConflict(relayIndex) && entry != nil && entry.Proposal != nil {
+		t.env.Logger.Warn("a second run of a relay has had a source, and the proposal is signed already", "round", notice.Round, "relay", s.c.roster.Relays[relayIndex].Name)
+	}
 	if wait := notice.Round.Time().Sub(t.env.Now()); wait > 0 {
-		// No register of a round changes before its start: see precedesUpdates. The sender may be gone by then.
-		s.c.deferConflict(relayIndex)
+		// No register of a round changes before its start: see precedesUpdates.
 		refusal := protocol.Refuse(protocol.Unavailable, "round %s has not started", notice.Round)
 		refusal.RetryAfter = wait
 		respond(refusal)
@@ -33,14 +35,37 @@ func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.C
 	s.submitRecord(relayIndex, record, vector.Vector{}, respond)
 }
 
-// deferConflict logs a conflict notice that has arrived before the round's start.
-func (c *collection) deferConflict(relayIndex int) {
+// deferConflict logs a relay's first conflict notice, because its sender may be gone before a shard can take it.
+func (c *collection) deferConflict(relayIndex int) (isFirst bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.deferredConflicts[relayIndex] == nil {
-		c.deferredConflicts[relayIndex] = new(node.Retry)
-		c.appendLater(unwrittenRecord{logRecord: logRecord{ConflictRelayIndex: &relayIndex}})
+	if c.relays[relayIndex].hasConflictNotice {
+		return false
 	}
+	c.deferredConflicts[relayIndex], c.relays[relayIndex].hasConflictNotice = new(node.Retry), true
+	c.appendLater(unwrittenRecord{logRecord: logRecord{ConflictRelayIndex: &relayIndex}})
+	return true
+}
+
+func (c *collection) listConflictNotices() (relayIndexes []int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.relays {
+		if c.relays[index].hasConflictNotice {
+			relayIndexes = append(relayIndexes, index)
+		}
+	}
+	return relayIndexes
+}
+
+// listDisputed returns Proposal.Disputed for a draft, given the relays that have a conflict.
+func (c *collection) listDisputed(draft *protocol.Proposal, conflicts map[int]bool) (relayIndexes []int) {
+	for index, inclusion := range draft.Inclusions {
+		if inclusion == protocol.Included && conflicts[index] && c.round.AllowsDisputes() {
+			relayIndexes = append(relayIndexes, index)
+		}
+	}
+	return relayIndexes
 }
 
 // submitDeferredConflicts repeats each deferred notice from the round's start on, until its shard has committed it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -26,8 +27,12 @@ const (
 
 // pendingProposal is the committed content of the proposal's register until it is signed. The tally's mutex guards it.
 type pendingProposal struct {
+	// draft is the encoding of proposal.
+	draft      []byte
 	proposal   *protocol.Proposal
 	commitment protocol.Commitment
+	// conflicts holds the indexes of the relays that have a disputed record, or a conflict notice at any node.
+	conflicts map[int]bool
 	// firstPoll and lastPoll are the times of the requests to the nodes. polls is indexed by slot.
 	firstPoll, lastPoll time.Time
 	polls               []consentPoll
@@ -37,7 +42,7 @@ type pendingProposal struct {
 	// missingCount is the number of further consents that the proposal needs, and needsConsent is set if it cannot do without.
 	missingCount int
 	needsConsent bool
-	isSigned     bool
+	isApproved   bool
 }
 
 type consentPoll struct {
@@ -47,15 +52,36 @@ type consentPoll struct {
 	isContested bool
 }
 
-func (c *collection) newPendingProposal(proposal *protocol.Proposal) *pendingProposal {
-	return &pendingProposal{proposal: proposal, commitment: c.round.ComputeCommitment(c.env.Key, proposal), levels: make([]consentLevel, len(c.relays))}
+func (c *collection) newPendingProposal(draft []byte) *pendingProposal {
+	p := &pendingProposal{draft: draft, proposal: new(protocol.Proposal), conflicts: map[int]bool{}, levels: make([]consentLevel, len(c.relays))}
+	c.env.ExitOnError(codec.Decode(draft, p.proposal))
+	p.commitment = c.round.ComputeCommitment(c.env.Key, p.proposal)
+	for _, relayIndex := range p.proposal.Disputed {
+		p.conflicts[relayIndex] = true
+	}
+	return p
 }
 
-// stepConsent asks for the relays' consent to the pending proposal, and signs it once that is safe.
+// stepConsent asks for the relays' consent to the pending proposal, and has it signed once that is safe.
 func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
-	c, p := r.collection, r.coordinator.pending
+	c, state := r.collection, &r.coordinator
+	if p := state.pending; !p.isApproved {
+		t.pollApproval(c, p, alarm, timing)
+	}
+	// Another node may have stored its approval, and failed since.
+	isDue := state.pending.isApproved || len(c.proposal.GetValue().ReadLog()) > 0
+	if isDue && !t.isCutOffFrom(c.proposal.Slots) && state.update.Begin(alarm) {
+		for _, relayIndex := range c.listConflictNotices() {
+			state.pending.conflicts[relayIndex] = true
+		}
+		t.approveProposal(r, timing)
+	}
+}
+
+// pollApproval sets p.isApproved, or sends the requests that are due.
+func (t *Tally) pollApproval(c *collection, p *pendingProposal, alarm *node.Alarm, timing ledger.Timing) {
 	// A tally that loses its disks between the consent and keeper 0's copy of the proposal can only propose the same set.
-	if p.isSigned || p.firstPoll.IsZero() && !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable {
+	if p.firstPoll.IsZero() && !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable {
 		return
 	}
 	if p.isChanged {
@@ -66,10 +92,9 @@ func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 	lastVotingTime := c.round.GetLastVotingTime()
 	wallClockLag := max(alarm.Now.Sub(t.ledger.ConvertToWallClock(alarm.Now)), 0)
 	if p.hasMajoritySince(c.round, time.Time{}) && (p.missingCount == 0 || !p.needsConsent && alarm.PollDeadline(lastVotingTime.Add(wallClockLag))) {
-		if p.isSigned = true; p.missingCount > 0 {
+		if p.isApproved = true; p.missingCount > 0 {
 			t.env.Logger.Warn("proposing without the relays' consent", "round", c.round.ID, "missing", p.missingCount)
 		}
-		t.env.Go(func() { t.signProposal(r, c, p.proposal) })
 		return
 	}
 	if p.firstPoll.IsZero() || p.firstPoll.After(alarm.Now) {
@@ -99,6 +124,9 @@ func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alar
 			if err == nil && len(response.Levels) == len(p.levels) {
 				for index, level := range response.Levels {
 					p.levels[index] = max(p.levels[index], level)
+				}
+				for _, relayIndex := range response.Conflicts {
+					p.conflicts[relayIndex] = true
 				}
 				if runStart := time.UnixMilli(response.RunStart); poll.runStart.IsZero() || runStart.Before(poll.runStart) {
 					poll.runStart = runStart
@@ -145,21 +173,10 @@ func (c *collection) countMissingConsents(p *pendingProposal) int {
 	return max(protocol.CountRequiredConsents(thresholds[0], includedCount)-consentCount, 0)
 }
 
-func (t *Tally) signProposal(r *round, c *collection, draft *protocol.Proposal) {
-	proposal := *draft
-	c.round.SignProposal(t.env.Key, &proposal)
-	t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.ListEnrollments()), "listed", len(c.relays))
-	t.ledger.Propose(c.round.ID, &proposal)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	r.closing.isActive = true
-	t.env.Wake()
-}
-
 // checkConsents describes a proposal that awaits consents, and reports a problem if it is overdue and cannot do without.
 func (t *Tally) checkConsents(r *round, progress *node.RoundProgress, timing ledger.Timing) []node.Problem {
 	p := r.coordinator.pending
-	if p == nil || p.isSigned || p.missingCount == 0 {
+	if p == nil || p.isApproved || p.missingCount == 0 {
 		return nil
 	}
 	progress.Detail = fmt.Sprintf("waiting for the consent of up to %d more relays", p.missingCount)

@@ -65,5 +65,5 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 		t.env.Wake()
 	}
 	runStart := t.ledger.ConvertToWallClock(t.env.Now()).Add(-t.env.GetUptime())
-	return &protocol.ConsentResponse{Levels: slices.Clone(table.levels), RunStart: runStart.UnixMilli(), IsContested: table.isContested}
+	return &protocol.ConsentResponse{Levels: slices.Clone(table.levels), RunStart: runStart.UnixMilli(), IsContested: table.isContested, Conflicts: c.listConflictNotices()}
 }

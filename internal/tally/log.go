@@ -50,7 +50,7 @@ func (c *collection) replayRecord(position int64, data []byte) {
 		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
 		e.position, e.isStored = position, true
 	} else if record.ConflictRelayIndex != nil {
-		c.deferredConflicts[*record.ConflictRelayIndex] = new(node.Retry)
+		c.deferredConflicts[*record.ConflictRelayIndex], c.relays[*record.ConflictRelayIndex].hasConflictNotice = new(node.Retry), true
 	} else if e := c.byDigest[record.Digest]; e != nil {
 		e.tagged, e.residue = c.round.GetAllKeepers(), *record.Residue
 		c.relays[e.relayIndex].isEnrolled = true

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -20,7 +21,7 @@ const (
 
 // coordinator is this node's volatile state on the way to a round's proposal:
 //
-//	read the shards -> at the deadline, if the thresholds hold, close them -> write the proposal's register -> consent -> sign
+//	read the shards -> at the deadline, if the thresholds hold, close them -> store the draft -> consent -> store the approval -> sign
 //
 // A node that takes over starts from the beginning, and finds what an earlier one has closed or written.
 type coordinator struct {
@@ -184,7 +185,7 @@ func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timi
 }
 
 // updateProposal reads the proposal's register and, if isDrafting is set, writes a draft to it while it is empty. The
-// register is written once, and only its committed content is offered to the relays, so the nodes do not split their consent.
+// head is written once, and only its committed content is offered to the relays, so the nodes do not split their consent.
 func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, deadline := state.snapshot, state.deadline
@@ -201,21 +202,47 @@ func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) 
 			draft = codec.Encode(c.draftProposal(latest, enrolled, deadline))
 		}
 		return register.Value{Head: draft}, true
-	}, func(committed register.Value, err error) {
-		var pending *pendingProposal
-		if len(committed.Head) > 0 {
-			proposal := new(protocol.Proposal)
-			t.env.ExitOnError(codec.Decode(committed.Head, proposal))
-			pending = c.newPendingProposal(proposal)
+	}, func(committed register.Value, err error) { t.adoptProposalRegister(r, c, committed, err, timing) })
+}
+
+// approveProposal writes the final list of disputed relays to the log of the proposal's register, unless it has one. A
+// draft with that list needs no further consent, and every node signs the same bytes.
+func (t *Tally) approveProposal(r *round, timing ledger.Timing) {
+	c, p := r.collection, r.coordinator.pending
+	isApproved, approval := p.isApproved, codec.Encode(c.listDisputed(p.proposal, p.conflicts))
+	c.proposal.Update(func(current register.Value) (register.Value, bool) {
+		if !isApproved || len(current.ReadLog()) > 0 || len(current.Head) > 0 && !bytes.Equal(current.Head, p.draft) {
+			return current, false
 		}
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		if r.collection == c {
-			state.update.End(t.env, err, timing.SyncInterval)
-			state.hasBallot, state.pending = true, pending
+		return register.Value{Head: p.draft}.Append(approval), true
+	}, func(committed register.Value, err error) { t.adoptProposalRegister(r, c, committed, err, timing) })
+}
+
+// adoptProposalRegister ends an update of the proposal's register, and signs its draft if that is approved.
+func (t *Tally) adoptProposalRegister(r *round, c *collection, committed register.Value, err error, timing ledger.Timing) {
+	var pending *pendingProposal
+	approval := committed.ReadLog()
+	if len(committed.Head) > 0 {
+		pending = c.newPendingProposal(committed.Head)
+	}
+	if len(approval) > 0 {
+		proposal := *pending.proposal
+		proposal.Disputed = nil
+		t.env.ExitOnError(codec.Decode(approval, &proposal.Disputed))
+		c.round.SignProposal(t.env.Key, &proposal)
+		t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
+		t.ledger.Propose(c.round.ID, &proposal)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state := &r.coordinator; r.collection == c {
+		state.update.End(t.env, err, timing.SyncInterval)
+		if pending != nil && (state.pending == nil || !bytes.Equal(state.pending.draft, pending.draft)) {
+			state.pending = pending
 		}
-		t.env.Wake()
-	})
+		state.hasBallot, r.closing.isActive = true, r.closing.isActive || len(approval) > 0
+	}
+	t.env.Wake()
 }
 
 // draftProposal returns the unsigned proposal for a snapshot of closed shards. deadline is zero if another node or run
@@ -238,5 +265,5 @@ func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, deadlin
 		getSeed = func(protocol.RoundID) [32]byte { return c.round.DeriveTallyNoiseSeed(c.env.Key, closed.reports) }
 	}
 	c.round.AddTallyNoise(c.roster.Roster, inclusions, sum, getSeed)
-	return &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: inclusions, Enrollments: closed.enrollments, MaskedSum: sum.Bytes()}
+	return &protocol.Proposal{Descriptor: c.round.Digest, Deadline: deadline.UnixMilli(), Inclusions: inclusions, Disputed: closed.disputed, Enrollments: closed.enrollments, MaskedSum: sum.Bytes()}
 }

@@ -50,6 +50,8 @@ type snapshot struct {
 	// inclusions and enrollments are those of a proposal, without the relays that have only enrolled.
 	inclusions  []protocol.Inclusion
 	enrollments []byte
+	// disputed lists the included relays whose records are disputed.
+	disputed []int
 	// reports is the hash of the included reports' digests. It is secret.
 	reports codec.Digest
 	// isFinal is set if no relay can report any more, and sum is allocated if every shard is closed.
@@ -140,6 +142,9 @@ func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 		if inclusion == protocol.Included {
 			result.enrollments = append(result.enrollments, records[index].enrollment[:]...)
 			reports.Write(records[index].vector[:])
+		}
+		if records[index].isDisputed {
+			result.disputed = append(result.disputed, index)
 		}
 		if (relayRecord{inclusion: inclusion}).isFinal() {
 			finalCount++
