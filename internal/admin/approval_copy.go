@@ -13,7 +13,6 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/transport"
 )
 
 // textFetchTimeout bounds a command's transfer of one file from a sibling that has answered.
@@ -126,8 +125,6 @@ func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) (i
 		return isMissing(cfg.Membership)
 	}
 	addresses := nodes.collector.ListAddresses()
-	client := transport.NewClient(nodes.key, nil)
-	defer client.Close()
 	errs := make([]error, len(addresses))
 	var requests sync.WaitGroup
 	for slot, address := range addresses {
@@ -137,11 +134,9 @@ func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) (i
 		requests.Go(func() {
 			timeout := probeTimeout
 			_, errs[slot] = CopyApprovals(cfg, kind, func(request *protocol.FileRequest) ([]byte, error) {
-				response, err := callAndWait[protocol.FileResponse](client, nodes.collector.At(address), request, timeout)
-				if timeout = textFetchTimeout; err != nil {
-					return nil, err
-				}
-				return response.Text, nil
+				text, err := fetchFromNode(nodes.key, nodes.collector.At(address), request, timeout)
+				timeout = textFetchTimeout
+				return text, err
 			}, cfg.WithLock)
 		})
 	}

@@ -136,7 +136,7 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 // createNode creates a node's directory in the default layout, and returns and stores the text that announces
 // its public key. chain is nil if the network file comes later.
 func createNode(directory string, cfg config.Config, chain network.Chain, announcementName string, announce func(identity.PublicKey) ([]byte, error)) (announcement []byte, err error) {
-	err = config.CreateDirectory(directory, func() error {
+	err = config.CreateDirectory(directory, func(directory string) error {
 		path := filepath.Join(directory, config.FileName)
 		if err := cfg.Write(path); err != nil {
 			return err

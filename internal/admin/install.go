@@ -29,6 +29,8 @@ type networkChange struct {
 	now    time.Time
 	// path is the command's argument.
 	path string
+	// known collects the revisions of the siblings that answer.
+	known *network.Revision
 }
 
 // runNetworkChange calls change, under the lock, with the chain in the file at path.
@@ -38,7 +40,7 @@ func runNetworkChange(output io.Writer, cfg *config.Config, path string, now tim
 	if err := cmp.Or(keyErr, chainErr); err != nil {
 		return err
 	}
-	return cfg.WithLock(func() error { return change(networkChange{output, cfg, key, now, path}, chain) })
+	return cfg.WithLock(func() error { return change(networkChange{output, cfg, key, now, path, new(network.Revision)}, chain) })
 }
 
 // EndorseSuccessor signs the successor in the file at path, installs it, and adds the signature to that file.
@@ -74,7 +76,7 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 		return err
 	}
 	// Installing comes first, so that no signature exists for a generation that its signer would not run.
-	if err := c.config.InstallNetworkText(text, 0, config.File{Path: c.path, Data: text}); err != nil {
+	if err := c.config.InstallNetworkText(text, *c.known, config.File{Path: c.path, Data: text}); err != nil {
 		return err
 	}
 	describeSuccessor(c.output, chain)
@@ -85,7 +87,7 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 // checkEndorsement checks chain, whose latest generation has this collector's signature.
 func (c networkChange) checkEndorsement(ctx context.Context, installed, chain network.Chain) error {
 	isInstalled := config.CountCommonGenerations(installed, chain) == len(chain)
-	if err := c.checkReplacement(installed, chain); err != nil {
+	if err := c.checkReplacement(ctx, installed, chain); err != nil {
 		return err
 	}
 	var err error
@@ -117,7 +119,7 @@ func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, p
 		if err != nil {
 			return err
 		}
-		if err := cfg.InstallNetworkText(text, 0); err != nil {
+		if err := cfg.InstallNetworkText(text, *c.known); err != nil {
 			return err
 		}
 		DescribeChain(output, chain)
@@ -135,7 +137,7 @@ func (c networkChange) checkInstallation(ctx context.Context, chain network.Chai
 		return err
 	}
 	commonCount := config.CountCommonGenerations(installed, chain)
-	if err := c.checkReplacement(installed, chain); err != nil {
+	if err := c.checkReplacement(ctx, installed, chain); err != nil {
 		return err
 	}
 	// A fully endorsed successor carries this collector's own signature, which was checked when it was made.
@@ -146,7 +148,7 @@ func (c networkChange) checkInstallation(ctx context.Context, chain network.Chai
 }
 
 // checkReplacement refuses a chain that drops a generation in use, or endorsements that relays rely on.
-func (c networkChange) checkReplacement(installed, chain network.Chain) error {
+func (c networkChange) checkReplacement(ctx context.Context, installed, chain network.Chain) error {
 	if err := CheckHistory(c.config, installed, chain, c.now); err != nil {
 		return err
 	}
@@ -154,7 +156,7 @@ func (c networkChange) checkReplacement(installed, chain network.Chain) error {
 		return fmt.Errorf("generation %d is fully endorsed and may have reached relays, so it cannot be withdrawn", len(installed))
 	}
 	if c.config.Role != config.Relay {
-		if err := checkNoEndorsementMissed(c.config, c.key, installed, chain); err != nil {
+		if err := checkNoEndorsementMissed(c.config, c.key, installed, chain, c.known); err != nil {
 			return err
 		}
 	}
@@ -163,6 +165,8 @@ func (c networkChange) checkReplacement(installed, chain network.Chain) error {
 	case len(installed) == 1:
 	case isWithdrawal && c.config.Role != config.Relay:
 		return checkWithdrawal(c.output, c.config, c.key, installed, c.now)
+	case isWithdrawal && installed.GetLatest().Start <= c.now.Unix():
+		return checkRelayHasNoRound(ctx, c.config, installed)
 	case isEndorsed && c.config.Role == config.Tally && installed.GetLatest().Start > c.now.Unix() && len(listMissingEndorsers(chain[:len(installed)])) > 0:
 		// Without them, the operator could withdraw the successor next.
 		return fmt.Errorf("the file lacks endorsements of generation %d that the installed file has, and that relays need", len(installed))

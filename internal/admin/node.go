@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -173,12 +174,13 @@ func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot i
 	if err := config.ValidateCollector(n.collector.WithMembership(membership)); err != nil {
 		return err
 	}
-	var created *config.Config
-	err := config.CreateDirectory(options.Directory, func() (err error) {
+	// A command that is interrupted after the membership is in force can be repeated, and then keeps the slot.
+	err := config.CreateDirectory(options.Directory, func(stagingPath string) error {
 		template := *n.config
 		template.NodeIndex = slot
 		options.apply(&template, addresses[slot])
-		if created, err = backup.CopyInstalledFiles(&template, options.Directory); err != nil {
+		created, err := backup.CopyInstalledFiles(&template, stagingPath)
+		if err != nil {
 			return err
 		}
 		if err := created.InstallMembership(membership); err != nil {
@@ -186,6 +188,10 @@ func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot i
 		}
 		return n.config.InstallMembership(membership)
 	})
+	if err != nil {
+		return err
+	}
+	created, err := config.Load(filepath.Join(options.Directory, config.FileName))
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func DescribeInstalledNetwork(cfg *config.Config) *protocol.NetworkResponse {
 	response := &protocol.NetworkResponse{Slot: cfg.NodeIndex}
 	err := cfg.TryWithReadLock(func() error {
 		chain, chainErr := config.LoadNetwork(cfg.Network)
-		revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
+		revision, revisionErr := cfg.LoadNetworkRevision()
 		if err := errors.Join(chainErr, revisionErr); err != nil {
 			return err
 		}
@@ -48,12 +48,21 @@ func DescribeInstalledNetwork(cfg *config.Config) *protocol.NetworkResponse {
 
 // callNode sends a protocol.NetworkRequest. Tests replace it.
 var callNode = func(key identity.PrivateKey, endpoint network.Collector) (*protocol.NetworkResponse, error) {
-	client := transport.NewClient(key, nil)
-	defer client.Close()
-	return callAndWait[protocol.NetworkResponse](client, endpoint, &protocol.NetworkRequest{}, probeTimeout)
+	return callAndWait[protocol.NetworkResponse](key, endpoint, &protocol.NetworkRequest{}, probeTimeout)
 }
 
-func callAndWait[Response any](client *transport.Client, endpoint network.Collector, request protocol.Message, timeout time.Duration) (response *Response, err error) {
+// fetchFromNode returns the text of a protocol.FileResponse. Tests replace it.
+var fetchFromNode = func(key identity.PrivateKey, endpoint network.Collector, request *protocol.FileRequest, timeout time.Duration) ([]byte, error) {
+	response, err := callAndWait[protocol.FileResponse](key, endpoint, request, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return response.Text, nil
+}
+
+func callAndWait[Response any](key identity.PrivateKey, endpoint network.Collector, request protocol.Message, timeout time.Duration) (response *Response, err error) {
+	client := transport.NewClient(key, nil)
+	defer client.Close()
 	errs := make(chan error, 1)
 	client.Call(endpoint, request, timeout, func(message protocol.Message, err error) {
 		if refusal, isRefusal := message.(*protocol.Refusal); isRefusal && err == nil {
@@ -121,14 +130,34 @@ func loadStoredMemberships(cfg *config.Config) (map[identity.PublicKey]*network.
 	return ledger.DecodeMemberships(data)
 }
 
-// hasStoredRound reports whether the node has stored, in a directory of the ledger, a round that starts at or after a Unix time.
-func hasStoredRound(cfg *config.Config, directory string, start int64) (bool, error) {
+// listStoredRounds returns the paths, in a directory of the ledger, of the rounds that start at or after a Unix time.
+func listStoredRounds(cfg *config.Config, directory string, start int64) (paths []string, err error) {
 	entries, err := os.ReadDir(filepath.Join(cfg.StateDirectory, directory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+		return nil, err
 	}
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		id, err := protocol.ParseRoundID(entry.Name())
-		return err == nil && int64(id) >= start
-	}), nil
+	for _, entry := range entries {
+		if id, err := protocol.ParseRoundID(entry.Name()); err == nil && int64(id) >= start {
+			paths = append(paths, filepath.Join(cfg.StateDirectory, directory, entry.Name()))
+		}
+	}
+	return paths, nil
+}
+
+func hasStoredRound(cfg *config.Config, directory string, start int64) (bool, error) {
+	paths, err := listStoredRounds(cfg, directory, start)
+	return len(paths) > 0, err
+}
+
+// hasRoundOfLatestGeneration disregards the rounds that the previous generation has described. One may have been under way
+// while a command checked and installed the latest.
+func hasRoundOfLatestGeneration(cfg *config.Config, chain network.Chain) (bool, error) {
+	paths, err := listStoredRounds(cfg, ledger.RecordDirectory, chain.GetLatest().Start)
+	return slices.ContainsFunc(paths, func(path string) bool {
+		data, err := os.ReadFile(path)
+		if err == nil {
+			data, err = storage.ParseRecord(data)
+		}
+		return err != nil || !ledger.IsRecordOfChain(data, chain[:len(chain)-1])
+	}), err
 }

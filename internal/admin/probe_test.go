@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -26,6 +27,12 @@ func TestMain(m *testing.M) {
 		response := DescribeInstalledNetwork(cfg)
 		response.Membership = knownMembership
 		return response, nil
+	}
+	fetchFromNode = func(_ identity.PrivateKey, endpoint network.Collector, request *protocol.FileRequest, _ time.Duration) ([]byte, error) {
+		if cfg := runningNodes[endpoint.Address]; cfg != nil {
+			return ReadApprovalFile(cfg, request)
+		}
+		return nil, errors.New("connection refused")
 	}
 	os.Exit(m.Run())
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -11,12 +12,14 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/status"
 )
 
 // A keeper's withdrawal from a successor and the tally's endorsement of it exclude each other: each command holds its
 // own node's lock while it asks the other's nodes. See journal/bugs/withdrawn-endorsement-still-counts.md.
 
-// CheckHistory is config.CheckHistory, except that a collector may drop a generation whose start has passed if that is
+// CheckHistory is config.CheckHistory, except that a node may drop a generation whose start has passed if that is
 // its latest, lacks endorsements and has no round at this node.
 func CheckHistory(cfg *config.Config, installed, replacement network.Chain, now time.Time) error {
 	historyErr := config.CheckHistory(installed, replacement, now)
@@ -27,10 +30,14 @@ func CheckHistory(cfg *config.Config, installed, replacement network.Chain, now 
 			return cmp.Or(err, config.CheckHistory(installed, replacement, time.Unix(installed[commonCount].Start, 0)))
 		}
 	}
-	if historyErr == nil || cfg.Role == config.Relay || commonCount == 0 || commonCount < len(installed)-1 || len(listMissingEndorsers(installed)) == 0 {
+	if historyErr == nil || commonCount == 0 || commonCount < len(installed)-1 || len(listMissingEndorsers(installed)) == 0 {
 		return historyErr
 	}
-	if hasRound, err := hasStoredRound(cfg, ledger.RecordDirectory, installed.GetLatest().Start); err != nil {
+	// A relay's state does not tell, so its command asks the process.
+	if cfg.Role == config.Relay {
+		return nil
+	}
+	if hasRound, err := hasRoundOfLatestGeneration(cfg, installed); err != nil {
 		return err
 	} else if !hasRound {
 		return nil
@@ -44,8 +51,8 @@ func DropsEndorsedGeneration(installed, replacement network.Chain) bool {
 }
 
 // checkNoEndorsementMissed checks, for a collector with several nodes, that neither those nor the tally have a fully endorsed
-// successor that chain lacks. This node may have missed it, and its siblings would copy chain.
-func checkNoEndorsementMissed(cfg *config.Config, key identity.PrivateKey, installed, chain network.Chain) error {
+// successor that chain lacks. This node may have missed it, and its siblings would copy chain. It adds their revisions to known.
+func checkNoEndorsementMissed(cfg *config.Config, key identity.PrivateKey, installed, chain network.Chain, known *network.Revision) error {
 	nodes, err := loadCollectorNodes(cfg)
 	if err != nil || len(nodes.collector.OtherAddresses) == 0 {
 		// The command may be the one that makes the settings valid.
@@ -67,6 +74,9 @@ func checkNoEndorsementMissed(cfg *config.Config, key identity.PrivateKey, insta
 	}
 	// This node is busy with this command.
 	for _, answer := range askNodes(key, slices.Delete(endpoints, cfg.NodeIndex, cfg.NodeIndex+1), true) {
+		if answer.err == nil && answer.node.PublicKey == key.Public() {
+			*known = known.Join(answer.Revision)
+		}
 		if answer.err != nil || !answer.IsEndorsed || len(answer.Generations) < 2 {
 			continue
 		}
@@ -118,6 +128,20 @@ func checkWithdrawal(output io.Writer, cfg *config.Config, key identity.PrivateK
 	return nil
 }
 
+// checkRelayHasNoRound refuses to drop a generation of which the running relay has a round.
+func checkRelayHasNoRound(ctx context.Context, cfg *config.Config, installed network.Chain) error {
+	report, err := status.Fetch(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	for _, round := range report.Rounds {
+		if id, err := protocol.ParseRoundID(round.ID); err == nil && int64(id) >= installed.GetLatest().Start {
+			return fmt.Errorf("the file changes or omits generation %d, which has started and runs round %s", len(installed), id)
+		}
+	}
+	return nil
+}
+
 // checkNoKeeperHasWithdrawn checks, for the tally, that each endorser still has the latest generation of chain installed.
 // A withdrawal may have reached only one node of a keeper, so every node must answer.
 func checkNoKeeperHasWithdrawn(cfg *config.Config, key identity.PrivateKey, chain network.Chain) error {
@@ -134,7 +158,7 @@ func checkNoKeeperHasWithdrawn(cfg *config.Config, key identity.PrivateKey, chai
 	}
 	for _, answer := range answers {
 		isOutdated := slices.ContainsFunc(answers, func(sibling nodeAnswer) bool {
-			return sibling.node.PublicKey == answer.node.PublicKey && sibling.Revision > answer.Revision
+			return sibling.node.PublicKey == answer.node.PublicKey && sibling.Revision.Includes(answer.Revision.Number) && !answer.Revision.Includes(sibling.Revision.Number)
 		})
 		if !isOutdated && !answer.hasGeneration(chain.GetLatest()) {
 			return fmt.Errorf("%s has withdrawn from generation %d, or has lost it: it must endorse the file again", answer.node.Name, len(chain))

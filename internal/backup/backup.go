@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -48,29 +49,19 @@ func Create(cfg *config.Config, archivePath string) error {
 	if _, err := cfg.LoadSettings(); err != nil {
 		return err
 	}
-	if _, err := os.Lstat(archivePath); err == nil {
-		return &fs.PathError{Op: "create", Path: archivePath, Err: syscall.EEXIST}
-	}
-	// An interrupted command leaves no truncated archive under the final name.
-	file, err := os.CreateTemp(filepath.Dir(archivePath), "."+filepath.Base(archivePath)+"-")
+	var omissions []string
+	err := config.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
+		compressor := gzip.NewWriter(file)
+		writer := archiveWriter{tar.NewWriter(compressor)}
+		omissions, err = writer.addNode(cfg)
+		return errors.Join(err, writer.Close(), compressor.Close())
+	})
 	if err != nil {
 		return err
 	}
-	compressor := gzip.NewWriter(file)
-	writer := archiveWriter{tar.NewWriter(compressor)}
-	omissions, err := writer.addNode(cfg)
-	if err = errors.Join(err, writer.Close(), compressor.Close(), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), archivePath)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	if err := storage.SyncDirectory(filepath.Dir(archivePath)); err != nil {
-		return errors.Join(err, os.Remove(archivePath))
-	}
 	if len(omissions) > 0 {
-		return fmt.Errorf("wrote %s, which holds the identity key but is incomplete (%d omissions): %s. Mount the state directory, or run the node and request each "+
-			"missing result from it, and then back up again", archivePath, len(omissions), strings.Join(omissions[:min(len(omissions), maxListedOmissionCount)], "; "))
+		return fmt.Errorf("wrote %s, which holds the identity key but is incomplete (%d omissions): %s. Mount the state directory, or restart the node and request "+
+			"/v1/rounds/ID/result and /v1/rounds/ID/summary of each such round from it, and then back up again", archivePath, len(omissions), strings.Join(omissions[:min(len(omissions), maxListedOmissionCount)], "; "))
 	}
 	return nil
 }
@@ -101,7 +92,7 @@ func (w archiveWriter) addNode(cfg *config.Config) (omissions []string, err erro
 				if recordCount++; err != nil {
 					return fmt.Errorf("%s: %w", name, err)
 				} else if resultName != "" {
-					missingResults[resultName] = true
+					missingResults[resultName], missingResults[path.Join(ledger.SummaryDirectory, path.Base(resultName))] = true, true
 				}
 			}
 			return w.addData(path.Join(stateDirectory, name), record)

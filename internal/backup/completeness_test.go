@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 )
@@ -43,6 +44,8 @@ func TestBackupHoldsEveryResultOrFails(t *testing.T) {
 	configtest.WriteFile(t, volume+"/"+roundName, encodeRecord("published result")+"x")
 	assert.ExpectError(t, create(), "results/"+roundName+" is corrupt")
 	configtest.WriteFile(t, volume+"/"+roundName, encodeRecord("published result"))
+	assert.ExpectError(t, create(), "summaries/"+roundName+" is missing")
+	configtest.WriteFile(t, cfg.StateDirectory+"/summaries/"+roundName, encodeRecord("summary"))
 	assert.ExpectText(t, configtest.ReadFile(t, backUpAndRestore(t, cfg).StateDirectory+"/results/"+roundName), "published result")
 
 	assert.RequireNoError(t, os.RemoveAll(volume))
@@ -67,7 +70,7 @@ func TestRestoreKeepsTheVolumeOfTheRoundKeys(t *testing.T) {
 func TestCopiesKeepEveryVersion(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	configtest.WriteFile(t, cfg.GetRevisionPath(config.RosterKind), "1700000000000\n")
-	assert.RequireNoError(t, cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), 0))
+	assert.RequireNoError(t, cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), network.Revision{}))
 	listVersions := func(cfg *config.Config) []int64 {
 		revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
 		log, err := cfg.LoadApprovalLog(config.RosterKind)

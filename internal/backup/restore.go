@@ -3,7 +3,6 @@ package backup
 import (
 	"archive/tar"
 	"compress/gzip"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -13,11 +12,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // maxMemberBytes bounds one file of an archive. It is several times the result of the largest network.
@@ -31,12 +28,7 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 		return nil, err
 	}
 	defer file.Close()
-	directory = filepath.Clean(directory)
-	if _, err := os.Lstat(directory); err == nil {
-		return nil, &fs.PathError{Op: "mkdir", Path: directory, Err: syscall.EEXIST}
-	}
-	partial := filepath.Join(filepath.Dir(directory), "."+filepath.Base(directory)+"-"+rand.Text())
-	err = config.CreateDirectory(partial, func() error {
+	err = config.CreateDirectory(directory, func(partial string) error {
 		if err := extractArchive(file, partial); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
@@ -49,11 +41,8 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Rename(partial, directory); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(partial))
-	}
 	cfg, err := loadNode(directory)
-	if err = errors.Join(err, storage.SyncDirectory(filepath.Dir(directory))); err != nil {
+	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	return cfg, nil

@@ -17,8 +17,7 @@ import (
 type File struct {
 	Path string
 	Data []byte
-	// IsInstalled marks a file that a node reads. If it is new, it gets mode 0644 regardless of the umask, and if root
-	// writes it, the owner of its directory.
+	// IsInstalled marks a file that a node reads. If it is new, it gets mode 0644 regardless of the umask.
 	IsInstalled bool
 }
 
@@ -26,7 +25,8 @@ type File struct {
 func ReplaceFile(path string, data []byte) error { return ReplaceFiles(File{Path: path, Data: data}) }
 
 // ReplaceFiles writes public files durably, in order and each atomically, so that a running node never reads a part of
-// one. It replaces the target of a symbolic link, and keeps a file's owner and mode. No file changes before all new
+// one. It replaces the target of a symbolic link, and keeps a file's owner and mode. A new file has the owner that inheritOwner gives.
+// No file changes before all new
 // contents are on disk, and a later error names the files that have changed.
 func ReplaceFiles(files ...File) error {
 	var pendingFiles []*renameio.PendingFile
@@ -67,7 +67,7 @@ func stageFile(file File) (*renameio.PendingFile, error) {
 	}
 	if replaced, statErr := os.Stat(path); statErr == nil {
 		err = preserveOwner(pending.File, replaced, directory)
-	} else if file.IsInstalled {
+	} else {
 		err = inheritOwner(pending.Name())
 	}
 	if err == nil {
@@ -117,19 +117,6 @@ func inheritOwner(path string) error {
 	return nil
 }
 
-// CreateFile durably writes a file that must not exist. It leaves no file behind if writing fails.
-func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close(), storage.SyncDirectory(filepath.Dir(path))); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
-}
-
 // createMissingDirectory durably creates path and its missing ancestors, with the owner that inheritOwner gives.
 func createMissingDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -153,32 +140,4 @@ func createReadableDirectory(path string) error {
 		return err
 	}
 	return os.Chmod(path, 0o755)
-}
-
-// CreateDirectory creates a node's directory, which must not exist, and calls populate. It then makes every entry
-// durable, with the owner that inheritOwner gives. After an error, the directory does not exist.
-func CreateDirectory(path string, populate func() error) error {
-	path = filepath.Clean(path)
-	if err := createMissingDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o755); err != nil {
-		return err
-	}
-	err := populate()
-	if err == nil {
-		err = errors.Join(filepath.WalkDir(path, finishEntry), storage.SyncDirectory(filepath.Dir(path)))
-	}
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(path))
-	}
-	return nil
-}
-
-// finishEntry is a fs.WalkDirFunc that sets the owner of an entry, and syncs it. Any file is synced as a directory is.
-func finishEntry(path string, _ fs.DirEntry, err error) error {
-	if err != nil {
-		return err
-	}
-	return errors.Join(inheritOwner(path), storage.SyncDirectory(path))
 }

@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/network"
 )
 
 func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
@@ -20,10 +22,13 @@ func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	directory := filepath.Dir(cfg.Path)
 	assert.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, userID, userID) }))
-	assert.RequireNoError(t, cfg.WithLock(func() error { return cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), 0) }))
+	assert.RequireNoError(t, cfg.WithLock(func() error {
+		return cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), network.Revision{})
+	}))
 	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, config.CreateDirectory(directory+"/nodes/new", func() error { return config.CreateFile(directory+"/nodes/new/key", nil, 0o600) }))
+	assert.RequireNoError(t, config.CreateDirectory(directory+"/nodes/new", func(path string) error { return config.CreateFile(path+"/key", nil, 0o600) }))
+	assert.RequireNoError(t, errors.Join(config.CreateFile(directory+"/output.key", nil, 0o600), config.ReplaceFile(directory+"/output.csv", nil)))
 	assert.RequireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Sys().(*syscall.Stat_t).Uid != userID {
 			t.Errorf("%s belongs to root, expected user ID %d", path, userID)

@@ -6,61 +6,81 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// A revision is the time, in Unix milliseconds, at which a command wrote a file whose name has no version: the network
-// file, or the latest imported approval. Only a command raises it, so a network file that an operator edits in place stays local.
-// See journal/adding-nodes.md.
+// The revision file of the network file holds a network.Revision: Number, Base and Earlier, or from v0.2.0 only the
+// number. Only a command changes it, so a network file that an operator edits in place stays local. That of an approved
+// kind holds the time of the latest imported approval, in Unix milliseconds. See journal/adding-nodes.md.
 
 // GetRevisionPath returns the file that holds the revision of a kind.
 func (c *Config) GetRevisionPath(kind Kind) string {
 	return filepath.Join(c.ApprovedDirectory, ".revision-"+string(kind))
 }
 
-// LoadRevision returns 0 if no command has installed a file of this kind. The files are at least as new as the result.
+// LoadRevision returns the first number of a revision file, or 0 if no command has installed a file of this kind.
 func (c *Config) LoadRevision(kind Kind) (int64, error) {
+	revision, err := c.loadRevisionFile(kind)
+	return revision.Number, err
+}
+
+// LoadNetworkRevision returns a revision that the network file is at least as new as.
+func (c *Config) LoadNetworkRevision() (network.Revision, error) {
+	return c.loadRevisionFile(NetworkKind)
+}
+
+func (c *Config) loadRevisionFile(kind Kind) (network.Revision, error) {
 	text, err := os.ReadFile(c.GetRevisionPath(kind))
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return network.Revision{}, nil
 	} else if err != nil {
-		return 0, err
+		return network.Revision{}, err
 	}
-	revision, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	var numbers []int64
+	for _, field := range strings.Split(strings.TrimSpace(string(text)), " ") {
+		number, err := strconv.ParseInt(field, 10, 64)
+		if err != nil {
+			return network.Revision{}, fmt.Errorf("%s holds no number: delete it", c.GetRevisionPath(kind))
+		}
+		numbers = append(numbers, number)
+	}
+	if len(numbers) == 1 {
+		return network.Revision{Number: numbers[0], Base: numbers[0]}, nil
+	}
+	return network.Revision{Number: numbers[0], Base: numbers[1], Earlier: numbers[2:]}, nil
+}
+
+func (c *Config) formatRevision(kind Kind, numbers ...int64) File {
+	return File{c.GetRevisionPath(kind), []byte(strings.Trim(fmt.Sprint(numbers), "[]") + "\n"), true}
+}
+
+// InstallNetworkText is StoreNetworkText for a command, which follows this node's earlier ones and those in known.
+func (c *Config) InstallNetworkText(text []byte, known network.Revision, others ...File) error {
+	if c.Role == Relay {
+		return ReplaceFiles(append([]File{{c.Network, text, true}}, others...)...)
+	}
+	previous, err := c.LoadNetworkRevision()
 	if err != nil {
-		return 0, fmt.Errorf("%s holds no number: delete it", c.GetRevisionPath(kind))
+		return err
 	}
-	return revision, nil
+	return c.StoreNetworkText(text, previous.Join(known).NewCommand(time.Now().UnixMilli()), others...)
 }
 
-func (c *Config) formatRevision(kind Kind, revision int64) File {
-	return File{c.GetRevisionPath(kind), fmt.Appendln(nil, revision), true}
-}
-
-// InstallNetworkText replaces the network file and then others. A revision of 0 stands for a new one, which the
-// collector's other nodes follow even if this one has missed an earlier command. The caller holds the lock.
-func (c *Config) InstallNetworkText(text []byte, revision int64, others ...File) error {
+// StoreNetworkText replaces a collector's network file and then others. The caller holds the lock.
+func (c *Config) StoreNetworkText(text []byte, revision network.Revision, others ...File) error {
 	files, err := c.preserveEndorsements(text)
 	if err != nil {
 		return err
 	}
-	files = append(files, File{c.Network, text, true})
-	if c.Role != Relay {
-		previous, err := c.LoadRevision(NetworkKind)
-		if err != nil {
-			return err
-		}
-		if revision == 0 {
-			revision = max(previous+1, time.Now().UnixMilli())
-		}
-		files = append(files, c.formatRevision(NetworkKind, revision))
-	}
-	return ReplaceFiles(append(files, others...)...)
+	revisionFile := c.formatRevision(NetworkKind, append([]int64{revision.Number, revision.Base}, revision.Earlier...)...)
+	return ReplaceFiles(slices.Concat(files, []File{{c.Network, text, true}, revisionFile}, others)...)
 }
 
 // WithLock calls change while no other process or goroutine changes the node's installed files.

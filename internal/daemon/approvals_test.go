@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
 )
@@ -59,17 +60,16 @@ var anyPortListeners = admin.Listeners{Listen: "127.0.0.1:0", HTTPListen: "127.0
 
 func TestNodeKeepsAnEndorsedSuccessorThatASiblingsLaterFileLacks(t *testing.T) {
 	cfg, chain := configtest.NewNode(t, config.Tally, 0), configtest.NewChain()
-	previousText := []byte(configtest.ReadFile(t, cfg.Network))
 	successor := *chain[0]
 	successor.Start, successor.Previous = time.Now().AddDate(1, 0, 0).Unix(), chain[0].ComputeDigest()
 	for keyNumber := range chain[0].ListCollectors() {
 		successor.Endorsements = append(successor.Endorsements, successor.Endorse(configtest.NewKey(keyNumber)))
 	}
 	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, append(chain, &successor)))
-	assert.RequireNoError(t, cfg.WithLock(func() error { return installNetworkFile(cfg, previousText, 7) }))
+	assert.RequireNoError(t, cfg.WithLock(func() error { return admin.MergeNetworkFile(cfg, chain, network.Revision{Number: 7}, time.Now()) }))
 	files, err := describeSharedFiles(cfg)
 	assert.RequireNoError(t, err)
-	if offered := files[string(config.NetworkKind)]; offered.Digest != successor.ComputeDigest() || offered.Revision <= 7 {
-		t.Errorf("the node offers %+v, expected the successor with a revision above 7", offered)
+	if offered := files[string(config.NetworkKind)]; offered.Digest != successor.ComputeDigest() || offered.Revision.Number == 7 || !offered.Revision.Includes(7) {
+		t.Errorf("the node offers %+v, expected the successor with a revision that follows 7", offered)
 	}
 }

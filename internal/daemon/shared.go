@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"os"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/codec"
@@ -23,7 +22,7 @@ func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
 		return files, nil
 	}
 	// The file is read after its revision, and so is at least as new.
-	revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
+	revision, revisionErr := cfg.LoadNetworkRevision()
 	chain, err := config.LoadNetwork(cfg.Network)
 	if err := cmp.Or(revisionErr, err); err != nil {
 		return nil, err
@@ -47,27 +46,6 @@ func readSharedFile(cfg *config.Config, request *protocol.FileRequest) ([]byte, 
 		return os.ReadFile(cfg.Network)
 	}
 	return admin.ReadApprovalFile(cfg, request)
-}
-
-// installNetworkFile replaces the network file, unless that has the given revision or a later one. The caller holds the lock.
-func installNetworkFile(cfg *config.Config, text []byte, revision int64) error {
-	installedRevision, revisionErr := cfg.LoadRevision(config.NetworkKind)
-	installed, installedErr := config.LoadNetwork(cfg.Network)
-	chain, err := config.ParseNetwork(string(config.NetworkKind), text)
-	if err := cmp.Or(revisionErr, installedErr, err); err != nil || installedRevision >= revision {
-		return err
-	}
-	// The other node has missed an endorsement that is final. A later revision makes it copy this node's file.
-	if admin.DropsEndorsedGeneration(installed, chain) {
-		if text, err = os.ReadFile(cfg.Network); err != nil {
-			return err
-		}
-		return cfg.InstallNetworkText(text, revision+1)
-	}
-	if err := admin.CheckHistory(cfg, installed, chain, time.Now()); err != nil {
-		return err
-	}
-	return cfg.InstallNetworkText(text, revision)
 }
 
 // sharedFileServer answers the requests for a collector's installed files, and passes on all others.

@@ -127,7 +127,7 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 		var err error
 		if kind != config.NetworkKind {
 			err = f.copyApprovals(ctx, slot, sibling, kind, [2]codec.Digest{own.Offer, other.Offer})
-		} else if other.Revision > own.Revision {
+		} else if !own.Revision.Includes(other.Revision.Number) {
 			err = f.copyNetworkFile(ctx, sibling, other)
 		}
 		var description string
@@ -155,7 +155,7 @@ func (f *siblingFollower) copyNetworkFile(ctx context.Context, sibling network.C
 	} else if digest := chain.GetLatest().ComputeDigest(); digest != file.Digest {
 		return fmt.Errorf("the file has the digest %s, expected %s", digest, file.Digest)
 	}
-	return f.daemon.config.TryWithLock(func() error { return installNetworkFile(f.daemon.config, text, file.Revision) })
+	return f.daemon.config.TryWithLock(func() error { return admin.MergeNetworkFile(f.daemon.config, chain, file.Revision, time.Now()) })
 }
 
 // copyApprovals merges the sibling's approvals, unless offers, the hashes of both nodes' config.Offer, show that nothing is new.

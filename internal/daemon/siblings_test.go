@@ -72,7 +72,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	chain[0].Tally.Address = "127.0.0.20:0"
 	text, err := config.EncodeNetwork(chain)
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, second.InstallNetworkText(text, 0))
+	assert.RequireNoError(t, second.InstallNetworkText(text, network.Revision{}))
 	assert.RequireNoError(t, os.RemoveAll(first.StateDirectory))
 	siblings.startNode(t, first, firstAddress)
 	waitForReport(t, first, func(*status.Report) bool {

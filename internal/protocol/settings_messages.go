@@ -31,7 +31,7 @@ type SettingsResponse struct {
 // InstalledFile describes the network file, or the approvals of one kind.
 type InstalledFile struct {
 	// Revision is set for the network file.
-	Revision int64 `cbor:"revision"`
+	Revision network.Revision `cbor:"revision"`
 	// Digest is that of the latest generation, or of the latest approval.
 	Digest codec.Digest `cbor:"digest"`
 	// Offer is the hash of the list of approvals that a FileRequest returns.
@@ -60,9 +60,9 @@ type NetworkResponse struct {
 	// Membership is the latest record of the requesting collector that the node knows, or nil.
 	Membership *network.Membership `cbor:"membership,omitempty"`
 	// IsBusy is set, and the remaining fields are not, while a command changes the node's files or the file is invalid.
-	IsBusy      bool           `cbor:"busy"`
-	Revision    int64          `cbor:"revision"`
-	Generations []codec.Digest `cbor:"generations"`
+	IsBusy      bool             `cbor:"busy"`
+	Revision    network.Revision `cbor:"revision"`
+	Generations []codec.Digest   `cbor:"generations"`
 	// IsEndorsed is set if the latest generation has every endorsement.
 	IsEndorsed bool `cbor:"endorsed"`
 }

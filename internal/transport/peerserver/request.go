@@ -18,7 +18,8 @@ func (c *serverConnection) beginRequest() {
 		return
 	}
 	requestLimit := c.server.handler.GetRequestLimit(c.peer)
-	if requestLimit == 0 {
+	// The handshake has chosen the connection's limits by the peer's role, so a peer with another role must connect again.
+	if requestLimit == 0 || c.isRelay == c.server.handler.IsCollector(c.peer) {
 		c.close()
 		return
 	}

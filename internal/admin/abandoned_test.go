@@ -1,0 +1,50 @@
+package admin
+
+import (
+	"os"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+func TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt(t *testing.T) {
+	for roundName, expectedError := range map[string]string{"20270109T000000Z": "", "20270110T000000Z": "has started and runs round"} {
+		s, relay := newSuccession(t), configtest.NewNode(t, config.Relay, 100)
+		assert.RequireNoError(t, s.install(relay, s.path))
+		s.now = proposalTime.AddDate(0, 0, 5)
+		serveReport(t, relay, &status.Report{Health: node.Health{Rounds: []node.RoundProgress{{ID: roundName}}}})
+		if err := s.install(relay, s.originalPath); expectedError == "" {
+			assert.RequireNoError(t, err)
+		} else {
+			assert.ExpectError(t, err, expectedError)
+		}
+	}
+}
+
+// The round was described between a command's check and the node's reload.
+func TestRoundOfThePredecessorDoesNotPreventAWithdrawal(t *testing.T) {
+	peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
+	round, previous := peers.BuildRound(t, nodetest.RoundID), peers.Chain
+	successor := *previous[0]
+	successor.Start, successor.Previous, successor.Keepers = int64(round.ID), previous[0].ComputeDigest(), successor.Keepers[:2]
+	successor.Endorsements = make([][]byte, len(previous[0].ListCollectors()))
+	installed := network.Chain{previous[0], &successor}
+	storeRecord := func(descriptor protocol.SignedDescriptor) string {
+		record := storage.AppendRecord(nil, codec.Encode(map[string]any{"times": round.Times, "descriptor": descriptor}))
+		return configtest.WriteFile(t, cfg.StateDirectory+"/rounds/"+round.ID.String(), string(record))
+	}
+	path := storeRecord(round.Signed)
+	assert.RequireNoError(t, CheckHistory(cfg, installed, previous, round.Times.GetEndTime()))
+	assert.RequireNoError(t, os.Remove(path))
+	storeRecord(protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: round.Signed.Signatures[:3]})
+	assert.ExpectError(t, CheckHistory(cfg, installed, previous, round.Times.GetEndTime()), "which has started")
+}

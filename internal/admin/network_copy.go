@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// MergeNetworkFile adopts a sibling's chain if its command has known this node's. If neither command has known the other,
+// each may be a withdrawal, so only the generations of both remain, and those that can no longer be withdrawn. The caller
+// holds the lock.
+func MergeNetworkFile(cfg *config.Config, offered network.Chain, revision network.Revision, now time.Time) error {
+	own, revisionErr := cfg.LoadNetworkRevision()
+	installed, err := config.LoadNetwork(cfg.Network)
+	if err := cmp.Or(revisionErr, err); err != nil || own.Includes(revision.Number) {
+		return err
+	}
+	merged, mergedRevision := offered, revision.Join(own)
+	commonCount := config.CountCommonGenerations(installed, offered)
+	if !revision.Includes(own.Number) {
+		// Addresses are outside the digests, and either node's will do.
+		mergedRevision = own.NewMerge(revision)
+		switch {
+		case commonCount == 0 || DropsEndorsedGeneration(offered, installed):
+		case own.Number > revision.Number:
+			merged = installed[:commonCount]
+		default:
+			merged = offered[:commonCount]
+		}
+	}
+	historyErr := CheckHistory(cfg, installed, merged, now)
+	if commonCount > 0 && DropsEndorsedGeneration(installed, merged) || historyErr != nil && len(merged) == commonCount {
+		// The other node has missed an endorsement or a round that is final. A later revision makes it copy this node's file.
+		merged, mergedRevision = installed, mergedRevision.NewCommand(0)
+	} else if historyErr != nil {
+		return historyErr
+	}
+	text, err := config.EncodeNetwork(merged)
+	if err != nil {
+		return err
+	}
+	return cfg.StoreNetworkText(text, mergedRevision)
+}

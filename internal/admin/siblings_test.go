@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"io"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+const siblingAddress = "127.0.0.10:1"
+
+func addSibling(t *testing.T, cfg *config.Config) *config.Config {
+	directory := filepath.Join(t.TempDir(), "sibling")
+	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: directory, Address: siblingAddress}))
+	sibling, err := config.Load(filepath.Join(directory, config.FileName))
+	assert.RequireNoError(t, err)
+	return sibling
+}
+
+func TestApprovalFollowsTheWithdrawalOfASiblingThatAnswers(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	sibling := addSibling(t, cfg)
+	var output strings.Builder
+	assert.RequireNoError(t, Approve(&output, sibling, cfg.Roster, false))
+	assert.ExpectText(t, output.String(), "Cannot read the approvals of node 0")
+	startNode(t, sibling, siblingAddress)
+	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
+	copyFromSiblings(io.Discard, cfg, config.RosterKind)
+	if settings, err := cfg.LoadSettings(); err != nil || len(settings.Rosters) != 2 {
+		t.Errorf("the settings are %+v (error %v), expected 2 rosters", settings, err)
+	}
+}
+
+func (s *succession) mergeNetworkFile(target, source *config.Config) {
+	revision, err := source.LoadNetworkRevision()
+	assert.RequireNoError(s.t, err)
+	assert.RequireNoError(s.t, MergeNetworkFile(target, s.loadChain(source.Network), revision, s.now))
+}
+
+func (s *succession) expectGenerationCount(expected int, nodes ...*config.Config) {
+	s.t.Helper()
+	for range 2 {
+		s.mergeNetworkFile(nodes[0], nodes[1])
+		s.mergeNetworkFile(nodes[1], nodes[0])
+	}
+	for _, cfg := range nodes {
+		if count := len(s.loadChain(cfg.Network)); count != expected {
+			s.t.Errorf("node %d has %d generations, expected %d", cfg.NodeIndex, count, expected)
+		}
+	}
+}
+
+func TestStoppedNodeUndoesNoWithdrawalOfASuccessor(t *testing.T) {
+	for _, clockError := range []time.Duration{-time.Hour, 0, time.Hour} {
+		s := newSuccession(t)
+		stopped := addSibling(t, s.keeperB)
+		assert.RequireNoError(t, s.endorse(s.keeperA, stopped))
+		revision := network.Revision{}.NewCommand(time.Now().Add(clockError).UnixMilli())
+		assert.RequireNoError(t, stopped.StoreNetworkText([]byte(configtest.ReadFile(t, stopped.Network)), revision))
+		assert.RequireNoError(t, s.install(s.keeperB, s.originalPath))
+		startNode(t, stopped, siblingAddress)
+		assert.ExpectError(t, checkNoKeeperHasWithdrawn(s.tally, configtest.NewKey(0), s.loadChain(s.path)), "keeper-b has withdrawn")
+		s.expectGenerationCount(1, stopped, s.keeperB)
+
+		assert.RequireNoError(t, s.endorse(stopped))
+		s.expectGenerationCount(2, s.keeperB, stopped)
+		// A command follows that of a sibling which answers, even before the node has copied it.
+		assert.RequireNoError(t, s.install(stopped, s.originalPath))
+		assert.RequireNoError(t, s.endorse(s.keeperB))
+		s.expectGenerationCount(2, s.keeperB, stopped)
+		delete(runningNodes, siblingAddress)
+	}
+}

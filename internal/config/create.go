@@ -1,0 +1,138 @@
+package config
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+// A command's new file or directory gets its name only once it is complete and durable. So after a kill or a power loss it
+// is either whole or absent, and the command can be repeated.
+
+// stagingPrefix starts the name of output that is being written. Its writer holds a lock on it.
+const stagingPrefix = ".kalcount-partial-"
+
+// CreateFile durably writes a file that must not exist, with the owner that inheritOwner gives.
+func CreateFile(path string, data []byte, mode fs.FileMode) error {
+	return CreateFileWith(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// CreateFileWith is CreateFile for the content that write produces.
+func CreateFileWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	stagingPath, err := prepareStaging("open", path)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(stagingPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return &fs.PathError{Op: "open", Path: path, Err: errors.Unwrap(err)}
+	}
+	defer file.Close()
+	defer os.Remove(stagingPath)
+	lockStaging(file)
+	if err := errors.Join(write(file), inheritOwner(stagingPath), file.Sync()); err != nil {
+		return err
+	}
+	// Unlike a rename, a link replaces no file that a concurrent command has created. Some file systems have none.
+	if err := os.Link(stagingPath, path); errors.Is(err, fs.ErrExist) {
+		return &fs.PathError{Op: "open", Path: path, Err: syscall.EEXIST}
+	} else if err != nil {
+		if err := os.Rename(stagingPath, path); err != nil {
+			return err
+		}
+	}
+	_ = os.Remove(stagingPath) // A later command removes what remains.
+	return syncCreated(path)
+}
+
+// CreateDirectory creates a node's directory, which must not exist, from the one that populate fills. It makes every entry
+// durable, with the owner that inheritOwner gives. After an error, the directory does not exist.
+func CreateDirectory(path string, populate func(stagingPath string) error) error {
+	path = filepath.Clean(path)
+	if err := createMissingDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	stagingPath, err := prepareStaging("mkdir", path)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(stagingPath, 0o755); err != nil {
+		return &fs.PathError{Op: "mkdir", Path: path, Err: errors.Unwrap(err)}
+	}
+	defer os.RemoveAll(stagingPath)
+	directory, err := os.Open(stagingPath)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	lockStaging(directory)
+	if err := populate(stagingPath); err != nil {
+		return err
+	}
+	if err := filepath.WalkDir(stagingPath, finishEntry); err != nil {
+		return err
+	}
+	if err := os.Rename(stagingPath, path); err != nil {
+		return err
+	}
+	return syncCreated(path)
+}
+
+func syncCreated(path string) error {
+	if err := storage.SyncDirectory(filepath.Dir(path)); err != nil {
+		return errors.Join(err, os.RemoveAll(path))
+	}
+	return nil
+}
+
+// finishEntry is a fs.WalkDirFunc that sets the owner of an entry, and syncs it. Any file is synced as a directory is.
+func finishEntry(path string, _ fs.DirEntry, err error) error {
+	if err != nil {
+		return err
+	}
+	return errors.Join(inheritOwner(path), storage.SyncDirectory(path))
+}
+
+// prepareStaging returns an unused path beside path, which must not exist. It removes what an interrupted command has left
+// of the same output, which may hold a private key.
+func prepareStaging(operation, path string) (stagingPath string, err error) {
+	if _, err := os.Lstat(path); err == nil {
+		return "", &fs.PathError{Op: operation, Path: path, Err: syscall.EEXIST}
+	}
+	directory := filepath.Dir(path)
+	prefix := stagingPrefix + codec.HashBytes([]byte(filepath.Base(path))).String()[:8] + "-"
+	if !strings.Contains(directory, stagingPrefix) {
+		entries, _ := os.ReadDir(directory)
+		for _, entry := range entries {
+			if strings.HasPrefix(entry.Name(), prefix) && (entry.IsDir() || entry.Type().IsRegular()) {
+				removeUnlocked(filepath.Join(directory, entry.Name()))
+			}
+		}
+	}
+	return filepath.Join(directory, prefix+rand.Text()), nil
+}
+
+// lockStaging ignores an error, since removeUnlocked then fails to lock too.
+func lockStaging(file *os.File) { _ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX) }
+
+func removeUnlocked(path string) {
+	file, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		_ = os.RemoveAll(path)
+	}
+}

@@ -1,0 +1,51 @@
+package network
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// numberSpread keeps apart the numbers that two nodes derive from one revision.
+const numberSpread = 1 << 20
+
+// Revision identifies the command that has written a collector's network file, and those that it knew. A collector's nodes
+// compare revisions by that knowledge, and never by a clock. See journal/bugs/stale-node-undoes-successor-withdrawal.md.
+type Revision struct {
+	// Number is 0 if no command has written the file.
+	Number int64 `cbor:"number"`
+	// Base stands for every number up to it, because v0.2.0 ordered its commands by their numbers.
+	Base int64 `cbor:"base"`
+	// Earlier holds the sorted numbers of the other known commands.
+	Earlier []int64 `cbor:"earlier"`
+}
+
+// Includes reports whether r is the given command, or has known it.
+func (r Revision) Includes(number int64) bool {
+	return number == r.Number || number <= r.Base || slices.Contains(r.Earlier, number)
+}
+
+// Join returns r with the knowledge of other added.
+func (r Revision) Join(other Revision) Revision {
+	earlier := slices.Concat(r.Earlier, other.Earlier, []int64{other.Number})
+	r.Base = max(r.Base, other.Base)
+	slices.Sort(earlier)
+	r.Earlier = slices.DeleteFunc(slices.Compact(earlier), func(number int64) bool { return number == r.Number || number <= r.Base })
+	return r
+}
+
+func (r Revision) getGreatestNumber() int64 {
+	return max(r.Number, r.Base, slices.Max(append(slices.Clone(r.Earlier), 0)))
+}
+
+// NewCommand returns the revision of a command that follows r. unixMilliseconds only makes its number distinct.
+func (r Revision) NewCommand(unixMilliseconds int64) Revision {
+	if greatest := r.getGreatestNumber(); unixMilliseconds <= greatest {
+		unixMilliseconds = greatest + 1 + rand.Int64N(numberSpread)
+	}
+	return Revision{Number: unixMilliseconds}.Join(r)
+}
+
+// NewMerge returns the revision that follows r and other. Both nodes compute the same.
+func (r Revision) NewMerge(other Revision) Revision {
+	return Revision{Number: max(r.getGreatestNumber(), other.getGreatestNumber()) + 1 + min(r.Number, other.Number)%numberSpread}.Join(r).Join(other)
+}
