@@ -38,6 +38,12 @@ func FollowRoster(cfg *config.Config, text []byte, now time.Time) (isApproved bo
 	if err != nil {
 		return false, err
 	}
+	chain, err := config.LoadNetwork(cfg.Network)
+	if err != nil {
+		return false, err
+	} else if named, own := roster.FindNetwork(text), chain[0].ComputeDigest().String(); named != "" && named != own {
+		return false, fmt.Errorf("the roster is signed for the network whose first generation is %.12s, expected %.12s", named, own)
+	}
 	// Following it would block every roster that is signed before that time.
 	if signedAt.After(now) {
 		err := fmt.Errorf("the roster is dated %s, which is ahead of this node's clock", formatTime(signedAt))
@@ -64,6 +70,8 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	switch {
 	case err != nil:
 		return err
+	case roster.FindNetwork(text) == "" && roster.FindNetwork(latest.Text) != "":
+		return errors.New("the roster names no network, unlike the latest approval: sign it with --network")
 	case signedAt.After(latest.Time):
 	case signed.ComputeDigest() == latest.ComputeDigest():
 		return errFollowedAlready

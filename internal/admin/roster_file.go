@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -122,18 +123,25 @@ func replaceRosterFile(path string, text []byte, inputPaths ...string) error {
 	return config.ReplaceFile(path, text)
 }
 
-// SignRoster writes the roster at path to outputPath, signed by the key at keyPath.
-func SignRoster(output io.Writer, path, keyPath, outputPath string, now time.Time) error {
+// SignRoster writes the roster at path to outputPath, signed by the key at keyPath. networkPath may be empty.
+func SignRoster(output io.Writer, path, keyPath, networkPath, outputPath string, now time.Time) error {
 	file, rosterErr := roster.LoadFile(path)
 	key, keyErr := config.LoadKey(keyPath)
 	if err := cmp.Or(rosterErr, keyErr); err != nil {
 		return err
 	}
-	text, err := file.Roster.Sign(key, now)
+	inputPaths, networkDigest := []string{keyPath}, codec.Digest{}
+	if networkPath != "" {
+		chain, err := config.LoadNetwork(networkPath)
+		if err != nil {
+			return err
+		}
+		inputPaths, networkDigest = append(inputPaths, networkPath), chain[0].ComputeDigest()
+	}
+	text, err := file.Roster.SignForNetwork(key, now, networkDigest)
 	if err != nil {
 		return err
 	}
-	inputPaths := []string{keyPath}
 	// The signed text is public, so it omits the comments and the extra columns.
 	if file.HasExtraContent() {
 		inputPaths = append(inputPaths, path)

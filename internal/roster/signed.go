@@ -17,8 +17,10 @@ const (
 	annotationPrefix = "# kalcount "
 	signaturePrefix  = annotationPrefix + "signature: "
 	signatureFormat  = signaturePrefix + "time %s key %x signature %x\n"
-	followPrefix     = annotationPrefix + "followed: "
-	followFormat     = followPrefix + "time %s baseline %x\n"
+	// The signed text may start with the digest of a network's first generation.
+	networkPrefix = annotationPrefix + "network: "
+	followPrefix  = annotationPrefix + "followed: "
+	followFormat  = followPrefix + "time %s baseline %x\n"
 	// maxAnnotationBytes exceeds the length of either line.
 	maxAnnotationBytes = 512
 )
@@ -41,7 +43,15 @@ func encodeSignedMessage(signedAt time.Time, csvText []byte) []byte {
 
 // Sign returns the file of a valid roster with a signature line. signedAt orders the files of one key.
 func (r *Roster) Sign(key identity.PrivateKey, signedAt time.Time) ([]byte, error) {
+	return r.SignForNetwork(key, signedAt, codec.Digest{})
+}
+
+// SignForNetwork is Sign for the network whose first generation has the given digest. The zero digest names none.
+func (r *Roster) SignForNetwork(key identity.PrivateKey, signedAt time.Time, network codec.Digest) ([]byte, error) {
 	var csvText bytes.Buffer
+	if network != (codec.Digest{}) {
+		fmt.Fprintf(&csvText, "%s%s\n", networkPrefix, network)
+	}
 	if err := r.WriteCSV(&csvText); err != nil {
 		return nil, err
 	}
@@ -63,6 +73,18 @@ func VerifySignature(text []byte, key identity.PublicKey) (signedAt time.Time, e
 		return time.Time{}, errors.New("the signature is invalid: the file was truncated or changed, if only in its line ends, after it was signed")
 	}
 	return signedAt, nil
+}
+
+// FindNetwork returns the hexadecimal digest that SignForNetwork has written to text, or the empty string.
+func FindNetwork(text []byte) string {
+	for line := range bytes.Lines(text) {
+		if network, isFound := bytes.CutPrefix(line, []byte(networkPrefix)); isFound {
+			return string(bytes.TrimSpace(network))
+		} else if !bytes.HasPrefix(line, []byte(annotationPrefix)) {
+			break
+		}
+	}
+	return ""
 }
 
 // FollowRecord marks an approval that no person has made.
