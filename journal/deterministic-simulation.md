@@ -143,7 +143,7 @@ Each cause was then asked for others of its kind, with a fault of its own where 
 | What else hides the loss of a report, or of a slot? | A relay outside its shard probed only the shard's first node, which was down. A node whose address led elsewhere learned of its eviction only after a peer had died. |
 | Do more faults, or more changes of the network file, show more? | No: 5,000 schedules with twice the faults and 8,700 with a successor in most had no violation. |
 
-Ending every outage with the majority's return was a wrong guess: 1 of 600 schedules failed, rightly. A key that was made while one node was away has two shares, and a restarted holder needs the other.
+Ending every outage with the majority's return was a wrong guess: 1 of 600 schedules failed, rightly. A key that was made while one node was away had two shares, and a restarted holder needed the other. Since [the escrow](bugs/key-with-two-shares.md), the check expects such a round.
 
 ## What it cannot show
 

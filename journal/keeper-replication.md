@@ -1,6 +1,6 @@
 # A keeper on three nodes
 
-Since this was written, a replacement gets [a share of a new epoch](bugs/replaced-disk-gives-round-key.md), keeper 0's nodes [agree before a ballot](bugs/two-tallies-split-ballots.md),
+Since this was written, a node that misses a key [gets its share from an escrow](bugs/key-with-two-shares.md), a replacement gets [a share of a new epoch](bugs/replaced-disk-gives-round-key.md), keeper 0's nodes [agree before a ballot](bugs/two-tallies-split-ballots.md),
 the part logs [are beside the keys](bugs/keepers-forget-chain.md), keeper 0 [stores a proposal before the binding](bugs/key-bound-to-lost-proposal.md), and [every growth needs node 0's announcement](bugs/growth-by-edited-network-file.md).
 
 **Problem.** A round needs every keeper, so six keepers on one machine each lose about 21 days a year at 99% availability. A keeper

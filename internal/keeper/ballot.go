@@ -51,6 +51,7 @@ func (k *Keeper) updateRecord(r *replica, change func(*record)) {
 	k.env.SaveOrExit(formatRecordName(r.times.ID), &updated)
 	r.record, r.isMember = &updated, true
 	k.eraseRoundKeys(r.times.ID)
+	k.eraseEscrowKeys(r.times.ID)
 	k.env.Wake()
 }
 
@@ -73,9 +74,13 @@ func (k *Keeper) restoreRecord(stored *record) {
 	r = k.getReplica(protocol.Times{ID: id})
 	r.record, r.isMember = stored, true
 	k.eraseRoundKeys(id)
+	k.eraseEscrowKeys(id)
 	k.mergeEvidence(&stored.Evidence)
 	if stored.Placement != nil {
 		r.placement = *stored.Placement
+		if reserved := k.findReservation(id); reserved == nil || len(reserved.UsedKeys) == 0 {
+			k.useReservation(r, codec.Digest{})
+		}
 	} else if entry := k.ledger.Get(id); entry != nil && k.isUndecided(entry) && entry.Round.IsCurrentVersion() {
 		k.signVote(r)
 	}

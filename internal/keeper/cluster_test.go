@@ -42,6 +42,8 @@ type cluster struct {
 	clockOffsets [nodeCount]time.Duration
 	tasks        []task
 	calls        []*call
+	// escrows holds every share that a node has sealed to an escrow key.
+	escrows []nodetest.SealedEscrow
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -110,6 +112,7 @@ func (c *cluster) startNode(slot int, d disk) {
 	p := &process{disk: d, cluster: c, slot: slot, roundKeys: nodetest.NewRoundKeys(d.keys), startTime: c.now, isStepRequested: true}
 	env, _ := nodetest.NewEnvironment(c.GetKeeperKey(0), d.state, nil, c.now)
 	env.Runtime, env.NodeIndex, env.GetSettings = p, slot, func() *node.Settings { return c.settings }
+	p.roundKeys.OnEscrow = func(escrow nodetest.SealedEscrow) { c.escrows = append(c.escrows, escrow) }
 	p.Keeper = keeper.New(env, p.roundKeys)
 	c.nodes[slot], c.processes = p, append(c.processes, p)
 }
@@ -321,21 +324,41 @@ func (c *cluster) requireRelease(slot int, proposal *protocol.Proposal) {
 	assert.RequireNoError(c.t, errors.Join(err, c.round.VerifyRelease(0, proposal.ComputeDigest(), release)))
 }
 
-// listKeyFiles returns the contents of the key files on the present disks of the given slots.
-func (c *cluster) listKeyFiles(slots ...int) (contents [][]byte) {
+func (c *cluster) listDisks(slots []int) (disks []disk) {
 	for _, slot := range slots {
-		names, _ := c.nodes[slot].keys.List(nodetest.KeyDirectory)
+		disks = append(disks, c.nodes[slot].disk)
+	}
+	return disks
+}
+
+func readKeyDirectory(directory string, disks []disk) (contents [][]byte) {
+	for _, d := range disks {
+		names, _ := d.keys.List(directory)
 		for _, name := range names {
-			content, _ := c.nodes[slot].keys.Read(nodetest.KeyDirectory + "/" + name)
+			content, _ := d.keys.Read(directory + "/" + name)
 			contents = append(contents, content)
 		}
 	}
 	return contents
 }
 
+// listKeyFiles returns the contents of the key files on the present disks of the given slots.
+func (c *cluster) listKeyFiles(slots ...int) [][]byte {
+	return readKeyDirectory(nodetest.KeyDirectory, c.listDisks(slots))
+}
+
+// listSharesOnDisks returns the contents of the key files on disks, and the shares that those can open in any escrow.
+func (c *cluster) listSharesOnDisks(disks []disk) [][]byte {
+	return append(readKeyDirectory(nodetest.KeyDirectory, disks), nodetest.OpenEscrows(c.escrows, readKeyDirectory(nodetest.EscrowKeyDirectory, disks)...)...)
+}
+
+func (c *cluster) listReadableShares(slots ...int) [][]byte {
+	return c.listSharesOnDisks(c.listDisks(slots))
+}
+
 // canRebuildKey reports whether the present disks of the given slots together hold a key.
 func (c *cluster) canRebuildKey(slots ...int) bool {
-	return nodetest.CanRebuildKey(c.listKeyFiles(slots...)...)
+	return nodetest.CanRebuildKey(c.listReadableShares(slots...)...)
 }
 
 // listBallots returns the ballots on the present disks of the given slots.

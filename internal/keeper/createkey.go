@@ -95,7 +95,7 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 	}
 	probe := &keyProbe{times: times, responders: []func(protocol.Message){respond}, pendingCount: len(siblings), deadline: k.env.GetUptime() + timing.SyncInterval}
 	r.probe = probe
-	request := &protocol.ReplicaRequest{Times: times, Sender: k.getState(r, times), IsProbe: true}
+	request := &protocol.ReplicaRequest{Times: times, Sender: k.getState(r, times), EscrowKeys: k.ensureEscrowKeys(), IsProbe: true}
 	for _, status := range siblings {
 		node.Request(k.env, status.Collector, request, timing.SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
 			k.decisionMutex.Lock()
@@ -105,6 +105,9 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 			}
 			if probe.pendingCount--; err == nil && k.acceptResponse(r, status.Slot, &response.State) == nil {
 				probe.answers = append(probe.answers, response)
+				if response.EscrowKeys != nil {
+					k.recordEscrowKeys(status.Slot, response.EscrowKeys[status.Slot])
+				}
 			}
 			k.advanceProbe(r)
 		})
@@ -152,24 +155,31 @@ func (k *Keeper) offerKey(r *replica, probe *keyProbe, receivers []*protocol.Rep
 	if refusal := k.checkSchedulable(times); refusal != nil {
 		return refusal
 	}
-	id := k.reserveKey(times)
+	escrowKeys, id := k.chooseEscrowKeys(r, probe.answers), k.reserveKey(times)
 	k.beginPartLog(times.ID)
 	key, refusal := k.createKey(r, id, new(r.placement))
 	if refusal != nil {
 		return refusal
 	}
-	offer := &protocol.KeyOffer{PublicKey: key.PublicKey}
+	escrow, err := k.sealEscrow(key, escrowKeys)
+	offer := &protocol.KeyOffer{PublicKey: key.PublicKey, Escrow: escrow}
 	for _, receiver := range receivers {
-		var err error
-		if offer.Sealed[receiver.State.Placement.Slot], err = k.keys.SealShare(id, receiver.Recipient); err != nil {
-			k.eraseKey(id)
-			return protocol.Refuse(protocol.Unavailable, "seal a share for round %s: %v", times.ID, err)
+		if err == nil {
+			offer.Sealed[receiver.State.Placement.Slot], err = k.keys.SealShare(id, receiver.Recipient)
 		}
 	}
+	if err != nil {
+		k.eraseKey(id)
+		return protocol.Refuse(protocol.Unavailable, "seal a share for round %s: %v", times.ID, err)
+	}
+	k.storeEscrow(escrow)
+	r.offeredKeys = append(r.offeredKeys, string(key.PublicKey))
 	k.requestMajority(r, false, &protocol.ReplicaRequest{Times: times, Offer: offer}, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+		r.offeredKeys = slices.DeleteFunc(r.offeredKeys, func(publicKey string) bool { return publicKey == string(key.PublicKey) })
 		// Failed offers would otherwise accumulate workers. No descriptor rests on a share that is in no draft.
 		if refusal != nil && k.findKey(times, key.digest).KeyID == id && key.digest != r.draftKey && key.digest != r.describedKey {
 			k.eraseKey(id)
+			k.deleteEscrow(key.PublicKey)
 		}
 		respondUnlessRefused(probe.respond, refusal, &protocol.RoundKeyResponse{PublicKey: key.PublicKey})
 	})
@@ -189,7 +199,8 @@ func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refu
 
 // answerProbe does not wait for the node's catch-up, and nor does acceptOffer: a share commits it to nothing.
 func (k *Keeper) answerProbe(request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
-	sharesKey := false
+	keySets, sharesKey := k.escrow.state.KeySets, false
+	keySets[k.env.NodeIndex], response.EscrowKeys = k.ensureEscrowKeys(), &keySets
 	for _, key := range k.listStoredKeys(request.Times) {
 		response.PublicKeys, sharesKey = append(response.PublicKeys, key.PublicKey), sharesKey || request.Sender.HasKey(key.digest)
 	}
@@ -209,6 +220,7 @@ func (k *Keeper) acceptOffer(r *replica, times protocol.Times, offer *protocol.K
 	if refusal := k.checkRoundTimes(times); refusal != nil {
 		return refusal
 	}
+	k.storeEscrow(offer.Escrow)
 	k.beginPartLog(times.ID)
 	if err := k.storeShare(r, id, offer.PublicKey, keyshare.FirstEpoch, offer.Sealed[slot:slot+1]); err != nil {
 		return protocol.Refuse(protocol.Unavailable, "store a share for round %s: %v", times.ID, err)

@@ -97,13 +97,14 @@ func TestFailedOffersLeaveNoKeys(t *testing.T) {
 	}
 }
 
-// newRevisingCluster returns a cluster whose described key has shares at node 1 and at node 0, which is stopped.
+// newRevisingCluster returns a cluster whose described key has shares at node 1 and at node 0, which is stopped. Node 2
+// has lost its escrow keys.
 func newRevisingCluster(t *testing.T) *cluster {
 	c := newCluster(t, 1, nodeCount)
 	c.nodes[2].isStopped = true
 	c.describeRound(0)
 	c.nodes[0].isStopped = true
-	c.startNode(2, c.nodes[2].disk)
+	c.startNode(2, disk{c.nodes[2].state, nodetest.NewStore()})
 	if c.runFor(3 * clockTick); !c.isKeyReportedLost(1, 2) {
 		t.Fatal("a key with one reachable share is not reported lost")
 	}

@@ -34,6 +34,7 @@ func (k *Keeper) chooseEpoch(r *replica, digest codec.Digest) keyshare.Epoch {
 	}
 	present := siblings[0].state.GetEpoch(digest)
 	if present == siblings[1].state.GetEpoch(digest) && present.Number > 0 && present.Number >= requested.Number && present != requested {
+		k.useReservation(r, digest)
 		r.epochRequest.epoch = present.ComputeNext(k.env.NodeIndex)
 		r.pollNow()
 		k.env.Wake()
@@ -56,6 +57,7 @@ func (k *Keeper) followEpoch(r *replica, key heldKey, epoch keyshare.Epoch) held
 	if epoch.Number <= key.Epoch.Number {
 		return key
 	}
+	k.eraseEscrowKeys(key.Times.ID)
 	info, err := key.RoundKeyInfo, node.ErrRoundKeyLost
 	if key.Epoch.CanAdvanceTo(epoch, k.env.NodeIndex) {
 		info.Epoch, info.Placement = epoch, new(r.placement)

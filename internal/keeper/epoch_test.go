@@ -14,13 +14,13 @@ func TestReplacedDisksAndOfflineDiskGiveNoKey(t *testing.T) {
 		c := newEnrolledCluster(t, 1)
 		var replacedFiles [][]byte
 		for _, slot := range replacedSlots {
-			replacedFiles = append(replacedFiles, c.listKeyFiles(slot)...)
+			replacedFiles = append(replacedFiles, c.listReadableShares(slot)...)
 			c.restartNode(slot, newDisk())
 			c.runFor(recoveryTime)
 		}
 		c.nodes[1].isStopped = true
 		c.requireRelease(2, c.buildProposal())
-		if nodetest.CanRebuildKey(append(replacedFiles, c.listKeyFiles(0, 1, 2)...)...) {
+		if nodetest.CanRebuildKey(append(replacedFiles, c.listReadableShares(0, 1, 2)...)...) {
 			t.Errorf("the former disks of slots %v and the offline one give the key after the vote", replacedSlots)
 		}
 	}

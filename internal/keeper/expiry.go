@@ -68,7 +68,13 @@ type erasingRuntime struct {
 func (r erasingRuntime) Exit(err error) {
 	for _, key := range r.keeper.listKeys() {
 		if !r.keeper.env.Now().Before(key.Times.GetExpiryTime()) {
-			_ = r.keeper.keys.Erase(key.KeyID) // The next start tries again.
+			// The next start repeats what fails.
+			for _, escrowKey := range r.keeper.escrow.ownKeys.Load().Keys {
+				if escrowKey.FirstRound <= key.Times.ID {
+					_ = r.keeper.keys.EraseEscrowKey(escrowKey.FirstRound)
+				}
+			}
+			_ = r.keeper.keys.Erase(key.KeyID)
 		}
 	}
 	r.Runtime.Exit(err)

@@ -74,6 +74,7 @@ func (k *Keeper) joinWithoutShare(r *replica) {
 			ballot = s.ballot
 		}
 	}
+	k.useReservation(r, codec.Digest{})
 	r.isMember = true
 	isAborting := r.countSiblings(func(state *protocol.ReplicaState) bool { return state.IsAborting }) > 0
 	if ballot != nil || isAborting {

@@ -42,6 +42,8 @@ type Keeper struct {
 	heldKeys       atomic.Pointer[[]heldKey]
 	lastKeyFailure atomic.Pointer[keyFailure]
 
+	escrow escrowStore
+
 	partLogMutex sync.Mutex
 	partLogs     []*partLog
 
@@ -55,6 +57,7 @@ type Keeper struct {
 func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k := &Keeper{env: env, keys: keys}
 	k.restoreKeys()
+	k.restoreEscrowState()
 	guarded := *env
 	guarded.Runtime = erasingRuntime{env.Runtime, k}
 	k.ledger = ledger.Open(&guarded)
@@ -97,6 +100,7 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 		}
 	}
 	k.deleteUnusedReplicas()
+	k.updateEscrowState()
 	for _, r := range k.replicas {
 		entry := k.refreshReplica(r)
 		k.applyKeyDeadline(r, alarm)
@@ -150,6 +154,9 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 		}
 		response := k.ledger.HandleSync(request)
 		response.Keeper = k.getStatus()
+		if peer == k.env.Key.Public() {
+			response.Keeper.EscrowKeys = k.escrow.ownKeys.Load()
+		}
 		respond(response)
 	case *protocol.FetchRequest:
 		respond(k.ledger.HandleFetch(request))

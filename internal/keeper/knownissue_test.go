@@ -22,18 +22,6 @@ func (c *cluster) checkVote(proposal *protocol.Proposal, slots ...int) error {
 	return errors.New("two nodes run with their disks, and the keeper does not vote")
 }
 
-func TestKeyCreatedWithoutOneNodeSurvivesLossOfAnother(t *testing.T) {
-	c := newCluster(t, 1, nodeCount)
-	c.nodes[2].isStopped = true
-	c.describeRound(0)
-	c.enrollRelays(0)
-	c.runFor(roundID.Time().Sub(c.now))
-	c.nodes[1].isStopped = true
-	c.startNode(2, c.nodes[2].disk)
-	c.runFor(recoveryTime)
-	knownissue.ExpectFailure(t, "key-with-two-shares", c.checkVote(c.buildProposal(), 0, 2))
-}
-
 // Node 0 agrees to both proposals, and fails before it receives either ballot.
 func TestVoteSurvivesLossOfNodeThatAgreedToTwoProposals(t *testing.T) {
 	c := newEnrolledCluster(t, 1)

@@ -62,7 +62,7 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 
 func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerStatus) {
 	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
-	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), Cursor: s.parts.cursor}
+	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
 	if !r.isMember && entry != nil {
 		poll.Inventory = &entry.Inventory
 	}
@@ -83,6 +83,9 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		timeout = timing.RequestTimeout
 	}
 	request := &protocol.ReplicaRequest{Times: r.times, Sender: k.getState(r, r.times), Poll: poll}
+	if r.record == nil && !k.holdsKey(r.times.ID, heldKey.isShare) {
+		request.EscrowKeys = k.escrow.ownKeys.Load()
+	}
 	s.nextPoll = k.env.GetUptime() + timing.SyncInterval
 	isAfterDraftDeadline := k.hasPassed(k.getDraftDeadline(r.times.ID))
 	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
@@ -96,6 +99,11 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 			err = k.acceptResponse(r, status.Slot, &response.State)
 		}
 		s.poll.End(k.env, err, timing.SyncInterval)
+		// A refresh would need both siblings, and would void the share in escrow.
+		if err == nil && k.openEscrows(response.Escrows, request.EscrowKeys) {
+			s.nextPoll = 0
+			return
+		}
 		// An answer about an earlier descriptor may precede the present key.
 		if entry := k.refreshReplica(r); err == nil && r.descriptor == descriptor && (entry == nil || k.isUndecided(entry)) {
 			k.recordPollResponse(r, entry, s, poll, response)
@@ -152,6 +160,9 @@ func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, respon
 	if poll.Inventory != nil {
 		_, evidence := k.ledger.Answer(*poll.Inventory)
 		response.Evidence = &evidence
+	}
+	if poll.NeedsEscrows {
+		response.Escrows = k.listEscrows(request)
 	}
 	if poll.NeedsBallot && r.hasBallot() && !k.isSingle(r) {
 		response.Ballot = &r.record.Ballot

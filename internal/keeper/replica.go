@@ -51,6 +51,8 @@ type replica struct {
 	pendingDeadline time.Duration
 	// probe is set while the node asks its siblings for their keys.
 	probe *keyProbe
+	// offeredKeys holds the public keys whose offers await an answer.
+	offeredKeys []string
 	// hasMergedChains is set once this run may answer that it holds an enrollment.
 	hasMergedChains bool
 
@@ -74,12 +76,12 @@ func (k *Keeper) findReplica(id protocol.RoundID) *replica {
 	return nil
 }
 
-// getReplica returns the replica of the round of times. A new one is no member, and has a new incarnation.
+// getReplica returns the replica of the round of times. A new one is no member.
 func (k *Keeper) getReplica(times protocol.Times) *replica {
 	index, found := k.searchReplicas(times.ID)
 	if !found {
 		r := &replica{times: times, placement: protocol.Placement{Slot: k.env.NodeIndex}, initialPollCount: k.pollCount.Load()}
-		k.chooseIncarnation(r, 0)
+		k.initializePlacement(r)
 		k.replicas = slices.Insert(k.replicas, index, r)
 	}
 	return k.replicas[index]
@@ -90,9 +92,13 @@ func (k *Keeper) getReplica(times protocol.Times) *replica {
 func (k *Keeper) chooseIncarnation(r *replica, previous uint64) {
 	r.epochRequest = epochRequest{}
 	if k.env.NodeIndex < keyshare.NodeCount {
-		prefix := max(previous>>incarnationRandomBits+1, uint64(max(k.env.Now().UnixMilli(), 0)))
-		r.placement.Incarnations[k.env.NodeIndex] = prefix<<incarnationRandomBits | k.env.Random()>>(64-incarnationRandomBits)
+		r.placement.Incarnations[k.env.NodeIndex] = k.drawIncarnation(previous)
 	}
+}
+
+func (k *Keeper) drawIncarnation(previous uint64) uint64 {
+	prefix := max(previous>>incarnationRandomBits+1, uint64(max(k.env.Now().UnixMilli(), 0)))
+	return prefix<<incarnationRandomBits | k.env.Random()>>(64-incarnationRandomBits)
 }
 
 // refreshReplica follows a new descriptor, and returns the round's entry or nil.
@@ -117,6 +123,9 @@ func (k *Keeper) findDescribedKey(r *replica) heldKey { return k.findKey(r.times
 // the node has not asked both siblings about the present one.
 func (k *Keeper) adoptKey(r *replica, info node.RoundKeyInfo) {
 	k.putKey(info, false)
+	if info.Placement != nil {
+		k.useReservation(r, codec.HashBytes(info.PublicKey))
+	}
 	r.hasWholeKey, r.isUnused = info.Placement == nil, false
 	// A whole key beside a share is that of a superseded revision, which a vote of the other two nodes would not erase.
 	for _, key := range k.listKeys() {
@@ -168,6 +177,7 @@ func (k *Keeper) restoreReplicas() {
 		r := k.getReplica(key.Times)
 		if key.isShare() {
 			r.placement = *key.Placement
+			k.useReservation(r, key.digest)
 		}
 		r.isMember, r.hasWholeKey = true, !key.isShare()
 	}

@@ -124,9 +124,13 @@ func (k *Keeper) isKeyUsed(times protocol.Times) bool {
 // it also returns only after its erasure.
 func (k *Keeper) eraseKeys(isSelected func(protocol.Times) bool) {
 	for _, key := range k.listKeys() {
-		if isSelected(key.Times) {
-			k.eraseKey(key.KeyID)
+		if !isSelected(key.Times) {
+			continue
 		}
+		if key.isShare() {
+			k.eraseEscrowKeys(key.Times.ID)
+		}
+		k.eraseKey(key.KeyID)
 	}
 }
 

@@ -31,9 +31,8 @@ func (k *Keeper) mergePlacement(r *replica, remote protocol.Placement, isRequest
 	if remote.Slot == slot || remote.Slot < 0 || max(slot, remote.Slot) >= keyshare.NodeCount {
 		return false
 	}
-	isSingle := k.getState(r, r.times).IsSingle
 	if successor := remote.Incarnations[slot]; successor > r.placement.Incarnations[slot] {
-		if !isSingle {
+		if !k.getState(r, r.times).IsSingle {
 			k.leaveRound(r)
 		}
 		if r.isSuperseded = !isRequest || k.ledger.IsReplaced(); r.isSuperseded {
@@ -42,14 +41,19 @@ func (k *Keeper) mergePlacement(r *replica, remote protocol.Placement, isRequest
 		k.chooseIncarnation(r, successor)
 		r.pollNow()
 	}
+	k.mergeIncarnations(r, remote)
+	return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]
+}
+
+// mergeIncarnations requires that remote has no successor of this node.
+func (k *Keeper) mergeIncarnations(r *replica, remote protocol.Placement) {
 	previous := r.placement
 	for index, incarnation := range remote.Incarnations {
 		r.placement.Incarnations[index] = max(r.placement.Incarnations[index], incarnation)
 	}
-	if r.placement != previous && !isSingle {
+	if r.placement != previous && !k.getState(r, r.times).IsSingle {
 		k.savePlacement(r)
 	}
-	return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]
 }
 
 func (k *Keeper) leaveRound(r *replica) {
@@ -64,6 +68,7 @@ func (k *Keeper) leaveRound(r *replica) {
 
 // savePlacement stores the incarnations beside the share, where no old state directory can bring back earlier ones.
 func (k *Keeper) savePlacement(r *replica) {
+	k.saveReservedPlacement(r)
 	if r.record != nil {
 		k.updateRecord(r, func(*record) {})
 	}
@@ -181,6 +186,7 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 		k.followEpochs(r, &request.Sender)
 		k.signIfMajority(r, &request.Sender)
 		k.mergeEvidence(request.Evidence)
+		k.recordEscrowKeys(request.Sender.Placement.Slot, request.EscrowKeys)
 	}
 	// A sender that is not current waits to be told of its successor.
 	if slot := request.Sender.Placement.Slot; slot >= 0 && slot < keyshare.NodeCount && (!isCurrent || r.isOutdated(r.siblings[slot].state, request)) {

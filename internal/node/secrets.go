@@ -50,6 +50,8 @@ type RoundKeyInfo struct {
 // process. It is safe for concurrent use. An error other than ErrRoundKeyLost and ErrRoundKeyStorage is transient. After
 // an error from a method that stores, the disk may hold the old key, the new one or neither.
 type RoundKeys interface {
+	EscrowKeys
+
 	// List returns the keys on disk, ordered by round. It erases those that are corrupt.
 	List() ([]RoundKeyInfo, error)
 	// Create durably stores a fresh key, or with a placement its share of one. It replaces any with that id.
@@ -90,4 +92,22 @@ type RoundKeys interface {
 	Sum(id KeyID, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
 	// PrepareSum is mask.Accumulator.PrepareSum.
 	PrepareSum(id KeyID, scope mask.Scope, enrollments []codec.Digest) error
+}
+
+// EscrowKeys is the part of RoundKeys with which a node obtains the share of a key that was created without it.
+type EscrowKeys interface {
+	// CreateEscrowKey durably stores a fresh secret under the name firstRound, and returns its public key.
+	CreateEscrowKey(firstRound protocol.RoundID) ([]byte, error)
+	// ListEscrowKeys returns the names of the secrets on disk.
+	ListEscrowKeys() ([]protocol.RoundID, error)
+	// EraseEscrowKey durably removes a secret. A missing one is no error.
+	EraseEscrowKey(firstRound protocol.RoundID) error
+	// SealEscrow is keyshare.Holder.SealEscrow.
+	SealEscrow(id KeyID, slot int, escrowKey []byte) ([]byte, error)
+	// OpenEscrow durably stores the result of keyshare.OpenEscrow as the share of info. Its key is then incomplete.
+	OpenEscrow(info RoundKeyInfo, firstRound protocol.RoundID, sealed []byte) error
+	// ReadEscrowState returns what WriteEscrowState has stored, or nil if that is missing or corrupt.
+	ReadEscrowState() ([]byte, error)
+	// WriteEscrowState atomically and durably stores bytes that are not secret, but must be lost together with the secrets.
+	WriteEscrowState(data []byte) error
 }

@@ -78,6 +78,8 @@ type KeeperStatus struct {
 	BlockedRounds []RoundID `cbor:"blocked_rounds,omitempty"`
 	// FirstSplitRound tells the keeper's other nodes that its node 0 has no whole key for that round or a later one.
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
+	// EscrowKeys is set only for the keeper's other nodes.
+	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
 }
 
 // FetchRequest asks a collector for the Evidence that the holder of Inventory lacks.

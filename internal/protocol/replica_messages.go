@@ -89,12 +89,14 @@ func (s *ReplicaState) GetEpoch(digest codec.Digest) keyshare.Epoch {
 	return keyshare.Epoch{}
 }
 
-// ReplicaRequest goes from a node of a keeper to another. Exactly one of the fields after Evidence is set.
+// ReplicaRequest goes from a node of a keeper to another. Exactly one of the fields after EscrowKeys is set.
 type ReplicaRequest struct {
 	Times  Times        `cbor:"times"`
 	Sender ReplicaState `cbor:"sender"`
 	// Evidence holds the votes or abort votes on which the request rests.
 	Evidence *Evidence `cbor:"evidence,omitempty"`
+	// EscrowKeys announces the sender's keys before it stores a share of the round.
+	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
 
 	Poll *ReplicaPoll `cbor:"poll,omitempty"`
 	// IsProbe asks for ReplicaResponse.PublicKeys and Recipient.
@@ -115,6 +117,8 @@ type ReplicaPoll struct {
 	// Inventory is set until the sender is a member, and asks for the evidence that it lacks.
 	Inventory   *Inventory `cbor:"outline,omitempty"`
 	NeedsBallot bool       `cbor:"needs_ballot,omitempty"`
+	// NeedsEscrows asks for ReplicaResponse.Escrows.
+	NeedsEscrows bool `cbor:"needs_escrows,omitempty"`
 	// Recipient asks for the node's share of the key with the digest Key, sealed to Recipient.
 	Recipient []byte       `cbor:"recipient,omitempty"`
 	Key       codec.Digest `cbor:"key,omitzero"`
@@ -129,6 +133,7 @@ type ReplicaPoll struct {
 type KeyOffer struct {
 	PublicKey []byte                     `cbor:"public_key"`
 	Sealed    [keyshare.NodeCount][]byte `cbor:"sealed"`
+	Escrow    Escrow                     `cbor:"escrow"`
 }
 
 // SealedShare answers ReplicaPoll.Recipient.
@@ -152,6 +157,10 @@ type ReplicaResponse struct {
 	PublicKeys [][]byte `cbor:"public_keys,omitempty"`
 	// Recipient is absent if the node would refuse a KeyOffer, or shares a key with the sender.
 	Recipient []byte `cbor:"recipient,omitempty"`
+	// EscrowKeys answers a probe with the latest keys that the node knows of each slot, its own included.
+	EscrowKeys *[keyshare.NodeCount]*EscrowKeySet `cbor:"escrow_keys,omitempty"`
+	// Escrows is set if one of the round's escrows has a share that the sender lacks. It then holds those of all rounds.
+	Escrows []Escrow `cbor:"escrows,omitempty"`
 	// AreHeld has one element per part of the request, which is false if the node holds another chain of the relay.
 	AreHeld []bool `cbor:"held,omitempty"`
 	// MayConflict is the node's mask.Tag.MayConflict for each part of the request.

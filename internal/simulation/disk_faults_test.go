@@ -32,7 +32,7 @@ func (h *host) replaceDisk(image diskImage, effect effect) {
 const partLogDirectory = nodetest.PartLogDirectory + "/"
 
 func isInKeyDirectory(name string) bool {
-	return isKeyFile(name) || strings.HasPrefix(name, partLogDirectory)
+	return isKeyFile(name) || strings.HasPrefix(name, partLogDirectory) || strings.HasPrefix(name, nodetest.EscrowKeyDirectory) || name == nodetest.EscrowStateName
 }
 
 // revertState restores an earlier or empty state directory. The round keys and part logs stay or are deleted, and never come back.
@@ -47,8 +47,10 @@ func (h *host) revertState() {
 	if h.role == keeperRole && s.drawChance(0.3) {
 		effect |= keysLost
 	} else {
-		for _, name := range slices.Concat(d.image.listNames(keyDirectory), d.image.listNames(partLogDirectory)) {
-			restored[name] = d.image[name]
+		for name, content := range d.image {
+			if isInKeyDirectory(name) {
+				restored[name] = content
+			}
 		}
 	}
 	h.replaceDisk(restored, effect)

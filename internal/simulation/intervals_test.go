@@ -180,8 +180,13 @@ func (s *simulator) listOutages(start time.Duration) (outages intervalList) {
 					outage.effect, outage.to = outage.effect|interval.effect, max(outage.to, interval.to)
 				}
 				// If one node is away throughout, the others hold all that the collector needs, and their return ends the outage.
-				if outage.effect == unavailable && group[0].to == outage.to {
-					others := slices.DeleteFunc(slices.Clone(group), func(interval *faultInterval) bool { return interval.index == group[0].index })
+				// At a keeper, that also holds for a node that left after them.
+				last := group[0]
+				if c.role == keeperRole {
+					last = slices.MaxFunc(group, func(a, b *faultInterval) int { return cmp.Compare(a.to, b.to) })
+				}
+				if outage.effect == unavailable && last.to == outage.to {
+					others := slices.DeleteFunc(slices.Clone(group), func(interval *faultInterval) bool { return interval.index == last.index })
 					outage.to = min(outage.to, slices.MaxFunc(others, func(a, b *faultInterval) int { return cmp.Compare(a.to, b.to) }).to+rejoinTime)
 				}
 				outages = append(outages, outage)

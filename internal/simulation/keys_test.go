@@ -32,6 +32,22 @@ func (h *host) listKeyFiles(id protocol.RoundID) (contents [][]byte) {
 	return contents
 }
 
+func (c *collector) recordEscrow(escrow nodetest.SealedEscrow) {
+	if c.escrows == nil {
+		c.escrows = map[protocol.RoundID][]nodetest.SealedEscrow{}
+	}
+	c.escrows[escrow.Info.Times.ID] = append(c.escrows[escrow.Info.Times.ID], escrow)
+}
+
+// listReadableShares is listKeyFiles with the shares that the host's disk can open in any escrow that has ever existed.
+func (h *host) listReadableShares(id protocol.RoundID) [][]byte {
+	var escrowKeys [][]byte
+	for _, name := range h.disk.image.listNames(nodetest.EscrowKeyDirectory) {
+		escrowKeys = append(escrowKeys, h.disk.image[name][0])
+	}
+	return append(h.listKeyFiles(id), nodetest.OpenEscrows(h.collector.escrows[id], escrowKeys...)...)
+}
+
 // checkErasure checks invariant 8 for a keeper that has voted or aborted: the disks of its nodes together, offline
 // ones included, give no key of the round, described or not, and nor does the disk of a node that it has replaced.
 // After a vote all these disks together do not give the described key either. For that of another revision, see
@@ -40,7 +56,7 @@ func (s *simulator) checkErasure(round *observedRound, keeperIndex int) {
 	keeper := s.findCollector(round.Network.Keepers[keeperIndex].PublicKey)
 	var contents [][]byte
 	for _, h := range keeper.hosts {
-		own := h.listKeyFiles(round.ID)
+		own := h.listReadableShares(round.ID)
 		if keeper.nodes[h.slot] == h {
 			contents = append(contents, own...)
 		} else if nodetest.CanRebuildKey(own...) {

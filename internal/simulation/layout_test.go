@@ -11,6 +11,8 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -89,6 +91,8 @@ type collector struct {
 	mayLoseState bool
 	// withdrawn holds the digests of the files that the operator has approved and then withdrawn.
 	withdrawn []codec.Digest
+	// escrows holds every share that a keeper's node has sealed to an escrow key, by round.
+	escrows map[protocol.RoundID][]nodetest.SealedEscrow
 	// readableProposals holds, by descriptor, the proposal whose sum of masks a keeper's disks have given.
 	readableProposals map[codec.Digest]codec.Digest
 }

@@ -2,7 +2,10 @@ package simulation
 
 import "time"
 
-var majorityReturnFaults = []fault{{"node absence with a brief outage of the others", (*simulator).planMajorityReturn}}
+var majorityReturnFaults = []fault{
+	{"node absence with a brief outage of the others", (*simulator).planMajorityReturn},
+	{"absences of a keeper's nodes in turn", (*simulator).planAbsencesInTurn},
+}
 
 // planMajorityReturn silences one node of a collector until after an expiry, unless one is away already. It then crashes
 // some or all of the others for a moment.

@@ -61,7 +61,9 @@ var mutations = []mutation{
 	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
 		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},
 	{"keeper joins through one peer", "equivocation", "", "erasure", "keeper/shares.go", "holderCount == keyshare.NodeCount-1", "holderCount >= keyshare.NodeCount-2"},
-	{"keeper accepts a replaced sibling", "equivocation", "", "one sum", "keeper/sibling.go", "return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]", "return true"},
+	{"keeper accepts a replaced sibling", "equivocation", "", "replacement", "keeper/sibling.go", "return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]", "return true"},
+	{"ballot keeps the escrow key", "equivocation", "", "erasure", "keeper/escrowstate.go", "own.Keys[0].FirstRound <= lastRound;", "false;"},
+	{"keeper opens no escrow", "majority", "absences", "liveness", "keeper/poll.go", "NeedsEscrows: r.record == nil", "NeedsEscrows: false"},
 	{"keeper holds a chain on one node", "minority", "late enrollment", "exact", "keeper/parts.go", "k.replicateParts(entry, answer)", ""},
 }
 

@@ -151,6 +151,8 @@ func (c *call) observeResponse(message protocol.Message) {
 	switch response := message.(type) {
 	case *protocol.AdvanceResponse:
 		c.callee.process.checkAdvance(response)
+	case *protocol.ReplicaResponse:
+		c.checkSiblingConsent(response)
 	case *protocol.Confirmation:
 		switch request := c.request.(type) {
 		case *protocol.Report:

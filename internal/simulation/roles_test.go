@@ -30,6 +30,7 @@ func (p *process) startRole() {
 		p.machine = p.relay
 	case keeperRole:
 		p.keys = nodetest.NewRoundKeys(store{p})
+		p.keys.OnEscrow = p.collector.recordEscrow
 		env.RawClock = p.getRawClock()
 		machine := keeper.New(env, p.keys)
 		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()

@@ -43,7 +43,7 @@ func (s *simulator) checkStoredSums(keeper *collector, id protocol.RoundID) {
 	var ballots []protocol.Ballot
 	var keyFiles [][]byte
 	for _, h := range keeper.nodes {
-		keyFiles = append(keyFiles, h.listKeyFiles(id)...)
+		keyFiles = append(keyFiles, h.listReadableShares(id)...)
 		for _, content := range h.disk.image[ballotDirectory+id.String()] {
 			if ballot, hasSum := decodeBallot(content); hasSum {
 				ballots = append(ballots, ballot)

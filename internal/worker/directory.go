@@ -102,7 +102,7 @@ func EraseExpiredKeys(directory string, now time.Time) (err error) {
 	isExpired := func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) }
 	for _, id := range ids {
 		if isExpired(id.Times) {
-			err = errors.Join(err, keys.Erase(id))
+			err = errors.Join(err, eraseEscrowKeys(keys.directory, id.Times.ID), keys.Erase(id))
 		}
 	}
 	for _, times := range logs {

@@ -90,6 +90,12 @@ func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err erro
 		response.Bytes, err = s.holder.GetRecipient()
 	case operationSeal:
 		response.Bytes, err = s.holder.Seal(request.PublicKey)
+	case operationCreateEscrowKey:
+		response.Bytes, err = s.createEscrowKey(request.EscrowKey)
+	case operationSealEscrow:
+		response.Bytes, err = s.holder.SealEscrow(info.Placement.Slot, request.PublicKey)
+	case operationOpenEscrow:
+		secret, err = s.openEscrow(request)
 	case operationDeriveSumKey:
 		response.SumKey, err = s.holder.DeriveSumKey(info.Placement.Slot, request.Proposal)
 	case operationSum:

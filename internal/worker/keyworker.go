@@ -54,14 +54,19 @@ const (
 	operationDeriveSuccessorPieces
 	operationRefresh
 	operationPing
+	operationCreateEscrowKey
+	operationSealEscrow
+	operationOpenEscrow
 )
 
 // keyRequest holds the arguments of a keyOperation.
 type keyRequest struct {
 	ID        uint64
 	Operation keyOperation
-	// PublicKey is the recipient of operationSeal, and the round key of operationCombine and operationRefresh.
+	// PublicKey is the recipient of an operation that seals, and the round key of one that stores a share.
 	PublicKey []byte
+	// EscrowKey is the first round of an escrow key.
+	EscrowKey protocol.RoundID
 	Placement *protocol.Placement
 	Epoch     keyshare.Epoch
 	Sealed    [][]byte

@@ -65,7 +65,7 @@ func (k *RoundKeys) moveFilesFrom(directory string) error {
 func moveFiles(source, destination *os.Root) error {
 	ids, keysErr := listKeyFiles(source.FS())
 	logs, logsErr := listFiles(source.FS(), parsePartLogName)
-	if err := errors.Join(keysErr, logsErr); err != nil {
+	if err := errors.Join(keysErr, logsErr, eraseEscrowFiles(source)); err != nil {
 		return err
 	}
 	exists := func(name string) bool {

@@ -130,7 +130,7 @@ func (k *RoundKeys) verifyKey(id node.KeyID) (info node.RoundKeyInfo, err error)
 // storeKey has the worker write the key file. It holds the mutex, so that no file appears after an erasure.
 func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response *keyResponse, err error) {
 	err = k.withLock(func() error {
-		worker, err := k.ensureWorker(id, request.Operation == operationCreate)
+		worker, err := k.ensureWorker(id, request.Operation != operationCombine && request.Operation != operationRefresh)
 		if err != nil {
 			return err
 		}

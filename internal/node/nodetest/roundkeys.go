@@ -29,6 +29,9 @@ const (
 
 // RoundKeys is a node.RoundKeys that runs in the calling process. The zero value has an empty store of its own.
 type RoundKeys struct {
+	// OnEscrow, if set, observes each share that is sealed to an escrow key.
+	OnEscrow func(SealedEscrow)
+
 	mutex   sync.Mutex
 	store   node.Store
 	holders map[node.KeyID]*keyshare.Holder

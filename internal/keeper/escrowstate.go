@@ -1,0 +1,180 @@
+package keeper
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// maxEscrowKeyCount bounds the escrow keys of a node that gives up no share. It exceeds the number of keys that
+// listNeededEscrowKeys returns for MaxRoundsAhead rounds.
+const maxEscrowKeyCount = 2 * (protocol.MaxRoundsAhead + 2)
+
+// escrowState is what a node stores beside its escrow keys.
+type escrowState struct {
+	Slot int `cbor:"slot"`
+	// KeySets holds the latest known keys of each slot. The node's own may list keys that it has erased since.
+	KeySets [keyshare.NodeCount]*protocol.EscrowKeySet `cbor:"key_sets"`
+	// Escrows holds those of the rounds that have a replica. They outlive the node's share, because a sibling may need
+	// its own to complete this node's ballot.
+	Escrows      []protocol.Escrow `cbor:"escrows"`
+	Reservations []reservation     `cbor:"reservations"`
+	// FirstReservedRound follows every round whose reservation has been deleted.
+	FirstReservedRound protocol.RoundID `cbor:"first_reserved_round"`
+}
+
+// escrowStore holds a node's escrow keys and state.
+type escrowStore struct {
+	// state, nextAttempt, which is an uptime, and statusKeys require decisionMutex.
+	state       escrowState
+	nextAttempt time.Duration
+	// statusKeys holds the set in the latest status of each sibling that has been recorded.
+	statusKeys [keyshare.NodeCount]*protocol.EscrowKeySet
+	// keyMutex serializes the creation and erasure of keys. ownKeys points to an immutable set of those on disk.
+	keyMutex sync.Mutex
+	ownKeys  atomic.Pointer[protocol.EscrowKeySet]
+}
+
+// restoreEscrowState begins anew if the state is lost, or is that of another slot. It erases the keys that it does not list.
+func (k *Keeper) restoreEscrowState() {
+	data, readErr := k.keys.ReadEscrowState()
+	firstRounds, listErr := k.keys.ListEscrowKeys()
+	k.env.ExitOnError(errors.Join(readErr, listErr))
+	state, slot := &k.escrow.state, k.env.NodeIndex
+	if data != nil {
+		k.env.ExitOnError(codec.Decode(data, state))
+	}
+	own := &protocol.EscrowKeySet{Incarnation: k.drawIncarnation(0)}
+	if data != nil && state.Slot == slot {
+		own = state.KeySets[slot]
+	} else {
+		*state = escrowState{Slot: slot}
+	}
+	own.Keys = slices.DeleteFunc(own.Keys, func(key protocol.EscrowKey) bool { return !slices.Contains(firstRounds, key.FirstRound) })
+	for _, firstRound := range firstRounds {
+		if !hasEscrowKey(own, firstRound) {
+			k.env.ExitOnError(k.keys.EraseEscrowKey(firstRound))
+		}
+	}
+	k.escrow.ownKeys.Store(own)
+}
+
+// saveEscrowState requires decisionMutex.
+func (k *Keeper) saveEscrowState() { k.writeEscrowState(k.escrow.ownKeys.Load()) }
+
+func (k *Keeper) writeEscrowState(own *protocol.EscrowKeySet) {
+	if slot := k.env.NodeIndex; slot < keyshare.NodeCount {
+		k.escrow.state.KeySets[slot] = own
+		k.env.ExitOnError(k.keys.WriteEscrowState(codec.Encode(&k.escrow.state)))
+	}
+}
+
+func hasEscrowKey(set *protocol.EscrowKeySet, firstRound protocol.RoundID) bool {
+	key := set.FindKey(firstRound)
+	return key != nil && key.FirstRound == firstRound
+}
+
+// eraseEscrowKeys erases the keys that may open a share of the round lastRound. It precedes whatever gives up such a share.
+func (k *Keeper) eraseEscrowKeys(lastRound protocol.RoundID) {
+	k.escrow.keyMutex.Lock()
+	defer k.escrow.keyMutex.Unlock()
+	for own := *k.escrow.ownKeys.Load(); len(own.Keys) > 0 && own.Keys[0].FirstRound <= lastRound; k.escrow.ownKeys.Store(new(own)) {
+		k.env.ExitOnError(k.keys.EraseEscrowKey(own.Keys[0].FirstRound))
+		own.Keys = own.Keys[1:]
+	}
+}
+
+// listNeededEscrowKeys returns the first rounds of the keys that the node lacks. It needs one that outlives its share
+// of each round that can be the last before an outage, and one for a revision of each round that has not started.
+func (k *Keeper) listNeededEscrowKeys() (firstRounds []protocol.RoundID) {
+	own := k.escrow.ownKeys.Load()
+	if len(own.Keys) == 0 && len(k.replicas) == 0 {
+		return []protocol.RoundID{0}
+	}
+	for index := max(len(k.replicas)-protocol.MaxRoundsAhead-1, 0); index < len(k.replicas); index++ {
+		r := k.replicas[index]
+		isRevisable := r.record == nil && k.env.Now().Before(r.times.ID.Time())
+		if isRevisable && own.FindKey(r.times.ID) == nil && len(firstRounds) == 0 {
+			firstRounds = append(firstRounds, r.times.ID)
+		}
+		if (isRevisable || index == len(k.replicas)-1) && !hasEscrowKey(own, r.times.ID+1) {
+			firstRounds = append(firstRounds, r.times.ID+1)
+		}
+	}
+	return firstRounds
+}
+
+// ensureEscrowKeys returns the node's keys, after it has created those that it needs. The caller holds decisionMutex.
+func (k *Keeper) ensureEscrowKeys() *protocol.EscrowKeySet {
+	if !k.splitsKeys() || k.env.GetUptime() < k.escrow.nextAttempt {
+		return k.escrow.ownKeys.Load()
+	}
+	for _, firstRound := range k.listNeededEscrowKeys() {
+		if own := k.escrow.ownKeys.Load(); len(own.Keys) >= maxEscrowKeyCount {
+			k.eraseEscrowKeys(own.Keys[0].FirstRound)
+		}
+		if err := k.createEscrowKey(firstRound); err != nil {
+			k.recordKeyError(node.KeyID{Times: protocol.Times{ID: firstRound}}, err)
+			k.escrow.nextAttempt = k.env.GetUptime() + k.ledger.GetTiming().SyncInterval
+			break
+		}
+	}
+	return k.escrow.ownKeys.Load()
+}
+
+// createEscrowKey stores the state before any message can show the key.
+func (k *Keeper) createEscrowKey(firstRound protocol.RoundID) error {
+	k.escrow.keyMutex.Lock()
+	defer k.escrow.keyMutex.Unlock()
+	publicKey, err := k.keys.CreateEscrowKey(firstRound)
+	if err != nil {
+		return err
+	}
+	own := *k.escrow.ownKeys.Load()
+	own.Version, own.Keys = own.Version+1, append(slices.Clone(own.Keys), protocol.EscrowKey{FirstRound: firstRound, PublicKey: publicKey})
+	slices.SortFunc(own.Keys, func(a, b protocol.EscrowKey) int { return cmp.Compare(a.FirstRound, b.FirstRound) })
+	k.writeEscrowState(&own)
+	k.escrow.ownKeys.Store(&own)
+	return nil
+}
+
+// recordEscrowKeys stores the keys that the node in slot has announced, which may be nil. The caller holds decisionMutex.
+func (k *Keeper) recordEscrowKeys(slot int, set *protocol.EscrowKeySet) {
+	known := &k.escrow.state.KeySets[slot]
+	if set != nil && len(set.Keys) > 0 && (set.IsLaterThan(*known) || set.Incarnation != (*known).Incarnation) {
+		*known = set
+		k.saveEscrowState()
+	}
+}
+
+// updateEscrowState follows the replicas and the siblings' statuses. The caller holds decisionMutex.
+func (k *Keeper) updateEscrowState() {
+	if !k.splitsKeys() {
+		return
+	}
+	k.ensureEscrowKeys()
+	for _, status := range k.listSiblings() {
+		if set := status.Keeper.EscrowKeys; status.IsReachable && set != k.escrow.statusKeys[status.Slot] {
+			k.escrow.statusKeys[status.Slot] = set
+			k.recordEscrowKeys(status.Slot, set)
+		}
+	}
+	// The next write stores these deletions.
+	state := &k.escrow.state
+	state.Escrows = slices.DeleteFunc(state.Escrows, func(escrow protocol.Escrow) bool { return k.findReplica(escrow.Times.ID) == nil })
+	state.Reservations = slices.DeleteFunc(state.Reservations, func(stored reservation) bool {
+		isOver := k.findReplica(stored.Times.ID) == nil && k.hasPassed(stored.Times.GetExpiryTime())
+		if isOver {
+			state.FirstReservedRound = max(state.FirstReservedRound, stored.Times.ID+1)
+		}
+		return isOver
+	})
+}

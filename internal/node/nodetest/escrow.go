@@ -1,0 +1,123 @@
+package nodetest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// EscrowKeyDirectory is the directory of a store in which RoundKeys has one file per escrow key.
+	EscrowKeyDirectory = "round-key-escrow-keys"
+	// EscrowStateName is the file of a store in which RoundKeys has the escrow state.
+	EscrowStateName = "round-key-escrow-state"
+)
+
+type escrowKeyFile struct{ PublicKey, Secret []byte }
+
+// SealedEscrow is a result of RoundKeys.SealEscrow with its arguments.
+type SealedEscrow struct {
+	Info              node.RoundKeyInfo
+	EscrowKey, Sealed []byte
+}
+
+// OpenEscrows returns the contents of the key files that the contents of escrow key files make of escrows.
+func OpenEscrows(escrows []SealedEscrow, escrowKeyFiles ...[]byte) (contents [][]byte) {
+	for _, escrow := range escrows {
+		for _, content := range escrowKeyFiles {
+			var file escrowKeyFile
+			if !bytes.Contains(content, escrow.EscrowKey) || codec.Decode(content, &file) != nil {
+				continue
+			}
+			if share, err := keyshare.OpenEscrow(file.Secret, escrow.Info.PublicKey, escrow.Info.Placement.Slot, escrow.Sealed); err == nil {
+				contents = append(contents, codec.Encode(keyFile{Info: escrow.Info, Secret: share}))
+			}
+		}
+	}
+	return contents
+}
+
+func formatEscrowKeyName(firstRound protocol.RoundID) string {
+	return fmt.Sprint(EscrowKeyDirectory, "/", int64(firstRound))
+}
+
+// CreateEscrowKey implements node.RoundKeys.
+func (r *RoundKeys) CreateEscrowKey(firstRound protocol.RoundID) ([]byte, error) {
+	defer r.lock()()
+	publicKey, secret, err := keyshare.GenerateEscrowKey()
+	if err != nil {
+		return nil, err
+	}
+	return publicKey, r.store.Write(formatEscrowKeyName(firstRound), codec.Encode(escrowKeyFile{publicKey, secret}))
+}
+
+// ListEscrowKeys implements node.RoundKeys.
+func (r *RoundKeys) ListEscrowKeys() ([]protocol.RoundID, error) {
+	defer r.lock()()
+	names, err := r.store.List(EscrowKeyDirectory)
+	ids := make([]protocol.RoundID, len(names))
+	for index, name := range names {
+		_, scanErr := fmt.Sscan(name, (*int64)(&ids[index]))
+		err = errors.Join(err, scanErr)
+	}
+	return ids, err
+}
+
+// EraseEscrowKey implements node.RoundKeys.
+func (r *RoundKeys) EraseEscrowKey(firstRound protocol.RoundID) error {
+	defer r.lock()()
+	return r.store.Remove(formatEscrowKeyName(firstRound))
+}
+
+// SealEscrow implements node.RoundKeys.
+func (r *RoundKeys) SealEscrow(id node.KeyID, slot int, escrowKey []byte) ([]byte, error) {
+	defer r.lock()()
+	file, readErr := r.readFile(id)
+	holder, err := r.ensureHolder(id, false)
+	if err := errors.Join(readErr, err); err != nil {
+		return nil, err
+	}
+	sealed, err := holder.SealEscrow(slot, escrowKey)
+	if file.Info.Placement = (&protocol.Placement{Slot: slot}); err == nil && r.OnEscrow != nil {
+		r.OnEscrow(SealedEscrow{file.Info, escrowKey, sealed})
+	}
+	return sealed, err
+}
+
+// OpenEscrow implements node.RoundKeys.
+func (r *RoundKeys) OpenEscrow(info node.RoundKeyInfo, firstRound protocol.RoundID, sealed []byte) error {
+	defer r.lock()()
+	delete(r.holders, info.KeyID)
+	var file escrowKeyFile
+	content, err := r.store.Read(formatEscrowKeyName(firstRound))
+	if err := errors.Join(err, codec.Decode(content, &file)); err != nil {
+		return err
+	}
+	share, err := keyshare.OpenEscrow(file.Secret, info.PublicKey, info.Placement.Slot, sealed)
+	if err != nil {
+		return err
+	}
+	return r.writeFile(keyFile{Info: info, Secret: share})
+}
+
+// ReadEscrowState implements node.RoundKeys.
+func (r *RoundKeys) ReadEscrowState() ([]byte, error) {
+	defer r.lock()()
+	data, err := r.store.Read(EscrowStateName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// WriteEscrowState implements node.RoundKeys.
+func (r *RoundKeys) WriteEscrowState(data []byte) error {
+	defer r.lock()()
+	return r.store.Write(EscrowStateName, data)
+}

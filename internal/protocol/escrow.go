@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
+)
+
+// EscrowKey is a public key to which a node's siblings seal its share of a round key, in case it misses the offer.
+type EscrowKey struct {
+	_ struct{} `cbor:",toarray"`
+	// FirstRound is the earliest round for which the key may be used. The node erases the secret when it gives up its
+	// share of that round or a later one.
+	FirstRound RoundID
+	PublicKey  []byte
+}
+
+// EscrowKeySet holds the escrow keys of one round key directory.
+type EscrowKeySet struct {
+	_ struct{} `cbor:",toarray"`
+	// Incarnation identifies the directory, and is the first incarnation of its node in every round.
+	Incarnation uint64
+	// Version grows with each new key.
+	Version uint64
+	// Keys is ordered by FirstRound.
+	Keys []EscrowKey
+}
+
+// FindKey returns the latest key that may be used for a round, or nil. s may be nil.
+func (s *EscrowKeySet) FindKey(id RoundID) (found *EscrowKey) {
+	if s == nil {
+		return nil
+	}
+	for index, key := range s.Keys {
+		if key.FirstRound <= id {
+			found = &s.Keys[index]
+		}
+	}
+	return found
+}
+
+// IsLaterThan reports whether s, which may be nil, is a later set of its slot than other, which may be nil too.
+func (s *EscrowKeySet) IsLaterThan(other *EscrowKeySet) bool {
+	return s != nil && (other == nil || s.Incarnation > other.Incarnation || s.Incarnation == other.Incarnation && s.Version > other.Version)
+}
+
+// Escrow holds the shares that the creator of a round key has sealed to its siblings' escrow keys.
+type Escrow struct {
+	_         struct{} `cbor:",toarray"`
+	Times     Times
+	PublicKey []byte
+	// Placement is the creator's. Only the incarnation that it has for a slot may open the share of that slot.
+	Placement Placement
+	Shares    [keyshare.NodeCount]*EscrowedShare
+}
+
+// EscrowedShare is a result of keyshare.Holder.SealEscrow.
+type EscrowedShare struct {
+	_ struct{} `cbor:",toarray"`
+	// EscrowKey is the digest of the public key to which the share is sealed.
+	EscrowKey codec.Digest
+	Sealed    []byte
+}

@@ -1,0 +1,136 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+// An escrow key's file is one storage record with its secret. Only a worker reads or writes it, and that worker ends
+// with the call: the secret may open the shares of other rounds.
+
+const (
+	escrowStateName     = "escrow-state"
+	escrowKeyNameFormat = "escrow-%d.secret"
+)
+
+func formatEscrowKeyName(firstRound protocol.RoundID) string {
+	return fmt.Sprintf(escrowKeyNameFormat, int64(firstRound))
+}
+
+func listEscrowKeys(directory fs.FS) ([]protocol.RoundID, error) {
+	return listFiles(directory, func(name string) (firstRound protocol.RoundID, isEscrowKey bool) {
+		_, _ = fmt.Sscanf(name, escrowKeyNameFormat, (*int64)(&firstRound))
+		return firstRound, name == formatEscrowKeyName(firstRound)
+	})
+}
+
+// eraseEscrowKeys erases the keys that may have been used for the round lastRound. The caller syncs the directory.
+func eraseEscrowKeys(root *os.Root, lastRound protocol.RoundID) error {
+	firstRounds, err := listEscrowKeys(root.FS())
+	for _, firstRound := range firstRounds {
+		if firstRound <= lastRound {
+			err = errors.Join(err, eraseKeyFile(root, formatEscrowKeyName(firstRound)))
+		}
+	}
+	return err
+}
+
+// eraseEscrowFiles leaves nothing of the escrows in a directory that the node no longer uses. The caller syncs it.
+func eraseEscrowFiles(root *os.Root) error {
+	err := eraseEscrowKeys(root, math.MaxInt64)
+	if removeErr := root.Remove(escrowStateName); !errors.Is(removeErr, fs.ErrNotExist) {
+		err = errors.Join(err, removeErr)
+	}
+	return err
+}
+
+// callOnce sends request to a new worker for id, which has no file yet, and then ends that worker.
+func (k *RoundKeys) callOnce(id node.KeyID, request keyRequest) (*keyResponse, error) {
+	response, err := k.storeKey(id, request)
+	_ = k.withLock(func() error { k.stopWorker(id); return nil }) // Close has stopped every worker.
+	return response, err
+}
+
+// CreateEscrowKey implements node.RoundKeys.
+func (k *RoundKeys) CreateEscrowKey(firstRound protocol.RoundID) ([]byte, error) {
+	return getBytes(k.callOnce(node.KeyID{}, keyRequest{Operation: operationCreateEscrowKey, EscrowKey: firstRound}))
+}
+
+// ListEscrowKeys implements node.RoundKeys.
+func (k *RoundKeys) ListEscrowKeys() ([]protocol.RoundID, error) {
+	return listEscrowKeys(os.DirFS(k.path))
+}
+
+// EraseEscrowKey implements node.RoundKeys.
+func (k *RoundKeys) EraseEscrowKey(firstRound protocol.RoundID) error {
+	return k.withLock(func() error {
+		return errors.Join(eraseKeyFile(k.directory, formatEscrowKeyName(firstRound)), syncRoot(k.directory))
+	})
+}
+
+// SealEscrow implements node.RoundKeys.
+func (k *RoundKeys) SealEscrow(id node.KeyID, slot int, escrowKey []byte) ([]byte, error) {
+	return getBytes(k.callWorker(id, keyRequest{Operation: operationSealEscrow, Placement: &protocol.Placement{Slot: slot}, PublicKey: escrowKey}))
+}
+
+// OpenEscrow implements node.RoundKeys.
+func (k *RoundKeys) OpenEscrow(info node.RoundKeyInfo, firstRound protocol.RoundID, sealed []byte) error {
+	_, err := k.callOnce(info.KeyID, keyRequest{Operation: operationOpenEscrow, PublicKey: info.PublicKey, Placement: info.Placement, EscrowKey: firstRound, Sealed: [][]byte{sealed}})
+	return err
+}
+
+// ReadEscrowState implements node.RoundKeys.
+func (k *RoundKeys) ReadEscrowState() ([]byte, error) {
+	data, err := k.store.Read(escrowStateName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// WriteEscrowState implements node.RoundKeys. A directory that has been deleted has no secrets, and needs no state.
+func (k *RoundKeys) WriteEscrowState(data []byte) error {
+	err := k.CheckPath()
+	if err == nil {
+		err = k.store.Write(escrowStateName, data)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return wrapStorageError(err)
+}
+
+func (s *keyServer) getEscrowKeyPath(firstRound protocol.RoundID) string {
+	return filepath.Join(filepath.Dir(string(s.Path)), formatEscrowKeyName(firstRound))
+}
+
+func (s *keyServer) createEscrowKey(firstRound protocol.RoundID) (publicKey []byte, err error) {
+	publicKey, secret, err := keyshare.GenerateEscrowKey()
+	if err != nil {
+		return nil, err
+	}
+	return publicKey, wrapStorageError(useKeyFile(os.OpenFile, s.getEscrowKeyPath(firstRound), os.O_WRONLY|os.O_CREATE, func(file *os.File, _ int64) error {
+		_, err := file.WriteAt(storage.AppendRecord(nil, secret), 0)
+		return errors.Join(err, file.Sync())
+	}))
+}
+
+func (s *keyServer) openEscrow(request *keyRequest) (share []byte, err error) {
+	err = useKeyFile(os.OpenFile, s.getEscrowKeyPath(request.EscrowKey), os.O_RDONLY, func(file *os.File, _ int64) error {
+		secret, err := readKeyRecord(file, 0, secretRecordSize)
+		if err == nil {
+			share, err = keyshare.OpenEscrow(secret, request.PublicKey, request.Placement.Slot, request.Sealed[0])
+		}
+		return err
+	})
+	return share, err
+}
