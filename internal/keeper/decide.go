@@ -20,8 +20,11 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	if request.Inventory.Times.ID != id {
 		return protocol.Refuse(protocol.Rejected, "inventory is for round %s, but evidence for round %s", request.Inventory.Times.ID, id)
 	}
+	var response protocol.AdvanceResponse
 	if log := k.findPartLog(id); log != nil {
-		request = log.offers.CompleteRequest(*request)
+		if request = log.offers.CompleteRequest(*request); request.NeedsOffer {
+			response.Offer = log.offers.GetProposal()
+		}
 	}
 	var releasesErr error
 	if len(request.Releases) > 0 {
@@ -34,7 +37,7 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	if len(request.Forecast) > 0 {
 		k.prepareVote(id, keeperIndex, request.Forecast)
 	}
-	a := &advance{Keeper: k, request: request, keeperIndex: keeperIndex, respond: respond}
+	a := &advance{Keeper: k, request: request, keeperIndex: keeperIndex, response: response, respond: respond}
 	if !request.NeedsRelease {
 		a.finish(nil)
 		return nil

@@ -71,6 +71,8 @@ type AdvanceRequest struct {
 	ProposalDelta *ProposalDelta `cbor:"proposal_delta,omitempty"`
 	// Releases replaces Evidence.Result for a keeper that holds the result's other parts and has set AcceptsReleases.
 	Releases []*Release `cbor:"releases,omitempty"`
+	// NeedsOffer asks for that latest proposal, to which the relays may have consented at a run of the tally that is gone.
+	NeedsOffer bool `cbor:"needs_offer,omitempty"`
 }
 
 // AdvanceResponse answers AdvanceRequest.
@@ -83,4 +85,6 @@ type AdvanceResponse struct {
 	Missing []codec.Digest `cbor:"missing,omitempty"`
 	// AcceptsReleases accompanies Release if the keeper can assemble the result from AdvanceRequest.Releases.
 	AcceptsReleases bool `cbor:"accepts_releases,omitempty"`
+	// Offer answers NeedsOffer. It is not verified.
+	Offer *Proposal `cbor:"offer,omitempty"`
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // OfferCache holds the forecast and the proposal that the tally has last sent a keeper in a round, so that its later requests
-// need not repeat them. Neither is verified, stored, or shown to anyone. See journal/finalize.md.
+// need not repeat them. Neither is verified, stored, or shown to anyone but the tally. See journal/finalize.md.
 type OfferCache struct {
 	mutex    sync.Mutex
 	forecast []byte
@@ -32,4 +32,11 @@ func (c *OfferCache) CompleteRequest(request AdvanceRequest) *AdvanceRequest {
 		request.Evidence.Proposal = c.proposal
 	}
 	return &request
+}
+
+// GetProposal returns the latest proposal, which is not verified, or nil.
+func (c *OfferCache) GetProposal() *Proposal {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.proposal
 }

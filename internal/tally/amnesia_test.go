@@ -122,6 +122,30 @@ func (f *fixture) restartTallyWithOwnNoise() {
 	f.runUntilIdle()
 }
 
+func TestRestoredTallyAdoptsOnlyItsOwnProposalFromAKeeper(t *testing.T) {
+	f := newEnrolledFixture(t)
+	reverted := f.store.Clone()
+	f.sendReports(allRelays)
+	f.hideProposals()
+	f.closeRound()
+	forged := f.BuildProposal(f.round, f.contributions)
+	f.round.SignProposal(f.GetKeeperKey(0), forged)
+	offer := forged
+	f.store, f.silentRelays = reverted, 0x80
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
+			response.Offer = offer
+		}
+		return answer
+	}
+	f.restartTally()
+	f.sendReports(0x7f)
+	f.requireTotal(-1)
+	offer = f.offers[0].GetProposal()
+	f.requireTotal(allRelays)
+	f.requireMaskedSumCount(1)
+}
+
 func TestQuorumOfConsentsPublishesAtTheDeadline(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(allRelays)

@@ -36,6 +36,8 @@ type pendingProposal struct {
 	// firstPoll and lastPoll are the times of the requests to the nodes. polls is indexed by slot.
 	firstPoll, lastPoll time.Time
 	polls               []consentPoll
+	// lastOfferPoll is when the keepers were last asked for a proposal of another run.
+	lastOfferPoll time.Time
 	// levels is the maximum over the responses. isChanged is set if one has arrived since the latest evaluation.
 	levels    []consentLevel
 	isChanged bool
@@ -105,6 +107,35 @@ func (t *Tally) pollApproval(c *collection, p *pendingProposal, alarm *node.Alar
 		p.lastPoll = alarm.Now
 		alarm.ScheduleStep(alarm.Now.Add(interval))
 		t.pollConsents(c, p, alarm, timing)
+	}
+	if alarm.PollElapsed(findLatest(p.firstPoll, p.lastOfferPoll), timing.SyncInterval) {
+		p.lastOfferPoll = alarm.Now
+		t.requestOffers(c, timing)
+	}
+}
+
+// requestOffers adopts a proposal that another run has signed and that has no vote yet. It has the consents that this
+// run lacks, and its masked sum has left the tally already.
+func (t *Tally) requestOffers(c *collection, timing ledger.Timing) {
+	entry := t.ledger.Get(c.round.ID)
+	if entry == nil {
+		return
+	}
+	request := &protocol.AdvanceRequest{Inventory: entry.Inventory, Evidence: protocol.Evidence{Round: entry.ID}, NeedsOffer: true}
+	var keeperNodes []ledger.PeerStatus
+	for _, keeper := range c.round.Network.Keepers {
+		keeperNodes = append(keeperNodes, t.ledger.ListNodes(keeper.PublicKey)...)
+	}
+	for _, asked := range slices.DeleteFunc(keeperNodes, func(status ledger.PeerStatus) bool { return !status.IsReachable }) {
+		node.Request(t.env, asked.Collector, request, timing.SyncTimeout, func(response *protocol.AdvanceResponse, err error) {
+			if err != nil || response.Offer == nil {
+				return
+			}
+			if _, err := c.round.VerifyProposal(response.Offer); err == nil {
+				t.ledger.Propose(c.round.ID, response.Offer)
+				t.env.Wake()
+			}
+		})
 	}
 }
 
