@@ -233,5 +233,5 @@ func TestCopyOfTheTallyMakesNoSecondProposal(t *testing.T) {
 	if count := f.countMaskedSums(); count > 1 {
 		violation = fmt.Errorf("the keepers have %d masked sums of one round", count)
 	}
-	knownissue.ExpectFailure(t, "second-proposal-after-tally-amnesia", violation)
+	knownissue.ExpectFailure(t, "second-proposal-from-concurrent-tally", violation)
 }

@@ -87,7 +87,7 @@ func TestCopyThatTheTallyLearnsOfTooLateExcludesItsRelay(t *testing.T) {
 		t.Fatal("the round is not published")
 	}
 	var violation error
-	if inclusion := result.Proposal.Inclusions[7]; inclusion == protocol.Included {
+	if inclusion := result.Proposal.Inclusions[7]; inclusion == protocol.Included && len(result.Proposal.Disputed) == 0 {
 		violation = fmt.Errorf("relay 7 is %s without the events of its copy", inclusion)
 	}
 	knownissue.ExpectFailure(t, "copy-reaches-tally-after-closing", violation)

@@ -1,10 +1,12 @@
 package tally_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // revertBesideLaggingNode has nodes 0 and 1 confirm the reports of relayBits. Node 0 then stops, and node 1 restarts on a
@@ -25,6 +27,19 @@ func TestRevertedNodeWaitsForThePeerWithTheConfirmedReport(t *testing.T) {
 	c.advanceBy(3 * c.Measurement.Schedule.ReportGrace)
 	c.startNode(0, c.nodes[0].store)
 	c.requireTotal(0xff)
+}
+
+func TestRevertedNodeKeepsAConfirmedReportWhosePeerStaysDown(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(0x7f)
+	c.revertBesideLaggingNode(0x80)
+	c.advanceTo(c.round.Times.GetExpiryTime())
+	c.tally = c.findRunningNode()
+	var violation error
+	if result := c.readResult(); result != nil && result.Proposal.Inclusions[7] != protocol.Included {
+		violation = fmt.Errorf("relay 7 is %s, although its report was confirmed", result.Proposal.Inclusions[7])
+	}
+	knownissue.ExpectFailure(t, "last-resort-join-loses-report", violation)
 }
 
 func TestKeeperClocksCannotBackdateARun(t *testing.T) {

@@ -1,14 +1,12 @@
-# Open: a relay is included without the events of a copy that the tally learns of too late
+# Open: a relay is included without the events of a copy that the tally learns of after it has signed
 
-Found by an independent model, testing known limits. This is what remains of [a conflict after the report](conflict-after-report.md).
+Found by an independent model, testing known limits. This is what remains of [a conflict after the report](conflict-after-report.md) and of [its flag](late-conflict-is-silent.md).
 
-**How it shows.** Two runs of a relay each have a daemon. One reports. The other first reaches the tally after the shards have closed, or after the first has stopped. The relay is included with the first run's events only.
+**How it shows.** Two runs of a relay each have a daemon. One reports. The other first reaches the tally after the proposal is signed. The relay is included with the first run's events only, and is not flagged. The tally logs a warning if the round is still open.
 
 **After the publication, no fix exists.** Until then, the execution is the same for every collector and for the first run as one without a copy. That one must include the relay, and a round has one result. Waiting longer only moves the edge.
 
-**Before it, the rest is a choice.** The tally knows of the copy, but cannot take the report out: the shards have closed, or the first run has stopped. It could do two other things.
-
-- *Publish nothing.* The tally sees the same messages when a relay reports a complete round, is reverted to an older disk, and its source reconnects. That one relay's ordinary fault would then cost every relay's round, and any listed relay could block every round.
-- *Publish with the relay flagged as disputed.* The total would then not be silently wrong. This needs a new inclusion in the result's format, and is the next step.
+**Between the signature and the publication** lie the votes and releases: milliseconds, unless a keeper is down. Keeper 0 erases its key for that one proposal, so the tally can only publish it or lose the round, which any relay could then force.
+Signing only when every keeper answers would shorten the interval, but would keep all round keys alive during another keeper's outage.
 
 **Test.** `TestCopyThatTheTallyLearnsOfTooLateExcludesItsRelay`, expected to fail.
