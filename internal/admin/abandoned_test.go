@@ -48,3 +48,18 @@ func TestRoundOfThePredecessorDoesNotPreventAWithdrawal(t *testing.T) {
 	storeRecord(protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: round.Signed.Signatures[:3]})
 	assert.ExpectError(t, CheckHistory(cfg, installed, previous, round.Times.GetEndTime()), "which has started")
 }
+
+// keeper-b is gone for good, so keeper-a runs and never catches up.
+func TestRunningCollectorThatCannotCatchUpAsksThoseThatRemain(t *testing.T) {
+	s, collectors := newSuccession(t), configtest.NewChain()[0].ListCollectors()
+	s.now = proposalTime
+	serveReport(t, s.keeperA, &status.Report{Version: "test"})
+	delete(runningNodes, collectors[0].Address)
+	delete(runningNodes, collectors[2].Address)
+	assert.ExpectError(t, s.install(s.keeperA, s.path), "less than 5 rounds ahead")
+	startNode(t, s.tally, collectors[0].Address)
+	knownRound = protocol.RoundID(s.loadChain(s.path).GetLatest().Start)
+	assert.ExpectError(t, s.install(s.keeperA, s.path), "less than 5 rounds ahead")
+	knownRound = 0
+	assert.RequireNoError(t, s.install(s.keeperA, s.path))
+}

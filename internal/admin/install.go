@@ -204,13 +204,28 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain network.Chai
 	} else if hasRound {
 		return fmt.Errorf("the successor starts at %s, but a round from then on already belongs to its predecessor: propose the change again", config.FormatStart(successor))
 	}
-	if mayHaveStarted && successor.Start <= c.now.Unix() {
+	if mayHaveStarted {
 		answers, err := askPreviousCollectors(c.config, c.key, chain)
-		if err != nil || slices.ContainsFunc(answers, func(answer nodeAnswer) bool { return answer.hasGeneration(successor) }) {
+		isInForce := successor.Start <= c.now.Unix() && slices.ContainsFunc(answers, func(answer nodeAnswer) bool { return answer.hasGeneration(successor) })
+		// A running node cannot catch up if too many collectors are gone for good.
+		isRunning := report.Version != ""
+		if err != nil || isInForce || isRunning && confirmsNoRound(answers, successor) {
 			return err
 		}
 	}
 	return c.checkLeadTime(settings, successor)
+}
+
+// confirmsNoRound reports whether each collector that successor keeps has answered, and no node has a round from its start on.
+func confirmsNoRound(answers []nodeAnswer, successor *network.Generation) bool {
+	return !slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
+		if answer.err == nil {
+			return int64(answer.LatestRound) >= successor.Start
+		}
+		return successor.HasCollector(answer.node.PublicKey) && !slices.ContainsFunc(answers, func(sibling nodeAnswer) bool {
+			return sibling.node.PublicKey == answer.node.PublicKey && sibling.err == nil
+		})
+	})
 }
 
 // checkLeadTime refuses, for a node that cannot list its rounds, a successor that starts so early that one can conflict.

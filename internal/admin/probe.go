@@ -26,7 +26,7 @@ const (
 	probeRetryInterval = 100 * time.Millisecond
 )
 
-// DescribeInstalledNetwork answers a protocol.NetworkRequest, except for the membership, from the files on disk. It holds
+// DescribeInstalledNetwork answers a protocol.NetworkRequest, except for what the ledger knows, from the files on disk. It holds
 // the read lock, so of two commands that hold their own lock while they ask each other's node, one sees the other.
 func DescribeInstalledNetwork(cfg *config.Config) *protocol.NetworkResponse {
 	response := &protocol.NetworkResponse{Slot: cfg.NodeIndex}

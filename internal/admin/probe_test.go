@@ -18,6 +18,9 @@ var runningNodes = map[string]*config.Config{}
 // knownMembership is what every running node knows of the requesting collector.
 var knownMembership *network.Membership
 
+// knownRound is the latest round of every running node.
+var knownRound protocol.RoundID
+
 func TestMain(m *testing.M) {
 	callNode = func(_ identity.PrivateKey, endpoint network.Collector) (*protocol.NetworkResponse, error) {
 		cfg := runningNodes[endpoint.Address]
@@ -25,7 +28,7 @@ func TestMain(m *testing.M) {
 			return nil, errors.New("connection refused")
 		}
 		response := DescribeInstalledNetwork(cfg)
-		response.Membership = knownMembership
+		response.Membership, response.LatestRound = knownMembership, knownRound
 		return response, nil
 	}
 	fetchFromNode = func(_ identity.PrivateKey, endpoint network.Collector, request *protocol.FileRequest, _ time.Duration) ([]byte, error) {

@@ -57,7 +57,7 @@ type sharedFileServer struct {
 func (s sharedFileServer) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	if _, isNetworkRequest := request.(*protocol.NetworkRequest); isNetworkRequest && (peer == s.settings.key || s.IsCollector(peer)) {
 		response := admin.DescribeInstalledNetwork(s.settings.config)
-		response.Membership = s.settings.ledger.GetMembershipOf(peer)
+		response.Membership, response.LatestRound = s.settings.ledger.GetMembershipOf(peer), s.settings.ledger.GetLatestID()
 		respond(response)
 		return
 	}

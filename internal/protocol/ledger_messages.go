@@ -76,6 +76,8 @@ type KeeperStatus struct {
 	IsSettled bool `cbor:"settled,omitempty"`
 	// BlockedRounds lists the started rounds whose key is held by fewer than two of the nodes that the sender reaches.
 	BlockedRounds []RoundID `cbor:"blocked_rounds,omitempty"`
+	// ReachableTallySlots has one bit per node of the present tally that answers the sender's polls.
+	ReachableTallySlots uint32 `cbor:"reachable_tally_slots,omitempty"`
 	// FirstSplitRound tells the keeper's other nodes that its node 0 has no whole key for that round or a later one.
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 	// EscrowKeys is set only for the keeper's other nodes.

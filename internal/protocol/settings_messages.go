@@ -59,6 +59,8 @@ type NetworkResponse struct {
 	Slot int `cbor:"slot"`
 	// Membership is the latest record of the requesting collector that the node knows, or nil.
 	Membership *network.Membership `cbor:"membership,omitempty"`
+	// LatestRound is the latest round that the node has a descriptor of, or 0.
+	LatestRound RoundID `cbor:"latest_round"`
 	// IsBusy is set, and the remaining fields are not, while a command changes the node's files or the file is invalid.
 	IsBusy      bool             `cbor:"busy"`
 	Revision    network.Revision `cbor:"revision"`

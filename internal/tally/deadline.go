@@ -45,24 +45,28 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	end = findLatest(end, t.getReturnTime(), c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.progress.lastShardOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
 	siblings := t.listSiblings()
 	var unreachable []int
-	var nodeEvents []time.Time
+	var nodeEvents, failures []time.Time
 	for slot := range c.round.TallyNodeCount {
+		var verdict silence
+		if slot < len(r.progress.siblings) {
+			verdict = r.progress.siblings[slot].silence
+		}
 		switch sibling := findSibling(siblings, slot); {
-		case slot == t.env.NodeIndex:
-		case sibling.IsReachable:
-			nodeEvents = append(nodeEvents, sibling.ReachableSince)
-		default:
-			unreachable = append(unreachable, slot)
+		case slot != t.env.NodeIndex && !sibling.IsReachable:
+			// The node has failed by the poll that followed its last answer.
+			unreachable, failures = append(unreachable, slot), append(failures, sibling.LastContact.Add(timing.SyncInterval))
+		case verdict.isSilent:
+			failures = append(failures, verdict.changedAt)
+		case slot != t.env.NodeIndex || !verdict.changedAt.IsZero():
+			nodeEvents = append(nodeEvents, findLatest(sibling.ReachableSince, verdict.changedAt))
 		}
 	}
-	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(unreachable), t.announcer.admission, c.round)
-	if len(unreachable) > 0 {
+	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(failures), t.announcer.admission, c.round)
+	if len(failures) > 0 {
 		// When a shard works again, its relays may be waiting at the node that is still silent.
 		end = findLatest(end, r.progress.lastShardOutage.Add(failoverTime-c.round.Measurement.Schedule.ReportGrace))
 	}
-	for _, slot := range unreachable {
-		// The node has failed by the poll that followed its last answer.
-		failure := findSibling(siblings, slot).LastContact.Add(timing.SyncInterval)
+	for _, failure := range failures {
 		nodeEvents = append(nodeEvents, failure.Add(max(failoverTime-c.round.Measurement.Schedule.ReportGrace, 0)))
 	}
 	if count := len(nodeEvents); count > 1 {
@@ -70,7 +74,7 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		end = findLatest(end, nodeEvents[count-2])
 		latest := nodeEvents[count-1]
 		// Relays do without one node, so a single node that keeps restarting moves the deadline only once.
-		if len(unreachable) == 0 {
+		if len(failures) == 0 {
 			latest = findEarliest(latest, findLatest(c.round.GetReportDeadline(), end.Add(c.round.Measurement.Schedule.ReportGrace)))
 		}
 		end = findLatest(end, latest)

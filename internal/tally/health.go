@@ -41,8 +41,8 @@ func (t *Tally) GetHealth() node.Health {
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
 			flags, isReportDue := t.assessRelays(r, entry)
-			// The relays of a shard without a majority are not to blame, and must not be pruned.
-			if shortfalls := r.collection.checkParticipation(entry, flags, isReportDue, progress); !t.isShardUnavailable(r) {
+			// The relays of a shard without a majority, or of a node that this one cannot poll, are not to blame.
+			if shortfalls := r.collection.checkParticipation(entry, flags, isReportDue, progress); !t.isShardUnavailable(r) && !t.isViewPartial(r) {
 				problems = append(problems, shortfalls...)
 			}
 			if entry.Proposal == nil {

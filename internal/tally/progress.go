@@ -55,6 +55,7 @@ type siblingProgress struct {
 	digest   codec.Digest
 	// reachableSlots is that of the latest answer.
 	reachableSlots uint32
+	silence        silence
 	// joinedReturn is the node's ReachableSince as of the latest poll that it has answered as a voter of all its registers.
 	joinedReturn time.Time
 }
@@ -76,6 +77,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	if len(state.siblings) > 1 && t.isShardUnavailable(r) {
 		state.lastShardOutage = alarm.Now
 	}
+	t.updateSilences(r, alarm.Now)
 	statuses := t.listSiblings()
 	for slot := range state.siblings {
 		sibling, status := &state.siblings[slot], findSibling(statuses, slot)
@@ -141,10 +143,17 @@ func (s *siblingProgress) adoptResponse(c *collection, response *protocol.Progre
 	s.flags = response.Flags
 }
 
-// isViewPartial reports whether a node of r that this one cannot poll still answers another. It may be serving relays, of
-// which only the enrollments are passed on.
+// isViewPartial reports whether a node of r that this one cannot poll still answers another, or a keeper. It may be
+// serving relays, of which at most the enrollments are passed on.
 func (t *Tally) isViewPartial(r *round) bool {
 	var unreachable, reachedByOthers uint32
+	for _, keeper := range r.collection.round.Network.Keepers {
+		for _, status := range t.ledger.ListNodes(keeper.PublicKey) {
+			if status.IsReachable {
+				reachedByOthers |= status.Keeper.ReachableTallySlots
+			}
+		}
+	}
 	for _, sibling := range t.listSiblings() {
 		if sibling.Slot >= len(r.progress.siblings) {
 			continue
