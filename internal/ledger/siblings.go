@@ -65,7 +65,7 @@ func (l *Ledger) AdmitSibling(sender protocol.NodeRun, done func(*protocol.Refus
 	}
 	now := l.env.Now()
 	l.mutex.Lock()
-	refusal := l.checkSibling(sender)
+	refusal := l.checkSibling(sender, true)
 	isPending := isUnavailable(refusal)
 	if isPending {
 		l.admissions = append(l.admissions, pendingAdmission{sender, now, done})
@@ -85,7 +85,8 @@ func isUnavailable(refusal *protocol.Refusal) bool {
 // resolveAdmissions ends the admissions that a poll has decided, or that have waited for maxAdmissionDelay.
 func (l *Ledger) resolveAdmissions(alarm *node.Alarm) {
 	l.admissions = slices.DeleteFunc(l.admissions, func(admission pendingAdmission) bool {
-		refusal := l.checkSibling(admission.sender)
+		// With more than maxClaimCount senders, new claims would evict each other and poll without a pause.
+		refusal := l.checkSibling(admission.sender, false)
 		// The interval begins early, because an admission that arrives after alarm.Now would pass for a backward clock step.
 		if isUnavailable(refusal) && !alarm.PollElapsed(admission.arrivedAt.Add(-maxAdmissionDelay), 2*maxAdmissionDelay) {
 			return false
@@ -95,9 +96,9 @@ func (l *Ledger) resolveAdmissions(alarm *node.Alarm) {
 	})
 }
 
-// checkSibling refuses a run that does not hold its slot. For an unknown run the code is Unavailable, and the node polls
-// the slot's address at once.
-func (l *Ledger) checkSibling(sender protocol.NodeRun) *protocol.Refusal {
+// checkSibling refuses a run that does not hold its slot. For an unknown run the code is Unavailable, and if addsClaim
+// is set, the node polls the slot's address at once.
+func (l *Ledger) checkSibling(sender protocol.NodeRun, addsClaim bool) *protocol.Refusal {
 	if !l.arePeersCurrent {
 		l.updatePeers(l.env.Now())
 	}
@@ -111,12 +112,12 @@ func (l *Ledger) checkSibling(sender protocol.NodeRun) *protocol.Refusal {
 	switch index := slices.IndexFunc(holder.claims, func(c *claim) bool { return c.runID == sender.ID }); {
 	case sender.ID == holder.runID:
 		return nil
-	case index < 0:
+	case index < 0 && addsClaim:
 		holder.claims = append(holder.claims[max(len(holder.claims)+1-maxClaimCount, 0):], &claim{runID: sender.ID})
 		p.isSyncRequested = true
 		p.sync.CancelDelay()
 		l.env.Wake()
-	case holder.claims[index].isRefuted:
+	case index >= 0 && holder.claims[index].isRefuted:
 		return protocol.Refuse(protocol.Conflict, "another process answers at %s, the address of slot %d", p.Address, p.Slot)
 	}
 	return protocol.Refuse(protocol.Unavailable, "node %d has not reached the sender at %s yet", l.env.NodeIndex, p.Address)

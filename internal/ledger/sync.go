@@ -170,7 +170,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	siblings := l.peersByCollector[l.env.Key.Public()]
 	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
 	if sibling := request.Sibling; sibling != nil {
-		refusal := l.checkSibling(*sibling)
+		refusal := l.checkSibling(*sibling, true)
 		response.Run, response.IsSuperseded = l.GetRun(), refusal != nil && refusal.Code == protocol.Conflict
 		for _, p := range siblings {
 			if request.HasChange && p.Slot == sibling.Slot {

@@ -7,8 +7,8 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// pacedRate is the number of requests per second, and the burst, of a node with four peers. A round has a register per
-// node, so the rate grows with the square of the number of peers.
+// pacedRate is the number of requests per second of a node with four peers, and twice its burst. A round has a register
+// per node, so the rate grows with the square of the number of peers.
 const pacedRate = 100
 
 // Pacer spreads the joins, preparations and announcements of all registers of one node, which are due at once after a start
@@ -29,7 +29,7 @@ func (r *Register) pollPacer(alarm *node.Alarm, requestCount int) bool {
 	defer p.mutex.Unlock()
 	uptime := r.env.GetUptime()
 	// The burst shrinks with the register's failures, so that the retries of a stuck round leave room for a new one.
-	burst := time.Second * 8 / time.Duration(8+r.failureCount)
+	burst := time.Second * 4 / time.Duration(8+r.failureCount)
 	if !alarm.PollDeadline(alarm.Now.Add(p.drainedAt - burst - uptime)) {
 		return false
 	}

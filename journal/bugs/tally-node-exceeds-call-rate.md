@@ -1,0 +1,16 @@
+# A node of a five-node tally sent over 400 requests in a second
+
+Found by the simulation, with the seeds 3400242 (five nodes, node absences), 10005280 and 5000890.
+
+**How it showed.** A node that resumed from a pause polled its siblings about 280 times in 0.2 s. Another, catching up with five open rounds, sent 200 register requests beside its other work.
+
+**Cause.** The first read the requests of more former runs of a sibling than it remembers claims for. Each check of a waiting request added its claim again, which evicted another and asked for a new poll.
+The second had a whole second's burst of the pacer on top of its steady rate. The third seed predates the pacer.
+
+**Fix.** Only an arriving request adds a claim. The pacer's burst is half a second.
+
+**Wrong guess.** All three seeds pass on later code without either change, because their schedules have changed. The first two were therefore checked on the commit on which they fail.
+
+**Cost.** After a start, a node of five or more joins its registers up to 0.5 s later.
+
+**Test.** `TestRequestsOfManyFormerRunsCauseOnePoll`, and the simulation's limit on calls.
