@@ -52,8 +52,14 @@ func (r *Relay) startChainUpdate() {
 	})
 }
 
+// awaitsChainWrite reports whether the round's acknowledgments wait for the disk.
+func (r *Relay) awaitsChainWrite(round *roundState) bool {
+	return round.isChainUnsaved && !r.chains.file.isStalled(r.env.GetUptime())
+}
+
 func (r *Relay) prepareChainUpdate() (update func() error) {
-	return r.prepareFileUpdate(&r.chains.file, chainsName, codec.Encode(r.chains.records))
+	data := codec.Encode(r.chains.records)
+	return r.prepareFileUpdate(&r.chains.file, func() error { return r.env.Store.Write(chainsName, data) })
 }
 
 func (r *Relay) loadChains() {

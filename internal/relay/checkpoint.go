@@ -112,7 +112,7 @@ func (r *Relay) restore() {
 		for _, name := range []string{"started-rounds", "undescribed-round"} {
 			r.recordStorageOutcome(r.env.Store.Remove(name))
 		}
-		r.saveSchedule()
+		r.schedule.file.isCurrent = r.recordStorageOutcome(r.prepareScheduleUpdate()())
 	}
 }
 

@@ -59,8 +59,8 @@ func (r *Relay) GetHealth() node.Health {
 	if r.descriptorError != nil {
 		addProblem(node.NoDescriptor, "Install the current network file and the current release of kalcount.", "The tally's latest descriptor was refused: %v.", r.descriptorError)
 	}
-	if r.storage.err != nil {
-		addProblem(node.StorageFailing, "Free space or repair the disk. Until then, a restart costs the round.", "The relay's state cannot be written: %v.", r.storage.err)
+	if err := r.findStorageError(); err != nil {
+		addProblem(node.StorageFailing, "Free space or repair the disk. Until then, a restart costs the round.", "The relay's state cannot be written: %v.", err)
 	}
 	return health
 }

@@ -57,16 +57,20 @@ func (r *Relay) restoreNetworkBackup() {
 	r.updateChain()
 	r.adoptNetworkUpdate(update)
 	r.schedule.backupDigest = codec.HashValue(update)
-	r.saveNetworkBackup()
+	r.saveNetworkBackup(r.describeLearnedNetwork())
+}
+
+func (r *Relay) describeLearnedNetwork() protocol.NetworkUpdate {
+	update := protocol.NetworkUpdate{Successors: slices.Clone(r.successors)}
+	for _, key := range slices.SortedFunc(maps.Keys(r.memberships), func(a, b identity.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		update.Memberships = append(update.Memberships, protocol.CollectorMembership{Collector: key, Membership: r.memberships[key]})
+	}
+	return update
 }
 
 // saveNetworkBackup writes the backup if it has changed. The relay counts without it, so a failure is only logged, and the
 // next schedule repeats the write.
-func (r *Relay) saveNetworkBackup() {
-	update := protocol.NetworkUpdate{Successors: r.successors}
-	for _, key := range slices.SortedFunc(maps.Keys(r.memberships), func(a, b identity.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
-		update.Memberships = append(update.Memberships, protocol.CollectorMembership{Collector: key, Membership: r.memberships[key]})
-	}
+func (r *Relay) saveNetworkBackup(update protocol.NetworkUpdate) {
 	if digest := codec.HashValue(update); r.options.NetworkBackup != nil && digest != r.schedule.backupDigest {
 		if err := r.options.NetworkBackup.WriteLearnedNetwork(update); err != nil {
 			r.env.Logger.Warn("cannot copy the collectors' addresses for backups: let the relay write to the directory of its configuration", "error", err)

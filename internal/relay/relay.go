@@ -180,7 +180,7 @@ func (r *Relay) Shutdown() error {
 	if !r.chains.file.isCurrent {
 		r.recordStorageOutcome(r.prepareChainUpdate()())
 	}
-	err := errors.Join(r.writeCheckpoint(), r.schedule.closeLog())
+	err := errors.Join(r.writeCheckpoint(), r.closeSchedule())
 	for _, session := range slices.Clone(r.sessions) {
 		session.acknowledge()
 		session.refuse(true, "the relay is shutting down")

@@ -78,7 +78,7 @@ func (s *Session) acknowledge() (hasReplied bool) {
 	}
 	for ; s.acknowledged < s.source.Cursor; hasReplied = true {
 		round := r.findRound(s.acknowledged + 1)
-		if round != nil && (round.Phase.awaitsCollectors() || round.isChainUnsaved || round.Phase == counting && r.explainMissingTicks(round, r.env.Now()) != "") {
+		if round != nil && (round.Phase.awaitsCollectors() || r.awaitsChainWrite(round) || round.Phase == counting && r.explainMissingTicks(round, r.env.Now()) != "") {
 			return hasReplied
 		}
 		reason, through := r.explainUncounted(s.source, s.acknowledged+1)

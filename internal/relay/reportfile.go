@@ -28,7 +28,12 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 		}
 		data = codec.Encode(record)
 	}
-	return r.prepareFileUpdate(&round.file, formatReportName(round.ID), data)
+	return r.prepareFileUpdate(&round.file, func() error {
+		if data == nil {
+			return r.env.Store.Remove(formatReportName(round.ID))
+		}
+		return r.env.Store.Write(formatReportName(round.ID), data)
+	})
 }
 
 func (r *Relay) startReportUpdate(round *roundState) {

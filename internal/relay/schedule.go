@@ -40,6 +40,9 @@ type scheduleRecord struct {
 type scheduleWriter struct {
 	sequence   int64
 	retryLimit time.Duration
+	file       stateFile
+
+	// The remaining fields are guarded by fileMutex.
 	// backupDigest is the hash of what the NetworkBackup holds.
 	backupDigest codec.Digest
 	// log is nil until this run has replaced the file, and after an error.
@@ -60,13 +63,27 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 		r.recordStorageOutcome(log.Close())
 	}
 	r.schedule.sequence, r.successors = latest.Sequence, latest.Successors
-	r.schedule.retryLimit = latest.RetryLimit
+	r.schedule.retryLimit, r.schedule.file.isCurrent = latest.RetryLimit, true
 	maps.Copy(r.memberships, latest.Memberships)
 	r.restoreNetworkBackup()
 	return latest
 }
 
 func (r *Relay) saveSchedule() {
+	r.startFileUpdate(&r.schedule.file, r.prepareScheduleUpdate(), func() {})
+}
+
+// closeSchedule completes the latest update, which cancels any that has not begun.
+func (r *Relay) closeSchedule() error {
+	if !r.schedule.file.isCurrent {
+		r.recordStorageOutcome(r.prepareScheduleUpdate()())
+	}
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
+	return r.schedule.closeLog()
+}
+
+func (r *Relay) prepareScheduleUpdate() (update func() error) {
 	r.schedule.sequence++
 	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, Memberships: r.memberships}
 	for _, round := range r.rounds {
@@ -76,8 +93,11 @@ func (r *Relay) saveSchedule() {
 		}
 	}
 	record.RetryLimit = r.schedule.retryLimit
-	r.recordStorageOutcome(r.schedule.write(r.env.Store, codec.Encode(record)))
-	r.saveNetworkBackup()
+	data, learned := codec.Encode(record), r.describeLearnedNetwork()
+	return r.prepareFileUpdate(&r.schedule.file, func() error {
+		defer r.saveNetworkBackup(learned)
+		return r.schedule.write(r.env.Store, data)
+	})
 }
 
 func (w *scheduleWriter) write(store node.Store, data []byte) error {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -29,10 +30,28 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 	return false
 }
 
+func (r *Relay) listStateFiles() []*stateFile {
+	files := []*stateFile{&r.schedule.file, &r.chains.file}
+	for _, round := range r.rounds {
+		if round.report != nil {
+			files = append(files, &round.file)
+		}
+	}
+	return files
+}
+
+// findStorageError also reports a write that has stalled.
+func (r *Relay) findStorageError() error {
+	uptime := r.env.GetUptime()
+	if slices.ContainsFunc(r.listStateFiles(), func(file *stateFile) bool { return file.isStalled(uptime) }) {
+		return fmt.Errorf("a write has not returned for %s", storageStallTimeout)
+	}
+	return r.storage.err
+}
+
 // retryWrites writes every file that a restart needs. Only the success of all those writes clears a storage error.
 func (r *Relay) retryWrites() {
-	if r.storage.isRetrying && r.chains.file.isCurrent &&
-		!slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.report != nil && !round.file.isCurrent }) {
+	if r.storage.isRetrying && !slices.ContainsFunc(r.listStateFiles(), func(file *stateFile) bool { return !file.isCurrent }) {
 		r.storage = storageState{}
 	}
 	if r.storage.err == nil || r.storage.isRetrying || r.env.GetUptime() < r.storage.retryAt {

@@ -83,8 +83,8 @@ func TestFailedWriteOfAReportIsRepeatedInATask(t *testing.T) {
 	f.advanceTo(65)
 	f.isDiskFull, f.runtime.areTasksHeld = false, true
 	f.advanceTo(85)
-	if names, _ := f.store.List("reports"); len(names) > 0 || len(f.runtime.heldTasks) != 1 {
-		t.Fatalf("the reports %v are stored and %d tasks are pending, expected none and 1", names, len(f.runtime.heldTasks))
+	if names, _ := f.store.List("reports"); len(names) > 0 || len(f.runtime.heldTasks) != 2 {
+		t.Fatalf("the reports %v are stored and %d tasks are pending, expected none, and those of the schedule and the report", names, len(f.runtime.heldTasks))
 	}
 	f.requireHealth("no space left", node.StorageFailing)
 	f.releaseTasks()

@@ -6,7 +6,7 @@ Suspected by an independent model, reading the fix that [saves every report](rep
 
 **Cause.** Only the first write ran in a task.
 
-**Fix.** The repetition does too, and `storage_failing` clears when all of them have succeeded. The removal of a withdrawn report stays synchronous, because it must precede the next acknowledgment. So do the writes of `schedule`, `clock` and `source-count`.
+**Fix.** The repetition does too, and `storage_failing` clears when all of them have succeeded. The removal of a withdrawn report stays synchronous, because it must precede the next acknowledgment. So do the writes of `clock` and `source-count`.
 
 **Cost.** None.
 
