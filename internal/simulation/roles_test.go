@@ -20,6 +20,7 @@ func (p *process) startRole() {
 	case relayRole:
 		options := relay.Options{Masker: masker{p}, RawClock: p.getRawClock()}
 		options.SourceCountBackup, options.LockID = &p.identity.sourceCountBackup, options.RawClock.BootID
+		options.ReadMonotonicClock = p.readMonotonicClock
 		if p.identity.isBatch {
 			options.SourceMode = relay.BatchMode
 		}
