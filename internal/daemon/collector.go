@@ -40,7 +40,9 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	} else {
 		d.services.Go(func() { d.watchRoundKeys(ctx, d.roundKeys) })
 		d.environment.RawClock = openRawClock(d.logger)
-		machine = keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
+		keeperMachine := keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
+		d.environment.Go(func() { eraseKeysPeriodically(ctx, keeperMachine) })
+		machine = keeperMachine
 	}
 	d.addCloser(d.runtime.tasks.stop)
 	d.settings.attachLedger(machine.GetLedger())

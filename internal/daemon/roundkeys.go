@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/internal/worker"
@@ -20,7 +24,13 @@ const keyDirectoryPollInterval = 200 * time.Millisecond
 // openRoundKeys waits for the keys of the previous run, and meanwhile reports that on the status socket. Starting without
 // them would abort their rounds. It returns nil without an error if ctx ends first.
 func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
+	action := fmt.Sprintf("Mount their volume. If they are lost for good, delete %s: the keeper then starts without them.", filepath.Join(d.config.StateDirectory, worker.LocationFileName))
 	open := func() (*worker.RoundKeys, error) {
+		if err := d.checkReleasedKeys(); err != nil {
+			action = fmt.Sprintf("Mount their volume, or restart with the previous round_key_directory and change it afterwards. If they are lost for good, delete %s: the keeper then starts without them.",
+				filepath.Join(d.config.StateDirectory, keeper.ReleasedPartDirectory))
+			return nil, err
+		}
 		return worker.OpenRecordedRoundKeys(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store, d.environment.Now())
 	}
 	if recorded, err := worker.FindRecordedDirectory(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store); err == nil {
@@ -30,10 +40,7 @@ func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
 	if !errors.Is(err, worker.ErrKeysAbsent) {
 		return keys, err
 	}
-	problem := node.Problem{
-		Kind: node.StorageFailing, Description: err.Error() + ".",
-		Action: fmt.Sprintf("Mount their volume. If they are lost for good, delete %s: the keeper then starts without them.", filepath.Join(d.config.StateDirectory, worker.LocationFileName)),
-	}
+	problem := node.Problem{Kind: node.StorageFailing, Description: err.Error() + ".", Action: action}
 	d.logger.Error("waiting for the round keys", "error", err, "action", problem.Action)
 	listener, listenErr := unixsocket.Listen(ctx, d.config.GetStatusSocket(), 0o600, -1)
 	if listenErr != nil {
@@ -66,4 +73,34 @@ func (d *daemon) watchRoundKeys(ctx context.Context, keys *worker.RoundKeys) {
 			d.cancel(fmt.Errorf("%w: start the keeper again", err))
 		}
 	}
+}
+
+// eraseKeysPeriodically runs beside the keeper's steps, which a stalled state directory blocks.
+func eraseKeysPeriodically(ctx context.Context, machine *keeper.Keeper) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(keyDirectoryPollInterval):
+			machine.EraseExpiredKeys()
+		}
+	}
+}
+
+// checkReleasedKeys returns worker.ErrKeysAbsent in the first start after an upgrade, if the state directory shows a round
+// that needs its key and neither directory that this start would read has it.
+func (d *daemon) checkReleasedKeys() error {
+	id, err := keeper.FindReleasedRound(d.environment.Store)
+	isUnexpired := func(approved node.Approved[*measurement.Measurement]) bool {
+		return d.environment.Now().Before(protocol.ComputeTimes(id, approved.Content.Schedule).GetExpiryTime())
+	}
+	if _, recordErr := d.environment.Store.Read(worker.LocationFileName); err != nil || recordErr == nil || !slices.ContainsFunc(d.environment.GetSettings().Measurements, isUnexpired) {
+		return err
+	}
+	for _, directory := range []string{d.config.RoundKeyDirectory, d.recordedKeyDirectory} {
+		if keys, _ := worker.ListKeyTimes(directory); slices.ContainsFunc(keys, func(times protocol.Times) bool { return times.ID >= id }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: the previous release had a key for round %s, which is not in %s", worker.ErrKeysAbsent, id, d.config.RoundKeyDirectory)
 }

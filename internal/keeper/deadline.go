@@ -55,6 +55,16 @@ func (k *Keeper) readRawClock() time.Duration {
 	return k.env.RawClock.Read()
 }
 
+func (k *Keeper) publishDeadlines() {
+	deadlines := map[protocol.Times]time.Duration{}
+	for _, key := range k.listKeys() {
+		if r := k.findReplica(key.Times.ID); r != nil && r.deadline != 0 && r.deadlineExpiry >= key.Times.Expiry {
+			deadlines[key.Times] = r.deadline
+		}
+	}
+	k.deadlines.Store(&deadlines)
+}
+
 // saveDeadlines stores the deadlines of the rounds with a key, if one is new or the stored ones are old.
 func (k *Keeper) saveDeadlines() {
 	replicas := slices.DeleteFunc(slices.Clone(k.replicas), func(r *replica) bool { return r.deadline == 0 || !k.holdsKey(r.times.ID, heldKey.isStored) })

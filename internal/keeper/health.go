@@ -12,6 +12,9 @@ import (
 
 // GetHealth returns the keeper's problems and its progress in each open round.
 func (k *Keeper) GetHealth() node.Health {
+	if health, isStalled := k.findStalledHealth(); isStalled {
+		return health
+	}
 	approvalProblems := k.listApprovalProblems()
 	var problems []node.Problem
 	health := k.ledger.GetHealth(func(entry *ledger.Entry, progress *node.RoundProgress) {

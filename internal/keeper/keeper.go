@@ -25,6 +25,8 @@ type Keeper struct {
 	env    *node.Environment
 	keys   node.RoundKeys
 	ledger *ledger.Ledger
+	// disk measures the writes to both directories.
+	disk *node.MonitoredStore
 
 	// decisionMutex guards replicas, and so serializes the creation of keys, ballots, releases and aborts. It is taken
 	// before any other. Neither Step, nor a status, nor the parts of a round on one node wait for it.
@@ -34,7 +36,8 @@ type Keeper struct {
 	// nextDeadlineSave and nextPartCountSave are uptimes.
 	nextDeadlineSave, nextPartCountSave time.Duration
 	savedPartCounts                     []partCount
-	// summaries is an immutable extract of replicas as of the latest Step.
+	// summaries and deadlines are immutable extracts of replicas as of the latest Step. deadlines holds uptimes.
+	deadlines atomic.Pointer[map[protocol.Times]time.Duration]
 	summaries atomic.Pointer[map[protocol.RoundID]summary]
 
 	// keyMutex guards the replacement of heldKeys, which points to an immutable slice.
@@ -55,16 +58,18 @@ type Keeper struct {
 
 // New restores a node from its store. It erases every round key that has been used.
 func New(env *node.Environment, keys node.RoundKeys) *Keeper {
-	k := &Keeper{env: env, keys: keys}
+	disk := node.NewMonitoredStore(env.Store, env.Runtime)
+	k := &Keeper{env: env, keys: monitoredKeys{keys, disk}, disk: disk}
 	k.restoreKeys()
 	k.restoreEscrowState()
 	guarded := *env
-	guarded.Runtime = erasingRuntime{env.Runtime, k}
+	guarded.Runtime, guarded.Store = erasingRuntime{env.Runtime, k}, disk
 	k.ledger = ledger.Open(&guarded)
 	k.env = k.ledger.GetEnvironment()
 	k.restoreFirstSplitRound()
 	k.restoreReplicas()
 	k.restoreDeadlines()
+	k.publishDeadlines()
 	k.eraseKeys(k.isKeyUsed)
 	k.restorePartLogs()
 	k.detectShortenedPartLogs()
@@ -79,6 +84,7 @@ func (k *Keeper) GetLedger() *ledger.Ledger { return k.ledger }
 func (k *Keeper) Step() time.Time {
 	now, _, _ := k.ledger.ReadClock()
 	alarm := node.NewAlarm(now, time.Minute)
+	k.disk.SetTimeout(k.ledger.GetTiming().SyncTimeout)
 	k.ledger.Step(alarm)
 	k.scheduleExpiries(alarm)
 	if k.decisionMutex.TryLock() {
@@ -121,6 +127,7 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 			k.recoverSeeds(entry)
 		}
 	}
+	k.publishDeadlines()
 	k.saveDeadlines()
 	k.savePartCounts()
 	k.updateFirstSplitRound()
@@ -140,6 +147,12 @@ func (k *Keeper) IsCollector(peer identity.PublicKey) bool { return k.ledger.IsC
 
 // Handle implements node.Server.
 func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+	if _, isPoll := request.(*protocol.SyncRequest); isPoll {
+		if refusal := k.refuseIfStalled(); refusal != nil {
+			respond(refusal)
+			return
+		}
+	}
 	if !k.ledger.IsCollector(peer) {
 		respond(k.ledger.AnswerFormerCollector(peer, request))
 		return

@@ -2,14 +2,15 @@ package keeper
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// releasedPartDirectory is the directory of the store in which v0.1.0 and v0.2.0 have the part logs.
-const releasedPartDirectory = "parts"
+// ReleasedPartDirectory is the directory of the store in which v0.1.0 and v0.2.0 have the part logs.
+const ReleasedPartDirectory = "parts"
 
 // findPartLogTimes reports whether a round has a key here or may get one: its chains span the revisions. A log is kept
 // until the round is closed, which keeps the deletion of a large file out of the time between vote and result.
@@ -113,12 +114,12 @@ func (k *Keeper) restorePartLogs() {
 			k.env.ExitOnError(k.keys.RemovePartLog(times))
 		}
 	}
-	for _, name := range k.env.ListFilesOrExit(releasedPartDirectory) {
+	for _, name := range k.env.ListFilesOrExit(ReleasedPartDirectory) {
 		id, err := protocol.ParseRoundID(name)
 		if err != nil {
 			continue
 		}
-		path := releasedPartDirectory + "/" + name
+		path := ReleasedPartDirectory + "/" + name
 		if times, needsLog := k.choosePartLogFile(id); needsLog {
 			k.importPartLog(times, func(visit func(int64, []byte)) (node.Log, error) { return k.env.Store.OpenLog(path, visit) })
 		}
@@ -137,4 +138,17 @@ func (k *Keeper) importPartLog(times protocol.Times, openSource func(visit func(
 	_, err = destination.Append(records)
 	k.env.ExitOnError(err)
 	k.env.ExitOnError(destination.Close())
+}
+
+// FindReleasedRound returns the latest round for which an earlier release has left a part log and no ballot in store,
+// or 0. That release held the round's key in a directory that it did not record.
+func FindReleasedRound(store node.Store) (latest protocol.RoundID, _ error) {
+	names, partsErr := store.List(ReleasedPartDirectory)
+	ballots, ballotsErr := store.List(ballotDirectory)
+	for _, name := range names {
+		if id, err := protocol.ParseRoundID(name); err == nil && !slices.Contains(ballots, name) {
+			latest = max(latest, id)
+		}
+	}
+	return latest, errors.Join(partsErr, ballotsErr)
 }

@@ -51,6 +51,11 @@ func (l *Ledger) describeNodes(now time.Time, health *node.Health) {
 				Kind: node.CollectorUnreachable, Description: description,
 				Action: node.SuggestAction(failing[0].sync.LastError, "Check the network path and tell its operator: no round is described or published without it."),
 			})
+		case l.isPartitioned(endpoints[0]) && !nodes.IsIncoming:
+			health.Problems = append(health.Problems, node.Problem{
+				Kind: node.CollectorUnreachable, Description: fmt.Sprintf("No two nodes of %s reach each other.", nodes.Name),
+				Action: "Its operator checks its nodes and the network paths between them: no round is described or published without it.",
+			})
 		case len(failing) > 0 && isStalled:
 			health.Problems = append(health.Problems, node.Problem{
 				Kind: node.CollectorUnreachable, Description: fmt.Sprintf("%s The other nodes of %s cannot finish round %s.", description, nodes.Name, stalled.ID),

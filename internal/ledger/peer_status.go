@@ -49,7 +49,8 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 }
 
 // GetPeerStatus returns the status of another collector, which is reachable if any of its nodes is. A keeper approves
-// what a majority of its nodes do, and holds the round keys that any reachable one lists. RequestSequence and
+// what a majority of its nodes do, and holds the round keys that any reachable one lists, unless that one is cut off
+// from the siblings that it needs. RequestSequence and
 // Keeper.IsSettled are those of the reachable node that was asked last among the settled ones.
 func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
 	// The tally calls this for every keeper and round in each Step, so the usual number of nodes stays on the stack.
@@ -70,7 +71,9 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
 		if !whole.IsReachable || status.ReachableSince.Before(whole.ReachableSince) {
 			whole.IsReachable, whole.ReachableSince, whole.LastError = true, status.ReachableSince, nil
 		}
-		whole.Keeper.RoundKeys = append(whole.Keeper.RoundKeys, status.Keeper.RoundKeys...)
+		if status.Keeper.IsSettled || !status.IsCutOff {
+			whole.Keeper.RoundKeys = append(whole.Keeper.RoundKeys, status.Keeper.RoundKeys...)
+		}
 		if status.Keeper.IsSettled {
 			whole.Keeper.IsSettled, whole.RequestSequence = true, max(whole.RequestSequence, status.RequestSequence)
 		}
@@ -116,12 +119,13 @@ func (l *Ledger) listFailingNodes(key identity.PublicKey, since time.Time) (fail
 	return failing, usableCount-failingUsableCount < node.ComputeMajority(usableCount)
 }
 
-// ListDownCollectors returns the names of the other collectors of generation that have too few nodes that answer.
+// ListDownCollectors returns the names of the other collectors of generation that have too few nodes that answer, or
+// that reach each other.
 func (l *Ledger) ListDownCollectors(generation *network.Generation) (names []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, collector := range generation.ListCollectors() {
-		if failing, isDown := l.listFailingNodes(collector.PublicKey, time.Time{}); isDown && len(failing) > 0 && collector.PublicKey != l.env.Key.Public() {
+		if failing, isDown := l.listFailingNodes(collector.PublicKey, time.Time{}); (isDown && len(failing) > 0 || l.isPartitioned(collector)) && collector.PublicKey != l.env.Key.Public() {
 			names = append(names, collector.Name)
 		}
 	}

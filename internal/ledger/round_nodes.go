@@ -57,6 +57,14 @@ func (l *Ledger) isBlocked(entry *Entry, collector network.Collector) (isBlocked
 	return isBlocked
 }
 
+// isPartitioned reports whether another collector is replicated, and every node of it that answers reaches no sibling.
+func (l *Ledger) isPartitioned(collector network.Collector) bool {
+	now, timing, peers := l.env.Now(), l.computeTiming(), l.peersByCollector[collector.PublicKey]
+	return len(peers) >= network.ReplicaCount && collector.PublicKey != l.env.Key.Public() &&
+		slices.ContainsFunc(peers, func(p *peer) bool { return p.isReachable(now, timing) }) &&
+		!slices.ContainsFunc(peers, func(p *peer) bool { return p.sync.LastError == nil && !p.IsCutOff })
+}
+
 // findStalledRound returns the first unexpired round that a collector cannot finish with the nodes that answer.
 func (l *Ledger) findStalledRound(collector network.Collector, now time.Time) (_ protocol.Times, found bool) {
 	for _, entry := range l.open {

@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 const (
-	// minStorageTimeout keeps a slow disk from counting as stalled under a short schedule.
-	minStorageTimeout = 5 * time.Second
 	// diskCheckName is the file that an idle node of a replicated tally rewrites, so that a stalled disk shows before the
 	// round needs it.
 	diskCheckName = "disk-check"
@@ -19,9 +18,7 @@ const (
 // outageDetector finds the times in which this node runs and reaches its peers, but can take no report.
 // Its times are uptimes.
 type outageDetector struct {
-	store *monitoredStore
-	// storageTimeout is how long a write may take. It is stored, because a stalled write can hold the ledger's mutex.
-	storageTimeout atomic.Int64
+	store          *node.MonitoredStore
 	isCheckingDisk atomic.Bool
 	// lastRequest is when the latest request of a relay or of another collector arrived.
 	lastRequest atomic.Int64
@@ -33,19 +30,18 @@ type outageDetector struct {
 // findStorageStall returns how long a write has been running, and whether that exceeds its timeout. It takes no lock that
 // a write may hold.
 func (d *outageDetector) findStorageStall() (_ time.Duration, isStalled bool) {
-	duration, _ := d.store.getDurations()
-	return duration.Round(time.Second), duration >= max(time.Duration(d.storageTimeout.Load()), minStorageTimeout)
+	return d.store.FindStall()
 }
 
 func (t *Tally) stepOutageDetector(timing ledger.Timing) {
 	d, uptime := &t.outages, t.env.GetUptime()
-	d.storageTimeout.Store(int64(timing.SyncTimeout))
+	d.store.SetTimeout(timing.SyncTimeout)
 	// Keepers poll once per SyncInterval, and a relay asks again when its status request has been held for SyncTimeout.
 	isUnreachable := uptime-time.Duration(d.lastRequest.Load()) > timing.SyncTimeout+timing.SyncInterval+heartbeatInterval
 	if _, isStalled := d.findStorageStall(); isStalled || isUnreachable {
 		d.lastOutage = uptime
 	}
-	if _, idleDuration := d.store.getDurations(); idleDuration >= timing.SyncTimeout && len(t.listSiblings()) > 0 && d.isCheckingDisk.CompareAndSwap(false, true) {
+	if _, idleDuration := d.store.GetDurations(); idleDuration >= timing.SyncTimeout && len(t.listSiblings()) > 0 && d.isCheckingDisk.CompareAndSwap(false, true) {
 		t.env.Go(func() {
 			t.env.SaveOrExit(diskCheckName, true)
 			d.isCheckingDisk.Store(false)

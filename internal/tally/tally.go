@@ -61,7 +61,7 @@ type Tally struct {
 
 // New restores a node of the tally from its store.
 func New(env *node.Environment) *Tally {
-	store, monitoredEnv := &monitoredStore{Store: env.Store, runtime: env.Runtime}, *env
+	store, monitoredEnv := node.NewMonitoredStore(env.Store, env.Runtime), *env
 	monitoredEnv.Store = store
 	evidence := ledger.Open(&monitoredEnv)
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}

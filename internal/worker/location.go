@@ -17,6 +17,13 @@ import (
 // LocationFileName is the file of the state directory that records where the round keys are.
 const LocationFileName = "round-key-directory"
 
+const (
+	// defaultDirectoryName is the default of round_key_directory.
+	defaultDirectoryName = "round-keys"
+	// recordTimeout bounds the wait of a running node for the state directory, whose stall must not keep a key alive.
+	recordTimeout = 2 * time.Second
+)
+
 // ErrKeysAbsent reports a directory that lacks the keys which the state directory records, as does the mount point of
 // a volume that is not mounted yet.
 var ErrKeysAbsent = errors.New("the round keys are absent")
@@ -29,16 +36,24 @@ type locationRecord struct {
 	FirstRound protocol.RoundID `cbor:"first_round"`
 	// Expiry is the latest of the keys, in Unix seconds.
 	Expiry int64 `cbor:"expiry"`
+	// MovePath is the absolute destination of a move that has begun.
+	MovePath []byte `cbor:"move_path,omitempty"`
 }
 
 func (r locationRecord) isSatisfiedBy(ids []node.KeyID) bool {
 	return r.FirstRound == 0 || slices.ContainsFunc(ids, func(id node.KeyID) bool { return id.Times.ID >= r.FirstRound })
 }
 
-// resolvePath returns the recorded directory, or directory if none is recorded.
+// resolvePath returns the recorded directory. Without a record that is directory, unless only the default one has keys,
+// as when the setting changes together with the upgrade.
 func (r locationRecord) resolvePath(directory, nodeDirectory string) string {
 	switch path := string(r.Path); {
 	case path == "":
+		defaultDirectory := filepath.Join(nodeDirectory, defaultDirectoryName)
+		ids, _ := listKeyFiles(os.DirFS(directory))
+		if defaultIDs, _ := listKeyFiles(os.DirFS(defaultDirectory)); len(ids) == 0 && len(defaultIDs) > 0 {
+			return defaultDirectory
+		}
 		return directory
 	case filepath.IsAbs(path):
 		return path
@@ -56,6 +71,30 @@ func FindRecordedDirectory(directory, nodeDirectory string, state node.Store) (s
 type location struct {
 	state  node.Store
 	record locationRecord
+	// lastSave is closed once the latest write of record has returned. It is nil before the first.
+	lastSave chan struct{}
+}
+
+// saveRecord writes record after the earlier ones. It returns nil if that takes until timeout, which may be nil.
+func (l *location) saveRecord(record locationRecord, timeout <-chan time.Time) error {
+	previous, done, result := l.lastSave, make(chan struct{}), make(chan error, 1)
+	l.lastSave = done
+	go func() {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		result <- l.state.Write(LocationFileName, codec.Encode(record))
+	}()
+	select {
+	case err := <-result:
+		if err != nil {
+			return err
+		}
+	case <-timeout:
+	}
+	l.record = record
+	return nil
 }
 
 // OpenRecordedRoundKeys is OpenRoundKeys for the keeper with the given state directory, whose configuration is in
@@ -74,7 +113,11 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 	// A mount point or a symbolic link in the node's directory would exist even without its volume.
 	_, linkErr := os.Lstat(previous)
 	isDeleted := errors.Is(linkErr, fs.ErrNotExist) && previous == directory && filepath.Dir(previous) == nodeDirectory
-	if !record.isSatisfiedBy(append(ids, previousIDs...)) && !isDeleted && now.Unix() < record.Expiry {
+	var movedIDs []node.KeyID
+	if len(record.MovePath) > 0 {
+		movedIDs, _ = listKeyFiles(os.DirFS(string(record.MovePath)))
+	}
+	if !record.isSatisfiedBy(slices.Concat(ids, previousIDs, movedIDs)) && !isDeleted && now.Unix() < record.Expiry {
 		absence := fmt.Errorf("%w: the previous run left keys in %s that are valid until %s", ErrKeysAbsent, previous, time.Unix(record.Expiry, 0).UTC().Format(time.RFC3339))
 		return nil, errors.Join(absence, err, previousErr)
 	}
@@ -82,12 +125,23 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 	if err != nil {
 		return nil, err
 	}
-	keys.location = &location{state, locationRecord{Path: []byte(directory)}}
+	keys.location = &location{state: state, record: locationRecord{Path: []byte(directory)}}
 	if relative, err := filepath.Rel(nodeDirectory, directory); err == nil && filepath.IsLocal(relative) {
 		keys.location.record.Path = []byte(relative)
 	}
-	if previous != directory && len(previousIDs) > 0 {
-		err = keys.moveFilesFrom(previous)
+	// An interrupted move has left files at its destination, which may no longer be the setting.
+	if abandoned := string(record.MovePath); abandoned != "" && abandoned != directory {
+		if files, _ := os.ReadDir(abandoned); len(files) > 0 {
+			err = keys.moveFilesFrom(abandoned)
+		}
+	}
+	if err == nil && previous != directory && len(previousIDs) > 0 {
+		if record.MovePath = []byte(directory); len(record.Path) == 0 {
+			record.Path = []byte(previous)
+		}
+		if err = state.Write(LocationFileName, codec.Encode(record)); err == nil {
+			err = keys.moveFilesFrom(previous)
+		}
 	}
 	if err == nil {
 		err = keys.recordKeys(nil)
@@ -129,9 +183,11 @@ func (k *RoundKeys) recordKeys(erased *node.KeyID) error {
 		}
 		record.Expiry = max(record.Expiry, id.Times.Expiry)
 	}
-	if err := k.location.state.Write(LocationFileName, codec.Encode(record)); err != nil {
-		return err
+	switch known := k.location.record; {
+	case k.location.lastSave == nil:
+		return k.location.saveRecord(record, nil)
+	case record.FirstRound == known.FirstRound && record.Expiry == known.Expiry:
+		return nil
 	}
-	k.location.record = record
-	return nil
+	return k.location.saveRecord(record, time.After(recordTimeout))
 }

@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // CheckPath fails if another directory than the open one is at the path, as after a late mount.
@@ -60,14 +63,33 @@ func (k *RoundKeys) moveFilesFrom(directory string) error {
 	return nil
 }
 
-// moveFiles moves the part logs, and then the keys with their bindings. It replaces no file of destination. After a
-// crash it can be repeated: the keeper merges the logs of one round, and erases all its keys together.
+// moveFiles copies the part logs and the keys with their bindings, and then erases the originals. It replaces no file of
+// destination, and leaves none there if a copy fails. After a crash it can be repeated in either direction: the keeper
+// merges the logs of one round, and erases all its keys together.
 func moveFiles(source, destination *os.Root) error {
 	ids, keysErr := listKeyFiles(source.FS())
 	logs, logsErr := listFiles(source.FS(), parsePartLogName)
-	if err := errors.Join(keysErr, logsErr, eraseEscrowFiles(source)); err != nil {
+	if err := errors.Join(keysErr, logsErr); err != nil {
 		return err
 	}
+	if copies, err := copyFiles(source, destination, logs, ids); err != nil {
+		for _, name := range copies {
+			err = errors.Join(err, eraseKeyFile(destination, name))
+		}
+		return errors.Join(err, syncRoot(destination))
+	}
+	err := eraseEscrowFiles(source)
+	for _, id := range ids {
+		err = errors.Join(err, eraseKeyFile(source, formatKeyFileName(id)))
+	}
+	for _, times := range logs {
+		err = errors.Join(err, source.Remove(formatPartLogName(times)))
+	}
+	return errors.Join(err, syncRoot(source))
+}
+
+// copyFiles returns the names of the logs and keys that it has begun to write.
+func copyFiles(source, destination *os.Root, logs []protocol.Times, ids []node.KeyID) (copies []string, _ error) {
 	exists := func(name string) bool {
 		_, err := destination.Lstat(name)
 		return err == nil
@@ -77,11 +99,9 @@ func moveFiles(source, destination *os.Root) error {
 		for exists(formatPartLogName(times)) {
 			times.Expiry++
 		}
+		copies = append(copies, formatPartLogName(times))
 		if err := copyFile(source, name, destination, formatPartLogName(times)); err != nil {
-			return err
-		}
-		if err := source.Remove(name); err != nil {
-			return err
+			return copies, err
 		}
 	}
 	for _, id := range ids {
@@ -89,20 +109,18 @@ func moveFiles(source, destination *os.Root) error {
 		for exists(formatKeyFileName(id)) {
 			id.Index++
 		}
+		copies = append(copies, formatKeyFileName(id))
 		bindings, err := listBindings(source, name)
 		for _, original := range append(bindings, name) {
 			if err == nil {
 				err = copyFile(source, original, destination, formatKeyFileName(id)+strings.TrimPrefix(original, name))
 			}
 		}
-		if err == nil {
-			err = eraseKeyFile(source, name)
-		}
 		if err != nil {
-			return err
+			return copies, err
 		}
 	}
-	return syncRoot(source)
+	return copies, nil
 }
 
 // copyFile durably copies a file from a memory mapping, so that no secret enters the heap of this process.

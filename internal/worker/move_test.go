@@ -1,0 +1,85 @@
+package worker
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+func TestKeysMoveFromTheDefaultDirectoryWithoutARecord(t *testing.T) {
+	n := newRecordedNode(t)
+	assert.RequireNoError(t, n.state.Remove(LocationFileName))
+	previous := n.directory
+	n.directory = t.TempDir()
+	requireBoundKeys(t, n.requireOpen(), n.key)
+	if entries, _ := os.ReadDir(previous); len(entries) > 0 {
+		t.Errorf("the default directory still has %v", entries)
+	}
+}
+
+func TestFailedMoveChangesNeitherDirectory(t *testing.T) {
+	n, volume := newRecordedNode(t), t.TempDir()
+	// A directory under the name of a later key cannot be copied.
+	laterID := testKeyID
+	laterID.Times.ID++
+	obstacle := filepath.Join(n.directory, formatKeyFileName(laterID))
+	assert.RequireNoError(t, os.Mkdir(obstacle, 0o700))
+	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, n.state, n.now); err == nil {
+		t.Fatal("the move has not failed")
+	}
+	if entries, _ := os.ReadDir(volume); len(entries) > 0 {
+		t.Errorf("the destination has %v", entries)
+	}
+	assert.RequireNoError(t, os.Remove(obstacle))
+	requireBoundKeys(t, n.requireOpen(), n.key)
+}
+
+// failingStore fails the writes from the one with the given index on.
+type failingStore struct {
+	node.Store
+	firstFailingIndex int
+}
+
+func (s *failingStore) Write(name string, data []byte) error {
+	if s.firstFailingIndex--; s.firstFailingIndex < 0 {
+		return errors.New("the process has ended")
+	}
+	return s.Store.Write(name, data)
+}
+
+func TestKeysReturnFromTheDestinationOfAnInterruptedMove(t *testing.T) {
+	n, volume := newRecordedNode(t), t.TempDir()
+	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, &failingStore{n.state, 1}, n.now); err == nil {
+		t.Fatal("the move has recorded its end")
+	}
+	requireBoundKeys(t, n.requireOpen(), n.key)
+	if entries, _ := os.ReadDir(volume); len(entries) > 0 {
+		t.Errorf("the former destination has %v", entries)
+	}
+}
+
+// blockingStore lets no write return until isReleased is closed.
+type blockingStore struct {
+	node.Store
+	isReleased chan struct{}
+}
+
+func (s blockingStore) Write(string, []byte) error {
+	<-s.isReleased
+	return nil
+}
+
+func TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten(t *testing.T) {
+	n := newRecordedNode(t)
+	keys, blocking := n.requireOpen(), blockingStore{n.state, make(chan struct{})}
+	defer close(blocking.isReleased)
+	keys.location.state = blocking
+	assert.RequireNoError(t, keys.Erase(testKeyID))
+	if times, err := ListKeyTimes(n.directory); err != nil || len(times) > 0 {
+		t.Errorf("the directory has the keys %v, with the error %v", times, err)
+	}
+}

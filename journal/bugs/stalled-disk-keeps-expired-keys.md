@@ -1,0 +1,13 @@
+# A stalled state directory kept expired round keys alive
+
+Found by an independent model, testing the core.
+
+**How it showed.** The syncs of a keeper's `state/` hung while its key volume worked. Three whole keys stayed there for rounds after their expiry.
+
+**Cause.** Erasure was the last part of `Step`, which writes to the state directory first. The erasure of a last key also waited for the record of the key directory.
+
+**Fix.** A second goroutine erases keys by the agreed time and the stored deadlines, and takes no lock that a write of the state holds. A running node waits at most 2 s for that record.
+
+**Cost.** If the record takes longer and the node then crashes without any key, its next start waits for the keys until their expiry.
+
+**Test.** `TestKeyIsErasedAtItsExpiryAlthoughTheStateDirectoryStalls`, `TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten`, `TestPeriodicErasureDoesNotTrustTheClockAtBoot`.
