@@ -99,6 +99,8 @@ type RoundStatus struct {
 	Round RoundID `cbor:"round"`
 	// Closed is set once the round has a result or is aborted.
 	Closed bool `cbor:"closed,omitempty"`
+	// IsUnlisted is set if the roster of the tally's descriptor lacks the relay, which then holds another revision.
+	IsUnlisted bool `cbor:"is_unlisted,omitempty"`
 	// Reported is set once the relay's report is durable.
 	Reported bool `cbor:"reported,omitempty"`
 	// NeedsReport replaces it once another run has sent a ConflictNotice. The tally subtracts the report when it gets it again.

@@ -17,6 +17,8 @@ const maxEnrollmentWait = time.Minute
 // clockAdvice leaves open whose clock is wrong, because a reading shows only the difference.
 const clockAdvice = "synchronize the clock, for example with NTP, or tell the collectors' operators if it has been right"
 
+const unlistedReason = "the tally's roster does not list this relay"
+
 // GetHealth returns the relay's problems and its progress in each round.
 func (r *Relay) GetHealth() node.Health {
 	r.mutex.Lock()
@@ -32,6 +34,9 @@ func (r *Relay) GetHealth() node.Health {
 	})
 	if awaitsApproval {
 		health.Headline = "This relay is waiting until every collector has approved a roster that lists its public key."
+	} else if next >= 0 && r.isKeyRefusedIn(r.rounds[next]) {
+		// The link's problem has the action.
+		health.Headline = fmt.Sprintf("Round %s will not count while %s.", r.rounds[next].ID, unlistedReason)
 	} else if kind, description, action := r.assessRound(next, now); kind == "" {
 		health.Headline = description + "."
 	} else {
@@ -78,6 +83,8 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	// A reason that has advice gives it after a semicolon.
 	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainRisk(round, now)), "; ")
 	switch offset := r.explainClockOffset(round); {
+	case round.isUnlisted:
+		return node.NoDescriptor, prefix + " while " + unlistedReason, "ask the maintainers to list its public key again"
 	case offset != "":
 		return node.ClockSkew, prefix + ", because " + offset, clockAdvice
 	case r.options.SourceMode == BatchMode && !r.sources.HasHadSource:
@@ -93,6 +100,12 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 		return "", fmt.Sprintf("No round is counting now; this relay will count in round %s", round.ID), ""
 	}
 	return "", fmt.Sprintf("Round %s will count", round.ID), ""
+}
+
+func (r *Relay) isKeyRefusedIn(round *roundState) bool {
+	return slices.ContainsFunc(r.links, func(l *link) bool {
+		return l.tally.PublicKey == round.Network.Tally.PublicKey && errors.Is(l.LastError, node.ErrKeyNotListed)
+	})
 }
 
 func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgress {

@@ -202,6 +202,7 @@ func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Sta
 			continue
 		}
 		r.applyCommitment(round, roundStatus.Commitment, status.Incarnation)
+		round.isUnlisted = roundStatus.IsUnlisted
 		isMissing := round.Phase == reported && !roundStatus.Reported || round.Phase == conflicted && !roundStatus.Conflicted
 		switch targets := l.ListRoundAddresses(round.Round); {
 		case slices.Contains(targets, address):

@@ -66,7 +66,9 @@ type roundState struct {
 	enrollment *protocol.Enrollment
 	// isChainUnsaved is set from the keepers' confirmation of that enrollment until the write of its chain has ended.
 	isChainUnsaved bool
-	submission     submission
+	// isUnlisted is from the latest status. It only informs the operator, because the node may have an earlier revision.
+	isUnlisted bool
+	submission submission
 
 	// timeRequestCount is the number of readings of the collectors' time that this run may still need before it seals.
 	timeRequestCount int

@@ -20,6 +20,8 @@ type mockTally struct {
 	closed []protocol.RoundID
 	// areKeepersDown makes enrollments wait.
 	areKeepersDown bool
+	// isUnlisted marks the relay as missing from the roster of every held round.
+	isUnlisted bool
 	// timeOffset is the error of the time in every answer.
 	timeOffset time.Duration
 
@@ -143,7 +145,7 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 	for _, held := range request.Rounds {
 		chain := m.chains[held.Round]
 		status.Rounds = append(slices.Clip(status.Rounds), protocol.RoundStatus{
-			Round: held.Round, Closed: slices.Contains(m.closed, held.Round), Reported: m.reports[held.Round] != nil, Conflicted: m.conflicts[held.Round],
+			Round: held.Round, IsUnlisted: m.isUnlisted, Closed: slices.Contains(m.closed, held.Round), Reported: m.reports[held.Round] != nil, Conflicted: m.conflicts[held.Round],
 			NeedsEnrollment: m.reports[held.Round] == nil && len(chain) > 0 && !slices.Contains(node.tags, chain[len(chain)-1]),
 		})
 	}

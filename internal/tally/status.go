@@ -56,7 +56,7 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 func (r *round) describeRelay(peer identity.PublicKey, status *protocol.RoundStatus) {
 	c := r.collection
 	relayIndex, isListed := c.roster.Indexes[peer]
-	if !isListed {
+	if status.IsUnlisted = !isListed; !isListed {
 		return
 	}
 	status.Commitment = r.consents.offered

@@ -1,0 +1,32 @@
+package relay_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/relay"
+)
+
+func TestRelayThatARevisionHasRemovedDoesNotExpectToCount(t *testing.T) {
+	for name, remove := range map[string]func(*fixture){
+		"from one round": func(f *fixture) {
+			f.tally.isUnlisted, f.tally.news.Token = true, f.tally.news.Token+1
+		},
+		"from every roster": func(f *fixture) { f.tally.nodes[0].err = node.ErrKeyNotListed },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, relay.ContinuousMode)
+			f.startDaemon()
+			f.advanceTo(-5)
+			remove(f)
+			f.advanceTo(5)
+			if health := f.relay.GetHealth(); !strings.Contains(health.Headline, "will not count while the tally's roster") || len(health.Problems) == 0 {
+				t.Errorf("health is %+v, expected a round that will not count", health)
+			}
+			f.tally.isUnlisted, f.tally.news.Token, f.tally.nodes[0].err = false, f.tally.news.Token+1, nil
+			f.advanceTo(10)
+			f.requireHealth("will count")
+		})
+	}
+}
