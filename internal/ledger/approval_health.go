@@ -15,7 +15,11 @@ import (
 // DescribeApprovals returns the part of a collector's status that lists its approved files.
 func (l *Ledger) DescribeApprovals() protocol.KeeperStatus {
 	approvals := l.GetApprovals()
-	return protocol.KeeperStatus{Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
+	status := protocol.KeeperStatus{Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
+	for _, generation := range approvals.Chain {
+		status.Generations = append(status.Generations, generation.ComputeDigest())
+	}
+	return status
 }
 
 // collectorApprovals holds the digests of one kind that a collector approves, oldest first.
@@ -26,12 +30,12 @@ type collectorApprovals struct {
 	digests    []codec.Digest
 }
 
-// listMissingApprovals names the present and incoming collectors that lack another's newest measurement or roster.
+// listMissingApprovals names the present and incoming collectors that lack another's newest generation, measurement or roster.
 func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 	chain, ownKey := l.GetChain(), l.env.Key.Public()
 	present := chain.At(now.Unix())
 	var keys []identity.PublicKey
-	var measurements, rosters []collectorApprovals
+	var generations, measurements, rosters []collectorApprovals
 	for _, generation := range chain[slices.Index(chain, present):] {
 		for _, collector := range generation.ListCollectors() {
 			if slices.Contains(keys, collector.PublicKey) {
@@ -46,6 +50,7 @@ func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 					continue
 				}
 			}
+			generations = append(generations, collectorApprovals{collector.Name, generation != present, status.Generations})
 			measurements = append(measurements, collectorApprovals{collector.Name, generation != present, status.Measurements})
 			rosters = append(rosters, collectorApprovals{collector.Name, generation != present, status.Rosters})
 		}
@@ -53,7 +58,8 @@ func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 	if !slices.Contains(keys, ownKey) {
 		return nil
 	}
-	return slices.Concat(compareApprovals("measurement", measurements), compareApprovals("roster", rosters),
+	return slices.Concat(compareApprovals("generation", generationAction, generations),
+		compareApprovals("measurement", formatApprovalAction("measurement"), measurements), compareApprovals("roster", formatApprovalAction("roster"), rosters),
 		listIncomingProblems("measurement", measurements), listIncomingProblems("roster", rosters))
 }
 
@@ -80,7 +86,14 @@ func listIncomingProblems(fileKind string, collectors []collectorApprovals) []no
 	}}
 }
 
-func compareApprovals(fileKind string, collectors []collectorApprovals) (problems []node.Problem) {
+const generationAction = "Their operators review the network file and run kalcount network endorse on it, or network install if it has their endorsement. " +
+	"Otherwise no round is described from that generation's start."
+
+func formatApprovalAction(fileKind string) string {
+	return fmt.Sprintf("Their operators review the file and run kalcount approve on it. Until then, rounds use the newest %s that all approve.", fileKind)
+}
+
+func compareApprovals(fileKind, action string, collectors []collectorApprovals) (problems []node.Problem) {
 	var compared []codec.Digest
 	for _, proposer := range collectors {
 		// A collector's only file is the one in use. If another lacks that, no round can be described.
@@ -99,7 +112,7 @@ func compareApprovals(fileKind string, collectors []collectorApprovals) (problem
 			problems = append(problems, node.Problem{
 				Kind:        node.ApprovalMissing,
 				Description: fmt.Sprintf("A newer %s, %.16s, lacks the approval of %s.", fileKind, newest, strings.Join(names, ", ")),
-				Action:      fmt.Sprintf("Their operators review the file and run kalcount approve on it. Until then, rounds use the newest %s that all approve.", fileKind),
+				Action:      action,
 			})
 		}
 	}

@@ -81,6 +81,7 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
 	nodes = nodes[:network.CountUsableNodes(len(nodes))]
 	whole.Keeper.Measurements = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Measurements })
 	whole.Keeper.Rosters = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Rosters })
+	whole.Keeper.Generations = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Generations })
 	return whole
 }
 

@@ -58,6 +58,30 @@ func TestIncomingCollectorIsUnreachableOnlyOnceARoundNeedsIt(t *testing.T) {
 	}
 }
 
+func TestEveryCollectorNamesOneThatLacksTheSuccessor(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		c := newCluster(t, nodeCount)
+		former := c.peers.BuildSettings()
+		c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+		for _, collector := range former.Chain[0].ListCollectors() {
+			settings := c.peers.BuildSettings()
+			if collector.Name == "keeper-1" {
+				settings = former
+			}
+			for slot, address := range collector.ListAddresses() {
+				started := c.startNode(collector.At(address), slot, settings, nodetest.NewStore())
+				started.keeperStatus = started.DescribeApprovals()
+			}
+		}
+		c.runFor(10 * time.Second)
+		for _, n := range c.nodes {
+			if problems := n.listProblems(node.ApprovalMissing); len(problems) != 1 || !strings.HasSuffix(problems[0], "lacks the approval of keeper-1.") {
+				t.Errorf("%s has the problems %q, expected one that names keeper-1", n.address, problems)
+			}
+		}
+	}
+}
+
 func TestEveryCollectorNamesAnIncomingOneThatLacksTheRosterInUse(t *testing.T) {
 	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
 	incoming := network.Collector{Name: "incoming", Address: "incoming/0", PublicKey: key.Public()}

@@ -72,6 +72,8 @@ type KeeperStatus struct {
 	Measurements []codec.Digest `cbor:"measurements"`
 	Rosters      []codec.Digest `cbor:"rosters"`
 	RoundKeys    []codec.Digest `cbor:"round_keys"`
+	// Generations has the digests of the sender's network file, oldest first.
+	Generations []codec.Digest `cbor:"generations,omitempty"`
 	// IsSettled is set once RoundKeys speaks for the keeper, so that a key that it lacks is lost.
 	IsSettled bool `cbor:"settled,omitempty"`
 	// BlockedRounds lists the started rounds whose key is held by fewer than two of the nodes that the sender reaches.
