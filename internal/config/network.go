@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
@@ -66,6 +68,10 @@ func (t collectorTable) buildCollector() network.Collector {
 	return collector
 }
 
+// composedMark lets a reader undo an editor's decomposition of accents, which would change the digests. Without it the names
+// keep their bytes, because v0.2.0 accepted both forms.
+const composedMark = "# Keep this line: names are in Unicode normalization form C."
+
 // LoadNetwork reads a network file. It does not verify endorsements: the operator who installs a file trusts it.
 func LoadNetwork(path string) (network.Chain, error) {
 	text, err := textfile.Read(path, textfile.MaxTOMLBytes)
@@ -77,6 +83,9 @@ func LoadNetwork(path string) (network.Chain, error) {
 
 // ParseNetwork is LoadNetwork for the text of the file at path.
 func ParseNetwork(path string, text []byte) (network.Chain, error) {
+	if bytes.Contains(text, []byte(composedMark)) {
+		text = norm.NFC.Bytes(text)
+	}
 	var file networkFile
 	if err := textfile.ParseTOML(path, text, &file); err != nil {
 		return nil, err
@@ -236,6 +245,9 @@ func EncodeNetwork(chain network.Chain) ([]byte, error) {
 		tables = append(tables, table)
 	}
 	text, err := toml.Marshal(networkFile{tables[0], tables[1:]})
+	if norm.NFC.IsNormal(text) && !norm.NFD.IsNormal(text) {
+		text = append([]byte(composedMark+"\n"), text...)
+	}
 	if err == nil {
 		_, err = ParseNetwork(string(NetworkKind), text)
 	}

@@ -11,4 +11,4 @@ Every new file of a command that runs as root gets the owner of its directory th
 
 **Cost.** None. `init relay --count` can still stop between two complete directories.
 
-**Test.** `TestKilledCommandLeavesWholeOutputOrNone`, `TestFileGetsItsNameOnlyWhenComplete`, `TestRootLeavesEveryFileToTheNodesUser`.
+**Test.** `TestKilledCommandLeavesWholeOutputOrNone`, `TestPowerLossLeavesACommandRepeatableAndApprovesNothingElse`, `TestFileGetsItsNameOnlyWhenComplete`, `TestRootLeavesEveryFileToTheNodesUser`.
