@@ -82,7 +82,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 
 func (d *daemon) buildCollectorReport(machine collector, siblings *siblingFollower, rosters *rosterFollower) *status.Report {
 	report := d.buildReport(machine.GetHealth())
-	report.NodeIndex, report.Problems = d.config.NodeIndex, slices.Concat(report.Problems, siblings.listProblems(), rosters.listProblems())
+	report.NodeIndex, report.Problems = d.config.NodeIndex, slices.Concat(report.Problems, siblings.listProblems(), rosters.listProblems(), d.settings.listUsageProblems())
 	approvals := machine.GetLedger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())

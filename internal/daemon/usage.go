@@ -2,14 +2,17 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 )
@@ -30,6 +33,8 @@ type usageRecorder struct {
 	// recordedDigest is the file in use that Config.RecordUsage was last given.
 	recordedDigest codec.Digest
 	retryTime      time.Time
+	// problem is set while a failure keeps the node from applying the rounds that it has missed.
+	problem atomic.Pointer[node.Problem]
 }
 
 // newUsageRecorder must precede the ledger's first step.
@@ -83,7 +88,7 @@ func (r *usageRecorder) poll(now time.Time) {
 		return
 	}
 	err := r.record()
-	if err == nil || errors.Is(err, storage.ErrLocked) {
+	if r.problem.Store(nil); err == nil || errors.Is(err, storage.ErrLocked) {
 		return
 	}
 	r.logger.Error("cannot record the file in use: let the node write to approved_directory", "kind", r.kind, "error", err)
@@ -92,6 +97,22 @@ func (r *usageRecorder) poll(now time.Time) {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		r.isReplayed = true
 	}
+	if !r.isReplayed {
+		r.problem.Store(&node.Problem{
+			Kind:        node.SettingsInvalid,
+			Description: fmt.Sprintf("This node signs only the files of the latest open round, because it cannot record the %s in use: %v.", r.kind, err),
+			Action:      "Correct that, for example by freeing space in approved_directory. The node tries again by itself.",
+		})
+	}
+}
+
+func (w *settingsWatcher) listUsageProblems() (problems []node.Problem) {
+	for _, recorder := range w.recorders {
+		if problem := recorder.problem.Load(); problem != nil {
+			problems = append(problems, *problem)
+		}
+	}
+	return problems
 }
 
 func (r *usageRecorder) record() (err error) {

@@ -124,3 +124,18 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatCannotRecordItsRoundsSaysSo(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Tally, 0)
+	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(0).Public(), slog.New(slog.DiscardHandler), nil)
+	assert.RequireNoError(t, errors.Join(err, os.MkdirAll(cfg.GetUsagePath(config.RosterKind), 0o700)))
+	env, _ := nodetest.NewEnvironment(configtest.NewKey(0), nodetest.NewStore(), watcher.current.Load(), nodetest.RoundID.Time())
+	watcher.attachLedger(ledger.Open(env))
+	if problems := watcher.listUsageProblems(); len(problems) != 1 || !watcher.current.Load().AwaitsHistory {
+		t.Errorf("the problems are %v, expected one of a node that awaits its history", problems)
+	}
+	assert.RequireNoError(t, os.Remove(cfg.GetUsagePath(config.RosterKind)))
+	if watcher.poll(time.Now().Add(usageRetryInterval)); len(watcher.listUsageProblems()) > 0 {
+		t.Errorf("the problems are %v after a repair, expected none", watcher.listUsageProblems())
+	}
+}
