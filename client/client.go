@@ -2,7 +2,7 @@
 //
 // A daemon calls Open once, Send or a typed helper from any goroutine, and Close before it exits.
 // The client groups events into ticks of one second and keeps each tick in memory until the relay
-// acknowledges it, so a clean restart of the relay within Options.Retention neither loses nor
+// has applied it, so a clean restart of the relay within Options.Retention neither loses nor
 // repeats an event. That buffer holds raw events; Options bounds its age and size.
 // docs/event-protocol.md specifies the protocol.
 package client

@@ -91,6 +91,15 @@ func (c *Client) holdTicks(first int64) {
 	}
 }
 
+// ReportBacklog declares that a forwarder's first events may have been written at any time from since on, which is a stall.
+func (c *Client) ReportBacklog(since time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := c.options.Now(); c.stopCause == nil && now.Sub(since) > minStall {
+		c.getRecordingStream().declareStall(toTick(since), toTick(now), now.Sub(since))
+	}
+}
+
 // declareStall reconnects, so that the relay can charge a stall across a round's boundary before it has that round's last tick.
 func (s *stream) declareStall(first, last int64, duration time.Duration) {
 	s.stall = tick.Stall{First: cmp.Or(s.stall.First, first), Last: last, Milliseconds: max(s.stall.Milliseconds, duration.Milliseconds())}

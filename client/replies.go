@@ -52,15 +52,13 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 		c.handleWelcome(current, m)
 		return nil
 	case tick.Ack:
-		// Only a goodbye, possibly on an earlier connection, closes the open tick.
-		lastClosed := s.open - 1
-		if s.finished {
-			lastClosed = s.open
-		}
-		m.Tick = min(m.Tick, lastClosed)
+		m.Tick = min(m.Tick, s.getLastClosedTick())
 		if c.acknowledgeTicks(current, m); !m.Counted && m.Tick >= c.firstEventTick {
 			c.isUncounted, c.uncountedReason = true, m.Reason
 		}
+		return nil
+	case tick.Received:
+		c.freeReceivedEvents(s, min(int64(m), s.getLastClosedTick()))
 		return nil
 	case tick.Bye:
 		if s.isWaiting && !s.finished {

@@ -22,13 +22,13 @@ type script struct {
 	client *Client
 	// isBatch is the expected Hello.Batch.
 	isBatch bool
-	// stepMilliseconds, steppedAt and lostFrom are those of the expected hello.
-	stepMilliseconds, steppedAt, lostFrom int64
-	stall                                 tick.Stall
-	isDown                                atomic.Bool
-	clockOffset                           atomic.Int64
-	dialCount                             atomic.Int64
-	writeCount                            atomic.Int64
+	// These fields are those of the expected hello.
+	stepMilliseconds, steppedAt, lostFrom, received int64
+	stall                                           tick.Stall
+	isDown                                          atomic.Bool
+	clockOffset                                     atomic.Int64
+	dialCount                                       atomic.Int64
+	writeCount                                      atomic.Int64
 
 	mutex                          sync.Mutex
 	connection, previousConnection net.Conn
@@ -142,6 +142,7 @@ func (s *script) expectHello(start, acknowledged int64) string {
 	expected := tick.Hello{Version: 1, Source: hello.Source, Start: start, Acknowledged: acknowledged, Warnings: true, Batch: s.isBatch}
 	expected.StartMilliseconds, expected.StepMilliseconds, expected.SteppedAtMilliseconds = start*1000+hello.StartMilliseconds%1000, s.stepMilliseconds, s.steppedAt
 	expected.NowMilliseconds, expected.Stall, expected.LostFrom = hello.NowMilliseconds, s.stall, s.lostFrom
+	expected.Receipts, expected.Received = true, s.received
 	if hello != expected {
 		s.Fatalf("last line is %#v, expected a hello with start %d and acknowledged %d", m, start, acknowledged)
 	}

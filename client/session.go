@@ -167,7 +167,7 @@ func (c *Client) runSession(s *stream) (*session, error) {
 	if c.stopCause == nil && !c.isForwarder() {
 		c.advanceClock() // The hello must report every step that the relay may have missed.
 	}
-	current := &session{stream: s, cancel: cancel, next: s.released + 1, hasLostFrom: s.lostFrom != 0, writable: make(chan struct{}, 1)}
+	current := &session{stream: s, cancel: cancel, next: s.getFirstKeptTick(), hasLostFrom: s.lostFrom != 0, writable: make(chan struct{}, 1)}
 	s.session, s.announced = current, true
 	hello := s.buildHello()
 	hello.NowMilliseconds, hello.StopTimeoutMilliseconds = toMilliseconds(c.options.Now()), c.options.StopTimeout.Milliseconds()
@@ -271,12 +271,12 @@ func (s *session) appendOutput(output []byte) []byte {
 	if !s.welcomed {
 		return output
 	}
-	if s.next <= s.stream.released {
+	if s.next < s.stream.getFirstKeptTick() {
 		if s.begun { // An End line here would make the relay apply part of a tick.
 			s.cancel(errResynchronizing)
 			return output
 		}
-		s.next = s.stream.released + 1
+		s.next = s.stream.getFirstKeptTick()
 	}
 	firstUnclosed, isEnding := s.stream.getFirstUnclosedTick(), s.stream.finished && s.stream.heldTick == 0
 	for len(output) < flushBytes {

@@ -19,6 +19,7 @@ type stream struct {
 	source     string
 	start      int64
 	released   int64    // last tick that was acknowledged or discarded
+	received   int64    // last tick whose events were freed because the relay has applied them, or 0
 	open       int64    // tick of new events; every earlier tick is closed
 	batches    []*batch // ticks after released, ascending; a tick without a batch is empty
 	isBatch    bool     // the ticks cover no time
@@ -55,10 +56,26 @@ func (c *Client) startStream(startedAt int64, isBatch bool) *stream {
 
 // buildHello returns the fields of a hello that belong to s.
 func (s *stream) buildHello() tick.Hello {
-	return tick.Hello{
+	hello := tick.Hello{
 		Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch,
 		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt, Stall: s.stall, LostFrom: s.lostFrom,
+		Receipts: true,
 	}
+	if s.received > s.released {
+		hello.Received = s.received
+	}
+	return hello
+}
+
+// getFirstKeptTick returns the first tick that s can still send.
+func (s *stream) getFirstKeptTick() int64 { return max(s.released, s.received) + 1 }
+
+// getLastClosedTick returns the last tick that the relay can have applied. Only a goodbye, on any connection, closes the open tick.
+func (s *stream) getLastClosedTick() int64 {
+	if s.finished {
+		return s.open
+	}
+	return s.open - 1
 }
 
 func (s *stream) wakeWriter() {
@@ -173,6 +190,17 @@ func (c *Client) releaseTicks(s *stream, last int64) (eventCount int64) {
 	}
 	c.notifyWaiters()
 	return eventCount
+}
+
+// freeReceivedEvents zeroes the events of s up to and including the tick last. Their batches remain, to await the acknowledgment.
+func (c *Client) freeReceivedEvents(s *stream, last int64) {
+	for _, b := range s.batches {
+		if b.tick <= last {
+			c.bufferedBytes -= b.release()
+		}
+	}
+	s.received = max(s.received, last)
+	c.notifyWaiters()
 }
 
 // discardOldestBatch frees the oldest batch, which must exist, without an acknowledgment.

@@ -113,6 +113,7 @@ func (s *eventSender) announceSource(socketPath string, hello tick.Hello) (net.C
 // pollUntilIdle polls until ctx has ended and the log has been idle for idleLogTimeout, and returns the time of the last poll.
 func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follower, finishPoll func() error) (time.Time, error) {
 	var lastLineAt time.Time
+	isRepeated := false
 	var waitExpired <-chan struct{}
 	for {
 		// The last poll must follow the signal, or it could miss a line that precedes it.
@@ -131,6 +132,10 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 			lastLineAt = time.Now()
 		}
 		s.source.HoldTicks(follower.GetFirstUnverifiedTick())
+		// If a second has ended during the poll, its last lines may be unread. One repetition files them under it.
+		if isRepeated = !isRepeated && time.Now().Unix() != polledAt.Unix(); isRepeated {
+			continue
+		}
 		s.markCaughtUp()
 		if isStopping && polledAt.Sub(lastLineAt) > idleLogTimeout {
 			return polledAt, nil

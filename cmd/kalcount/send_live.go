@@ -59,12 +59,15 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 	if s.stdin == nil {
 		return errors.New("--continuous reads standard input: redirect a FIFO with <")
 	}
-	hasBacklog := hasOldBacklog(s.stdin, s.maxLag)
+	backlogSince, hasBacklog := findBacklog(s.stdin)
+	isBacklogOld := time.Since(backlogSince) > s.maxLag
 	if err := s.openForwarder(socketPath, s.buildOptions()); err != nil {
 		return err
 	}
-	if hasBacklog {
+	if hasBacklog && isBacklogOld {
 		s.reportLoss("the pipe holds events that may be older than --max-lag; start this command with the daemon")
+	} else if hasBacklog {
+		s.source.ReportBacklog(backlogSince)
 	}
 	// A service manager signals the whole pipeline, and the daemon may still write its last events.
 	var waitExpired <-chan struct{}
@@ -90,20 +93,20 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 	}
 }
 
-// hasOldBacklog reports whether a pipe holds bytes that may have waited for longer than maxAge. They were all written after its
-// access time, which is that of its creation or of an earlier read.
-func hasOldBacklog(input io.Reader, maxAge time.Duration) bool {
+// findBacklog reports whether a pipe holds bytes. They were all written after its access time, which is that of its creation or of an
+// earlier read. since is zero if that is unknown.
+func findBacklog(input io.Reader) (since time.Time, hasBacklog bool) {
 	file, isFile := input.(*os.File)
 	if !isFile {
-		return false
+		return since, false
 	}
 	var status unix.Stat_t
-	if unix.Fstat(int(file.Fd()), &status) == nil && time.Since(time.Unix(status.Atim.Unix())) <= maxAge {
-		return false
+	if unix.Fstat(int(file.Fd()), &status) == nil {
+		since = time.Unix(status.Atim.Unix())
 	}
 	for descriptors := []unix.PollFd{{Fd: int32(file.Fd()), Events: unix.POLLIN}}; ; {
 		if _, err := unix.Poll(descriptors, 0); !errors.Is(err, unix.EINTR) {
-			return err != nil || descriptors[0].Revents&unix.POLLIN != 0
+			return since, err != nil || descriptors[0].Revents&unix.POLLIN != 0
 		}
 	}
 }

@@ -39,6 +39,7 @@ func TestTwoImagesOfARelaysMemory(t *testing.T) {
 	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation)
 }
 
+// The daemon asks for no receipts.
 func TestCollectorsThatWithholdAnEnrollmentsConfirmation(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.tally.areKeepersDown = true

@@ -79,7 +79,7 @@ func (s *Session) acknowledge() (hasReplied bool) {
 	for ; s.acknowledged < s.source.Cursor; hasReplied = true {
 		round := r.findRound(s.acknowledged + 1)
 		if round != nil && (round.Phase.awaitsCollectors() || r.awaitsChainWrite(round) || round.Phase == counting && r.explainMissingTicks(round, r.env.Now()) != "") {
-			return hasReplied
+			return s.sendReceipt() || hasReplied
 		}
 		reason, through := r.explainUncounted(s.source, s.acknowledged+1)
 		if through == tick.MaxTick {
@@ -100,6 +100,21 @@ func (s *Session) acknowledge() (hasReplied bool) {
 		return true
 	}
 	return hasReplied
+}
+
+// sendReceipt lets the source drop the events of the held rounds whose acknowledgment is withheld, and reports whether it has replied.
+// A later run learns from the hello that it lacks them.
+func (s *Session) sendReceipt() bool {
+	last := s.acknowledged
+	for round := s.relay.findRound(last + 1); round != nil && last < s.source.Cursor; round = s.relay.findRound(last + 1) {
+		last = min(s.source.Cursor, round.Times.End-1)
+	}
+	if !s.wantsReceipts || last <= s.received {
+		return false
+	}
+	s.received = last
+	s.reply(tick.Received(last))
+	return true
 }
 
 // explainUncounted says why a source's events of the given tick are in no total, or returns "" if the relay can

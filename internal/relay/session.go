@@ -50,8 +50,12 @@ type Session struct {
 	// These fields are guarded by the relay's mutex. source is nil before hello, after bye and after the session has ended.
 	source       *sourceState
 	acknowledged int64
-	isByeDue     bool
-	hasEnded     bool
+	// received is the last tick of a receipt, if the source wantsReceipts.
+	received      int64
+	wantsReceipts bool
+	lateness      steadyLateness
+	isByeDue      bool
+	hasEnded      bool
 	// idleAt is the uptime from which the session is idle. One without a hello is idle from the start.
 	idleAt time.Duration
 
@@ -170,6 +174,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 		previous.notify()
 	}
 	s.source, s.acknowledged = source, hello.Acknowledged
+	s.received, s.wantsReceipts, s.lateness = hello.Received, hello.Receipts, steadyLateness{}
 	if s.warn = nil; hello.Warnings {
 		s.warn, s.warned = s.sendWarning, map[string]bool{}
 	}
@@ -185,7 +190,7 @@ func (s *Session) handleHello(hello tick.Hello) {
 	if hello.LostFrom != 0 {
 		r.giveUpTicks(hello.LostFrom, hello.Acknowledged, "lack events")
 	}
-	r.skipTicks(source, hello.Acknowledged)
+	r.skipTicks(source, max(hello.Acknowledged, hello.Received))
 	source.hasDelivered = false
 	source.stopTimeout = time.Duration(min(hello.StopTimeoutMilliseconds, maxStopTimeout.Milliseconds())) * time.Millisecond
 	// A batch source may have sent its goodbye with the hello, so it is refused only at its first tick.

@@ -110,8 +110,8 @@ func TestBatchWhoseClockIsBehindExcludesTheRound(t *testing.T) {
 	f.requireCounts(noReport)
 }
 
-// runDriftingSource runs a source whose clock is right at its first hello, and 4 s behind from then on.
-func runDriftingSource(t *testing.T, statesTime bool) *fixture {
+// runDriftingSource runs a source whose clock is right at its first hello, and 4 s behind from lagSecond on.
+func runDriftingSource(t *testing.T, statesTime bool, lagSecond int) *fixture {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	start := f.now.Unix()
 	hello := tick.Hello{Version: tick.Version, Source: "a", Start: start, StartMilliseconds: start * 1000, Acknowledged: start - 1}
@@ -128,7 +128,13 @@ func runDriftingSource(t *testing.T, statesTime bool) *fixture {
 			f.advanceBy(250 * time.Millisecond)
 			session = connect(4 * time.Second)
 		}
-		last := f.now.Unix() - 5
+		last := f.now.Unix() - 1
+		if second >= lagSecond {
+			last -= 4
+		}
+		if last <= hello.Acknowledged {
+			continue
+		}
 		session.Consume([]byte(formatLine(tick.Begin(hello.Acknowledged+1)) + formatLine(tick.End(last))))
 		hello.Acknowledged = last
 	}
@@ -136,12 +142,16 @@ func runDriftingSource(t *testing.T, statesTime bool) *fixture {
 }
 
 func TestSourceWhoseClockDriftsBehindExcludesTheRound(t *testing.T) {
-	runDriftingSource(t, true).requireCounts(noReport)
+	runDriftingSource(t, true, 0).requireCounts(noReport)
+}
+
+func TestSteadyLagOfASourceThatStatesNoTimeExcludesTheRound(t *testing.T) {
+	runDriftingSource(t, false, 0).requireCounts(noReport)
 }
 
 func TestLagOfASourceThatStatesNoTimeIsNoticed(t *testing.T) {
 	var violation error
-	if runDriftingSource(t, false).readReport(0).IsAllocated() {
+	if runDriftingSource(t, false, 55).readReport(0).IsAllocated() {
 		violation = errors.New("the relay has reported with a source that is 4 s behind, at a max_source_gap of 2 s")
 	}
 	knownissue.ExpectFailure(t, "released-source-clock-behind", violation)

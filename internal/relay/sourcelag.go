@@ -13,7 +13,30 @@ const (
 	minHelloSpacing = 200 * time.Millisecond
 	// maxLateDuration is the time for which a source's ticks may be later than its lag explains. A backlog is read sooner.
 	maxLateDuration = 30 * time.Second
+	// minSteadyTickCount is the number of equally late ticks, at least minTickSpacing apart, that show the lag of a source without now_ms.
+	minSteadyTickCount, minTickSpacing = 10, 500 * time.Millisecond
 )
+
+// steadyLateness is a series of ticks that are late by the same time, within minSourceLag. A backlog grows or shrinks instead.
+type steadyLateness struct {
+	first, least time.Duration
+	tickCount    int
+	// countedAt is the uptime of the last tick in tickCount.
+	countedAt time.Duration
+}
+
+// addTick returns the lag that the series shows, or 0.
+func (l *steadyLateness) addTick(lateness, uptime time.Duration) time.Duration {
+	if lateness < 2*minSourceLag || (lateness-l.first).Abs() > minSourceLag {
+		*l = steadyLateness{first: lateness, least: lateness, countedAt: uptime}
+	} else if l.least = min(l.least, lateness); uptime-l.countedAt >= minTickSpacing {
+		l.tickCount, l.countedAt = l.tickCount+1, uptime
+	}
+	if l.tickCount < minSteadyTickCount {
+		return 0
+	}
+	return min(l.least, maxCorrectionSize)
+}
 
 // recordStatedLag compares the time in a hello with the wall clock. A hello can also be late after a pause of either side, so
 // only a second one in a row proves a lag.
@@ -41,10 +64,13 @@ func (s *Session) refuseUnprovenLag() bool {
 }
 
 // checkDrift asks for another hello if the ticks of the source stay late, as they do if its clock has drifted since the last one.
+// For a source that states no time, it takes the lag from the ticks.
 func (s *Session) checkDrift() {
 	source, uptime := s.source, s.relay.env.GetUptime()
 	switch lateness := s.relay.env.Now().Sub(time.Unix(source.Cursor+1, 0)); {
-	case !source.statesTime || lateness <= source.lag+2*minSourceLag:
+	case !source.statesTime:
+		source.lag = max(source.lag, s.lateness.addTick(lateness, uptime))
+	case lateness <= source.lag+2*minSourceLag:
 		source.lateSince = 0
 	case source.lateSince == 0:
 		source.lateSince = uptime

@@ -59,6 +59,8 @@ func parseJSON(line []byte) (Message, error) {
 		m, err = decodeArgument(arguments, Begin(-1))
 	case "end":
 		m, err = decodeArgument(arguments, End(-1))
+	case "received":
+		m, err = decodeArgument(arguments, Received(-1))
 	case "ack":
 		m, err = decodeArgument(arguments, Ack{Tick: -1})
 	case "error":
@@ -101,6 +103,7 @@ func validate(m Message) error {
 		}
 		return cmp.Or(
 			checkRange("start", m.Start, MaxTick), checkRange("acknowledged", m.Acknowledged, MaxTick), checkRange("lost_from", m.LostFrom, MaxTick),
+			checkRange("received", m.Received, MaxTick),
 			checkRange("start_ms", m.StartMilliseconds, maxMilliseconds), checkRange("stepped_at_ms", m.SteppedAtMilliseconds, maxMilliseconds),
 			checkRange("now_ms", m.NowMilliseconds, maxMilliseconds), checkRange("stop_timeout_ms", m.StopTimeoutMilliseconds, maxMilliseconds),
 			checkRange("stall.first", m.Stall.First, MaxTick), checkRange("stall.last", m.Stall.Last, MaxTick), checkRange("stall.ms", m.Stall.Milliseconds, maxMilliseconds),
@@ -112,6 +115,8 @@ func validate(m Message) error {
 	case Begin:
 		return checkRange("tick", int64(m), MaxTick)
 	case End:
+		return checkRange("tick", int64(m), MaxTick)
+	case Received:
 		return checkRange("tick", int64(m), MaxTick)
 	case Ack:
 		return checkRange("tick", m.Tick, MaxTick)

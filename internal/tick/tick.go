@@ -37,6 +37,10 @@ type Hello struct {
 	// Acknowledged is the last tick that the source can no longer send, because it was
 	// acknowledged or discarded. It is Start-1 at first.
 	Acknowledged int64 `json:"acknowledged"`
+	// Received is the last tick that the source has dropped after a Received line, and still awaits an Ack for. It is zero for none.
+	Received int64 `json:"received,omitempty"`
+	// Receipts asks for Received lines.
+	Receipts bool `json:"receipts,omitempty"`
 	// LostFrom, unless it is zero, declares that the ticks from it to Acknowledged lack events, even those that the relay has applied.
 	LostFrom int64 `json:"lost_from,omitempty"`
 	// Warnings asks for Warning lines. A source that does not know them would fail on one.
@@ -100,6 +104,9 @@ type Ack struct {
 	Reason  string `json:"reason"`
 }
 
+// Received says that the relay has applied every tick up to this one, and withholds their Ack. The source may drop their events.
+type Received int64
+
 // Bye answers Goodbye and acknowledges every tick. Its fields are those of Ack.
 type Bye struct {
 	Counted bool   `json:"counted"`
@@ -162,6 +169,10 @@ func (m Begin) appendLine(buffer []byte) []byte {
 
 func (m End) appendLine(buffer []byte) []byte {
 	return appendTick(buffer, endPrefix, int64(m), "]")
+}
+
+func (m Received) appendLine(buffer []byte) []byte {
+	return appendTick(buffer, `["received",`, int64(m), "]")
 }
 
 func (m Ack) appendLine(buffer []byte) []byte {

@@ -7,7 +7,8 @@ Found by an independent model, testing the clients.
 **Cause.** The short run stored its own start as the end of the disconnected source, and removed that source's run file.
 
 **Fix.** A checkpoint stores a source as connected if it has been without a connection for less than the time that a reconnection takes.
+A run file also moves the end of a known source to the present, and a source creates its file again at each failed connection.
 
 **Cost.** A source's crash at most 5 s before the relay's stop costs each round of the downtime, as one during the downtime does.
 
-**Test.** `TestDaemonThatCrashesAfterTwoQuickRestartsCostsItsRound`.
+**Tests.** `TestRunFileOfAKnownSourceShowsThatItHasGoneOn`, `TestRunFileThatARelayHasRemovedIsCreatedAgain`, `TestDaemonThatCrashesAfterTwoQuickRestartsCostsItsRound`.

@@ -1,12 +1,16 @@
-# A source without `now_ms` whose clock alone is behind moves events (open)
+# A source without `now_ms` whose clock alone is behind moves events (open for its first 10 s)
 
 Found by an independent model, testing the clients. It is the rest of [a fixed bug](source-clock-behind.md).
 
-**How it shows.** A source of v0.1.0 or v0.2.0 has another clock than its relay, as in a virtual machine that shares the socket. Its events count in the previous round, and the relay is included.
+**How it showed.** A source of v0.1.0 or v0.2.0 has another clock than its relay, as in a virtual machine that shares the socket. Its events count in the previous round, and the relay is included.
 
-**Why no rule helps.** A source that is 12 s behind writes the same lines at the same times as a correct one whose lines are all delayed by 12 s, which the protocol allows until the report deadline.
-Charging lateness would exclude that healthy source. The lateness of a busy source also depends on its load, which the exclusion would publish.
+**Fix.** Rule 2 makes a source close each tick at its boundary. Ten ticks in a row that arrive about a second apart, each late by the same 2 s or more, are taken for a lag and charged as a clock error. A backlog grows or shrinks, and is spared.
+
+**Why the rest stays.** Until then, a source that is 4 s behind writes the same lines at the same times as a correct one with a backlog of 4 s. Charging that would publish a busy source's load by its exclusion.
+So a lag is missed if it is below 2 s, or if the connection or the lag begins within 10 s of a round's end. A batch is too short to show one.
+
+**Cost.** A source whose backlog stays constant for 10 s is charged it.
 
 **What an operator can do.** Update the source, or run it on the relay's clock.
 
-**Test.** `TestLagOfASourceThatStatesNoTimeIsNoticed`, expected to fail.
+**Tests.** `TestSteadyLagOfASourceThatStatesNoTimeExcludesTheRound`, `TestBacklogOfASourceThatStatesNoTimeIsNoLag`. `TestLagOfASourceThatStatesNoTimeIsNoticed` is expected to fail.

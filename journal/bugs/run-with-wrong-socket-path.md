@@ -11,6 +11,7 @@ In the other, A's daemon runs for that minute with B's path, by mistake. Every p
 That holds for today's interface, in which the path alone names the relay. A source that had to name its relay's key too could leave a record in one place per machine, which would break every existing source.
 
 **Tried.** The run directory, which ends the cases with the right path. A record per user, which the next run would find, was rejected: one mistyped path, or one other relay's daemon, would cost a round of every relay of that user.
+Making `Open` fail without a run directory would stop only a daemon that exits on that error, and also each daemon that starts before its relay's first run. A daemon that goes on leaves the relay with the same inputs as before.
 
 **What an operator can do.** The source logs that it cannot connect. A smaller `max_source_gap` bounds the error.
 

@@ -1,11 +1,16 @@
-# Open: collectors can make a source keep raw events
+# Collectors could make a source keep raw events (open without receipts)
 
 Found by an independent model, reviewing the cryptography.
 
 **How it showed.** While the keepers do not confirm an enrollment, the relay acknowledges nothing, and the source holds its events for up to `Retention`.
 
-**Why it stays.** The source's copy is what lets a later run count the ticks that no collector has heard of. Acknowledging earlier brings back [wrong totals](../fencing.md), and the relay cannot tell withholding from an outage. Discarding earlier excludes every relay in an outage at a round's start; an operator can choose that with a shorter `Retention`.
+**Cause.** One line both confirmed a tick and freed it. Acknowledging earlier brings back [wrong totals](../fencing.md), and the relay cannot tell withholding from an outage.
 
-**Next step.** Withholding acknowledgments is needed only so that a later run notices the missing ticks. A source could drop the events and still remember that it has delivered them, at the price of the round after a crash. That changes the event protocol, and was not built.
+**Fix.** A source that asks for `receipts` gets a `received` line for the ticks that the relay has applied without acknowledging them. The Go client zeroes their events, and goes on waiting for the acknowledgment.
+Its next hello names them in `received`, so a run that lacks them gives up their round.
 
-**Test.** `TestCollectorsThatWithholdAnEnrollmentsConfirmation`, expected to fail.
+**Why the rest stays.** A source that asks for none, as those of the releases and the Python example, frees a tick only when it is confirmed. In batch mode, a tick that no described round has is not applied, so its events must be kept for a [descriptor that is late](uncounted-batch-and-reverted-disk.md).
+
+**Cost.** A relay that crashes before the keepers hold its enrollment now loses the round, as it does after that. Its next run used to count the source's copy.
+
+**Tests.** `TestSourceMayDropTheEventsOfAWithheldAcknowledgment`, `TestReceivedEventsAreFreedAndStillAwaitTheirAcknowledgment`. `TestCollectorsThatWithholdAnEnrollmentsConfirmation` is expected to fail.

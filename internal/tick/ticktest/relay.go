@@ -41,6 +41,8 @@ type Record struct {
 	Sources    []string
 	HelloCount int
 	GapCount   int
+	// LongestStall is the longest one that a hello has declared.
+	LongestStall time.Duration
 	// GoodbyeCount is the number of goodbyes that follow a tick. TicklessSources has the source of each other one.
 	GoodbyeCount    int
 	TicklessSources []string
@@ -190,6 +192,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 	switch m := m.(type) {
 	case tick.Hello:
 		r.record.HelloCount++
+		r.record.LongestStall = max(r.record.LongestStall, time.Duration(m.Stall.Milliseconds)*time.Millisecond)
 		r.record.Sources = append(slices.Clip(r.record.Sources), m.Source)
 		c.source, c.isBatch, c.ignoreEvents = m.Source, m.Batch, r.behavior.IgnoreEvents
 		if m.Warnings {
