@@ -70,6 +70,11 @@ func toMilliseconds(now time.Time) int64 { return toTick(now)*1000 + int64(now.N
 // skipped time is a gap and no tick stays ahead of the clock. The caller holds c.mutex.
 func (c *Client) advanceClock() {
 	steadyTick, step := c.clock.update()
+	// A tick ages from its closing. Otherwise it would expire in a stall, unless an event closed it before runClock did.
+	if s := c.getRecordingStream(); steadyTick > s.open && len(s.batches) > 0 && s.batches[len(s.batches)-1].tick == s.open {
+		last := s.batches[len(s.batches)-1]
+		last.created = max(last.created, c.clock.tickUptime-time.Second)
+	}
 	c.openTick(steadyTick)
 	if step != 0 {
 		c.markCovered(step)

@@ -79,3 +79,17 @@ func TestClockStepExpiresNoTick(t *testing.T) {
 		s.expectCounts(0, 1, 0, 0)
 	})
 }
+
+func TestStallBeyondTheRetentionExpiresNoOpenTick(t *testing.T) {
+	runScript(t, Options{}, func(s *script) {
+		s.sendEvent("a", 100)
+		s.expectLines()
+		s.client.mutex.Lock()
+		s.client.clock.openedAt = s.client.clock.openedAt.Add(-time.Hour)
+		s.clockOffset.Add(int64(time.Hour))
+		s.client.mutex.Unlock()
+		time.Sleep(time.Second)
+		s.expectLines(`["tick",100]`, "a", `["end",3700]`)
+		s.expectCounts(1, 0, 0, 0)
+	})
+}

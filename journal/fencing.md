@@ -2,6 +2,7 @@
 
 A relay now [stores its chain](bugs/keepers-forget-chain.md), and [continues it after a crash](bugs/crash-in-enroll-window.md) before the round's start.
 Acknowledgments also wait for [a stored conflict](bugs/refused-copy-is-forgotten.md) and, in batch mode, for [a current status](bugs/uncounted-batch-and-reverted-disk.md).
+A source that gets [receipts](bugs/source-keeps-unacknowledged-events.md) no longer keeps the events of its unacknowledged ticks.
 
 ## Problem
 

@@ -39,6 +39,7 @@ type eventSender struct {
 	lines       lineNumberIndex
 	// isRegularFile allows event counts in the output. Those of a pipe or a followed log can be a relay's live counts, which no log may hold.
 	isRegularFile bool
+	isBatch       bool
 	// inputID is the same in a repetition of a batch. It is empty for a device, such as a terminal, which holds no batch.
 	inputID string
 	// hasStarted is unset while waitUntilCounting prints an outage itself.

@@ -23,6 +23,9 @@ import (
 // not enough: a relay that is starting denies access until it has set its socket's group and mode.
 const maxDeniedDialCount = 5
 
+// maxPendingRejectionCount is about a second of the relay's answers to rejected lines.
+const maxPendingRejectionCount = 100_000
+
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
 // sendBatch sends the input once the relay is counting, and claims no time.
@@ -30,6 +33,7 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	// Only the start is aborted. After it, buffered events are worth retrying for the whole timeout.
 	startContext, abortStart := context.WithCancelCause(ctx)
 	defer abortStart(nil)
+	s.isBatch = true
 	options := s.buildOptions()
 	options.Batch, options.BlockTimeout, options.Dial = true, s.timeout, detectDeniedAccess(s.dial, abortStart)
 	options.OnUncounted = func(string) {} // Close returns the reason.
@@ -152,7 +156,7 @@ func (s *eventSender) sendLines(input io.Reader) error {
 		eventIndex, previousLineNumber = eventIndex+1, lineNumber
 	}}
 	buffer := make([]byte, logfile.ReadBytes)
-	for {
+	for isPaced := s.isBatch; ; isPaced = isPaced && s.waitForRejections() {
 		byteCount, readErr := input.Read(buffer)
 		splitter.Split(buffer[:byteCount])
 		clear(buffer[:byteCount])
@@ -169,6 +173,19 @@ func (s *eventSender) sendLines(input io.Reader) error {
 			return s.formatLineError(lineNumber+1, readErr)
 		}
 	}
+}
+
+// waitForRejections keeps a batch from running far ahead of a relay that rejects its lines, which is slow. Its ticks would arrive after
+// the report deadline. It reports false after the timeout.
+func (s *eventSender) waitForRejections() bool {
+	for deadline := time.Now().Add(s.timeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		status := s.source.GetStatus()
+		rejectedShare := float64(status.RejectedCount) / float64(max(status.SentCount-status.PendingCount, status.RejectedCount, 1))
+		if float64(status.PendingCount)*rejectedShare <= maxPendingRejectionCount {
+			return true
+		}
+	}
+	return false
 }
 
 // sendLine ignores a discard, which the relay detects and Close reports.

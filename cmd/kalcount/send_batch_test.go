@@ -58,3 +58,30 @@ func TestSendWaitsWhileTheRelayRejectsLines(t *testing.T) {
 		t.Errorf("error is %v, expected only the rejections", err)
 	}
 }
+
+// checkedReader calls check before each read.
+type checkedReader struct {
+	io.Reader
+	check func()
+}
+
+func (r checkedReader) Read(buffer []byte) (int, error) {
+	r.check()
+	return r.Reader.Read(buffer)
+}
+
+func TestSendDoesNotRunAheadOfRejections(t *testing.T) {
+	t.Parallel()
+	relay, maxPendingCount := ticktest.StartRelay(t, ticktest.Behavior{}), int64(0)
+	sender := &eventSender{stderr: io.Discard, timeout: time.Minute, interrupted: t.Context(), dial: unixsocket.Dial}
+	sender.stdin = checkedReader{strings.NewReader(strings.Repeat("invalid\n", 3*maxPendingRejectionCount)), func() {
+		relay.WaitUntil(func(ticktest.Record) bool {
+			status := sender.source.GetStatus()
+			return status.SentCount == 0 || status.RejectedCount > 0
+		})
+		maxPendingCount = max(maxPendingCount, sender.source.GetStatus().PendingCount)
+	}}
+	if err := sender.sendBatch(t.Context(), relay.SocketPath); errors.Is(err, client.ErrNoBye) || maxPendingCount > maxPendingRejectionCount {
+		t.Errorf("maxPendingCount is %d with error %v, expected at most %d", maxPendingCount, err, maxPendingRejectionCount)
+	}
+}

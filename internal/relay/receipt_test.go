@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/relay"
@@ -15,10 +16,10 @@ func TestSourceMayDropTheEventsOfAWithheldAcknowledgment(t *testing.T) {
 		d := f.startDaemon()
 		d.hello.Receipts = true
 		f.advanceTo(30)
-		if d.hello.Received = int64(findReply[tick.Received](d)); d.hello.Received != startTick+29 || d.hello.Acknowledged >= startTick {
-			t.Fatalf("hello is %+v, expected a receipt for each closed tick, and no acknowledgment", d.hello)
+		if d.hello.Received = int64(findReply[tick.Received](d)); d.hello.Received != startTick+20 || d.hello.Acknowledged >= startTick {
+			t.Fatalf("hello is %+v, expected a receipt for each tick that is 10 s old, and no acknowledgment", d.hello)
 		}
-		clear(d.eventCounts)
+		maps.DeleteFunc(d.eventCounts, func(tick int64, _ int) bool { return tick <= d.hello.Received })
 		if isCrash {
 			f.startRelay()
 		} else {

@@ -9,6 +9,9 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
+// receiptDelay is the age of a tick's receipt. Until then, the source's copy saves the round if the relay crashes in a short outage.
+const receiptDelay = 10 * time.Second
+
 // TakeOutput appends the pending reply lines to buffer, and reports whether the connection must close after them.
 func (s *Session) TakeOutput(buffer []byte) (lines []byte, isClosing bool) {
 	s.outputMutex.Lock()
@@ -109,7 +112,7 @@ func (s *Session) sendReceipt() bool {
 	for round := s.relay.findRound(last + 1); round != nil && last < s.source.Cursor; round = s.relay.findRound(last + 1) {
 		last = min(s.source.Cursor, round.Times.End-1)
 	}
-	if !s.wantsReceipts || last <= s.received {
+	if last = min(last, s.relay.env.Now().Add(-receiptDelay).Unix()); !s.wantsReceipts || last <= max(s.received, s.acknowledged) {
 		return false
 	}
 	s.received = last

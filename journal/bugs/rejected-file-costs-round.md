@@ -6,8 +6,10 @@ Found by an independent model, testing the clients.
 
 **Cause.** The relay answers each rejected line, and the waits for buffer space and for the bye had fixed deadlines.
 
-**Fix.** Both end only after a whole timeout without a rejection.
+**Fix.** Both end only after a whole timeout without a rejection. And a batch reads on only while its unacknowledged lines, at the share of rejections so far, hold at most 100,000 further ones.
 
-**Cost.** After a rejection, a wait can take up to twice the timeout.
+**Wrong guess.** The longer waits alone still cost the round: the first ticks took the relay until after the report deadline.
 
-**Tests.** `TestBlockTimeoutRestartsWithEachRejection`, `TestSendWaitsWhileTheRelayRejectsLines`.
+**Cost.** After a rejection, a wait can take up to twice the timeout. A large file with a rejected line takes up to a second longer.
+
+**Tests.** `TestBlockTimeoutRestartsWithEachRejection`, `TestSendWaitsWhileTheRelayRejectsLines`, `TestSendDoesNotRunAheadOfRejections`.
