@@ -31,7 +31,7 @@ var (
 	ErrUncounted = errors.New("not counted in a round")
 	// ErrRefused reports that the relay refused this client permanently. The client has stopped.
 	ErrRefused = errors.New("the relay refused the source")
-	// ErrNoBye reports that the context of Close ended before the relay answered.
+	// ErrNoBye reports that the context of Close ended before the relay answered, or that Abort came first.
 	ErrNoBye = errors.New("goodbye was not acknowledged")
 	// ErrNeedsSource is returned by WaitUntilCounting with Options.Batch.
 	ErrNeedsSource = errors.New("a file or a pipe covers no time")
@@ -103,12 +103,14 @@ type Client struct {
 	uncountedReason string
 	isUncounted     bool
 	hasLoss         bool // loseTicks has run
-	warnedCauses    map[string]bool
-	bufferedBytes   int           // chunk memory of all streams
-	unflushedBytes  int           // recorded since the writer last ran
-	attemptCount    int           // connection attempts that were welcomed or failed
-	stopCause       error         // ErrClosed or ErrRefused; nil while events are accepted
-	changed         chan struct{} // closed by notifyWaiters; nil without a waiter
+	// noByeErr is set once the client has stopped without a bye, so that each later Close fails too.
+	noByeErr       error
+	warnedCauses   map[string]bool
+	bufferedBytes  int           // chunk memory of all streams
+	unflushedBytes int           // recorded since the writer last ran
+	attemptCount   int           // connection attempts that were welcomed or failed
+	stopCause      error         // ErrClosed or ErrRefused; nil while events are accepted
+	changed        chan struct{} // closed by notifyWaiters; nil without a waiter
 }
 
 // Open starts a source for the relay that listens on socketPath. It waits for the outcome of one
@@ -206,7 +208,6 @@ func (c *Client) Close(ctx context.Context) error {
 		}
 		c.finishStream()
 	}
-	var errs []error
 	// A relay that never heard of a source without events needs no goodbye.
 	isAnnounced := func(s *stream) bool { return s.announced }
 	isDone := func() bool {
@@ -217,7 +218,7 @@ func (c *Client) Close(ctx context.Context) error {
 		if c.status.Connected {
 			reason = "the relay is connected but has not answered"
 		}
-		errs = append(errs, fmt.Errorf("%w: %s: %w", ErrNoBye, reason, context.Cause(ctx)))
+		c.noByeErr = fmt.Errorf("%w: %s: %w", ErrNoBye, reason, context.Cause(ctx))
 	}
 	var unseen []*stream
 	if isDone() {
@@ -229,6 +230,7 @@ func (c *Client) Close(ctx context.Context) error {
 			_ = c.runDirectory.RemoveRun(s.buildHello()) // A file that remains can only cost a round.
 		}
 	}
+	errs := []error{c.noByeErr}
 	if errors.Is(c.stopCause, ErrRefused) {
 		errs = append(errs, c.stopCause)
 	}
@@ -247,6 +249,9 @@ func (c *Client) Abort() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stopCause = cmp.Or(c.stopCause, ErrClosed)
+	if len(c.streams) > 0 {
+		c.noByeErr = fmt.Errorf("%w: the client was aborted", ErrNoBye)
+	}
 	c.stopGoroutines()
 }
 

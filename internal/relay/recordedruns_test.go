@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/runfile"
 )
@@ -39,7 +40,8 @@ func TestFailedBatchCostsItsRoundInBatchModeUnlessItIsRepeated(t *testing.T) {
 		f.stopRelay()
 		assert.RequireNoError(t, directory.SaveFailedBatch("file", f.readClock()))
 		f.startRelay()
-		if f.advanceTo(30); isRepeated {
+		f.advanceTo(30)
+		if f.requireHealth("has sent nothing", node.RoundIncomplete); isRepeated {
 			assert.RequireNoError(t, directory.RemoveFailedBatches("file"))
 			f.sendBatch(5)
 		}
