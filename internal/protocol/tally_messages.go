@@ -152,6 +152,8 @@ type ProgressResponse struct {
 	IsJoining bool `cbor:"is_joining,omitempty"`
 	// ReachableSlots has one bit per other node that answers the sender's polls.
 	ReachableSlots uint32 `cbor:"reachable_slots,omitempty"`
+	// ReachesKeepers is set if every keeper of the round answers the sender's polls.
+	ReachesKeepers bool `cbor:"reaches_keepers,omitempty"`
 }
 
 // ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.

@@ -36,6 +36,8 @@ type collection struct {
 	// recordCount counts the shard records that this node has learned of.
 	// newsCount counts the changes after which relays need a new status.
 	recordCount, newsCount atomic.Uint64
+	// substituteSlots has one bit per node that reaches every keeper while this one does not.
+	substituteSlots atomic.Uint32
 
 	// fileMutex is held for reading while the log is in use, and for writing to close it. It is taken
 	// before mutex. log is nil once it is closed.

@@ -71,13 +71,15 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	}
 	if count := len(nodeEvents); count > 1 {
 		slices.SortFunc(nodeEvents, time.Time.Compare)
-		end = findLatest(end, nodeEvents[count-2])
-		latest := nodeEvents[count-1]
-		// Relays do without one node, so a single node that keeps restarting moves the deadline only once.
-		if len(failures) == 0 {
-			latest = findEarliest(latest, findLatest(c.round.GetReportDeadline(), end.Add(c.round.Measurement.Schedule.ReportGrace)))
+		// Relays do without a minority of the nodes, so those that keep restarting move the deadline only twice.
+		grace := c.round.Measurement.Schedule.ReportGrace
+		for _, event := range nodeEvents[count-2:] {
+			limit := findLatest(c.round.GetReportDeadline(), end.Add(grace))
+			if len(failures) > 0 {
+				limit = limit.Add(max(failoverTime-grace, 0))
+			}
+			end = findLatest(end, findEarliest(event, limit))
 		}
-		end = findLatest(end, latest)
 	}
 	return end, isOver && !lacksShardMajority(c.round, unreachable)
 }

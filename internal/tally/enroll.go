@@ -35,7 +35,9 @@ type enrollment struct {
 
 func (t *Tally) handleEnroll(peer identity.PublicKey, request *protocol.EnrollRequest, respond func(protocol.Message)) {
 	s, relayIndex, refusal := t.findShard(peer, request.Round)
-	if refusal == nil {
+	if refusal == nil && s.hasSubstitute() {
+		refusal = protocol.Refuse(protocol.Unavailable, "a keeper does not answer this node, but answers another")
+	} else if refusal == nil {
 		refusal = s.c.enroll(relayIndex, request, respond)
 	}
 	if refusal != nil {

@@ -40,6 +40,8 @@ type progress struct {
 	lastKeeperOutage time.Time
 	// lastShardOutage is when a shard last lacked its majority.
 	lastShardOutage time.Time
+	// keeperLossAt is when this node found that a keeper does not answer it, and zero while all do.
+	keeperLossAt time.Time
 	// shared is the latest answer to the others, and sharedAt its uptime.
 	shared       []relayFlags
 	sharedDigest codec.Digest
@@ -56,6 +58,8 @@ type siblingProgress struct {
 	// reachableSlots is that of the latest answer.
 	reachableSlots uint32
 	silence        silence
+	// reachedKeepersAt is when the latest poll was sent, if the node has answered that it reaches every keeper.
+	reachedKeepersAt time.Time
 	// joinedReturn is the node's ReachableSince as of the latest poll that it has answered as a voter of all its registers.
 	joinedReturn time.Time
 }
@@ -78,6 +82,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		state.lastShardOutage = alarm.Now
 	}
 	t.updateSilences(r, alarm.Now)
+	t.updateSubstitutes(r, alarm.Now)
 	statuses := t.listSiblings()
 	for slot := range state.siblings {
 		sibling, status := &state.siblings[slot], findSibling(statuses, slot)
@@ -91,9 +96,13 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		// The polls of all slots and rounds share a Step.
 		sibling.lastPoll = alarm.Now.Truncate(timing.SyncInterval)
 		request := &protocol.ProgressRequest{Round: c.round.ID, Descriptor: c.round.Digest, Known: sibling.digest}
+		sentAt := alarm.Now
 		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ProgressResponse, err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
+			if sibling.reachedKeepersAt = (time.Time{}); err == nil && response.ReachesKeepers && !response.IsJoining {
+				sibling.reachedKeepersAt = sentAt
+			}
 			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.reachableSlots = response.ReachableSlots
@@ -199,7 +208,7 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 }
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
-	response := &protocol.ProgressResponse{IsJoining: c.isJoining()}
+	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round)}
 	for _, sibling := range t.listSiblings() {
 		if sibling.IsReachable {
 			response.ReachableSlots |= 1 << sibling.Slot
