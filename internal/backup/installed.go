@@ -118,11 +118,10 @@ func visitFile(name, source string, visit visitor) error {
 // with the node's directory if their paths are inside it.
 func relocateConfig(cfg config.Config) *config.Config {
 	cfg.IdentityKey, cfg.Network, cfg.StateDirectory, cfg.Measurement, cfg.Roster, cfg.ApprovedDirectory, cfg.Membership = "", "", "", "", "", "", ""
-	if relativePath, err := filepath.Rel(filepath.Dir(cfg.Path), cfg.RoundKeyDirectory); err == nil && filepath.IsLocal(relativePath) {
-		cfg.RoundKeyDirectory = relativePath
-	}
-	if filepath.Dir(cfg.EventSocket) == filepath.Dir(cfg.Path) {
-		cfg.EventSocket = filepath.Base(cfg.EventSocket)
+	for _, path := range []*string{&cfg.RoundKeyDirectory, &cfg.EventSocket} {
+		if relativePath, err := filepath.Rel(filepath.Dir(cfg.Path), *path); err == nil && filepath.IsLocal(relativePath) {
+			*path = relativePath
+		}
 	}
 	return &cfg
 }
