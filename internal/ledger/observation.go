@@ -39,9 +39,9 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 			since := expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)
 			switch failing, isDown := l.listFailingNodes(collector.PublicKey, since); {
 			case collector.PublicKey == l.env.Key.Public():
-			case isDown && len(failing) > 0 || l.lacksOnlyNode(entry, collector, since):
+			case isDown && len(failing) > 0 || l.lacksRoundNodes(entry, collector, since):
 				draft.Unanswered.Add(index)
-			case l.isBlocked(entry, collector):
+			case l.isBlocked(entry, collector) || index == 0 && l.isPartitioned(collector):
 				draft.Blocked.Add(index)
 			}
 		}

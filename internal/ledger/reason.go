@@ -64,8 +64,8 @@ func listUnansweredFacts(entry *Entry) (facts []string) {
 	return facts
 }
 
-// listBlockedFacts names each keeper that has told others that too few of its nodes hold the round key. That adds
-// nothing for an observer to which its nodes were down.
+// listBlockedFacts names each keeper that has told others that too few of its nodes hold the round key, and a
+// tally whose nodes reach no sibling. That adds nothing for an observer to which its nodes were down.
 func listBlockedFacts(entry *Entry) (facts []string) {
 	for index, collector := range entry.Network.ListCollectors() {
 		var observers protocol.CollectorSet
@@ -74,7 +74,9 @@ func listBlockedFacts(entry *Entry) (facts []string) {
 				observers.Add(observer)
 			}
 		}
-		if observers != 0 {
+		if observers != 0 && index == 0 {
+			facts = append(facts, collector.Name+" reported a partition of its nodes to "+formatCollectorNames(entry, observers))
+		} else if observers != 0 {
 			facts = append(facts, collector.Name+" reported too few nodes with the round key to "+formatCollectorNames(entry, observers))
 		}
 	}

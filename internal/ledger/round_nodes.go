@@ -5,24 +5,28 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // A collector with enough running nodes may still be unable to finish a round, which depends on the nodes that hold
 // its keys and registers. The functions in this file require mutex.
 
-// lacksOnlyNode reports whether a collector runs a round on node 0 alone, having grown since, and that node's latest poll
-// has failed at or after since.
-func (l *Ledger) lacksOnlyNode(entry *Entry, collector network.Collector, since time.Time) bool {
+// lacksRoundNodes reports whether too many of the nodes with which a collector runs a round, which may be fewer than it has
+// now, have failed their latest poll at or after since.
+func (l *Ledger) lacksRoundNodes(entry *Entry, collector network.Collector, since time.Time) bool {
 	failing, _ := l.listFailingNodes(collector.PublicKey, since)
-	if entry.Round == nil || !slices.ContainsFunc(failing, func(p *peer) bool { return p.Slot == 0 }) {
+	if entry.Round == nil || len(failing) == 0 {
 		return false
 	}
+	lacksMajority := func(nodeCount int) bool {
+		return nodeCount-len(slices.DeleteFunc(failing, func(p *peer) bool { return p.Slot >= nodeCount })) < node.ComputeMajority(nodeCount)
+	}
 	if collector.PublicKey == entry.Network.Tally.PublicKey {
-		return entry.Round.TallyNodeCount == 1
+		return lacksMajority(max(entry.Round.TallyNodeCount, 1))
 	}
 	first, hasAnswer := l.findFirstSplitRound(collector)
-	return hasAnswer && (first == 0 || entry.ID < first)
+	return hasAnswer && (first == 0 || entry.ID < first) && lacksMajority(1)
 }
 
 // findFirstSplitRound returns the earliest KeeperStatus.FirstSplitRound of a keeper's other nodes, or 0, and whether
@@ -69,7 +73,7 @@ func (l *Ledger) isPartitioned(collector network.Collector) bool {
 func (l *Ledger) findStalledRound(collector network.Collector, now time.Time) (_ protocol.Times, found bool) {
 	for _, entry := range l.open {
 		isNeeded := entry.NeedsMasks() && now.Before(entry.Times.GetExpiryTime()) && entry.Network.HasCollector(collector.PublicKey)
-		if isNeeded && (l.lacksOnlyNode(entry, collector, time.Time{}) || l.isBlocked(entry, collector)) {
+		if isNeeded && (l.lacksRoundNodes(entry, collector, time.Time{}) || l.isBlocked(entry, collector)) {
 			return entry.Times, true
 		}
 	}

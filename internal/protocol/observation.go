@@ -65,7 +65,8 @@ func (p Participation) String() string {
 type Observation struct {
 	// Unanswered holds the collectors that failed a poll of the signer in the last report_grace before the expiry.
 	Unanswered CollectorSet `cbor:"unanswered"`
-	// Blocked holds the keepers that answered in that time, and listed the round in KeeperStatus.BlockedRounds.
+	// Blocked holds the keepers that answered in that time, and listed the round in KeeperStatus.BlockedRounds, and the
+	// tally if each of its nodes that answered was cut off from its siblings.
 	Blocked CollectorSet `cbor:"blocked,omitempty"`
 	// Participation is zero unless the signer is the tally.
 	Participation Participation `cbor:"participation"`

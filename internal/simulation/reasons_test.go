@@ -36,6 +36,11 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 		keeper := s.findCollector(round.Network.Keepers[index].PublicKey)
 		return s.listNodeIntervals(keeper).overlaps(anyEffect, -never, expiry) || s.intervals.overlaps(anyEffect, -never, expiry)
 	}),
+	regexp.MustCompile(`^.+ reported a partition of its nodes to .+$`): func(s *simulator, round *observedRound, _ []string) bool {
+		_, _, expiry := round.getTimes()
+		tally := s.findCollector(round.Network.Tally.PublicKey)
+		return len(tally.nodes) > 1 && (s.listNodeIntervals(tally).overlaps(anyEffect, -never, expiry) || s.intervals.overlaps(anyEffect, -never, expiry))
+	},
 	regexp.MustCompile(`^(?:\w+ )?relays: (\d+) reported, \d+ needed$`): func(s *simulator, round *observedRound, match []string) bool {
 		count, _ := strconv.Atoi(match[1])
 		return count <= len(slices.DeleteFunc(slices.Clone(s.observations.reports), func(report sentReport) bool { return report.Round != round.ID }))

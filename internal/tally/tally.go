@@ -131,14 +131,16 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 	return !alarm.PollDeadline(r.closedAt.Add(timing.SyncInterval)) || r.collection != nil
 }
 
-// GetRequestLimit implements node.Server. A relay is admitted if an open round or an approved roster lists it.
+// GetRequestLimit implements node.Server. A relay is admitted if an open round that has not long expired or an approved roster lists it.
 func (t *Tally) GetRequestLimit(peer identity.PublicKey) int {
 	if peer == t.key {
 		return protocol.MaxCollectorMessageSize
 	}
 	limit := 0
+	now, _, isConfirmed := t.ledger.ReadClock()
 	for _, entry := range t.ledger.ListOpen() {
-		if entry.Roster != nil && entry.Roster.HasRelay(peer) {
+		// An unconfirmed round stays open for ever.
+		if entry.Roster != nil && entry.Roster.HasRelay(peer) && (!isConfirmed || now.Before(entry.Times.GetExpiryTime().Add(entry.Round.Measurement.Schedule.ReportGrace))) {
 			enrollmentSize := protocol.MaxLayerCount * len(entry.Network.Keepers) * layerSizePerKeeper
 			limit = max(limit, messageOverhead+max(entry.Round.Shape.GetByteCount(), enrollmentSize))
 		}

@@ -42,6 +42,10 @@ var reasonClauses = []reasonClause{
 		})
 		return faultyCount >= 2
 	}),
+	newClause(`(tally) reported a partition of its nodes to NAMES`, true, func(c *checker, r round, _ record.Listing, groups []string) bool {
+		faultyCount, _ := c.countNodes(groups[0], func(node string) bool { return !c.nodeFaults.isFaultFree(r.start, r.expiry, node) })
+		return faultyCount >= 2
+	}),
 	newClause(`relays: (\d+) reported, (\d+) needed`, false, (*checker).isReportCountPossible),
 	newClause(`proposal signed by NAMES`, false, func(c *checker, r round, listing record.Listing, groups []string) bool {
 		return !slices.ContainsFunc(splitNames(groups[0]), func(keeper string) bool {
