@@ -34,10 +34,15 @@ boot_guest() {
 	rm -f "$work_directory/disk.img"
 	mke2fs -q -t ext4 -d "$root" "$work_directory/disk.img" 2G
 
-	timeout 30m qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 2G -nic none -display none -serial stdio \
-		-drive "file=$work_directory/disk.img,format=raw,if=virtio" -kernel "$root/vmlinuz" -initrd "$root/initrd.img" \
-		-append "root=/dev/vda rw console=ttyS0 quiet systemd.unit=check.service systemd.mask=serial-getty@ttyS0.service" \
-		</dev/null | tee "$work_directory/console.log"
+	# Each boot has its own QEMU process, since the emulator's reset can hang.
+	local boot_index
+	for boot_index in 0 1; do
+		echo "== boot $boot_index"
+		timeout 15m qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 2G -nic none -display none -serial stdio -no-reboot \
+			-drive "file=$work_directory/disk.img,format=raw,if=virtio" -kernel "$root/vmlinuz" -initrd "$root/initrd.img" \
+			-append "root=/dev/vda rw console=ttyS0 quiet systemd.unit=check.service systemd.mask=serial-getty@ttyS0.service" </dev/null
+	done | tee "$work_directory/console.log"
+	! grep -q '^CHECK FAILED' "$work_directory/console.log" || exit 1
 	grep -q '^CHECK PASSED' "$work_directory/console.log"
 }
 
