@@ -1,8 +1,10 @@
 package keeper_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -52,5 +54,77 @@ func TestTwoTalliesDoNotSplitTwoNodes(t *testing.T) {
 		c.setIsolated(0, false)
 		c.runFor(recoveryTime)
 		c.requireReleaseOfEither(proposals)
+	}
+}
+
+// loseAgreements restarts nodes without what they have agreed to, so that the next ballot can be for another proposal.
+func (c *cluster) loseAgreements(slots ...int) {
+	for _, slot := range slots {
+		assert.RequireNoError(c.t, c.nodes[slot].state.Remove("agreements/"+roundID.String()))
+		c.restartNode(slot, c.nodes[slot].disk)
+	}
+	c.runFor(recoveryTime)
+}
+
+// Node 0 alone hears both requests, restarts in between, and fails before it receives either ballot.
+func TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.isCut[1][2], c.isCut[2][1] = true, true
+	c.castLoneBallot(1, c.buildProposal())
+	c.restartNode(0, c.nodes[0].disk)
+	c.runFor(recoveryTime)
+	c.runUntilBallot(2, c.buildProposal(7))
+	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+	c.runFor(recoveryTime)
+	c.requireRelease(2, c.buildProposal())
+}
+
+// Every node is offered any of three proposals, under cuts, pauses and restarts. One node is then destroyed.
+func TestNodesNeverCastBallotsForDifferentProposals(t *testing.T) {
+	for seed := range uint64(*scheduleCount) {
+		s := &schedule{cluster: newEnrolledCluster(t, seed)}
+		proposals := []*protocol.Proposal{s.buildProposal(), s.buildProposal(7), s.buildProposal(6)}
+		for step := 0; step < 200 && len(s.listBallots(0, 1, 2)) < 2; step++ {
+			slot, other := s.random.IntN(nodeCount), s.random.IntN(nodeCount)
+			switch choice := s.random.IntN(20); {
+			case choice < 8:
+				s.startRequest(s.nodes[slot], s.buildAdvance(proposals[s.random.IntN(len(proposals))], 0), func(protocol.Message) {})
+			case choice < 14:
+				s.isCut[slot][other] = !s.isCut[slot][other]
+			case choice < 15:
+				s.injectFault()
+			case choice < 16:
+				s.advanceClock()
+			}
+			for range s.random.IntN(6) {
+				s.runTasks(1)
+				// A node stops with its ballot, before any sibling hears of that.
+				for _, p := range s.nodes {
+					if !p.isStopped && len(s.listBallots(p.slot)) > 0 {
+						p.isStopped = true
+						s.tasks = slices.DeleteFunc(s.tasks, func(task) bool { return s.random.IntN(2) == 0 })
+					}
+				}
+			}
+		}
+		ballots := s.listBallots(0, 1, 2)
+		for _, ballot := range ballots {
+			if ballot.Proposal != ballots[0].Proposal {
+				t.Fatalf("seed %d: two nodes have ballots for different proposals", seed)
+			}
+		}
+		lostSlot := s.random.IntN(nodeCount)
+		for slot, p := range s.nodes {
+			s.restartNode(slot, p.disk)
+		}
+		s.nodes[lostSlot].isStopped, s.isCut = true, [nodeCount][nodeCount]bool{}
+		slot := (lostSlot + 1) % nodeCount
+		for range 2 {
+			s.runFor(recoveryTime)
+			s.sendRequest(slot, s.buildAdvance(proposals[0], 0))
+		}
+		if !s.nodes[slot].GetLedger().Get(roundID).Inventory.Votes.Has(0) {
+			t.Errorf("seed %d: the keeper does not vote without node %d", seed, lostSlot)
+		}
 	}
 }

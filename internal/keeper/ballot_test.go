@@ -75,6 +75,7 @@ func TestNodeThatLacksTheDescriptorCopiesTheBallot(t *testing.T) {
 func TestAbortDiscardsBallotsThatAnOfflineShareWouldDecrypt(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.castLoneBallot(1, c.buildProposal())
+	c.loseAgreements(0, 2)
 	c.castLoneBallot(2, c.buildProposal(7))
 	c.nodes[0].isStopped = true
 	if ballots := c.listBallots(1, 2); len(ballots) != 2 || ballots[0].Proposal == ballots[1].Proposal {

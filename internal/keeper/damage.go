@@ -32,6 +32,8 @@ const partCountsName = "part-counts"
 type partCount struct {
 	Round protocol.RoundID `cbor:"round"`
 	Count int64            `cbor:"count"`
+	// IsDamaged repeats the mark in the log, which the next damage may remove.
+	IsDamaged bool `cbor:"damaged,omitempty"`
 }
 
 // detectShortenedPartLogs marks as damaged the logs that have been deleted or reverted beside a key. Without a key, a
@@ -42,7 +44,7 @@ func (k *Keeper) detectShortenedPartLogs() {
 		if !k.hasKeyForRound(saved.Round) {
 			continue
 		}
-		if log := k.openPartLog(saved.Round); log.durableCount.Load() < saved.Count && !log.isDamaged.Load() {
+		if log := k.openPartLog(saved.Round); (saved.IsDamaged || log.durableCount.Load() < saved.Count) && !log.isDamaged.Load() {
 			k.env.Logger.Error("the part log of a round has lost parts: check round_key_directory", "round", saved.Round)
 			log.appendMarker(node.PartLogDamageRecord)
 		}
@@ -54,8 +56,8 @@ func (k *Keeper) detectShortenedPartLogs() {
 func (k *Keeper) savePartCounts() {
 	var counts []partCount
 	for _, r := range k.replicas {
-		if log := k.findPartLog(r.times.ID); log != nil && log.durableCount.Load() > 0 {
-			counts = append(counts, partCount{r.times.ID, log.durableCount.Load()})
+		if log := k.findPartLog(r.times.ID); log != nil && (log.durableCount.Load() > 0 || log.isDamaged.Load()) {
+			counts = append(counts, partCount{r.times.ID, log.durableCount.Load(), log.isDamaged.Load()})
 		}
 	}
 	if uptime := k.env.GetUptime(); uptime >= k.nextPartCountSave && !slices.Equal(counts, k.savedPartCounts) {

@@ -100,3 +100,13 @@ func TestTwoDamagedNodesDoNotRepairEachOther(t *testing.T) {
 		requireMayConflict(t, c.sendRequest(slot, c.buildPartsRequest(nodetest.BuildContribution(t, c.round, slot, 1))), true)
 	}
 }
+
+func TestDamageOutlivesTheLossOfItsMark(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	f.runFor(time.Second)
+	for range 2 {
+		f.takePartRecords()
+		f.restartKeeper()
+	}
+	requireMayConflict(t, f.sendRequest(f.buildPartsRequest(f.contributions[0].Enrollment)), true)
+}

@@ -65,10 +65,14 @@ type advance struct {
 	request     *protocol.AdvanceRequest
 	keeperIndex int
 	replica     *replica
-	// agreedProposal is the digest to which a sibling has just agreed, and neededAgreement one to which it must first agree.
-	agreedProposal, neededAgreement codec.Digest
-	response                        protocol.AdvanceResponse
-	respond                         func(protocol.Message)
+	// agreedProposal is the digest to which a sibling has just agreed, and neededAgreement a proposal to which it must first agree.
+	agreedProposal  codec.Digest
+	neededAgreement *protocol.Proposal
+	// requiredProposal replaces the offered one, as the sibling in requiringSlot has demanded.
+	requiredProposal *protocol.Proposal
+	requiringSlot    *int
+	response         protocol.AdvanceResponse
+	respond          func(protocol.Message)
 }
 
 func (a *advance) finish(refusal *protocol.Refusal) {
@@ -107,8 +111,8 @@ func (a *advance) decide() {
 		return
 	}
 	if !r.hasBallot() {
-		a.neededAgreement = codec.Digest{}
-		if refusal := a.castBallot(entry); a.neededAgreement != (codec.Digest{}) {
+		a.neededAgreement = nil
+		if refusal := a.castBallot(entry); a.neededAgreement != nil {
 			a.requestAgreement(a.neededAgreement)
 			return
 		} else if refusal != nil || !r.hasBallot() {
@@ -143,7 +147,7 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	} else if !key.isStored() {
 		return protocol.Refuse(protocol.Unavailable, "node %d cannot cast a ballot in round %s", a.env.NodeIndex, round.ID)
 	}
-	if offered := a.request.Evidence.Proposal; (proposal == nil || r.isBoundToOtherProposal && entry.Inventory.Votes == 0) && a.keeperIndex == 0 && offered != nil {
+	if offered := cmp.Or(a.requiredProposal, a.request.Evidence.Proposal); (proposal == nil || r.isBoundToOtherProposal && entry.Inventory.Votes == 0) && a.keeperIndex == 0 && offered != nil {
 		var err error
 		if digest, err = round.VerifyProposal(offered); err != nil {
 			return protocol.Refuse(protocol.Rejected, "%v", err)
@@ -151,10 +155,6 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 		proposal = offered
 	}
 	if proposal == nil || entry.Roster == nil {
-		return nil
-	}
-	if key.isShare() && entry.Inventory.Votes == 0 && a.agreedProposal != digest {
-		a.neededAgreement = digest
 		return nil
 	}
 	if err := round.CheckInclusions(entry.Roster.Roster, proposal.Inclusions); err != nil {
@@ -172,6 +172,11 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	} else if len(a.response.Missing) > 0 {
 		return a.checkSiblingsLackParts(r)
+	}
+	// The siblings may have to take this proposal, so it has passed every check.
+	if key.isShare() && digest != entry.Inventory.Proposal && digest != a.agreedProposal {
+		a.neededAgreement = proposal
+		return nil
 	}
 	ballot := protocol.Ballot{Evidence: protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Proposal: proposal, Votes: entry.Votes}, Proposal: digest, Epoch: key.Epoch}
 	ballot.MaskSum, err = a.sumMasks(key.KeyID, log, round, a.keeperIndex, digest, proposal.ListEnrollments(), round.ComputeTopUp(entry.Roster.Roster, proposal))

@@ -11,25 +11,21 @@ import (
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
-// checkVote offers proposal to both slots, and fails unless the keeper then has a vote.
-func (c *cluster) checkVote(proposal *protocol.Proposal, slots ...int) error {
-	for _, slot := range slots {
-		c.sendRequest(slot, c.buildAdvance(proposal, 0))
-		if c.runFor(recoveryTime); c.nodes[slot].GetLedger().Get(roundID).Inventory.Votes.Has(0) {
-			return nil
-		}
-	}
-	return errors.New("two nodes run with their disks, and the keeper does not vote")
-}
-
-// Node 0 agrees to both proposals, and fails before it receives either ballot.
-func TestVoteSurvivesLossOfNodeThatAgreedToTwoProposals(t *testing.T) {
+// Node 0 alone agrees to both proposals, and fails before it receives either ballot.
+func TestVoteSurvivesLossOfNodeThatHasForgottenItsAgreement(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
+	c.isCut[1][2], c.isCut[2][1] = true, true
 	c.castLoneBallot(1, c.buildProposal())
-	c.castLoneBallot(2, c.buildProposal(7))
+	c.loseAgreements(0)
+	c.runUntilBallot(2, c.buildProposal(7))
 	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
 	c.runFor(recoveryTime)
-	knownissue.ExpectFailure(t, "two-tallies-split-ballots", c.checkVote(c.buildProposal(), 1, 2))
+	c.sendRequest(1, c.buildAdvance(c.buildProposal(), 0))
+	var violation error
+	if !c.nodes[1].GetLedger().Get(roundID).Inventory.Votes.Has(0) {
+		violation = errors.New("two nodes run with their disks, and the keeper does not vote")
+	}
+	knownissue.ExpectFailure(t, "two-tallies-split-ballots", violation)
 }
 
 func TestKeeperWithRevertedDiskNoticesSecondChain(t *testing.T) {

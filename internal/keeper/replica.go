@@ -46,9 +46,7 @@ type replica struct {
 	// recipient is the key to which sibling.share is sealed.
 	recipient    []byte
 	epochRequest epochRequest
-	// pendingProposal is the digest for which the node awaits a sibling's agreement, or zero. pendingDeadline is an uptime.
-	pendingProposal codec.Digest
-	pendingDeadline time.Duration
+	agreements   agreements
 	// probe is set while the node asks its siblings for their keys.
 	probe *keyProbe
 	// offeredKeys holds the public keys whose offers await an answer.
@@ -202,6 +200,7 @@ func (k *Keeper) deleteUnusedReplicas() {
 			return false
 		}
 		k.deleteRecord(r)
+		k.deleteAgreements(r)
 		return true
 	})
 }

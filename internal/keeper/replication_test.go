@@ -147,6 +147,7 @@ func TestCutOffNodeErasesKeyWhenItLearnsOfBallot(t *testing.T) {
 func TestSingleBallotNeitherBlocksTheOthersNorGivesItsSum(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.castLoneBallot(0, c.buildProposal(7))
+	c.loseAgreements(1, 2)
 	c.setIsolated(0, true)
 	if answer := c.sendRequest(0, c.buildAdvance(c.buildProposal(7), 0)); answer != nil {
 		t.Fatalf("the isolated node answers %v", answer)

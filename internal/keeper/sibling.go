@@ -208,8 +208,8 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 		refusal = k.acceptOffer(r, request.Times, request.Offer)
 	case request.Draft != nil:
 		refusal = k.checkDraftKey(draft)
-	case request.Proposal != (codec.Digest{}):
-		refusal = k.acceptProposal(r, request.Sender.Placement.Slot, request.Proposal)
+	case request.Agreement != nil:
+		refusal = k.answerAgreement(r, request.Sender.Placement.Slot, request.Agreement, response)
 	case request.Ballot != nil:
 		refusal = k.acceptBallot(r, request)
 	case request.IsRelease:

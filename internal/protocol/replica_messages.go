@@ -100,10 +100,9 @@ type ReplicaRequest struct {
 
 	Poll *ReplicaPoll `cbor:"poll,omitempty"`
 	// IsProbe asks for ReplicaResponse.PublicKeys and Recipient.
-	IsProbe bool      `cbor:"probe,omitempty"`
-	Offer   *KeyOffer `cbor:"offer,omitempty"`
-	// Proposal asks whether the node would complete a ballot for the proposal with that digest.
-	Proposal codec.Digest `cbor:"proposal,omitzero"`
+	IsProbe   bool              `cbor:"probe,omitempty"`
+	Offer     *KeyOffer         `cbor:"offer,omitempty"`
+	Agreement *AgreementRequest `cbor:"agreement,omitempty"`
 	// The other fields ask for the node's consent to the keeper's answer or signature.
 	Draft     *SignedDescriptor `cbor:"draft,omitempty"`
 	Parts     *PartsRequest     `cbor:"parts,omitempty"`
@@ -136,6 +135,23 @@ type KeyOffer struct {
 	Escrow    Escrow                     `cbor:"escrow"`
 }
 
+// AgreementID names a node's request for agreement. Of two by one slot, the later has the greater Sequence.
+type AgreementID struct {
+	_        struct{} `cbor:",toarray"`
+	Sequence int64
+	Proposal codec.Digest
+}
+
+// AgreementRequest asks a node of keeper 0 to agree that the sender casts a ballot for Proposal.
+type AgreementRequest struct {
+	Sequence int64     `cbor:"sequence"`
+	Proposal *Proposal `cbor:"proposal"`
+	// Granted holds the latest request of each slot to which the sender has agreed, or the zero value.
+	Granted [keyshare.NodeCount]AgreementID `cbor:"granted"`
+	// Slot, if set, is the only one that may answer.
+	Slot *int `cbor:"slot,omitempty"`
+}
+
 // SealedShare answers ReplicaPoll.Recipient.
 type SealedShare struct {
 	PublicKey []byte         `cbor:"public_key"`
@@ -161,6 +177,10 @@ type ReplicaResponse struct {
 	EscrowKeys *[keyshare.NodeCount]*EscrowKeySet `cbor:"escrow_keys,omitempty"`
 	// Escrows is set if one of the round's escrows has a share that the sender lacks. It then holds those of all rounds.
 	Escrows []Escrow `cbor:"escrows,omitempty"`
+	// RequiredProposal, if not zero, denies an agreement, and is the digest of the only proposal that would get it.
+	// Proposal is that proposal, unless the sender has stored it.
+	RequiredProposal codec.Digest `cbor:"required_proposal,omitzero"`
+	Proposal         *Proposal    `cbor:"proposal,omitempty"`
 	// AreHeld has one element per part of the request, which is false if the node holds another chain of the relay.
 	AreHeld []bool `cbor:"held,omitempty"`
 	// MayConflict is the node's mask.Tag.MayConflict for each part of the request.

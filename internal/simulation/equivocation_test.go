@@ -48,12 +48,14 @@ func (s *simulator) planEquivocation() {
 
 func (e *equivocator) begin() {
 	s, first := e.simulator, e.simulator.collectors[1]
-	switch variant := s.random.IntN(3); {
+	switch variant := s.random.IntN(4); {
 	case len(first.nodes) > 1 && variant == 0:
 		e.planSecondMajority(first)
 	case len(first.nodes) > 1 && variant == 1:
 		e.planPredecessorVote(first)
 		return
+	case len(first.nodes) > 1 && variant == 2:
+		e.planLoneBallot(first)
 	default:
 		if s.drawChance(0.5) {
 			for _, h := range first.nodes {
@@ -101,6 +103,32 @@ func (e *equivocator) planSecondMajority(keeper *collector) {
 			blocked = blocked[:1]
 		}
 	}
+}
+
+// planLoneBallot isolates the first node of keeper 0 that sends a ballot. Its siblings restart without the agreements
+// that they have stored, and are offered the other proposal.
+func (e *equivocator) planLoneBallot(keeper *collector) {
+	s := e.simulator
+	e.chooseProposal = func() int { return 0 }
+	s.callHooks = append(s.callHooks, func(c *call, _ protocol.Message) (isDone bool) {
+		if request, isReplica := c.request.(*protocol.ReplicaRequest); !isReplica || request.Ballot == nil || c.caller.collector != keeper {
+			return false
+		}
+		s.statistics["lone ballots attempted"]++
+		e.chooseProposal = func() int { return 1 }
+		c.caller.isolate(equivocationDuration / 2)
+		s.runFaultStep(0, func() {
+			for _, h := range keeper.nodes {
+				if h != c.caller.host {
+					h.stop(time.Second/2, false)
+					image := maps.Clone(h.disk.image)
+					delete(image, "agreements/"+e.round.ID.String())
+					h.replaceDisk(image, stateReverted)
+				}
+			}
+		})
+		return true
+	})
 }
 
 // planPredecessorVote replaces a node of keeper 0 that keeps running without learning of it. Once the successor has had time

@@ -10,7 +10,7 @@ Found by an independent model, reproducing the known limits.
 
 An independent model pointed out that a crashed relay with an intact disk need not rely on the keepers. It now syncs each held chain to the file `chains` before its first acknowledgment, and signs no enrollment that forks a stored chain. Writing before the enrollment instead would have excluded a relay that crashes while the keepers are down. If the write fails, the relay acknowledges all the same, because a full disk must not cost the round, and repeats it.
 
-It also pointed out that a keeper knows when it has truncated a corrupt log. A damage record now replaces the removed part, in a way that no crash undoes. A log with fewer parts than `state/part-counts` shows, at most one sync interval earlier, gets that record too. Tags of later parts have `MayConflict`, and the tally refuses an enrollment as a conflict once a majority of the keepers set it: only such a majority can have confirmed another run, and forgotten it. A node of three clears the damage when it has merged the undamaged logs of both siblings.
+It also pointed out that a keeper knows when it has truncated a corrupt log. A damage record now replaces the removed part, in a way that no crash undoes. A log with fewer parts than `state/part-counts` shows, at most one sync interval earlier, gets that record too. That file repeats the mark, since an independent model showed that a second damage removed it. Tags of later parts have `MayConflict`, and the tally refuses an enrollment as a conflict once a majority of the keepers set it: only such a majority can have confirmed another run, and forgotten it. A node of three clears the damage when it has merged the undamaged logs of both siblings.
 
 **Tried or rejected.** If a damaged keeper refused the relays that it does not list, one bad sector would exclude all that enroll later, and it would still hold a fork of a chain whose end it has lost. Taking every missing log for damaged cost a whole round whose enrollment had not begun. Waiting for every keeper's tag, or merging both siblings after every start, would hold back all acknowledgments during an ordinary outage. A separate file of chains needs a second sync per batch, and would not keep the parts.
 
