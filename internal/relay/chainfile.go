@@ -17,11 +17,13 @@ const (
 	maxStoredChainCount = 8
 )
 
-// chainRecord is the latest chain of one round that the keepers have held for a run with this state directory.
+// chainRecord is what the runs with this state directory have enrolled for one round.
 type chainRecord struct {
-	Chain protocol.Chain `cbor:"chain"`
-	// LockID is Options.LockID of the run that signed the chain's last enrollment.
-	LockID string `cbor:"lock_id"`
+	// Held is the latest chain that a majority of the keepers have held. No later run forks it.
+	Held protocol.Chain `cbor:"chain"`
+	// Signed extends Held to the latest enrollment, which some keepers may hold. LockID is Options.LockID of its run.
+	Signed protocol.Chain `cbor:"signed"`
+	LockID string         `cbor:"lock_id"`
 }
 
 // chainStore is the content and the state of the file chainsName.
@@ -35,8 +37,20 @@ func (r *Relay) recordHeldEnrollment(round *roundState) {
 	if !round.applyTransition(enrollmentHeld) {
 		return
 	}
+	round.isHeld, round.isChainUnsaved = true, true
+	r.saveChain(round, round.Chain)
+}
+
+// recordSignedEnrollment lets the next run inherit the chain, which is possible only before the round's start.
+func (r *Relay) recordSignedEnrollment(round *roundState) {
+	if r.env.Now().Before(round.ID.Time()) {
+		r.saveChain(round, r.chains.records[round.ID].Held)
+	}
+}
+
+func (r *Relay) saveChain(round *roundState, held protocol.Chain) {
 	records := r.chains.records
-	records[round.ID], round.isChainUnsaved = chainRecord{round.Chain, r.options.LockID}, true
+	records[round.ID] = chainRecord{Held: held, Signed: round.Chain, LockID: r.options.LockID}
 	if len(records) > maxStoredChainCount {
 		delete(records, slices.Min(slices.Collect(maps.Keys(records))))
 	}
@@ -69,7 +83,7 @@ func (r *Relay) loadChains() {
 
 // lacksStoredChain reports whether the next enrollment for the round would fork the stored chain.
 func (r *Relay) lacksStoredChain(round *roundState) bool {
-	stored := r.chains.records[round.ID].Chain
+	stored := r.chains.records[round.ID].Held
 	return len(round.Chain) < len(stored) || !slices.Equal(round.Chain[:len(stored)], stored)
 }
 
@@ -85,7 +99,7 @@ func (r *Relay) canInheritChain(round *roundState, now time.Time) bool {
 func (r *Relay) inheritChains(collectorTime int64) {
 	for _, round := range r.rounds {
 		if r.canInheritChain(round, r.env.Now()) && collectorTime < round.ID.Time().UnixMilli() {
-			round.Chain = r.chains.records[round.ID].Chain
+			round.Chain = r.chains.records[round.ID].Signed
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/tick"
 )
@@ -112,5 +113,25 @@ func TestChainIsNotInheritedFromARunThatCanHaveAcknowledgedEvents(t *testing.T) 
 			run(f)
 			f.requireCounts(conflict)
 		})
+	}
+}
+
+// One keeper has stored the enrollment, and no majority has confirmed it.
+func TestUnconfirmedChainIsInherited(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.tally.areKeepersDown = true
+	f.sendBatch(0)
+	f.advanceTo(-3)
+	for _, request := range f.tally.nodes[0].requests {
+		if enroll, isEnroll := request.(*protocol.EnrollRequest); isEnroll {
+			f.tally.chains[roundID] = protocol.Chain{enroll.Enrollment.Header.ComputeDigest()}
+		}
+	}
+	f.startRelay()
+	f.tally.areKeepersDown = false
+	f.advanceTo(10)
+	f.sendBatch(5)
+	if f.requireCounts(5); len(f.tally.chains[roundID]) != 2 {
+		t.Errorf("the chain is %v, expected two enrollments", f.tally.chains[roundID])
 	}
 }

@@ -156,6 +156,11 @@ func (r *Relay) resume() {
 	hasCheckpoint, now := r.env.LoadOrExit(checkpointName, &record), r.observeClock()
 	if !hasCheckpoint || record.Relay != r.env.Key.Public() {
 		r.addOutage(outage{Until: now.UnixMilli(), RebootError: maxCorrectionSize, IsUnchecked: true})
+		for _, round := range r.rounds {
+			if round.IsWithheld {
+				r.giveUp(round, sealRevoked, "its report was waiting for a source when the relay crashed")
+			}
+		}
 		return
 	}
 	r.sources = record.Sources

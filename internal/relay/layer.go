@@ -60,7 +60,7 @@ func (r *Relay) installVector(round *roundState, layered maskedVector, err error
 	switch {
 	case err != nil:
 		r.env.Logger.Error("cannot mask the counters", "error", err)
-	case !round.needsVector():
+	case r.isStopped || !round.needsVector():
 	case r.lacksStoredChain(round):
 		r.giveUp(round, chainRefused, conflictReason)
 	case len(round.Chain) >= protocol.MaxEnrollmentCount:
@@ -69,6 +69,7 @@ func (r *Relay) installVector(round *roundState, layered maskedVector, err error
 		round.enrollment = &layered.enrollment
 		round.enrollment.Header.Ancestors = round.Chain
 		round.Chain = protocol.NewChain(&round.enrollment.Header, round.SignEnrollment(r.env.Key, round.enrollment))
+		r.recordSignedEnrollment(round)
 		if round.applyTransition(vectorCreated) {
 			round.masked = layered.vector
 		}

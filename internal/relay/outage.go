@@ -126,7 +126,9 @@ func (r *Relay) computeUntimedError(round *roundState, entry outage) time.Durati
 func (r *Relay) computeOutageError(round *roundState, now time.Time) (total time.Duration, cause string) {
 	for _, entry := range r.clock.outages {
 		size, format := r.computeUntimedError(round, entry), "the relay was down or paused until %s, and a source that sends no start_ms cannot vouch for the clock in that time; update that source"
-		if entry.ChargedThrough >= int64(round.ID)*1000 && entry.RebootError > size {
+		// A reading after the round's end has shown every offset under which its events were filed.
+		followsReading := round.TimeReadAt != 0 && round.TimeReadAt <= entry.From
+		if !followsReading && entry.ChargedThrough >= int64(round.ID)*1000 && entry.RebootError > size {
 			size, format = entry.RebootError, "the machine was down until %s, and no reading of the collectors' time vouches for its clock; reboot only while the tally is reachable"
 		}
 		if size == 0 {

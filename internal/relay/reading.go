@@ -103,4 +103,7 @@ func (r *Relay) applyTimeReading(round *roundState, milliseconds int64, sentAt t
 	if greatestOffset-r.clock.Offset.Abs() <= r.computeSpareAllowance(round, r.env.Now()) {
 		round.timeRequestCount = 0
 	}
+	if round.timeRequestCount == 0 && round.TimeReadAt == 0 {
+		round.TimeReadAt = r.env.Now().UnixMilli()
+	}
 }

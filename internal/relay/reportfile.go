@@ -25,6 +25,8 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 			record.Time, record.Boot = r.observeClock().UnixMilli(), new(r.describeBoot())
 			record.Progress.Phase, record.Progress.Sequence, record.Progress.SealedCursors = unverified, round.Sequence, round.SealedCursors
 			record.Progress.SealError, record.Progress.sourceErrors = round.SealError, round.sourceErrors
+			round.savedEvidence = r.collectSealEvidence(round)
+			record.Progress.IsWithheld = round.savedEvidence.isWithheld
 		}
 		data = codec.Encode(record)
 	}

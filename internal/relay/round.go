@@ -24,6 +24,10 @@ type roundProgress struct {
 	// HasTicks is set once a source has closed or lost a tick of the round, empty or not.
 	HasTicks bool `cbor:"has_ticks"`
 	sourceErrors
+	// TimeReadAt is when the collectors' time was read after the round's end, in Unix milliseconds, or 0.
+	TimeReadAt int64 `cbor:"time_read_at,omitempty"`
+	// IsWithheld is set in the file of an unverified report that lacks a known source's ticks. A crash forgets that source.
+	IsWithheld bool `cbor:"is_withheld,omitempty"`
 	// SealError is the gaps and the clock error of an unverified report, without the present offset and the sourceErrors.
 	SealError time.Duration `cbor:"seal_error,omitempty"`
 	// SealedCursors holds, by source ID, the last tick that an unverified report has of each source.
@@ -64,7 +68,9 @@ type roundState struct {
 	maskRetry node.Retry
 	// enrollment is nil until this run has signed one for the descriptor.
 	enrollment *protocol.Enrollment
-	// isChainUnsaved is set from the keepers' confirmation of that enrollment until the write of its chain has ended.
+	// isHeld is set from the keepers' confirmation of that enrollment until a refusal shows another run.
+	isHeld bool
+	// isChainUnsaved is set from that confirmation until the write of its chain has ended.
 	isChainUnsaved bool
 	// isUnlisted is from the latest status. It only informs the operator, because the node may have an earlier revision.
 	isUnlisted bool
@@ -81,6 +87,9 @@ type roundState struct {
 	report  *protocol.Report
 	file    stateFile
 	consent consentState
+	// savedEvidence is that in the file of an unverified report.
+	savedEvidence sealEvidence
+	isDelayLogged bool
 	// isUnconfirmed is set from the seal until the first confirmation of the report. After a crash that is unknown, and it is not set.
 	isUnconfirmed bool
 }
@@ -110,6 +119,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	// A reading that a wrong wall clock took for one after the end does not count.
 	if alarm.Now.Unix() < round.Times.End {
 		round.timeRequestCount, round.MinSourceCount = maxTimeRequestCount, r.computeRequiredSourceCount()
+		round.TimeReadAt = 0
 	}
 	switch clockError := r.computeClockError(round); {
 	case !round.HasTicks || clockError <= round.getAllowance():
@@ -126,6 +136,12 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 		r.createVectorAhead(round)
 	}
 	r.stepSeal(round, alarm)
+	if !round.isDelayLogged && round.HasTicks && (round.Phase.isCounting() || round.Phase == unverified) && !alarm.Now.Before(round.GetReportDeadline()) {
+		if reason := r.explainPendingTicks(round, alarm.Now); reason != "" {
+			r.env.Logger.Warn("a round has no report at its deadline", "round", round.ID, "reason", reason)
+			round.isDelayLogged = true
+		}
+	}
 }
 
 // pollEnrollmentTime requires a source, because a forgotten copy of the relay would otherwise win every round.

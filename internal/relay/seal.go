@@ -7,6 +7,17 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
+// sealEvidence is what can change about an unverified report, and must outlive a crash.
+type sealEvidence struct {
+	isWithheld   bool
+	sealError    time.Duration
+	sourceErrors sourceErrors
+}
+
+func (r *Relay) collectSealEvidence(round *roundState) sealEvidence {
+	return sealEvidence{r.explainPendingTicks(round, r.env.Now()) != "", round.SealError, round.sourceErrors}
+}
+
 // stepSeal turns a covered round's vector into its report. That normally follows the reading of the collectors' time. If
 // the reading is overdue, the report is saved unverified, so that a crash in an outage of the tally does not cost it.
 func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
@@ -25,6 +36,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 		return
 	case round.Phase == unverified && isVerified && r.explainPendingTicks(round, alarm.Now) == "":
 		round.applyTransition(sealVerified)
+	case round.Phase == unverified && r.collectSealEvidence(round) != round.savedEvidence:
 	default:
 		return
 	}

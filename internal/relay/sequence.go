@@ -17,6 +17,11 @@ const (
 	minSequenceInterval = 30 * time.Second
 )
 
+// sendsSequence also holds once the round is given up, or the last request would show when a source failed.
+func (round *roundState) sendsSequence() bool {
+	return round.isHeld && (round.Phase == counting || round.Phase == excluded)
+}
+
 // pollSequenceTime reports whether the round's next sequence number is due. The relays' keys spread their requests. A round
 // that has time for only one has none, because that would show nothing.
 func (r *Relay) pollSequenceTime(round *roundState, alarm *node.Alarm) bool {
@@ -28,7 +33,7 @@ func (r *Relay) pollSequenceTime(round *roundState, alarm *node.Alarm) bool {
 // advanceSequence follows a confirmation only, so that a reverted relay that is cut off cannot overtake the tally's number.
 // The number is final from the seal on, because an unverified report's file has it.
 func (round *roundState) advanceSequence(now time.Time) {
-	if round.Phase == counting {
+	if round.sendsSequence() {
 		round.Sequence, round.sequenceConfirmedAt = round.Sequence+1, now
 	}
 }

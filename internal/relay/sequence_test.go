@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/tick"
 )
 
 // newLongRoundFixture returns a relay with a daemon and one round of 600 s, whose max_source_gap is 120 s.
@@ -93,5 +94,21 @@ func TestSequenceRequestsDoNotDependOnEvents(t *testing.T) {
 	}
 	if count := requestSeconds[0][599]; requestSeconds[0] != requestSeconds[1] || count < 18 || count > 19 {
 		t.Errorf("an idle relay's requests by second are %v and a busy one's %v, expected the same 18 or 19", requestSeconds[0], requestSeconds[1])
+	}
+}
+
+// In batch mode, the time at which the relay gives up is one at which it had a source.
+func TestSequenceRequestsGoOnAfterTheRoundIsGivenUp(t *testing.T) {
+	var requestCounts [2]int
+	for index, lostTickCount := range []int64{0, 5} {
+		f := newLongRoundFixture(t)
+		f.advanceTo(100)
+		f.connectSource(formatLine(tick.Hello{Version: tick.Version, Source: "batch", Batch: true, Start: startTick + 90, Acknowledged: startTick + 89 + lostTickCount}) + goodbye)
+		f.advanceTo(609)
+		f.requireCounts([]int64{600, noReport}[index])
+		requestCounts[index] = countRequests[protocol.SequenceRequest](f.tally.nodes...)
+	}
+	if requestCounts[0] != requestCounts[1] {
+		t.Errorf("the relay has sent %d requests, and %d after giving up", requestCounts[0], requestCounts[1])
 	}
 }

@@ -74,7 +74,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 		return enrollRequest
 	case phase == sealed && round.pollReportSaved(alarm):
 		return reportRequest
-	case phase == counting && r.pollSequenceTime(round, alarm):
+	case round.sendsSequence() && r.pollSequenceTime(round, alarm):
 		return sequenceRequest
 	}
 	return noRequest
@@ -173,6 +173,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
 			s.needsEnrollment = true
 		case protocol.HasRefusalCode(err, protocol.Conflict):
+			round.isHeld = false
 			r.giveUp(round, chainRefused, conflictReason)
 			// The notice is no retry, and acknowledgments wait for it.
 			s.retry = node.Retry{}

@@ -52,3 +52,21 @@ func (f *fixture) requireStoredReport() {
 		f.t.Fatalf("the reports %v are stored, expected one", names)
 	}
 }
+
+func TestEvidenceAgainstAnUnverifiedReportOutlivesACrash(t *testing.T) {
+	scenarios := map[string]scenario{}
+	for name, hello := range map[string]tick.Hello{
+		"missing ticks": {Start: startTick + 50},
+		"stall":         {Start: startTick + 62, Stall: tick.Stall{First: startTick + 57, Last: startTick + 61, Milliseconds: 4000}},
+	} {
+		hello.Version, hello.Source, hello.Batch, hello.Acknowledged = tick.Version, "late", true, hello.Start-1
+		scenarios[name] = scenario{func(f *fixture, _ *daemon) {
+			f.advanceTo(64)
+			f.requireStoredReport()
+			f.connectSource(formatLine(hello)).Close()
+			f.advanceTo(65)
+			f.startRelay()
+		}, []int64{noReport}}
+	}
+	runTimedScenarios(t, scenarios)
+}

@@ -10,10 +10,12 @@ Found by an independent model, reproducing the known limits.
 
 A copy has another lock, and an old disk comes too late for that status, whatever its clock says. Two runs that inherit one chain fork it, and the keepers refuse one.
 
+**Failed attempt.** The first version stored only chains that a majority had confirmed. An independent model showed a crash while one of two keepers held the enrollment. A chain that is signed before the start is now stored too, and serves only to be inherited.
+
 **Not chosen.** A process ID with its start time looks ended from another PID namespace of the same boot.
 
 **Still open.** After a power loss, and outside Linux, the lock proves nothing. In one execution the machine has rebooted. In the other, a copy of its disk has booted elsewhere, and the original goes on to acknowledge events and dies. The new run and the collectors get the same inputs in both, unless every run speaks to the keepers once more after the start, before it acknowledges. An outage of the collectors at a round's start beyond the sources' `Retention` would then exclude every relay. Today it excludes none.
 
-**Cost.** None beyond that file.
+**Cost.** A second write of that file per enrollment.
 
-**Test.** `TestCrashInTheEnrollWindowKeepsTheNextRound`, `TestChainIsNotInheritedFromARunThatCanHaveAcknowledgedEvents`, `relay_crashes_in_the_enroll_window`; expected to fail: `TestPowerLossInTheEnrollWindow`.
+**Test.** `TestUnconfirmedChainIsInherited`, `TestCrashInTheEnrollWindowKeepsTheNextRound`, `TestChainIsNotInheritedFromARunThatCanHaveAcknowledgedEvents`, `relay_crashes_in_the_enroll_window`; expected to fail: `TestPowerLossInTheEnrollWindow`.

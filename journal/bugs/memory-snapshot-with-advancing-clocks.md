@@ -8,7 +8,7 @@ Found by an independent model, reading the journal.
 
 **Fix.** The tally is a witness. While a relay counts, it sends a sequence number four times per `max_source_gap`, at most every 30 s, and once more with its reading of the time before the report. It raises the number only after a confirmation, so it cannot overtake the tally's while it is cut off. A node refuses a number below one that it has had, and the relay is then excluded as `conflict`. That takes two numbers from the lost execution, which three intervals contain. No pause can cause it.
 
-The times follow from the relay's key and the schedule, and the content from the answers, so neither shows its load.
+The times follow from the relay's key and the schedule, and the content from the answers, so neither shows its load. The first version stopped when the relay gave up, which an independent model showed to reveal the time of a failed batch. The requests now go on.
 
 **Still open.** A revert is missed if it goes back less than 90 s or three quarters of `max_source_gap`, if the lost execution did not reach the tally, or if the node that heard it has restarted or is no longer in use. For the second there is no fix without the hypervisor. In one execution the machine is cut off, counts, and is reverted. In the other it is paused for as long. Every party ends in the same state, and a pause must keep the round.
 
@@ -20,4 +20,4 @@ The times follow from the relay's key and the schedule, and the content from the
 
 **Cost.** A new message of protocol 3. With the shipped schedule a relay sends one every 216 s, which is 30 a second from 6,500 relays. Rounds of up to 60 s have none.
 
-**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`; expected to fail: `TestRevertToAMemorySnapshotWhoseClocksAdvance`.
+**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`; expected to fail: `TestRevertToAMemorySnapshotWhoseClocksAdvance`.

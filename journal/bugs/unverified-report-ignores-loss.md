@@ -10,6 +10,8 @@ Suspected by an independent model, reading the fix of [a crash in an outage of t
 
 **Wrong guess.** Giving up on any declared loss is not enough. After a crash, every source's `acknowledged` looks like one. The report's file therefore has each source's cursor, which also spares a replay of ticks that the report has.
 
+An independent model then showed that a crash forgot the evidence: 160 of 279 events were published. The file is now written again whenever that changes, and a run without a checkpoint withdraws a report that was waiting for a source.
+
 **Cost.** The unverified file grows by the IDs of the round's sources.
 
-**Test.** `TestUnverifiedReportIsWithdrawnOnLaterEvidence`, `TestUnverifiedReportOutlivesAReplayOfItsOwnTicks`.
+**Test.** `TestEvidenceAgainstAnUnverifiedReportOutlivesACrash`, `TestUnverifiedReportIsWithdrawnOnLaterEvidence`, `TestUnverifiedReportOutlivesAReplayOfItsOwnTicks`.
