@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -57,12 +58,24 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 		return fmt.Errorf("no event was sent: %w", err)
 	}
 	s.hasStarted.Store(true)
-	_ = runDirectory.RemoveFailedBatches(s.inputID) // A record that remains can only cost a round.
+	if !s.isRegularFile { // A pipe may stay open for many rounds.
+		_ = runDirectory.RemoveFailedBatches(s.inputID) // A record that remains can only cost a round.
+	}
 
 	select {
 	case err = <-s.startInput():
 	case <-ctx.Done():
 		err = fmt.Errorf("stopped before the end of %s: %w", s.inputName, context.Cause(ctx))
+	}
+	switch {
+	case !s.isRegularFile: // A signal is the usual end of a pipe.
+	case err == nil:
+		_ = runDirectory.RemoveFailedBatches(s.inputID)
+	case s.source.GetStatus().SentCount == 0 && ctx.Err() == nil:
+		recordFailure()
+	default: // A repetition would count a part twice, so it must not remove the record.
+		s.inputID = rand.Text()
+		recordFailure()
 	}
 	return s.finishRun(ctx, err)
 }

@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
@@ -83,5 +85,24 @@ func TestSendDoesNotRunAheadOfRejections(t *testing.T) {
 	}}
 	if err := sender.sendBatch(t.Context(), relay.SocketPath); errors.Is(err, client.ErrNoBye) || maxPendingCount > maxPendingRejectionCount {
 		t.Errorf("maxPendingCount is %d with error %v, expected at most %d", maxPendingCount, err, maxPendingRejectionCount)
+	}
+}
+
+func TestFileThatCannotBeReadToItsEndIsRecorded(t *testing.T) {
+	t.Parallel()
+	for firstLines, expectedCount := range map[string]int{"": 0, "{}\n{}\n": 1} {
+		relay := ticktest.StartRelay(t, ticktest.Behavior{})
+		directory := runfile.FindDirectory(relay.SocketPath)
+		assert.RequireNoError(t, directory.Create(-1))
+		send := func(input io.Reader, expectedCount int) {
+			t.Helper()
+			sender := &eventSender{stdin: input, stderr: io.Discard, timeout: time.Minute, interrupted: t.Context(), dial: unixsocket.Dial, isRegularFile: true, inputID: "file"}
+			sendErr := sender.sendBatch(t.Context(), relay.SocketPath)
+			if records, err := directory.ListFailedBatches(time.Time{}); err != nil || min(len(records), 1) != expectedCount {
+				t.Errorf("%q: the records are %v with errors %v and %v, expected %d", firstLines, records, sendErr, err, expectedCount)
+			}
+		}
+		send(io.MultiReader(strings.NewReader(firstLines), iotest.ErrReader(syscall.EIO)), 1)
+		send(strings.NewReader("{}\n"), expectedCount)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 )
@@ -85,5 +87,27 @@ func TestFollowerLosesTheRoundOnlyIfANumberedRunHasNoLastHeartbeat(t *testing.T)
 		if err, r := <-result, relay.GetRecord(); !errors.Is(err, expectedErr) || (r.GapCount == 0) != isLast {
 			t.Errorf("isLast %t: error is %v and record is %+v", isLast, err, r)
 		}
+	}
+}
+
+func TestStallWithinAPollMovesNoLine(t *testing.T) {
+	t.Parallel()
+	sender := &eventSender{stderr: io.Discard, maxLag: time.Hour, interrupted: t.Context()}
+	assert.RequireNoError(t, sender.openForwarder(ticktest.StartRelay(t, ticktest.Behavior{}).SocketPath, client.Options{}))
+	defer sender.source.Abort()
+	path, filedTick, writtenTick := filepath.Join(t.TempDir(), "events.jsonl"), int64(0), int64(0)
+	follower, err := logfile.Open(path, func([]byte) { filedTick = sender.source.GetTick() })
+	assert.RequireNoError(t, err)
+	defer follower.Close()
+	_, err = sender.pollUntilIdle(t.Context(), follower, func() error {
+		if writtenTick != 0 {
+			return io.EOF
+		}
+		defer time.Sleep(time.Second)
+		writtenTick = time.Now().Unix()
+		return os.WriteFile(path, []byte("{}\n"), 0o600)
+	})
+	if !errors.Is(err, io.EOF) || filedTick == 0 || filedTick > writtenTick {
+		t.Errorf("filedTick is %d with error %v, expected at most %d", filedTick, err, writtenTick)
 	}
 }

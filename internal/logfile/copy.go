@@ -2,13 +2,14 @@ package logfile
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 )
 
 const (
 	// maxCopyPollCount is the most polls in which a program that has read its input writes a copy.
 	maxCopyPollCount = 20
-	// maxComparedBytes bounds the search of an earlier file, which must not stall the follower. A longer one may hold any line.
+	// maxComparedBytes is the end of an earlier file that is searched, which must not stall the follower.
 	maxComparedBytes = 64 << 20
 )
 
@@ -19,13 +20,9 @@ const (
 //  2. The new file's first writer has closed it soon after its first write, or as that reader ended. A daemon keeps it open.
 //  3. The read fell within that opening, as in a filter, or the new file repeats its predecessor's lines, as in an editor.
 
-// listReadFiles returns the files other than file that another process may have read. Nothing shows a read before Open, so that is
-// assumed for a daemon's log, in which a writer that fills and closes a file is unusual.
+// listReadFiles returns the files other than file that another process has read since Open.
 func (f *Follower) listReadFiles(file *openFile) []*openFile {
-	return slices.DeleteFunc(slices.Clone(f.files), func(other *openFile) bool {
-		isRead := other.history.isRead || (other.hadLinesAtOpen && f.hasHeartbeats)
-		return other == file || !isRead
-	})
+	return slices.DeleteFunc(slices.Clone(f.files), func(other *openFile) bool { return other == file || !other.history.isRead })
 }
 
 // mayBecomeCopy reports whether a later poll can find that the lines read so far from file are a copy.
@@ -58,47 +55,69 @@ func (f *Follower) isCopy(file *openFile) bool {
 	})
 }
 
-// repeatsLines reports whether at least half of the distinct pairs of events at the start of file are in original. One event per
-// opening is the work of a writer that opens the log for each line, unless it is all that original has.
+// repeatsLines reports whether file repeats more of original than chance explains. Events that occur only once in original in that
+// order suffice. Common ones must come in an unusual quantity: over half of original, or twice as much as it has ever got in a poll.
+// With both, the events may even have been altered.
 func (f *Follower) repeatsLines(file, original *openFile) bool {
-	hashes, eventCount := map[uint64]bool{}, 0
-	defer clear(hashes)
-	f.scanEvents(file, ReadBytes, func(hash uint64) bool {
-		hashes[hash] = true
-		eventCount++
+	// No poll has seen the writers of an original with maxPollBytes 0.
+	isBurst := original.maxPollBytes > 0 && max(file.maxPollBytes, file.info.Size()-file.offset) > 2*original.maxPollBytes
+	isLarge := 2*file.info.Size() > original.info.Size()
+	events, pairs := occurrenceCounts{}, occurrenceCounts{}
+	defer clear(events)
+	defer clear(pairs)
+	f.scanEvents(file, 0, ReadBytes, func(event, pair uint64) { events[event], pairs[pair] = 0, 0 })
+	if delete(pairs, 0); len(events) == 0 {
+		return false
+	} else if isBurst && isLarge && original.info.Size() > 4*original.maxPollBytes { // A few polls show no usual quantity.
 		return true
+	}
+	start := max(original.info.Size()-maxComparedBytes, 0)
+	f.scanEvents(original, start, original.info.Size(), func(event, pair uint64) {
+		events.addOccurrence(event)
+		pairs.addOccurrence(pair)
 	})
-	isPerLine, distinctCount, originalCount := eventCount <= file.history.countOpenings(), len(hashes), 0
-	isRepeated := func() bool { return 2*len(hashes) <= distinctCount }
-	isWhole := distinctCount == 0 || f.scanEvents(original, maxComparedBytes, func(hash uint64) bool {
-		delete(hashes, hash)
-		if originalCount++; isPerLine {
-			return originalCount == 1
-		}
-		return !isRepeated()
-	})
-	return distinctCount > 0 && (isRepeated() || !isWhole) && (!isPerLine || originalCount == 1)
+	return pairs.isHalfFound(1) || ((isBurst || isLarge) && (start > 0 || events.isHalfFound(math.MaxInt)))
 }
 
-// scanEvents passes a hash of each event and its predecessor in the first maxBytes of file, until handleHash returns false. It
-// reports whether it has reached the end of the file.
-func (f *Follower) scanEvents(file *openFile, maxBytes int64, handleHash func(uint64) bool) (isWhole bool) {
-	isStopped := false
-	var pair [2]uint64
-	splitter := Splitter{HandleLine: func(line []byte) {
-		if !isStopped && beginsObject(line) && !isHeartbeat(line) {
-			pair = [2]uint64{pair[1], maphash.Bytes(fingerprintSeed, line)}
-			isStopped = !handleHash(maphash.Comparable(fingerprintSeed, pair))
-		}
-	}}
-	defer splitter.reset(false)
-	for offset := int64(0); offset < maxBytes && !isStopped; offset += ReadBytes {
-		data, err := file.readAt(f.buffer, offset)
-		splitter.Split(data)
-		if clear(data); len(data) < ReadBytes {
-			splitter.flushObject()
-			return err == nil
+// occurrenceCounts has the hashes of a file's events, with the number of times that each is in an earlier file.
+type occurrenceCounts map[uint64]int
+
+func (c occurrenceCounts) addOccurrence(hash uint64) {
+	if count, isKnown := c[hash]; isKnown {
+		c[hash] = count + 1
+	}
+}
+
+// isHalfFound reports whether at least half of the hashes occur from 1 to maxCount times.
+func (c occurrenceCounts) isHalfFound(maxCount int) bool {
+	foundCount := 0
+	for _, count := range c {
+		if count > 0 && count <= maxCount {
+			foundCount++
 		}
 	}
-	return false
+	return foundCount > 0 && 2*foundCount >= len(c)
+}
+
+// scanEvents passes the hash of each event between two offsets of file, and that of its pair with the previous one, or 0 for the first.
+func (f *Follower) scanEvents(file *openFile, start, end int64, handleHashes func(event, pair uint64)) {
+	var previous uint64
+	splitter := Splitter{HandleLine: func(line []byte) {
+		if !beginsObject(line) || isHeartbeat(line) {
+			return
+		}
+		event, pair := maphash.Bytes(fingerprintSeed, line), uint64(0)
+		if previous != 0 {
+			pair = maphash.Comparable(fingerprintSeed, [2]uint64{previous, event})
+		}
+		handleHashes(event, pair)
+		previous = event
+	}}
+	defer splitter.reset(false)
+	for offset := start; offset < end; offset += ReadBytes {
+		data, _ := file.readAt(f.buffer, offset) // The read of its lines reports an error.
+		splitter.Split(data)
+		clear(data)
+	}
+	splitter.flushObject()
 }

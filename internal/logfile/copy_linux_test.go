@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -14,12 +15,12 @@ import (
 
 func TestOnlyACopyOfAShortWritersLogIsALoss(t *testing.T) {
 	for script, expectedErr := range map[string]error{
-		"mv log old; touch log; cp old log":                       ErrLinesLost,
-		"mv log old; cat old | (sleep 0.1; tail -n 2) > log":      ErrLinesLost,
-		"mv log old; echo {1} > log":                              nil,
-		"mv log old; printf '{1}\n{2}\n{3}\n' >> log":             nil,
-		"tail log; mv log old; echo {1} >> log; echo {2} >> log":  nil,
-		"mv log old; grep -c . old; printf '{3}\n{2}\n{4}' >>log": nil,
+		"mv log old; touch log; cp old log":                         ErrLinesLost,
+		"mv log old; cat old | (sleep 0.1; tail -n 2) > log":        ErrLinesLost,
+		"mv log old; echo {1} > log":                                nil,
+		"mv log old; printf '{1}\n{2}\n{3}\n' >> log":               nil,
+		"tail log; mv log old; echo {1} >> log":                     nil,
+		"mv log old; grep -c . old; printf '{3}\n{5}\n{4}\n' >>log": nil,
 	} {
 		path := t.TempDir() + "/log"
 		l := openTestLogAt(t, path, path)
@@ -92,4 +93,100 @@ func TestReopeningDuringAReadIsNoExit(t *testing.T) {
 			t.Errorf("exitCount is %d, expected 0", exitCount)
 		}
 	})
+}
+
+func TestOverwritingWithTheSameLinesIsALoss(t *testing.T) {
+	l := openTestLog(t, "")
+	l.runShell("echo {} > events.jsonl")
+	l.expectPoll(nil, "{}")
+	for _, script := range []string{"echo {} > events.jsonl", "printf '{}\\n{}\\n' > events.jsonl", ": > events.jsonl"} {
+		l.runShell("touch events.jsonl")
+		l.expectPoll(nil)
+		l.runShell(script)
+		l.expectPoll(ErrLinesLost)
+	}
+}
+
+func TestEqualEventsAfterARotationAreACopyOnlyInAnUnusualQuantity(t *testing.T) {
+	for eventCount, expectedErr := range map[int]error{1: nil, 6: nil, 7: ErrLinesLost} {
+		l := openTestLog(t, "{}\n")
+		for range 10 {
+			l.appendOnce("{}\n{}\n{}\n")
+			assert.RequireNoError(t, l.poll())
+		}
+		l.readLog("")
+		l.renameFile("", ".1")
+		l.appendOnce(strings.Repeat("{}\n", eventCount))
+		if err := l.pollRepeatedly(); !errors.Is(err, expectedErr) {
+			t.Errorf("eventCount %d: error is %v, expected %v", eventCount, err, expectedErr)
+		}
+	}
+}
+
+func TestRotationOfALogFromBeforeTheStartIsNoCopy(t *testing.T) {
+	const text = `{"type":"heartbeat"}` + "\n{}\n{}\n"
+	l := openTestLog(t, text)
+	l.appendOnce(text)
+	assert.RequireNoError(t, l.poll())
+	l.renameFile("", ".1")
+	l.appendOnce(text)
+	assert.RequireNoError(t, l.pollRepeatedly())
+}
+
+func TestEditorThatKeepsSomeLinesIsALoss(t *testing.T) {
+	for _, filter := range []string{"grep -v debug", "tail -n 20", "sed s/}/0}/"} {
+		l := openTestLog(t, "")
+		for index := range 100 {
+			l.appendOnce(fmt.Sprintf("{%d}\n{debug %d}\n", index, index))
+			if index%10 == 9 {
+				assert.RequireNoError(t, l.poll())
+			}
+		}
+		l.runShell("text=$(" + filter + ` events.jsonl); mv events.jsonl old; echo "$text" > events.jsonl`)
+		l.expectPoll(ErrLinesLost)
+	}
+}
+
+func TestWriteToAFileThatWasClosedIsALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := openTestLog(t, "")
+		writer := l.openWriter("")
+		l.expectPoll(nil)
+		assert.RequireNoError(t, os.Remove(l.path))
+		l.appendOnce("{1}\n")
+		l.expectPoll(nil, "{1}")
+		l.writeText(writer, "{2}\n")
+		l.expectPoll(ErrLinesLost)
+		l.expectPoll(nil)
+	})
+}
+
+func TestWriterThatNeverReopensIsReadAfterManyRotations(t *testing.T) {
+	l := openTestLog(t, "")
+	writer := l.openWriter("")
+	for index := range 2 * maxOpenFileCount {
+		l.renameFile("", fmt.Sprint(".", index))
+		l.appendOnce("")
+		l.writeText(writer, "{}\n")
+		l.expectPoll(nil, "{}")
+	}
+}
+
+func TestLogMayBecomeALink(t *testing.T) {
+	for _, script := range []string{
+		"mv events.jsonl a; ln -s a events.jsonl",
+		"mv events.jsonl a; touch b; ln -s b events.jsonl",
+		"mv events.jsonl a; ln -s b events.jsonl",
+		"mkdir d; touch d/b; ln -sf d/b events.jsonl",
+	} {
+		t.Run(script, func(t *testing.T) {
+			l := openTestLog(t, "")
+			l.appendOnce("{1}\n")
+			l.expectPoll(nil, "{1}")
+			l.runShell(script)
+			l.appendOnce("{2}\n")
+			l.expectPoll(nil, "{2}")
+			l.expectPoll(nil)
+		})
+	}
 }

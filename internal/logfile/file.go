@@ -44,10 +44,11 @@ type openFile struct {
 	// isSuperseded is set once the file has been read to its end after its writer had moved to a newer one.
 	isSuperseded bool
 	isShredded   bool
-	// hadLinesAtOpen is set if the file was not empty when the Follower started.
-	hadLinesAtOpen bool
-	history        *fileHistory
-	watchID        int
+	marker       truncationMarker
+	// maxPollBytes is the most that the file has grown by from one poll to the next.
+	maxPollBytes int64
+	history      *fileHistory
+	watchID      int
 }
 
 // fileID identifies a file under all of its names.
@@ -69,11 +70,16 @@ func (f *openFile) getID() fileID {
 
 func (f *openFile) close() {
 	f.splitter.reset(false)
+	f.marker.clear()
 	f.file.Close()
 }
 
 // readLines handles the lines up to the size in f.info. After errTruncated it continues at the end.
 func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
+	if f.marker.set(f.file, f.info.Size()); f.marker.isLost() {
+		return cmp.Or(f.skipToEnd(), errTruncated)
+	}
+	f.maxPollBytes = max(f.maxPollBytes, f.info.Size()-f.offset)
 	for {
 		knownBytes := min(f.offset, fingerprintBytes)
 		length := min(knownBytes+max(f.info.Size()-f.offset, 0), int64(len(buffer)))
@@ -118,6 +124,8 @@ func (f *openFile) skipToEnd() (err error) {
 	if f.info, err = f.file.Stat(); err != nil {
 		return err
 	}
+	f.marker.clear()
+	f.marker.set(f.file, f.info.Size())
 	start := max(f.info.Size()-fingerprintBytes, 0)
 	data, err := f.readAt(make([]byte, f.info.Size()-start), start)
 	defer clear(data)

@@ -3,7 +3,7 @@
 // A Follower passes on each line once, or reports that lines may be lost. That rests on five invariants:
 //
 //  1. Each file that has had the log's name is read from its first byte. The kernel's file events name them (rotation.go).
-//  2. A file only grows (file.go).
+//  2. A file only grows (file.go, truncation.go).
 //  3. Each byte becomes part of a line that is not torn, within MaxLineDuration. Only content decides that (line.go).
 //  4. No line is a copy, and none has died with its writer. Numbered heartbeats prove that (heartbeat.go). Without them, the
 //     Follower recognizes a copy that replaces the log (copy.go), and a writer's exit (activity.go).
@@ -15,6 +15,7 @@ package logfile
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	deletedFileTimeout = time.Minute
 	// maxOpenFileCount bounds the current file and the rotated ones, to which a writer may still append.
 	maxOpenFileCount = 16
+	// maxClosedWatchCount bounds the closed files whose writes are still noticed.
+	maxClosedWatchCount = 256
 	// eventReadInterval is the least time between two reads of file events in Wait.
 	eventReadInterval = 5 * time.Millisecond
 	// defaultMaxLineDuration is the value of MaxLineDuration after Open.
@@ -36,6 +39,8 @@ const (
 
 // ErrLinesLost is wrapped by the errors of Poll after which following continues.
 var ErrLinesLost = errors.New("lines may be lost")
+
+var errLateWrite = fmt.Errorf("%w: a writer still appends to a file that was deleted or rotated long ago; make it reopen the log", ErrLinesLost)
 
 // Follower reads one log. It is not safe for concurrent use.
 type Follower struct {
@@ -57,6 +62,9 @@ type Follower struct {
 	history directoryHistory
 	// replacementCounts counts, since the last poll, the new directories and links at each step of path.
 	replacementCounts map[watchedName]int
+	// closedWatchIDs are the watches on the writes to files that have been closed, oldest first. hasLateWrite is set by one.
+	closedWatchIDs []int
+	hasLateWrite   bool
 	// ownReadWatchID is the watch of the file that the Follower has just read, or noWatchID.
 	ownReadWatchID int
 	chain          heartbeatChain
@@ -88,7 +96,6 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 	err = f.openNewFiles()
 	for _, file := range f.files {
 		err = cmp.Or(err, file.skipToEnd())
-		file.hadLinesAtOpen = file.offset > 0
 	}
 	if err != nil {
 		f.Close()
@@ -152,7 +159,9 @@ func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 		}
 		hasData = hasData || !file.lastDataAt.Before(startedAt)
 	}
-	f.closeUnusedFiles(startedAt)
+	if f.closeUnusedFiles(startedAt); f.hasLateWrite {
+		f.hasLateWrite, f.loss = false, cmp.Or(f.loss, errLateWrite)
+	}
 	f.lastPollAt = startedAt
 	return hasData, f.loss
 }
@@ -210,17 +219,16 @@ func (f *Follower) checkLine(file *openFile, line []byte) {
 	case isTorn(line):
 		f.loss = cmp.Or(f.loss, errIncompleteLine)
 	case isHeartbeat(line):
-		f.checkHeartbeat(parseHeartbeat(line))
+		f.checkHeartbeat(line)
 	case beginsObject(line):
 		f.loss = cmp.Or(f.loss, f.chain.addEvent())
 	}
 	f.handleLine(line)
 }
 
-func (f *Follower) checkHeartbeat(next heartbeat) {
-	// It was written after the last poll. Either reading of the wall clock may be the earlier one, after a step.
-	earliest := time.UnixMilli(min(f.lastPollAt.UnixMilli(), f.now.readAt.UnixMilli())).Add(-f.MaxLineDuration)
-	f.loss = cmp.Or(f.loss, f.chain.addHeartbeat(next, f.now.tick, earliest))
+func (f *Follower) checkHeartbeat(line []byte) {
+	next, err := parseHeartbeat(line)
+	f.loss = cmp.Or(f.loss, err, f.chain.addHeartbeat(next, f.now.tick, f.lastPollAt, f.MaxLineDuration))
 	f.hasHeartbeats = true
 	var writtenAt time.Time
 	if f.chain.isNumbered {
@@ -261,15 +269,32 @@ func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 		file, newest := f.files[index], f.files[len(f.files)-1]
 		isReplaced := !newest.lastDataAt.IsZero() && newest.lastDataAt.Sub(file.lastDataAt) > deletedFileTimeout && !f.mayBecomeCopy(newest)
 		file.isSuperseded = file.lastDataAt.Before(pollStartedAt) && (file.isSuperseded || newest.lastDataAt.After(file.lastDataAt))
-		if file.isShredded || (isReplaced && isDeleted(file.info)) || len(f.files)-index > maxOpenFileCount {
-			f.loss = cmp.Or(f.loss, file.dropIncompleteLine())
-			delete(f.history.watched, file.watchID)
-			f.unlockFile(file)
-			f.watcher.removeWatch(file.watchID)
-			file.close()
-			f.files = slices.Delete(f.files, index, index+1)
+		if file.isShredded || (isReplaced && isDeleted(file.info)) {
+			f.closeFile(file)
 		}
 	}
+	for len(f.files) > maxOpenFileCount {
+		f.closeFile(slices.MinFunc(f.files[:len(f.files)-1], func(a, b *openFile) int { return a.lastDataAt.Compare(b.lastDataAt) }))
+	}
+}
+
+// closeFile keeps a watch on a file that may have a writer. That is known only for one that has a name, which logrotate may also shred.
+func (f *Follower) closeFile(file *openFile) {
+	f.loss = cmp.Or(f.loss, file.dropIncompleteLine())
+	f.unlockFile(file)
+	delete(f.history.watched, file.watchID)
+	f.watcher.removeWatch(file.watchID)
+	if !file.isShredded && (isDeleted(file.info) || file.history.hasWriter) {
+		if f.closedWatchIDs = append(f.closedWatchIDs, f.watcher.addWriteWatch(file.file)); len(f.closedWatchIDs) > maxClosedWatchCount {
+			f.watcher.removeWatch(f.closedWatchIDs[0])
+			f.closedWatchIDs = f.closedWatchIDs[1:]
+		}
+		if info, err := file.file.Stat(); err != nil || info.Size() > file.offset {
+			f.hasLateWrite = true
+		}
+	}
+	file.close()
+	f.files = slices.DeleteFunc(f.files, func(other *openFile) bool { return other == file })
 }
 
 // CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends within a line, or within a run.

@@ -14,6 +14,7 @@ var (
 	errCountMismatch    = fmt.Errorf(`%w: the "event_count" of a heartbeat differs from the events since the previous one`, ErrLinesLost)
 	errOldHeartbeat     = fmt.Errorf(`%w: the "time_ms" of a heartbeat is old, as in a copy of earlier lines`, ErrLinesLost)
 	errEventOutsideRun  = fmt.Errorf("%w: an event is outside the numbered heartbeats of a run", ErrLinesLost)
+	errInvalidHeartbeat = fmt.Errorf(`%w: a heartbeat with "event_count" needs that and "sequence" as integers, and "time_ms" as a number`, ErrLinesLost)
 	errBareHeartbeat    = fmt.Errorf("%w: a heartbeat without numbers follows numbered ones", ErrLinesLost)
 )
 
@@ -22,9 +23,9 @@ type heartbeat struct {
 	// Sequence is 0 in the first heartbeat of a daemon's run.
 	Sequence *int64 `json:"sequence"`
 	// EventCount is the number of events since the run's previous heartbeat.
-	EventCount   *int64 `json:"event_count"`
-	Milliseconds *int64 `json:"time_ms"`
-	IsLast       bool   `json:"last"`
+	EventCount   *int64   `json:"event_count"`
+	Milliseconds *float64 `json:"time_ms"`
+	IsLast       bool     `json:"last"`
 }
 
 func (h heartbeat) isNumbered() bool {
@@ -35,12 +36,15 @@ func isHeartbeat(line []byte) bool {
 	return bytes.Contains(line, []byte(`"heartbeat"`)) && parseEventType(line) == "heartbeat"
 }
 
-// parseHeartbeat returns a bare heartbeat if a field has another type.
-func parseHeartbeat(line []byte) (parsed heartbeat) {
-	if json.Unmarshal(line, &parsed) != nil {
-		return heartbeat{}
+// parseHeartbeat returns a bare heartbeat and an error for one that is meant to be numbered and is not.
+func parseHeartbeat(line []byte) (parsed heartbeat, err error) {
+	if json.Unmarshal(line, &parsed) == nil && parsed.isNumbered() {
+		return parsed, nil
 	}
-	return parsed
+	if bytes.Contains(line, []byte(`"event_count"`)) && bytes.Contains(line, []byte(`"time_ms"`)) {
+		err = errInvalidHeartbeat
+	}
+	return heartbeat{}, err
 }
 
 // heartbeatChain checks a log against its numbered heartbeats, which prove that no event is missing or repeated.
@@ -49,6 +53,8 @@ type heartbeatChain struct {
 	isNumbered, isRunning bool
 	// These belong to the last heartbeat: its fields, the tick of its poll, and the events since.
 	sequence, milliseconds, tick, eventCount int64
+	// polledAt is that of addHeartbeat.
+	polledAt time.Time
 }
 
 func (c *heartbeatChain) addEvent() error {
@@ -58,8 +64,9 @@ func (c *heartbeatChain) addEvent() error {
 	return nil
 }
 
-// addHeartbeat checks next, which was read in tick and must not be older than earliest. After a loss, the chain continues from it.
-func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, earliest time.Time) error {
+// addHeartbeat checks next, which was read in tick and written after polledAt, within maxAge of its time. After a loss, the chain
+// continues from it.
+func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, polledAt time.Time, maxAge time.Duration) error {
 	previous := *c
 	if !next.isNumbered() {
 		if *c = (heartbeatChain{}); previous.isNumbered {
@@ -68,12 +75,15 @@ func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, earliest time.
 		return nil
 	}
 	// A heartbeat that precedes the previous one is a copy, unless the clock has stepped back since.
-	isRepeated := *next.Milliseconds < previous.milliseconds && previous.milliseconds <= time.Now().UnixMilli()
-	if *next.Milliseconds < earliest.UnixMilli() || isRepeated {
-		c.isNumbered, c.isRunning = true, false
+	now, milliseconds := time.Now(), int64(*next.Milliseconds)
+	hasSteppedBack := now.Round(0).Sub(previous.polledAt) < now.Sub(previous.polledAt)-time.Millisecond
+	isRepeated := milliseconds < previous.milliseconds && !hasSteppedBack
+	// After a step, either reading of the wall clock may be the earlier one.
+	if milliseconds < min(polledAt.UnixMilli(), now.UnixMilli())-maxAge.Milliseconds() || isRepeated {
+		c.isNumbered, c.isRunning, c.milliseconds = true, false, min(previous.milliseconds, now.UnixMilli()) // A time in the future must not last.
 		return errOldHeartbeat
 	}
-	*c = heartbeatChain{isNumbered: true, isRunning: !next.IsLast, sequence: *next.Sequence, milliseconds: *next.Milliseconds, tick: tick}
+	*c = heartbeatChain{isNumbered: true, isRunning: !next.IsLast, sequence: *next.Sequence, milliseconds: milliseconds, tick: tick, polledAt: polledAt}
 	switch {
 	case *next.Sequence == 0 && previous.isRunning:
 		return errRunCrashed

@@ -37,6 +37,8 @@ func TestNumberedHeartbeatsShowEveryLossAndRepetition(t *testing.T) {
 		"missing heartbeat": {func(*testLog) string { return formatHeartbeat(3, 1, false) }, errSequenceMismatch},
 		"appended log":      {func(l *testLog) string { return formatHeartbeat(2, 1, true) + l.readLog("") }, errOldHeartbeat},
 		"event after a run": {func(*testLog) string { return formatHeartbeat(2, 1, true) + "{}\n" }, errEventOutsideRun},
+		"fractional time":   {func(*testLog) string { return strings.Replace(formatHeartbeat(2, 1, false), `,"last`, `.5,"last`, 1) }, nil},
+		"quoted number":     {func(*testLog) string { return strings.Replace(formatHeartbeat(2, 1, false), `:2,`, `:"2",`, 1) }, errInvalidHeartbeat},
 		"bare heartbeat":    {func(*testLog) string { return `{"type":"heartbeat"}` + "\n" }, errBareHeartbeat},
 	} {
 		synctest.Test(t, func(t *testing.T) {

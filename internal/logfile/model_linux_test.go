@@ -27,6 +27,8 @@ const (
 	modelPollInterval  = 100 * time.Millisecond
 	modelTickPollCount = 10
 	modelPollCount     = 150
+	// maxStepEventCount bounds the events between two polls. A file with minTypicalEventCount has had that many at once.
+	maxStepEventCount, minTypicalEventCount = 3, 30
 )
 
 // logModel drives a writer, its operator and a Follower on real files, with a fake clock. Each tick is a round: it must be exact
@@ -49,6 +51,7 @@ type logModel struct {
 	// firstLinePoll is that of the first write to the current file, or 0. isRotationPending is set until the writer has reopened.
 	firstLinePoll     int
 	isRotationPending bool
+	isFileRead        bool
 
 	written, counted map[int64][]string
 	isLost           map[int64]bool
@@ -152,13 +155,13 @@ func (m *logModel) renameLog() string {
 	if os.Rename(m.path, path) != nil {
 		return ""
 	}
-	m.firstLinePoll, m.fileEventCount, m.isRotationPending = 0, 0, m.writer != nil
+	m.firstLinePoll, m.fileEventCount, m.isFileRead, m.isRotationPending = 0, 0, false, m.writer != nil
 	return path
 }
 
 func (m *logModel) rotateLog() {
-	// After a log of one event, a per-line writer's equal event is like a copy of it.
-	if (m.isUniform && m.isPerLine && m.fileEventCount == 1) || m.renameLog() == "" {
+	// Equal events are like a copy if they are over half of a log that has been read, or much more than it has got at once.
+	if (m.isUniform && m.isFileRead && m.fileEventCount < minTypicalEventCount) || m.renameLog() == "" {
 		return
 	}
 	if m.random.IntN(2) == 0 {
@@ -173,8 +176,8 @@ func (m *logModel) rotateLog() {
 
 // replaceWithCopy saves some of the log's lines as a filter or an editor does, possibly across a poll.
 func (m *logModel) replaceWithCopy(isFilter bool) {
-	// A last line or a few of them that return alone are like a per-line writer's. The end of a log is the usual part to keep.
-	if m.stopWriter(); len(m.readEventLines(m.path)) < 2 {
+	// One line that returns alone is like a per-line writer's. A file's reads show only once a poll has opened it.
+	if m.stopWriter(); m.firstLinePoll > m.pollIndex || len(m.readEventLines(m.path)) < 2 {
 		return
 	}
 	path := m.renameLog()
@@ -183,7 +186,12 @@ func (m *logModel) replaceWithCopy(isFilter bool) {
 		output = m.openWriter("")
 	}
 	lines := m.readEventLines(path)
-	if lines = lines[m.random.IntN(len(lines)-1):]; !isFilter {
+	if isFilter || !m.isUniform {
+		lines = lines[m.random.IntN(len(lines)-1):]
+	} else { // Fewer equal events are like a job's.
+		lines = slices.Collect(strings.Lines(m.readLog(strings.TrimPrefix(path, m.path))))
+	}
+	if !isFilter {
 		output = m.openWriter("")
 	}
 	m.writeText(output, strings.Join(lines, ""))
@@ -197,6 +205,7 @@ func (m *logModel) replaceWithCopy(isFilter bool) {
 }
 
 func (m *logModel) readEventLines(path string) (lines []string) {
+	m.isFileRead = m.isFileRead || path == m.path
 	data, _ := os.ReadFile(path) // An absent log has no line.
 	for line := range bytes.Lines(data) {
 		if parseEventType(line) == "event" {
@@ -272,6 +281,11 @@ var faultActions = map[string]func(m *logModel){
 			m.pendingSteps = []func(){func() {}}
 		}
 	},
+	"overwrite": func(m *logModel) {
+		if m.stopWriter(); m.firstLinePoll > 0 && m.firstLinePoll <= m.pollIndex && len(m.readEventLines(m.path)) > 0 && m.heartbeatKind == "none" {
+			assert.RequireNoError(m.T, os.WriteFile(m.path, []byte(m.createEvent()+m.createEvent()), 0o600))
+		}
+	},
 	"filter": func(m *logModel) { m.replaceWithCopy(true) },
 	"edit":   func(m *logModel) { m.replaceWithCopy(false) },
 	"move a copy in": func(m *logModel) {
@@ -322,8 +336,10 @@ func (m *logModel) runStep(hasFaults bool) {
 	if m.isRunning && m.pollIndex%modelTickPollCount == 3 {
 		m.writeHeartbeat(false)
 	}
-	for m.isRunning && m.random.IntN(2) == 0 {
-		m.writeLog(m.createEvent())
+	for range m.random.IntN(maxStepEventCount + 1) {
+		if m.isRunning {
+			m.writeLog(m.createEvent())
+		}
 	}
 	switch choice := m.random.IntN(100); {
 	case len(m.pendingSteps) > 0:

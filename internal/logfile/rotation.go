@@ -43,6 +43,10 @@ func (f *Follower) openNewFiles() error {
 	info, err := os.Stat(resolved.target.directory)
 	isNewDirectory := err == nil && (f.directory == nil || !os.SameFile(info, f.directory.info))
 	if isNewDirectory || (err == nil && resolved.target.name != f.directory.logName) {
+		// If the log's name has become a link, the directory's history has shown that instead.
+		if f.directory != nil && f.history.isComplete && slices.Contains(resolved.steps, directoryEntry{f.directory.file.Name(), f.directory.logName}) {
+			replacementCount = max(replacementCount, 1)
+		}
 		err = f.changeTarget(resolved.target, isNewDirectory)
 	} else {
 		replacementCount = 0
@@ -94,6 +98,7 @@ func (f *Follower) readEvents() {
 		} else if event.kind == eventsDropped {
 			clear(f.replacementCounts)
 		}
+		f.hasLateWrite = f.hasLateWrite || (event.kind == fileWritten && event.name == "" && slices.Contains(f.closedWatchIDs, event.watchID))
 		if event.kind != fileAccessed || event.watchID != f.ownReadWatchID {
 			f.history.handleEvent(event)
 		}

@@ -46,7 +46,14 @@ func (w *watcher) addWatch(directory string, isDetailed bool) int {
 
 // addReaderWatch returns the ID in the events of the readers of file, in whatever directory it is, or noWatchID.
 func (w *watcher) addReaderWatch(file *os.File) int {
-	id, err := unix.InotifyAddWatch(w.descriptor, fmt.Sprint("/proc/self/fd/", file.Fd()), unix.IN_ACCESS|unix.IN_CLOSE_NOWRITE)
+	return w.addFileWatch(file, unix.IN_ACCESS|unix.IN_CLOSE_NOWRITE)
+}
+
+// addWriteWatch is addReaderWatch for the writes. The watch outlasts the close of file, and does not keep a deleted one on the disk.
+func (w *watcher) addWriteWatch(file *os.File) int { return w.addFileWatch(file, unix.IN_MODIFY) }
+
+func (w *watcher) addFileWatch(file *os.File, mask uint32) int {
+	id, err := unix.InotifyAddWatch(w.descriptor, fmt.Sprint("/proc/self/fd/", file.Fd()), mask)
 	if err != nil {
 		return noWatchID
 	}

@@ -13,6 +13,7 @@ type watcher struct{}
 func openWatcher() (*watcher, error)                { return &watcher{}, nil }
 func (*watcher) addWatch(string, bool) int          { return noWatchID }
 func (*watcher) addReaderWatch(*os.File) int        { return noWatchID }
+func (*watcher) addWriteWatch(*os.File) int         { return noWatchID }
 func (*watcher) removeWatch(int)                    {}
 func (*watcher) waitForEvent(timeout time.Duration) { time.Sleep(timeout) }
 func (*watcher) readEvents(func(fileEvent))         {}

@@ -10,6 +10,7 @@ Found by an independent model, testing the clients.
 Across a round's boundary the relay charges it to both rounds as a clock error.
 
 A [numbered heartbeat](follow-unflushed-buffer.md) has a time, and the follower files the backlog after it under that tick. A daemon that begins each second with one, as the example does, loses no event to another round (`TestTimesInABacklogFileItsEvents`).
+Another independent model showed that a stall within a poll still did, because the clock was read after it. A poll in which a second has ended is now repeated before that (`TestStallWithinAPollMovesNoLine`).
 
 **Why the rest stays.** Pipes and bare heartbeats have no times. In one execution the daemon writes a line just before the boundary, and in another just after it, both during the stall and before a further line. The bytes, the file's times and the file events are the same,
 so one of the two is misfiled. That holds without a stall too, for the fraction of a millisecond between the boundary and the poll. Polling earlier would only move the error to the other side.

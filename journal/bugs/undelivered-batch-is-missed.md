@@ -7,7 +7,9 @@ Found by an independent model, reproducing the known limits.
 **Two executions.** In one, a job never starts `send`. In the other, the day has no further batch. The relay and the collectors get the same inputs, and batch mode promises to report the second.
 
 **Fix.** A `send` that cannot connect, or fails before its first event, leaves a file with its start time in the run directory. A relay in batch mode does not seal that round while the file exists.
-The name has a hash of the input's inode and modification time, so a repetition removes it once the relay counts, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
+The name has a hash of the input's inode and modification time, so a repetition removes it once it has read the whole file, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
+
+The first version removed it as soon as the relay counted, so an unreadable file left none, as another independent model showed. A file that is sent in part leaves one that no repetition removes (`TestFileThatCannotBeReadToItsEndIsRecorded`).
 
 **Not chosen.** In continuous mode the file is ignored, because [a failed `send` must not cost a daemon's round](waiting-send-looks-like-a-crash.md). Recognizing a pipe by its content would store a function of the events.
 
