@@ -122,6 +122,7 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 		if !k.isSingle(r) {
 			k.reconcileReplica(r, entry)
 			k.pollSiblings(r, entry, alarm)
+			k.unloadIfIsolated(r, alarm)
 		}
 		if entry != nil {
 			k.abortIfDue(r, entry, alarm)

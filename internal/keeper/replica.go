@@ -49,6 +49,8 @@ type replica struct {
 	agreements   agreements
 	// probe is set while the node asks its siblings for their keys.
 	probe *keyProbe
+	// isolationDeadline is an uptime, and is zero unless the latest polls of both siblings have failed.
+	isolationDeadline time.Duration
 	// offeredKeys holds the public keys whose offers await an answer.
 	offeredKeys []string
 	// hasMergedChains is set once this run may answer that it holds an enrollment.

@@ -61,6 +61,8 @@ type RoundKeys interface {
 	BindProposal(id KeyID, proposal codec.Digest) error
 	// Erase durably removes a key and everything derived from it, from disk and memory. A missing key is no error.
 	Erase(id KeyID) error
+	// Unload removes everything of a key from memory, and leaves its file. A share is then incomplete.
+	Unload(id KeyID)
 
 	// OpenPartLog is Store.OpenLog for a round's parts. They are stored beside the keys, so that no old or empty state
 	// directory leaves a node with a key and without the enrollments that it has confirmed under that key.

@@ -55,9 +55,8 @@ func eraseEscrowFiles(root *os.Root) error {
 
 // callOnce sends request to a new worker for id, which has no file yet, and then ends that worker.
 func (k *RoundKeys) callOnce(id node.KeyID, request keyRequest) (*keyResponse, error) {
-	response, err := k.storeKey(id, request)
-	_ = k.withLock(func() error { k.stopWorker(id); return nil }) // Close has stopped every worker.
-	return response, err
+	defer k.Unload(id)
+	return k.storeKey(id, request)
 }
 
 // CreateEscrowKey implements node.RoundKeys.

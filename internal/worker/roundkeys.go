@@ -189,6 +189,13 @@ func (k *RoundKeys) Erase(id node.KeyID) error {
 	return k.withLock(func() error { return k.eraseKey(id) })
 }
 
+// Unload implements node.RoundKeys.
+func (k *RoundKeys) Unload(id node.KeyID) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.stopWorker(id)
+}
+
 func (k *RoundKeys) eraseKey(id node.KeyID) error {
 	if worker := k.workers[id]; worker != nil {
 		worker.child.kill() // The kernel tears the process down while the disk syncs.

@@ -231,6 +231,12 @@ func (r *RoundKeys) Erase(id node.KeyID) error {
 	return r.store.Remove(formatKeyName(id))
 }
 
+// Unload implements node.RoundKeys.
+func (r *RoundKeys) Unload(id node.KeyID) {
+	defer r.lock()()
+	delete(r.holders, id)
+}
+
 func formatPartLogName(times protocol.Times) string {
 	return PartLogDirectory + "/" + fmt.Sprintf(partLogNameFormat, int64(times.ID), times.End, times.Expiry)
 }
