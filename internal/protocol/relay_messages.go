@@ -50,6 +50,8 @@ type StatusRequest struct {
 	// Rounds lists the rounds that the relay holds, and Network is the digest of its latest generation.
 	Rounds  []HeldRound  `cbor:"rounds"`
 	Network codec.Digest `cbor:"network"`
+	// Time is the relay's wall clock in Unix milliseconds. The tally checks by it when its own process has started.
+	Time int64 `cbor:"time,omitempty"`
 }
 
 // MaxHeldRoundCount limits the rounds that a relay holds, which are those that have neither closed nor expired.

@@ -177,7 +177,7 @@ type ConsentRequest struct {
 type ConsentResponse struct {
 	// Levels has one element per relay, as defined in package tally.
 	Levels []byte `cbor:"levels"`
-	// RunStart is when the node's process started, in Unix milliseconds by its own wall clock.
+	// RunStart is when the node's process started, at the latest, in Unix milliseconds.
 	RunStart int64 `cbor:"run_start"`
 	// IsContested is set if that process has seen another commitment of the round.
 	IsContested bool `cbor:"contested,omitempty"`

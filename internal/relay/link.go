@@ -120,7 +120,7 @@ func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
 
 func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.StatusRequest {
 	l.heldRounds = r.listHeldRounds(l)
-	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.GetLatest().ComputeDigest()}
+	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.GetLatest().ComputeDigest(), Time: r.env.Now().UnixMilli()}
 	timeout, holdTimeout, sentAt := idlePollTimeout, idlePollTimeout, r.env.GetUptime()
 	if len(l.rounds) > 0 {
 		// The tally's status changes at least once per round.

@@ -38,6 +38,8 @@ type announcer struct {
 	// isIsolated is set while the tally has other nodes, and this one reaches neither them nor a majority of the keepers.
 	// Relays may still reach it, and would return to it for as long as it answered their probes.
 	isIsolated bool
+	// isBypassed is the latest result of Tally.isBypassed.
+	isBypassed bool
 	// failingNodeCount is the number of the tally's nodes whose latest poll has failed. The others share their relays.
 	failingNodeCount int
 	// admission is from the latest status. It stands for that of the other nodes too.
@@ -80,6 +82,7 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 	defer t.mutex.Unlock()
 	for _, held := range request.Rounds {
 		t.recordConsent(peer, held)
+		t.recordRelayClock(peer, held.Round, request.Time)
 	}
 	a := &t.announcer
 	p := a.pollers[peer]
@@ -94,6 +97,9 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 	switch {
 	case a.isIsolated && isConfirmed:
 		respond(protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the tally, and no majority of the keepers"))
+		return
+	case a.isBypassed && isConfirmed:
+		respond(protocol.Refuse(protocol.Unavailable, "a round is closing, and this node is cut off from a majority of the tally's nodes"))
 		return
 	case request.Token != a.token && isConfirmed:
 		respond(t.buildStatus(peer, request, now))
@@ -122,6 +128,11 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
 	siblingCount := len(siblings)
 	a.failingNodeCount = len(slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.LastError == nil }))
 	a.isIsolated = !isConnected && siblingCount > 0 && a.failingNodeCount == siblingCount
+	wasBypassed := a.isBypassed
+	if a.isBypassed = t.isBypassed(now); a.isBypassed && !wasBypassed {
+		// The relays ask again, and are refused.
+		a.retiredNewsCount++
+	}
 	t.updateToken(clockVersion)
 	length := 0
 	if a.dueCount > 0 && alarm.PollElapsed(a.lastBatch, announceInterval) {

@@ -36,8 +36,6 @@ type pendingProposal struct {
 	// firstPoll and lastPoll are the times of the requests to the nodes. polls is indexed by slot.
 	firstPoll, lastPoll time.Time
 	polls               []consentPoll
-	// lastOfferPoll is when the keepers were last asked for a proposal of another run.
-	lastOfferPoll time.Time
 	// levels is the maximum over the responses. isChanged is set if one has arrived since the latest evaluation.
 	levels    []consentLevel
 	isChanged bool
@@ -49,7 +47,7 @@ type pendingProposal struct {
 
 type consentPoll struct {
 	retry node.Retry
-	// runStart is that of the earliest process that has answered for the slot, or zero.
+	// runStart is that of the latest answer, or zero.
 	runStart    time.Time
 	isContested bool
 }
@@ -67,21 +65,24 @@ func (c *collection) newPendingProposal(draft []byte) *pendingProposal {
 // stepConsent asks for the relays' consent to the pending proposal, and has it signed once that is safe.
 func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
-	if p := state.pending; !p.isApproved {
-		t.pollApproval(c, p, alarm, timing)
+	if !state.pending.isApproved {
+		t.pollApproval(r, alarm, timing)
 	}
 	// Another node may have stored its approval, and failed since.
 	isDue := state.pending.isApproved || len(c.proposal.GetValue().ReadLog()) > 0
 	if isDue && !t.isCutOffFrom(c.proposal.Slots) && state.update.Begin(alarm) {
-		for _, relayIndex := range c.listConflictNotices() {
-			state.pending.conflicts[relayIndex] = true
+		for relayIndex, flags := range t.mergeProgress(r, timing) {
+			if flags&flagConflictNotice != 0 {
+				state.pending.conflicts[relayIndex] = true
+			}
 		}
 		t.approveProposal(r, timing)
 	}
 }
 
 // pollApproval sets p.isApproved, or sends the requests that are due.
-func (t *Tally) pollApproval(c *collection, p *pendingProposal, alarm *node.Alarm, timing ledger.Timing) {
+func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) {
+	c, p := r.collection, r.coordinator.pending
 	// A tally that loses its disks between the consent and keeper 0's copy of the proposal can only propose the same set.
 	if p.firstPoll.IsZero() && !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable {
 		return
@@ -90,10 +91,7 @@ func (t *Tally) pollApproval(c *collection, p *pendingProposal, alarm *node.Alar
 		p.isChanged, p.needsConsent = false, !p.hasMajoritySince(c.round, c.round.Times.GetEndTime()) || slices.ContainsFunc(p.polls, func(poll consentPoll) bool { return poll.isContested })
 		p.missingCount = c.countMissingConsents(p)
 	}
-	// The keepers can set the agreed time, so this node's wall clock must concur.
-	lastVotingTime := c.round.GetLastVotingTime()
-	wallClockLag := max(alarm.Now.Sub(t.ledger.ConvertToWallClock(alarm.Now)), 0)
-	if p.hasMajoritySince(c.round, time.Time{}) && (p.missingCount == 0 || !p.needsConsent && alarm.PollDeadline(lastVotingTime.Add(wallClockLag))) {
+	if p.hasMajoritySince(c.round, time.Time{}) && (p.missingCount == 0 || !p.needsConsent && t.pollLastVotingTime(r, alarm)) {
 		if p.isApproved = true; p.missingCount > 0 {
 			t.env.Logger.Warn("proposing without the relays' consent", "round", c.round.ID, "missing", p.missingCount)
 		}
@@ -107,35 +105,6 @@ func (t *Tally) pollApproval(c *collection, p *pendingProposal, alarm *node.Alar
 		p.lastPoll = alarm.Now
 		alarm.ScheduleStep(alarm.Now.Add(interval))
 		t.pollConsents(c, p, alarm, timing)
-	}
-	if alarm.PollElapsed(findLatest(p.firstPoll, p.lastOfferPoll), timing.SyncInterval) {
-		p.lastOfferPoll = alarm.Now
-		t.requestOffers(c, timing)
-	}
-}
-
-// requestOffers adopts a proposal that another run has signed and that has no vote yet. It has the consents that this
-// run lacks, and its masked sum has left the tally already.
-func (t *Tally) requestOffers(c *collection, timing ledger.Timing) {
-	entry := t.ledger.Get(c.round.ID)
-	if entry == nil {
-		return
-	}
-	request := &protocol.AdvanceRequest{Inventory: entry.Inventory, Evidence: protocol.Evidence{Round: entry.ID}, NeedsOffer: true}
-	var keeperNodes []ledger.PeerStatus
-	for _, keeper := range c.round.Network.Keepers {
-		keeperNodes = append(keeperNodes, t.ledger.ListNodes(keeper.PublicKey)...)
-	}
-	for _, asked := range slices.DeleteFunc(keeperNodes, func(status ledger.PeerStatus) bool { return !status.IsReachable }) {
-		node.Request(t.env, asked.Collector, request, timing.SyncTimeout, func(response *protocol.AdvanceResponse, err error) {
-			if err != nil || response.Offer == nil {
-				return
-			}
-			if _, err := c.round.VerifyProposal(response.Offer); err == nil {
-				t.ledger.Propose(c.round.ID, response.Offer)
-				t.env.Wake()
-			}
-		})
 	}
 }
 
@@ -159,9 +128,7 @@ func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alar
 				for _, relayIndex := range response.Conflicts {
 					p.conflicts[relayIndex] = true
 				}
-				if runStart := time.UnixMilli(response.RunStart); poll.runStart.IsZero() || runStart.Before(poll.runStart) {
-					poll.runStart = runStart
-				}
+				poll.runStart = time.UnixMilli(response.RunStart)
 				poll.isContested, p.isChanged = poll.isContested || response.IsContested, true
 			}
 			poll.retry.End(t.env, err, timing.SyncInterval)

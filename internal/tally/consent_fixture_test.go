@@ -42,7 +42,7 @@ func (f *fixture) consentAsRelays(listNodes func(relayIndex int) []*tally.Tally)
 func (f *fixture) consentAt(asked *tally.Tally, relayIndex int) (isAnswered bool) {
 	consent := &f.consents[relayIndex]
 	var status *protocol.Status
-	request := &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: f.round.Digest, Consent: *consent}}}
+	request := &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: f.round.Digest, Consent: *consent}}, Time: f.runtime.Now().UnixMilli()}
 	asked.Handle(nodetest.GetRelayKey(relayIndex).Public(), request, func(answer protocol.Message) { status, _ = answer.(*protocol.Status) })
 	if status == nil {
 		return false

@@ -2,8 +2,10 @@ package tally
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -64,6 +66,23 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 		c.newsCount.Add(1)
 		t.env.Wake()
 	}
-	runStart := t.ledger.ConvertToWallClock(t.env.Now()).Add(-t.env.GetUptime())
-	return &protocol.ConsentResponse{Levels: slices.Clone(table.levels), RunStart: runStart.UnixMilli(), IsContested: table.isContested, Conflicts: c.listConflictNotices()}
+	return &protocol.ConsentResponse{Levels: slices.Clone(table.levels), RunStart: t.findLatestRunStart(r).UnixMilli(), IsContested: table.isContested, Conflicts: c.listConflictNotices()}
+}
+
+// isBypassed reports whether a round awaits its proposal, and a majority of its nodes that the keepers reach work without
+// this one. They cannot read the consents of the relays that poll here. The caller holds the mutex.
+func (t *Tally) isBypassed(now time.Time) bool {
+	return slices.ContainsFunc(t.rounds, func(r *round) bool {
+		c, entry := r.collection, t.ledger.Get(r.id)
+		if c == nil || entry == nil || !entry.NeedsMasks() || entry.Proposal != nil || now.Before(c.round.GetReportDeadline()) || t.env.NodeIndex >= c.round.TallyNodeCount {
+			return false
+		}
+		slots := listCoordinatorSlots(c.round.TallyNodeCount)
+		var reachedSlots uint32
+		for _, keeper := range c.round.Network.Keepers {
+			reachedSlots |= t.ledger.GetPeerStatus(keeper.PublicKey).Keeper.ReachableTallySlots
+		}
+		others := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return slot == t.env.NodeIndex || reachedSlots>>slot&1 == 0 })
+		return len(others) >= node.ComputeMajority(len(slots)) && (t.isCutOffFrom(slots) || r.progress.siblings[t.env.NodeIndex].silence.isSilent)
+	})
 }

@@ -27,8 +27,10 @@ const (
 	flagGivenUp
 	// flagDisputed accompanies flagIncluded for a record that is disputed.
 	flagDisputed
+	// flagConflictNotice is set once any node has had a ConflictNotice, which a closed shard no longer records.
+	flagConflictNotice
 
-	monotonicFlags = flagEnrolling | flagEnrolled
+	monotonicFlags = flagEnrolling | flagEnrolled | flagConflictNotice
 )
 
 // progress holds the other nodes' flags for one collection. Those of a node that has failed stay as they were, but
@@ -245,6 +247,9 @@ func (t *Tally) listOwnFlags(c *collection, timing ledger.Timing) []relayFlags {
 	for index, relay := range c.relays {
 		if relay.isEnrolled {
 			flags[index] |= flagEnrolled
+		}
+		if relay.hasConflictNotice {
+			flags[index] |= flagConflictNotice
 		}
 		if relay.enrollmentCount > 0 {
 			flags[index] |= flagEnrolling

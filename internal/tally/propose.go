@@ -44,6 +44,8 @@ type coordinator struct {
 	update   node.Retry
 	// hasBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
 	hasBallot bool
+	// lastOfferPoll is when the keepers were last asked for a proposal of another run, or there was last no need.
+	lastOfferPoll time.Time
 	// pending is set once this node has read a committed draft.
 	pending *pendingProposal
 }
@@ -61,6 +63,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	if !alarm.PollDeadline(forecastTime) || !isCaughtUp {
 		return
 	}
+	t.stepOffers(r, alarm, timing)
 	if state.pending != nil {
 		t.stepConsent(r, alarm, timing)
 		return

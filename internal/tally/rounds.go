@@ -19,7 +19,9 @@ type round struct {
 	progress    progress
 	coordinator coordinator
 	consents    consentTable
-	closing     closing
+	// startsByRelay holds, by relay, when this process started by that relay's clock, in Unix milliseconds.
+	startsByRelay map[identity.PublicKey]int64
+	closing       closing
 	// closedAt is when this run of the node saw the round's outcome.
 	closedAt time.Time
 }

@@ -8,6 +8,8 @@ Found by an independent model, testing known limits.
 
 **Fix.** Each node logs every notice. When the relays have consented, the coordinator stores the included relays that have a notice at any node, or a disputed record, beside the draft. The signed proposal lists them as `disputed`, and every output flags the round.
 
+**Failed attempt.** A notice after the closing at first stayed at its node until the consent, and was lost with it, as an independent model showed. The nodes now pass it on in their polls (`TestLateConflictOutlivesTheNodeThatHadItsNotice`).
+
 **Rejected.**
 
 - *Publishing nothing.* Any listed relay could then block every round with one notice, and so would one relay that is reverted to an older disk after a complete report.

@@ -31,11 +31,11 @@ The top-up's seed now follows from the reports' signatures and the tally's key. 
 **Cost.**
 
 - One more exchange with the relays and one more write at each. Suspended connections add up to a poll interval.
-- A round whose surviving relays miss the thresholds is published just before its expiry. If most of the tally's nodes have restarted since its end, it needs the quorum or is lost.
-- With the shipped thresholds, an amnesia and 20% of the relays consenting twice can give a second sum. The two then differ by at least 35% of the relays.
+- A round whose surviving relays miss the thresholds is published just before its expiry. If most of the tally's nodes have restarted since its end, it needs the quorum or [is lost](restarted-tally-lacks-consents.md).
+- With the shipped thresholds, an amnesia and 20% of the relays consenting twice can give [a second sum](colluding-relays-consent-twice.md).
 - A tally that loses its disks between the consent and keeper 0's copy of the proposal loses the round, unless it gets the same reports again or a keeper returns the signed proposal. It asks for consent only while keeper 0 answers.
 - A tally that starts after the cutoff loses the round if an earlier run has had the reports.
-- Two tallies that split the consents lose the round. At first, so did one whose rival had won them and then stopped before any vote. A tally that waits for consents now asks the keepers for a signed proposal.
+- Two tallies that split the consents lose the round. At first, so did one whose rival had won them and then stopped before any vote. A tally that waits for consents or reports now asks the keepers for a signed proposal.
 
 [What remains](second-proposal-from-concurrent-tally.md).
 

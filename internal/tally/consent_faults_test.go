@@ -1,0 +1,166 @@
+package tally_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// The keepers hide a proposal without consent. The next run's wall clock is before the round's end at its start.
+func TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal(t *testing.T) {
+	for name, test := range map[string]struct{ savedRelays, silentRelays uint8 }{"reports on the disk": {0x7f, allRelays}, "repeated reports": {0, 0x80}} {
+		t.Run(name, func(t *testing.T) {
+			c := newReportingCluster(t, 1)
+			c.sendReports(test.savedRelays)
+			reverted := c.nodes[0].store.Clone()
+			c.sendReports(allRelays)
+			c.hideProposals()
+			c.silentRelays = allRelays
+			c.advanceTo(c.round.GetLastVotingTime().Add(time.Second / 2))
+			c.requireMaskedSumCount(1)
+			lag := c.runtime.Now().Sub(c.round.Times.GetEndTime()) + time.Second
+			c.tamper = func(_ int, answer protocol.Message) protocol.Message {
+				if response, isSync := answer.(*protocol.SyncResponse); isSync {
+					response.Time -= lag.Milliseconds()
+				}
+				return answer
+			}
+			c.startNode(0, reverted)
+			c.nodes[0].clockOffset, c.silentRelays = -lag, test.silentRelays
+			c.advanceBy(2 * time.Second)
+			c.sendReports(0x7f &^ test.savedRelays)
+			c.advanceBy(2 * lag)
+			c.requireMaskedSumCount(1)
+		})
+	}
+}
+
+func TestTallyWhoseClockIsBehindPublishesTheReportsOfDeadRelays(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].clockOffset = -time.Hour
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(c.round.Times.GetEndTime())
+	for relayIndex := range nodetest.RelayCount {
+		c.consentAt(c.nodes[0].tally, relayIndex)
+	}
+	c.sendReports(allRelays)
+	c.silentRelays = allRelays
+	c.requireTotal(allRelays)
+}
+
+func TestNodeThatIsCutOffFromItsSiblingsSendsItsRelaysOnAtTheDeadline(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(allRelays)
+	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isSync := answer.(*protocol.SyncResponse); isSync {
+			response.Keeper.ReachableTallySlots = 0b111
+		}
+		return answer
+	}
+	for slot, n := range c.nodes {
+		n.isPeerUnreachable = func(peer network.Collector) bool {
+			return peer.PublicKey == c.Chain[0].Tally.PublicKey && (slot == 2 || peer.Address == "tally-2:7000")
+		}
+	}
+	c.silentRelays = allRelays
+	c.advanceTo(c.round.GetReportDeadline().Add(-2 * time.Second))
+	c.getRoundStatus(2, 0)
+	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
+	nodetest.RequireRefusal(t, c.sendToNode(2, 0, new(protocol.StatusRequest)), "cut off from a majority")
+	c.silentRelays = 0
+	c.requireTotal(allRelays)
+}
+
+func TestLateConflictOutlivesTheNodeThatHadItsNotice(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(allRelays)
+	c.advanceTo(c.round.GetReportDeadline().Add(-3 * time.Second))
+	setKeeperReachable := func(isReachable bool) {
+		for _, n := range c.nodes {
+			n.isPeerUnreachable = func(peer network.Collector) bool { return !isReachable && peer.Name == "keeper-0" }
+		}
+	}
+	setKeeperReachable(false)
+	c.advanceBy(6 * time.Second)
+	c.sendToNode(2, 7, &protocol.ConflictNotice{Round: roundID})
+	c.advanceBy(3 * time.Second)
+	c.stopNode(2)
+	setKeeperReachable(true)
+	if disputed := c.requireTotal(allRelays).Proposal.Disputed; !slices.Equal(disputed, []int{7}) {
+		t.Errorf("the result disputes %v, expected relay 7", disputed)
+	}
+}
+
+func TestRestoredTallyWithoutReportsAdoptsItsProposalFromAKeeper(t *testing.T) {
+	f := newEnrolledFixture(t)
+	reverted := f.store.Clone()
+	f.sendReports(allRelays)
+	f.hideProposals()
+	f.closeRound()
+	f.store, f.silentRelays = reverted, allRelays
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
+			response.Offer = f.offers[0].GetProposal()
+		}
+		return answer
+	}
+	f.restartTally()
+	f.requireTotal(allRelays)
+}
+
+// newLowThresholdFixture needs 5 of 8 relays, of which 2 may collude. Its quorum is 6.
+func newLowThresholdFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.Measurement.Privacy.MinIncludedFraction, f.Measurement.Privacy.MinRoleFraction = "0.6", "0.6"
+	for index := range f.Measurement.Statistics {
+		f.Measurement.Statistics[index].Role = 0
+	}
+	for index := range f.Measurement.Distincts {
+		f.Measurement.Distincts[index].Role = 0
+	}
+	f.settings = f.BuildSettings()
+	f.restartTally()
+	f.enrollAllRelays()
+	return f
+}
+
+func TestRestartedTallyPublishesWhileTheSurvivingRelaysMeetTheThresholds(t *testing.T) {
+	f := newLowThresholdFixture(t)
+	f.sendReports(0x3f)
+	f.silentRelays = 0x20
+	f.restartTally()
+	f.advanceTo(f.round.Times.GetExpiryTime())
+	var violation error
+	if f.readResult() == nil {
+		violation = errors.New("the round is lost, although 6 reports are confirmed and 5 of their relays run")
+	}
+	knownissue.ExpectFailure(t, "restarted-tally-lacks-consents", violation)
+}
+
+// Relays 0 and 1 collude. Relays 2 to 4 consent to the first set, and 5 to 7 to the second.
+func TestRelaysThatConsentTwiceGetNoSecondMaskedSum(t *testing.T) {
+	f := newLowThresholdFixture(t)
+	reverted := f.store.Clone()
+	f.sendReports(allRelays)
+	f.hideProposals()
+	f.silentRelays = 0xe0
+	f.closeRound()
+	f.requireMaskedSumCount(1)
+	f.store, f.silentRelays, f.consents[0], f.consents[1] = reverted, 0x1c, protocol.Consent{}, protocol.Consent{}
+	f.restartTally()
+	f.sendReports(0xe3)
+	f.closeRound()
+	var violation error
+	if count := f.countMaskedSums(); count > 1 {
+		violation = fmt.Errorf("the keepers have %d masked sums of one round", count)
+	}
+	knownissue.ExpectFailure(t, "colluding-relays-consent-twice", violation)
+}
