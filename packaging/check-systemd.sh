@@ -108,6 +108,8 @@ create_network() {
 	# The check feeds the relays by hand.
 	echo "source_mode = 'batch'" | tee --append /var/lib/kalcount-relay/*/config.toml
 	configure_options
+	# A relay's reboot counts against max_source_gap if it has lost the tally first. Only here do they share a machine.
+	install -D -m 0644 /dev/stdin /etc/systemd/system/kalcount-relay@.service.d/order.conf <<<$'[Unit]\nAfter=kalcount-tally@tally.service'
 	systemctl enable --now "${units[@]}"
 }
 
