@@ -27,13 +27,16 @@ func ReadApprovalFile(cfg *config.Config, request *protocol.FileRequest) ([]byte
 	if !slices.Contains(config.ApprovedKinds, kind) {
 		return nil, fmt.Errorf("%.40q is no kind of approval", kind)
 	} else if request.IsBaseline {
-		return os.ReadFile(cfg.GetBaselinePath())
+		// A withdrawal must not wait for a file that this node lacks, so the answer is then empty.
+		text, _ := os.ReadFile(cfg.GetBaselinePath())
+		return text, nil
 	}
 	log, err := cfg.LoadApprovalLog(kind)
 	if err != nil {
 		return nil, err
 	} else if request.Version == 0 {
-		return codec.Encode(log.GetOffer()), nil
+		offer, err := log.GetOffer()
+		return codec.Encode(offer), err
 	}
 	if index := slices.IndexFunc(log.Files, func(stored *config.Approval) bool { return stored.Entry.Version == request.Version }); index >= 0 {
 		return log.Files[index].Text, nil
@@ -69,7 +72,9 @@ func CopyApprovals(cfg *config.Config, kind config.Kind, fetch FetchFile, withLo
 			return false, err
 		}
 	}
-	if len(texts) == 0 && codec.HashValue(log.Entries.Merge(offer.Entries...)) == codec.HashValue(log.Entries) {
+	if confirmation, err := log.ConfirmPending(offer); err != nil {
+		return false, err
+	} else if len(confirmation)+len(texts) == 0 && codec.HashValue(log.Entries.Merge(offer.Entries...)) == codec.HashValue(log.Entries) {
 		return false, nil
 	}
 	return true, withLock(func() error {
@@ -83,7 +88,12 @@ func CopyApprovals(cfg *config.Config, kind config.Kind, fetch FetchFile, withLo
 				others = append(others, config.File{Path: cfg.GetBaselinePath(), Data: baselines[record.Baseline], IsInstalled: true})
 			}
 		}
-		return log.Add(offer.Entries, texts, others...)
+		if err := log.Add(offer.Entries, texts, others...); err != nil {
+			return err
+		}
+		// This follows the entries, which may withdraw what it confirms.
+		confirmation, err := log.ConfirmPending(offer)
+		return errors.Join(err, config.ReplaceFiles(confirmation...))
 	})
 }
 
@@ -96,7 +106,7 @@ func checkDigest(kind config.Kind, text []byte, expected codec.Digest) error {
 }
 
 // fetchBaseline adds to baselines that of the followed roster with the given text, unless this node has it. It adds nil if
-// the sibling has a later baseline.
+// the sibling has another baseline, or none.
 func fetchBaseline(cfg *config.Config, fetch FetchFile, text []byte, baselines map[codec.Digest][]byte) error {
 	record := roster.ParseFollowRecord(text)
 	if record == nil {
@@ -107,8 +117,7 @@ func fetchBaseline(cfg *config.Config, fetch FetchFile, text []byte, baselines m
 		return nil
 	}
 	baselineText, err := fetch(&protocol.FileRequest{Kind: string(config.RosterKind), IsBaseline: true})
-	// A withdrawal must not wait for a file that the sibling has lost.
-	if _, isRefused := errors.AsType[*protocol.Refusal](err); err != nil && !isRefused {
+	if err != nil {
 		return err
 	}
 	if baselines[record.Baseline] = nil; checkDigest(config.RosterKind, baselineText, record.Baseline) == nil {

@@ -22,9 +22,9 @@ func MergeNetworkFile(cfg *config.Config, offered network.Chain, revision networ
 	if !revision.Includes(own.Number) {
 		// Addresses are outside the digests, and either node's will do.
 		mergedRevision = own.NewMerge(revision)
-		switch {
+		switch isOwnEndorsed, isOfferedEndorsed := isFullyEndorsed(installed[:commonCount]), isFullyEndorsed(offered[:commonCount]); {
 		case commonCount == 0 || DropsEndorsedGeneration(offered, installed):
-		case own.Number > revision.Number:
+		case isOwnEndorsed && !isOfferedEndorsed || isOwnEndorsed == isOfferedEndorsed && own.Number > revision.Number:
 			merged = installed[:commonCount]
 		default:
 			merged = offered[:commonCount]
@@ -42,4 +42,8 @@ func MergeNetworkFile(cfg *config.Config, offered network.Chain, revision networ
 		return err
 	}
 	return cfg.StoreNetworkText(text, mergedRevision)
+}
+
+func isFullyEndorsed(chain network.Chain) bool {
+	return len(chain) > 1 && len(listMissingEndorsers(chain)) == 0
 }

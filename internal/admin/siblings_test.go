@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
@@ -75,5 +77,28 @@ func TestStoppedNodeUndoesNoWithdrawalOfASuccessor(t *testing.T) {
 		assert.RequireNoError(t, s.endorse(s.keeperB))
 		s.expectGenerationCount(2, s.keeperB, stopped)
 		delete(runningNodes, siblingAddress)
+	}
+}
+
+// The stopped node has endorsed under v0.2.0, with a clock that was ahead.
+func TestRevisionOfAnEarlierReleaseUndoesNoWithdrawal(t *testing.T) {
+	s := newSuccession(t)
+	stopped := addSibling(t, s.keeperB)
+	assert.RequireNoError(t, errors.Join(s.endorse(stopped), s.install(s.keeperB, s.originalPath)))
+	configtest.WriteFile(t, stopped.GetRevisionPath(config.NetworkKind), fmt.Sprintln(time.Now().Add(time.Hour).UnixMilli()))
+	s.expectGenerationCount(1, s.keeperB, stopped)
+}
+
+func TestConcurrentFileDropsNoFinalEndorsement(t *testing.T) {
+	s := newSuccession(t)
+	stopped := addSibling(t, s.tally)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	text := configtest.ReadFile(t, s.path)
+	assert.RequireNoError(t, s.endorse(s.tally))
+	revision := network.Revision{Number: time.Now().Add(time.Hour).UnixMilli()}
+	assert.RequireNoError(t, stopped.WithLock(func() error { return stopped.StoreNetworkText([]byte(text), revision) }))
+	s.expectGenerationCount(2, s.tally, stopped)
+	if !isFullyEndorsed(s.loadChain(s.tally.Network)) || !isFullyEndorsed(s.loadChain(stopped.Network)) {
+		t.Error("a node lacks the tally's endorsement")
 	}
 }

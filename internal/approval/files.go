@@ -19,8 +19,11 @@ type File struct {
 
 // ListFiles returns the MaxFileCount most recently approved files, oldest first.
 func (l Log) ListFiles() (files []File) {
-	valid := slices.DeleteFunc(slices.Clone(l), l.isVoid)
-	isSuperseded := map[int64]bool{}
+	isRecent, isVoid, isSuperseded := l.FindRecentFollowed(), map[int64]bool{}, map[int64]bool{}
+	for _, entry := range l {
+		isVoid[entry.Version] = entry.Origin == Followed && (!isRecent[entry.Version] || l.isConcurrentWithCommand(entry))
+	}
+	valid := slices.DeleteFunc(slices.Clone(l), func(entry Entry) bool { return isVoid[entry.Version] })
 	for _, entry := range slices.Backward(valid) {
 		index := slices.IndexFunc(files, func(file File) bool { return file.Digest == entry.Digest })
 		if isSuperseded[entry.Version] || index < 0 && len(files) == MaxFileCount {
@@ -28,8 +31,8 @@ func (l Log) ListFiles() (files []File) {
 		} else if index < 0 {
 			index, files = len(files), append(files, File{Digest: entry.Digest})
 		}
-		file, relations := &files[index], valid.relate(entry)
-		file.Latest, file.IsWithdrawn = append(file.Latest, entry), file.IsWithdrawn || valid.isWithdrawn(entry, relations)
+		file, relations := &files[index], l.relate(entry)
+		file.Latest, file.IsWithdrawn = append(file.Latest, entry), file.IsWithdrawn || l.isWithdrawn(entry, relations, isVoid)
 		for _, other := range valid {
 			if other.Digest == entry.Digest && relations[other.Version] == earlier {
 				if isSuperseded[other.Version] = true; entry.Origin == Command && other.Origin == Command {
@@ -42,24 +45,21 @@ func (l Log) ListFiles() (files []File) {
 	return files
 }
 
-// isVoid reports whether entry is a followed roster that is concurrent with a command. Its node has then applied the
-// limits of change to another baseline, or has missed a withdrawal.
-func (l Log) isVoid(entry Entry) bool {
-	if entry.Origin != Followed {
-		return false
-	}
+// isConcurrentWithCommand makes a followed roster void. Its node has applied the limits of change to another baseline, or has
+// missed a withdrawal.
+func (l Log) isConcurrentWithCommand(entry Entry) bool {
 	relations := l.relate(entry)
 	return slices.ContainsFunc(l, func(other Entry) bool { return other.Origin == Command && relations[other.Version] == concurrent })
 }
 
 // isWithdrawn reports whether some order of the commands that agrees with causality puts entry between two approvals of
 // another file. That holds unless the approvals of that file are all earlier, or all later.
-func (l Log) isWithdrawn(entry Entry, relations map[int64]relation) bool {
+func (l Log) isWithdrawn(entry Entry, relations map[int64]relation, isVoid map[int64]bool) bool {
 	counts := map[codec.Digest][unrelated]int{}
 	for _, other := range l {
 		relation := relations[other.Version]
-		// Only a person withdraws what a person has approved.
-		isIgnored := other.Origin == Followed && entry.Origin != Followed && relation != earlier
+		// Only a person withdraws what a person has approved. A void roster withdraws nothing, but a repetition of it does.
+		isIgnored := other.Origin == Followed && relation != earlier && (entry.Origin != Followed || isVoid[other.Version])
 		if other.Digest == entry.Digest || relation == unrelated || isIgnored {
 			continue
 		}

@@ -13,7 +13,7 @@ import (
 const (
 	// MaxFileCount is the number of most recently approved files that count. It bounds memory.
 	MaxFileCount = 8
-	// MaxFollowedCount is the number of followed rosters that a log keeps, so that a signer cannot fill the disk.
+	// MaxFollowedCount is the number of followed rosters whose text a node keeps, so that a signer cannot fill the disk.
 	MaxFollowedCount = 2 * MaxFileCount
 	// MaxImportedCount is the greatest number of files that Import takes.
 	MaxImportedCount = 2 * MaxFileCount
@@ -120,15 +120,38 @@ func (l Log) Contains(version int64) bool {
 	return slices.ContainsFunc(l, func(entry Entry) bool { return entry.Version == version })
 }
 
-// Merge returns the union of the log and entries, with at most MaxFollowedCount followed rosters. It is commutative,
-// associative and idempotent.
+// Merge returns the union of the log and entries. It keeps the last MaxFollowedCount followed rosters, and as many before
+// each command, since approving one of those again is a withdrawal. Nodes that merge each other's logs get the same.
 func (l Log) Merge(entries ...Entry) Log {
 	merged := slices.Concat(l, entries)
 	slices.SortFunc(merged, compareEntries)
 	merged = slices.CompactFunc(merged, func(a, b Entry) bool { return a.Version == b.Version })
-	followed := slices.DeleteFunc(slices.Clone(merged), func(entry Entry) bool { return entry.Origin != Followed })
-	pruned := followed[:max(len(followed)-MaxFollowedCount, 0)]
-	return slices.DeleteFunc(merged, func(entry Entry) bool { return pruned.Contains(entry.Version) })
+	isKept, followed := merged.FindRecentFollowed(), merged.listFollowed()
+	for _, entry := range merged {
+		if entry.Origin == Command {
+			knownCount, _ := slices.BinarySearchFunc(followed, entry.SignedAt+1, func(other Entry, signedAt int64) int { return cmp.Compare(other.SignedAt, signedAt) })
+			for _, known := range followed[max(knownCount-MaxFollowedCount, 0):knownCount] {
+				isKept[known.Version] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(merged, func(entry Entry) bool { return entry.Origin == Followed && !isKept[entry.Version] })
+}
+
+// listFollowed returns the followed rosters in the order of their dates.
+func (l Log) listFollowed() []Entry {
+	followed := slices.DeleteFunc(slices.Clone(l), func(entry Entry) bool { return entry.Origin != Followed })
+	slices.SortStableFunc(followed, func(a, b Entry) int { return cmp.Compare(a.SignedAt, b.SignedAt) })
+	return followed
+}
+
+// FindRecentFollowed returns the versions of the last MaxFollowedCount followed rosters. Only these can count.
+func (l Log) FindRecentFollowed() map[int64]bool {
+	isRecent, followed := map[int64]bool{}, l.listFollowed()
+	for _, entry := range followed[max(len(followed)-MaxFollowedCount, 0):] {
+		isRecent[entry.Version] = true
+	}
+	return isRecent
 }
 
 func compareEntries(a, b Entry) int {

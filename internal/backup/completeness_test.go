@@ -127,7 +127,7 @@ func checkRetirementAfterRestore(t *testing.T, cfg *config.Config) {
 	restored := backUpAndRestore(t, cfg)
 	_, approvalErr := restored.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(15)))
 	inUse, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(14)))
-	assert.RequireNoError(t, errors.Join(approvalErr, err, restored.ReplayUsage(config.RosterKind, []config.Usage{{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}})))
+	assert.RequireNoError(t, errors.Join(approvalErr, err, restored.ReplayUsage(config.RosterKind, []config.Usage{{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}}, nil)))
 	settings, err := restored.LoadSettings()
 	assert.RequireNoError(t, err)
 	var sizes []int

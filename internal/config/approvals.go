@@ -248,8 +248,9 @@ func (l *ApprovalLog) Add(entries approval.Log, texts map[int64][]byte, others .
 			files = append(files, File{l.config.getApprovalPath(l.kind, entry.Version), text, true})
 		}
 	}
+	isRecent := merged.FindRecentFollowed()
 	for _, entry := range l.stored {
-		if path := l.paths[entry.Version]; path != "" && entry.Origin == approval.Followed && !merged.Contains(entry.Version) {
+		if path := l.paths[entry.Version]; path != "" && entry.Origin == approval.Followed && !isRecent[entry.Version] {
 			if err := errors.Join(os.Remove(path), storage.SyncDirectory(l.config.ApprovedDirectory)); err != nil {
 				return err
 			}

@@ -138,8 +138,9 @@ func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
 	// A person's approval prevails over each roster that a node has followed without knowing it, whatever the clock of
 	// the command was.
 	for _, entry := range log.Entries {
-		isInterrupted := entry.Origin == approval.Followed && log.paths[entry.Version] == "" && log.Entries.IsLater(entry, stored.Entry)
-		if signedAt := time.Unix(0, entry.SignedAt); !isInterrupted && signedAt.After(latest.Time) {
+		signedAt := time.Unix(0, entry.SignedAt)
+		// The storing of a later roster without a text was interrupted, and it can be followed again.
+		if signedAt.After(latest.Time) && (entry.Origin != approval.Followed || log.paths[entry.Version] != "" || !log.Entries.IsLater(entry, stored.Entry)) {
 			latest.Time = signedAt
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/codec"
@@ -59,7 +60,10 @@ type model struct {
 	nodes    [modelNodeCount]modelNode
 	// isUndated holds the commands between a restore and the next start, which a node takes for later than a missed approval.
 	isUndated commandSet
-	backups   []modelBackup
+	// isFollowed holds the indexes of the signed rosters among commands. signedAt is the date of the latest.
+	isFollowed commandSet
+	signedAt   time.Time
+	backups    []modelBackup
 	// releasedCount is the number of commands under v0.2.0.
 	releasedCount int
 	trace         []string
@@ -67,7 +71,7 @@ type model struct {
 
 // newModel upgrades nodes of v0.2.0, of which each has missed some of the latest commands, and has a random revision.
 func newModel(t *testing.T, seed uint64) *model {
-	m, letters := &model{t: t, isUndated: commandSet{}, random: rand.New(rand.NewPCG(seed, 0))}, "a"
+	m, letters := &model{t: t, isUndated: commandSet{}, isFollowed: commandSet{}, signedAt: time.Now().AddDate(2, 0, 0), random: rand.New(rand.NewPCG(seed, 0))}, "a"
 	m.commands = []modelCommand{{size: 12}}
 	for range m.random.IntN(5) {
 		offset := m.random.IntN(modelFileCount)
@@ -76,7 +80,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	m.releasedCount = len(letters)
 	for index := range m.nodes {
 		count := 1 + m.random.IntN(len(letters))
-		m.nodes[index] = modelNode{config: createReleasedNode(t, letters[:count], m.drawTime().UnixMilli()), known: listFirst(count)}
+		m.nodes[index] = modelNode{config: configtest.EnableFollowing(t, createReleasedNode(t, letters[:count], m.drawTime().UnixMilli()), "signed.csv", 1), known: listFirst(count)}
 		m.nodes[index].config.NodeIndex = index
 		m.trace = append(m.trace, letters[:count])
 	}
@@ -99,6 +103,19 @@ func (m *model) drawTime() time.Time {
 
 func (m *model) approve(n *modelNode, size int) {
 	approveRoster(m.t, n.config, size, m.drawTime())
+	m.recordCommand(n, size)
+}
+
+func (m *model) follow(n *modelNode, size int) {
+	m.signedAt = m.signedAt.Add(time.Hour)
+	// A roster waits for a person if the node has lost its baseline.
+	if isApproved, _ := admin.FollowRoster(n.config, []byte(configtest.SignRoster(m.t, size, m.signedAt)), m.signedAt); isApproved {
+		m.isFollowed[len(m.commands)] = true
+		m.recordCommand(n, size)
+	}
+}
+
+func (m *model) recordCommand(n *modelNode, size int) {
 	m.isUndated[len(m.commands)] = n.isRestored
 	past := maps.Clone(n.known)
 	// Every command of v0.2.0 precedes the upgrade.
@@ -119,13 +136,19 @@ func (m *model) replayRounds(n *modelNode) {
 		content := parseRoster(m.t, m.rounds[n.appliedCount].size)
 		missed = append(missed, config.Usage{Round: protocol.RoundID(n.appliedCount + 1), Digest: content.ComputeDigest(), Content: content})
 	}
-	assert.RequireNoError(m.t, n.config.ReplayUsage(config.RosterKind, missed))
+	log, err := n.config.LoadApprovalLog(config.RosterKind)
+	assert.RequireNoError(m.t, err)
+	assert.RequireNoError(m.t, n.config.ReplayUsage(config.RosterKind, missed, log.ListVersions()))
 }
 
 func (m *model) runStep() {
 	index := m.random.IntN(modelNodeCount)
 	n := &m.nodes[index]
-	switch choice := m.random.IntN(12); {
+	switch choice := m.random.IntN(14); {
+	case choice >= 12:
+		size := 12 + m.random.IntN(modelFileCount)
+		m.trace = append(m.trace, fmt.Sprint(index, " follows ", size))
+		m.follow(n, size)
 	case choice < 4:
 		size := 12 + m.random.IntN(modelFileCount)
 		m.trace = append(m.trace, fmt.Sprint(index, " approves ", size))
@@ -180,7 +203,9 @@ func (m *model) isWithdrawn(n *modelNode, index int) bool {
 		withdrawal := m.commands[withdrawalIndex]
 		for previousIndex := range withdrawal.past {
 			previous := m.commands[previousIndex]
-			if n.known[previousIndex] && previous.size == withdrawal.size && withdrawal.size != command.size && !command.past[withdrawalIndex] && !previous.past[index] {
+			// The signer's dates also order a followed roster, so only the case without concurrency is checked for one.
+			isOrdered := !m.isFollowed[index] && !m.isFollowed[previousIndex] || withdrawal.past[index] && command.past[previousIndex]
+			if isOrdered && !m.isFollowed[withdrawalIndex] && n.known[previousIndex] && previous.size == withdrawal.size && withdrawal.size != command.size && !command.past[withdrawalIndex] && !previous.past[index] {
 				return true
 			}
 		}
@@ -206,7 +231,7 @@ func (m *model) checkSafety() {
 		n := &m.nodes[index]
 		for _, size := range m.listPending(n) {
 			if !slices.ContainsFunc(slices.Collect(maps.Keys(n.known)), func(command int) bool {
-				return m.commands[command].size == size && !m.isWithdrawn(n, command) && !m.isRetired(n, command)
+				return m.commands[command].size == size && !m.isWithdrawn(n, command) && (m.isFollowed[command] || !m.isRetired(n, command))
 			}) {
 				m.t.Fatalf("node %d approves %d, which is withdrawn or retired, after %q", index, size, m.trace)
 			}

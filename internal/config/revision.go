@@ -16,8 +16,8 @@ import (
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// The revision file of the network file holds a network.Revision: Number, Base and Earlier, or from v0.2.0 only the
-// number. Only a command changes it, so a network file that an operator edits in place stays local. That of an approved
+// The revision file of the network file holds a network.Revision: Number and then Earlier.
+// Only a command changes it, so a network file that an operator edits in place stays local. That of an approved
 // kind holds the time of the latest imported approval, in Unix milliseconds. See journal/adding-nodes.md.
 
 // GetRevisionPath returns the file that holds the revision of a kind.
@@ -51,10 +51,7 @@ func (c *Config) loadRevisionFile(kind Kind) (network.Revision, error) {
 		}
 		numbers = append(numbers, number)
 	}
-	if len(numbers) == 1 {
-		return network.Revision{Number: numbers[0], Base: numbers[0]}, nil
-	}
-	return network.Revision{Number: numbers[0], Base: numbers[1], Earlier: numbers[2:]}, nil
+	return network.Revision{Number: numbers[0], Earlier: numbers[1:]}, nil
 }
 
 func (c *Config) formatRevision(kind Kind, numbers ...int64) File {
@@ -79,7 +76,7 @@ func (c *Config) StoreNetworkText(text []byte, revision network.Revision, others
 	if err != nil {
 		return err
 	}
-	revisionFile := c.formatRevision(NetworkKind, append([]int64{revision.Number, revision.Base}, revision.Earlier...)...)
+	revisionFile := c.formatRevision(NetworkKind, append([]int64{revision.Number}, revision.Earlier...)...)
 	return ReplaceFiles(slices.Concat(files, []File{{c.Network, text, true}, revisionFile}, others)...)
 }
 

@@ -36,6 +36,8 @@ type usageRecord struct {
 	Digest      codec.Digest             `cbor:"-"`
 	Measurement *measurement.Measurement `cbor:"measurement,omitempty"`
 	Roster      *roster.Roster           `cbor:"roster,omitempty"`
+	// UnknownDigest is that of a roster in use whose content the node lacks.
+	UnknownDigest codec.Digest `cbor:"unknown_digest"`
 	// Retired holds the versions of the retired entries of the log.
 	Retired []int64 `cbor:"retired"`
 	// Missed is set if the log lacked the approval of the file in use.
@@ -46,8 +48,13 @@ type usageRecord struct {
 type missedApproval struct {
 	// PreviousRound is the latest that may have used another file.
 	PreviousRound protocol.RoundID `cbor:"previous_round"`
-	// Later holds the versions of the entries that were in the log then, and may follow that approval.
+	// Later holds the versions of the entries that count as later than that approval.
 	Later []int64 `cbor:"later"`
+}
+
+// precedes reports whether entry counts as later than the missed approval.
+func (m *missedApproval) precedes(entry approval.Entry) bool {
+	return protocol.RoundID(entry.Round) > m.PreviousRound || slices.Contains(m.Later, entry.Version)
 }
 
 func (u *usageRecord) setContent(content Content) {
@@ -146,12 +153,19 @@ func (c *Config) InitializeUsage(kind Kind, stored Usage) error {
 	})
 }
 
-// ReplayUsage applies the rounds that the node has missed, oldest first.
-func (c *Config) ReplayUsage(kind Kind, missed []Usage) error {
+// ReplayUsage applies the rounds that the node has missed, oldest first. startVersions lists the log as of the node's start:
+// a roster that has been followed since is what the maintainers publish now, and so follows those rounds' approvals.
+func (c *Config) ReplayUsage(kind Kind, missed []Usage, startVersions []int64) error {
 	var laterVersions []int64
 	isRestored, err := loadRecord(c.GetRestoredPath(kind), &laterVersions)
 	if err == nil && len(missed) > 0 {
 		err = c.changeUsage(kind, func(log *ApprovalLog, record *usageRecord, _ bool) bool {
+			isAtStart := newVersionSet(startVersions)
+			for _, entry := range log.Entries {
+				if entry.Origin == approval.Followed && !isAtStart[entry.Version] {
+					laterVersions = append(laterVersions, entry.Version)
+				}
+			}
 			for _, usage := range missed {
 				// As in the ledger, a descriptor that was withheld brings back no retired file, although a backup may lack the
 				// approval that did. So may an old disk, whose other approvals that one has then withdrawn.
@@ -190,6 +204,9 @@ func (l *ApprovalLog) applyUsage(record *usageRecord, usage Usage, laterVersions
 	previousRound := record.Round
 	if record.Round = max(record.Round, usage.Round); usage.Digest == record.Digest {
 		return
+	} else if usage.Digest == record.UnknownDigest {
+		record.setContent(usage.Content)
+		return
 	}
 	isRetired, content := l.findRetired(record), usage.Content
 	versions, isApproved := l.Entries.ListRetired(usage.Digest, isRetired)
@@ -201,8 +218,9 @@ func (l *ApprovalLog) applyUsage(record *usageRecord, usage Usage, laterVersions
 			versions, isApproved = l.Entries.ListRetired(stored.Entry.Digest, isRetired)
 		}
 	}
-	for _, version := range versions {
-		isRetired[version] = isRetired[version] || isApproved || !slices.Contains(laterVersions, version)
+	missed, isListed := &missedApproval{previousRound, laterVersions}, newVersionSet(versions)
+	for _, entry := range l.Entries {
+		isRetired[entry.Version] = isRetired[entry.Version] || isListed[entry.Version] && (isApproved || !missed.precedes(entry))
 	}
 	record.Retired = nil
 	for _, entry := range l.Entries {
@@ -211,9 +229,12 @@ func (l *ApprovalLog) applyUsage(record *usageRecord, usage Usage, laterVersions
 		}
 	}
 	if record.Missed = nil; !isApproved {
-		record.Missed = &missedApproval{previousRound, laterVersions}
+		record.Missed = missed
 	}
 	record.setContent(content)
+	if record.UnknownDigest = (codec.Digest{}); content == nil {
+		record.UnknownDigest = usage.Digest
+	}
 }
 
 // hasEqualDeclarations reports whether both are measurements that differ at most in rejected_events, whose default bound
@@ -241,8 +262,7 @@ func (l *ApprovalLog) findRetired(record *usageRecord) map[int64]bool {
 	} else if missed := record.Missed; missed != nil {
 		// A command that was made under an earlier file may precede the missed approval.
 		for _, entry := range l.Entries {
-			isLater := protocol.RoundID(entry.Round) > missed.PreviousRound || slices.Contains(missed.Later, entry.Version)
-			isRetired[entry.Version] = isRetired[entry.Version] || !isLater && entry.Origin != approval.Followed
+			isRetired[entry.Version] = isRetired[entry.Version] || !missed.precedes(entry) && entry.Origin != approval.Followed
 		}
 	}
 	return isRetired

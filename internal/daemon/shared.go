@@ -33,8 +33,11 @@ func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
 		if err != nil {
 			return nil, err
 		}
-		if latest := log.GetLatest(); latest != nil {
-			files[string(kind)] = protocol.InstalledFile{Digest: latest.Digest, Offer: codec.HashValue(log.GetOffer())}
+		offer, err := log.GetOffer()
+		if err != nil {
+			return nil, err
+		} else if latest := log.GetLatest(); latest != nil {
+			files[string(kind)] = protocol.InstalledFile{Digest: latest.Digest, Offer: codec.HashValue(offer)}
 		}
 	}
 	return files, nil

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +28,8 @@ type usageRecorder struct {
 	logger *slog.Logger
 	// stored is the latest round in the state directory at the start.
 	stored config.Usage
+	// startVersions lists the approvals at the start.
+	startVersions []int64
 	// replayStart is the round up to which the rounds had been applied at the start. It is valid if isInitialized is set.
 	replayStart               protocol.RoundID
 	isInitialized, isReplayed bool
@@ -40,13 +43,18 @@ type usageRecorder struct {
 // newUsageRecorder must precede the ledger's first step.
 func newUsageRecorder(cfg *config.Config, kind config.Kind, l *ledger.Ledger, logger *slog.Logger) *usageRecorder {
 	r := &usageRecorder{config: cfg, kind: kind, ledger: l, logger: logger}
+	// The settings have just been loaded from the same files.
+	if log, err := cfg.LoadApprovalLog(kind); err == nil {
+		r.startVersions = log.ListVersions()
+	}
 	latestID := l.GetLatestID()
 	if r.stored = r.getFileInUse(); r.stored.Content == nil && latestID > 0 {
 		if latest, _ := r.listHistory(latestID - 1); len(latest) > 0 {
 			r.stored = latest[0]
 		}
 	}
-	r.stored.Round = max(r.stored.Round, latestID)
+	// The state of v0.2.0 does not date its file in use, which is that of its latest round.
+	r.stored.Round = cmp.Or(r.stored.Round, latestID)
 	return r
 }
 
@@ -133,7 +141,7 @@ func (r *usageRecorder) record() (err error) {
 		if !isComplete {
 			return nil
 		}
-		if err := r.config.ReplayUsage(r.kind, missed); err != nil {
+		if err := r.config.ReplayUsage(r.kind, missed, r.startVersions); err != nil {
 			return err
 		}
 		r.isReplayed = true

@@ -13,28 +13,25 @@ const numberSpread = 1 << 20
 type Revision struct {
 	// Number is 0 if no command has written the file.
 	Number int64 `cbor:"number"`
-	// Base stands for every number up to it, because v0.2.0 ordered its commands by their numbers.
-	Base int64 `cbor:"base"`
-	// Earlier holds the sorted numbers of the other known commands.
+	// Earlier holds the sorted numbers of the other known commands. A revision of v0.2.0 has none.
 	Earlier []int64 `cbor:"earlier"`
 }
 
 // Includes reports whether r is the given command, or has known it.
 func (r Revision) Includes(number int64) bool {
-	return number == r.Number || number <= r.Base || slices.Contains(r.Earlier, number)
+	return number == r.Number || number == 0 || slices.Contains(r.Earlier, number)
 }
 
 // Join returns r with the knowledge of other added.
 func (r Revision) Join(other Revision) Revision {
 	earlier := slices.Concat(r.Earlier, other.Earlier, []int64{other.Number})
-	r.Base = max(r.Base, other.Base)
 	slices.Sort(earlier)
-	r.Earlier = slices.DeleteFunc(slices.Compact(earlier), func(number int64) bool { return number == r.Number || number <= r.Base })
+	r.Earlier = slices.DeleteFunc(slices.Compact(earlier), func(number int64) bool { return number == r.Number || number == 0 })
 	return r
 }
 
 func (r Revision) getGreatestNumber() int64 {
-	return max(r.Number, r.Base, slices.Max(append(slices.Clone(r.Earlier), 0)))
+	return max(r.Number, slices.Max(append(slices.Clone(r.Earlier), 0)))
 }
 
 // NewCommand returns the revision of a command that follows r. unixMilliseconds only makes its number distinct.

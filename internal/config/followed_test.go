@@ -1,0 +1,81 @@
+package config_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+// signer dates each roster an hour after the previous one.
+type signer struct {
+	t   *testing.T
+	now time.Time
+}
+
+func newFollowingNode(t *testing.T) *config.Config {
+	cfg := configtest.EnableFollowing(t, configtest.NewNode(t, config.Keeper, 1), "signed.csv", 1)
+	assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, parseRoster(t, 12), 60))
+	return cfg
+}
+
+func (s *signer) publishRoster(size int, followers ...*config.Config) {
+	s.now = s.now.Add(time.Hour)
+	for _, cfg := range followers {
+		_, err := admin.FollowRoster(cfg, []byte(configtest.SignRoster(s.t, size, s.now)), s.now)
+		assert.RequireNoError(s.t, err)
+	}
+}
+
+func TestWithdrawalOutlastsTheFollowedRosterThatItRepeats(t *testing.T) {
+	for _, name := range []string{"pruned", "pruned before a followed roster", "void", "withdrawn at a node that has missed both"} {
+		t.Run(name, func(t *testing.T) {
+			cfg, stopped, s := newFollowingNode(t), newFollowingNode(t), &signer{t, time.Now()}
+			s.publishRoster(13, cfg)
+			if name == "pruned before a followed roster" {
+				s.publishRoster(14, cfg)
+			} else {
+				approveRoster(t, cfg, 14, time.Now())
+			}
+			if name == "withdrawn at a node that has missed both" {
+				approveRoster(t, stopped, 13, time.Now())
+			} else if approveRoster(t, cfg, 13, time.Now()); name == "void" {
+				approveRoster(t, stopped, 15, time.Now())
+			}
+			mergeApprovals(t, cfg, stopped)
+			for range approval.MaxFollowedCount + 2 {
+				if sizes := listRosterSizes(t, cfg); slices.Contains(sizes, 14) {
+					t.Fatalf("approved rosters are %v, expected no 14", sizes)
+				}
+				s.publishRoster(16, cfg)
+			}
+		})
+	}
+}
+
+func TestNodeThatHasMissedARosterKeepsTheNextOne(t *testing.T) {
+	for _, isFollowedAfterTheStart := range []bool{true, false} {
+		running, stopped, s := newFollowingNode(t), newFollowingNode(t), &signer{t, time.Now()}
+		s.publishRoster(13, running)
+		inUse := parseRoster(t, 13)
+		assert.RequireNoError(t, running.RecordUsage(config.RosterKind, inUse, 120))
+		s.publishRoster(14, running, stopped)
+		log, err := stopped.LoadApprovalLog(config.RosterKind)
+		assert.RequireNoError(t, err)
+		startVersions := log.ListVersions()
+		if isFollowedAfterTheStart {
+			startVersions = startVersions[:1]
+		}
+		assert.RequireNoError(t, stopped.ReplayUsage(config.RosterKind, []config.Usage{{Round: 180, Digest: inUse.ComputeDigest(), Content: inUse}}, startVersions))
+		if !isFollowedAfterTheStart {
+			expectRosters(t, stopped, 13)
+			mergeApprovals(t, stopped, running)
+		}
+		expectRosters(t, stopped, 13, 14)
+	}
+}
