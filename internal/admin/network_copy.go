@@ -31,7 +31,14 @@ func MergeNetworkFile(cfg *config.Config, offered network.Chain, revision networ
 		}
 	}
 	historyErr := CheckHistory(cfg, installed, merged, now)
-	if commonCount > 0 && DropsEndorsedGeneration(installed, merged) || historyErr != nil && len(merged) == commonCount {
+	isFinal := commonCount > 0 && DropsEndorsedGeneration(installed, merged) || historyErr != nil && len(merged) == commonCount
+	// Only a command that has known a generation withdraws it after its first descriptor.
+	if mergedRevision.IsMerge() && commonCount > 0 && commonCount < len(installed) && !isFinal {
+		if isFinal, err = hasRoundOfLatestGeneration(cfg, installed); err != nil {
+			return err
+		}
+	}
+	if isFinal {
 		// The other node has missed an endorsement or a round that is final. A later revision makes it copy this node's file.
 		merged, mergedRevision = installed, mergedRevision.NewCommand(0)
 	} else if historyErr != nil {

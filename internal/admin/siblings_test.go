@@ -102,3 +102,20 @@ func TestConcurrentFileDropsNoFinalEndorsement(t *testing.T) {
 		t.Error("a node lacks the tally's endorsement")
 	}
 }
+
+func TestConcurrentFileDropsNoGenerationThatHasARound(t *testing.T) {
+	for _, isStoppedNodeFirst := range []bool{true, false} {
+		s := newSuccession(t)
+		stopped := addSibling(t, s.keeperA)
+		assert.RequireNoError(t, errors.Join(s.install(s.keeperA, s.path), stopped.WithLock(func() error {
+			return stopped.InstallNetworkText([]byte(configtest.ReadFile(t, s.originalPath)), network.Revision{}.NewCommand(time.Now().Add(time.Hour).UnixMilli()))
+		})))
+		configtest.WriteFile(t, s.keeperA.StateDirectory+"/rounds/20270110T000000Z", "")
+		if isStoppedNodeFirst {
+			s.mergeNetworkFile(stopped, s.keeperA)
+		}
+		s.expectGenerationCount(2, s.keeperA, stopped)
+		assert.RequireNoError(t, s.install(stopped, s.originalPath))
+		s.expectGenerationCount(1, s.keeperA, stopped)
+	}
+}

@@ -35,7 +35,7 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 		// loadNode reports an invalid configuration, under its final name.
 		if cfg, err := config.Load(filepath.Join(partial, config.FileName)); err == nil && cfg.Role != config.Relay {
 			return cfg.RecordRestore()
-		} else if err == nil && config.IsInside(cfg.EventSocket, partial) && !config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
+		} else if err == nil && config.IsInside(cfg.EventSocket, filepath.Dir(cfg.Path)) && !config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
 			return os.MkdirAll(filepath.Dir(cfg.EventSocket), 0o755)
 		}
 		return nil

@@ -79,3 +79,15 @@ func TestNodeThatHasMissedARosterKeepsTheNextOne(t *testing.T) {
 		expectRosters(t, stopped, 13, 14)
 	}
 }
+
+// No round is open, so the ledger has only the digest of the roster in use.
+func TestRosterInUseCountsOnceASiblingSuppliesIt(t *testing.T) {
+	running, stopped, inUse := newFollowingNode(t), newFollowingNode(t), parseRoster(t, 13)
+	approveRoster(t, running, 13, time.Now())
+	assert.RequireNoError(t, running.RecordUsage(config.RosterKind, inUse, 120))
+	missed := []config.Usage{{Round: 60, Digest: parseRoster(t, 12).ComputeDigest()}, {Round: 180, Digest: inUse.ComputeDigest()}}
+	assert.RequireNoError(t, stopped.ReplayUsage(config.RosterKind, missed, nil))
+	expectRosters(t, stopped)
+	mergeApprovals(t, stopped, running)
+	expectRosters(t, stopped, 13)
+}

@@ -19,7 +19,7 @@ type Offer struct {
 
 // GetOffer omits the first approval if it is the only imported one, so that an edit of that file stays local.
 func (l *ApprovalLog) GetOffer() (Offer, error) {
-	record, _, err := l.config.loadUsage(l.kind)
+	record, err := l.loadUsage()
 	offer, isRetired := Offer{Entries: l.Entries, Round: record.Round}, l.findRetired(record)
 	for _, stored := range l.listPending(record) {
 		for _, entry := range stored.file.Latest {

@@ -67,9 +67,12 @@ func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 // addApprovals adds the file in use and the approvals in force. Only the latest approval must be valid, so that
 // approving a corrected file is enough.
 func (c *Config) addApprovals(settings *node.Settings, kind Kind) error {
-	log, logErr := c.LoadApprovalLog(kind)
-	usage, _, usageErr := c.loadUsage(kind)
-	if err := errors.Join(logErr, usageErr); err != nil {
+	log, err := c.LoadApprovalLog(kind)
+	if err != nil {
+		return err
+	}
+	usage, err := log.loadUsage()
+	if err != nil {
 		return err
 	}
 	if latest := log.GetLatest(); latest == nil {

@@ -100,6 +100,17 @@ func (c *Config) loadUsage(kind Kind) (usage *usageRecord, isFound bool, err err
 	return usage, isFound, err
 }
 
+// loadUsage is Config.loadUsage, with the content of the roster in use if the log has got that since.
+func (l *ApprovalLog) loadUsage() (*usageRecord, error) {
+	record, _, err := l.config.loadUsage(l.kind)
+	for _, stored := range l.Files {
+		if stored.Digest == record.UnknownDigest && record.Digest == (codec.Digest{}) {
+			record.setContent(stored.GetContent())
+		}
+	}
+	return record, err
+}
+
 // LoadUsageRound returns the round up to which the node has applied the rounds, or 0 before the first one.
 func (c *Config) LoadUsageRound(kind Kind) (protocol.RoundID, error) {
 	usage, _, err := c.loadUsage(kind)
@@ -282,13 +293,13 @@ func (l *ApprovalLog) listPending(record *usageRecord) (pending []*Approval) {
 
 // ListPending returns the approvals that count besides the file in use, oldest first.
 func (l *ApprovalLog) ListPending() ([]*Approval, error) {
-	record, _, err := l.config.loadUsage(l.kind)
+	record, err := l.loadUsage()
 	return l.listPending(record), err
 }
 
 // IsLatestInForce reports whether rounds use the latest approval or may yet use it.
 func (l *ApprovalLog) IsLatestInForce() (bool, error) {
-	record, _, err := l.config.loadUsage(l.kind)
+	record, err := l.loadUsage()
 	latest := l.GetLatest()
 	return latest != nil && (latest.Digest == record.Digest || slices.Contains(l.listPending(record), latest)), err
 }

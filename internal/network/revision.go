@@ -22,6 +22,9 @@ func (r Revision) Includes(number int64) bool {
 	return number == r.Number || number == 0 || slices.Contains(r.Earlier, number)
 }
 
+// IsMerge reports whether r stems from NewMerge, whose numbers are odd.
+func (r Revision) IsMerge() bool { return r.Number%2 == 1 }
+
 // Join returns r with the knowledge of other added.
 func (r Revision) Join(other Revision) Revision {
 	earlier := slices.Concat(r.Earlier, other.Earlier, []int64{other.Number})
@@ -39,10 +42,10 @@ func (r Revision) NewCommand(unixMilliseconds int64) Revision {
 	if greatest := r.getGreatestNumber(); unixMilliseconds <= greatest {
 		unixMilliseconds = greatest + 1 + rand.Int64N(numberSpread)
 	}
-	return Revision{Number: unixMilliseconds}.Join(r)
+	return Revision{Number: unixMilliseconds + unixMilliseconds%2}.Join(r)
 }
 
 // NewMerge returns the revision that follows r and other. Both nodes compute the same.
 func (r Revision) NewMerge(other Revision) Revision {
-	return Revision{Number: max(r.getGreatestNumber(), other.getGreatestNumber()) + 1 + min(r.Number, other.Number)%numberSpread}.Join(r).Join(other)
+	return Revision{Number: (max(r.getGreatestNumber(), other.getGreatestNumber()) + 1 + min(r.Number, other.Number)%numberSpread) | 1}.Join(r).Join(other)
 }

@@ -13,7 +13,7 @@ Until then it signs only the files of the latest round. A file that the log lack
 - Each command records the last round that its node had applied. The model test showed that a second stale node could otherwise supply an older approval afterwards.
 - A roster that is followed after the start is exempt too, and a sibling that has applied the same round confirms what still counts.
   An independent model showed that without these, a node that had missed one roster retired the next, and the loss of another node then stopped all rounds.
-- If the latest round's roster is not at this node, no roster is approved.
+- If the latest round's roster is not at this node, no roster is approved until a sibling or the operator supplies it.
 
 **Failed attempts.** Three patches guessed from the latest file alone which part of the log it had retired. Suspending every pending approval of a backup would also cover the limit below, but loses a confirmed approval, which [was a bug of its own](restore-reverts-approval.md).
 
@@ -22,4 +22,4 @@ An old disk takes a round with a file that it has retired for a withheld descrip
 
 **Cost.** A start reads the summaries of the rounds since the previous start or change. A change of files waits for that, and for the catch-up.
 
-**Test.** `TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired`, `TestNodeThatHasMissedARosterKeepsTheNextOne`, `TestNodeThatAwaitsItsHistorySignsOnlyTheFilesOfTheLatestRound`, `TestRandomCommandsReviveNoApproval`.
+**Test.** `TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired`, `TestNodeThatHasMissedARosterKeepsTheNextOne`, `TestRosterInUseCountsOnceASiblingSuppliesIt`, `TestNodeThatAwaitsItsHistorySignsOnlyTheFilesOfTheLatestRound`, `TestRandomCommandsReviveNoApproval`.

@@ -8,6 +8,8 @@ Found by an independent model, reading `restore`.
 
 **Fix.** Any socket inside that directory moves with it, as the round keys do, and `restore` creates its subdirectory.
 
+**Failed attempt.** The first version worked only with an absolute `--dir`, as an independent model showed.
+
 **Cost.** None. The subdirectory has mode 0755 less the umask; the socket's own mode restricts access.
 
 **Test.** `TestRestoreCreatesTheSubdirectoryOfTheEventSocket`.
