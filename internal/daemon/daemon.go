@@ -78,8 +78,12 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	// Start-up is not interrupted: a relay that has consumed its checkpoint must get to write the next one.
 	nodeContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	d.cancel = cancel
-	hasStarted := false
+	hasStarted, stopStartWatch := false, func() {}
+	if cfg.Role == config.Keeper {
+		stopStartWatch = d.watchStart(ctx)
+	}
 	defer func() {
+		stopStartWatch()
 		hasFailedToStart := err != nil && !hasStarted
 		if err = errors.Join(err, d.stop()); hasFailedToStart && cfg.Role == config.Keeper {
 			err = errors.Join(err, d.eraseKeysAfterFailedStart(ctx, err))
@@ -105,6 +109,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 		return err
 	}
 	hasStarted = true
+	stopStartWatch()
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 
 	defer context.AfterFunc(ctx, func() { cancel(nil) })()

@@ -21,10 +21,11 @@ const (
 	timeRequestInterval = 200 * time.Millisecond
 	// clockWaitsPerRound gives the wait for a first answer: 10 minutes with daily rounds, as at a running keeper.
 	clockWaitsPerRound = 144
+	// startTimeout is how long a keeper's start may take before watchStart acts.
+	startTimeout = 5 * time.Second
 )
 
-// eraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to
-// that. The wall clock may be wrong at boot, so it decides alone only if no other collector answers for a while.
+// eraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to that.
 func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context, cause error) (err error) {
 	var keys []protocol.Times
 	directories := slices.Compact([]string{d.config.RoundKeyDirectory, d.recordedKeyDirectory})
@@ -32,32 +33,67 @@ func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 		listed, listErr := worker.ListKeyTimes(directory)
 		keys, err = append(keys, listed...), errors.Join(err, listErr)
 	}
+	now, isDue := d.confirmExpiry(ctx, keys, func(timeout time.Duration) {
+		d.logger.Error("cannot start, and exits once it has checked the time and erased its expired round keys", "error", cause, "timeout", timeout)
+	})
+	if !isDue {
+		return err
+	}
+	for _, directory := range directories {
+		err = errors.Join(err, worker.EraseExpiredKeys(directory, now))
+	}
+	if err == nil && !slices.ContainsFunc(keys, func(times protocol.Times) bool { return now.Before(times.GetExpiryTime()) }) {
+		d.removeKeyLocation()
+	}
+	return err
+}
+
+// watchStart erases the keys that expire while the start hangs, as on a stalled state directory. It does so until the
+// function that it returns is called.
+func (d *daemon) watchStart(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for delay := startTimeout; ; delay = time.Second {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+			if delay == startTimeout {
+				d.logger.Warn("the start has not finished: check state_directory and round_key_directory if this lasts", "duration", startTimeout)
+			}
+			keys, _ := worker.ListKeyTimes(d.config.RoundKeyDirectory)
+			if now, isDue := d.confirmExpiry(ctx, keys, func(time.Duration) {}); isDue && ctx.Err() == nil {
+				_ = worker.EraseExpiredKeyFiles(d.config.RoundKeyDirectory, now) // The next iteration tries again.
+			}
+		}
+	}()
+	return cancel
+}
+
+// confirmExpiry returns the time by which to erase keys, unless none has expired by the wall clock or ctx ends. That clock
+// may be wrong at boot, so it decides alone only if no other collector answers for the timeout that it passes to onWait.
+func (d *daemon) confirmExpiry(ctx context.Context, keys []protocol.Times, onWait func(timeout time.Duration)) (_ time.Time, isDue bool) {
 	for startedAt, isFirst := time.Now(), true; ; isFirst = false {
 		now := time.Now()
 		index := slices.IndexFunc(keys, func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) })
 		if index < 0 {
-			return err
+			return now, false
 		}
 		timeout := keys[index].GetEndTime().Sub(keys[index].ID.Time()) / clockWaitsPerRound
 		if isFirst {
-			d.logger.Error("cannot start, and exits once it has checked the time and erased its expired round keys", "error", cause, "timeout", timeout)
+			onWait(timeout)
 		}
 		latest := d.requestLatestTime()
 		if !latest.IsZero() && latest.Before(now) {
 			now = latest
 		}
 		if !latest.IsZero() || time.Since(startedAt) >= timeout {
-			for _, directory := range directories {
-				err = errors.Join(err, worker.EraseExpiredKeys(directory, now))
-			}
-			if err == nil && !slices.ContainsFunc(keys, func(times protocol.Times) bool { return now.Before(times.GetExpiryTime()) }) {
-				d.removeKeyLocation()
-			}
-			return err
+			return now, true
 		}
 		select {
 		case <-ctx.Done():
-			return err
+			return now, false
 		case <-time.After(timeRequestInterval):
 		}
 	}

@@ -132,8 +132,12 @@ func TestReturningNodeOpensEveryRoundBeforeItsFirstBallot(t *testing.T) {
 		thirdKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(1, request)).PublicKey
 		c.nodes[1].isStopped = true
 		// A start after the expiry of the first two rounds would erase these keys before any poll.
-		for _, firstRound := range []protocol.RoundID{0, roundID, roundID + 1} {
-			assert.RequireNoError(t, c.nodes[2].roundKeys.EraseEscrowKey(firstRound))
+		firstRounds, err := c.nodes[2].roundKeys.ListEscrowKeys()
+		assert.RequireNoError(t, err)
+		for _, firstRound := range firstRounds {
+			if firstRound <= roundID+60 {
+				assert.RequireNoError(t, c.nodes[2].roundKeys.EraseEscrowKey(firstRound))
+			}
 		}
 		c.startNode(2, c.nodes[2].disk)
 		if c.runFor(recoveryTime); !c.holdsShare(2, thirdKey) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -38,6 +39,10 @@ type escrowStore struct {
 	nextAttempt time.Duration
 	// statusKeys holds the set in the latest status of each sibling that has been recorded.
 	statusKeys [keyshare.NodeCount]*protocol.EscrowKeySet
+	// So do the next three. expiryDeadline is the uptime at which expireEscrowKeys acts, or zero. It has erased the keys
+	// before firstUnexpiredRound, and need not check the rounds before firstUnsignedRound again.
+	expiryDeadline                          time.Duration
+	firstUnexpiredRound, firstUnsignedRound protocol.RoundID
 	// keyMutex serializes the creation and erasure of keys. ownKeys points to an immutable set of those on disk.
 	keyMutex sync.Mutex
 	ownKeys  atomic.Pointer[protocol.EscrowKeySet]
@@ -96,18 +101,18 @@ func (k *Keeper) eraseEscrowKeys(lastRound protocol.RoundID) {
 // of each round that can be the last before an outage, and one for a revision of each round that has not started.
 func (k *Keeper) listNeededEscrowKeys() (firstRounds []protocol.RoundID) {
 	own := k.escrow.ownKeys.Load()
-	if len(own.Keys) == 0 && len(k.replicas) == 0 {
-		return []protocol.RoundID{0}
-	}
 	for index := max(len(k.replicas)-protocol.MaxRoundsAhead-1, 0); index < len(k.replicas); index++ {
 		r := k.replicas[index]
 		isRevisable := r.record == nil && k.env.Now().Before(r.times.ID.Time())
 		if isRevisable && own.FindKey(r.times.ID) == nil && len(firstRounds) == 0 {
 			firstRounds = append(firstRounds, r.times.ID)
 		}
-		if (isRevisable || index == len(k.replicas)-1) && !hasEscrowKey(own, r.times.ID+1) {
+		if (isRevisable || index == len(k.replicas)-1) && r.times.ID >= k.escrow.firstUnexpiredRound && !hasEscrowKey(own, r.times.ID+1) {
 			firstRounds = append(firstRounds, r.times.ID+1)
 		}
+	}
+	if len(firstRounds) == 0 && len(own.Keys) == 0 {
+		return []protocol.RoundID{max(protocol.RoundID(k.env.Now().Unix()), k.escrow.firstUnexpiredRound)}
 	}
 	return firstRounds
 }
@@ -156,11 +161,14 @@ func (k *Keeper) recordEscrowKeys(slot int, set *protocol.EscrowKeySet) {
 }
 
 // updateEscrowState follows the replicas and the siblings' statuses. The caller holds decisionMutex.
-func (k *Keeper) updateEscrowState() {
-	if !k.splitsKeys() {
+func (k *Keeper) updateEscrowState(alarm *node.Alarm) {
+	if k.expireEscrowKeys(alarm); !k.splitsKeys() {
 		return
 	}
-	k.ensureEscrowKeys()
+	// Keys that no sibling hears of would displace the one that they use.
+	if len(k.escrow.ownKeys.Load().Keys) == 0 || slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable }) {
+		k.ensureEscrowKeys()
+	}
 	for _, status := range k.listSiblings() {
 		if set := status.Keeper.EscrowKeys; status.IsReachable && set != k.escrow.statusKeys[status.Slot] {
 			k.escrow.statusKeys[status.Slot] = set

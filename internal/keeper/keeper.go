@@ -107,7 +107,7 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 		}
 	}
 	k.deleteUnusedReplicas()
-	k.updateEscrowState()
+	k.updateEscrowState(alarm)
 	for _, r := range k.replicas {
 		entry := k.refreshReplica(r)
 		k.applyKeyDeadline(r, alarm)

@@ -100,17 +100,29 @@ func EraseExpiredKeys(directory string, now time.Time) (err error) {
 		return err
 	}
 	isExpired := func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) }
-	for _, id := range ids {
-		if isExpired(id.Times) {
-			err = errors.Join(err, eraseEscrowKeys(keys.directory, id.Times.ID), keys.Erase(id))
-		}
-	}
+	err = EraseExpiredKeyFiles(directory, now)
 	for _, times := range logs {
 		if isExpired(times) && !slices.ContainsFunc(ids, func(id node.KeyID) bool { return id.Times.ID == times.ID && !isExpired(id.Times) }) {
 			err = errors.Join(err, keys.RemovePartLog(times))
 		}
 	}
 	return err
+}
+
+// EraseExpiredKeyFiles is EraseExpiredKeys without the lock and the part logs, for a process whose start hangs and may hold
+// that lock.
+func EraseExpiredKeyFiles(directory string, now time.Time) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	ids, err := listKeyFiles(root.FS())
+	for _, id := range ids {
+		if !now.Before(id.Times.GetExpiryTime()) {
+			err = errors.Join(err, eraseEscrowKeys(root, id.Times.ID), eraseKeyFile(root, formatKeyFileName(id)))
+		}
+	}
+	return errors.Join(err, syncRoot(root), root.Close())
 }
 
 // openExistingRoundKeys returns nil without an error if directory is missing or another process has locked it.

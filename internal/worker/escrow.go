@@ -44,13 +44,40 @@ func eraseEscrowKeys(root *os.Root, lastRound protocol.RoundID) error {
 	return err
 }
 
-// eraseEscrowFiles leaves nothing of the escrows in a directory that the node no longer uses. The caller syncs it.
+// eraseEscrowFiles leaves nothing of the escrows in a directory. It removes the state first, without which the rest is void.
+// The caller syncs the directory.
 func eraseEscrowFiles(root *os.Root) error {
-	err := eraseEscrowKeys(root, math.MaxInt64)
-	if removeErr := root.Remove(escrowStateName); !errors.Is(removeErr, fs.ErrNotExist) {
-		err = errors.Join(err, removeErr)
+	if err := root.Remove(escrowStateName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return err
+	return eraseEscrowKeys(root, math.MaxInt64)
+}
+
+// copyEscrowFiles replaces those of destination, which may be outdated, if source has a state. It returns the names that
+// it has begun to write.
+func copyEscrowFiles(source, destination *os.Root) (copies []string, _ error) {
+	if _, err := source.Lstat(escrowStateName); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	firstRounds, err := listEscrowKeys(source.FS())
+	err = errors.Join(err, eraseEscrowFiles(destination))
+	for _, firstRound := range firstRounds {
+		copies = append(copies, formatEscrowKeyName(firstRound))
+	}
+	copies = append(copies, escrowStateName)
+	for _, name := range copies {
+		if err == nil {
+			err = copyFile(source, name, destination, name)
+		}
+	}
+	return copies, err
+}
+
+// hasSecrets reports whether directory has a round key or an escrow key.
+func hasSecrets(directory string) bool {
+	ids, _ := listKeyFiles(os.DirFS(directory))
+	firstRounds, _ := listEscrowKeys(os.DirFS(directory))
+	return len(ids)+len(firstRounds) > 0
 }
 
 // callOnce sends request to a new worker for id, which has no file yet, and then ends that worker.

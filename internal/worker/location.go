@@ -50,8 +50,7 @@ func (r locationRecord) resolvePath(directory, nodeDirectory string) string {
 	switch path := string(r.Path); {
 	case path == "":
 		defaultDirectory := filepath.Join(nodeDirectory, defaultDirectoryName)
-		ids, _ := listKeyFiles(os.DirFS(directory))
-		if defaultIDs, _ := listKeyFiles(os.DirFS(defaultDirectory)); len(ids) == 0 && len(defaultIDs) > 0 {
+		if !hasSecrets(directory) && hasSecrets(defaultDirectory) {
 			return defaultDirectory
 		}
 		return directory
@@ -135,7 +134,7 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 			err = keys.moveFilesFrom(abandoned)
 		}
 	}
-	if err == nil && previous != directory && len(previousIDs) > 0 {
+	if err == nil && previous != directory && hasSecrets(previous) {
 		if record.MovePath = []byte(directory); len(record.Path) == 0 {
 			record.Path = []byte(previous)
 		}

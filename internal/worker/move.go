@@ -63,8 +63,8 @@ func (k *RoundKeys) moveFilesFrom(directory string) error {
 	return nil
 }
 
-// moveFiles copies the part logs and the keys with their bindings, and then erases the originals. It replaces no file of
-// destination, and leaves none there if a copy fails. After a crash it can be repeated in either direction: the keeper
+// moveFiles copies the part logs, the keys with their bindings and the escrows, and then erases the originals. It replaces
+// no log or key of destination, and leaves none there if a copy fails. After a crash it can be repeated in either direction: the keeper
 // merges the logs of one round, and erases all its keys together.
 func moveFiles(source, destination *os.Root) error {
 	ids, keysErr := listKeyFiles(source.FS())
@@ -88,7 +88,7 @@ func moveFiles(source, destination *os.Root) error {
 	return errors.Join(err, syncRoot(source))
 }
 
-// copyFiles returns the names of the logs and keys that it has begun to write.
+// copyFiles returns the names of the files, other than bindings, that it has begun to write.
 func copyFiles(source, destination *os.Root, logs []protocol.Times, ids []node.KeyID) (copies []string, _ error) {
 	exists := func(name string) bool {
 		_, err := destination.Lstat(name)
@@ -120,7 +120,8 @@ func copyFiles(source, destination *os.Root, logs []protocol.Times, ids []node.K
 			return copies, err
 		}
 	}
-	return copies, nil
+	escrowCopies, err := copyEscrowFiles(source, destination)
+	return append(copies, escrowCopies...), err
 }
 
 // copyFile durably copies a file from a memory mapping, so that no secret enters the heap of this process.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 func TestKeysMoveFromTheDefaultDirectoryWithoutARecord(t *testing.T) {
@@ -82,4 +83,24 @@ func TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten(t *testing.T) {
 	if times, err := ListKeyTimes(n.directory); err != nil || len(times) > 0 {
 		t.Errorf("the directory has the keys %v, with the error %v", times, err)
 	}
+}
+
+func TestEscrowsMoveAlsoWithoutARoundKey(t *testing.T) {
+	n := newRecordedNode(t)
+	keys, previous := n.requireOpen(), n.directory
+	escrowKey, err := keys.CreateEscrowKey(7)
+	assert.RequireNoError(t, errors.Join(err, keys.WriteEscrowState([]byte("state")), keys.Erase(testKeyID), keys.Close()))
+	n.directory = t.TempDir()
+	keys = n.requireOpen()
+	if entries, _ := os.ReadDir(previous); len(entries) > 0 {
+		t.Errorf("the previous directory still has %v", entries)
+	}
+	if state, err := keys.ReadEscrowState(); err != nil || string(state) != "state" {
+		t.Errorf("the escrow state is %q with the error %v, expected the previous one", state, err)
+	}
+	creator := openTemporaryRoundKeys(t)
+	info, createErr := creator.Create(testKeyID, &protocol.Placement{})
+	sealed, sealErr := creator.SealEscrow(testKeyID, 2, escrowKey)
+	info.Placement = &protocol.Placement{Slot: 2}
+	assert.RequireNoError(t, errors.Join(createErr, sealErr, keys.OpenEscrow(info, 7, sealed)))
 }

@@ -17,7 +17,7 @@ Found by an independent model, reproducing the known limits.
 | A disk opens a share once | The same, after the loss of the share's file |
 | The ciphertext outlives the holder's share | A lone ballot that nobody can complete |
 
-An escrow key is named by the first round that it may serve, and giving up a share erases the keys up to that round. Before a node stores a share, it announces a key for the rounds after it. That one serves an outage of any length, and the returning node opens all its rounds from one answer.
+An escrow key is named by the first round that it may serve, and giving up a share erases the keys up to that round. Before a node stores a share, it announces a key for the rounds after it. That one serves an outage of any length, [unless a round expires](escrow-key-outlives-expiry.md), and the returning node opens all its rounds from one answer.
 
 The breadth-first search has three nodes, two proposals, release and abort, and any two restarts, lost share files or replacements, in which replaced processes keep running. It finds no second vote, no release beside an abort and no key after the vote in 7.0 million states. With one proposal and three restarts, every pair of nodes can vote from every state. CI runs it with one fault. Its exchanges are atomic, so random schedules of the real code cover delayed messages.
 

@@ -6,8 +6,8 @@ Found by an independent model, testing the core.
 
 **Cause.** Erasure was the last part of `Step`, which writes to the state directory first. The erasure of a last key also waited for the record of the key directory.
 
-**Fix.** A second goroutine erases keys by the agreed time and the stored deadlines, and takes no lock that a write of the state holds. A running node waits at most 2 s for that record.
+**Fix.** A second goroutine erases keys by the agreed time and the stored deadlines, and takes no lock that a write of the state holds. A running node waits at most 2 s for that record. A second model found the same in a start that hangs, which now erases expired keys after 5 s, by the rule of a failed start.
 
 **Cost.** If the record takes longer and the node then crashes without any key, its next start waits for the keys until their expiry.
 
-**Test.** `TestKeyIsErasedAtItsExpiryAlthoughTheStateDirectoryStalls`, `TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten`, `TestPeriodicErasureDoesNotTrustTheClockAtBoot`.
+**Test.** `TestKeyIsErasedAtItsExpiryAlthoughTheStateDirectoryStalls`, `TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten`, `TestStartThatHangsInAWriteErasesOnlyExpiredKeys`, `TestPeriodicErasureDoesNotTrustTheClockAtBoot`.

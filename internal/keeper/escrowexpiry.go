@@ -1,0 +1,75 @@
+package keeper
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// A share in escrow expires like any other. Its key may serve later rounds too, so the node keeps that key if it knows that
+// its keeper has voted or aborted: both other nodes have then erased their shares.
+
+// expireEscrowKeys erases the keys that may open a share of an expired round. A node that notices the expiry late, as
+// after an outage, first has as long to open its later rounds as it has to confirm its clock. The caller holds decisionMutex.
+func (k *Keeper) expireEscrowKeys(alarm *node.Alarm) {
+	expired, found := k.findExpiredEscrow(alarm)
+	if !found {
+		k.escrow.expiryDeadline = 0
+		return
+	}
+	if uptime, timeout := k.env.GetUptime(), k.getClockTimeout(); k.escrow.expiryDeadline == 0 {
+		k.escrow.expiryDeadline = uptime
+		if alarm.Now.Sub(expired.GetExpiryTime()) > k.ledger.GetTiming().SyncTimeout || uptime < timeout {
+			k.escrow.expiryDeadline += timeout
+		}
+	}
+	if k.pollUptimeDeadline(alarm, k.escrow.expiryDeadline) {
+		k.eraseEscrowKeys(expired.ID)
+		k.escrow.firstUnexpiredRound, k.escrow.expiryDeadline = max(k.escrow.firstUnexpiredRound, expired.ID+1), 0
+	}
+}
+
+// findExpiredEscrow returns the earliest expired round that the node's oldest key may have served, and in which its keeper
+// is not known to have signed. Without the other collectors, it assumes a round after the last that it knows.
+func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found bool) {
+	keys := k.escrow.ownKeys.Load().Keys
+	if len(keys) == 0 {
+		return protocol.Times{}, false
+	}
+	hasExpired := func(times protocol.Times) bool {
+		return alarm.PollDeadline(times.GetExpiryTime()) && k.hasPassed(times.GetExpiryTime())
+	}
+	first := max(keys[0].FirstRound, k.escrow.firstUnsignedRound)
+	next, isPrefixSigned := int64(first), true
+	for _, times := range k.ledger.ListTimesFrom(first.Time().Add(-time.Second)) {
+		switch next = max(next, times.End); {
+		case times.ID < first:
+		case !hasExpired(times):
+			isPrefixSigned = false
+		case !k.hasSignedOutcome(times.ID):
+			return times, true
+		case isPrefixSigned && k.ledger.IsCaughtUp(first):
+			k.escrow.firstUnsignedRound = times.ID + 1
+		}
+	}
+	if _, _, isConfirmed := k.ledger.ReadClock(); !isConfirmed {
+		for _, approved := range k.ledger.GetApprovals().Measurements {
+			seconds := int64(approved.Content.Schedule.RoundDuration / time.Second)
+			if times := protocol.ComputeTimes(protocol.RoundID((next+seconds-1)/seconds*seconds), approved.Content.Schedule); hasExpired(times) {
+				return times, true
+			}
+		}
+	}
+	return protocol.Times{}, false
+}
+
+// hasSignedOutcome reports whether this keeper has voted or aborted in a round, or has no part in it.
+func (k *Keeper) hasSignedOutcome(id protocol.RoundID) bool {
+	entry := k.ledger.Get(id)
+	if entry == nil {
+		return true
+	}
+	keeperIndex := k.findOwnIndex(entry)
+	return keeperIndex < 0 || entry.Inventory.HasResult() || entry.Inventory.Votes.Has(keeperIndex) || entry.Inventory.Aborts.Has(keeperIndex)
+}

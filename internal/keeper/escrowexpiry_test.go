@@ -1,0 +1,80 @@
+package keeper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Node 1 is offline with its share, and node 2 never opens its own.
+func TestUnopenedShareExpires(t *testing.T) {
+	for name, runToExpiry := range map[string]func(c *cluster, expiry time.Time){
+		"returns afterwards": func(c *cluster, expiry time.Time) {
+			c.runFor(expiry.Sub(c.now) + recoveryTime)
+			c.startNode(2, c.nodes[2].disk)
+			c.sendRequest(2, c.buildAdvance(nil, 0))
+			c.runFor(2 * recoveryTime)
+		},
+		"is cut off from its siblings": func(c *cluster, expiry time.Time) {
+			c.setIsolated(2, true)
+			c.startNode(2, c.nodes[2].disk)
+			c.sendRequest(2, c.buildAdvance(nil, 0))
+			c.runFor(expiry.Sub(c.now))
+		},
+		"never hears of the round": func(c *cluster, expiry time.Time) {
+			c.setIsolated(2, true)
+			c.isCutFromCollectors[2] = true
+			c.startNode(2, c.nodes[2].disk)
+			c.runFor(expiry.Sub(c.now))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newEscrowCluster(t, 1)
+			if c.nodes[1].isStopped = true; !c.canRebuildKey(1, 2) {
+				t.Fatal("the disk of node 2 opens no share")
+			}
+			if runToExpiry(c, c.round.Times.GetExpiryTime()); c.canRebuildKey(0, 1, 2) {
+				t.Error("the disks give the key after the expiry")
+			}
+		})
+	}
+}
+
+func TestExpiredRoundCostsAReturningNodeNoLaterShare(t *testing.T) {
+	for _, hasVote := range []bool{false, true} {
+		c := newEscrowCluster(t, 1)
+		c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) - recoveryTime)
+		request := &protocol.RoundKeyRequest{Round: (protocol.RoundID(c.now.Unix())/60 + 3) * 60, Measurement: c.Measurement.ComputeDigest()}
+		laterKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, request)).PublicKey
+		advance := c.buildAdvance(nil, 0)
+		if hasVote {
+			c.requireRelease(0, c.buildProposal())
+			advance.Evidence.Proposal, advance.Evidence.Votes = c.buildProposal(), c.nodes[0].GetLedger().Get(roundID).Votes
+		}
+		c.nodes[1].isStopped = true
+		c.runFor(2 * recoveryTime)
+		// After a vote, the node keeps its key for however long its siblings are out of reach.
+		c.setIsolated(2, hasVote)
+		c.startNode(2, c.nodes[2].disk)
+		c.sendRequest(2, advance)
+		c.runFor(3 * recoveryTime)
+		c.setIsolated(2, false)
+		if c.runFor(recoveryTime); !c.holdsShare(2, laterKey) {
+			t.Errorf("with a vote: %t, node 2 lacks its share of the later key", hasVote)
+		}
+	}
+}
+
+func TestNodeWithoutSiblingsCreatesNoFurtherEscrowKeys(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.setIsolated(2, true)
+	c.runFor(recoveryTime)
+	c.describeRound(0)
+	c.sendRequest(2, c.buildAdvance(nil, 0))
+	c.runFor(recoveryTime)
+	if firstRounds, err := c.nodes[2].roundKeys.ListEscrowKeys(); err != nil || len(firstRounds) != 1 {
+		t.Errorf("node 2 has the escrow keys %v with the error %v, expected only the one that it has announced", firstRounds, err)
+	}
+}
