@@ -33,6 +33,8 @@ type Participation struct {
 	// Missing concatenates the first keyPrefixSize bytes of the key of each listed relay without a report, whatever
 	// its role. An aborted round keeps no roster that indexes could refer to.
 	Missing []byte `cbor:"missing,omitempty"`
+	// MissingConsentCount is the number of further consents that the tally's unsigned proposal needed.
+	MissingConsentCount int `cbor:"missing_consent_count,omitempty"`
 }
 
 const keyPrefixSize = 8
@@ -58,7 +60,11 @@ func (p Participation) String() string {
 	if p.Role != 0 {
 		subject = p.Role.String() + " relays"
 	}
-	return fmt.Sprintf("%s: %d reported, %d needed", subject, p.ReportedCount, p.RequiredCount)
+	counts := fmt.Sprintf("%s: %d reported, %d needed", subject, p.ReportedCount, p.RequiredCount)
+	if p.MissingConsentCount > 0 {
+		return fmt.Sprintf("%s; consents: %d missing", counts, p.MissingConsentCount)
+	}
+	return counts
 }
 
 // Observation is what one collector saw of a round that expired without a result. It decides nothing.
@@ -87,6 +93,7 @@ func (o *Observation) Supersedes(other *Observation) bool {
 		cmp.Compare(len(o.Signature), len(other.Signature)),
 		cmp.Compare(bits.OnesCount64(uint64(other.Unanswered)), bits.OnesCount64(uint64(o.Unanswered))),
 		cmp.Compare(o.Participation.ReportedCount, other.Participation.ReportedCount),
+		cmp.Compare(o.Participation.MissingConsentCount, other.Participation.MissingConsentCount),
 		bytes.Compare(o.Signature, other.Signature),
 	) > 0
 }

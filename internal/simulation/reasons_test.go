@@ -41,6 +41,9 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 		tally := s.findCollector(round.Network.Tally.PublicKey)
 		return len(tally.nodes) > 1 && (s.listNodeIntervals(tally).overlaps(anyEffect, -never, expiry) || s.intervals.overlaps(anyEffect, -never, expiry))
 	},
+	regexp.MustCompile(`^consents: \d+ missing$`): func(s *simulator, round *observedRound, _ []string) bool {
+		return slices.ContainsFunc(s.observations.reports, func(report sentReport) bool { return report.Round == round.ID })
+	},
 	regexp.MustCompile(`^(?:\w+ )?relays: (\d+) reported, \d+ needed$`): func(s *simulator, round *observedRound, match []string) bool {
 		count, _ := strconv.Atoi(match[1])
 		return count <= len(slices.DeleteFunc(slices.Clone(s.observations.reports), func(report sentReport) bool { return report.Round != round.ID }))

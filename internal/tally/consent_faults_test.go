@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -137,9 +138,10 @@ func TestRestartedTallyPublishesWhileTheSurvivingRelaysMeetTheThresholds(t *test
 	f.sendReports(0x3f)
 	f.silentRelays = 0x20
 	f.restartTally()
-	f.advanceTo(f.round.Times.GetExpiryTime())
+	f.advanceTo(f.round.Times.GetExpiryTime().Add(time.Second))
 	var violation error
 	if f.readResult() == nil {
+		assert.ExpectText(t, f.tally.GetLedger().DescribeEntry(f.tally.GetLedger().Get(roundID)).Reason, "6 reported, 5 needed; consents: 1 missing")
 		violation = errors.New("the round is lost, although 6 reports are confirmed and 5 of their relays run")
 	}
 	knownissue.ExpectFailure(t, "restarted-tally-lacks-consents", violation)

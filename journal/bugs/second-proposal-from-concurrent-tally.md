@@ -7,7 +7,9 @@ If the other has proposed another set and all keepers are dishonest, the differe
 
 **Two executions.** The first tally sees the same as when it is alone and its relays have died after their confirmed reports. The second sees the same as when the first has lost its disks for good. The manual promises a result in each case.
 
-**What would close it.** Without the proposal that needs no consent, the relays' quorum alone is complete. A round would then be lost whenever a third of the roster is silent after the deadline, with all of its confirmed reports.
+**Attempt.** Removing the proposal without consent is a change of one condition, and loses every round whose surviving relays stay below the thresholds until the expiry, with all of its confirmed reports.
+The reproduction `second-proposal-after-tally-disk-loss` needs that proposal: it cuts every relay off after its confirmation, and requires a first result. So do the promise check's `confirmed_reports_outlive_node_*`. The other 13 reproductions that were run held. It was not landed.
+It would not close the case entirely either. Two tallies that have not restarted each need only m consents, so 2m - n colluding relays and a partition would still give two sums. Only a full quorum for every run excludes that.
 
 **Narrowed.** One relay that shows the other tally's commitment stops the proposal without consent.
 

@@ -260,6 +260,7 @@ var editedRecords = []struct {
 
 	{"round lost to a keeper back in time", "published", abortAfterFault("", newFault("keeper-1", record.Kill, 30, 70))},
 	{"round lost to a wiped tally", "published", abortAfterFault("", newFault("tally", record.Wipe, 41, 42))},
+	{"round lost to a tally that is wiped at its deadline", "published", abortAfterFault("", newFault("tally", record.Wipe, 50, 51))},
 	{"round lost to a late keeper", "", abortAfterFault("expired; keeper-1 did not answer tally", newFault("keeper-1", record.Kill, 30, 71))},
 	{"observer omitted", "observer-named", abortAfterFault("keeper-1 did not answer keeper-0", newFault("keeper-1", record.Kill, 30, 85))},
 	{"dead tally not named", "observer-named", abortAfterFault("expired", newFault("tally", record.Kill, 39, 85))},

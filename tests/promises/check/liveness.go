@@ -29,7 +29,7 @@ func (c *checker) checkRound(r round) RoundReport {
 	}
 
 	if report.Totals == nil {
-		if report.ExpectedOutcome == MustPublish {
+		if report.ExpectedOutcome == MustPublish && !c.mayLackConsents(r, len(report.RequiredRelays)) {
 			c.addViolation("published", "round %s has no result, although every collector was back with its disk in time", r.id)
 		}
 		c.checkRoundWithoutResult(r, lostKeepers)
