@@ -8,6 +8,7 @@ import (
 	"log"
 	"net"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
@@ -107,6 +109,10 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 				return s.followLog(ctx, socketPath)
 			}
 			if err := s.inspectInput(); err != nil {
+				// On a terminal it is a typing error, which its user sees.
+				if !isContinuous && s.stdin == nil && !isTerminal(s.stderr) {
+					_ = runfile.FindDirectory(socketPath).SaveFailedBatch(s.formatPathID(), time.Now()) // The exit status shows the failure in any case.
+				}
 				return err
 			}
 			if isContinuous {
@@ -141,6 +147,12 @@ func (s *eventSender) inspectInput() (err error) {
 		s.inputID = rand.Text() // Nothing shows that a later pipe has the same events.
 	}
 	return err
+}
+
+// formatPathID stands for the inputID of a file that cannot be found.
+func (s *eventSender) formatPathID() string {
+	absolute, _ := filepath.Abs(s.inputName) // Without a working directory, a relative path names no file.
+	return absolute
 }
 
 func (s *eventSender) buildOptions() client.Options {

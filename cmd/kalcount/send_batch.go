@@ -70,7 +70,7 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	switch {
 	case !s.isRegularFile: // A signal is the usual end of a pipe.
 	case err == nil:
-		_ = runDirectory.RemoveFailedBatches(s.inputID)
+		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatches(s.formatPathID()))
 	case s.source.GetStatus().SentCount == 0 && ctx.Err() == nil:
 		recordFailure()
 	default: // A repetition would count a part twice, so it must not remove the record.

@@ -38,6 +38,9 @@ func TestFailedBatchIsRecordedUntilTheSameFileIsSent(t *testing.T) {
 	relay.Start()
 	send(true, 1, path+".2")
 	send(true, 0, path)
+	send(false, 1, path+".3")
+	assert.RequireNoError(t, os.Rename(path, path+".3"))
+	send(true, 0, path+".3")
 }
 
 // slowConnection delivers one byte of the relay's replies per millisecond.

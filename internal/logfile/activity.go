@@ -19,8 +19,9 @@ type fileActivity struct {
 	// These describe the first opening with a write. isFiltered is set if another file of the log was read during it.
 	firstOpenEvent, firstWritePoll, firstClosePoll int
 	isFiltered                                     bool
-	// hasWriter is set from a write until a writer closes the file.
-	hasWriter bool
+	// hasWriter is set from a write until a writer closes the file, which closeCount counts.
+	hasWriter  bool
+	closeCount int
 	// writeCount counts the writes and truncations since the last poll. Those without another event between them count once.
 	writeCount int
 	// isOwnOpenDue is set if the next opening is the Follower's.
@@ -37,6 +38,14 @@ type writerState struct {
 	// hasWriterExited is set by the close of a writer that does not open the file for each line. exitedAt is its time, if known.
 	hasWriterExited bool
 	exitedAt        time.Time
+}
+
+// countOpenings returns the number of openings with a write, the current one included.
+func (a *fileActivity) countOpenings() int {
+	if a.isClosed && a.closeCount > 0 {
+		return a.closeCount
+	}
+	return a.closeCount + 1
 }
 
 // takeWriterExit reports each exit once. A writer that has only just closed the file may yet reopen it, so the next poll decides.
@@ -83,6 +92,9 @@ func (h *directoryHistory) recordWriterClose(file *fileHistory) {
 		for _, other := range h.watched {
 			file.isFiltered = file.isFiltered || (other != file && other.lastAccessEvent > file.firstOpenEvent)
 		}
+	}
+	if file.hasWriter {
+		file.closeCount++
 	}
 	// A writer that opens the file for each line keeps it open across at most one poll.
 	if h.pollIndex-file.openPoll > 1 {

@@ -2,14 +2,13 @@ package logfile
 
 import (
 	"hash/maphash"
-	"math"
 	"slices"
 )
 
 const (
 	// maxCopyPollCount is the most polls in which a program that has read its input writes a copy.
 	maxCopyPollCount = 20
-	// maxComparedBytes is the end of an earlier file that is searched, which must not stall the follower.
+	// maxComparedBytes bounds the search of an earlier file, which must not stall the follower. A longer one may hold any line.
 	maxComparedBytes = 64 << 20
 )
 
@@ -55,66 +54,38 @@ func (f *Follower) isCopy(file *openFile) bool {
 	})
 }
 
-// repeatsLines reports whether file repeats more of original than chance explains. Events that occur only once in original in that
-// order suffice. Common ones must come in an unusual quantity: over half of original, or twice as much as it has ever got in a poll.
-// With both, the events may even have been altered.
+// repeatsLines reports whether most of the distinct events at the start of file are in original, or file has over half its size, as
+// after an edit of every line. One event per opening is a per-line writer's, unless it is all that original has.
 func (f *Follower) repeatsLines(file, original *openFile) bool {
-	// No poll has seen the writers of an original with maxPollBytes 0.
-	isBurst := original.maxPollBytes > 0 && max(file.maxPollBytes, file.info.Size()-file.offset) > 2*original.maxPollBytes
-	isLarge := 2*file.info.Size() > original.info.Size()
-	events, pairs := occurrenceCounts{}, occurrenceCounts{}
-	defer clear(events)
-	defer clear(pairs)
-	f.scanEvents(file, 0, ReadBytes, func(event, pair uint64) { events[event], pairs[pair] = 0, 0 })
-	if delete(pairs, 0); len(events) == 0 {
+	hashes, eventCount, originalCount := map[uint64]bool{}, 0, 0
+	defer clear(hashes)
+	f.scanEvents(file, ReadBytes, func(hash uint64) {
+		hashes[hash] = true
+		eventCount++
+	})
+	isPerLine, distinctCount := eventCount <= file.history.countOpenings(), len(hashes)
+	switch size := original.info.Size(); {
+	case eventCount == 0 || (isPerLine && size > ReadBytes):
 		return false
-	} else if isBurst && isLarge && original.info.Size() > 4*original.maxPollBytes { // A few polls show no usual quantity.
+	case !isPerLine && (size > maxComparedBytes || 2*file.info.Size() > size):
 		return true
 	}
-	start := max(original.info.Size()-maxComparedBytes, 0)
-	f.scanEvents(original, start, original.info.Size(), func(event, pair uint64) {
-		events.addOccurrence(event)
-		pairs.addOccurrence(pair)
+	f.scanEvents(original, original.info.Size(), func(hash uint64) {
+		delete(hashes, hash)
+		originalCount++
 	})
-	return pairs.isHalfFound(1) || ((isBurst || isLarge) && (start > 0 || events.isHalfFound(math.MaxInt)))
+	return 2*len(hashes) < distinctCount && (!isPerLine || originalCount == 1)
 }
 
-// occurrenceCounts has the hashes of a file's events, with the number of times that each is in an earlier file.
-type occurrenceCounts map[uint64]int
-
-func (c occurrenceCounts) addOccurrence(hash uint64) {
-	if count, isKnown := c[hash]; isKnown {
-		c[hash] = count + 1
-	}
-}
-
-// isHalfFound reports whether at least half of the hashes occur from 1 to maxCount times.
-func (c occurrenceCounts) isHalfFound(maxCount int) bool {
-	foundCount := 0
-	for _, count := range c {
-		if count > 0 && count <= maxCount {
-			foundCount++
-		}
-	}
-	return foundCount > 0 && 2*foundCount >= len(c)
-}
-
-// scanEvents passes the hash of each event between two offsets of file, and that of its pair with the previous one, or 0 for the first.
-func (f *Follower) scanEvents(file *openFile, start, end int64, handleHashes func(event, pair uint64)) {
-	var previous uint64
+// scanEvents passes the hash of each event in the first maxBytes of file.
+func (f *Follower) scanEvents(file *openFile, maxBytes int64, handleHash func(uint64)) {
 	splitter := Splitter{HandleLine: func(line []byte) {
-		if !beginsObject(line) || isHeartbeat(line) {
-			return
+		if beginsObject(line) && !isHeartbeat(line) {
+			handleHash(maphash.Bytes(fingerprintSeed, line))
 		}
-		event, pair := maphash.Bytes(fingerprintSeed, line), uint64(0)
-		if previous != 0 {
-			pair = maphash.Comparable(fingerprintSeed, [2]uint64{previous, event})
-		}
-		handleHashes(event, pair)
-		previous = event
 	}}
 	defer splitter.reset(false)
-	for offset := start; offset < end; offset += ReadBytes {
+	for offset := int64(0); offset < maxBytes; offset += ReadBytes {
 		data, _ := file.readAt(f.buffer, offset) // The read of its lines reports an error.
 		splitter.Split(data)
 		clear(data)

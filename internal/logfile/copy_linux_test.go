@@ -15,17 +15,17 @@ import (
 
 func TestOnlyACopyOfAShortWritersLogIsALoss(t *testing.T) {
 	for script, expectedErr := range map[string]error{
-		"mv log old; touch log; cp old log":                         ErrLinesLost,
-		"mv log old; cat old | (sleep 0.1; tail -n 2) > log":        ErrLinesLost,
-		"mv log old; echo {1} > log":                                nil,
-		"mv log old; printf '{1}\n{2}\n{3}\n' >> log":               nil,
-		"tail log; mv log old; echo {1} >> log":                     nil,
-		"mv log old; grep -c . old; printf '{3}\n{5}\n{4}\n' >>log": nil,
+		"mv log old; touch log; cp old log":                      ErrLinesLost,
+		"mv log old; cat old | (sleep 0.1; tail -n 2) > log":     ErrLinesLost,
+		"mv log old; echo {1} > log":                             nil,
+		"mv log old; printf '{1}\n{2}\n{3}\n' >> log":            nil,
+		"tail log; mv log old; echo {1} >> log; echo {2} >> log": nil,
+		"mv log old; grep -c . old; printf '{3}\n{4}\n' >>log":   nil,
 	} {
 		path := t.TempDir() + "/log"
 		l := openTestLogAt(t, path, path)
 		writer := l.openWriter("")
-		l.writeText(writer, "{1}\n{2}\n{3}\n")
+		l.writeText(writer, "{0}\n{1}\n{2}\n{3}\n")
 		assert.RequireNoError(t, errors.Join(l.poll(), l.poll(), l.poll(), writer.Close(), l.poll()))
 		l.runShell(script)
 		if err := l.pollRepeatedly(); !errors.Is(err, expectedErr) {
@@ -107,22 +107,6 @@ func TestOverwritingWithTheSameLinesIsALoss(t *testing.T) {
 	}
 }
 
-func TestEqualEventsAfterARotationAreACopyOnlyInAnUnusualQuantity(t *testing.T) {
-	for eventCount, expectedErr := range map[int]error{1: nil, 6: nil, 7: ErrLinesLost} {
-		l := openTestLog(t, "{}\n")
-		for range 10 {
-			l.appendOnce("{}\n{}\n{}\n")
-			assert.RequireNoError(t, l.poll())
-		}
-		l.readLog("")
-		l.renameFile("", ".1")
-		l.appendOnce(strings.Repeat("{}\n", eventCount))
-		if err := l.pollRepeatedly(); !errors.Is(err, expectedErr) {
-			t.Errorf("eventCount %d: error is %v, expected %v", eventCount, err, expectedErr)
-		}
-	}
-}
-
 func TestRotationOfALogFromBeforeTheStartIsNoCopy(t *testing.T) {
 	const text = `{"type":"heartbeat"}` + "\n{}\n{}\n"
 	l := openTestLog(t, text)
@@ -134,14 +118,12 @@ func TestRotationOfALogFromBeforeTheStartIsNoCopy(t *testing.T) {
 }
 
 func TestEditorThatKeepsSomeLinesIsALoss(t *testing.T) {
-	for _, filter := range []string{"grep -v debug", "tail -n 20", "sed s/}/0}/"} {
+	for _, filter := range []string{"grep -v debug", "tail -n 2", "sed s/}/0}/"} {
 		l := openTestLog(t, "")
 		for index := range 100 {
 			l.appendOnce(fmt.Sprintf("{%d}\n{debug %d}\n", index, index))
-			if index%10 == 9 {
-				assert.RequireNoError(t, l.poll())
-			}
 		}
+		assert.RequireNoError(t, l.poll())
 		l.runShell("text=$(" + filter + ` events.jsonl); mv events.jsonl old; echo "$text" > events.jsonl`)
 		l.expectPoll(ErrLinesLost)
 	}
@@ -189,4 +171,25 @@ func TestLogMayBecomeALink(t *testing.T) {
 			l.expectPoll(nil)
 		})
 	}
+}
+
+func TestIdleWriterOfARotatedFileIsReadOrALoss(t *testing.T) {
+	l := openTestLog(t, "")
+	oldest := l.openWriter("")
+	var newest *os.File
+	for index := range 2 * maxOpenFileCount {
+		if index == 2*maxOpenFileCount-2 {
+			newest = l.openWriter("")
+		} else {
+			l.appendOnce("{}\n")
+		}
+		assert.RequireNoError(t, l.poll())
+		l.renameFile("", fmt.Sprint(".", index))
+	}
+	l.writeText(newest, "{1}\n")
+	l.expectPoll(nil, "{1}")
+	assert.RequireNoError(t, os.WriteFile(l.path+".1", []byte("shredded"), 0o600))
+	l.expectPoll(nil)
+	l.writeText(oldest, "{2}\n")
+	l.expectPoll(ErrLinesLost)
 }

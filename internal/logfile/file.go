@@ -45,8 +45,7 @@ type openFile struct {
 	isSuperseded bool
 	isShredded   bool
 	marker       truncationMarker
-	// maxPollBytes is the most that the file has grown by from one poll to the next.
-	maxPollBytes int64
+	openedAt     time.Time
 	history      *fileHistory
 	watchID      int
 }
@@ -60,13 +59,16 @@ func newOpenFile(file *os.File) (*openFile, error) {
 		file.Close()
 		return nil, err
 	}
-	return &openFile{file: file, readBytes: file.ReadAt, info: info, fingerprint: maphash.Bytes(fingerprintSeed, nil)}, nil
+	return &openFile{file: file, readBytes: file.ReadAt, info: info, openedAt: time.Now(), fingerprint: maphash.Bytes(fingerprintSeed, nil)}, nil
 }
 
 func (f *openFile) getID() fileID {
 	status := f.info.Sys().(*syscall.Stat_t)
 	return fileID{uint64(status.Dev), status.Ino} //nolint:unconvert // Dev has 32 bits on some systems.
 }
+
+// getLastUseTime returns the time of the last new bytes, or else of the opening.
+func (f *openFile) getLastUseTime() time.Time { return cmp.Or(f.lastDataAt, f.openedAt) }
 
 func (f *openFile) close() {
 	f.splitter.reset(false)
@@ -79,7 +81,6 @@ func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
 	if f.marker.set(f.file, f.info.Size()); f.marker.isLost() {
 		return cmp.Or(f.skipToEnd(), errTruncated)
 	}
-	f.maxPollBytes = max(f.maxPollBytes, f.info.Size()-f.offset)
 	for {
 		knownBytes := min(f.offset, fingerprintBytes)
 		length := min(knownBytes+max(f.info.Size()-f.offset, 0), int64(len(buffer)))

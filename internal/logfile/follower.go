@@ -62,9 +62,9 @@ type Follower struct {
 	history directoryHistory
 	// replacementCounts counts, since the last poll, the new directories and links at each step of path.
 	replacementCounts map[watchedName]int
-	// closedWatchIDs are the watches on the writes to files that have been closed, oldest first. hasLateWrite is set by one.
-	closedWatchIDs []int
-	hasLateWrite   bool
+	// closedFiles are oldest first. hasLateWrite is set by a write to one.
+	closedFiles  []closedFile
+	hasLateWrite bool
 	// ownReadWatchID is the watch of the file that the Follower has just read, or noWatchID.
 	ownReadWatchID int
 	chain          heartbeatChain
@@ -274,20 +274,20 @@ func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 		}
 	}
 	for len(f.files) > maxOpenFileCount {
-		f.closeFile(slices.MinFunc(f.files[:len(f.files)-1], func(a, b *openFile) int { return a.lastDataAt.Compare(b.lastDataAt) }))
+		f.closeFile(slices.MinFunc(f.files[:len(f.files)-1], func(a, b *openFile) int { return a.getLastUseTime().Compare(b.getLastUseTime()) }))
 	}
 }
 
-// closeFile keeps a watch on a file that may have a writer. That is known only for one that has a name, which logrotate may also shred.
+// closeFile keeps a watch on file, because nothing proves that it has no writer.
 func (f *Follower) closeFile(file *openFile) {
 	f.loss = cmp.Or(f.loss, file.dropIncompleteLine())
 	f.unlockFile(file)
 	delete(f.history.watched, file.watchID)
 	f.watcher.removeWatch(file.watchID)
-	if !file.isShredded && (isDeleted(file.info) || file.history.hasWriter) {
-		if f.closedWatchIDs = append(f.closedWatchIDs, f.watcher.addWriteWatch(file.file)); len(f.closedWatchIDs) > maxClosedWatchCount {
-			f.watcher.removeWatch(f.closedWatchIDs[0])
-			f.closedWatchIDs = f.closedWatchIDs[1:]
+	if !file.isShredded {
+		if f.closedFiles = append(f.closedFiles, closedFile{watchID: f.watcher.addWriteWatch(file.file)}); len(f.closedFiles) > maxClosedWatchCount {
+			f.watcher.removeWatch(f.closedFiles[0].watchID)
+			f.closedFiles = f.closedFiles[1:]
 		}
 		if info, err := file.file.Stat(); err != nil || info.Size() > file.offset {
 			f.hasLateWrite = true
@@ -295,6 +295,25 @@ func (f *Follower) closeFile(file *openFile) {
 	}
 	file.close()
 	f.files = slices.DeleteFunc(f.files, func(other *openFile) bool { return other == file })
+}
+
+// closedFile is a file of the log that the Follower no longer reads.
+type closedFile struct {
+	watchID int
+	// isReopened is set while a program has it open under its rotated name, as logrotate does to shred it.
+	isReopened bool
+}
+
+func (f *Follower) checkClosedFile(event fileEvent) {
+	if event.name != "" {
+		return
+	}
+	index := slices.IndexFunc(f.closedFiles, func(file closedFile) bool { return file.watchID == event.watchID })
+	if index >= 0 && event.kind == fileWritten {
+		f.hasLateWrite = f.hasLateWrite || !f.closedFiles[index].isReopened
+	} else if index >= 0 {
+		f.closedFiles[index].isReopened = event.kind == fileOpened
+	}
 }
 
 // CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends within a line, or within a run.

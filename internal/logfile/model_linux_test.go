@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -27,8 +28,8 @@ const (
 	modelPollInterval  = 100 * time.Millisecond
 	modelTickPollCount = 10
 	modelPollCount     = 150
-	// maxStepEventCount bounds the events between two polls. A file with minTypicalEventCount has had that many at once.
-	maxStepEventCount, minTypicalEventCount = 3, 30
+	// maxStepBytes exceeds what the writer appends between two polls.
+	maxStepEventCount, maxStepBytes = 3, 400
 )
 
 // logModel drives a writer, its operator and a Follower on real files, with a fake clock. Each tick is a round: it must be exact
@@ -51,7 +52,9 @@ type logModel struct {
 	// firstLinePoll is that of the first write to the current file, or 0. isRotationPending is set until the writer has reopened.
 	firstLinePoll     int
 	isRotationPending bool
-	isFileRead        bool
+	// hasReader is set by the first read. previousSize is that of the last rotated file that is not empty.
+	previousSize int64
+	hasReader    bool
 
 	written, counted map[int64][]string
 	isLost           map[int64]bool
@@ -152,16 +155,16 @@ func (m *logModel) stopWriter() {
 func (m *logModel) renameLog() string {
 	m.rotationCount++
 	path := fmt.Sprint(m.path, ".", m.rotationCount)
-	if os.Rename(m.path, path) != nil {
+	if m.previousSize = cmp.Or(m.getLogSize(), m.previousSize); os.Rename(m.path, path) != nil {
 		return ""
 	}
-	m.firstLinePoll, m.fileEventCount, m.isFileRead, m.isRotationPending = 0, 0, false, m.writer != nil
+	m.firstLinePoll, m.fileEventCount, m.isRotationPending = 0, 0, m.writer != nil
 	return path
 }
 
 func (m *logModel) rotateLog() {
-	// Equal events are like a copy if they are over half of a log that has been read, or much more than it has got at once.
-	if (m.isUniform && m.isFileRead && m.fileEventCount < minTypicalEventCount) || m.renameLog() == "" {
+	// After a log of one event, a per-line writer's equal event is like a copy of it.
+	if (m.isUniform && m.isPerLine && m.fileEventCount == 1) || m.renameLog() == "" {
 		return
 	}
 	if m.random.IntN(2) == 0 {
@@ -186,12 +189,7 @@ func (m *logModel) replaceWithCopy(isFilter bool) {
 		output = m.openWriter("")
 	}
 	lines := m.readEventLines(path)
-	if isFilter || !m.isUniform {
-		lines = lines[m.random.IntN(len(lines)-1):]
-	} else { // Fewer equal events are like a job's.
-		lines = slices.Collect(strings.Lines(m.readLog(strings.TrimPrefix(path, m.path))))
-	}
-	if !isFilter {
+	if lines = lines[m.random.IntN(len(lines)-1):]; !isFilter {
 		output = m.openWriter("")
 	}
 	m.writeText(output, strings.Join(lines, ""))
@@ -205,7 +203,7 @@ func (m *logModel) replaceWithCopy(isFilter bool) {
 }
 
 func (m *logModel) readEventLines(path string) (lines []string) {
-	m.isFileRead = m.isFileRead || path == m.path
+	m.hasReader = true
 	data, _ := os.ReadFile(path) // An absent log has no line.
 	for line := range bytes.Lines(data) {
 		if parseEventType(line) == "event" {
@@ -217,7 +215,16 @@ func (m *logModel) readEventLines(path string) (lines []string) {
 
 // isLikeACopy reports whether the writer's close would now leave what an editor leaves. Numbered heartbeats tell them apart.
 func (m *logModel) isLikeACopy() bool {
-	return m.heartbeatKind != "numbered" && !m.isPerLine && m.firstLinePoll > 0 && m.pollIndex-m.firstLinePoll <= maxCopyPollCount && m.isUniform
+	isQuick := m.firstLinePoll > 0 && m.pollIndex-m.firstLinePoll <= maxCopyPollCount
+	return m.heartbeatKind != "numbered" && !m.isPerLine && m.hasReader && isQuick && (m.isUniform || 2*(m.getLogSize()+2*maxStepBytes) > m.previousSize)
+}
+
+func (m *logModel) getLogSize() int64 {
+	info, err := os.Stat(m.path)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }
 
 var healthyActions = map[string]func(m *logModel){

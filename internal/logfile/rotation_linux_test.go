@@ -313,7 +313,7 @@ func TestFileThatAppearsDuringAPollIsNotTakenForCopied(t *testing.T) {
 func TestCopyFromElsewhereIsNotCountedAgain(t *testing.T) {
 	for _, script := range []string{
 		"mv events.jsonl ../backup; grep -v invalid ../backup > events.jsonl",
-		"text=$(head -n 60 events.jsonl); mv events.jsonl old; echo \"$text\" > events.jsonl",
+		"text=$(head -n 2 events.jsonl); mv events.jsonl old; echo \"$text\" > events.jsonl",
 		"mv events.jsonl old; tail -n 1 old > events.jsonl",
 		"mv events.jsonl old; sed 's/{}/{ }/' old > events.jsonl",
 		"cd ..; cp -a logs new; mv logs old; mv new logs",

@@ -49,8 +49,10 @@ func (w *watcher) addReaderWatch(file *os.File) int {
 	return w.addFileWatch(file, unix.IN_ACCESS|unix.IN_CLOSE_NOWRITE)
 }
 
-// addWriteWatch is addReaderWatch for the writes. The watch outlasts the close of file, and does not keep a deleted one on the disk.
-func (w *watcher) addWriteWatch(file *os.File) int { return w.addFileWatch(file, unix.IN_MODIFY) }
+// addWriteWatch is addReaderWatch for the openings and writes. The watch outlasts the close of file, and does not keep a deleted one on the disk.
+func (w *watcher) addWriteWatch(file *os.File) int {
+	return w.addFileWatch(file, unix.IN_OPEN|unix.IN_MODIFY|unix.IN_CLOSE)
+}
 
 func (w *watcher) addFileWatch(file *os.File, mask uint32) int {
 	id, err := unix.InotifyAddWatch(w.descriptor, fmt.Sprint("/proc/self/fd/", file.Fd()), mask)

@@ -108,7 +108,7 @@ func (r *Relay) adviseOnAbsentSource(source *sourceState) string {
 func (r *Relay) explainFailedBatch(round *roundState) string {
 	for _, startedAt := range r.runListing.failedBatches {
 		if r.options.SourceMode == BatchMode && round.overlaps(startedAt.Unix(), startedAt.Unix()) {
-			return fmt.Sprintf("the `kalcount send` of %s has sent nothing; send its file again, or remove its batch-* file from the run directory", formatTick(startedAt.Unix()))
+			return fmt.Sprintf("the `kalcount send` of %s has failed; send its file again only if none of its events was sent", formatTick(startedAt.Unix()))
 		}
 	}
 	return ""

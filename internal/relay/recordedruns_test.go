@@ -41,7 +41,7 @@ func TestFailedBatchCostsItsRoundInBatchModeUnlessItIsRepeated(t *testing.T) {
 		assert.RequireNoError(t, directory.SaveFailedBatch("file", f.readClock()))
 		f.startRelay()
 		f.advanceTo(30)
-		if f.requireHealth("has sent nothing", node.RoundIncomplete); isRepeated {
+		if f.requireHealth("only if none of its events was sent", node.RoundIncomplete); isRepeated {
 			assert.RequireNoError(t, directory.RemoveFailedBatches("file"))
 			f.sendBatch(5)
 		}

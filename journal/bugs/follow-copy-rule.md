@@ -10,13 +10,13 @@ Found by an independent model, testing the fixes of `send --follow`.
 While a new file can still turn out to be a copy, its ticks are held. A log with [numbered heartbeats](follow-unflushed-buffer.md) needs none of this.
 
 **Why not content alone.** In both scripts the old and the new file hold one equal line, and only the read of the old file differs. For the same reason `mv log old; echo EVENT > log` without a reader is a rotation: `>` and `>>` give the same events.
-Single lines recur in healthy logs, so a repetition counts if pairs of consecutive events occur only once in the old file, or if the quantity is unusual: over half of the old file, or twice its largest growth in a poll. With both, the content does not matter, because an editor can alter every line. It reads the old file when it is needed, because hashes in memory would be a record of clients.
+A repetition is that most of the new file's distinct events are in the old one, or that it has over half the old one's size, because an editor can alter every line. One event per opening is none. It reads the old file when it is needed, because hashes in memory would be a record of clients.
 
-**Wrong guesses.** Another independent model broke the first version twice. It assumed a reader for a daemon's log that was not empty at the start, and took any equal events for a repetition; that excluded a daemon that reopens its log after logrotate.
-And it compared only pairs, which an editor that deletes every other line breaks. A backup from before the follower's start, and a few common events, are now [not recognized](follow-counts-appended-old-lines.md).
+**Wrong guesses.** Two more independent models broke the attempts to spare jobs with common events. Comparing pairs of events missed an editor that deletes every other line, and one pair also recurs by chance. Requiring an unusual quantity missed an edit of a log that jobs write in large appends.
+So the rule errs toward a loss. Assuming a reader for a log that was not empty at the start excluded a daemon that reopens its log after logrotate, so a backup from before the start is [not recognized](follow-counts-appended-old-lines.md).
 
 **Found by the model test.** `TestRandomSchedulesAreExactOrLost` runs seeded writers, readers, rotations, copies and crashes on real files. It showed that a line which is written to an empty log and truncated within one poll was no loss; two writes that leave a file empty now are one.
 
-**Cost.** After another process has read the old log, a first job that writes such a quantity of common events costs the round. An editor's save looks the same.
+**Cost.** After another process has read the old log, a first writer that appends several of its events and closes the new one within 2 s costs the round. An editor's save looks the same.
 
-**Tests.** `TestOnlyACopyOfAShortWritersLogIsALoss`, `TestCopyAfterAPerLineWriterIsALoss`, `TestCopyThatStraddlesAPollIsALossFromItsFirstLine`, `TestTruncationOfAnEmptyLogIsALossOnlyAfterAWrite`, `TestEditorThatKeepsSomeLinesIsALoss`, `TestEqualEventsAfterARotationAreACopyOnlyInAnUnusualQuantity`, `TestRotationOfALogFromBeforeTheStartIsNoCopy`.
+**Tests.** `TestOnlyACopyOfAShortWritersLogIsALoss`, `TestCopyAfterAPerLineWriterIsALoss`, `TestCopyThatStraddlesAPollIsALossFromItsFirstLine`, `TestTruncationOfAnEmptyLogIsALossOnlyAfterAWrite`, `TestEditorThatKeepsSomeLinesIsALoss`, `TestRotationOfALogFromBeforeTheStartIsNoCopy`.

@@ -4,15 +4,18 @@ Found by an independent model, reproducing the known limits.
 
 **How it showed.** A `send` fails while the relay is down, nobody repeats it, and the relay is included without its events. So it is with a daemon that sends no `start_ms`, in batch mode.
 
+**Cause.** Only the socket told the relay of a batch.
+
 **Two executions.** In one, a job never starts `send`. In the other, the day has no further batch. The relay and the collectors get the same inputs, and batch mode promises to report the second.
 
 **Fix.** A `send` that cannot connect, or fails before its first event, leaves a file with its start time in the run directory. A relay in batch mode does not seal that round while the file exists.
 The name has a hash of the input's inode and modification time, so a repetition removes it once it has read the whole file, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
 
 The first version removed it as soon as the relay counted, so an unreadable file left none, as another independent model showed. A file that is sent in part leaves one that no repetition removes (`TestFileThatCannotBeReadToItsEndIsRecorded`).
+A third model showed that a path which cannot be found left none, and that the advice in `status` made an operator repeat a partial file. Such a path is now recorded by its name, except on a terminal.
 
 **Not chosen.** In continuous mode the file is ignored, because [a failed `send` must not cost a daemon's round](waiting-send-looks-like-a-crash.md). Recognizing a pipe by its content would store a function of the events.
 
-**Cost.** A pipe that fails costs the round even if it is repeated, unless the operator removes its file.
+**Cost.** A pipe that fails costs the round even if it is repeated, and so does a mistyped path in a script, unless the operator removes its file.
 
 **Tests.** `TestFailedBatchIsRecordedUntilTheSameFileIsSent`, `TestFailedBatchCostsItsRoundInBatchModeUnlessItIsRepeated`. `TestBatchThatNeverReachesTheRelay`, which leaves no file, is expected to fail.
