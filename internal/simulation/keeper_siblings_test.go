@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -15,6 +18,32 @@ func (c *call) checkSiblingConsent(response *protocol.ReplicaResponse) {
 	slot := request.Sender.Placement.Slot
 	if request.Poll == nil && !request.IsProbe && response.State.Placement.Incarnations[slot] > request.Sender.Placement.Incarnations[slot] {
 		c.caller.simulator.reportViolation("replacement", "%s consents to a request of %s, whose successor it knows", c.callee.name, c.caller.name)
+	}
+}
+
+func (c *call) recordReplicatedParts(response *protocol.ReplicaResponse) {
+	keeper := c.callee.collector
+	if keeper.replicatedParts == nil {
+		keeper.replicatedParts = map[codec.Digest]bool{}
+	}
+	for index, isHeld := range response.AreHeld {
+		if isHeld {
+			keeper.replicatedParts[c.request.(*protocol.ReplicaRequest).Parts.Parts[index].Header.ComputeDigest()] = true
+		}
+	}
+}
+
+// checkHeldParts requires that a node with a share holds a part only together with a sibling. The chains that the tally
+// and the relay remember hide a breach of that rule from the check of totals.
+func (c *call) checkHeldParts(response *protocol.PartsResponse) {
+	request, keeper := c.request.(*protocol.PartsRequest), c.callee.collector
+	if files := c.callee.listKeyFiles(request.Round); len(keeper.nodes) == 1 || !slices.ContainsFunc(files, nodetest.IsShare) || nodetest.CanRebuildKey(files...) {
+		return
+	}
+	for index, tag := range response.Tags {
+		if tag.Refusal == "" && !keeper.replicatedParts[request.Parts[index].Header.ComputeDigest()] {
+			c.caller.simulator.reportViolation("held chain", "%s holds a part that no sibling has confirmed", c.callee.name)
+		}
 	}
 }
 

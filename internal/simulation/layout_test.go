@@ -93,6 +93,8 @@ type collector struct {
 	withdrawn []codec.Digest
 	// escrows holds every share that a keeper's node has sealed to an escrow key, by round.
 	escrows map[protocol.RoundID][]nodetest.SealedEscrow
+	// replicatedParts holds the digests of the parts that a keeper's node has confirmed to a sibling.
+	replicatedParts map[codec.Digest]bool
 	// readableProposals holds, by descriptor, the proposal whose sum of masks a keeper's disks have given.
 	readableProposals map[codec.Digest]codec.Digest
 }

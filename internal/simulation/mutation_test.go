@@ -60,11 +60,11 @@ var mutations = []mutation{
 	{"ballot has the whole sum key", "equivocation", "", "one sum", "keyshare/holder.go", "h.known.encodeShare(slot), proposal", "h.known.encode(), proposal"},
 	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
 		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},
-	{"keeper joins through one peer", "equivocation", "", "erasure", "keeper/shares.go", "holderCount == keyshare.NodeCount-1", "holderCount >= keyshare.NodeCount-2"},
+	{"keeper joins through one peer", "equivocation", "", "erasure", "keeper/join.go", "return current\n", "return slices.Repeat(current, 1+len(current)%2)\n"},
 	{"keeper accepts a replaced sibling", "equivocation", "", "replacement", "keeper/sibling.go", "return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]", "return true"},
 	{"ballot keeps the escrow key", "equivocation", "", "erasure", "keeper/escrowstate.go", "own.Keys[0].FirstRound <= lastRound;", "false;"},
 	{"keeper opens no escrow", "majority", "absences", "liveness", "keeper/poll.go", "NeedsEscrows: r.record == nil", "NeedsEscrows: false"},
-	{"keeper holds a chain on one node", "minority", "late enrollment", "exact", "keeper/parts.go", "k.replicateParts(entry, answer)", ""},
+	{"keeper holds a chain on one node", "minority", "late enrollment", "held chain", "keeper/parts.go", "k.replicateParts(entry, answer)", ""},
 }
 
 // editSource returns the absolute path of the file and its text with the bug.

@@ -153,6 +153,9 @@ func (c *call) observeResponse(message protocol.Message) {
 		c.callee.process.checkAdvance(response)
 	case *protocol.ReplicaResponse:
 		c.checkSiblingConsent(response)
+		c.recordReplicatedParts(response)
+	case *protocol.PartsResponse:
+		c.checkHeldParts(response)
 	case *protocol.Confirmation:
 		switch request := c.request.(type) {
 		case *protocol.Report:

@@ -121,3 +121,9 @@ func (r *RoundKeys) WriteEscrowState(data []byte) error {
 	defer r.lock()()
 	return r.store.Write(EscrowStateName, data)
 }
+
+// IsShare reports whether content is that of an intact key file with a share.
+func IsShare(content []byte) bool {
+	var file keyFile
+	return codec.Decode(content, &file) == nil && file.Info.Placement != nil
+}
