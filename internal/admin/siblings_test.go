@@ -95,7 +95,7 @@ func TestConcurrentFileDropsNoFinalEndorsement(t *testing.T) {
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
 	text := configtest.ReadFile(t, s.path)
 	assert.RequireNoError(t, s.endorse(s.tally))
-	revision := network.Revision{Number: time.Now().Add(time.Hour).UnixMilli()}
+	revision := network.Revision{}.NewCommand(time.Now().Add(time.Hour).UnixMilli())
 	assert.RequireNoError(t, stopped.WithLock(func() error { return stopped.StoreNetworkText([]byte(text), revision) }))
 	s.expectGenerationCount(2, s.tally, stopped)
 	if !isFullyEndorsed(s.loadChain(s.tally.Network)) || !isFullyEndorsed(s.loadChain(stopped.Network)) {
@@ -117,5 +117,19 @@ func TestConcurrentFileDropsNoGenerationThatHasARound(t *testing.T) {
 		s.expectGenerationCount(2, s.keeperA, stopped)
 		assert.RequireNoError(t, s.install(stopped, s.originalPath))
 		s.expectGenerationCount(1, s.keeperA, stopped)
+	}
+}
+
+func TestNodeThatWasDownUnderAnEarlierReleaseCopiesTheSuccessor(t *testing.T) {
+	for _, hasLaterCommand := range []bool{false, true} {
+		s := newSuccession(t)
+		stopped := addSibling(t, s.keeperB)
+		assert.RequireNoError(t, s.endorse(s.keeperB))
+		configtest.WriteFile(t, stopped.GetRevisionPath(config.NetworkKind), "1700000000000\n")
+		configtest.WriteFile(t, s.keeperB.GetRevisionPath(config.NetworkKind), "1700000001000\n")
+		if hasLaterCommand {
+			assert.RequireNoError(t, s.install(s.keeperB, s.path))
+		}
+		s.expectGenerationCount(2, s.keeperB, stopped)
 	}
 }

@@ -8,6 +8,9 @@ import (
 // numberSpread keeps apart the numbers that two nodes derive from one revision.
 const numberSpread = 1 << 20
 
+// firstNumber exceeds the numbers of v0.2.0, which are Unix milliseconds.
+const firstNumber = 1 << 50
+
 // Revision identifies the command that has written a collector's network file, and those that it knew. A collector's nodes
 // compare revisions by that knowledge, and never by a clock. See journal/bugs/stale-node-undoes-successor-withdrawal.md.
 type Revision struct {
@@ -17,13 +20,14 @@ type Revision struct {
 	Earlier []int64 `cbor:"earlier"`
 }
 
-// Includes reports whether r is the given command, or has known it.
+// Includes reports whether r is the given command, or has known it. The commands of v0.2.0 have only their numbers as an order.
 func (r Revision) Includes(number int64) bool {
-	return number == r.Number || number == 0 || slices.Contains(r.Earlier, number)
+	isIncludedBy := func(known int64) bool { return number == known || number < known && known < firstNumber }
+	return number == 0 || isIncludedBy(r.Number) || slices.ContainsFunc(r.Earlier, isIncludedBy)
 }
 
 // IsMerge reports whether r stems from NewMerge, whose numbers are odd.
-func (r Revision) IsMerge() bool { return r.Number%2 == 1 }
+func (r Revision) IsMerge() bool { return r.Number > firstNumber && r.Number%2 == 1 }
 
 // Join returns r with the knowledge of other added.
 func (r Revision) Join(other Revision) Revision {
@@ -34,15 +38,16 @@ func (r Revision) Join(other Revision) Revision {
 }
 
 func (r Revision) getGreatestNumber() int64 {
-	return max(r.Number, slices.Max(append(slices.Clone(r.Earlier), 0)))
+	return max(firstNumber, r.Number, slices.Max(append(slices.Clone(r.Earlier), 0)))
 }
 
 // NewCommand returns the revision of a command that follows r. unixMilliseconds only makes its number distinct.
 func (r Revision) NewCommand(unixMilliseconds int64) Revision {
-	if greatest := r.getGreatestNumber(); unixMilliseconds <= greatest {
-		unixMilliseconds = greatest + 1 + rand.Int64N(numberSpread)
+	number := firstNumber + unixMilliseconds
+	if greatest := r.getGreatestNumber(); number <= greatest {
+		number = greatest + 1 + rand.Int64N(numberSpread)
 	}
-	return Revision{Number: unixMilliseconds + unixMilliseconds%2}.Join(r)
+	return Revision{Number: number + number%2}.Join(r)
 }
 
 // NewMerge returns the revision that follows r and other. Both nodes compute the same.
