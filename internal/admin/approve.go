@@ -129,7 +129,7 @@ func listOtherApprovals(output io.Writer, cfg *config.Config, kind config.Kind) 
 	}
 }
 
-// ListPendingApprovals names the files that a restored collector approves besides those in use.
+// ListPendingApprovals names the files that a restored collector may approve. It omits those in use, if the backup tells.
 func ListPendingApprovals(output io.Writer, cfg *config.Config) {
 	for _, kind := range config.ApprovedKinds {
 		log, err := cfg.LoadApprovalLog(kind)
@@ -138,7 +138,7 @@ func ListPendingApprovals(output io.Writer, cfg *config.Config) {
 		}
 		pending, _ := log.ListPending()
 		for _, stored := range pending {
-			fmt.Fprintf(output, "Approved and not in use at the backup: %s, digest %.12s. If you have withdrawn it since, do that again before the start.\n", stored.Path, stored.Digest)
+			fmt.Fprintf(output, "Approved in the backup, unless rounds have retired it: %s, digest %.12s. If you have withdrawn it since, do that again before the start.\n", stored.Path, stored.Digest)
 		}
 	}
 }

@@ -46,10 +46,11 @@ func approveRoster(t *testing.T, cfg *config.Config, size int, now time.Time) {
 	assert.RequireNoError(t, err)
 }
 
-func mergeApprovals(t *testing.T, target, source *config.Config) {
+func mergeApprovals(t *testing.T, target, source *config.Config) (isChanged bool) {
 	fetch := func(request *protocol.FileRequest) ([]byte, error) { return admin.ReadApprovalFile(source, request) }
-	_, err := admin.CopyApprovals(target, config.RosterKind, fetch, target.WithLock)
+	isChanged, err := admin.CopyApprovals(target, config.RosterKind, fetch, target.WithLock)
 	assert.RequireNoError(t, err)
+	return isChanged
 }
 
 func TestApprovalsInForce(t *testing.T) {

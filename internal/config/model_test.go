@@ -134,7 +134,7 @@ func (m *model) replayRounds(n *modelNode) {
 	n.isRestored = false
 	for ; n.appliedCount < len(m.rounds); n.appliedCount++ {
 		content := parseRoster(m.t, m.rounds[n.appliedCount].size)
-		missed = append(missed, config.Usage{Round: protocol.RoundID(n.appliedCount + 1), Digest: content.ComputeDigest(), Content: content})
+		missed = append(missed, config.Usage{Round: protocol.RoundID(n.appliedCount + 1), Digest: content.ComputeDigest(), Content: content, RoundDuration: time.Second})
 	}
 	log, err := n.config.LoadApprovalLog(config.RosterKind)
 	assert.RequireNoError(m.t, err)
@@ -247,7 +247,7 @@ func (m *model) mergeAll() {
 	}
 }
 
-// checkConvergence requires equal logs, and that a further approval then counts at every node.
+// checkConvergence requires equal logs, an end of copying, and that a further approval then counts at every node.
 func (m *model) checkConvergence() {
 	for index := range m.nodes {
 		m.replayRounds(&m.nodes[index])
@@ -257,6 +257,16 @@ func (m *model) checkConvergence() {
 	size := 12 + m.random.IntN(modelFileCount)
 	m.approve(&m.nodes[0], size)
 	m.mergeAll()
+	// Each pass over all pairs carries a text or a confirmation at least one node further.
+	for pass := range modelNodeCount + 1 {
+		for _, target := range m.nodes {
+			for _, source := range m.nodes {
+				if mergeApprovals(m.t, target.config, source.config) && pass == modelNodeCount {
+					m.t.Errorf("node %d still copies from node %d after %q", target.config.NodeIndex, source.config.NodeIndex, m.trace)
+				}
+			}
+		}
+	}
 	var hashes []codec.Digest
 	for index, n := range m.nodes {
 		log, err := n.config.LoadApprovalLog(config.RosterKind)

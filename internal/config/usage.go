@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
@@ -25,6 +26,8 @@ type Usage struct {
 	Digest codec.Digest
 	// Content is nil for a roster that the ledger lacks.
 	Content Content
+	// RoundDuration is needed only by ReplayUsage.
+	RoundDuration time.Duration
 }
 
 // usageRecord holds the outcome of applying the rounds up to Round. It is outside the state directory, so that backups
@@ -178,9 +181,11 @@ func (c *Config) ReplayUsage(kind Kind, missed []Usage, startVersions []int64) e
 				}
 			}
 			for _, usage := range missed {
-				// As in the ledger, a descriptor that was withheld brings back no retired file, although a backup may lack the
-				// approval that did. So may an old disk, whose other approvals that one has then withdrawn.
-				if !isRestored && slices.Contains(log.Entries.ListReplaced(record.Digest, newVersionSet(record.Retired)), usage.Digest) {
+				// As in the ledger, a descriptor that was withheld brings back no retired file. It was signed before that of the file
+				// in use, and so is at most MaxRoundsAhead later. An old disk may instead lack the approval that has brought the
+				// file back, and withdrawn the others.
+				mayBeWithheld := usage.Round.Time().Sub(record.Round.Time()) <= protocol.MaxRoundsAhead*usage.RoundDuration
+				if !isRestored && mayBeWithheld && slices.Contains(log.Entries.ListReplaced(record.Digest, newVersionSet(record.Retired)), usage.Digest) {
 					record.retirePending(log, usage.Round)
 				} else {
 					log.applyUsage(record, usage, laterVersions)
@@ -197,7 +202,7 @@ func (c *Config) ReplayUsage(kind Kind, missed []Usage, startVersions []int64) e
 
 // RecordUsage applies a round that has just been described.
 func (c *Config) RecordUsage(kind Kind, content Content, round protocol.RoundID) error {
-	usage := Usage{round, content.ComputeDigest(), content}
+	usage := Usage{Round: round, Digest: content.ComputeDigest(), Content: content}
 	return c.changeUsage(kind, func(log *ApprovalLog, record *usageRecord, _ bool) bool {
 		if usage.Digest == record.Digest || round < record.Round {
 			return false

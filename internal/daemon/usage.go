@@ -83,6 +83,7 @@ func (r *usageRecorder) listHistory(after protocol.RoundID) (history []config.Us
 	for _, files := range rounds {
 		// A file counts once per run, because a second usage of one that the log lacks would retire later approvals.
 		usage := r.selectKind(files)
+		usage.RoundDuration = files.Measurement.Content.Schedule.RoundDuration
 		if last := len(history) - 1; last >= 0 && history[last].Digest == usage.Digest {
 			history = history[:last]
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // watchedLedger is the settings watcher and the ledger of a tally. Its rosters are named by their number of relays.
@@ -73,7 +74,8 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 		"approval has come into use":        {[]int{21, 22}, []int{20, 21}, []int{21, 22}},
 		"rollback to the file of the copy":  {[]int{21}, []int{20, 25, 20}, []int{20}},
 		"rollback to a pending file":        {[]int{21, 22}, []int{25, 21}, []int{21}},
-		"rollback between pending files":    {[]int{21, 22, 23}, []int{22, 21}, nil},
+		"rollback between pending files":    {[]int{21, 22, 23}, []int{22, 21}, []int{21}},
+		"rollback some rounds ago":          {[]int{21, 22, 23}, []int{22, 21, 21, 21, 21, 21}, []int{21}},
 		"roster in use is not at this node": {[]int{21}, []int{20, 25}, []int{}},
 	} {
 		for _, isRestored := range []bool{true, false} {
@@ -112,13 +114,16 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 				for _, approved := range started.GetApprovals().Rosters {
 					sizes = append(sizes, len(approved.Content.Relays))
 				}
-				expected := test.expected
-				if expected == nil {
-					// Without a restore, the last descriptor may be one that a tally has withheld.
-					expected = map[bool][]int{true: {21}, false: {22}}[isRestored]
-				}
-				if !slices.Equal(sizes, expected) {
-					t.Errorf("approved rosters are %v, expected %v", sizes, expected)
+				if name == "rollback between pending files" && !isRestored {
+					var violation error
+					if slices.Equal(sizes, []int{22}) {
+						violation = errors.New("the node keeps the roster that rounds have left, and refuses theirs")
+					} else if !slices.Equal(sizes, test.expected) {
+						t.Fatalf("approved rosters are %v, expected %v", sizes, test.expected)
+					}
+					knownissue.ExpectFailure(t, "old-disk-refuses-rollback", violation)
+				} else if !slices.Equal(sizes, test.expected) {
+					t.Errorf("approved rosters are %v, expected %v", sizes, test.expected)
 				}
 			})
 		}

@@ -45,8 +45,7 @@ func (l *Ledger) ListFileHistory(after protocol.RoundID) (history []RoundFiles, 
 				return nil, false
 			}
 		}
-		// No approval has the digests of format version 1.
-		if round == nil || !round.IsCurrentVersion() {
+		if round == nil {
 			continue
 		}
 		files := RoundFiles{Round: entry.ID}

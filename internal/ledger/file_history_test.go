@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
 func TestNodeThatAwaitsItsHistorySignsOnlyTheFilesOfTheLatestRound(t *testing.T) {
@@ -29,4 +30,16 @@ func TestNodeThatAwaitsItsHistorySignsOnlyTheFilesOfTheLatestRound(t *testing.T)
 	expectSigning(true, false)
 	approvals.AwaitsHistory = false
 	expectSigning(true, true)
+}
+
+// A backup of v0.1.0 tells its files in use only by its rounds.
+func TestFileHistoryHasRoundsOfFormatVersion1(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	opened, descriptor := openCollector(peers, nodetest.NewStore()), peers.DraftDescriptor(t, roundID)
+	protocoltest.ConvertToVersion1(&descriptor)
+	round := peers.SignRound(t, descriptor)
+	assert.RequireNoError(t, opened.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}))
+	if history, _ := opened.ListFileHistory(0); len(history) != 1 || history[0].Roster.Digest != round.Roster {
+		t.Errorf("the history is %+v, expected one round", history)
+	}
 }

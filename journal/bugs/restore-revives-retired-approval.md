@@ -15,10 +15,11 @@ Until then it signs only the files of the latest round. A file that the log lack
   An independent model showed that without these, a node that had missed one roster retired the next, and the loss of another node then stopped all rounds.
 - If the latest round's roster is not at this node, no roster is approved until a sibling or the operator supplies it.
 
-**Failed attempts.** Three patches guessed from the latest file alone which part of the log it had retired. Suspending every pending approval of a backup would also cover the limit below, but loses a confirmed approval, which [was a bug of its own](restore-reverts-approval.md).
+**Failed attempts.** The first version skipped the rounds of v0.1.0, so a backup of that release kept what they had retired (`TestFileHistoryHasRoundsOfFormatVersion1`).
+Three patches guessed from the latest file alone which part of the log it had retired. Suspending every pending approval of a backup would also cover the limit below, but loses a confirmed approval, which [was a bug of its own](restore-reverts-approval.md).
 
 **Limits.** A backup that precedes a withdrawal equals one that no withdrawal followed, so without a sibling the operator must repeat it; `restore` lists the pending approvals. The history is what the tally and a majority of the other keepers supply.
-An old disk takes a round with a file that it has retired for a withheld descriptor: it drops its pending approvals, and keeps its file in use until the operator approves the other again.
+An old disk can [refuse a recent rollback](old-disk-refuses-rollback.md).
 
 **Cost.** A start reads the summaries of the rounds since the previous start or change. A change of files waits for that, and for the catch-up.
 
