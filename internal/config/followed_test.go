@@ -91,3 +91,27 @@ func TestRosterInUseCountsOnceASiblingSuppliesIt(t *testing.T) {
 	mergeApprovals(t, stopped, running)
 	expectRosters(t, stopped, 13)
 }
+
+func TestNodeThatHasMissedARollbackKeepsTheNextRoster(t *testing.T) {
+	for _, isFollowedAfterTheStart := range []bool{true, false} {
+		running, stopped, s, inUse := newFollowingNode(t), newFollowingNode(t), &signer{t, time.Now()}, parseRoster(t, 12)
+		s.publishRoster(13, running, stopped)
+		for _, cfg := range []*config.Config{running, stopped} {
+			assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, parseRoster(t, 13), 120))
+		}
+		s.publishRoster(12, running)
+		assert.RequireNoError(t, running.RecordUsage(config.RosterKind, inUse, 180))
+		s.publishRoster(14, running, stopped)
+		log, err := stopped.LoadApprovalLog(config.RosterKind)
+		assert.RequireNoError(t, err)
+		startVersions := log.ListVersions()
+		if isFollowedAfterTheStart {
+			startVersions = startVersions[:2]
+		}
+		missed := []config.Usage{{Round: 240, Digest: inUse.ComputeDigest(), Content: inUse, RoundDuration: time.Minute}}
+		assert.RequireNoError(t, stopped.ReplayUsage(config.RosterKind, missed, startVersions))
+		mergeApprovals(t, stopped, running)
+		assert.RequireNoError(t, stopped.RecordUsage(config.RosterKind, inUse, 300))
+		expectRosters(t, stopped, 12, 14)
+	}
+}

@@ -43,7 +43,7 @@ type usageRecord struct {
 	UnknownDigest codec.Digest `cbor:"unknown_digest"`
 	// Retired holds the versions of the retired entries of the log.
 	Retired []int64 `cbor:"retired"`
-	// Missed is set if the log lacked the approval of the file in use.
+	// Missed is set if the log lacked the approval of the latest round's file.
 	Missed *missedApproval `cbor:"missed,omitempty"`
 }
 
@@ -68,15 +68,16 @@ func (u *usageRecord) setContent(content Content) {
 	}
 }
 
-// retirePending advances the record to round, and retires the approvals of every file but the one in use.
-func (u *usageRecord) retirePending(log *ApprovalLog, round protocol.RoundID) {
-	isRetired := newVersionSet(u.Retired)
+// retirePending advances the record to round, whose approval the log lacks, and retires what may precede that, except for the
+// file in use.
+func (u *usageRecord) retirePending(log *ApprovalLog, round protocol.RoundID, laterVersions []int64) {
+	isRetired := log.findRetired(u)
+	u.Retired, u.Missed, u.Round = nil, &missedApproval{u.Round, laterVersions}, max(u.Round, round)
 	for _, entry := range log.Entries {
-		if entry.Digest != u.Digest && !isRetired[entry.Version] {
+		if isRetired[entry.Version] || entry.Digest != u.Digest && !u.Missed.precedes(entry) {
 			u.Retired = append(u.Retired, entry.Version)
 		}
 	}
-	u.Round = max(u.Round, round)
 }
 
 func newVersionSet(versions []int64) map[int64]bool {
@@ -186,7 +187,7 @@ func (c *Config) ReplayUsage(kind Kind, missed []Usage, startVersions []int64) e
 				// file back, and withdrawn the others.
 				mayBeWithheld := usage.Round.Time().Sub(record.Round.Time()) <= protocol.MaxRoundsAhead*usage.RoundDuration
 				if !isRestored && mayBeWithheld && slices.Contains(log.Entries.ListReplaced(record.Digest, newVersionSet(record.Retired)), usage.Digest) {
-					record.retirePending(log, usage.Round)
+					record.retirePending(log, usage.Round, laterVersions)
 				} else {
 					log.applyUsage(record, usage, laterVersions)
 				}
@@ -300,6 +301,15 @@ func (l *ApprovalLog) listPending(record *usageRecord) (pending []*Approval) {
 func (l *ApprovalLog) ListPending() ([]*Approval, error) {
 	record, err := l.loadUsage()
 	return l.listPending(record), err
+}
+
+// ListInForce returns the digest of the file in use, which is zero if there is none, and those of ListPending.
+func (l *ApprovalLog) ListInForce() (inUse codec.Digest, pending []codec.Digest, err error) {
+	record, err := l.loadUsage()
+	for _, stored := range l.listPending(record) {
+		pending = append(pending, stored.Digest)
+	}
+	return record.Digest, pending, err
 }
 
 // IsLatestInForce reports whether rounds use the latest approval or may yet use it.

@@ -12,6 +12,8 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
 )
@@ -72,4 +74,31 @@ func TestNodeKeepsAnEndorsedSuccessorThatASiblingsLaterFileLacks(t *testing.T) {
 	if offered := files[string(config.NetworkKind)]; offered.Digest != successor.ComputeDigest() || offered.Revision.Number == 7 || !offered.Revision.Includes(7) {
 		t.Errorf("the node offers %+v, expected the successor with a revision that follows 7", offered)
 	}
+}
+
+func TestNodeNamesAnApprovalThatOnlyItsSiblingHas(t *testing.T) {
+	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:1"
+	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	_, err := first.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
+	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
+	assert.RequireNoError(t, err)
+	recordUsage := func(cfg *config.Config, relayCount int, round protocol.RoundID) {
+		relays, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(relayCount)))
+		assert.RequireNoError(t, err)
+		assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, relays, round))
+	}
+	// Only the second node has applied a round whose approval it lacks.
+	recordUsage(first, configtest.RelayCount, 60)
+	recordUsage(second, 14, 120)
+	recordUsage(second, configtest.RelayCount, 180)
+	var siblings siblingNetwork
+	siblings.startNode(t, first, firstAddress)
+	siblings.startNode(t, second, secondAddress)
+	waitForProblem(t, second, node.NodesDiffer, "which this node has retired")
+	assert.RequireNoError(t, admin.Approve(io.Discard, second, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(13)), false))
+	waitForReport(t, second, func(report *status.Report) bool {
+		return len(report.Rosters) == 2 && !hasProblem(report, node.NodesDiffer)
+	})
 }

@@ -33,11 +33,12 @@ func describeSharedFiles(cfg *config.Config) (sharedFiles, error) {
 		if err != nil {
 			return nil, err
 		}
-		offer, err := log.GetOffer()
-		if err != nil {
+		offer, offerErr := log.GetOffer()
+		inUse, pending, err := log.ListInForce()
+		if err := cmp.Or(offerErr, err); err != nil {
 			return nil, err
 		} else if latest := log.GetLatest(); latest != nil {
-			files[string(kind)] = protocol.InstalledFile{Digest: latest.Digest, Offer: codec.HashValue(offer)}
+			files[string(kind)] = protocol.InstalledFile{Digest: latest.Digest, Offer: codec.HashValue(offer), InUse: inUse, Pending: pending}
 		}
 	}
 	return files, nil

@@ -139,9 +139,24 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 		if description != "" {
 			action := fmt.Sprintf("Run %s with the right file at any one node. The others copy it, if they may write to their directories.", kind.GetCommand())
 			problem = &node.Problem{Kind: node.NodesDiffer, Description: description, Action: action}
+		} else if digest, isLacking := findLackingApproval(own, other); isLacking {
+			problem = &node.Problem{
+				Kind:        node.NodesDiffer,
+				Description: fmt.Sprintf("Node %d (%s) approves the %s with the digest %.12s, which this node has retired.", slot, sibling.Address, kind, digest),
+				Action:      "At this node, run kalcount approve with that file, or with the previous one to withdraw it.",
+			}
 		}
 	}
 	return problem
+}
+
+// findLackingApproval compares only nodes with the same file in use, since one may not have applied the latest round yet.
+func findLackingApproval(own, other protocol.InstalledFile) (digest codec.Digest, isLacking bool) {
+	index := slices.IndexFunc(other.Pending, func(digest codec.Digest) bool { return !slices.Contains(own.Pending, digest) })
+	if index < 0 || own.InUse != other.InUse || own.InUse == (codec.Digest{}) {
+		return digest, false
+	}
+	return other.Pending[index], true
 }
 
 func (f *siblingFollower) copyNetworkFile(ctx context.Context, sibling network.Collector, file protocol.InstalledFile) error {

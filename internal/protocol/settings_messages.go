@@ -36,6 +36,9 @@ type InstalledFile struct {
 	Digest codec.Digest `cbor:"digest"`
 	// Offer is the hash of the list of approvals that a FileRequest returns.
 	Offer codec.Digest `cbor:"offer"`
+	// InUse is the digest of the file in use, or zero, and Pending holds those of the other approved files.
+	InUse   codec.Digest   `cbor:"in_use"`
+	Pending []codec.Digest `cbor:"pending"`
 }
 
 // FileRequest asks for the network file, or for the list of a kind's approvals, the text of one, or the baseline roster.

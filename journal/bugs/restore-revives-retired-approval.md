@@ -12,7 +12,8 @@ Until then it signs only the files of the latest round. A file that the log lack
 - Commands between a restore and the start are exempt, since no node can tell whether they followed the missed approval.
 - Each command records the last round that its node had applied. The model test showed that a second stale node could otherwise supply an older approval afterwards.
 - A roster that is followed after the start is exempt too, and a sibling that has applied the same round confirms what still counts.
-  An independent model showed that without these, a node that had missed one roster retired the next, and the loss of another node then stopped all rounds.
+  An independent model showed that without these, a node that had missed one roster retired the next, and the loss of another node then stopped all rounds. Another showed the same after a missed rollback.
+  A node that still lacks an approval of its sibling reports `nodes_differ`.
 - If the latest round's roster is not at this node, no roster is approved until a sibling or the operator supplies it.
 
 **Failed attempts.** The first version skipped the rounds of v0.1.0, so a backup of that release kept what they had retired (`TestFileHistoryHasRoundsOfFormatVersion1`).
@@ -23,4 +24,4 @@ An old disk can [refuse a recent rollback](old-disk-refuses-rollback.md).
 
 **Cost.** A start reads the summaries of the rounds since the previous start or change. A change of files waits for that, and for the catch-up.
 
-**Test.** `TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired`, `TestNodeThatHasMissedARosterKeepsTheNextOne`, `TestRosterInUseCountsOnceASiblingSuppliesIt`, `TestNodeThatAwaitsItsHistorySignsOnlyTheFilesOfTheLatestRound`, `TestRandomCommandsReviveNoApproval`.
+**Test.** `TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired`, `TestNodeThatHasMissedARosterKeepsTheNextOne`, `TestRosterInUseCountsOnceASiblingSuppliesIt`, `TestNodeThatHasMissedARollbackKeepsTheNextRoster`, `TestNodeNamesAnApprovalThatOnlyItsSiblingHas`, `TestNodeThatAwaitsItsHistorySignsOnlyTheFilesOfTheLatestRound`, `TestRandomCommandsReviveNoApproval`.
