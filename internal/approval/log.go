@@ -13,7 +13,7 @@ import (
 const (
 	// MaxFileCount is the number of most recently approved files that count. It bounds memory.
 	MaxFileCount = 8
-	// MaxFollowedCount is the number of followed rosters whose text a node keeps, so that a signer cannot fill the disk.
+	// MaxFollowedCount bounds the followed rosters whose text a node keeps, so that a signer cannot fill the disk.
 	MaxFollowedCount = 2 * MaxFileCount
 	// MaxImportedCount is the greatest number of files that Import takes.
 	MaxImportedCount = 2 * MaxFileCount
@@ -120,7 +120,7 @@ func (l Log) Contains(version int64) bool {
 	return slices.ContainsFunc(l, func(entry Entry) bool { return entry.Version == version })
 }
 
-// Merge returns the union of the log and entries. It keeps the last MaxFollowedCount followed rosters, and as many before
+// Merge returns the union of the log and entries. It keeps the recent followed rosters, and those that were recent at
 // each command, since approving one of those again is a withdrawal. Nodes that merge each other's logs get the same.
 func (l Log) Merge(entries ...Entry) Log {
 	merged := slices.Concat(l, entries)
@@ -130,9 +130,7 @@ func (l Log) Merge(entries ...Entry) Log {
 	for _, entry := range merged {
 		if entry.Origin == Command {
 			knownCount, _ := slices.BinarySearchFunc(followed, entry.SignedAt+1, func(other Entry, signedAt int64) int { return cmp.Compare(other.SignedAt, signedAt) })
-			for _, known := range followed[max(knownCount-MaxFollowedCount, 0):knownCount] {
-				isKept[known.Version] = true
-			}
+			markRecent(followed[:knownCount], isKept)
 		}
 	}
 	return slices.DeleteFunc(merged, func(entry Entry) bool { return entry.Origin == Followed && !isKept[entry.Version] })
@@ -145,13 +143,25 @@ func (l Log) listFollowed() []Entry {
 	return followed
 }
 
-// FindRecentFollowed returns the versions of the last MaxFollowedCount followed rosters. Only these can count.
+// FindRecentFollowed returns the versions of the followed rosters that can count.
 func (l Log) FindRecentFollowed() map[int64]bool {
-	isRecent, followed := map[int64]bool{}, l.listFollowed()
-	for _, entry := range followed[max(len(followed)-MaxFollowedCount, 0):] {
-		isRecent[entry.Version] = true
-	}
+	isRecent := map[int64]bool{}
+	markRecent(l.listFollowed(), isRecent)
 	return isRecent
+}
+
+// markRecent marks the last MaxFollowedCount of followed, and the last entry of as many runs of one file, so that signing a
+// roster again displaces no other.
+func markRecent(followed []Entry, isRecent map[int64]bool) {
+	for index, runCount := len(followed)-1, 0; index >= 0 && runCount < MaxFollowedCount; index-- {
+		endsRun := index == len(followed)-1 || followed[index].Digest != followed[index+1].Digest
+		if endsRun {
+			runCount++
+		}
+		if endsRun || index >= len(followed)-MaxFollowedCount {
+			isRecent[followed[index].Version] = true
+		}
+	}
 }
 
 func compareEntries(a, b Entry) int {

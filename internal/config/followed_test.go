@@ -48,11 +48,11 @@ func TestWithdrawalOutlastsTheFollowedRosterThatItRepeats(t *testing.T) {
 				approveRoster(t, stopped, 15, time.Now())
 			}
 			mergeApprovals(t, cfg, stopped)
-			for range approval.MaxFollowedCount + 2 {
+			for index := range approval.MaxFollowedCount + 2 {
 				if sizes := listRosterSizes(t, cfg); slices.Contains(sizes, 14) {
 					t.Fatalf("approved rosters are %v, expected no 14", sizes)
 				}
-				s.publishRoster(16, cfg)
+				s.publishRoster(16+index%2, cfg)
 			}
 		})
 	}
@@ -114,4 +114,15 @@ func TestNodeThatHasMissedARollbackKeepsTheNextRoster(t *testing.T) {
 		assert.RequireNoError(t, stopped.RecordUsage(config.RosterKind, inUse, 300))
 		expectRosters(t, stopped, 12, 14)
 	}
+}
+
+func TestRepeatedSignaturesDisplaceNoOtherRoster(t *testing.T) {
+	cfg, s := newFollowingNode(t), &signer{t, time.Now()}
+	s.publishRoster(13, cfg)
+	for range 2 * approval.MaxFollowedCount {
+		s.publishRoster(14, cfg)
+	}
+	expectRosters(t, cfg, 12, 13, 14)
+	approveRoster(t, cfg, 13, time.Now())
+	expectRosters(t, cfg, 12, 13)
 }

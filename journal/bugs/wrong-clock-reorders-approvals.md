@@ -16,10 +16,11 @@ an approval that some order consistent with this knowledge puts between two appr
 **Failed attempts.** Repeating a withdrawal that a date in the future had overridden helped only until that date, and its first version undid another withdrawal.
 Sorting the log with withdrawals last has no answer if both sides have withdrawn and then approved. A counter of withdrawals lets the side with more of them win.
 An independent model undid a withdrawal in the first landed version, whose earlier approval was a followed roster that became void or was pruned. The followed rosters that a command has known now stay in the log, without their texts.
+Another displaced that roster by signing the next one 16 times, so successive signatures of one file count once.
 Counting only a repetition that its node recognizes fails when the operator withdraws at a node that has missed the previous file too.
 
 **Cost.** An approval is dropped if a concurrent command may be a withdrawal, even if it really came later. `status` shows `approval_missing`, and approving again repairs it.
 `approve` waits up to 3 s for a silent sibling. The record grows by about 100 bytes per command. The messages between siblings changed.
 
-**Test.** `TestWithdrawalPrevailsOverAConcurrentApprovalWithAnyClock`, `TestWithdrawalOutlastsTheFollowedRosterThatItRepeats`, `TestLostRecordOfTheLogRevivesNoApproval`, and `TestRandomCommandsReviveNoApproval`,
+**Test.** `TestWithdrawalPrevailsOverAConcurrentApprovalWithAnyClock`, `TestWithdrawalOutlastsTheFollowedRosterThatItRepeats`, `TestRepeatedSignaturesDisplaceNoOtherRoster`, `TestLostRecordOfTheLogRevivesNoApproval`, and `TestRandomCommandsReviveNoApproval`,
 which checks seeded schedules of approvals, followed rosters, withdrawals, copies, rounds, backups, restores and an upgrade, with clocks that are wrong by up to a year, against a model without clocks. `-model-seeds` runs more of them.
