@@ -96,7 +96,7 @@ create_network() {
 	done
 	kalcount roster add --roster roster.csv /var/lib/kalcount-relay/*/roster-line.csv
 	cat >measurement.toml <<-END
-		schedule = {round_duration = "${round_seconds}s", report_grace = "20s", publish_timeout = "10m"}
+		schedule = {round_duration = "${round_seconds}s", report_grace = "20s", publish_timeout = "3m"}
 		privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 1.0, max_colluding_fraction = 0.2}
 		statistic = [{name = "bytes", event = "exit_stream", role = "exit", sum = ["bytes_read"], user_bound = 1}]
 	END
