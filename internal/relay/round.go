@@ -137,7 +137,8 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	}
 	r.stepSeal(round, alarm)
 	if !round.isDelayLogged && round.HasTicks && (round.Phase.isCounting() || round.Phase == unverified) && !alarm.Now.Before(round.GetReportDeadline()) {
-		if reason := r.explainPendingTicks(round, alarm.Now); reason != "" {
+		// The delay of a connected source can depend on its events, so it is not logged.
+		if reason := r.explainMissingTicks(round, alarm.Now); reason != "" {
 			r.env.Logger.Warn("a round has no report at its deadline", "round", round.ID, "reason", reason)
 			round.isDelayLogged = true
 		}

@@ -6,7 +6,7 @@ Found by a model, running the check of the systemd units.
 
 **Cause.** [Such a reboot can hide a clock error](clock-error-hidden-by-reboot.md), and was charged to every unsealed round. A round that is not given up, and only lacks coverage, was never logged.
 
-**Fix.** A reboot is not charged to a round after whose end the relay had already read the collectors' time. The running round is still charged. At the report deadline, the relay logs why a round is unsealed.
+**Fix.** A reboot is not charged to a round after whose end the relay had already read the collectors' time. The running round is still charged. At the report deadline, the relay logs a lack of coverage. The first version also logged a connected source that was late, which can depend on its events; the erasure tests caught that.
 
 **Cost.** None.
 
