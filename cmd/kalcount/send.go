@@ -43,7 +43,8 @@ type eventSender struct {
 	isRegularFile bool
 	isBatch       bool
 	// inputID is the same in a repetition of a batch. It is empty for a device, such as a terminal, which holds no batch.
-	inputID string
+	inputID    string
+	modifiedAt time.Time
 	// hasStarted is unset while waitUntilCounting prints an outage itself.
 	hasStarted atomic.Bool
 }
@@ -132,7 +133,7 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	return command
 }
 
-// inspectInput sets isRegularFile and inputID. It does not open the input, because opening a FIFO blocks until it has a writer.
+// inspectInput sets isRegularFile, inputID and modifiedAt. It does not open the input, because opening a FIFO blocks until it has a writer.
 func (s *eventSender) inspectInput() (err error) {
 	var info os.FileInfo
 	if file, isFile := s.stdin.(*os.File); isFile {
@@ -142,6 +143,7 @@ func (s *eventSender) inspectInput() (err error) {
 	}
 	s.isRegularFile = err == nil && info != nil && info.Mode().IsRegular()
 	if s.isRegularFile {
+		s.modifiedAt = info.ModTime()
 		s.inputID = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, " ", info.ModTime().UnixNano())
 	} else if info != nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
 		s.inputID = rand.Text() // Nothing shows that a later pipe has the same events.

@@ -70,12 +70,14 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	switch {
 	case !s.isRegularFile: // A signal is the usual end of a pipe.
 	case err == nil:
-		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatches(s.formatPathID()))
+		// A file that was written after an attempt at its path is another batch.
+		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatchesSince(s.formatPathID(), s.modifiedAt))
 	case s.source.GetStatus().SentCount == 0 && ctx.Err() == nil:
 		recordFailure()
 	default: // A repetition would count a part twice, so it must not remove the record.
 		s.inputID = rand.Text()
 		recordFailure()
+		_ = runDirectory.SaveFailedBatch(s.inputID, time.Now()) // The rest was due in this round, which may be a later one.
 	}
 	return s.finishRun(ctx, err)
 }

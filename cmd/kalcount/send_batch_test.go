@@ -41,6 +41,9 @@ func TestFailedBatchIsRecordedUntilTheSameFileIsSent(t *testing.T) {
 	send(false, 1, path+".3")
 	assert.RequireNoError(t, os.Rename(path, path+".3"))
 	send(true, 0, path+".3")
+	send(false, 1, path)
+	assert.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, time.Time{}, time.Now().Add(time.Second))))
+	send(true, 1, path)
 }
 
 // slowConnection delivers one byte of the relay's replies per millisecond.

@@ -188,7 +188,9 @@ func TestIdleWriterOfARotatedFileIsReadOrALoss(t *testing.T) {
 	}
 	l.writeText(newest, "{1}\n")
 	l.expectPoll(nil, "{1}")
-	assert.RequireNoError(t, os.WriteFile(l.path+".1", []byte("shredded"), 0o600))
+	reader, err := os.Open(l.path + ".0")
+	assert.RequireNoError(t, err)
+	defer reader.Close()
 	l.expectPoll(nil)
 	l.writeText(oldest, "{2}\n")
 	l.expectPoll(ErrLinesLost)

@@ -40,7 +40,7 @@ const (
 // ErrLinesLost is wrapped by the errors of Poll after which following continues.
 var ErrLinesLost = errors.New("lines may be lost")
 
-var errLateWrite = fmt.Errorf("%w: a writer still appends to a file that was deleted or rotated long ago; make it reopen the log", ErrLinesLost)
+var errLateWrite = fmt.Errorf("%w: a file that was deleted or rotated long ago has been written; make each writer reopen the log", ErrLinesLost)
 
 // Follower reads one log. It is not safe for concurrent use.
 type Follower struct {
@@ -62,9 +62,9 @@ type Follower struct {
 	history directoryHistory
 	// replacementCounts counts, since the last poll, the new directories and links at each step of path.
 	replacementCounts map[watchedName]int
-	// closedFiles are oldest first. hasLateWrite is set by a write to one.
-	closedFiles  []closedFile
-	hasLateWrite bool
+	// closedWatchIDs are the watches on the writes to files that have been closed, oldest first. hasLateWrite is set by one.
+	closedWatchIDs []int
+	hasLateWrite   bool
 	// ownReadWatchID is the watch of the file that the Follower has just read, or noWatchID.
 	ownReadWatchID int
 	chain          heartbeatChain
@@ -285,9 +285,9 @@ func (f *Follower) closeFile(file *openFile) {
 	delete(f.history.watched, file.watchID)
 	f.watcher.removeWatch(file.watchID)
 	if !file.isShredded {
-		if f.closedFiles = append(f.closedFiles, closedFile{watchID: f.watcher.addWriteWatch(file.file)}); len(f.closedFiles) > maxClosedWatchCount {
-			f.watcher.removeWatch(f.closedFiles[0].watchID)
-			f.closedFiles = f.closedFiles[1:]
+		if f.closedWatchIDs = append(f.closedWatchIDs, f.watcher.addWriteWatch(file.file)); len(f.closedWatchIDs) > maxClosedWatchCount {
+			f.watcher.removeWatch(f.closedWatchIDs[0])
+			f.closedWatchIDs = f.closedWatchIDs[1:]
 		}
 		if info, err := file.file.Stat(); err != nil || info.Size() > file.offset {
 			f.hasLateWrite = true
@@ -295,25 +295,6 @@ func (f *Follower) closeFile(file *openFile) {
 	}
 	file.close()
 	f.files = slices.DeleteFunc(f.files, func(other *openFile) bool { return other == file })
-}
-
-// closedFile is a file of the log that the Follower no longer reads.
-type closedFile struct {
-	watchID int
-	// isReopened is set while a program has it open under its rotated name, as logrotate does to shred it.
-	isReopened bool
-}
-
-func (f *Follower) checkClosedFile(event fileEvent) {
-	if event.name != "" {
-		return
-	}
-	index := slices.IndexFunc(f.closedFiles, func(file closedFile) bool { return file.watchID == event.watchID })
-	if index >= 0 && event.kind == fileWritten {
-		f.hasLateWrite = f.hasLateWrite || !f.closedFiles[index].isReopened
-	} else if index >= 0 {
-		f.closedFiles[index].isReopened = event.kind == fileOpened
-	}
 }
 
 // CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends within a line, or within a run.

@@ -2,6 +2,8 @@ package logfile
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -27,4 +29,25 @@ func TestReopeningThatIsReadLateIsNoExit(t *testing.T) {
 	l.openWriter("")
 	assert.RequireNoError(t, l.pollRepeatedly()) // No Wait has read the events promptly.
 	knownissue.ExpectFailure(t, "follow-reopening-under-load", violation)
+}
+
+func TestHealthyRotationThatLooksLikeAnEditIsNoLoss(t *testing.T) {
+	l := openTestLog(t, "")
+	l.appendOnce("{}\n{}\n{}\n{}\n{}\n{}\n")
+	assert.RequireNoError(t, l.poll())
+	l.readLog("")
+	l.renameFile("", ".1")
+	l.appendOnce("{}\n{}\n")
+	knownissue.ExpectFailure(t, "follow-takes-job-for-copy", l.pollRepeatedly())
+}
+
+func TestShreddingOfAClosedFileIsNoLoss(t *testing.T) {
+	l := openTestLog(t, "")
+	for index := range maxOpenFileCount + 1 {
+		l.appendOnce("{}\n")
+		assert.RequireNoError(t, l.poll())
+		l.renameFile("", fmt.Sprint(".", index))
+	}
+	assert.RequireNoError(t, os.WriteFile(l.path+".0", []byte("shredded"), 0o600))
+	knownissue.ExpectFailure(t, "follow-drops-idle-writer", l.pollRepeatedly())
 }

@@ -98,7 +98,7 @@ func (f *Follower) readEvents() {
 		} else if event.kind == eventsDropped {
 			clear(f.replacementCounts)
 		}
-		f.checkClosedFile(event)
+		f.hasLateWrite = f.hasLateWrite || (event.kind == fileWritten && event.name == "" && slices.Contains(f.closedWatchIDs, event.watchID))
 		if event.kind != fileAccessed || event.watchID != f.ownReadWatchID {
 			f.history.handleEvent(event)
 		}

@@ -49,9 +49,9 @@ func (w *watcher) addReaderWatch(file *os.File) int {
 	return w.addFileWatch(file, unix.IN_ACCESS|unix.IN_CLOSE_NOWRITE)
 }
 
-// addWriteWatch is addReaderWatch for the openings and writes. The watch outlasts the close of file, and does not keep a deleted one on the disk.
+// addWriteWatch is addReaderWatch for the writes. The watch outlasts the close of file, and does not keep a deleted one on the disk.
 func (w *watcher) addWriteWatch(file *os.File) int {
-	return w.addFileWatch(file, unix.IN_OPEN|unix.IN_MODIFY|unix.IN_CLOSE)
+	return w.addFileWatch(file, unix.IN_MODIFY)
 }
 
 func (w *watcher) addFileWatch(file *os.File, mask uint32) int {

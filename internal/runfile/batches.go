@@ -28,12 +28,27 @@ func (d Directory) RemoveFailedBatches(inputID string) error {
 	return d.removeFiles(formatBatchPrefix(inputID), "")
 }
 
+// RemoveFailedBatchesSince removes the records of an input that start at first or later.
+func (d Directory) RemoveFailedBatchesSince(inputID string, first time.Time) error {
+	names, err := d.listNames(formatBatchPrefix(inputID))
+	for _, name := range names {
+		if startedAt, parseErr := parseBatchStart(name); parseErr == nil && startedAt.UnixMilli() >= first.UnixMilli() {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), name)))
+		}
+	}
+	return err
+}
+
+func parseBatchStart(name string) (time.Time, error) {
+	milliseconds, err := strconv.ParseInt(name[strings.LastIndexByte(name, '-')+1:], 10, 64)
+	return time.UnixMilli(milliseconds), err
+}
+
 // ListFailedBatches returns the start of each record. It removes those before oldest.
 func (d Directory) ListFailedBatches(oldest time.Time) (startTimes []time.Time, err error) {
 	names, err := d.listNames(batchPrefix)
 	for _, name := range names {
-		milliseconds, parseErr := strconv.ParseInt(name[strings.LastIndexByte(name, '-')+1:], 10, 64)
-		if startedAt := time.UnixMilli(milliseconds); parseErr == nil && startedAt.Before(oldest) {
+		if startedAt, parseErr := parseBatchStart(name); parseErr == nil && startedAt.Before(oldest) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), name)))
 		} else if parseErr == nil {
 			startTimes = append(startTimes, startedAt)

@@ -6,10 +6,10 @@ Found by an independent model, testing the rebuilt follower.
 
 **Cause.** The follower closes such files, because an open one keeps raw events on the disk, and then knew nothing of them.
 
-**Fix.** It keeps a watch for writes on each closed file. That holds no file open, and a write is a loss, unless it follows a new opening, as in `shred`. Of too many files it closes the one that has been idle longest.
+**Fix.** It keeps a watch for writes on each closed file. That holds no file open, and a write is a loss. Of too many files it closes the one that has been idle longest.
 
-**Wrong guesses.** Watching only files with a write since their last close missed one of two writers. Taking an empty file for idle since ever closed the newest first. Another independent model showed both.
+**Wrong guesses.** Watching only files with a write since their last close missed one of two writers. Taking an empty file for idle since ever closed the newest first. Another independent model showed both, and that sparing a write after a new opening, for `shred`, lets a reader hide the writer.
 
-**Cost.** Up to 256 inotify watches.
+**Cost.** Up to 256 inotify watches. Shredding a file that has kept its inode through 16 rotations costs the round, because the events do not show who has written; `compress` avoids that (`TestShreddingOfAClosedFileIsNoLoss`, expected to fail).
 
 **Tests.** `TestWriteToAFileThatWasClosedIsALoss`, `TestWriterThatNeverReopensIsReadAfterManyRotations`, `TestIdleWriterOfARotatedFileIsReadOrALoss`.
