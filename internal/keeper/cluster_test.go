@@ -44,6 +44,8 @@ type cluster struct {
 	calls        []*call
 	// escrows holds every share that a node has sealed to an escrow key.
 	escrows []nodetest.SealedEscrow
+	// wrapState, if set, wraps the state directory of the nodes that start.
+	wrapState func(node.Store) node.Store
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -112,6 +114,9 @@ func (c *cluster) startNode(slot int, d disk) {
 	p := &process{disk: d, cluster: c, slot: slot, roundKeys: nodetest.NewRoundKeys(d.keys), startTime: c.now, isStepRequested: true}
 	env, _ := nodetest.NewEnvironment(c.GetKeeperKey(0), d.state, nil, c.now)
 	env.Runtime, env.NodeIndex, env.GetSettings = p, slot, func() *node.Settings { return c.settings }
+	if c.wrapState != nil {
+		env.Store = c.wrapState(env.Store)
+	}
 	p.roundKeys.OnEscrow = func(escrow nodetest.SealedEscrow) { c.escrows = append(c.escrows, escrow) }
 	p.Keeper = keeper.New(env, p.roundKeys)
 	c.nodes[slot], c.processes = p, append(c.processes, p)

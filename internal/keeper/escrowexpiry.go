@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"math"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -37,6 +38,8 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 	if len(keys) == 0 {
 		return protocol.Times{}, false
 	}
+	nextExpiry := int64(math.MaxInt64)
+	defer func() { k.escrow.nextExpiry.Store(nextExpiry) }()
 	hasExpired := func(times protocol.Times) bool {
 		return alarm.PollDeadline(times.GetExpiryTime()) && k.hasPassed(times.GetExpiryTime())
 	}
@@ -46,22 +49,30 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 		switch next = max(next, times.End); {
 		case times.ID < first:
 		case !hasExpired(times):
-			isPrefixSigned = false
+			isPrefixSigned, nextExpiry = false, min(nextExpiry, times.Expiry)
 		case !k.hasSignedOutcome(times.ID):
+			nextExpiry = times.Expiry
 			return times, true
 		case isPrefixSigned && k.ledger.IsCaughtUp(first):
 			k.escrow.firstUnsignedRound = times.ID + 1
 		}
 	}
-	if _, _, isConfirmed := k.ledger.ReadClock(); !isConfirmed {
-		for _, approved := range k.ledger.GetApprovals().Measurements {
-			seconds := int64(approved.Content.Schedule.RoundDuration / time.Second)
-			if times := protocol.ComputeTimes(protocol.RoundID((next+seconds-1)/seconds*seconds), approved.Content.Schedule); hasExpired(times) {
-				return times, true
-			}
+	_, _, isConfirmed := k.ledger.ReadClock()
+	for _, approved := range k.ledger.GetApprovals().Measurements {
+		seconds := int64(approved.Content.Schedule.RoundDuration / time.Second)
+		times := protocol.ComputeTimes(protocol.RoundID((next+seconds-1)/seconds*seconds), approved.Content.Schedule)
+		if nextExpiry = min(nextExpiry, times.Expiry); !isConfirmed && hasExpired(times) {
+			return times, true
 		}
 	}
 	return protocol.Times{}, false
+}
+
+// expireEscrowKeysIfStalled erases all keys of a node whose disk stalls past an expiry, since it learns of no vote or round.
+func (k *Keeper) expireEscrowKeysIfStalled(now time.Time) {
+	if _, isStalled := k.disk.FindStall(); isStalled && now.Unix() >= k.escrow.nextExpiry.Load() {
+		k.eraseEscrowKeys(math.MaxInt64)
+	}
 }
 
 // hasSignedOutcome reports whether this keeper has voted or aborted in a round, or has no part in it.

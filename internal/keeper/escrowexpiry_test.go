@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -76,5 +77,30 @@ func TestNodeWithoutSiblingsCreatesNoFurtherEscrowKeys(t *testing.T) {
 	c.runFor(recoveryTime)
 	if firstRounds, err := c.nodes[2].roundKeys.ListEscrowKeys(); err != nil || len(firstRounds) != 1 {
 		t.Errorf("node 2 has the escrow keys %v with the error %v, expected only the one that it has announced", firstRounds, err)
+	}
+}
+
+func TestUnopenedShareExpiresAlthoughTheStateDirectoryStalls(t *testing.T) {
+	c, store := newEscrowCluster(t, 1), new(stallingStore)
+	c.nodes[1].isStopped = true
+	c.setIsolated(2, true)
+	c.wrapState = func(state node.Store) node.Store { store.Store = state; return store }
+	c.startNode(2, c.nodes[2].disk)
+	c.sendRequest(2, c.buildAdvance(nil, 0))
+	c.runFor(recoveryTime)
+	store.duringWrite = func() {
+		c.now = c.now.Add(10 * time.Second)
+		if c.nodes[2].EraseExpiredKeys(); !c.canRebuildKey(1, 2) {
+			t.Error("a short stall has cost the escrow key")
+		}
+		c.now = c.round.Times.GetExpiryTime()
+		if c.nodes[2].EraseExpiredKeys(); c.canRebuildKey(1, 2) {
+			t.Error("the disks give the key after the expiry")
+		}
+	}
+	advance := c.buildAdvance(nil, 0)
+	advance.Evidence.Aborts = c.SignAborts(c.round.Scope, 0b100)
+	if c.sendRequest(2, advance); store.duringWrite != nil {
+		t.Fatal("node 2 has written nothing")
 	}
 }

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ type escrowStore struct {
 	// before firstUnexpiredRound, and need not check the rounds before firstUnsignedRound again.
 	expiryDeadline                          time.Duration
 	firstUnexpiredRound, firstUnsignedRound protocol.RoundID
+	// nextExpiry is the earliest expiry that the latest Step has found for a share in escrow, in Unix seconds.
+	nextExpiry atomic.Int64
 	// keyMutex serializes the creation and erasure of keys. ownKeys points to an immutable set of those on disk.
 	keyMutex sync.Mutex
 	ownKeys  atomic.Pointer[protocol.EscrowKeySet]
@@ -70,6 +73,7 @@ func (k *Keeper) restoreEscrowState() {
 		}
 	}
 	k.escrow.ownKeys.Store(own)
+	k.escrow.nextExpiry.Store(math.MaxInt64)
 }
 
 // saveEscrowState requires decisionMutex.
@@ -87,7 +91,8 @@ func hasEscrowKey(set *protocol.EscrowKeySet, firstRound protocol.RoundID) bool 
 	return key != nil && key.FirstRound == firstRound
 }
 
-// eraseEscrowKeys erases the keys that may open a share of the round lastRound. It precedes whatever gives up such a share.
+// eraseEscrowKeys erases the keys that may open a share of the round lastRound. No message shows before then that the node
+// has given up such a share.
 func (k *Keeper) eraseEscrowKeys(lastRound protocol.RoundID) {
 	k.escrow.keyMutex.Lock()
 	defer k.escrow.keyMutex.Unlock()

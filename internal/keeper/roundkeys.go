@@ -127,10 +127,10 @@ func (k *Keeper) eraseKeys(isSelected func(protocol.Times) bool) {
 		if !isSelected(key.Times) {
 			continue
 		}
-		if key.isShare() {
+		// This ends the worker before any write. After a crash in between, restoreRecord or expireEscrowKeys goes on.
+		if k.eraseKey(key.KeyID); key.isShare() {
 			k.eraseEscrowKeys(key.Times.ID)
 		}
-		k.eraseKey(key.KeyID)
 	}
 }
 

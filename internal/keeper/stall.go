@@ -37,6 +37,7 @@ func (k *Keeper) EraseExpiredKeys() {
 		deadline, found := deadlines[times]
 		return k.wasClockConfirmed.Load() && !now.Before(times.GetExpiryTime()) || found && k.env.GetUptime() >= deadline
 	})
+	k.expireEscrowKeysIfStalled(now)
 }
 
 // monitoredKeys is a node.RoundKeys whose writes disk measures.

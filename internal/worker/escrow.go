@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 
@@ -33,13 +32,11 @@ func listEscrowKeys(directory fs.FS) ([]protocol.RoundID, error) {
 	})
 }
 
-// eraseEscrowKeys erases the keys that may have been used for the round lastRound. The caller syncs the directory.
-func eraseEscrowKeys(root *os.Root, lastRound protocol.RoundID) error {
+// eraseEscrowKeys erases all of them. The caller syncs the directory.
+func eraseEscrowKeys(root *os.Root) error {
 	firstRounds, err := listEscrowKeys(root.FS())
 	for _, firstRound := range firstRounds {
-		if firstRound <= lastRound {
-			err = errors.Join(err, eraseKeyFile(root, formatEscrowKeyName(firstRound)))
-		}
+		err = errors.Join(err, eraseKeyFile(root, formatEscrowKeyName(firstRound)))
 	}
 	return err
 }
@@ -50,7 +47,7 @@ func eraseEscrowFiles(root *os.Root) error {
 	if err := root.Remove(escrowStateName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return eraseEscrowKeys(root, math.MaxInt64)
+	return eraseEscrowKeys(root)
 }
 
 // copyEscrowFiles replaces those of destination, which may be outdated, if source has a state. It returns the names that

@@ -6,8 +6,10 @@ Found by an independent model, trying to break [the escrow](key-with-two-shares.
 
 **Cause.** Escrow keys were erased only together with a stored share. The search had no expiry, and no moves.
 
-**Fix.** A node erases the escrow keys of a round that has expired without its keeper's vote or abort. After either, both other shares are gone, so a long outage of one node costs it no key. A node that reaches no collector assumes such a round. One that notices the expiry late first has two poll intervals to open its later rounds. A move copies the escrow files like the keys, and a node creates further escrow keys only while it reaches a sibling.
+**Fix.** A node erases the escrow keys of a round that has expired without its keeper's vote or abort. After either, both other shares are gone, so a long outage of one node costs it no key. A node that reaches no collector assumes such a round. One that notices the expiry late first has two poll intervals to open its later rounds. One whose disk stalls past an expiry erases all its escrow keys, a case that a second model found, and so does a failed or hanging start that erases an expired share. A move copies the escrow files like the keys, and a node creates further escrow keys only while it reaches a sibling.
+
+**Limit.** A node that does not run, or that cannot start and has no share, is an offline disk with a share of each round that it misses.
 
 **Cost.** Erasure ranks above availability. If a round expires with two nodes away, or a running node is cut off from everyone for that long, that node needs both siblings for the other rounds that it has missed.
 
-**Test.** `TestUnopenedShareExpires`, `TestExpiredRoundCostsAReturningNodeNoLaterShare`, `TestNodeWithoutSiblingsCreatesNoFurtherEscrowKeys`, `TestEscrowsMoveAlsoWithoutARoundKey`.
+**Test.** `TestUnopenedShareExpires`, `TestUnopenedShareExpiresAlthoughTheStateDirectoryStalls`, `TestExpiredRoundCostsAReturningNodeNoLaterShare`, `TestNodeWithoutSiblingsCreatesNoFurtherEscrowKeys`, `TestEscrowsMoveAlsoWithoutARoundKey`.
