@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,13 @@ func ReadApprovalFile(cfg *config.Config, request *protocol.FileRequest) ([]byte
 	log, err := cfg.LoadApprovalLog(kind)
 	if err != nil {
 		return nil, err
+	} else if request.IsInUse {
+		var text bytes.Buffer
+		inUse, _, err := log.LoadRosterInUse()
+		if inUse != nil {
+			err = inUse.WriteCSV(&text)
+		}
+		return text.Bytes(), err
 	} else if request.Version == 0 {
 		offer, err := log.GetOffer()
 		return codec.Encode(offer), err
@@ -57,6 +65,9 @@ func CopyApprovals(cfg *config.Config, kind config.Kind, fetch FetchFile, withLo
 	}
 	log, err := cfg.LoadApprovalLog(kind)
 	if err != nil {
+		return false, err
+	}
+	if err := copyRosterInUse(cfg, log, fetch, withLock); err != nil {
 		return false, err
 	}
 	texts, baselines := map[int64][]byte{}, map[codec.Digest][]byte{}
@@ -95,6 +106,23 @@ func CopyApprovals(cfg *config.Config, kind config.Kind, fetch FetchFile, withLo
 		confirmation, err := log.ConfirmPending(offer)
 		return errors.Join(err, config.ReplaceFiles(confirmation...))
 	})
+}
+
+// copyRosterInUse fetches the roster of the latest round if this node lacks it. Later approvals may have displaced its text.
+func copyRosterInUse(cfg *config.Config, log *config.ApprovalLog, fetch FetchFile, withLock func(func() error) error) error {
+	_, unknownDigest, err := log.LoadRosterInUse()
+	if err != nil || unknownDigest == (codec.Digest{}) {
+		return err
+	}
+	text, err := fetch(&protocol.FileRequest{Kind: string(config.RosterKind), IsInUse: true})
+	if err != nil {
+		return err
+	}
+	// A sibling that has none, or another, must still supply its approvals.
+	if content, parseErr := roster.Parse("the roster in use", text); parseErr == nil {
+		return withLock(func() error { return cfg.SupplyRosterInUse(content) })
+	}
+	return nil
 }
 
 func checkDigest(kind config.Kind, text []byte, expected codec.Digest) error {

@@ -126,3 +126,15 @@ func TestRepeatedSignaturesDisplaceNoOtherRoster(t *testing.T) {
 	approveRoster(t, cfg, 13, time.Now())
 	expectRosters(t, cfg, 12, 13)
 }
+
+func TestSiblingSuppliesTheRosterInUseAfterManyLaterApprovals(t *testing.T) {
+	running, stopped, inUse := newFollowingNode(t), newFollowingNode(t), parseRoster(t, 13)
+	approveRoster(t, running, 13, time.Now())
+	assert.RequireNoError(t, running.RecordUsage(config.RosterKind, inUse, 120))
+	for index := range config.MaxApprovedCount {
+		approveRoster(t, running, 14+index, time.Now())
+	}
+	assert.RequireNoError(t, stopped.ReplayUsage(config.RosterKind, []config.Usage{{Round: 180, Digest: inUse.ComputeDigest()}}, nil))
+	mergeApprovals(t, stopped, running)
+	expectRosters(t, stopped, listRosterSizes(t, running)...)
+}

@@ -115,6 +115,25 @@ func (l *ApprovalLog) loadUsage() (*usageRecord, error) {
 	return record, err
 }
 
+// LoadRosterInUse returns the roster in use, or nil, and in that case the digest that the node lacks, or zero.
+func (l *ApprovalLog) LoadRosterInUse() (inUse *roster.Roster, unknownDigest codec.Digest, err error) {
+	record, err := l.loadUsage()
+	if record.Digest != (codec.Digest{}) {
+		return record.Roster, unknownDigest, err
+	}
+	return nil, record.UnknownDigest, err
+}
+
+// SupplyRosterInUse stores content if it is the roster in use that the node lacks. The caller holds the lock.
+func (c *Config) SupplyRosterInUse(content Content) error {
+	record, _, err := c.loadUsage(RosterKind)
+	if err != nil || record.UnknownDigest != content.ComputeDigest() {
+		return err
+	}
+	record.setContent(content)
+	return ReplaceFiles(formatRecord(c.GetUsagePath(RosterKind), record))
+}
+
 // LoadUsageRound returns the round up to which the node has applied the rounds, or 0 before the first one.
 func (c *Config) LoadUsageRound(kind Kind) (protocol.RoundID, error) {
 	usage, _, err := c.loadUsage(kind)

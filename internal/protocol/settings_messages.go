@@ -47,6 +47,8 @@ type FileRequest struct {
 	// Version is that of an approval, or 0.
 	Version    int64 `cbor:"version"`
 	IsBaseline bool  `cbor:"baseline"`
+	// IsInUse asks for the roster in use. The answer is empty if the node has none.
+	IsInUse bool `cbor:"in_use"`
 }
 
 // FileResponse answers FileRequest.
