@@ -141,6 +141,9 @@ func (s *eventSender) inspectInput() (err error) {
 	} else if s.stdin == nil {
 		info, err = os.Stat(s.inputName)
 	}
+	if err == nil && info != nil && info.IsDir() {
+		return fmt.Errorf("%s is a directory", s.inputName)
+	}
 	s.isRegularFile = err == nil && info != nil && info.Mode().IsRegular()
 	if s.isRegularFile {
 		s.modifiedAt = info.ModTime()

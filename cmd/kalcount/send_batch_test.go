@@ -44,6 +44,7 @@ func TestFailedBatchIsRecordedUntilTheSameFileIsSent(t *testing.T) {
 	send(false, 1, path)
 	assert.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, time.Time{}, time.Now().Add(time.Second))))
 	send(true, 1, path)
+	send(false, 2, filepath.Dir(path))
 }
 
 // slowConnection delivers one byte of the relay's replies per millisecond.

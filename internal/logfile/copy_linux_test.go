@@ -195,3 +195,15 @@ func TestIdleWriterOfARotatedFileIsReadOrALoss(t *testing.T) {
 	l.writeText(oldest, "{2}\n")
 	l.expectPoll(ErrLinesLost)
 }
+
+func TestEachSaveOfAnEditorIsALoss(t *testing.T) {
+	l := openTestLog(t, "{1}\n{2}\n{3}\n")
+	text := l.readLog("")
+	for range 2 {
+		l.renameFile("", "~")
+		l.appendOnce(text)
+		assert.RequireNoError(t, os.Remove(l.path+"~"))
+		l.expectPoll(ErrLinesLost)
+		assert.RequireNoError(t, l.pollRepeatedly())
+	}
+}

@@ -203,6 +203,7 @@ func (f *Follower) readFile(file *openFile, isNewest bool) error {
 	}
 	if history.hasOldLines || f.isCopy(file) {
 		err := f.skipOldLines(file, errReplaced)
+		history.isRead = history.isRead || err != nil // The program that has saved it may save it again.
 		history.hasOldLines, history.isCopyReported = false, err != nil && history.firstClosePoll > 0
 		return err
 	}

@@ -15,6 +15,8 @@ A repetition is that most of the new file's distinct events are in the old one, 
 **Wrong guesses.** Two more independent models broke the attempts to spare jobs with common events. Comparing pairs of events missed an editor that deletes every other line, and one pair also recurs by chance. Requiring an unusual quantity missed an edit of a log that jobs write in large appends.
 So the rule errs toward a loss. Assuming a reader for a log that was not empty at the start excluded a daemon that reopens its log after logrotate, so a backup from before the start is [not recognized](follow-counts-appended-old-lines.md).
 
+A further model had an editor save twice, and the second save counted: nobody had read the first. A recognized copy now counts as read (`TestEachSaveOfAnEditorIsALoss`).
+
 **Found by the model test.** `TestRandomSchedulesAreExactOrLost` runs seeded writers, readers, rotations, copies and crashes on real files. It showed that a line which is written to an empty log and truncated within one poll was no loss; two writes that leave a file empty now are one.
 
 **Cost.** After another process has read the old log, a first writer that appends several of its events and closes the new one within 2 s costs the round. An editor's save looks the same.

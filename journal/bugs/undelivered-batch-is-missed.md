@@ -12,7 +12,7 @@ Found by an independent model, reproducing the known limits.
 The name has a hash of the input's inode and modification time, so a repetition removes it once it has read the whole file, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
 
 The first version removed it as soon as the relay counted, so an unreadable file left none, as another independent model showed. A file that is sent in part leaves one that no repetition removes (`TestFileThatCannotBeReadToItsEndIsRecorded`).
-A third model showed that a path which cannot be found left none, and that the advice in `status` made an operator repeat a partial file. Such a path is now recorded by its name, except on a terminal, and only a file that is older than the attempt removes that record.
+A third model showed that a path which cannot be found left none, and that the advice in `status` made an operator repeat a partial file. Such a path, or a directory, is now recorded by its name, except on a terminal, and only a file that is older than the attempt removes that record.
 
 **Not chosen.** In continuous mode the file is ignored, because [a failed `send` must not cost a daemon's round](waiting-send-looks-like-a-crash.md). Recognizing a pipe by its content would store a function of the events.
 
