@@ -70,7 +70,9 @@ func (r erasingRuntime) Exit(err error) {
 		if !r.keeper.env.Now().Before(key.Times.GetExpiryTime()) {
 			// The next start repeats what fails.
 			for _, escrowKey := range r.keeper.escrow.ownKeys.Load().Keys {
-				_ = r.keeper.keys.EraseEscrowKey(escrowKey.FirstRound)
+				if escrowKey.FirstRound <= key.Times.ID {
+					_ = r.keeper.keys.EraseEscrowKey(escrowKey.FirstRound)
+				}
 			}
 			_ = r.keeper.keys.Erase(key.KeyID)
 		}

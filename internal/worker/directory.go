@@ -119,8 +119,7 @@ func EraseExpiredKeyFiles(directory string, now time.Time) error {
 	ids, err := listKeyFiles(root.FS())
 	for _, id := range ids {
 		if !now.Before(id.Times.GetExpiryTime()) {
-			// The node learns nothing of the later rounds that its escrow keys serve, nor of their expiry.
-			err = errors.Join(err, eraseEscrowKeys(root), eraseKeyFile(root, formatKeyFileName(id)))
+			err = errors.Join(err, eraseEscrowKeys(root, id.Times.ID), eraseKeyFile(root, formatKeyFileName(id)))
 		}
 	}
 	return errors.Join(err, syncRoot(root), root.Close())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -32,11 +33,13 @@ func listEscrowKeys(directory fs.FS) ([]protocol.RoundID, error) {
 	})
 }
 
-// eraseEscrowKeys erases all of them. The caller syncs the directory.
-func eraseEscrowKeys(root *os.Root) error {
+// eraseEscrowKeys erases the keys that may have been used for the round lastRound. The caller syncs the directory.
+func eraseEscrowKeys(root *os.Root, lastRound protocol.RoundID) error {
 	firstRounds, err := listEscrowKeys(root.FS())
 	for _, firstRound := range firstRounds {
-		err = errors.Join(err, eraseKeyFile(root, formatEscrowKeyName(firstRound)))
+		if firstRound <= lastRound {
+			err = errors.Join(err, eraseKeyFile(root, formatEscrowKeyName(firstRound)))
+		}
 	}
 	return err
 }
@@ -47,7 +50,7 @@ func eraseEscrowFiles(root *os.Root) error {
 	if err := root.Remove(escrowStateName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return eraseEscrowKeys(root)
+	return eraseEscrowKeys(root, math.MaxInt64)
 }
 
 // copyEscrowFiles replaces those of destination, which may be outdated, if source has a state. It returns the names that

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
@@ -53,16 +52,14 @@ func TestEscrowGivesOneShareUntilItsKeyIsErased(t *testing.T) {
 	}
 }
 
-func TestFailedStartErasesTheEscrowKeysWithAnExpiredShare(t *testing.T) {
+func TestFailedStartErasesTheEscrowKeysOfExpiredRounds(t *testing.T) {
 	keys := openTemporaryRoundKeys(t)
 	_, err := keys.Create(testKeyID, &protocol.Placement{})
 	_, usedErr := keys.CreateEscrowKey(testKeyID.Times.ID)
 	_, laterErr := keys.CreateEscrowKey(testKeyID.Times.ID + 1)
 	assert.RequireNoError(t, errors.Join(err, usedErr, laterErr, keys.Close()))
-	for offset, expected := range []int{2, 0} {
-		assert.RequireNoError(t, EraseExpiredKeys(keys.path, testKeyID.Times.GetExpiryTime().Add(time.Duration(offset-1)*time.Second)))
-		if firstRounds, err := keys.ListEscrowKeys(); err != nil || len(firstRounds) != expected {
-			t.Errorf("the escrow keys are %v with the error %v, expected %d", firstRounds, err, expected)
-		}
+	assert.RequireNoError(t, EraseExpiredKeys(keys.path, testKeyID.Times.GetExpiryTime()))
+	if firstRounds, err := keys.ListEscrowKeys(); err != nil || len(firstRounds) != 1 || firstRounds[0] != testKeyID.Times.ID+1 {
+		t.Errorf("the escrow keys are %v with the error %v, expected only the later one", firstRounds, err)
 	}
 }
