@@ -1,6 +1,6 @@
 # A clock that jumps ahead at a keeper without peers erases its keys
 
-Recorded with [the agreed clock](../agreed-clock.md#cost). Still open.
+Found by the model that designed [the agreed clock](../agreed-clock.md#cost), as its cost. Still open.
 
 **How it shows.** A keeper's node that reaches no other collector follows its wall clock. If that jumps past the expiry, the node erases its keys, and a keeper of one node loses its open rounds.
 
