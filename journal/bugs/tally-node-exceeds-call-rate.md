@@ -11,6 +11,8 @@ The second had a whole second's burst of the pacer on top of its steady rate. Th
 
 **Wrong guess.** All three seeds pass on later code without either change, because their schedules have changed. The first two were therefore checked on the commit on which they fail.
 
+**Still over the limit.** Seed 85 of `TestTallyAmnesiaGivesNoSecondMaskedSum`, outside the default range, reverts all four nodes of a tally with six open rounds. One then sends over 400 requests in a second to join its registers and forward the relays' backlog. Registers of three nodes are not paced. No fix was tried.
+
 **Cost.** After a start, a node of five or more joins its registers up to 0.5 s later.
 
 **Test.** `TestRequestsOfManyFormerRunsCauseOnePoll`, and the simulation's limit on calls.

@@ -261,6 +261,14 @@ var editedRecords = []struct {
 	{"round lost to a keeper back in time", "published", abortAfterFault("", newFault("keeper-1", record.Kill, 30, 70))},
 	{"round lost to a wiped tally", "published", abortAfterFault("", newFault("tally", record.Wipe, 41, 42))},
 	{"round lost to a tally that is wiped at its deadline", "published", abortAfterFault("", newFault("tally", record.Wipe, 50, 51))},
+	{"round lost to a restarted tally beside absent relays", "published", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("relay-1", record.Stop, 1, 95), newFault("relay-2", record.Stop, 1, 95), newFault("relay-3", record.Stop, 1, 95))
+		abortAfterFault("", newFault("tally", record.Stop, 41, 42))(r)
+	}},
+	{"round lost to a wiped tally beside an absent relay", "published", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("relay-1", record.Stop, 1, 95))
+		abortAfterFault("", newFault("tally", record.Wipe, 51, 52))(r)
+	}},
 	{"round lost to a late keeper", "", abortAfterFault("expired; keeper-1 did not answer tally", newFault("keeper-1", record.Kill, 30, 71))},
 	{"observer omitted", "observer-named", abortAfterFault("keeper-1 did not answer keeper-0", newFault("keeper-1", record.Kill, 30, 85))},
 	{"dead tally not named", "observer-named", abortAfterFault("expired", newFault("tally", record.Kill, 39, 85))},

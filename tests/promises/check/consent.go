@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -14,5 +15,16 @@ func (c *checker) mayLackConsents(r round, requiredCount int) bool {
 	quorum := max(limit/2, limit-c.Setup.MinIncludedCount) + 1
 	restartedCount, nodeCount := c.countNodes(tally, func(node string) bool { return c.nodeFaults.hasFault(node, r.end, r.expiry, restartActions...) })
 	wipedCount, _ := c.countNodes(tally, func(node string) bool { return c.nodeFaults.hasFaultStart(node, r.deadline, r.expiry, diskActions...) })
-	return requiredCount < c.countPossibleRelays(r) && (2*wipedCount > nodeCount || 2*restartedCount > nodeCount && requiredCount < quorum)
+	return requiredCount < c.countPossibleReporters(r) && (2*wipedCount > nodeCount || 2*restartedCount > nodeCount && requiredCount < quorum)
+}
+
+// countPossibleReporters is countPossibleRelays without the relays that were down from the round's end until its expiry.
+func (c *checker) countPossibleReporters(r round) (relayCount int) {
+	for index := range c.Setup.RelayCount {
+		relay := record.FormatRelayName(index)
+		if !c.nodeFaults.hasFault(relay, r.start.Add(time.Second), r.end.Add(-time.Second), record.Kill, record.Wipe) && !c.nodeFaults.isDown(relay, r.end, r.expiry) {
+			relayCount++
+		}
+	}
+	return relayCount
 }
