@@ -1,6 +1,6 @@
 # The package under systemd, and the arm64 build
 
-> These runs were made with v0.1.0, and have not been repeated with protocol 2.
+> These runs were made with v0.1.0, and only that on Debian 12 and amd64 has been [repeated](bugs/outdated-wide-checks.md), with protocol 3.
 
 The units had only been read by `systemd-analyze`, and the arm64 build had only been compiled. Both have now run in QEMU 7.2 system
 emulation (TCG, `-nic none`), with Debian's kernels. qemu-user was not used: it passes signals, `/proc/PID/mem` and seccomp to the

@@ -14,3 +14,8 @@ The second test relied on the former default bound, which [leaked a count](rejec
 **Test.** Three edited records in `tests/promises/check`: the alarm is accepted for node 0, and rejected for another node or after those rounds.
 
 **A gap of the same kind in the simulation.** In seed 10,005,885 an incoming keeper withdrew the measurement that the others had put in use, and the check expected rounds all the same. None may be described without its approval. The simulated operator now approves the file again, as `status` advises, and rounds must then resume.
+
+**A gap that remains.** In seed 13,004,127 a relay rebooted across a boundary while a degraded network hid the tally, and was [charged that downtime](clock-error-hidden-by-reboot.md) as the manual says. The simulation's check does not know this rule, and reports a violation.
+
+**The systemd check** had not run since v0.1.0, and failed twice. Its relays share the tally's machine, so a reboot stopped the tally first, which now costs the running round: the relays are now ordered after the tally, and the former order is untested.
+A restored relay cost a round that stayed overdue for longer than the check waits, so its `publish_timeout` is now 3 minutes. The check then passed on Debian 12.
