@@ -10,4 +10,6 @@ Found by the simulation, in a range of seeds that had never run (5,007,846).
 
 **Not chosen.** Waiting longer keeps the other daemon's raw events in its buffer. Acknowledging them as counted would tell a `send` that its events count in a round that lacks a source.
 
+**Cost.** None: the product is unchanged.
+
 **Test.** `TestRestartedRelayWaitsForAnAbsentDaemonOnlyBriefly` pins the relay's rule.

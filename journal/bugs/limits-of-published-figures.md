@@ -12,4 +12,6 @@
 **Checks that were relaxed before v0.2.0.** `no_descriptor` just after a node's fault is a true report. The simulation cannot place events within a tick, so it does not require a relay whose gap is within one of the limit.
 The planted join without a promise is harmless for the reason in [tally replication](../tally-replication.md#two-proposers).
 
+**Cost.** None, since nothing was changed.
+
 **Test.** `internal/estimate` measures the interval's coverage in each case, and `tests/accuracy` the sketches.
