@@ -25,8 +25,8 @@ type membershipFile struct {
 	Signature string   `toml:"signature"`
 }
 
-// loadMembership returns nil if the collector has never added or replaced a node.
-func (c *Config) loadMembership() (*network.Membership, error) {
+// LoadMembership returns nil if the collector has never added or replaced a node.
+func (c *Config) LoadMembership() (*network.Membership, error) {
 	var file membershipFile
 	if err := textfile.DecodeTOML(c.Membership, &file); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -42,7 +42,7 @@ func (c *Config) loadMembership() (*network.Membership, error) {
 
 // InstallMembership stores membership, unless the installed record is the same or a later one. The caller holds the lock.
 func (c *Config) InstallMembership(membership *network.Membership) error {
-	installed, err := c.loadMembership()
+	installed, err := c.LoadMembership()
 	if err != nil || !membership.Supersedes(installed) {
 		return err
 	}
@@ -81,7 +81,7 @@ func (c *Config) CheckChain(chain network.Chain, key identity.PublicKey) error {
 	if c.Role == Relay {
 		return nil
 	}
-	membership, err := c.loadMembership()
+	membership, err := c.LoadMembership()
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (c *Config) LoadSettings() (settings *node.Settings, err error) {
 	if settings.EndorsedChain, err = c.loadEndorsedChain(settings.Chain); err != nil {
 		return nil, err
 	}
-	settings.Membership, err = c.loadMembership()
+	settings.Membership, err = c.LoadMembership()
 	if err != nil {
 		return nil, err
 	}

@@ -54,8 +54,6 @@ type daemon struct {
 	descriptors descriptorBudget
 	// roundKeys is nil unless the node is a keeper.
 	roundKeys *worker.RoundKeys
-	// recordedKeyDirectory is where the previous run left its round keys, as far as the state directory shows.
-	recordedKeyDirectory string
 
 	corruptLogCount atomic.Int64
 
@@ -70,7 +68,7 @@ type daemon struct {
 
 // Run runs one node until ctx ends, and returns nil after a clean stop. One process may run many nodes.
 func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
-	d := &daemon{config: cfg, options: options, logger: options.Logger, recordedKeyDirectory: cfg.RoundKeyDirectory}
+	d := &daemon{config: cfg, options: options, logger: options.Logger}
 	d.descriptors = computeDescriptorBudget(getOpenFileLimit(), cfg.MetricsListen != "")
 	if d.logger == nil {
 		d.logger = slog.New(slog.NewTextHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: cfg.LogLevel}))

@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
@@ -28,7 +31,7 @@ const (
 // eraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to that.
 func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context, cause error) (err error) {
 	var keys []protocol.Times
-	directories := slices.Compact([]string{d.config.RoundKeyDirectory, d.recordedKeyDirectory})
+	directories := d.listKeyDirectories()
 	for _, directory := range directories {
 		listed, listErr := worker.ListKeyTimes(directory)
 		keys, err = append(keys, listed...), errors.Join(err, listErr)
@@ -48,27 +51,50 @@ func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 	return err
 }
 
+func (d *daemon) listKeyDirectories() []string {
+	return worker.ListKeyDirectories(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.config.StateDirectory)
+}
+
 // watchStart erases the keys that expire while the start hangs, as on a stalled state directory. It does so until the
-// function that it returns is called.
+// function that it returns is called. It first checks the escrow keys, since a fatal error ends the process at once.
 func (d *daemon) watchStart(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		for delay := startTimeout; ; delay = time.Second {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(delay):
-			}
-			if delay == startTimeout {
-				d.logger.Warn("the start has not finished: check state_directory and round_key_directory if this lasts", "duration", startTimeout)
-			}
-			keys, _ := worker.ListKeyTimes(d.config.RoundKeyDirectory)
-			if now, isDue := d.confirmExpiry(ctx, keys, func(time.Duration) {}); isDue && ctx.Err() == nil {
-				_ = worker.EraseExpiredKeyFiles(d.config.RoundKeyDirectory, now) // The next iteration tries again.
-			}
+		if waitForDelay(ctx, startTimeout) {
+			d.logger.Warn("the start has not finished: check state_directory and round_key_directory if this lasts", "duration", startTimeout)
 		}
 	}()
+	watchDirectory := func(directory string) {
+		go d.watchExpiredKeys(ctx, directory)
+		d.expireEscrowKeys(directory)
+		go d.watchEscrowKeys(ctx, directory)
+	}
+	// The other directories need a read of the state directory, which may hang.
+	watchDirectory(d.config.RoundKeyDirectory)
+	for _, directory := range d.listKeyDirectories()[1:] {
+		watchDirectory(directory)
+	}
 	return cancel
+}
+
+// watchExpiredKeys erases the expired round keys in directory, from startTimeout on and until ctx ends.
+func (d *daemon) watchExpiredKeys(ctx context.Context, directory string) {
+	for delay := startTimeout; waitForDelay(ctx, delay); delay = time.Second {
+		keys, _ := worker.ListKeyTimes(directory)
+		if now, isDue := d.confirmExpiry(ctx, keys, func(time.Duration) {}); isDue && ctx.Err() == nil {
+			_ = worker.EraseExpiredKeyFiles(directory, now) // The next iteration tries again.
+		}
+	}
+}
+
+// waitForDelay returns false if ctx ends before delay has passed.
+func waitForDelay(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
 }
 
 // confirmExpiry returns the time by which to erase keys, unless none has expired by the wall clock or ctx ends. That clock
@@ -84,17 +110,11 @@ func (d *daemon) confirmExpiry(ctx context.Context, keys []protocol.Times, onWai
 		if isFirst {
 			onWait(timeout)
 		}
-		latest := d.requestLatestTime()
-		if !latest.IsZero() && latest.Before(now) {
-			now = latest
+		if answers := d.pollCollectors(); !answers.latestTime.IsZero() || time.Since(startedAt) >= timeout {
+			return answers.limitTime(now), true
 		}
-		if !latest.IsZero() || time.Since(startedAt) >= timeout {
-			return now, true
-		}
-		select {
-		case <-ctx.Done():
+		if !waitForDelay(ctx, timeRequestInterval) {
 			return now, false
-		case <-time.After(timeRequestInterval):
 		}
 	}
 }
@@ -110,31 +130,68 @@ func (d *daemon) removeKeyLocation() {
 	}
 }
 
-// requestLatestTime returns the latest wall clock of the other collectors' nodes, so that no minority can delay an
-// erasure. It returns the zero value if none answers, or the identity key or network file cannot be loaded.
-func (d *daemon) requestLatestTime() (latest time.Time) {
+// collectorAnswers is the result of one poll of every collector's nodes.
+type collectorAnswers struct {
+	chain  network.Chain
+	ownKey identity.PublicKey
+	// latestTime is the latest wall clock among the answers, so that no minority can delay an erasure, or the zero value.
+	latestTime time.Time
+	// siblings holds the inventories of each node of this keeper that has answered.
+	siblings [][]protocol.Inventory
+}
+
+// limitTime returns the earlier of now and a.latestTime, if any node has answered.
+func (a *collectorAnswers) limitTime(now time.Time) time.Time {
+	if !a.latestTime.IsZero() && a.latestTime.Before(now) {
+		return a.latestTime
+	}
+	return now
+}
+
+// pollCollectors gets no answer if the identity key or the network file cannot be loaded.
+func (d *daemon) pollCollectors() *collectorAnswers {
 	key, keyErr := config.LoadKey(d.config.IdentityKey)
 	chain, chainErr := config.LoadNetwork(d.config.Network)
 	if keyErr != nil || chainErr != nil {
-		return latest
+		return new(collectorAnswers)
 	}
+	result := &collectorAnswers{chain: chain, ownKey: key.Public()}
+	membership, _ := d.config.LoadMembership() // The network file's addresses are then the only ones.
 	client := transport.NewClient(key, d.options.Dial)
 	defer client.Close()
-	answers, callCount := make(chan protocol.Message), 0
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
 	for _, generation := range chain {
 		for _, collector := range generation.ListCollectors() {
-			for _, address := range collector.ListAddresses() {
-				if collector.PublicKey != key.Public() {
-					callCount++
-					go client.Call(collector.At(address), new(protocol.SyncRequest), timeRequestTimeout, func(answer protocol.Message, _ error) { answers <- answer })
+			addresses, isSibling := collector.ListAddresses(), collector.PublicKey == result.ownKey
+			if isSibling && membership != nil {
+				addresses = membership.Addresses
+			}
+			for slot, address := range addresses {
+				if isSibling && slot == d.config.NodeIndex {
+					continue
 				}
+				calls.Add(1)
+				go client.Call(collector.At(address), new(protocol.SyncRequest), timeRequestTimeout, func(answer protocol.Message, _ error) {
+					defer calls.Done()
+					mutex.Lock()
+					defer mutex.Unlock()
+					if response, _ := answer.(*protocol.SyncResponse); response != nil {
+						result.recordResponse(response, isSibling)
+					}
+				})
 			}
 		}
 	}
-	for range callCount {
-		if response, isResponse := (<-answers).(*protocol.SyncResponse); isResponse && response != nil && time.UnixMilli(response.Time).After(latest) {
-			latest = time.UnixMilli(response.Time)
-		}
+	calls.Wait()
+	return result
+}
+
+func (a *collectorAnswers) recordResponse(response *protocol.SyncResponse, isSibling bool) {
+	if remoteTime := time.UnixMilli(response.Time); remoteTime.After(a.latestTime) {
+		a.latestTime = remoteTime
 	}
-	return latest
+	if isSibling {
+		a.siblings = append(a.siblings, response.Inventories)
+	}
 }

@@ -33,9 +33,6 @@ func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
 		}
 		return worker.OpenRecordedRoundKeys(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store, d.environment.Now())
 	}
-	if recorded, err := worker.FindRecordedDirectory(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store); err == nil {
-		d.recordedKeyDirectory = recorded
-	}
 	keys, err := open()
 	if !errors.Is(err, worker.ErrKeysAbsent) {
 		return keys, err
@@ -97,7 +94,7 @@ func (d *daemon) checkReleasedKeys() error {
 	if _, recordErr := d.environment.Store.Read(worker.LocationFileName); err != nil || recordErr == nil || !slices.ContainsFunc(d.environment.GetSettings().Measurements, isUnexpired) {
 		return err
 	}
-	for _, directory := range []string{d.config.RoundKeyDirectory, d.recordedKeyDirectory} {
+	for _, directory := range d.listKeyDirectories() {
 		if keys, _ := worker.ListKeyTimes(directory); slices.ContainsFunc(keys, func(times protocol.Times) bool { return times.ID >= id }) {
 			return nil
 		}

@@ -59,8 +59,7 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 	}
 	_, _, isConfirmed := k.ledger.ReadClock()
 	for _, approved := range k.ledger.GetApprovals().Measurements {
-		seconds := int64(approved.Content.Schedule.RoundDuration / time.Second)
-		times := protocol.ComputeTimes(protocol.RoundID((next+seconds-1)/seconds*seconds), approved.Content.Schedule)
+		times := predictNextRound(next, approved.Content.Schedule)
 		if nextExpiry = min(nextExpiry, times.Expiry); !isConfirmed && hasExpired(times) {
 			return times, true
 		}
@@ -78,9 +77,5 @@ func (k *Keeper) expireEscrowKeysIfStalled(now time.Time) {
 // hasSignedOutcome reports whether this keeper has voted or aborted in a round, or has no part in it.
 func (k *Keeper) hasSignedOutcome(id protocol.RoundID) bool {
 	entry := k.ledger.Get(id)
-	if entry == nil {
-		return true
-	}
-	keeperIndex := k.findOwnIndex(entry)
-	return keeperIndex < 0 || entry.Inventory.HasResult() || entry.Inventory.Votes.Has(keeperIndex) || entry.Inventory.Aborts.Has(keeperIndex)
+	return entry == nil || showsSignedOutcome(entry.Inventory, k.findOwnIndex(entry))
 }

@@ -31,6 +31,8 @@ type escrowState struct {
 	Reservations []reservation     `cbor:"reservations"`
 	// FirstReservedRound follows every round whose reservation has been deleted.
 	FirstReservedRound protocol.RoundID `cbor:"first_reserved_round"`
+	// Schedule is as of the creation of the node's latest key.
+	Schedule EscrowSchedule `cbor:"schedule"`
 }
 
 // escrowStore holds a node's escrow keys and state.
@@ -151,6 +153,7 @@ func (k *Keeper) createEscrowKey(firstRound protocol.RoundID) error {
 	own := *k.escrow.ownKeys.Load()
 	own.Version, own.Keys = own.Version+1, append(slices.Clone(own.Keys), protocol.EscrowKey{FirstRound: firstRound, PublicKey: publicKey})
 	slices.SortFunc(own.Keys, func(a, b protocol.EscrowKey) int { return cmp.Compare(a.FirstRound, b.FirstRound) })
+	k.escrow.state.Schedule = k.getEscrowSchedule()
 	k.writeEscrowState(&own)
 	k.escrow.ownKeys.Store(&own)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
@@ -78,6 +79,39 @@ func hasSecrets(directory string) bool {
 	ids, _ := listKeyFiles(os.DirFS(directory))
 	firstRounds, _ := listEscrowKeys(os.DirFS(directory))
 	return len(ids)+len(firstRounds) > 0
+}
+
+// EscrowKeyFile describes an escrow key in a directory that is not open.
+type EscrowKeyFile struct {
+	FirstRound protocol.RoundID
+	// MarkTime is the argument of the latest MarkEscrowKey, or else the time at which the file was written.
+	MarkTime time.Time
+}
+
+// ReadEscrowFiles returns the escrow keys in directory, and its escrow state, which is nil if it is unreadable.
+func ReadEscrowFiles(directory string) (files []EscrowKeyFile, state []byte, _ error) {
+	firstRounds, err := listEscrowKeys(os.DirFS(directory))
+	for _, firstRound := range firstRounds {
+		if info, statErr := os.Stat(filepath.Join(directory, formatEscrowKeyName(firstRound))); statErr == nil {
+			files = append(files, EscrowKeyFile{firstRound, info.ModTime()})
+		}
+	}
+	state, _ = readStoredFile(filepath.Join(directory, escrowStateName))
+	return files, state, err
+}
+
+// MarkEscrowKey stores markTime as the modification time of a key's file, which succeeds on a full volume too.
+func MarkEscrowKey(directory string, firstRound protocol.RoundID, markTime time.Time) error {
+	return os.Chtimes(filepath.Join(directory, formatEscrowKeyName(firstRound)), time.Time{}, markTime)
+}
+
+// EraseEscrowKeyFile is RoundKeys.EraseEscrowKey without the lock of directory, which a start that hangs may hold.
+func EraseEscrowKeyFile(directory string, firstRound protocol.RoundID) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(eraseKeyFile(root, formatEscrowKeyName(firstRound)), syncRoot(root), root.Close())
 }
 
 // callOnce sends request to a new worker for id, which has no file yet, and then ends that worker.

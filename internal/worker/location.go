@@ -61,10 +61,20 @@ func (r locationRecord) resolvePath(directory, nodeDirectory string) string {
 	}
 }
 
-// FindRecordedDirectory returns the directory from which OpenRecordedRoundKeys would move the keys, or else directory.
-func FindRecordedDirectory(directory, nodeDirectory string, state node.Store) (string, error) {
-	record, err := loadLocationRecord(state)
-	return record.resolvePath(directory, nodeDirectory), err
+// ListKeyDirectories returns directory, and the others from which OpenRecordedRoundKeys would move keys. It neither locks
+// nor syncs stateDirectory, and ignores a record that it cannot read.
+func ListKeyDirectories(directory, nodeDirectory, stateDirectory string) []string {
+	var record locationRecord
+	if content, err := readStoredFile(filepath.Join(stateDirectory, LocationFileName)); err != nil || codec.Decode(content, &record) != nil {
+		record = locationRecord{}
+	}
+	directories := []string{directory}
+	for _, other := range []string{record.resolvePath(directory, nodeDirectory), string(record.MovePath)} {
+		if other != "" && !slices.Contains(directories, other) {
+			directories = append(directories, other)
+		}
+	}
+	return directories
 }
 
 type location struct {

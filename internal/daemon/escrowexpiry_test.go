@@ -1,0 +1,134 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/transport/peerserver"
+	"github.com/kalvane/kalcount/internal/worker"
+)
+
+const siblingAddress = "sibling:1"
+
+// mockSibling answers every request with its inventories.
+type mockSibling []protocol.Inventory
+
+func (mockSibling) GetRequestLimit(identity.PublicKey) int { return protocol.MaxCollectorMessageSize }
+func (mockSibling) IsCollector(identity.PublicKey) bool    { return true }
+func (m mockSibling) Handle(_ identity.PublicKey, _ protocol.Message, respond func(protocol.Message)) {
+	respond(&protocol.SyncResponse{Time: time.Now().UnixMilli(), Inventories: m})
+}
+
+// startMockSibling returns options with which a keeper reaches sibling, and no other node.
+func startMockSibling(t *testing.T, sibling mockSibling) Options {
+	listener, err := peerserver.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	assert.RequireNoError(t, err)
+	options := isolatedOptions
+	server := peerserver.New(configtest.NewKey(1), sibling, options.Logger, peerserver.Options{
+		MaxHandshakes: 16, MaxRelaySockets: 16, MaxHeldConnections: peerserver.DefaultMaxHeldConnections,
+		GetPollSchedule: func() node.PollSchedule { return node.PollSchedule{} },
+	})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	options.Dial = func(ctx context.Context, protocolName, address string) (net.Conn, error) {
+		if address != siblingAddress {
+			return isolatedOptions.Dial(ctx, protocolName, address)
+		}
+		return new(net.Dialer).DialContext(ctx, protocolName, listener.Addr().String())
+	}
+	return options
+}
+
+func listEscrowFiles(t *testing.T, cfg *config.Config) []worker.EscrowKeyFile {
+	files, _, err := worker.ReadEscrowFiles(cfg.RoundKeyDirectory)
+	assert.RequireNoError(t, err)
+	return files
+}
+
+// newAbsentKeeper returns one node of three, which has run with daily rounds and has stopped absence ago.
+func newAbsentKeeper(t *testing.T, absence time.Duration) *config.Config {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(configtest.NewKey(1), 1, []string{"own:1", siblingAddress, "stopped:1"})))
+	stop := startNode(t, cfg, isolatedOptions)
+	waitForReport(t, cfg, func(*status.Report) bool { return len(listEscrowFiles(t, cfg)) > 0 })
+	stop()
+	getPath := func(firstRound int64) string {
+		return filepath.Join(cfg.RoundKeyDirectory, fmt.Sprintf("escrow-%d.secret", firstRound))
+	}
+	stopTime := time.Now().Add(-absence)
+	path := getPath(stopTime.Unix())
+	assert.RequireNoError(t, errors.Join(os.Rename(getPath(int64(listEscrowFiles(t, cfg)[0].FirstRound)), path), os.Chtimes(path, stopTime, stopTime)))
+	return cfg
+}
+
+// advanceMarks has the effect of a wait for duration on the marks of the escrow keys.
+func advanceMarks(t *testing.T, cfg *config.Config, duration time.Duration) {
+	for _, file := range listEscrowFiles(t, cfg) {
+		assert.RequireNoError(t, worker.MarkEscrowKey(cfg.RoundKeyDirectory, file.FirstRound, file.MarkTime.Add(-duration)))
+	}
+}
+
+func TestStartThatKeepsFailingErasesTheShareOfAMissedRound(t *testing.T) {
+	const day = 24 * time.Hour
+	buildInventory := func(age time.Duration, votes, aborts protocol.KeeperSet) protocol.Inventory {
+		start := time.Now().Add(-age)
+		return protocol.Inventory{Times: protocol.Times{ID: protocol.RoundID(start.Unix()), End: start.Add(day).Unix(), Expiry: start.Add(2 * day).Unix()}, Votes: votes, Aborts: aborts}
+	}
+	for name, test := range map[string]struct {
+		absence  time.Duration
+		sibling  mockSibling
+		isErased bool
+	}{
+		"no sibling answers":                 {10 * day, nil, true},
+		"no round can have expired":          {day, nil, false},
+		"a round has expired without a vote": {10 * day, mockSibling{buildInventory(4*day, 0b11, 0), buildInventory(3*day, 0, 0b10)}, true},
+		"the keeper has voted or aborted":    {10 * day, mockSibling{buildInventory(11*day, 0, 0), buildInventory(4*day, 0b01, 0), buildInventory(3*day, 0, 0b01), buildInventory(day, 0, 0)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg, options := newAbsentKeeper(t, test.absence), isolatedOptions
+			if test.sibling != nil {
+				options = startMockSibling(t, test.sibling)
+			}
+			cfg.StateDirectory = filepath.Join(cfg.Path, "state")
+			// The timeout is two poll intervals, which are 10 minutes.
+			for index, delay := range []time.Duration{0, 5 * time.Minute, 6 * time.Minute} {
+				advanceMarks(t, cfg, delay)
+				assert.ExpectError(t, Run(t.Context(), cfg, options), "state")
+				if isErased := len(listEscrowFiles(t, cfg)) == 0; isErased != (test.isErased && index == 2) {
+					t.Fatalf("isErased is %t after start %d", isErased, index)
+				}
+			}
+		})
+	}
+}
+
+func TestStartThatHangsErasesTheShareOfAMissedRound(t *testing.T) {
+	t.Parallel()
+	cfg, options := newAbsentKeeper(t, 240*time.Hour), isolatedOptions
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	options.WrapStore = func(store node.Store) node.Store {
+		for advanceMarks(t, cfg, time.Hour); len(listEscrowFiles(t, cfg)) > 0 && ctx.Err() == nil; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		cancel()
+		return store
+	}
+	if assert.RequireNoError(t, Run(ctx, cfg, options)); !errors.Is(ctx.Err(), context.Canceled) {
+		t.Error("the escrow key has remained for as long as the start has hung")
+	}
+}
