@@ -1,10 +1,12 @@
 package keeper_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -60,7 +62,8 @@ func TestTwoTalliesDoNotSplitTwoNodes(t *testing.T) {
 // loseAgreements restarts nodes without what they have agreed to, so that the next ballot can be for another proposal.
 func (c *cluster) loseAgreements(slots ...int) {
 	for _, slot := range slots {
-		assert.RequireNoError(c.t, c.nodes[slot].state.Remove("agreements/"+roundID.String()))
+		content, err := c.nodes[slot].keys.Read(nodetest.EscrowStateName)
+		assert.RequireNoError(c.t, errors.Join(err, c.nodes[slot].keys.Write(nodetest.EscrowStateName, nodetest.RemoveGrants(content))))
 		c.restartNode(slot, c.nodes[slot].disk)
 	}
 	c.runFor(recoveryTime)
@@ -72,6 +75,18 @@ func TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals(t *testing.T) {
 	c.isCut[1][2], c.isCut[2][1] = true, true
 	c.castLoneBallot(1, c.buildProposal())
 	c.restartNode(0, c.nodes[0].disk)
+	c.runFor(recoveryTime)
+	c.runUntilBallot(2, c.buildProposal(7))
+	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+	c.runFor(recoveryTime)
+	c.requireRelease(2, c.buildProposal())
+}
+
+func TestAgreementSurvivesLossOfTheStateDirectory(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.isCut[1][2], c.isCut[2][1] = true, true
+	c.castLoneBallot(1, c.buildProposal())
+	c.restartNode(0, disk{nodetest.NewStore(), c.nodes[0].keys})
 	c.runFor(recoveryTime)
 	c.runUntilBallot(2, c.buildProposal(7))
 	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}

@@ -44,8 +44,8 @@ type cluster struct {
 	calls        []*call
 	// escrows holds every share that a node has sealed to an escrow key.
 	escrows []nodetest.SealedEscrow
-	// wrapState, if set, wraps the state directory of the nodes that start.
-	wrapState func(node.Store) node.Store
+	// wrapState and wrapKeys, if set, wrap the two directories of the nodes that start.
+	wrapState, wrapKeys func(node.Store) node.Store
 
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
@@ -116,6 +116,9 @@ func (c *cluster) startNode(slot int, d disk) {
 	env.Runtime, env.NodeIndex, env.GetSettings = p, slot, func() *node.Settings { return c.settings }
 	if c.wrapState != nil {
 		env.Store = c.wrapState(env.Store)
+	}
+	if c.wrapKeys != nil {
+		p.roundKeys = nodetest.NewRoundKeys(c.wrapKeys(d.keys))
 	}
 	p.roundKeys.OnEscrow = func(escrow nodetest.SealedEscrow) { c.escrows = append(c.escrows, escrow) }
 	p.Keeper = keeper.New(env, p.roundKeys)

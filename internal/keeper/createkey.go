@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,6 +73,10 @@ type keyProbe struct {
 	pendingCount int
 	// deadline is the uptime from which a new key does not wait for a silent sibling, which then joins later.
 	deadline time.Duration
+	// startTime orders the probes of different nodes, as protocol.ReplicaRequest.ProbeTime.
+	startTime int64
+	// offerDeadline is the uptime until which it waits for the key of a sibling's earlier probe.
+	offerDeadline time.Duration
 }
 
 func (p *keyProbe) respond(message protocol.Message) {
@@ -94,8 +99,8 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 		return protocol.Refuse(protocol.Unavailable, "node %d knows no other node of its keeper yet, or is creating another key", k.env.NodeIndex)
 	}
 	probe := &keyProbe{times: times, responders: []func(protocol.Message){respond}, pendingCount: len(siblings), deadline: k.env.GetUptime() + timing.SyncInterval}
-	r.probe = probe
-	request := &protocol.ReplicaRequest{Times: times, Sender: k.getState(r, times), EscrowKeys: k.ensureEscrowKeys(), IsProbe: true}
+	r.probe, probe.startTime, probe.offerDeadline = probe, k.env.Now().UnixMicro(), k.computeOfferDeadline()
+	request := &protocol.ReplicaRequest{Times: times, EscrowKeys: k.ensureEscrowKeys(), Sender: k.prepareMessageState(r, times), IsProbe: true, ProbeTime: probe.startTime}
 	for _, status := range siblings {
 		node.Request(k.env, status.Collector, request, timing.SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
 			k.decisionMutex.Lock()
@@ -124,12 +129,36 @@ func (k *Keeper) advanceProbe(r *replica) {
 	if publicKey == nil && probe.pendingCount > 0 && (len(receivers) == 0 || k.env.GetUptime() < probe.deadline) {
 		return
 	}
+	if publicKey == nil && k.awaitsOffer(r, probe) {
+		return
+	}
 	r.probe = nil
 	if publicKey != nil {
 		probe.respond(&protocol.RoundKeyResponse{PublicKey: publicKey})
 	} else if refusal := k.offerKey(r, probe, receivers); refusal != nil {
 		probe.respond(refusal)
 	}
+}
+
+// expectedOffer is a sibling's probe that the node has answered with a recipient. deadline is an uptime.
+type expectedOffer struct {
+	times     protocol.Times
+	probeTime int64
+	deadline  time.Duration
+}
+
+func (k *Keeper) computeOfferDeadline() time.Duration {
+	return k.env.GetUptime() + 2*k.ledger.GetTiming().SyncTimeout
+}
+
+// awaitsOffer reports whether a sibling has begun earlier to create a key, and may still offer it. The tally asks every
+// node if the first is slow, and each further key would slow all three.
+func (k *Keeper) awaitsOffer(r *replica, probe *keyProbe) bool {
+	return slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool {
+		offer := r.siblings[status.Slot].offer
+		isEarlier := cmp.Or(cmp.Compare(offer.probeTime, probe.startTime), status.Slot-k.env.NodeIndex) < 0
+		return offer.times == probe.times && isEarlier && status.LastError == nil && k.env.GetUptime() < min(offer.deadline, probe.offerDeadline)
+	})
 }
 
 func (k *Keeper) findMajorityKey(probe *keyProbe) []byte {
@@ -198,7 +227,7 @@ func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refu
 }
 
 // answerProbe does not wait for the node's catch-up, and nor does acceptOffer: a share commits it to nothing.
-func (k *Keeper) answerProbe(request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
+func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
 	keySets, sharesKey := k.escrow.state.KeySets, false
 	keySets[k.env.NodeIndex], response.EscrowKeys = k.ensureEscrowKeys(), &keySets
 	for _, key := range k.listStoredKeys(request.Times) {
@@ -206,6 +235,7 @@ func (k *Keeper) answerProbe(request *protocol.ReplicaRequest, response *protoco
 	}
 	if !sharesKey && k.checkRoundTimes(request.Times) == nil {
 		response.Recipient = k.getRecipient(request.Times, codec.Digest{})
+		r.siblings[request.Sender.Placement.Slot].offer = expectedOffer{request.Times, request.ProbeTime, k.computeOfferDeadline()}
 	}
 }
 

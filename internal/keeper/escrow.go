@@ -62,15 +62,14 @@ func (k *Keeper) sealEscrow(key heldKey, escrowKeys [keyshare.NodeCount]*protoco
 func (k *Keeper) storeEscrow(escrow protocol.Escrow) {
 	state := &k.escrow.state
 	if !slices.ContainsFunc(state.Escrows, func(stored protocol.Escrow) bool { return bytes.Equal(stored.PublicKey, escrow.PublicKey) }) {
-		state.Escrows = append(state.Escrows, escrow)
-		k.saveEscrowState()
+		state.Escrows, k.escrow.isModified = append(state.Escrows, escrow), true
 	}
 }
 
 func (k *Keeper) deleteEscrow(publicKey []byte) {
 	state := &k.escrow.state
 	state.Escrows = slices.DeleteFunc(state.Escrows, func(stored protocol.Escrow) bool { return bytes.Equal(stored.PublicKey, publicKey) })
-	k.saveEscrowState()
+	k.escrow.isModified = true
 }
 
 // listEscrows returns protocol.ReplicaResponse.Escrows. It includes the other rounds because the sender may erase its

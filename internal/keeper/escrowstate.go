@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -31,14 +32,18 @@ type escrowState struct {
 	Reservations []reservation     `cbor:"reservations"`
 	// FirstReservedRound follows every round whose reservation has been deleted.
 	FirstReservedRound protocol.RoundID `cbor:"first_reserved_round"`
+	// Grants holds, for the rounds that have a replica, the latest request for agreement that the node has granted to each slot.
+	Grants map[protocol.RoundID][keyshare.NodeCount]grant `cbor:"grants,omitempty"`
 	// Schedule is as of the creation of the node's latest key.
 	Schedule EscrowSchedule `cbor:"schedule"`
 }
 
 // escrowStore holds a node's escrow keys and state.
 type escrowStore struct {
-	// state, nextAttempt, which is an uptime, and statusKeys require decisionMutex.
-	state       escrowState
+	// state, isModified, nextAttempt, which is an uptime, and statusKeys require decisionMutex.
+	state escrowState
+	// isModified is set while state has a change that must be stored before the next message to a sibling.
+	isModified  bool
 	nextAttempt time.Duration
 	// statusKeys holds the set in the latest status of each sibling that has been recorded.
 	statusKeys [keyshare.NodeCount]*protocol.EscrowKeySet
@@ -78,12 +83,17 @@ func (k *Keeper) restoreEscrowState() {
 	k.escrow.nextExpiry.Store(math.MaxInt64)
 }
 
-// saveEscrowState requires decisionMutex.
-func (k *Keeper) saveEscrowState() { k.writeEscrowState(k.escrow.ownKeys.Load()) }
+// flushEscrowState stores the changes of the state in one write. A crash before it is like one before the messages that
+// have caused them. The caller holds decisionMutex.
+func (k *Keeper) flushEscrowState() {
+	if k.escrow.isModified {
+		k.writeEscrowState(k.escrow.ownKeys.Load())
+	}
+}
 
 func (k *Keeper) writeEscrowState(own *protocol.EscrowKeySet) {
 	if slot := k.env.NodeIndex; slot < keyshare.NodeCount {
-		k.escrow.state.KeySets[slot] = own
+		k.escrow.state.KeySets[slot], k.escrow.isModified = own, false
 		k.env.ExitOnError(k.keys.WriteEscrowState(codec.Encode(&k.escrow.state)))
 	}
 }
@@ -159,12 +169,11 @@ func (k *Keeper) createEscrowKey(firstRound protocol.RoundID) error {
 	return nil
 }
 
-// recordEscrowKeys stores the keys that the node in slot has announced, which may be nil. The caller holds decisionMutex.
+// recordEscrowKeys adopts the keys that the node in slot has announced, which may be nil. The caller holds decisionMutex.
 func (k *Keeper) recordEscrowKeys(slot int, set *protocol.EscrowKeySet) {
 	known := &k.escrow.state.KeySets[slot]
 	if set != nil && len(set.Keys) > 0 && (set.IsLaterThan(*known) || set.Incarnation != (*known).Incarnation) {
-		*known = set
-		k.saveEscrowState()
+		*known, k.escrow.isModified = set, true
 	}
 }
 
@@ -183,8 +192,13 @@ func (k *Keeper) updateEscrowState(alarm *node.Alarm) {
 			k.recordEscrowKeys(status.Slot, set)
 		}
 	}
+	// Without a round, the node may send no message for a long time.
+	if len(k.replicas) == 0 {
+		k.flushEscrowState()
+	}
 	// The next write stores these deletions.
 	state := &k.escrow.state
+	maps.DeleteFunc(state.Grants, func(id protocol.RoundID, _ [keyshare.NodeCount]grant) bool { return k.findReplica(id) == nil })
 	state.Escrows = slices.DeleteFunc(state.Escrows, func(escrow protocol.Escrow) bool { return k.findReplica(escrow.Times.ID) == nil })
 	state.Reservations = slices.DeleteFunc(state.Reservations, func(stored reservation) bool {
 		isOver := k.findReplica(stored.Times.ID) == nil && k.hasPassed(stored.Times.GetExpiryTime())

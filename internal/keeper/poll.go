@@ -20,6 +20,7 @@ type sibling struct {
 	ballot *protocol.Ballot
 	share  *protocol.SealedShare
 	parts  partSync
+	offer  expectedOffer
 	// address is the one that has answered with state.
 	address string
 	// hasMissedDraft is set if the latest answer, requested after the draft deadline, shows no draft.
@@ -82,7 +83,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	if poll.NeedsBallot || len(poll.MissingParts) > 0 {
 		timeout = timing.RequestTimeout
 	}
-	request := &protocol.ReplicaRequest{Times: r.times, Sender: k.getState(r, r.times), Poll: poll}
+	request := &protocol.ReplicaRequest{Times: r.times, Sender: k.prepareMessageState(r, r.times), Poll: poll}
 	if r.record == nil && !k.holdsKey(r.times.ID, heldKey.isShare) {
 		request.EscrowKeys = k.escrow.ownKeys.Load()
 	}

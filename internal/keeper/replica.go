@@ -137,6 +137,14 @@ func (k *Keeper) adoptKey(r *replica, info node.RoundKeyInfo) {
 		r.times = info.Times
 	}
 	r.isMember = r.isMember || r.descriptor == codec.Digest{} || k.findDescribedKey(r).isStored()
+	for slot := range r.siblings {
+		r.siblings[slot].offer = expectedOffer{}
+	}
+	// A share that arrives during a probe is one of a key that a sibling holds too.
+	if probe := r.probe; probe != nil && probe.times == info.Times {
+		r.probe = nil
+		probe.respond(&protocol.RoundKeyResponse{PublicKey: info.PublicKey})
+	}
 	k.findPartLog(r.times.ID).requeueParts()
 	r.pollNow()
 	k.env.Wake()
@@ -159,7 +167,13 @@ func (k *Keeper) checkMember(r *replica) *protocol.Refusal {
 	return protocol.Refuse(protocol.Unavailable, "node %d has not joined round %s", k.env.NodeIndex, r.times.ID)
 }
 
-// getState returns the node's state for a message about the keys with the given times.
+// prepareMessageState returns getState for a message to a sibling, once everything that it shows is stored.
+func (k *Keeper) prepareMessageState(r *replica, times protocol.Times) protocol.ReplicaState {
+	k.flushEscrowState()
+	return k.getState(r, times)
+}
+
+// getState returns the node's state with the keys that have the given times.
 func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
 	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasMergedChains: r.hasMergedChains, HasLostKey: k.hasLostKey(r), IsAborting: k.isAborting(r)}
 	for _, key := range k.listStoredKeys(times) {
@@ -202,7 +216,6 @@ func (k *Keeper) deleteUnusedReplicas() {
 			return false
 		}
 		k.deleteRecord(r)
-		k.deleteAgreements(r)
 		return true
 	})
 }

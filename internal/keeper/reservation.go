@@ -46,7 +46,7 @@ func (k *Keeper) updateReservation(r *replica, usedKeys ...codec.Digest) {
 	stored := k.findReservation(r.times.ID)
 	stored.Times.Expiry = max(stored.Times.Expiry, r.times.Expiry)
 	stored.Placement, stored.UsedKeys = r.placement, append(stored.UsedKeys, usedKeys...)
-	k.saveEscrowState()
+	k.escrow.isModified = true
 }
 
 // saveReservedPlacement stores the placement of a node whose next run would continue under its incarnation.

@@ -21,7 +21,7 @@ func (k *Keeper) listSiblings() []ledger.PeerStatus {
 	return slices.DeleteFunc(k.ledger.ListNodes(k.env.Key.Public()), func(status ledger.PeerStatus) bool { return status.Slot >= keyshare.NodeCount })
 }
 
-// mergePlacement durably adopts the incarnations that a sibling knows, and reports whether the sibling is current.
+// mergePlacement adopts the incarnations that a sibling knows, and reports whether the sibling is current.
 //
 // A node that learns of its own successor discards its share or ballot. It takes a new incarnation only if it has
 // learned that from a request, which goes to its slot's address: a process that has been replaced gets responses too,
@@ -121,7 +121,7 @@ func (k *Keeper) requestMajority(r *replica, isSingle bool, request *protocol.Re
 		done(nil, nil)
 		return
 	}
-	request.Sender = k.getState(r, request.Times)
+	request.Sender = k.prepareMessageState(r, request.Times)
 	siblings := k.listSiblings()
 	peers := make([]network.Collector, len(siblings))
 	for index, status := range siblings {
@@ -201,7 +201,7 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	case request.Poll != nil:
 		k.answerPoll(r, request, response)
 	case request.IsProbe:
-		k.answerProbe(request, response)
+		k.answerProbe(r, request, response)
 	case k.getState(r, request.Times).IsSingle:
 		refusal = protocol.Refuse(protocol.Unavailable, "round %s runs on one node", request.Times.ID)
 	case request.Offer != nil:
@@ -217,6 +217,6 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	case request.Abort != nil:
 		refusal = k.acceptAbort(r, request.Abort)
 	}
-	response.State = k.getState(r, request.Times)
+	response.State = k.prepareMessageState(r, request.Times)
 	return refusal
 }

@@ -98,7 +98,8 @@ type RoundKeys interface {
 
 // EscrowKeys is the part of RoundKeys with which a node obtains the share of a key that was created without it.
 type EscrowKeys interface {
-	// CreateEscrowKey durably stores a fresh secret under the name firstRound, and returns its public key.
+	// CreateEscrowKey stores a fresh secret under the name firstRound, and returns its public key. The secret is durable
+	// after the next WriteEscrowState.
 	CreateEscrowKey(firstRound protocol.RoundID) ([]byte, error)
 	// ListEscrowKeys returns the names of the secrets on disk.
 	ListEscrowKeys() ([]protocol.RoundID, error)

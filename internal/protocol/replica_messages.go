@@ -100,7 +100,9 @@ type ReplicaRequest struct {
 
 	Poll *ReplicaPoll `cbor:"poll,omitempty"`
 	// IsProbe asks for ReplicaResponse.PublicKeys and Recipient.
-	IsProbe   bool              `cbor:"probe,omitempty"`
+	IsProbe bool `cbor:"probe,omitempty"`
+	// ProbeTime is the start of that probe in Unix microseconds. Of two nodes that probe at once, the earlier creates the key.
+	ProbeTime int64             `cbor:"probe_time,omitempty"`
 	Offer     *KeyOffer         `cbor:"offer,omitempty"`
 	Agreement *AgreementRequest `cbor:"agreement,omitempty"`
 	// The other fields ask for the node's consent to the keeper's answer or signature.

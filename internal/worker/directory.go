@@ -49,10 +49,15 @@ func syncRoot(root *os.Root) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// wrapStorageError marks the error of a write as node.ErrRoundKeyStorage. A lack of file descriptors is transient, and
+// isResourceShortage reports whether err is a lack of file descriptors or kernel memory, which says nothing of the disk.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// wrapStorageError marks the error of a write as node.ErrRoundKeyStorage. A shortage of resources is transient, and
 // after the deletion of the directory the running workers hold the only copies of the keys.
 func wrapStorageError(err error) error {
-	if err == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, fs.ErrNotExist) {
+	if err == nil || isResourceShortage(err) || errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", node.ErrRoundKeyStorage, err)

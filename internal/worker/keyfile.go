@@ -233,6 +233,8 @@ func eraseReplacement(root *os.Root, name string) error {
 	err := useKeyFile(root.OpenFile, name+replacementSuffix, os.O_WRONLY, overwriteFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if isResourceShortage(err) {
+		return err
 	}
 	return errors.Join(err, root.Remove(name+replacementSuffix))
 }
@@ -249,6 +251,10 @@ func eraseKeyFile(root *os.Root, name string) error {
 	err := useKeyFile(root.OpenFile, name, os.O_WRONLY, overwriteFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(replacementErr, removeBindings(root, name))
+	}
+	// Only the name lets a later attempt overwrite the secret, and find the replacement.
+	if err := errors.Join(replacementErr, err); isResourceShortage(err) {
+		return err
 	}
 	// The file is unlinked even if it cannot be overwritten, as on a full copy-on-write file system.
 	return errors.Join(replacementErr, err, removeBindings(root, name), root.Remove(name))

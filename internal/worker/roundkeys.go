@@ -139,8 +139,12 @@ func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response *keyRe
 			k.stopWorker(id)
 			return err
 		}
-		if request.Operation == operationRefresh {
+		switch request.Operation {
+		case operationRefresh:
 			return installReplacement(k.directory, formatKeyFileName(id))
+		case operationCreateEscrowKey:
+			// WriteEscrowState syncs the directory.
+			return nil
 		}
 		return wrapStorageError(errors.Join(syncRoot(k.directory), k.recordKeys(nil)))
 	})

@@ -25,6 +25,6 @@ The breadth-first search has three nodes, two proposals, release and abort, and 
 
 **Limit.** A node needs to have announced a key since it got its disk, or since the upgrade. Otherwise it is like a wiped node, and needs both siblings.
 
-**Cost.** Per round and node of three: one short-lived worker, about five small synced writes around the key's creation, and one more erasure in the vote. With syncs of 0.4 s and an enroll window of 10 s, an independent model saw those writes keep rounds from being described. Polls between siblings carry up to 5 KB more. The key directory has two new kinds of file.
+**Cost.** Per round and node of three: one short-lived worker, up to five small synced writes around the key's creation, and one more erasure in the vote. See [what they cost on slow disks](escrow-writes-stop-rounds.md). Polls between siblings carry up to 5 KB more. The key directory has two new kinds of file.
 
 **Test.** `TestKeyCreatedWithoutOneNodeSurvivesLossOfAnother` and the others of `internal/keeper/escrow_test.go`, `TestModelOfEscrowIsSafeAndLive`, `TestModelOfEscrowNeedsEachRule`, `TestEscrowGivesOneShareUntilItsKeyIsErased`, `TestRoundsSurviveAbsencesOfAKeepersNodesInTurn`. The simulation's checks of erasure count every share that a disk can open.

@@ -127,3 +127,13 @@ func IsShare(content []byte) bool {
 	var file keyFile
 	return codec.Decode(content, &file) == nil && file.Info.Placement != nil
 }
+
+// RemoveGrants returns the content of EscrowStateName without the agreements that the node has granted.
+func RemoveGrants(content []byte) []byte {
+	var state map[string]any
+	if codec.Decode(content, &state) != nil {
+		return content
+	}
+	delete(state, "grants")
+	return codec.Encode(state)
+}
