@@ -47,6 +47,7 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand(), newResetSourcesCommand())
 	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
 	addUsageToArgumentErrors(root)
+	failOnOutputError(root)
 	return root
 }
 

@@ -93,10 +93,6 @@ func WriteRoster(path string, r *roster.Roster, inputPaths ...string) error {
 	if err != nil {
 		return fmt.Errorf("%s is unchanged: %w", path, err)
 	}
-	return writeRosterText(path, text, inputPaths...)
-}
-
-func writeRosterText(path string, text []byte, inputPaths ...string) error {
 	lock, err := lockRosterDirectory(path)
 	if err != nil {
 		return err
@@ -125,6 +121,11 @@ func replaceRosterFile(path string, text []byte, inputPaths ...string) error {
 
 // SignRoster writes the roster at path to outputPath, signed by the key at keyPath. networkPath may be empty.
 func SignRoster(output io.Writer, path, keyPath, networkPath, outputPath string, now time.Time) error {
+	lock, err := lockRosterDirectory(outputPath)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, rosterErr := roster.LoadFile(path)
 	key, keyErr := config.LoadKey(keyPath)
 	if err := cmp.Or(rosterErr, keyErr); err != nil {
@@ -146,7 +147,7 @@ func SignRoster(output io.Writer, path, keyPath, networkPath, outputPath string,
 	if file.HasExtraContent() {
 		inputPaths = append(inputPaths, path)
 	}
-	if err := writeRosterText(outputPath, text, inputPaths...); err != nil {
+	if err := replaceRosterFile(outputPath, text, inputPaths...); err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "Signed with the public key %s: %s\n", key.Public(), summarizeRoster(file.Roster))

@@ -56,6 +56,9 @@ func ReplaceFiles(files ...File) error {
 
 // stageFile writes and syncs a temporary file in the directory of file.
 func stageFile(file File) (*renameio.PendingFile, error) {
+	if existing, err := os.Stat(file.Path); err == nil && !existing.Mode().IsRegular() {
+		return nil, errors.New("it exists and is not a regular file")
+	}
 	path := resolveLinks(file.Path)
 	directory, permissions := filepath.Dir(path), renameio.WithPermissions(0o644)
 	if file.IsInstalled {

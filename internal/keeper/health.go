@@ -24,7 +24,7 @@ func (k *Keeper) GetHealth() node.Health {
 	isScheduledOrCounting := func(round node.RoundProgress) bool {
 		return round.State == string(ledger.Scheduled) || round.State == string(ledger.Counting)
 	}
-	if !slices.ContainsFunc(health.Rounds, isScheduledOrCounting) {
+	if !slices.ContainsFunc(health.Rounds, isScheduledOrCounting) && !k.ledger.LacksSuccessor() {
 		problems = append(problems, node.Problem{
 			Kind:        node.NoDescriptor,
 			Description: "No round is scheduled or counting.",

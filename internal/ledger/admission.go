@@ -129,11 +129,9 @@ func (l *Ledger) AnswerFormerCollector(key identity.PublicKey, request protocol.
 		switch request := request.(type) {
 		case *protocol.SyncRequest:
 			if !l.takeReadQuota(key) {
-				return &protocol.SyncResponse{Cursor: request.Cursor, Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true, IsForFormerCollector: true}
+				return &protocol.SyncResponse{Cursor: request.Cursor, Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true}
 			}
-			response := l.HandleSync(&protocol.SyncRequest{Cursor: request.Cursor})
-			response.IsForFormerCollector = true
-			return response
+			return l.HandleSync(&protocol.SyncRequest{Cursor: request.Cursor})
 		case *protocol.FetchRequest:
 			if !l.takeReadQuota(key) {
 				return protocol.Refuse(protocol.Unavailable, "former collector %s has exceeded its quota of requests", key)

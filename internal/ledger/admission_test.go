@@ -85,6 +85,35 @@ func TestKeeperThatIsRemovedWhileDownLosesItsKeyAndDeniesNoRound(t *testing.T) {
 	}
 }
 
+func TestFormerCollectorThatLacksALaterSuccessorDeniesNoRound(t *testing.T) {
+	c := newCluster(t, 1)
+	first := c.peers.Chain[0]
+	addSuccessor := func(start protocol.RoundID) {
+		successor := *first
+		successor.Start, successor.Previous, successor.Keepers = int64(start), c.peers.Chain.GetLatest().ComputeDigest(), first.Keepers[:2]
+		c.peers.Chain = append(c.peers.Chain, &successor)
+	}
+	addSuccessor(roundID)
+	c.now = (roundID + 600).Time()
+	former := c.startNode(first.Keepers[2], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	addSuccessor(roundID + 620)
+	for _, collector := range c.peers.Chain.GetLatest().ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	c.runFor(10 * time.Second)
+	_, err := former.ListRounds()
+	assert.RequireNoError(t, err)
+
+	c.runFor(20 * time.Second)
+	if _, err := former.ReadResult(roundID + 620); !errors.Is(err, ledger.ErrCatchingUp) {
+		t.Errorf("error is %v, expected ErrCatchingUp after the start of a generation that the node lacks", err)
+	}
+	problems := former.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
+	if len(problems) != 1 || problems[0].Kind != node.SettingsInvalid {
+		t.Errorf("problems are %v, expected only the missing generation", problems)
+	}
+}
+
 func TestPendingSuccessorDoesNotHideTheCollectorsFromAClockThatIsAhead(t *testing.T) {
 	c, _ := newClusterWithSuccessor(t, roundID+600)
 	previous := c.findNode("keeper-0/0")

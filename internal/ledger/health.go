@@ -73,6 +73,13 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 			Action:      "Wait a moment; if this persists, restore the connections to the keepers.",
 		})
 	}
+	if l.LacksSuccessor() {
+		problems = append(problems, node.Problem{
+			Kind:        node.SettingsInvalid,
+			Description: "A generation that this node lacks is in force at other collectors, so it cannot verify their rounds.",
+			Action:      "Get their network file, review it, and run kalcount network install on it. A former collector can stop instead.",
+		})
+	}
 	if l.IsReplaced() || l.IsSuperseded() {
 		problems = append(problems, node.Problem{
 			Kind:        node.SettingsInvalid,

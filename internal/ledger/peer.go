@@ -27,9 +27,10 @@ type peer struct {
 	isSynced bool
 	// pendingSince has the time at which each round of pending was announced, or zero if the peer was unreachable before.
 	pendingSince map[protocol.RoundID]time.Time
-	// isWithholding and hasRemovedReceiver are from the latest answer.
-	isWithholding, hasRemovedReceiver bool
-	fetches                           [maxFetchesPerPeer]fetch
+	// isWithholding and generationStart are from the latest answer.
+	isWithholding   bool
+	generationStart int64
+	fetches         [maxFetchesPerPeer]fetch
 
 	// clockSample and failedSample are as in peerClock. Their targets do not change.
 	clockSample, failedSample *clockSample

@@ -57,6 +57,9 @@ func (l *Ledger) ListRounds() ([]RoundInfo, error) {
 	if l.isReadable() {
 		return rounds, nil
 	}
+	if l.lacksSuccessor() {
+		return rounds, fmt.Errorf("%w, and lacks their network file", ErrCatchingUp)
+	}
 	var names []string
 	for _, collector := range l.GetChain().At(now.Unix()).ListCollectors() {
 		if collector.PublicKey != l.env.Key.Public() && (!l.hasCaughtUpWith(collector.PublicKey, 0) || !l.isCurrentWith(collector.PublicKey)) {
@@ -76,12 +79,20 @@ func (l *Ledger) isReadable() bool {
 		(l.isInEveryQuorum() || l.hasReadQuorum(l.isCurrentWith)) && !l.lacksSuccessor()
 }
 
-// lacksSuccessor reports whether other collectors have removed this one by a successor that it has not installed. It
-// then cannot verify their rounds.
+// lacksSuccessor reports whether a generation that this node has not installed is in force at other collectors. It then
+// cannot verify their rounds.
 func (l *Ledger) lacksSuccessor() bool {
-	return l.GetChain().GetLatest().HasCollector(l.env.Key.Public()) && l.hasReadQuorum(func(key identity.PublicKey) bool {
-		return l.hasEnoughNodes(key, func(p *peer) bool { return p.hasRemovedReceiver })
+	latestStart := l.GetChain().GetLatest().Start
+	return l.hasReadQuorum(func(key identity.PublicKey) bool {
+		return l.hasEnoughNodes(key, func(p *peer) bool { return p.generationStart > latestStart })
 	})
+}
+
+// LacksSuccessor is lacksSuccessor for other packages.
+func (l *Ledger) LacksSuccessor() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lacksSuccessor()
 }
 
 // hasReadQuorum reports whether isMatch holds for so many collectors that one of them holds each published result:

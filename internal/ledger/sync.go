@@ -113,7 +113,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 }
 
 func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, wasReachable bool) {
-	wasReachable, p.hasRemovedReceiver = wasReachable && !p.isWithholding, response.IsForFormerCollector
+	wasReachable = wasReachable && !p.isWithholding
 	if p.isWithholding = response.IsWithheld; p.isWithholding {
 		return
 	}
@@ -126,7 +126,7 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 			p.fetches[index].isAbandoned = true
 		}
 	}
-	p.cursor = response.Cursor
+	p.cursor, p.generationStart = response.Cursor, response.GenerationStart
 	for _, inventory := range response.Inventories {
 		if len(p.inventories) >= maxInventoryCount {
 			break
@@ -164,8 +164,9 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		l.adoptMemberships(*request.Membership)
 	}
 	response := &protocol.SyncResponse{
-		Cursor: protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
-		Time:   l.clock.Runtime.Now().UnixMilli(),
+		Cursor:          protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
+		Time:            l.clock.Runtime.Now().UnixMilli(),
+		GenerationStart: l.GetChain().At(l.env.Now().Unix()).Start,
 	}
 	siblings := l.peersByCollector[l.env.Key.Public()]
 	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })

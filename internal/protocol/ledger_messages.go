@@ -56,8 +56,8 @@ type SyncResponse struct {
 	Time int64 `cbor:"time"`
 	// IsCutOff is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.
 	IsCutOff bool `cbor:"is_cut_off,omitempty"`
-	// IsForFormerCollector says that a successor has removed the receiver.
-	IsForFormerCollector bool `cbor:"is_for_former_collector,omitempty"`
+	// GenerationStart is the start of the generation that is in force at the sender.
+	GenerationStart int64 `cbor:"generation_start,omitempty"`
 	// IsWithheld is set in the answer to a former collector that has exceeded its quota. It lacks the inventories.
 	IsWithheld bool `cbor:"is_withheld,omitempty"`
 	// Run is the sender, in an answer to a sibling. IsSuperseded tells the sibling that another run answers at the address

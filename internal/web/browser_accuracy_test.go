@@ -8,6 +8,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -102,6 +103,20 @@ func TestHistoryFollowsTheRelayThatHadTheName(t *testing.T) {
 		}
 	})
 	requireText(t, getBody(t, web.NewHandler(collector.GetSource()), "/relays?search=relay-1"), "<h1>Relay relay-1</h1>", "included in 4 of the 4")
+}
+
+func TestHistoryFollowsANameOnlyWithinOneOperator(t *testing.T) {
+	for expected, isNewOperator := range map[string]bool{"included in 4 of the 4": false, "included in 2 of the 2": true} {
+		collector := newDailyCollector(t, 5, 4, func(collector *webtest.Collector, age int) {
+			if relay := &collector.Roster.Relays[1]; age == 2 {
+				relay.PublicKey = identity.NewPrivateKey([32]byte{1, 2, 3}).Public()
+				if isNewOperator {
+					relay.Operator = "other"
+				}
+			}
+		})
+		requireText(t, getBody(t, web.NewHandler(collector.GetSource()), "/relays?search=relay-1"), expected)
+	}
 }
 
 func TestHistoryIsUnavailableDuringCatchUp(t *testing.T) {

@@ -96,11 +96,13 @@ func (p *pageRequest) findExactMatch(w *window, search string) (*roster.Relay, e
 	return nil, nil
 }
 
-// findRelay returns the relay of result that has the key of the history's relay, or else its name.
+// findRelay returns the relay of result that has the key of the history's relay, or else its name and its operator.
 func (h *relayHistory) findRelay(result *protocol.Result) (relayRow, bool) {
 	index := slices.IndexFunc(result.Roster.Relays, func(relay roster.Relay) bool { return relay.PublicKey == h.Relay.PublicKey })
 	if index < 0 {
-		index = slices.IndexFunc(result.Roster.Relays, func(relay roster.Relay) bool { return relay.Name == h.Relay.Name })
+		index = slices.IndexFunc(result.Roster.Relays, func(relay roster.Relay) bool {
+			return relay.Name == h.Relay.Name && relay.Operator == h.Relay.Operator
+		})
 	}
 	if index < 0 {
 		return relayRow{}, false

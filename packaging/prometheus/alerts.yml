@@ -2,9 +2,15 @@
 groups:
   - name: kalcount
     rules:
-      # The nodes of collectors that have three or more, also for a week after a node's last answer.
+      - record: kalcount:node_scrape_timestamp_seconds
+        expr: timestamp(kalcount_collector_nodes{own="true",set="listed"})
+
+      # The nodes of collectors that have three or more, under their latest name, also for a week after a node's last answer.
       - record: kalcount:replicated_node
-        expr: max_over_time(kalcount_collector_nodes{own="true",set="listed"}[7d]) >= 3 and on (instance) up{job="kalcount"}
+        expr: >-
+          last_over_time(kalcount_collector_nodes{own="true",set="listed"}[7d]) >= 3
+          and topk by (instance) (1, last_over_time(kalcount:node_scrape_timestamp_seconds[7d]))
+          and on (instance) up{job="kalcount"}
 
       # How many more nodes of its own collector a node reaches, itself included, than it does not.
       - record: kalcount:reachable_lead
@@ -61,9 +67,9 @@ groups:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}."
           description: Run kalcount status on it for the cause and the action.
 
-      # Operators approve at different times, and rounds go on with the previous file meanwhile.
+      # Operators approve at different times, and rounds go on with the previous file meanwhile. A failed scrape does not restart the wait.
       - alert: KalcountApprovalOverdue
-        expr: kalcount_problems{kind="approval_missing"} > 0
+        expr: last_over_time(kalcount_problems{kind="approval_missing"}[1h]) > 0
         for: 2d
         labels:
           severity: warning

@@ -124,3 +124,27 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 49h
         exp_samples: [{labels: '{alertname="KalcountApprovalOverdue"}', value: 1}]
+
+  - name: a failed scrape does not postpone the alert on a forgotten approval
+    interval: 5m
+    input_series:
+      - {series: 'kalcount_problems{instance="a",kind="approval_missing"}', values: 1x300 stale _ 1x290 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 49h
+        exp_samples: [{labels: '{alertname="KalcountApprovalOverdue"}', value: 1}]
+      - {expr: ALERTS, eval_time: 49h40m, exp_samples: []}
+
+  - name: a renamed collector is not down under its previous name, also after the loss of one node
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kalcount",instance="a0"}', values: 1x60}
+      - {series: 'up{job="kalcount",instance="a1"}', values: 1x30 0x29}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="old",own="true",set="listed"}', values: 3x10 stale}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="old",own="true",set="reachable"}', values: 3x10 stale}
+      - {series: 'kalcount_collector_nodes{instance="a1",collector="old",own="true",set="listed"}', values: 3x10 stale}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="new",own="true",set="listed"}', values: _x11 3x49}
+      - {series: 'kalcount_collector_nodes{instance="a0",collector="new",own="true",set="reachable"}', values: _x11 3x19 2x29}
+      - {series: 'kalcount_collector_nodes{instance="a1",collector="new",own="true",set="listed"}', values: _x11 3x19 stale}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{severity="critical"}[1h])', eval_time: 1h, exp_samples: []}
