@@ -18,6 +18,9 @@ func (d *daemon) restartUnreachable() {
 	d.restart(drawElement(s, []func(){d.stop, d.stop, d.kill}), func(next *daemon) {
 		duration := s.drawDuration(0, drawElement(s, []time.Duration{3 * time.Second, 2 * s.schedule.RoundDuration}))
 		next.reachableAt = drawElement(s, []time.Duration{never, never, s.now + duration})
+		if next.reachableAt < never {
+			d.host.addInterval(backlogDelayed, s.now, next.reachableAt)
+		}
 		s.runFaultStep(duration, func() {
 			if next.reachableAt == never && !next.isStopping {
 				next.restart(next.stop, nil)

@@ -53,6 +53,8 @@ type host struct {
 	hasReleasedClients bool
 	// bootCount is the number of the machine's reboots.
 	bootCount int
+	// awaitsLastReading is set from a stopping relay's request for the collectors' time until its answer.
+	awaitsLastReading bool
 	// slewedTime is what slews have added to the wall and monotonic clocks.
 	slewedTime time.Duration
 }

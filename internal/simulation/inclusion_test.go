@@ -37,6 +37,10 @@ func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration)
 	if r.isBatch {
 		return downtime <= s.schedule.GetMaxSourceGap() && slices.ContainsFunc(r.welcomeTimes, func(at time.Duration) bool { return start <= at && at < end-time.Second })
 	}
+	// Such a reboot can hide a clock error of its whole length. The part inside the round is a gap already.
+	for _, reboot := range r.listIntervals().filter(rebootUnchecked, start-maxClockSkew, end+maxClockSkew) {
+		downtime += max(start-reboot.from, 0) + max(reboot.to-end, 0)
+	}
 	for _, interval := range r.listIntervals().filter(sourceAbsent, start-maxClockSkew, end+maxClockSkew) {
 		// A hello of v0.1.0 names only the tick of a daemon's start. Within that tick, the gap lasts until the relay reads the hello.
 		gapEnd := interval.to
@@ -54,11 +58,11 @@ func (r *relayIdentity) computeUnobservedTime(start, end time.Duration) (total t
 	const margin = time.Second + 2*maxClockSkew
 	intervals := r.listIntervals()
 	for _, boundary := range []time.Duration{start, end} {
-		// An outage lasts until the sources have connected again, which a stall of theirs delays.
+		// An outage lasts until the sources have connected again, which a stall or a wrong socket of theirs delays.
 		from, to := boundary, boundary
 		readFrom := boundary - margin - reconnectInterval
-		for _, stall := range slices.Backward(intervals.filter(unavailable, -never, boundary)) {
-			if stall.effect == unavailable && stall.to >= readFrom {
+		for _, stall := range slices.Backward(intervals.filter(unavailable|backlogDelayed, -never, boundary)) {
+			if stall.effect&clockUnobserved == 0 && stall.to >= readFrom {
 				readFrom = min(readFrom, stall.from)
 			}
 		}
@@ -106,12 +110,13 @@ func (s *simulator) hasHadTimeToReport(r *relayIdentity, round *observedRound) b
 	return isAvailable(end, end+reportTime) || isAvailable(deadline-reportTime, deadline)
 }
 
-// recordDaemonsStalledAtStart counts a daemon as absent until it can connect to a relay that starts now. The relay waits for
-// it only while no other source waits for an acknowledgment, so that applies only beside another daemon.
+// recordDaemonsStalledAtStart counts a daemon as absent until it can connect to a relay that starts now, if another daemon
+// would wait for an acknowledgment meanwhile for longer than the relay allows: half of report_grace, within 1 to 10 s.
 func (h *host) recordDaemonsStalledAtStart() {
 	s := h.simulator
+	givenUpAt := s.now + min(max(s.schedule.ReportGrace/2, time.Second), 10*time.Second)
 	for index, d := range h.daemons {
-		if d != nil && len(h.daemons) > 1 && s.now < d.stalledUntil {
+		if d != nil && len(h.daemons) > 1 && givenUpAt < d.stalledUntil+reconnectInterval {
 			s.intervals = append(s.intervals, &faultInterval{relay: h.identity, index: index, effect: sourceAbsent, from: s.now, to: d.stalledUntil + reconnectInterval})
 		}
 	}

@@ -30,13 +30,17 @@ const (
 	sourceAbsent
 	// clockUnobserved: the relay is down or paused, and its sources report no clock steps.
 	clockUnobserved
+	// backlogDelayed: a daemon runs, and reaches the relay only at the interval's end.
+	backlogDelayed
+	// rebootUnchecked: the machine reboots, and the relay's last request for the collectors' time has had no answer.
+	rebootUnchecked
 
 	anyEffect = ^effect(0)
 )
 
 func (e effect) String() string {
 	var names []string
-	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "clockUnobserved"} {
+	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "clockUnobserved", "backlogDelayed", "rebootUnchecked"} {
 		if e>>index&1 != 0 {
 			names = append(names, name)
 		}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 var relayFaults = append([]fault{
@@ -103,6 +105,10 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
 		h.bootCount++
+		if h.awaitsLastReading {
+			h.addInterval(rebootUnchecked, s.now, min(h.downUntil, floorTime(s.now+downtime, time.Second)+time.Second+startPhase))
+			h.awaitsLastReading = false
+		}
 		onPowerOff(downtime)
 		for _, index := range stopped {
 			h.startDaemon(index, downtime, nil)
@@ -118,6 +124,19 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 		}
 	})
 	s.runFaultStep(goodbyeTimeout+stopTimeout, func() {})
+}
+
+// observeLastReading returns done, extended to keep awaitsLastReading. Only a stopping relay's TimeRequest names no round.
+func (p *process) observeLastReading(request protocol.Message, done func(protocol.Message, error)) func(protocol.Message, error) {
+	if reading, isReading := request.(*protocol.TimeRequest); !isReading || p.role != relayRole || reading.Sequence.Round != 0 {
+		return done
+	}
+	p.awaitsLastReading = true
+	return func(response protocol.Message, err error) {
+		_, isAnswered := response.(*protocol.TimeResponse)
+		p.awaitsLastReading = !isAnswered
+		done(response, err)
+	}
 }
 
 // revertMemory takes a snapshot of the running machine and reverts to it some seconds later. Nothing on the machine keeps a
