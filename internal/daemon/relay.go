@@ -56,9 +56,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, NetworkBackup: d.config, RawClock: openRawClock(d.logger)}
 	options.ReadMonotonicClock = readMonotonicClock
 	options.RunDirectory, options.LockID = runDirectory, identifyLock(d.config.StateDirectory, options.RawClock.BootID)
-	if d.config.SourceMode == config.BatchSourceMode {
-		options.SourceMode = relay.BatchMode
-	}
+	options.SourceMode, options.ReloadSourceSettings = convertSourceMode(d.config), d.reloadSourceSettings
 	machine := relay.New(d.environment, options)
 	// Closers run in reverse order: stopping sources say goodbye, the listeners close, the relay writes its checkpoint, and then its tasks end.
 	d.addCloser(d.runtime.tasks.stop)
@@ -79,6 +77,22 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil
 	})
 	return machine, nil
+}
+
+func convertSourceMode(cfg *config.Config) relay.SourceMode {
+	if cfg.SourceMode == config.BatchSourceMode {
+		return relay.BatchMode
+	}
+	return relay.ContinuousMode
+}
+
+// reloadSourceSettings implements relay.Options.ReloadSourceSettings.
+func (d *daemon) reloadSourceSettings() (relay.SourceMode, int, error) {
+	cfg, err := config.Load(d.config.Path)
+	if err != nil {
+		return 0, 0, err
+	}
+	return convertSourceMode(cfg), cfg.SourceCount, cfg.RequireRole(config.Relay)
 }
 
 // identifyLock returns relay.Options.LockID for a locked directory, or "" if it is unknown. The kernel reuses neither number

@@ -142,6 +142,7 @@ func (r *Relay) restoreReport(name string) {
 			round.consent = consentState{given: record.Consent, hasOtherRecipient: true}
 			if record.Boot != nil {
 				round.Phase = unverified
+				round.savedEvidence = sealEvidence{round.IsWithheld, round.SealError, round.sourceErrors}
 				r.restoreSealError(round, &record)
 			}
 			return

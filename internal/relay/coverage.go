@@ -104,7 +104,7 @@ func (r *Relay) explainPendingTicks(round *roundState, now time.Time) string {
 			return fmt.Sprintf("a source has not yet sent its ticks after %s", formatTick(source.Cursor))
 		}
 	}
-	return cmp.Or(r.explainMissingTicks(round, now), r.explainFailedBatch(round))
+	return cmp.Or(r.explainMissingTicks(round, now), r.explainRunDirectory(round))
 }
 
 // adviseOnSources says what an operator can do about gaps.
@@ -119,7 +119,7 @@ func (r *Relay) adviseOnSources() string {
 	case count > 1:
 		return fmt.Sprintf("keep %d sources connected to the event socket, or lower source_count and run `kalcount reset-sources --config FILE`", count)
 	}
-	return "keep the relay daemon connected to the event socket or, to feed this relay by hand, set source_mode = \"batch\" in its config.toml"
+	return "keep the relay daemon connected to the event socket or, to feed this relay by hand, set source_mode = \"batch\" in its config.toml and run `kalcount reset-sources --config FILE`"
 }
 
 func (r *Relay) hasWaitingSource(round *roundState) bool {

@@ -42,12 +42,12 @@ type fixture struct {
 // machine is a relay with its disk, clock and daemons.
 type machine struct {
 	// corruptFile names a state file that the next runs cannot read.
-	corruptFile string
-	isDiskFull  bool
-	fixture     *fixture
-	options     relay.Options
-	settings    *node.Settings
-	store       *nodetest.Store
+	corruptFile                string
+	isDiskFull, isDiskReadOnly bool
+	fixture                    *fixture
+	options                    relay.Options
+	settings                   *node.Settings
+	store                      *nodetest.Store
 	// clockOffset is the wall clock minus the true time.
 	clockOffset time.Duration
 	// bootCount is the boot ID, and rawOrigin the raw clock at the runtime's uptime zero.
@@ -104,8 +104,17 @@ type faultyStore struct {
 func (s faultyStore) Write(name string, data []byte) error {
 	if s.machine.isDiskFull {
 		return syscall.ENOSPC
+	} else if s.machine.isDiskReadOnly {
+		return syscall.EROFS
 	}
 	return s.Store.Write(name, data)
+}
+
+func (s faultyStore) Remove(name string) error {
+	if s.machine.isDiskReadOnly {
+		return syscall.EROFS
+	}
+	return s.Store.Remove(name)
 }
 
 func (s faultyStore) Read(name string) ([]byte, error) {

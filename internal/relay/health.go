@@ -81,7 +81,7 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	prefix := fmt.Sprintf("Round %s will not count", round.ID)
 	runningCount, requiredCount := r.sources.countCovering(), r.computeRequiredSourceCount()
 	// A reason that has advice gives it after a semicolon.
-	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainRisk(round, now), r.explainFailedBatch(round)), "; ")
+	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainRisk(round, now), r.explainRunDirectory(round)), "; ")
 	switch offset := r.explainClockOffset(round); {
 	case round.isUnlisted:
 		return node.NoDescriptor, prefix + " while " + unlistedReason, "ask the maintainers to list its public key again"

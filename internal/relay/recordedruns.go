@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
@@ -29,7 +30,9 @@ type runListing struct {
 	// dueAt is the uptime of the next listing.
 	dueAt     time.Duration
 	hasFailed bool
-	// These are from the last listing.
+	// err is that of the latest listing, unless the directory is missing.
+	err error
+	// These are from the last listing that has succeeded.
 	logRuns       []tick.Hello
 	failedBatches []time.Time
 }
@@ -43,7 +46,7 @@ func (r *Relay) pollRecordedRuns(now time.Time) {
 }
 
 // admitRecordedRuns takes each recorded source that it does not know for one that has just disconnected without a goodbye, and
-// reports whether there was one. A run that has crashed would otherwise pass for a gap.
+// reports whether there was one, or may be. A run that has crashed would otherwise pass for a gap.
 func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 	if r.options.RunDirectory == nil {
 		return false
@@ -52,14 +55,22 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 	logRuns, logErr := r.options.RunDirectory.ListAllLogRuns()
 	failedBatches, batchErr := r.options.RunDirectory.ListFailedBatches(time.Unix(r.computeOldestTick(now), 0).Add(-failedBatchRetention))
 	hasNewBatch := len(failedBatches) > len(r.runListing.failedBatches)
-	r.runListing.logRuns, r.runListing.failedBatches, err = logRuns, failedBatches, cmp.Or(err, logErr, batchErr)
-	for _, hello := range logRuns {
+	if err = cmp.Or(err, logErr, batchErr); err == nil {
+		r.runListing.logRuns, r.runListing.failedBatches = logRuns, failedBatches
+	}
+	// No source can have left a record in a directory that does not exist.
+	if r.runListing.err = err; errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		r.runListing.err = nil
+	}
+	for _, hello := range slices.Concat(logRuns, hellos) {
 		hasAdmitted = r.admitRecordedRun(hello, now) || hasAdmitted
 	}
-	for _, hello := range hellos {
-		hasAdmitted = r.admitRecordedRun(hello, now) || hasAdmitted
-		if removeErr := r.options.RunDirectory.RemoveRun(hello); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = errors.Join(err, removeErr)
+	// Until an unverified report's file shows that a source is missing, its record is the only evidence for the next run.
+	if !slices.ContainsFunc(r.rounds, r.hasUnsavedEvidence) {
+		for _, hello := range hellos {
+			if removeErr := r.options.RunDirectory.RemoveRun(hello); !errors.Is(removeErr, fs.ErrNotExist) {
+				err = errors.Join(err, removeErr)
+			}
 		}
 	}
 	if err != nil && !r.runListing.hasFailed {
@@ -69,7 +80,7 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 	if hasAdmitted || hasNewBatch {
 		r.env.Wake()
 	}
-	return hasAdmitted || hasNewBatch
+	return hasAdmitted || hasNewBatch || r.runListing.err != nil
 }
 
 func (r *Relay) findSource(id string) *sourceState {
@@ -112,4 +123,12 @@ func (r *Relay) explainFailedBatch(round *roundState) string {
 		}
 	}
 	return ""
+}
+
+// explainRunDirectory says why the run directory keeps a round from being reported, or returns "".
+func (r *Relay) explainRunDirectory(round *roundState) string {
+	if err := r.runListing.err; err != nil {
+		return fmt.Sprintf("the run directory cannot be listed (%v); let the relay read it", err)
+	}
+	return r.explainFailedBatch(round)
 }

@@ -42,6 +42,8 @@ type Options struct {
 	SourceMode SourceMode
 	// SourceCount is the number of daemons that feed the relay at once. Zero means 1.
 	SourceCount int
+	// ReloadSourceSettings returns the present values of SourceMode and SourceCount, which a reset applies. It may be nil.
+	ReloadSourceSettings func() (SourceMode, int, error)
 	// SourceCountBackup and NetworkBackup may be nil.
 	NetworkBackup     NetworkBackup
 	SourceCountBackup SourceCountBackup

@@ -15,8 +15,10 @@ const (
 func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
 
 // prepareReportUpdate returns a function that writes the round's present report, or removes the file if it has none.
+// It also removes a file that it cannot replace and that lacks evidence against its report, which works on a full disk.
 func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 	var data []byte
+	lacksEvidence := r.hasUnsavedEvidence(round)
 	if round.report != nil {
 		// The rest of the progress would make the file's size depend on the timing of the source and of the confirmation.
 		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain}
@@ -34,7 +36,11 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 		if data == nil {
 			return r.env.Store.Remove(formatReportName(round.ID))
 		}
-		return r.env.Store.Write(formatReportName(round.ID), data)
+		err := r.env.Store.Write(formatReportName(round.ID), data)
+		if err != nil && lacksEvidence {
+			_ = r.env.Store.Remove(formatReportName(round.ID)) // err has the cause, and the write is repeated.
+		}
+		return err
 	})
 }
 

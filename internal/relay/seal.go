@@ -18,6 +18,11 @@ func (r *Relay) collectSealEvidence(round *roundState) sealEvidence {
 	return sealEvidence{r.explainPendingTicks(round, r.env.Now()) != "", round.SealError, round.sourceErrors}
 }
 
+// hasUnsavedEvidence reports whether the file of an unverified report may lack what the relay knows against it.
+func (r *Relay) hasUnsavedEvidence(round *roundState) bool {
+	return round.Phase == unverified && (!round.file.isCurrent || r.collectSealEvidence(round) != round.savedEvidence)
+}
+
 // stepSeal turns a covered round's vector into its report. That normally follows the reading of the collectors' time. If
 // the reading is overdue, the report is saved unverified, so that a crash in an outage of the tally does not cost it.
 func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {

@@ -9,7 +9,7 @@ import (
 )
 
 // SourceCountName is the state file with the most daemons that have run at once. Deleting it resets that number,
-// also while the relay runs.
+// also while the relay runs. With Options.ReloadSourceSettings the file always exists, so its return confirms the reset.
 const SourceCountName = "source-count"
 
 // SourceCountBackup keeps that number outside the state directory, because a relay that has lost it would report
@@ -24,6 +24,8 @@ type overlapRecord struct {
 	sourceCount int
 	// isSaved tells a file that the operator has deleted from one that could not be written.
 	isSaved bool
+	// hasReloadFailed is set while a reset waits for a readable configuration.
+	hasReloadFailed bool
 }
 
 // computeDeclaredSourceCount returns the number of daemons that the configuration requires.
@@ -82,7 +84,7 @@ func (r *Relay) learnOverlap(now time.Time) {
 }
 
 func (r *Relay) saveSourceCount() {
-	if r.overlap.sourceCount == 0 {
+	if r.overlap.sourceCount == 0 && r.options.ReloadSourceSettings == nil {
 		return
 	}
 	if r.recordStorageOutcome(r.env.Store.Write(SourceCountName, codec.Encode(r.overlap.sourceCount))) {
@@ -104,14 +106,31 @@ func (r *Relay) loadSourceCount() {
 			r.saveSourceCount()
 		}
 	}
+	if !r.overlap.isSaved {
+		r.saveSourceCount()
+	}
 }
 
 // checkOverlapReset notices the deletion of the file. Sources that still run at once are then counted anew.
 func (r *Relay) checkOverlapReset() {
-	if r.overlap.isSaved {
-		if _, err := r.env.Store.Read(SourceCountName); errors.Is(err, fs.ErrNotExist) {
-			r.env.Logger.Info("the number of sources has been reset to source_count")
-			r.overlap = overlapRecord{}
-		}
+	if !r.overlap.isSaved {
+		return
 	}
+	if _, err := r.env.Store.Read(SourceCountName); !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if reload := r.options.ReloadSourceSettings; reload != nil {
+		mode, count, err := reload()
+		if err != nil {
+			if !r.overlap.hasReloadFailed {
+				r.env.Logger.Error("cannot reset the number of sources", "error", err)
+			}
+			r.overlap.hasReloadFailed = true
+			return
+		}
+		r.options.SourceMode, r.options.SourceCount = mode, count
+	}
+	r.overlap = overlapRecord{}
+	r.env.Logger.Info("the number of sources has been reset to source_count", "source_count", r.computeDeclaredSourceCount())
+	r.saveSourceCount()
 }

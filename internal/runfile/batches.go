@@ -49,7 +49,7 @@ func (d Directory) ListFailedBatches(oldest time.Time) (startTimes []time.Time, 
 	names, err := d.listNames(batchPrefix)
 	for _, name := range names {
 		if startedAt, parseErr := parseBatchStart(name); parseErr == nil && startedAt.Before(oldest) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), name)))
+			_ = os.RemoveAll(filepath.Join(string(d), name)) // The list is complete without that.
 		} else if parseErr == nil {
 			startTimes = append(startTimes, startedAt)
 		}

@@ -1,0 +1,17 @@
+# A failing disk lost the evidence against a saved report; a read-only one still can
+
+Found by an independent model, testing the fix of [a report that ignored a loss](unverified-report-ignores-loss.md).
+
+**How it showed.** The tally was down, and a relay had saved an unverified report. Its disk filled up. A second daemon, unknown until then, left a run file and was killed. After a restart the relay was included with 160 of 278 events.
+
+**Cause.** The report's file could not be replaced, and looked complete. The run file was deleted already.
+
+**Fix.** A file that lacks evidence and cannot be replaced is removed, which works on a full disk. Run files stay until the evidence is durable.
+
+A restored report also compares new evidence with that in its file. It used to compare with none, so a stale `is_withheld` could cost the round at a later crash.
+
+**Still open.** The disk is read-only, the late source connects and so leaves no run file, and then both it and the relay end before the tally returns. In another execution that source never ran. The relay's next run finds the same disk in both, and no other party has heard of the source.
+
+**Cost of the remedy.** Discarding every unverified report that has no checkpoint would exclude each relay that [crashes in an outage of the tally](crash-while-awaiting-time.md), and would not find a source that [never connects](undeclared-daemon-is-missed.md). `source_count` covers both for a daemon.
+
+**Test.** `TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport`, `TestRunFileStaysUntilItsEvidenceIsSaved`, `TestReportThatIsNoLongerWithheldOutlivesACrash`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`.
