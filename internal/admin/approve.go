@@ -97,6 +97,10 @@ func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path
 		return err
 	}
 	isRepeated := !isChanged && !isFollowed && isInForce
+	if isRepeated && !isRecordedForAllNodes(cfg, log.GetLatest()) {
+		fmt.Fprintf(output, "%s does not differ from %s at this node.\n", path, log.GetLatest().Path)
+		isRepeated = false
+	}
 	if isRepeated {
 		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
 	} else if isDryRun {
@@ -113,6 +117,17 @@ func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path
 	listOtherApprovals(output, cfg, kind)
 	fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n", storedPath)
 	return nil
+}
+
+// isRecordedForAllNodes reports whether the entry of latest approves its present text at every node of the collector. An edit
+// of a file stays local, and leaves no trace in an imported entry.
+func isRecordedForAllNodes(cfg *config.Config, latest *config.Approval) bool {
+	if !latest.IsImported() {
+		return latest.Digest == latest.Entry.Digest
+	}
+	// A collector whose set-up is incomplete has one node.
+	nodes, err := loadCollectorNodes(cfg)
+	return err != nil || len(nodes.collector.OtherAddresses) == 0
 }
 
 // listOtherApprovals names the files that rounds may use besides the latest approval and the file in use.

@@ -87,6 +87,9 @@ func (a *Approval) GetContent() Content {
 	return a.content
 }
 
+// IsImported reports whether this is a first approval, or a numbered one of v0.2.0 or earlier.
+func (a *Approval) IsImported() bool { return a.Entry.Origin == approval.Imported }
+
 // ApprovalLog is a snapshot of a node's approvals of one kind.
 type ApprovalLog struct {
 	Entries approval.Log
@@ -98,8 +101,10 @@ type ApprovalLog struct {
 	// stored lacks the entries of Imported. paths maps the version of each entry that has a file to that file.
 	stored approval.Log
 	paths  map[int64]string
-	config *Config
-	kind   Kind
+	// olderPaths holds the files that precede Imported. No release has counted one of them, except as the file in use.
+	olderPaths []string
+	config     *Config
+	kind       Kind
 }
 
 // GetLogPath returns the path of the record of the entries, which exists from the second approval on.
@@ -141,8 +146,15 @@ func isMissing(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+// splitImported separates the last approval.MaxImportedCount of paths from the older ones.
+func splitImported(paths []string) (older, imported []string) {
+	index := max(len(paths)-approval.MaxImportedCount, 0)
+	return paths[:index], paths[index:]
+}
+
 func (l *ApprovalLog) importFiles(paths []string) error {
 	var files []approval.Entry
+	l.olderPaths, paths = splitImported(paths)
 	for _, path := range paths {
 		imported, err := readApproval(l.kind, path)
 		if err != nil {
@@ -284,7 +296,7 @@ func (c *Config) getApprovalPath(kind Kind, version int64) string {
 	return filepath.Join(c.ApprovedDirectory, formatApprovedName(version, kind))
 }
 
-// listApprovalFiles returns the files to import, oldest first, and the sorted versions of the others. It refuses a file of
+// listApprovalFiles returns the first and the numbered files, oldest first, and the sorted versions of the others. It refuses a file of
 // another name, which the operator may believe to be approved. It skips hidden files, among them those that
 // ReplaceFiles is writing.
 func (c *Config) listApprovalFiles(kind Kind) (importedPaths []string, versions []int64, err error) {
@@ -309,5 +321,5 @@ func (c *Config) listApprovalFiles(kind Kind) (importedPaths []string, versions 
 	for ; len(versions) > 0 && versions[0] < approval.MinVersion; versions = versions[1:] {
 		importedPaths = append(importedPaths, c.getApprovalPath(kind, versions[0]))
 	}
-	return importedPaths[max(len(importedPaths)-approval.MaxImportedCount, 0):], versions, nil
+	return importedPaths, versions, nil
 }

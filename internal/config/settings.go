@@ -108,6 +108,7 @@ func (c *Config) FingerprintSettings() string {
 		paths = append(paths, c.Membership, c.GetRevisionPath(NetworkKind))
 		for _, kind := range ApprovedKinds {
 			importedPaths, versions, err := c.listApprovalFiles(kind)
+			_, importedPaths = splitImported(importedPaths)
 			fmt.Fprintln(&fingerprint, len(versions), err)
 			paths = append(append(paths, importedPaths...), c.GetLogPath(kind), c.GetUsagePath(kind))
 			for _, version := range versions[max(len(versions)-maxFingerprintedCount, 0):] {

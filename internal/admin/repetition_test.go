@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+// failSync makes the directory sync with the given index fail while command runs.
+func failSync(failedIndex int, command func() error) error {
+	original := storage.SyncDirectory
+	defer func() { storage.SyncDirectory = original }()
+	storage.SyncDirectory = func(string) error {
+		if failedIndex--; failedIndex == -1 {
+			return syscall.EIO
+		}
+		return nil
+	}
+	return command()
+}
+
+func TestApprovalOfAnEditedFileReachesTheSiblings(t *testing.T) {
+	for name, hasLaterApproval := range map[string]bool{"first approval": false, "later approval": true} {
+		t.Run(name, func(t *testing.T) {
+			cfg := configtest.NewNode(t, config.Keeper, 1)
+			if hasLaterApproval {
+				assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
+			}
+			sibling := addSibling(t, cfg)
+			startNode(t, sibling, siblingAddress)
+			startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+			log, err := cfg.LoadApprovalLog(config.RosterKind)
+			assert.RequireNoError(t, err)
+			editedPath := configtest.WriteFile(t, log.GetLatest().Path, configtest.FormatRoster(14))
+			for _, expected := range []string{"Approved as", "latest approval already"} {
+				var output strings.Builder
+				assert.RequireNoError(t, Approve(&output, cfg, editedPath, false))
+				assert.ExpectText(t, output.String(), expected)
+			}
+			copyFromSiblings(io.Discard, sibling, config.RosterKind)
+			if latest, err := sibling.LoadLatestRoster(); err != nil || len(latest.Relays) != 14 {
+				t.Errorf("the sibling's latest roster is not the edited one (error %v)", err)
+			}
+		})
+	}
+}
+
+// The repetition finds the file in place, but the failed command has not made its name durable.
+func TestRepeatedCommandSyncsWhatAFailedOneHasRenamed(t *testing.T) {
+	for failedIndex := 0; ; failedIndex++ {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		approve := func(cfg *config.Config) error {
+			return approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13))
+		}
+		if failSync(failedIndex, func() error { return approve(cfg) }) == nil {
+			return
+		}
+		var syncedPaths []string
+		original := storage.SyncDirectory
+		storage.SyncDirectory = func(path string) error {
+			syncedPaths = append(syncedPaths, path)
+			return nil
+		}
+		err := approve(cfg)
+		storage.SyncDirectory = original
+		assert.RequireNoError(t, err)
+		for _, expected := range []string{cfg.ApprovedDirectory, filepath.Dir(cfg.ApprovedDirectory)} {
+			if resolved, _ := filepath.EvalSymlinks(expected); !slices.Contains(syncedPaths, resolved) {
+				t.Errorf("after sync %d has failed, the repetition syncs only %q, expected %s too", failedIndex, syncedPaths, resolved)
+			}
+		}
+	}
+}
+
+func TestFailedNodeAdditionNamesTheMembershipThatItHasChanged(t *testing.T) {
+	changedCount := 0
+	for failedIndex := 0; ; failedIndex++ {
+		cfg, options := configtest.NewNode(t, config.Keeper, 1), NodeOptions{Directory: t.TempDir() + "/sibling", Address: siblingAddress}
+		err := failSync(failedIndex, func() error { return AddNode(io.Discard, cfg, options) })
+		if !errors.Is(err, syscall.EIO) {
+			assert.RequireNoError(t, err)
+			break
+		} else if !isMissing(options.Directory) {
+			// The command has printed the new node.
+			continue
+		}
+		if isChanged := !isMissing(cfg.Membership); isChanged != strings.Contains(err.Error(), "are now") {
+			t.Errorf("sync %d: the error is %q, and a change of the membership is %t", failedIndex, err, isChanged)
+		} else if isChanged {
+			changedCount++
+		}
+		assert.RequireNoError(t, AddNode(io.Discard, cfg, options))
+	}
+	if changedCount == 0 {
+		t.Error("no sync follows the change of the membership")
+	}
+}
+
+func TestRelaysAreCompletedOnlyWithTheSameOptions(t *testing.T) {
+	options := RelayOptions{Directory: t.TempDir() + "/alice", NetworkPath: configtest.NewNode(t, config.Relay, 100).Network, Operator: "alice", Count: 2}
+	firstLines, err := CreateRelays(options)
+	assert.RequireNoError(t, err)
+	_, err = CreateRelays(options)
+	assert.ExpectError(t, err, "file exists")
+	other := options
+	other.Operator, other.Count = "bob", 3
+	_, err = CreateRelays(other)
+	assert.ExpectError(t, err, "file exists")
+	options.Count = 3
+	lines, err := CreateRelays(options)
+	assert.RequireNoError(t, err)
+	if !strings.HasPrefix(string(lines), string(firstLines)) || strings.Count(string(lines), "\n") != 3 {
+		t.Errorf("the roster lines are %q, expected %q and one more", lines, firstLines)
+	}
+}
