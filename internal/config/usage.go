@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // Every round that a collector has signed retires the approvals before that of its file. A node applies each such round,
@@ -176,14 +177,24 @@ func (c *Config) InitializeUsage(kind Kind, stored Usage) error {
 	return c.changeUsage(kind, func(log *ApprovalLog, record *usageRecord, _ bool) bool {
 		if record.Round = stored.Round; stored.Digest != (codec.Digest{}) {
 			// If this release refuses the file in use, the latest approval is its correction.
-			var correction []int64
-			if latest := log.GetLatest(); latest != nil {
-				correction = append(correction, latest.Entry.Version)
+			var laterVersions []int64
+			if log.hasOlderFile(stored) {
+				laterVersions = log.ListVersions()
+			} else if latest := log.GetLatest(); latest != nil {
+				laterVersions = append(laterVersions, latest.Entry.Version)
 			}
-			log.applyUsage(record, stored, correction)
+			log.applyUsage(record, stored, laterVersions)
 			record.Missed = nil
 		}
 		return true
+	})
+}
+
+// hasOlderFile reports whether a file that precedes the whole log approves that of usage.
+func (l *ApprovalLog) hasOlderFile(usage Usage) bool {
+	return slices.ContainsFunc(l.olderPaths, func(path string) bool {
+		older, err := readApproval(l.kind, path)
+		return err == nil && (older.Digest == usage.Digest || hasEqualDeclarations(older, usage.Content))
 	})
 }
 
@@ -217,7 +228,7 @@ func (c *Config) ReplayUsage(kind Kind, missed []Usage, startVersions []int64) e
 	if err != nil || !isRestored {
 		return err
 	}
-	return os.Remove(c.GetRestoredPath(kind))
+	return errors.Join(os.Remove(c.GetRestoredPath(kind)), storage.SyncDirectory(c.ApprovedDirectory))
 }
 
 // RecordUsage applies a round that has just been described.
