@@ -17,7 +17,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Save a node's identity key, installed files and published results",
 		Long: `Save a node's identity key, configuration, network file, approvals and published results as a tar.gz file
 with mode 0600. The node may be running. A backup never holds a round key, an unreleased mask sum or a relay's
-checkpoint. If a result is missing or corrupt, the command writes the rest, says so, and fails.`,
+checkpoint. If a result is missing or corrupt, or the running node is catching up, the command writes the rest,
+says so, and fails.`,
 		Example: "  kalcount backup --config mykeeper/config.toml --output mykeeper.tar.gz",
 		Args:    cobra.NoArgs,
 	}

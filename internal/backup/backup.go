@@ -13,12 +13,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -37,10 +34,8 @@ const (
 	stateDirectory    = "state"
 )
 
-const maxListedOmissionCount = 5
-
 // Create writes the node's backup to archivePath, which must not exist. The node may be running. If a published result
-// is missing or corrupt, it writes the rest and returns an error that says so.
+// is missing or corrupt, or the running node may lack one, it writes the rest and returns an error that says so.
 func Create(cfg *config.Config, archivePath string) error {
 	// Loading also proves that each installed file is what its name says.
 	if _, err := config.LoadKey(cfg.IdentityKey); err != nil {
@@ -49,69 +44,56 @@ func Create(cfg *config.Config, archivePath string) error {
 	if _, err := cfg.LoadSettings(); err != nil {
 		return err
 	}
-	var omissions []string
-	err := config.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
+	// The node stores a result before it counts it, so the archive must have at least as many.
+	report, err := fetchCaughtUpReport(cfg)
+	if err != nil {
+		return err
+	}
+	var saved savedRecord
+	err = config.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
 		compressor := gzip.NewWriter(file)
 		writer := archiveWriter{tar.NewWriter(compressor)}
-		omissions, err = writer.addNode(cfg)
+		saved, err = writer.addNode(cfg)
 		return errors.Join(err, writer.Close(), compressor.Close())
 	})
 	if err != nil {
 		return err
 	}
-	if len(omissions) > 0 {
-		return fmt.Errorf("wrote %s, which holds the identity key but is incomplete (%d omissions): %s. Mount the state directory, or restart the node and request "+
-			"/v1/rounds/ID/result and /v1/rounds/ID/summary of each such round from it, and then back up again", archivePath, len(omissions), strings.Join(omissions[:min(len(omissions), maxListedOmissionCount)], "; "))
+	if err := saved.checkCompleteness(cfg, report); err != nil {
+		return fmt.Errorf("wrote %s, which holds the identity key but %w", archivePath, err)
 	}
 	return nil
 }
 
 type archiveWriter struct{ *tar.Writer }
 
-// addNode returns a description of each part of the public record that it could not save.
-func (w archiveWriter) addNode(cfg *config.Config) (omissions []string, err error) {
-	saved := *cfg
+func (w archiveWriter) addNode(cfg *config.Config) (saved savedRecord, err error) {
+	relocated := *cfg
 	// The archive holds no link, so the setting must name the volume.
 	if target, err := filepath.EvalSymlinks(cfg.RoundKeyDirectory); err == nil && cfg.Role == config.Keeper && !config.IsInside(target, filepath.Dir(cfg.Path)) {
-		saved.RoundKeyDirectory = target
+		relocated.RoundKeyDirectory = target
 	}
-	err = errors.Join(w.addData(formatName, nil), cfg.WithReadLock(func() error { return visitInstalledFiles(&saved, w.addMember) }))
+	err = errors.Join(w.addData(formatName, nil), cfg.WithReadLock(func() error { return visitInstalledFiles(&relocated, w.addMember) }))
 	if err != nil || cfg.Role == config.Relay {
-		return nil, err
+		return saved, err
 	}
-	usageRound, err := cfg.LoadUsageRound(config.MeasurementKind)
-	if err != nil {
-		return nil, err
+	if saved.usageRound, err = cfg.LoadUsageRound(config.MeasurementKind); err != nil {
+		return saved, err
 	}
-	missingResults, recordCount := map[string]bool{}, 0
+	saved.names = map[string]bool{}
 	for _, directory := range ledger.ListDirectories() {
 		corruptNames, err := visitLedgerDirectory(cfg, directory, func(name string, record, payload []byte) error {
-			delete(missingResults, name)
-			if directory == ledger.RecordDirectory {
-				resultName, err := ledger.FindResultName(payload)
-				if recordCount++; err != nil {
-					return fmt.Errorf("%s: %w", name, err)
-				} else if resultName != "" {
-					missingResults[resultName], missingResults[path.Join(ledger.SummaryDirectory, path.Base(resultName))] = true, true
-				}
+			if err := saved.addFile(name, payload); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
 			}
 			return w.addData(path.Join(stateDirectory, name), record)
 		})
 		if err != nil {
-			return nil, err
+			return saved, err
 		}
-		for _, name := range corruptNames {
-			delete(missingResults, name)
-			omissions = append(omissions, name+" is corrupt")
-		}
+		saved.corruptNames = append(saved.corruptNames, corruptNames...)
 	}
-	for _, name := range slices.Sorted(maps.Keys(missingResults)) {
-		omissions = append(omissions, name+" is missing")
-	}
-	if recordCount == 0 && usageRound > 0 {
-		omissions = append(omissions, fmt.Sprintf("the collector has had rounds, but %s holds none", cfg.StateDirectory))
-	}
-	return omissions, nil
+	return saved, nil
 }
 
 // visitLedgerDirectory follows a symbolic link to the directory unless it leads to the node's other state, follows none to

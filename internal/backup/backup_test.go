@@ -41,15 +41,17 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 		_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13+size)))
 		assert.RequireNoError(t, err)
 	}
-	configtest.WriteFile(t, cfg.StateDirectory+"/results/"+roundName, encodeRecord("published result"))
+	writePublishedRound(t, cfg)
 	roundKey := configtest.WriteFile(t, cfg.RoundKeyDirectory+"/"+roundName, secretText)
 	configtest.WriteFile(t, cfg.StateDirectory+"/sums/"+roundName, secretText)
 	configtest.WriteFile(t, cfg.StateDirectory+"/results/copied.key", secretText)
+	assert.RequireNoError(t, os.Rename(cfg.StateDirectory+"/rounds", cfg.StateDirectory+"/moved"))
 	for _, target := range []string{cfg.RoundKeyDirectory, cfg.StateDirectory + "/sums"} {
 		assert.RequireNoError(t, os.Symlink(target, cfg.StateDirectory+"/rounds"))
 		assert.ExpectError(t, Create(cfg, t.TempDir()+"/backup.tar.gz"), "among the node's secrets")
 		assert.RequireNoError(t, os.Remove(cfg.StateDirectory+"/rounds"))
 	}
+	assert.RequireNoError(t, os.Rename(cfg.StateDirectory+"/moved", cfg.StateDirectory+"/rounds"))
 	assert.RequireNoError(t, os.Symlink(roundKey, cfg.StateDirectory+"/results/20270107T000000Z"))
 
 	path, content := createArchive(t, cfg)

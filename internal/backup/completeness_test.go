@@ -21,6 +21,16 @@ import (
 
 func encodeRecord(payload string) string { return string(storage.AppendRecord(nil, []byte(payload))) }
 
+// writePublishedRound writes the record, the result and the summary of roundName.
+func writePublishedRound(t *testing.T, cfg *config.Config) {
+	id, err := protocol.ParseRoundID(roundName)
+	assert.RequireNoError(t, err)
+	record := codec.Encode(map[string]any{"times": protocol.Times{ID: id}, "summary": codec.Digest{1}})
+	for directory, payload := range map[string]string{"rounds": string(record), "results": "published result", "summaries": "summary"} {
+		configtest.WriteFile(t, filepath.Join(cfg.StateDirectory, directory, roundName), encodeRecord(payload))
+	}
+}
+
 func backUpAndRestore(t *testing.T, cfg *config.Config) *config.Config {
 	t.Helper()
 	path, _ := createArchive(t, cfg)

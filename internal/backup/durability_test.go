@@ -24,7 +24,7 @@ func observeSyncs(t *testing.T, observe func(path string)) {
 
 func TestCommandsSyncEveryDirectoryThatTheyChange(t *testing.T) {
 	cfg, directory := configtest.NewNode(t, config.Tally, 0), t.TempDir()
-	configtest.WriteFile(t, cfg.StateDirectory+"/results/"+roundName, encodeRecord("published result"))
+	writePublishedRound(t, cfg)
 	var syncedNames []string
 	observeSyncs(t, func(path string) {
 		entries, _ := os.ReadDir(path)

@@ -10,4 +10,4 @@ Found by an independent model, testing the operator's tools.
 
 **Cost.** None.
 
-**Test.** `TestBackupHoldsEveryResultOrFails`.
+**Test.** `TestAdviceRepairsEveryFileOfAPublishedRound` follows the advice with a real ledger, for a corrupt and a missing record, result and summary.
