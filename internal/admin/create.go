@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
@@ -42,7 +43,8 @@ type RelayOptions struct {
 }
 
 // CreateRelays creates a directory with a key, a configuration and the network file for each relay, and returns
-// the relays' roster lines. After an error, no directory has been created.
+// the relays' roster lines. After an error, no directory has been created. While the last directory is missing, it keeps
+// the earlier ones that the same options have created, so that an interrupted command can be repeated.
 func CreateRelays(options RelayOptions) (lines []byte, err error) {
 	if options.Count < 1 || options.Count > maxRelaysPerMachine {
 		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", options.Count, maxRelaysPerMachine)
@@ -56,6 +58,7 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 		return nil, err
 	}
 	var created []string
+	isIncomplete := options.Count > 1 && isMissing(directory+"-"+strconv.Itoa(options.Count))
 	for number := 1; number <= options.Count; number++ {
 		suffix := ""
 		if options.Count > 1 {
@@ -63,10 +66,15 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 		}
 		relay := roster.Relay{Name: cmp.Or(options.Name, filepath.Base(directory)) + suffix, Operator: options.Operator, Roles: options.Roles, Weight: 1}
 		cfg := config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup}
-		line, err := createNode(directory+suffix, cfg, chain, RosterLineFileName, func(key identity.PublicKey) ([]byte, error) {
+		announce := func(key identity.PublicKey) ([]byte, error) {
 			relay.PublicKey = key
 			return encodeRosterLine(relay)
-		})
+		}
+		if line := findCreatedRelay(directory+suffix, cfg, chain, announce); line != nil && isIncomplete {
+			lines = append(lines, line...)
+			continue
+		}
+		line, err := createNode(directory+suffix, cfg, chain, RosterLineFileName, announce)
 		if err != nil {
 			for _, path := range created {
 				err = errors.Join(err, os.RemoveAll(path))
@@ -76,6 +84,25 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 		created, lines = append(created, directory+suffix), append(lines, line...)
 	}
 	return lines, nil
+}
+
+// findCreatedRelay returns the roster line of the relay in directory, or nil unless createNode with the same arguments has
+// created it and it has never run.
+func findCreatedRelay(directory string, expected config.Config, chain network.Chain, announce func(identity.PublicKey) ([]byte, error)) []byte {
+	cfg, err := config.Load(filepath.Join(directory, config.FileName))
+	if err != nil || cfg.Role != expected.Role || cfg.EventSocketGroup != expected.EventSocketGroup || !isMissing(cfg.StateDirectory) {
+		return nil
+	}
+	key, keyErr := config.LoadKey(cfg.IdentityKey)
+	installed, networkErr := config.LoadNetwork(cfg.Network)
+	storedLine, lineErr := os.ReadFile(filepath.Join(directory, RosterLineFileName))
+	if cmp.Or(keyErr, networkErr, lineErr) != nil || codec.HashValue(installed) != codec.HashValue(chain) {
+		return nil
+	}
+	if line, err := announce(key.Public()); err != nil || !bytes.Equal(line, storedLine) {
+		return nil
+	}
+	return storedLine
 }
 
 func encodeRosterLine(relay roster.Relay) ([]byte, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"io"
 	"io/fs"
 	"os"
@@ -8,12 +9,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
@@ -26,10 +30,40 @@ var creatingCommands = map[string]func(cfg *config.Config, path string) error{
 	"node add": func(cfg *config.Config, path string) error {
 		return AddNode(io.Discard, cfg, NodeOptions{Directory: path, Address: "127.0.0.10:1"})
 	},
+	"network create": func(_ *config.Config, path string) error {
+		return CreateNetwork(io.Discard, path, "kalvane", buildEntries("a.example:1", "b.example:1", "c.example:1"))
+	},
+	"network export": func(cfg *config.Config, path string) error {
+		return ExportNetwork(context.Background(), io.Discard, cfg, path)
+	},
+	"init relay --count": func(cfg *config.Config, path string) error {
+		_, err := CreateRelays(RelayOptions{Directory: strings.TrimSuffix(path, "-3"), NetworkPath: cfg.Network, Operator: "alice", Count: 3})
+		return err
+	},
+	"node replace": func(cfg *config.Config, path string) error {
+		return ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: path, Address: "127.0.0.11:1"})
+	},
 	"keygen": func(_ *config.Config, path string) error {
 		_, err := config.GenerateKey(path)
 		return err
 	},
+}
+
+// outputName is also that of the last directory of init relay --count 3.
+const outputName = "output-3"
+
+// createCommandNode returns the keeper that one of creatingCommands needs.
+func createCommandNode(t *testing.T, commandName string) *config.Config {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	switch commandName {
+	case "node replace":
+		addSibling(t, cfg)
+	case "network export":
+		own := configtest.NewChain().GetLatest().Keepers[0]
+		nodes := []node.CollectorNodes{{PublicKey: own.PublicKey, Addresses: own.ListAddresses()}}
+		serveReport(t, cfg, &status.Report{Health: node.Health{Nodes: nodes}})
+	}
+	return cfg
 }
 
 func listTree(t *testing.T, root string) (names []string) {
@@ -58,10 +92,10 @@ func TestKilledCommandLeavesWholeOutputOrNone(t *testing.T) {
 	}
 	for name, command := range creatingCommands {
 		reference := t.TempDir()
-		assert.RequireNoError(t, command(configtest.NewNode(t, config.Keeper, 1), reference+"/output"))
+		assert.RequireNoError(t, command(createCommandNode(t, name), reference+"/"+outputName))
 		for syncCount, isKilled := 0, true; isKilled; syncCount++ {
-			cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
-			path := filepath.Join(parent, "output")
+			cfg, parent := createCommandNode(t, name), t.TempDir()
+			path := filepath.Join(parent, outputName)
 			child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 			child.Env = append(os.Environ(), commandVariable+"="+name, configVariable+"="+cfg.Path, outputVariable+"="+path, syncVariable+"="+strconv.Itoa(syncCount))
 			output, err := child.CombinedOutput()

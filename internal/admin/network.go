@@ -71,6 +71,20 @@ func addEntries(generation *network.Generation, entries []config.Entry) error {
 			generation.Keepers = append(generation.Keepers, entry.Collector)
 		}
 	}
+	return checkEntryAddresses(generation, entries)
+}
+
+// checkEntryAddresses refuses an entry with an address of another collector, since a process serves one key.
+func checkEntryAddresses(generation *network.Generation, entries []config.Entry) error {
+	for _, entry := range entries {
+		for _, other := range generation.ListCollectors() {
+			for _, address := range other.ListAddresses() {
+				if other.PublicKey != entry.PublicKey && slices.ContainsFunc(entry.ListAddresses(), func(own string) bool { return strings.EqualFold(own, address) }) {
+					return fmt.Errorf("%q and %q both have the address %s: give each its own host or port", entry.Name, other.Name, address)
+				}
+			}
+		}
+	}
 	return nil
 }
 

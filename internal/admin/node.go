@@ -165,7 +165,7 @@ func (n *collectorNodes) replaceNode(output io.Writer, slot int, options NodeOpt
 	return n.createNode(output, addresses, slot, options)
 }
 
-// createNode writes the directory of the node in slot, and puts addresses in force. After an error, it has done neither.
+// createNode writes the directory of the node in slot, and puts addresses in force. An error says if it has done the latter.
 func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot int, options NodeOptions) error {
 	membership := n.membership
 	if !slices.Equal(addresses, n.collector.ListAddresses()) {
@@ -174,8 +174,12 @@ func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot i
 	if err := config.ValidateCollector(n.collector.WithMembership(membership)); err != nil {
 		return err
 	}
+	previous, err := n.config.LoadMembership()
+	if err != nil {
+		return err
+	}
 	// A command that is interrupted after the membership is in force can be repeated, and then keeps the slot.
-	err := config.CreateDirectory(options.Directory, func(stagingPath string) error {
+	err = config.CreateDirectory(options.Directory, func(stagingPath string) error {
 		template := *n.config
 		template.NodeIndex = slot
 		options.apply(&template, addresses[slot])
@@ -189,6 +193,9 @@ func (n *collectorNodes) createNode(output io.Writer, addresses []string, slot i
 		return n.config.InstallMembership(membership)
 	})
 	if err != nil {
+		if installed, _ := n.config.LoadMembership(); installed.Supersedes(previous) {
+			return fmt.Errorf("the nodes of %s are now %q, but %s was not created, so repeat the command: %w", n.collector.Name, addresses, options.Directory, err)
+		}
 		return err
 	}
 	created, err := config.Load(filepath.Join(options.Directory, config.FileName))

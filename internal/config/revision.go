@@ -80,8 +80,36 @@ func (c *Config) StoreNetworkText(text []byte, revision network.Revision, others
 	return ReplaceFiles(slices.Concat(files, []File{{c.Network, text, true}, revisionFile}, others)...)
 }
 
-// WithLock calls change while no other process or goroutine changes the node's installed files.
-func (c *Config) WithLock(change func() error) error { return c.callLocked(syscall.LOCK_EX, change) }
+// WithLock calls change while no other process or goroutine changes the node's installed files. After a success they are
+// durable, also those that change has found in place: an interrupted command may have renamed one without a sync.
+func (c *Config) WithLock(change func() error) error {
+	return c.callLocked(syscall.LOCK_EX, func() error {
+		if err := change(); err != nil {
+			return err
+		}
+		return c.syncInstalledFiles()
+	})
+}
+
+// syncInstalledFiles syncs the directory of each file that a command can skip writing.
+func (c *Config) syncInstalledFiles() error {
+	if c.Role == Relay {
+		return nil
+	}
+	var syncedDirectories []string
+	for _, path := range []string{c.Measurement, c.Roster, c.Membership, c.ApprovedDirectory, c.GetLogPath(MeasurementKind), c.GetLogPath(RosterKind)} {
+		directory := filepath.Dir(resolveLinks(path))
+		if isMissing(path) || slices.Contains(syncedDirectories, directory) {
+			continue
+		}
+		// No command of this user has written to a directory that it may not read, or that is on a read-only volume.
+		if err := storage.SyncDirectory(directory); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+		syncedDirectories = append(syncedDirectories, directory)
+	}
+	return nil
+}
 
 // TryWithLock is WithLock for a node, which must not wait for a command. It then returns an error that wraps
 // storage.ErrLocked.

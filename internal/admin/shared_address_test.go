@@ -1,0 +1,32 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+)
+
+// buildEntries returns the entries of a tally and its keepers, in the order of addresses.
+func buildEntries(addresses ...string) (entries []config.Entry) {
+	for index, address := range addresses {
+		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewCollector(fmt.Sprint("collector-", index), index)}
+		entry.Address = address
+		entries = append(entries, entry)
+	}
+	entries[0].Role = config.Tally
+	return entries
+}
+
+func TestTwoCollectorsCannotGetOneAddress(t *testing.T) {
+	path := t.TempDir() + "/network.toml"
+	assert.ExpectError(t, CreateNetwork(io.Discard, path, "kalvane", buildEntries("a.example:1", "b.example:1", "B.example:1")), "both have the address")
+	entries := buildEntries("a.example:1", "b.example:1", "b.example:2")
+	entries[0].OtherAddresses = []string{"b.example:2"}
+	assert.ExpectError(t, CreateNetwork(io.Discard, path, "kalvane", entries), "both have the address")
+	entries[0].OtherAddresses = nil
+	assert.RequireNoError(t, CreateNetwork(io.Discard, path, "kalvane", entries))
+}
