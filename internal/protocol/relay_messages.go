@@ -50,8 +50,6 @@ type StatusRequest struct {
 	// Rounds lists the rounds that the relay holds, and Network is the digest of its latest generation.
 	Rounds  []HeldRound  `cbor:"rounds"`
 	Network codec.Digest `cbor:"network"`
-	// Time is the relay's wall clock in Unix milliseconds. The tally checks by it when its own process has started.
-	Time int64 `cbor:"time,omitempty"`
 }
 
 // MaxHeldRoundCount limits the rounds that a relay holds, which are those that have neither closed nor expired.
@@ -62,8 +60,9 @@ type HeldRound struct {
 	Round      RoundID      `cbor:"round"`
 	Descriptor codec.Digest `cbor:"descriptor"`
 	// HasGivenUp is set while the relay does not expect to report the round. A late source can clear it again.
-	HasGivenUp bool    `cbor:"has_given_up,omitempty"`
-	Consent    Consent `cbor:"consent,omitzero"`
+	HasGivenUp bool `cbor:"has_given_up,omitempty"`
+	// Consent is the only commitment of the round that the relay accepts.
+	Consent Commitment `cbor:"consent,omitzero"`
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round that it holds.

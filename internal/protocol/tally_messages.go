@@ -175,12 +175,8 @@ type ConsentRequest struct {
 
 // ConsentResponse answers ConsentRequest.
 type ConsentResponse struct {
-	// Levels has one element per relay, as defined in package tally.
-	Levels []byte `cbor:"levels"`
-	// RunStart is when the node's process started, at the latest, in Unix milliseconds.
-	RunStart int64 `cbor:"run_start"`
-	// IsContested is set if that process has seen another commitment of the round.
-	IsContested bool `cbor:"contested,omitempty"`
+	// HasConsented is indexed by relay.
+	HasConsented []bool `cbor:"has_consented"`
 	// Conflicts has the indexes of the relays of which the node has had a ConflictNotice.
 	Conflicts []int `cbor:"conflicts,omitempty"`
 }

@@ -35,9 +35,9 @@ type roundRecord struct {
 	Enrollment protocol.Enrollment       `cbor:"enrollment"`
 	// Vector is empty if the round has no tick. It has one layer more than the live vector, so that neither their
 	// difference nor that of two checkpoints is a count.
-	Vector  []byte           `cbor:"vector,omitempty"`
-	Report  *protocol.Report `cbor:"report,omitempty"`
-	Consent protocol.Consent `cbor:"consent,omitzero"`
+	Vector  []byte              `cbor:"vector,omitempty"`
+	Report  *protocol.Report    `cbor:"report,omitempty"`
+	Consent protocol.Commitment `cbor:"consent,omitzero"`
 	// Time, in Unix milliseconds, and Boot are set for an unverified report.
 	Time int64       `cbor:"time,omitempty"`
 	Boot *bootRecord `cbor:"boot,omitempty"`
@@ -62,7 +62,7 @@ func (r *Relay) writeCheckpoint() error {
 			}
 			continue
 		}
-		saved := roundRecord{Descriptor: round.Signed}
+		saved := roundRecord{Descriptor: round.Signed, Consent: round.consent}
 		if round.masked.IsAllocated() && round.HasTicks {
 			// Resuming adds a layer too.
 			if len(round.enrollment.Header.Layers)+2 > protocol.MaxLayerCount {
@@ -130,7 +130,9 @@ func (r *Relay) restoreRound(record *roundRecord) *roundState {
 	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.overlaps(int64(verified.ID), verified.Times.End-1) }) {
 		return nil
 	}
-	return r.insertRound(verified, record.Progress)
+	round := r.insertRound(verified, record.Progress)
+	round.consent = record.Consent
+	return round
 }
 
 // restoreReport deletes a file that it cannot use.
@@ -139,7 +141,6 @@ func (r *Relay) restoreReport(name string) {
 	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
 		if round := r.restoreRound(&record); round != nil {
 			round.Phase, round.enrollment, round.report, round.file.isCurrent = sealed, &record.Enrollment, record.Report, true
-			round.consent = consentState{given: record.Consent, hasOtherRecipient: true}
 			if record.Boot != nil {
 				round.Phase = unverified
 				round.savedEvidence = sealEvidence{round.IsWithheld, round.SealError, round.sourceErrors}

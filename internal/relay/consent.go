@@ -4,39 +4,26 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// consentState makes the relay consent to one proposal per round. A tally that has lost its disks cannot know that it has
-// proposed before, and two masked sums would differ by single relays' counts.
-type consentState struct {
-	// given never changes once it is set. It is stored in the report's file, so no run has the report without it.
-	given protocol.Consent
-	// recipient is the incarnation of the tally to which this run has first sent the report, or 0.
-	recipient uint64
-	// hasOtherRecipient is set if another incarnation may have the report too.
-	hasOtherRecipient bool
-}
+// The relay consents to one proposal per round. A tally with an old disk, or a copy of it, cannot know of another proposal, and
+// two masked sums would differ by single relays' counts.
+//
+// The relay need not have a report. After a round's end it takes no descriptor of it, so a later run holds the round only
+// through the report's file or the checkpoint, and both have the consent.
 
-func (c *consentState) recordRecipient(incarnation uint64) {
-	if c.recipient == 0 {
-		c.recipient = incarnation
-	}
-	c.hasOtherRecipient = c.hasOtherRecipient || incarnation != c.recipient
-}
-
-// applyCommitment consents to the first commitment that the tally shows for a round whose report it may have.
-func (r *Relay) applyCommitment(round *roundState, commitment protocol.Commitment, incarnation uint64) {
-	c := &round.consent
-	if commitment == (protocol.Commitment{}) || c.given != (protocol.Consent{}) || round.Phase != sealed && round.Phase != reported {
+// applyCommitment consents to the first commitment that the tally shows for a round.
+func (r *Relay) applyCommitment(round *roundState, commitment protocol.Commitment) {
+	if commitment == (protocol.Commitment{}) || round.consent != (protocol.Commitment{}) {
 		return
 	}
-	isSoleRecipient := c.recipient == incarnation && !c.hasOtherRecipient
-	c.given = protocol.Consent{Commitment: commitment, IsTimely: isSoleRecipient || r.env.Now().Before(round.GetConsentCutoff())}
-	r.startReportUpdate(round)
+	if round.consent = commitment; round.report != nil {
+		r.startReportUpdate(round)
+	}
 }
 
-// getStoredConsent returns the zero value until the consent is durable.
-func (round *roundState) getStoredConsent() protocol.Consent {
-	if round.report == nil || !round.file.isCurrent {
-		return protocol.Consent{}
+// getStoredConsent returns the zero value while the report's file may lack the consent.
+func (round *roundState) getStoredConsent() protocol.Commitment {
+	if round.report != nil && !round.file.isCurrent {
+		return protocol.Commitment{}
 	}
-	return round.consent.given
+	return round.consent
 }

@@ -15,20 +15,25 @@ func newReportedFixture(t *testing.T) *fixture {
 }
 
 // offerCommitment returns the consent that the relay shows after the tally has asked for one.
-func (f *fixture) offerCommitment(commitment protocol.Commitment) protocol.Consent {
+func (f *fixture) offerCommitment(commitment protocol.Commitment) protocol.Commitment {
 	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, Reported: f.tally.reports[roundID] != nil, Commitment: commitment}}
 	f.tally.news.Token++
 	for range 40 {
 		f.advanceBy(timeStep)
 	}
-	return f.tally.latestPoll.Rounds[0].Consent
+	for _, held := range f.tally.latestPoll.Rounds {
+		if held.Round == roundID {
+			return held.Consent
+		}
+	}
+	return protocol.Commitment{}
 }
 
 func TestRelayConsentsToOneCommitmentPerRound(t *testing.T) {
 	for name, interrupt := range map[string]func(*machine){"same run": func(*machine) {}, "restart": (*machine).restartCleanly, "crash": (*machine).startRelay} {
 		t.Run(name, func(t *testing.T) {
 			f := newReportedFixture(t)
-			expected := protocol.Consent{Commitment: protocol.Commitment{1}, IsTimely: true}
+			expected := protocol.Commitment{1}
 			for _, commitment := range []protocol.Commitment{{1}, {2}} {
 				if actual := f.offerCommitment(commitment); actual != expected {
 					t.Fatalf("the consent is %+v, expected %+v", actual, expected)
@@ -42,44 +47,59 @@ func TestRelayConsentsToOneCommitmentPerRound(t *testing.T) {
 func TestRelayShowsOnlyAStoredConsent(t *testing.T) {
 	f := newReportedFixture(t)
 	f.isDiskFull = true
-	if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Consent{}) {
+	if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{}) {
 		t.Fatalf("the consent is %+v with a full disk", consent)
 	}
 	f.isDiskFull = false
 	f.advanceTo(85)
-	if consent := f.offerCommitment(protocol.Commitment{2}); consent.Commitment != (protocol.Commitment{1}) {
+	if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
 		t.Errorf("the consent is %+v, expected the first commitment", consent)
 	}
 }
 
-func TestRelayWithoutAReportGivesNoConsent(t *testing.T) {
+// newExcludedFixture returns a relay that has crashed in the round, after the round's end.
+func newExcludedFixture(t *testing.T) *fixture {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.startDaemon()
 	f.advanceTo(30)
-	f.offerCommitment(protocol.Commitment{1})
-	f.tally.news.Rounds = nil
-	f.requireCounts(60)
-	if consent := f.offerCommitment(protocol.Commitment{2}); consent.Commitment != (protocol.Commitment{2}) {
-		t.Errorf("the consent is %+v, expected the commitment that followed the report", consent)
+	f.startRelay()
+	f.advanceTo(65)
+	if f.tally.reports[roundID] != nil {
+		t.Fatal("the relay has reported after a crash")
+	}
+	return f
+}
+
+func TestExcludedRelayConsentsToOneCommitment(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt func(*machine)
+		expected  protocol.Commitment
+	}{
+		"same run": {func(*machine) {}, protocol.Commitment{1}},
+		"restart":  {(*machine).restartCleanly, protocol.Commitment{1}},
+		"crash":    {(*machine).startRelay, protocol.Commitment{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newExcludedFixture(t)
+			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+				t.Fatalf("the consent is %v, expected the first commitment", consent)
+			}
+			test.interrupt(f.machine)
+			if consent := f.offerCommitment(protocol.Commitment{2}); consent != test.expected {
+				t.Errorf("the consent is %v, expected %v", consent, test.expected)
+			}
+		})
 	}
 }
 
-func TestLateConsentIsTimelyOnlyForTheSoleRecipientOfTheReport(t *testing.T) {
-	for name, test := range map[string]struct {
-		interrupt func(*fixture)
-		isTimely  bool
-	}{
-		"same runs":     {func(*fixture) {}, true},
-		"tally restart": {func(f *fixture) { f.tally.nodes[0].restart() }, false},
-		"relay restart": {func(f *fixture) { f.tally.nodes[0].restart(); clear(f.tally.reports); f.restartCleanly() }, false},
-	} {
+func TestRelayConsentsWhenItReturnsAfterItsReport(t *testing.T) {
+	for name, interrupt := range map[string]func(*machine){"restart": (*machine).restartCleanly, "crash": (*machine).startRelay} {
 		t.Run(name, func(t *testing.T) {
 			f := newReportedFixture(t)
-			test.interrupt(f)
-			f.advanceTo(f.rounds[0].GetConsentCutoff().Sub(roundID.Time()).Seconds())
-			expected := protocol.Consent{Commitment: protocol.Commitment{1}, IsTimely: test.isTimely}
-			if actual := f.offerCommitment(expected.Commitment); actual != expected {
-				t.Errorf("the consent is %+v, expected %+v", actual, expected)
+			f.advanceTo(f.rounds[0].Times.GetExpiryTime().Sub(roundID.Time()).Seconds() - 5)
+			interrupt(f.machine)
+			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+				t.Errorf("the consent is %v, expected the commitment", consent)
 			}
 		})
 	}

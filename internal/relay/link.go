@@ -120,7 +120,7 @@ func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
 
 func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.StatusRequest {
 	l.heldRounds = r.listHeldRounds(l)
-	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.GetLatest().ComputeDigest(), Time: r.env.Now().UnixMilli()}
+	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.GetLatest().ComputeDigest()}
 	timeout, holdTimeout, sentAt := idlePollTimeout, idlePollTimeout, r.env.GetUptime()
 	if len(l.rounds) > 0 {
 		// The tally's status changes at least once per round.
@@ -201,7 +201,7 @@ func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Sta
 		if round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || roundStatus.Closed {
 			continue
 		}
-		r.applyCommitment(round, roundStatus.Commitment, status.Incarnation)
+		r.applyCommitment(round, roundStatus.Commitment)
 		round.isUnlisted = roundStatus.IsUnlisted
 		isMissing := round.Phase == reported && !roundStatus.Reported || round.Phase == conflicted && !roundStatus.Conflicted
 		switch targets := l.ListRoundAddresses(round.Round); {

@@ -86,7 +86,7 @@ type roundState struct {
 
 	report  *protocol.Report
 	file    stateFile
-	consent consentState
+	consent protocol.Commitment
 	// savedEvidence is that in the file of an unverified report.
 	savedEvidence sealEvidence
 	isDelayLogged bool

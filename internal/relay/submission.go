@@ -132,8 +132,6 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 		request, confirm := protocol.Message(round.report), r.confirmReport
 		if s.target.kind == conflictRequest {
 			request, confirm = &protocol.ConflictNotice{Round: round.ID}, func(round *roundState) { round.applyTransition(conflictConfirmed) }
-		} else {
-			round.consent.recordRecipient(s.target.incarnation)
 		}
 		callTally(r, l, round, request, timeout, func(confirmation *protocol.Confirmation) {
 			// The status of a later run of the node may have overtaken this answer, and no other would correct it.

@@ -11,28 +11,9 @@ import (
 
 var amnesiaSeedRange = flag.String("amnesia-seeds", "0:12", "`first:end` range of seeds of TestTallyAmnesiaGivesNoSecondMaskedSum")
 
-// mayHaveIndependentFallback reports whether two tallies have run at once in a round whose last voting time has passed.
-// One of them can then have proposed without the relays' consent.
-func (s *simulator) mayHaveIndependentFallback(round *observedRound) bool {
-	_, end, _ := round.getTimes()
-	return s.now >= round.GetLastVotingTime().Sub(firstStart)-maxClockSkew && s.intervals.overlaps(tallyDuplicated, end, s.now)
-}
-
-func (o *observations) recordCommitments(status *protocol.Status) {
-	for _, shown := range status.Rounds {
-		if round := o.findRound(shown.Round); shown.Commitment != (protocol.Commitment{}) && !slices.Contains(round.commitments, shown.Commitment) {
-			round.commitments = append(round.commitments, shown.Commitment)
-		}
-	}
-}
-
-// hasForgottenConsent reports whether a tally that has lost its state has drafted another set than relays have consented to.
-func (s *simulator) hasForgottenConsent(round *observedRound) bool {
-	return len(round.commitments) > 1 && !s.hasKeptState(round)
-}
-
 // planAmnesia has the keepers hide the first proposal. Every node of the tally then returns with an empty disk, or with one
-// from before the report deadline, and an included relay may be gone. In some schedules no relay hears of that proposal.
+// from before the report deadline, and an included relay may be gone. In some schedules some relays do not hear of that
+// proposal, and if the others are too few, the tally forgets a draft that has only their consents.
 func (s *simulator) planAmnesia() {
 	s.setHorizon(1)
 	end, grace, tally := s.schedule.RoundDuration, s.schedule.ReportGrace, s.collectors[0]
@@ -45,15 +26,9 @@ func (s *simulator) planAmnesia() {
 			}
 		}
 	})
-	hasProposed := false
-	if s.drawChance(0.3) {
-		s.runAt(end+grace*3/4, func() {
-			s.addPartition(s.faultHorizon-s.now, func(caller, _ *host, _ bool) bool { return caller.role == relayRole && !hasProposed })
-			s.addNetworkInterval(degraded, s.faultHorizon)
-		})
-	}
-	s.onProposal = func(round *observedRound, proposal *protocol.Proposal) {
-		s.onProposal, hasProposed = nil, true
+	hasForgotten := false
+	forgetProposal := func(included []*relayIdentity) {
+		s.onProposal, hasForgotten = nil, true
 		s.statistics["faults"]++
 		const downtime = 2 * maxLatency
 		s.addPartition(downtime, func(caller, callee *host, _ bool) bool { return caller.collector == tally && callee.role == keeperRole })
@@ -62,14 +37,28 @@ func (s *simulator) planAmnesia() {
 				h.stop(downtime, false)
 				h.replaceDisk(images[h], effect)
 			}
-			included := slices.DeleteFunc(slices.Clone(s.relays), func(r *relayIdentity) bool {
-				index, isListed := round.roster.Indexes[r.key.Public()]
-				return !isListed || proposal.Inclusions[index] != protocol.Included
-			})
 			if s.drawChance(0.7) {
 				drawElement(s, included).host.stop(s.faultHorizon-s.now, false)
 			}
 		})
+	}
+	if s.drawChance(0.3) {
+		absent := slices.DeleteFunc(slices.Clone(s.relays), func(*relayIdentity) bool { return s.drawChance(0.5) })
+		s.runAt(end+grace*3/4, func() {
+			s.addPartition(s.faultHorizon-s.now, func(caller, _ *host, _ bool) bool { return slices.Contains(absent, caller.identity) && !hasForgotten })
+			s.addNetworkInterval(degraded, s.faultHorizon)
+		})
+		s.runAt(end+grace*3/2, func() {
+			if !hasForgotten {
+				forgetProposal(s.relays)
+			}
+		})
+	}
+	s.onProposal = func(round *observedRound, proposal *protocol.Proposal) {
+		forgetProposal(slices.DeleteFunc(slices.Clone(s.relays), func(r *relayIdentity) bool {
+			index, isListed := round.roster.Indexes[r.key.Public()]
+			return !isListed || proposal.Inclusions[index] != protocol.Included
+		}))
 	}
 }
 

@@ -139,7 +139,7 @@ func (s *simulator) isRecoverable(round *observedRound) bool {
 		slices.ContainsFunc(outages.filter(stateLost|stateReverted, end, closedAt), isKeeperOutage)
 	// Two tallies can describe a round twice, or split the ballots of a keeper's nodes.
 	isContested := outages.overlaps(tallyDuplicated, enrollAt, start) || len(s.collectors[1].nodes) > 1 && outages.overlaps(tallyDuplicated, end, closedAt)
-	return round.isReplicated && !isSecretLost && !s.hasForgottenConsent(round) && !isContested && !s.isTimeUndecided(start, closedAt) &&
+	return round.isReplicated && !isSecretLost && !isContested && !s.isTimeUndecided(start, closedAt) &&
 		(!s.hasOutage(start, expiry-grace, expiry) || !s.hasOutage(start, end-grace, min(end+3*grace, expiry)))
 }
 
@@ -162,7 +162,12 @@ func (s *simulator) checkPublication(round *observedRound) {
 	for _, r := range able {
 		inclusions[round.roster.Indexes[r.key.Public()]] = protocol.Included
 	}
-	if round.CheckInclusions(round.roster.Roster, inclusions) == nil {
+	switch {
+	case round.CheckInclusions(round.roster.Roster, inclusions) != nil:
+	case round.result == nil && s.mayLackConsents(round):
+		s.statistics["rounds lost for lack of consents"]++
+		s.checkConsentReason(round)
+	default:
 		s.statistics["rounds that had to publish"]++
 		if round.result == nil {
 			s.reportViolation("liveness", "%s is not published although %d relays could report", round, len(able))

@@ -57,8 +57,9 @@ type observedRound struct {
 	confirmed map[*relayIdentity]protocol.Inclusion
 	// hasConflictNotice holds the relays of which a run has sent a ConflictNotice.
 	hasConflictNotice map[*relayIdentity]bool
-	// commitments lists those that a node of the tally has shown to a relay, once each.
-	commitments []protocol.Commitment
+	// latestCommitment is the latest that a node of the tally has shown to a relay. commitments lists those of each relay, once each.
+	latestCommitment protocol.Commitment
+	commitments      map[*relayIdentity][]protocol.Commitment
 	// proposal is the first that has left the tally, and votes and releases hold those of each keeper.
 	proposal *protocol.Proposal
 	votes    map[int]codec.Digest
@@ -104,6 +105,7 @@ func (o *observations) findRound(id protocol.RoundID) *observedRound {
 func (o *observations) addRound(described *protocol.Round) {
 	o.rounds = append(o.rounds, &observedRound{
 		Round: described, confirmed: map[*relayIdentity]protocol.Inclusion{}, hasConflictNotice: map[*relayIdentity]bool{}, votes: map[int]codec.Digest{}, releases: map[int]*protocol.Release{},
+		commitments: map[*relayIdentity][]protocol.Commitment{},
 	})
 	slices.SortFunc(o.rounds, func(a, b *observedRound) int { return int(a.ID - b.ID) })
 }
@@ -170,7 +172,7 @@ func (c *call) observeResponse(message protocol.Message) {
 func (c *call) observeOutcome(message protocol.Message, err error) {
 	s, o := c.caller.simulator, &c.caller.simulator.observations
 	if status, isStatus := message.(*protocol.Status); isStatus {
-		o.recordCommitments(status)
+		o.recordCommitments(c.caller.identity, status)
 		for _, signed := range status.Descriptors {
 			o.deliveries[delivery{c.caller.host, codec.HashBytes(signed.Body)}] = s.now
 		}

@@ -58,7 +58,7 @@ func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)
 				visit(masked, signature)
 			}
 			// A commitment is a function of the masked vectors.
-			if commitment, _ := value["commitment"].([]byte); len(commitment) > 0 {
+			if commitment, _ := value["consent"].([]byte); len(commitment) > 0 {
 				clear(commitment)
 			}
 			for _, element := range value {

@@ -42,7 +42,8 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 		return len(tally.nodes) > 1 && (s.listNodeIntervals(tally).overlaps(anyEffect, -never, expiry) || s.intervals.overlaps(anyEffect, -never, expiry))
 	},
 	regexp.MustCompile(`^consents: \d+ missing$`): func(s *simulator, round *observedRound, _ []string) bool {
-		return slices.ContainsFunc(s.observations.reports, func(report sentReport) bool { return report.Round == round.ID })
+		_, end, expiry := round.getTimes()
+		return slices.ContainsFunc(s.observations.reports, func(report sentReport) bool { return report.Round == round.ID }) && s.intervals.overlaps(anyEffect, end-maxClockSkew, expiry)
 	},
 	regexp.MustCompile(`^(?:\w+ )?relays: (\d+) reported, \d+ needed$`): func(s *simulator, round *observedRound, match []string) bool {
 		count, _ := strconv.Atoi(match[1])

@@ -107,7 +107,7 @@ func (p *process) checkProposal(id protocol.RoundID, proposal *protocol.Proposal
 		}
 	case !bytes.Equal(round.proposal.Signature, proposal.Signature) && s.hasKeptState(round):
 		s.reportViolation("one proposal", "%s sends a second proposal for %s", p.name, round)
-	case !bytes.Equal(round.proposal.MaskedSum, proposal.MaskedSum) && !s.mayHaveIndependentFallback(round):
+	case !bytes.Equal(round.proposal.MaskedSum, proposal.MaskedSum):
 		s.reportViolation("one proposal", "%s sends a second masked sum for %s", p.name, round)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tally"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const allRelays = 0xff
@@ -51,24 +50,28 @@ func TestTallyThatLosesItsDiskMakesNoSecondProposal(t *testing.T) {
 	for _, test := range []struct {
 		// savedRelays have reported to the old disk. The others select the relays that give no consent to each run.
 		savedRelays, firstSilentRelays, secondSilentRelays uint8
-	}{{0, 0, 0x80}, {0x7f, 0, 0x80}, {0x7f, 0, allRelays}, {0, allRelays, 0x80}, {0x7f, allRelays, 0x80}, {0x7f, 0x0f, 0xf0}} {
+		// firstCount is the number of masked sums of the first run, and totalCount that of both.
+		firstCount, totalCount int
+	}{
+		{0, 0, 0x80, 1, 1}, {0x7f, 0, 0x80, 1, 1}, {0x7f, 0, allRelays, 1, 1}, {0x7f, 0x03, 0x80, 1, 1},
+		{0, allRelays, 0x80, 0, 1}, {0x7f, allRelays, 0x80, 0, 1}, {0x7f, 0x0f, 0xf0, 0, 0},
+	} {
 		t.Run(fmt.Sprintf("%+x", test), func(t *testing.T) {
 			f := newEnrolledFixture(t)
 			f.sendReports(test.savedRelays)
 			reverted := f.store.Clone()
 			f.sendReports(allRelays)
 			f.hideProposals()
-			for f.silentRelays = test.firstSilentRelays; len(f.proposals) == 0 && f.runtime.Now().Before(f.round.Times.GetExpiryTime()); {
-				f.advanceTo(f.runtime.Now().Add(time.Second))
-			}
-			f.requireMaskedSumCount(1)
+			f.silentRelays = test.firstSilentRelays
+			f.advanceTo(f.round.GetReportDeadline().Add(5 * time.Second))
+			f.requireMaskedSumCount(test.firstCount)
 			f.store, f.silentRelays = reverted, test.secondSilentRelays
 			f.restartTally()
 			f.repeatReports(0x7f)
 			for f.runtime.Now().Before(f.round.Times.GetExpiryTime()) {
 				f.advanceTo(f.runtime.Now().Add(time.Second / 2))
 			}
-			f.requireMaskedSumCount(1)
+			f.requireMaskedSumCount(test.totalCount)
 		})
 	}
 }
@@ -156,82 +159,52 @@ func TestQuorumOfConsentsPublishesAtTheDeadline(t *testing.T) {
 	}
 }
 
-func TestReportsOfDeadRelaysArePublishedAtTheLastVotingTime(t *testing.T) {
-	f := newEnrolledFixture(t)
-	f.sendReports(allRelays)
-	f.silentRelays = allRelays
-	f.advanceTo(f.round.GetLastVotingTime().Add(-time.Second))
-	f.requireMaskedSumCount(0)
-	f.advanceTo(f.round.GetLastVotingTime())
-	f.requireTotal(allRelays)
-}
-
-func TestKeepersTimeCannotAdvanceTheProposalWithoutConsent(t *testing.T) {
-	f := newEnrolledFixture(t)
-	f.sendReports(allRelays)
-	f.silentRelays = allRelays
-	f.closeRound()
-	lead := f.round.GetLastVotingTime().Sub(f.runtime.Now())
-	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
-		if response, isSync := answer.(*protocol.SyncResponse); isSync {
-			response.Time += lead.Milliseconds()
-		}
-		return answer
-	}
-	f.advanceTo(f.runtime.Now().Add(4 * time.Second))
-	if agreed, _, _ := f.tally.GetLedger().ReadClock(); agreed.Before(f.round.GetLastVotingTime()) {
-		t.Fatalf("the agreed time is %s, expected the keepers' time", agreed)
-	}
-	f.requireMaskedSumCount(0)
-}
-
-func TestOnlyAnAuthenticCommitmentPreventsTheProposalWithoutConsent(t *testing.T) {
-	for _, isAuthentic := range []bool{false, true} {
-		f := newEnrolledFixture(t)
-		f.sendReports(allRelays)
-		f.silentRelays, f.consents[0].Commitment = allRelays&^1, protocol.Commitment{1}
-		if isAuthentic {
-			f.consents[0].Commitment = f.round.ComputeCommitment(f.GetTallyKey(), f.BuildProposal(f.round, f.contributions[:7]))
-		}
-		f.advanceTo(f.round.GetLastVotingTime().Add(time.Second))
-		if isPublished := f.readResult() != nil; isPublished == isAuthentic {
-			t.Errorf("isPublished is %t while isAuthentic is %t", isPublished, isAuthentic)
-		}
+func TestTallyWaitsForMissingConsentsUntilTheExpiry(t *testing.T) {
+	for name, interrupt := range map[string]func(*fixture){"same run": func(*fixture) {}, "restart": (*fixture).restartTally} {
+		t.Run(name, func(t *testing.T) {
+			f := newEnrolledFixture(t)
+			f.sendReports(allRelays)
+			f.silentRelays = 0x1f
+			interrupt(f)
+			f.advanceTo(f.round.Times.GetExpiryTime().Add(-2 * time.Second))
+			f.requireMaskedSumCount(0)
+			health := f.tally.GetHealth()
+			isReported := slices.ContainsFunc(health.Problems, func(problem node.Problem) bool {
+				return strings.Contains(problem.Description, "lacks the consent of 3 relays")
+			})
+			if !isReported || health.Rounds[0].Detail != "waiting for the consent of 3 more relays" {
+				t.Errorf("the health is %+v, expected 3 missing consents", health)
+			}
+			f.silentRelays = 0x03
+			f.requireTotal(allRelays)
+		})
 	}
 }
 
-func TestRestartedTallyReportsThatItLacksConsents(t *testing.T) {
-	f := newEnrolledFixture(t)
-	f.sendReports(allRelays)
-	f.silentRelays = allRelays
-	f.restartTally()
-	f.advanceTo(f.round.GetLastVotingTime().Add(-time.Second))
-	isReported := slices.ContainsFunc(f.tally.GetHealth().Problems, func(problem node.Problem) bool {
-		return strings.Contains(problem.Description, "lacks the consent of 6 relays")
-	})
-	if !isReported {
-		t.Errorf("the problems are %+v, expected the missing consents", f.tally.GetHealth().Problems)
-	}
-	f.silentRelays = 0
-	f.requireTotal(allRelays)
-}
-
-// The copy runs from before the round's end, lacks the report of relay 7, and hears from no relay after the deadline.
+// The copy runs from before the round's end, lacks the report of relay 4, and hears from no relay that consents to the other tally.
 func TestCopyOfTheTallyMakesNoSecondProposal(t *testing.T) {
-	f := newEnrolledFixture(t)
-	f.hideProposals()
-	copied := *f
-	copied.store = f.store.Clone()
-	copied.startTally(f.runtime.Now().Add(-time.Second))
-	copied.advanceTo(f.runtime.Now())
-	f.sendReports(allRelays)
-	copied.sendReports(0x7f)
-	copied.silentRelays = allRelays
-	f.closeRound()
-	copied.advanceTo(f.round.Times.GetExpiryTime())
-	var violation error
-	if count := f.countMaskedSums(); count > 1 {
-		violation = fmt.Errorf("the keepers have %d masked sums of one round", count)
+	for name, test := range map[string]struct {
+		newFixture                       func(*testing.T) *fixture
+		silentRelays, silentRelaysOfCopy uint8
+		expectedCount                    int
+	}{
+		"the copy hears no relay": {func(t *testing.T) *fixture { return newEnrolledFixture(t) }, 0, allRelays, 1},
+		// Relays 0 and 1 collude, so the relays that consent to each tally meet the thresholds.
+		"the relays are split": {newLowThresholdFixture, 0xe0, 0x1c, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := test.newFixture(t)
+			f.hideProposals()
+			copied := *f
+			copied.store = f.store.Clone()
+			copied.startTally(f.runtime.Now().Add(-time.Second))
+			copied.advanceTo(f.runtime.Now())
+			f.sendReports(allRelays)
+			copied.sendReports(0xef)
+			f.silentRelays, copied.silentRelays = test.silentRelays, test.silentRelaysOfCopy
+			f.advanceTo(f.round.Times.GetExpiryTime())
+			copied.advanceTo(f.round.Times.GetExpiryTime())
+			f.requireMaskedSumCount(test.expectedCount)
+		})
 	}
-	knownissue.ExpectFailure(t, "second-proposal-from-concurrent-tally", violation)
 }

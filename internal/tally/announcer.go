@@ -82,7 +82,6 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 	defer t.mutex.Unlock()
 	for _, held := range request.Rounds {
 		t.recordConsent(peer, held)
-		t.recordRelayClock(peer, held.Round, request.Time)
 	}
 	a := &t.announcer
 	p := a.pollers[peer]

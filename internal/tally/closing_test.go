@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/tally"
 )
 
 // Keeper 0 assembles the result, keeper 1 offers to and then fails, and keeper 2 does not offer to.
@@ -40,6 +41,7 @@ func TestTallySendsResultToKeepersThatDoNotAssembleIt(t *testing.T) {
 	for !f.tally.GetLedger().Get(roundID).IsPublished() && f.runtime.Now().Before(f.round.Times.GetExpiryTime()) {
 		f.runtime.SetTime(f.runtime.Now().Add(f.tally.GetLedger().GetTiming().SyncInterval))
 		f.runtime.RunUntilIdle(f.tally, answer)
+		f.consentAsRelays(func(int) []*tally.Tally { return []*tally.Tally{f.tally} })
 	}
 	for keeperIndex, expected := range [][]string{{"releases"}, {"releases", "result"}, {"result"}} {
 		if actual := slices.Compact(received[keeperIndex]); !slices.Equal(actual, expected) {

@@ -154,7 +154,6 @@ func (c *cluster) describeRound() {
 
 // sendToNode returns the answer that the node gives within a second, or nil.
 func (c *cluster) sendToNode(slot, relayIndex int, request protocol.Message) (answer protocol.Message) {
-	c.recordRecipient(c.nodes[slot].tally, relayIndex, request)
 	c.nodes[slot].tally.Handle(nodetest.GetRelayKey(relayIndex).Public(), nodetest.CopyMessage(request), func(message protocol.Message) { answer = nodetest.CopyMessage(message) })
 	c.runUntil(time.Second, func() bool { return answer != nil })
 	return answer

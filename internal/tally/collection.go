@@ -25,8 +25,6 @@ type collection struct {
 	name        string
 	incarnation uint64
 	buffers     *operationBuffers
-	// hasLoadedReports is set if a register's file had a sum when this process opened it.
-	hasLoadedReports bool
 	// openedAt is an uptime.
 	openedAt time.Duration
 
@@ -120,7 +118,6 @@ func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *coll
 			c.shards[index] = newShard(c, replica)
 		}
 	}
-	c.hasLoadedReports = slices.ContainsFunc(c.registers, func(replica *register.Register) bool { return len(replica.GetValue().Head) > 0 })
 	return c
 }
 

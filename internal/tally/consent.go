@@ -2,7 +2,6 @@ package tally
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -11,13 +10,9 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// No disk can show that the tally has not proposed before, because it may be an old one. A draft is therefore signed only
-//
-//   - with the consent of a quorum of its relays, each of which consents to one commitment per round, or
-//   - by processes that have run since before the round's end and have seen no other commitment. They need only the consent
-//     of a set that meets the thresholds, which every quorum intersects, and from the last voting time on none.
-//
-// See journal/bugs/second-proposal-after-tally-amnesia.md.
+// No process of the tally can know that no other has proposed: its disk may be an old one, and a copy may be running. A draft
+// is therefore signed only with the consent of the relays, each of which consents to one commitment per round.
+// See protocol.CountMissingConsents and journal/bugs/second-proposal-from-concurrent-tally.md.
 
 // The time between two polls for consents is the time since the first divided by consentPollDivisor, within limits.
 const (
@@ -35,25 +30,19 @@ type pendingProposal struct {
 	conflicts map[int]bool
 	// firstPoll and lastPoll are the times of the requests to the nodes. polls is indexed by slot.
 	firstPoll, lastPoll time.Time
-	polls               []consentPoll
-	// levels is the maximum over the responses. isChanged is set if one has arrived since the latest evaluation.
-	levels    []consentLevel
-	isChanged bool
-	// missingCount is the number of further consents that the proposal needs, and needsConsent is set if it cannot do without.
+	polls               []node.Retry
+	// hasConsented is the union of the responses. isChanged is set if missingCount does not reflect it yet.
+	hasConsented []bool
+	isChanged    bool
+	// missingCount is the number of further consents that the proposal needs. It is 0 until the relays are asked.
 	missingCount int
-	needsConsent bool
 	isApproved   bool
-}
-
-type consentPoll struct {
-	retry node.Retry
-	// runStart is that of the latest answer, or zero.
-	runStart    time.Time
-	isContested bool
+	// isOverdue is set once the relays have had the time to answer, and consents are still missing.
+	isOverdue bool
 }
 
 func (c *collection) newPendingProposal(draft []byte) *pendingProposal {
-	p := &pendingProposal{draft: draft, proposal: new(protocol.Proposal), conflicts: map[int]bool{}, levels: make([]consentLevel, len(c.relays))}
+	p := &pendingProposal{draft: draft, proposal: new(protocol.Proposal), conflicts: map[int]bool{}, hasConsented: make([]bool, len(c.relays)), isChanged: true}
 	c.env.ExitOnError(codec.Decode(draft, p.proposal))
 	p.commitment = c.round.ComputeCommitment(c.env.Key, p.proposal)
 	for _, relayIndex := range p.proposal.Disputed {
@@ -88,17 +77,19 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 		return
 	}
 	if p.isChanged {
-		p.isChanged, p.needsConsent = false, !p.hasMajoritySince(c.round, c.round.Times.GetEndTime()) || slices.ContainsFunc(p.polls, func(poll consentPoll) bool { return poll.isContested })
-		p.missingCount = c.countMissingConsents(p)
+		thresholds, err := c.round.GetThresholds(c.roster.Roster)
+		t.env.ExitOnError(err)
+		p.isChanged, p.missingCount = false, protocol.CountMissingConsents(thresholds[0], p.proposal.Inclusions, p.hasConsented)
 	}
-	if p.hasMajoritySince(c.round, time.Time{}) && (p.missingCount == 0 || !p.needsConsent && t.pollLastVotingTime(r, alarm)) {
-		if p.isApproved = true; p.missingCount > 0 {
-			t.env.Logger.Warn("proposing without the relays' consent", "round", c.round.ID, "missing", p.missingCount)
-		}
+	if p.isApproved = p.missingCount == 0; p.isApproved {
 		return
 	}
 	if p.firstPoll.IsZero() || p.firstPoll.After(alarm.Now) {
 		p.firstPoll = alarm.Now
+	}
+	if !p.isOverdue && alarm.PollElapsed(p.firstPoll, 2*timing.SyncTimeout) {
+		p.isOverdue = true
+		t.env.Logger.Warn("the proposal lacks the relays' consent", "round", c.round.ID, "missing", p.missingCount, "expiry", c.round.Times.GetExpiryTime())
 	}
 	interval := min(max(p.lastPoll.Sub(p.firstPoll)/consentPollDivisor, minConsentPollInterval), timing.SyncInterval)
 	if alarm.PollElapsed(p.lastPoll, interval) {
@@ -112,81 +103,41 @@ func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alar
 	request, siblings := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment}, t.listSiblings()
 	for slot := range max(len(siblings), t.env.NodeIndex) + 1 {
 		if slot == len(p.polls) {
-			p.polls = append(p.polls, consentPoll{})
+			p.polls = append(p.polls, node.Retry{})
 		}
-		if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !p.polls[slot].retry.Begin(alarm) {
+		if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !p.polls[slot].Begin(alarm) {
 			continue
 		}
 		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ConsentResponse, err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			poll := &p.polls[slot]
-			if err == nil && len(response.Levels) == len(p.levels) {
-				for index, level := range response.Levels {
-					p.levels[index] = max(p.levels[index], level)
+			if err == nil && len(response.HasConsented) == len(p.hasConsented) {
+				for index, hasConsented := range response.HasConsented {
+					p.hasConsented[index] = p.hasConsented[index] || hasConsented
 				}
 				for _, relayIndex := range response.Conflicts {
 					p.conflicts[relayIndex] = true
 				}
-				poll.runStart = time.UnixMilli(response.RunStart)
-				poll.isContested, p.isChanged = poll.isContested || response.IsContested, true
+				p.isChanged = true
 			}
-			poll.retry.End(t.env, err, timing.SyncInterval)
+			p.polls[slot].End(t.env, err, timing.SyncInterval)
 		})
 	}
 }
 
-// hasMajoritySince reports whether a majority of the coordinators know of p. Unless limit is zero, they must have run since
-// before it and know of no other commitment. Every signed proposal is known to a majority, so none differs from p since then.
-func (p *pendingProposal) hasMajoritySince(described *protocol.Round, limit time.Time) bool {
-	coordinatorCount, count := protocol.CountReplicas(described.TallyNodeCount), 0
-	for _, poll := range p.polls[:min(coordinatorCount, len(p.polls))] {
-		if !poll.runStart.IsZero() && (limit.IsZero() || poll.runStart.Before(limit) && !poll.isContested) {
-			count++
-		}
-	}
-	return count >= node.ComputeMajority(coordinatorCount)
-}
-
-// countMissingConsents returns 0 if p has the consents that it needs. It counts a late consent only if no earlier run can
-// have proposed without consent.
-func (c *collection) countMissingConsents(p *pendingProposal) int {
-	minLevel, includedCount, consentCount := timelyConsent, 0, 0
-	if p.hasMajoritySince(c.round, c.round.GetConsentCutoff()) {
-		minLevel = lateConsent
-	}
-	consenting := make([]protocol.Inclusion, len(p.levels))
-	for index, inclusion := range p.proposal.Inclusions {
-		if inclusion == protocol.Included {
-			if includedCount++; p.levels[index] >= minLevel {
-				consentCount, consenting[index] = consentCount+1, protocol.Included
-			}
-		}
-	}
-	if !p.needsConsent && c.round.CheckInclusions(c.roster.Roster, consenting) == nil {
-		return 0
-	}
-	thresholds, err := c.round.GetThresholds(c.roster.Roster)
-	c.env.ExitOnError(err)
-	return max(protocol.CountRequiredConsents(thresholds[0], includedCount)-consentCount, 0)
-}
-
-// checkConsents describes a proposal that awaits consents, and reports a problem if it is overdue and cannot do without.
-func (t *Tally) checkConsents(r *round, progress *node.RoundProgress, timing ledger.Timing) []node.Problem {
+// checkConsents describes a proposal that awaits consents, and reports a problem if they are overdue.
+func (r *round) checkConsents(progress *node.RoundProgress) []node.Problem {
 	p := r.coordinator.pending
-	if p == nil || p.isApproved || p.missingCount == 0 {
+	if p == nil || p.missingCount == 0 {
 		return nil
 	}
-	progress.Detail = fmt.Sprintf("waiting for the consent of up to %d more relays", p.missingCount)
-	if !p.needsConsent {
-		progress.Detail += ", at most until " + r.collection.round.GetLastVotingTime().Format(time.RFC3339)
-	}
-	if !p.needsConsent || t.env.Now().Sub(p.firstPoll) < 2*timing.SyncTimeout {
+	progress.Detail = fmt.Sprintf("waiting for the consent of %d more relays", p.missingCount)
+	if !p.isOverdue {
 		return nil
 	}
 	return []node.Problem{{
 		Kind:        node.TooFewRelays,
-		Description: fmt.Sprintf("Round %s lacks the consent of %d relays, which it needs because the tally has restarted since the round's end or has run twice.", r.id, p.missingCount),
-		Action:      "Check that the relays that have reported can reach the tally, and that only one tally runs. The round is lost if they have consented to another set.",
+		Description: fmt.Sprintf("Round %s lacks the consent of %d relays, and is lost without it at %s.", r.id, p.missingCount, r.collection.round.Times.GetExpiryTime().Format(time.RFC3339)),
+		Action:      "Have the relays that have reported running, with a writable state directory and a connection to the tally. Check that only one tally runs: relays that have consented to another set give no second consent.",
 	}}
 }

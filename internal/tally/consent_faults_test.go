@@ -14,7 +14,7 @@ import (
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
-// The keepers hide a proposal without consent. The next run's wall clock is before the round's end at its start.
+// The keepers hide the first proposal. The next run's wall clock is before the round's end at its start.
 func TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal(t *testing.T) {
 	for name, test := range map[string]struct{ savedRelays, silentRelays uint8 }{"reports on the disk": {0x7f, allRelays}, "repeated reports": {0, 0x80}} {
 		t.Run(name, func(t *testing.T) {
@@ -23,8 +23,7 @@ func TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal(t *testing.T) {
 			reverted := c.nodes[0].store.Clone()
 			c.sendReports(allRelays)
 			c.hideProposals()
-			c.silentRelays = allRelays
-			c.advanceTo(c.round.GetLastVotingTime().Add(time.Second / 2))
+			c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
 			c.requireMaskedSumCount(1)
 			lag := c.runtime.Now().Sub(c.round.Times.GetEndTime()) + time.Second
 			c.tamper = func(_ int, answer protocol.Message) protocol.Message {
@@ -37,23 +36,20 @@ func TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal(t *testing.T) {
 			c.nodes[0].clockOffset, c.silentRelays = -lag, test.silentRelays
 			c.advanceBy(2 * time.Second)
 			c.sendReports(0x7f &^ test.savedRelays)
-			c.advanceBy(2 * lag)
+			c.advanceTo(c.round.Times.GetExpiryTime().Add(lag))
 			c.requireMaskedSumCount(1)
 		})
 	}
 }
 
-func TestTallyWhoseClockIsBehindPublishesTheReportsOfDeadRelays(t *testing.T) {
+func TestTallyWhoseClockIsBehindPublishesWithAQuorumOfConsents(t *testing.T) {
 	c := newCluster(t, 1)
 	c.nodes[0].clockOffset = -time.Hour
 	c.describeRound()
 	c.enrollRelays()
 	c.advanceTo(c.round.Times.GetEndTime())
-	for relayIndex := range nodetest.RelayCount {
-		c.consentAt(c.nodes[0].tally, relayIndex)
-	}
 	c.sendReports(allRelays)
-	c.silentRelays = allRelays
+	c.silentRelays = 0x03
 	c.requireTotal(allRelays)
 }
 
@@ -133,36 +129,58 @@ func newLowThresholdFixture(t *testing.T) *fixture {
 	return f
 }
 
-func TestRestartedTallyPublishesWhileTheSurvivingRelaysMeetTheThresholds(t *testing.T) {
+func TestSetBelowTheQuorumIsPublishedWithEnoughConsents(t *testing.T) {
+	for name, silentRelays := range map[string]uint8{"all included relays": 0xe0, "a quorum with excluded relays": 0x03} {
+		t.Run(name, func(t *testing.T) {
+			f := newLowThresholdFixture(t)
+			f.sendReports(0x1f)
+			f.silentRelays = silentRelays
+			f.requireTotal(0x1f)
+		})
+	}
+}
+
+func TestRoundIsPublishedWhileTheSurvivingRelaysMeetTheThresholds(t *testing.T) {
 	f := newLowThresholdFixture(t)
 	f.sendReports(0x3f)
-	f.silentRelays = 0x20
-	f.restartTally()
+	f.silentRelays = 0xe0
 	f.advanceTo(f.round.Times.GetExpiryTime().Add(time.Second))
 	var violation error
 	if f.readResult() == nil {
 		assert.ExpectText(t, f.tally.GetLedger().DescribeEntry(f.tally.GetLedger().Get(roundID)).Reason, "6 reported, 5 needed; consents: 1 missing")
 		violation = errors.New("the round is lost, although 6 reports are confirmed and 5 of their relays run")
 	}
-	knownissue.ExpectFailure(t, "restarted-tally-lacks-consents", violation)
+	knownissue.ExpectFailure(t, "vanished-relays-cost-round", violation)
 }
 
-// Relays 0 and 1 collude. Relays 2 to 4 consent to the first set, and 5 to 7 to the second.
-func TestRelaysThatConsentTwiceGetNoSecondMaskedSum(t *testing.T) {
+// countSumsWithCollusion has relays 0 and 1 consent twice. Relays 2 to 4 consent to the set firstRelays. The tally then loses its
+// disk, and relays 5 to 7 report and consent with the colluding ones.
+func countSumsWithCollusion(t *testing.T, firstRelays uint8) int {
 	f := newLowThresholdFixture(t)
 	reverted := f.store.Clone()
-	f.sendReports(allRelays)
+	f.sendReports(firstRelays)
 	f.hideProposals()
 	f.silentRelays = 0xe0
 	f.closeRound()
-	f.requireMaskedSumCount(1)
-	f.store, f.silentRelays, f.consents[0], f.consents[1] = reverted, 0x1c, protocol.Consent{}, protocol.Consent{}
+	f.store, f.silentRelays, f.consents[0], f.consents[1] = reverted, 0x1c, protocol.Commitment{}, protocol.Commitment{}
 	f.restartTally()
 	f.sendReports(0xe3)
 	f.closeRound()
+	return f.countMaskedSums()
+}
+
+func TestRelaysThatConsentTwiceGetNoHonestRelayIntoTwoSums(t *testing.T) {
+	for _, firstRelays := range []uint8{allRelays, 0x3f} {
+		if count := countSumsWithCollusion(t, firstRelays); count != 1 {
+			t.Errorf("the keepers have %d masked sums after the first set %#b, expected that of the second", count, firstRelays)
+		}
+	}
+}
+
+func TestRelaysThatConsentTwiceGetNoSumsOfDisjointSets(t *testing.T) {
 	var violation error
-	if count := f.countMaskedSums(); count > 1 {
+	if count := countSumsWithCollusion(t, 0x1f); count > 1 {
 		violation = fmt.Errorf("the keepers have %d masked sums of one round", count)
 	}
-	knownissue.ExpectFailure(t, "colluding-relays-consent-twice", violation)
+	knownissue.ExpectFailure(t, "disjoint-sets-give-two-sums", violation)
 }

@@ -1,7 +1,6 @@
 package tally_test
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -11,12 +10,6 @@ import (
 
 // consentLatency is the time that the relays take to consent.
 const consentLatency = 20 * time.Millisecond
-
-func (f *fixture) recordRecipient(recipient *tally.Tally, relayIndex int, request protocol.Message) {
-	if _, isReport := request.(*protocol.Report); isReport {
-		f.reportRecipients[relayIndex] = slices.Compact(append(f.reportRecipients[relayIndex], recipient))
-	}
-}
 
 // consentAsRelays makes each relay that is not silent turn to the first node that answers it. It sends nothing before the
 // report deadline, so that it leaves the relays' polling flags to the tests.
@@ -38,18 +31,17 @@ func (f *fixture) consentAsRelays(listNodes func(relayIndex int) []*tally.Tally)
 	return f.consents != previous
 }
 
-// consentAt shows a relay's consent to a node, after giving it if the relay has none and the node has its report.
+// consentAt shows a relay's consent to a node, after giving it if the relay has none.
 func (f *fixture) consentAt(asked *tally.Tally, relayIndex int) (isAnswered bool) {
 	consent := &f.consents[relayIndex]
 	var status *protocol.Status
-	request := &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: f.round.Digest, Consent: *consent}}, Time: f.runtime.Now().UnixMilli()}
+	request := &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: f.round.Digest, Consent: *consent}}}
 	asked.Handle(nodetest.GetRelayKey(relayIndex).Public(), request, func(answer protocol.Message) { status, _ = answer.(*protocol.Status) })
 	if status == nil {
 		return false
 	}
-	if shown := status.Rounds[0]; *consent == (protocol.Consent{}) && (shown.Reported || shown.NeedsReport) && shown.Commitment != consent.Commitment {
-		isSoleRecipient := slices.Equal(f.reportRecipients[relayIndex], []*tally.Tally{asked})
-		*consent = protocol.Consent{Commitment: shown.Commitment, IsTimely: isSoleRecipient || f.runtime.Now().Before(f.round.GetConsentCutoff())}
+	if shown := status.Rounds[0].Commitment; *consent == (protocol.Commitment{}) && shown != *consent {
+		*consent = shown
 		return f.consentAt(asked, relayIndex)
 	}
 	return true

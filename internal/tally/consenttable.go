@@ -9,47 +9,21 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// consentLevel is 0 for a relay that has not consented.
-type consentLevel = byte
-
-const (
-	lateConsent consentLevel = iota + 1
-	timelyConsent
-)
-
 // consentTable is what this node has heard from the relays of one collection. The tally's mutex guards it.
 type consentTable struct {
-	// offered is the commitment that this node shows to relays. levels is indexed by relay, and refers to it.
-	offered protocol.Commitment
-	levels  []consentLevel
-	// firstSeen is the first commitment of which this run has learned, and isContested is set if there has been another.
-	firstSeen   protocol.Commitment
-	isContested bool
-}
-
-func (c *consentTable) recordCommitment(commitment protocol.Commitment) {
-	if c.firstSeen == (protocol.Commitment{}) {
-		c.firstSeen = commitment
-	}
-	c.isContested = c.isContested || commitment != c.firstSeen
+	// offered is the commitment that this node shows to relays. hasConsented is indexed by relay, and refers to it.
+	offered      protocol.Commitment
+	hasConsented []bool
 }
 
 // recordConsent takes a held round of a status request. Relays repeat their consent in each. The caller holds the mutex.
 func (t *Tally) recordConsent(peer identity.PublicKey, held protocol.HeldRound) {
-	r, commitment := t.findRound(held.Round), held.Consent.Commitment
-	if commitment == (protocol.Commitment{}) || r == nil || r.collection == nil {
+	r := t.findRound(held.Round)
+	if held.Consent == (protocol.Commitment{}) || r == nil || r.collection == nil || held.Consent != r.consents.offered {
 		return
 	}
-	switch relayIndex, isListed := r.collection.roster.Indexes[peer]; {
-	case !isListed:
-	case commitment != r.consents.offered:
-		if r.collection.round.IsAuthenticCommitment(t.env.Key, commitment) {
-			r.consents.recordCommitment(commitment)
-		}
-	case held.Consent.IsTimely:
-		r.consents.levels[relayIndex] = timelyConsent
-	default:
-		r.consents.levels[relayIndex] = max(r.consents.levels[relayIndex], lateConsent)
+	if relayIndex, isListed := r.collection.roster.Indexes[peer]; isListed {
+		r.consents.hasConsented[relayIndex] = true
 	}
 }
 
@@ -61,12 +35,12 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 		return protocol.Refuse(protocol.Unavailable, "node %d has stopped collecting for descriptor %s", t.env.NodeIndex, c.round.Digest)
 	}
 	table := &r.consents
-	if table.recordCommitment(request.Commitment); table.offered != request.Commitment {
-		table.offered, table.levels = request.Commitment, make([]consentLevel, len(c.relays))
+	if table.offered != request.Commitment {
+		table.offered, table.hasConsented = request.Commitment, make([]bool, len(c.relays))
 		c.newsCount.Add(1)
 		t.env.Wake()
 	}
-	return &protocol.ConsentResponse{Levels: slices.Clone(table.levels), RunStart: t.findLatestRunStart(r).UnixMilli(), IsContested: table.isContested, Conflicts: c.listConflictNotices()}
+	return &protocol.ConsentResponse{HasConsented: slices.Clone(table.hasConsented), Conflicts: c.listConflictNotices()}
 }
 
 // isBypassed reports whether a round awaits its proposal, and a majority of its nodes that the keepers reach work without

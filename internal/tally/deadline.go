@@ -16,6 +16,9 @@ import (
 // short report_grace.
 const minFailoverTime = 5 * time.Second
 
+// minVotingTime allows for round trips, fsyncs and clock skew, which do not shrink with a short report_grace.
+const minVotingTime = 10 * time.Second
+
 func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 func findEarliest(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }
@@ -117,7 +120,7 @@ func (t *Tally) isShardUnavailable(r *round) bool {
 // See journal/reasons-of-lost-rounds.md.
 func computeDeadline(round *protocol.Round, outageEnd, extendedDeadline time.Time) time.Time {
 	expiry, grace := round.Times.GetExpiryTime(), round.Measurement.Schedule.ReportGrace
-	votingTime := min(max(expiry.Sub(outageEnd)-grace/4, expiry.Sub(round.GetLastVotingTime())), grace/2)
+	votingTime := min(max(expiry.Sub(outageEnd)-grace/4, grace/20, minVotingTime), grace/2)
 	return findLatest(round.GetReportDeadline(), findEarliest(findLatest(outageEnd.Add(grace), extendedDeadline), expiry.Add(-votingTime)))
 }
 

@@ -41,10 +41,8 @@ type fixture struct {
 	proposals map[codec.Digest]*protocol.Proposal
 	offers    *[nodetest.KeeperCount]protocol.OfferCache
 	// consents is indexed by relay. silentRelays has a bit for each relay that the fixture does not ask for its consent.
-	consents     [nodetest.RelayCount]protocol.Consent
+	consents     [nodetest.RelayCount]protocol.Commitment
 	silentRelays uint8
-	// reportRecipients lists, by relay, the runs that have been sent its report.
-	reportRecipients [nodetest.RelayCount][]*tally.Tally
 }
 
 // newFixture returns a tally that is about to describe roundID.
@@ -182,7 +180,6 @@ func (f *fixture) sendFrom(peer identity.PublicKey, request protocol.Message) (a
 }
 
 func (f *fixture) sendFromRelay(relayIndex int, request protocol.Message) protocol.Message {
-	f.recordRecipient(f.tally, relayIndex, request)
 	return f.sendFrom(nodetest.GetRelayKey(relayIndex).Public(), request)
 }
 

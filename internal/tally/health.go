@@ -46,7 +46,7 @@ func (t *Tally) GetHealth() node.Health {
 				problems = append(problems, shortfalls...)
 			}
 			if entry.Proposal == nil {
-				problems = append(problems, t.checkConsents(r, progress, timing)...)
+				problems = append(problems, r.checkConsents(progress)...)
 			}
 		}
 		if t.isCollecting(entry) {

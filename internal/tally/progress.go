@@ -314,7 +314,7 @@ func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger
 	}
 	missed := slices.IndexFunc(counts, func(count protocol.Participation) bool { return count.ReportedCount < count.RequiredCount })
 	participation := counts[max(missed, 0)]
-	if p := r.coordinator.pending; p != nil && p.needsConsent && !p.isApproved && entry.Proposal == nil {
+	if p := r.coordinator.pending; p != nil && entry.Proposal == nil {
 		participation.MissingConsentCount = p.missingCount
 	}
 	for relayIndex, inclusion := range inclusions {

@@ -19,9 +19,7 @@ type round struct {
 	progress    progress
 	coordinator coordinator
 	consents    consentTable
-	// startsByRelay holds, by relay, when this process started by that relay's clock, in Unix milliseconds.
-	startsByRelay map[identity.PublicKey]int64
-	closing       closing
+	closing     closing
 	// closedAt is when this run of the node saw the round's outcome.
 	closedAt time.Time
 }
@@ -53,7 +51,7 @@ func (t *Tally) updateRounds() {
 		if r.collection == nil && isCollecting && !slices.Contains(t.discarding, formatCollectionName(entry.Round)) {
 			r.collection = t.openCollection(entry.Round, entry.Roster)
 			r.progress, r.coordinator = progress{siblings: make([]siblingProgress, entry.Round.TallyNodeCount)}, coordinator{}
-			r.consents = consentTable{firstSeen: r.consents.firstSeen, isContested: r.consents.isContested}
+			r.consents = consentTable{}
 		}
 		if r.collection != nil {
 			collections = append(collections, r.collection)

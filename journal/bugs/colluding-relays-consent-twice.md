@@ -1,15 +1,16 @@
-# Open: relays that consent twice can get a second masked sum from a tally that has lost its disks
+# Relays that consented twice got a second sum, which weakened the first one's noise
 
 Found by an independent model, testing [the relays' consent](second-proposal-after-tally-amnesia.md).
 
-**How it shows.** All keepers are dishonest, and at least 2m - n relays collude: 20% with the shipped `min_included_fraction` of 0.6. The first proposal has every relay, and the consent of only m. The tally loses its disks, the honest relays that consented stay away, and the others form a second set.
-No single relay's count shows, since the sets differ by at least m - c honest relays. But the second sum reveals part of the first one's noise. For 100 relays, 51.5 of the required 68 slices remain, so sigma is 13% short.
+**How it showed.** All keepers were dishonest, and at least 2m - n relays colluded: 20% with the shipped `min_included_fraction` of 0.6. The first proposal had every relay, and the consent of only m. The tally lost its disks, the honest relays that had consented stayed away, and the others formed a second set.
+The second sum revealed part of the first one's noise. For 100 relays, 51.5 of the required 68 slices remained, so sigma was 13% short.
 
-**Cause.** Two exceptions to the quorum meet. A tally that has not restarted needs only m consents, and a restarted one needs only those of all its included relays.
+**Cause.** Two exceptions to the quorum met. A tally that had not restarted needed only m consents, and a restarted one only those of all its included relays.
 
-**Why it stays.** Without the first, the result waits until the expiry when half of the relays die after their reports. Without the second, a restart of the tally loses every round with 35 to 40% missing.
-More top-up does not help, because the first sum has left before anyone knows of a second.
+**Fix.** The first exception is [deleted](second-proposal-from-concurrent-tally.md), so no honest relay is in two sums. [What the second leaves](disjoint-sets-give-two-sums.md).
 
-**Avoiding it.** A `min_included_fraction` above (1 + `max_colluding_fraction`) / 2, such as the default of 0.85, excludes it.
+**Failed attempt.** More top-up does not help, because the first sum has left before anyone knows of a second.
 
-**Test.** `TestRelaysThatConsentTwiceGetNoSecondMaskedSum`, expected to fail.
+**Cost.** [That of the quorum](vanished-relays-cost-round.md).
+
+**Test.** `TestRelaysThatConsentTwiceGetNoHonestRelayIntoTwoSums`.

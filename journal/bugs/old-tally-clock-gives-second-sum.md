@@ -1,5 +1,7 @@
 # A tally with an old disk and an old clock signed a second masked sum
 
+The runs' ages and the relays' clocks [have been deleted](second-proposal-from-concurrent-tally.md): no clock decides about the consent.
+
 Found by an independent model, testing [the relays' consent](second-proposal-after-tally-amnesia.md).
 
 **How it showed.** The tally started from an old disk with its wall clock before the round's end, while dishonest keepers held back the agreed time. It proposed without consent, and the two sums showed one relay's count.

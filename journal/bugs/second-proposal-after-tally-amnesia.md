@@ -1,5 +1,7 @@
 # A tally that forgot its proposal signed a second
 
+The second of the two ways below, with its cutoff and its model, [has been deleted](second-proposal-from-concurrent-tally.md): every run needs the quorum.
+
 Found by an independent model, testing known limits.
 
 **How it showed.** All keepers were dishonest: they kept their keys, and hid the first proposal. The honest tally lost its disks or got old ones, one relay died, and the others reported again. The two masked sums differed by that relay's count.
@@ -31,12 +33,10 @@ The top-up's seed now follows from the reports' signatures and the tally's key. 
 **Cost.**
 
 - One more exchange with the relays and one more write at each. Suspended connections add up to a poll interval.
-- A round whose surviving relays miss the thresholds is published just before its expiry. If most of the tally's nodes have restarted since its end, it needs the quorum or [is lost](restarted-tally-lacks-consents.md).
+- A round whose surviving relays miss the thresholds is published just before its expiry. If most of the tally's nodes have restarted since its end, it needs the quorum or [is lost](vanished-relays-cost-round.md).
 - With the shipped thresholds, an amnesia and 20% of the relays consenting twice can give [a second sum](colluding-relays-consent-twice.md).
 - A tally that loses its disks between the consent and keeper 0's copy of the proposal loses the round, unless it gets the same reports again or a keeper returns the signed proposal. It asks for consent only while keeper 0 answers.
 - A tally that starts after the cutoff loses the round if an earlier run has had the reports.
 - Two tallies that split the consents lose the round. At first, so did one whose rival had won them and then stopped before any vote. A tally that waits for consents or reports now asks the keepers for a signed proposal.
-
-[What remains](second-proposal-from-concurrent-tally.md).
 
 **Test.** `TestTallyThatLosesItsDiskMakesNoSecondProposal`, `TestClusterThatLosesEveryDiskMakesNoSecondProposal`, `TestRelayConsentsToOneCommitmentPerRound`, and the simulation's `TestTallyAmnesiaGivesNoSecondMaskedSum`.

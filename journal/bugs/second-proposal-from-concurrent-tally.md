@@ -1,16 +1,24 @@
-# Open: a copy of the tally that runs beside it can sign a second proposal
+# A copy of the tally that ran beside it could sign a second proposal
 
 Found by a model, while fixing [the tally's amnesia](second-proposal-after-tally-amnesia.md).
 
-**How it shows.** Two tallies run at once, or one is a memory snapshot of the other. One has run since before the round's end, has enough reports, and then hears from no relay that has consented to the other. At the last voting time it proposes without consent, or earlier if its own relays meet the thresholds.
-If the other has proposed another set and all keepers are dishonest, the difference shows single relays' counts. With three nodes, the same takes a copy of one node and a partition that lasts until then.
+**How it showed.** Two tallies ran at once, or one was a memory snapshot of the other. One had run since before the round's end, had enough reports, and heard from no relay that had consented to the other.
+It proposed without consent at the last voting time, or earlier if its own relays met the thresholds. With all keepers dishonest, the difference of the two sums showed single relays' counts.
 
-**Two executions.** The first tally sees the same as when it is alone and its relays have died after their confirmed reports. The second sees the same as when the first has lost its disks for good. The manual promises a result in each case.
+**Cause.** A run that was older than the round's end took its memory as proof that nobody had proposed. That holds only while the tally runs once at a time.
 
-**Attempt.** Removing the proposal without consent is a change of one condition, and loses every round whose surviving relays stay below the thresholds until the expiry, with all of its confirmed reports.
-The reproduction `second-proposal-after-tally-disk-loss` needs that proposal: it cuts every relay off after its confirmation, and requires a first result. So do the promise check's `confirmed_reports_outlive_node_*`. The other 13 reproductions that were run held. It was not landed.
-It would not close the case entirely either. Two tallies that have not restarted each need only m consents, so 2m - n colluding relays and a partition would still give two sums. Only a full quorum for every run excludes that.
+**Fix.** Privacy ranks above confirmed reports, so every run needs [a quorum of consents, or those of all included relays](../../docs/protocol.md#consent). The proposal without consent and the lower count are deleted, with the runs' ages, the relays' clocks in status requests, the cutoff, timely consents and authenticated commitments. No clock decides any more.
 
-**Narrowed.** One relay that shows the other tally's commitment stops the proposal without consent.
+Any listed relay now counts for the quorum. It takes no descriptor after a round's end, so it holds the round only in memory, in its checkpoint or in its report's file, and each has the consent. That spares a round in which over 35% of the relays run but are excluded.
 
-**Test.** `TestCopyOfTheTallyMakesNoSecondProposal`, expected to fail.
+**Model.** `TestConsentModelIsolatesNoRelay` checks the product's function on two drafts without shared state, for every membership and consent of up to 8 relays and every threshold. It finds a violation with each of five weaker rules.
+
+**Rejected.**
+
+- *All included relays but a few.* Those few can be in both sums. The model finds it with one.
+- *Dropping a silent relay from the draft.* The tally stores only the sum.
+- *Consent from memory when the report's file cannot be written.* The write may have stored the report, and a later run would consent again.
+
+**Cost.** [Relays that vanish after their reports can cost the round](vanished-relays-cost-round.md), now also without a restart of the tally. A relay that is copied or reverted can consent twice, and counts as a colluding one. `HeldRound.Consent` is a bare commitment, `StatusRequest` has no time, and a checkpoint has the consent.
+
+**Test.** `TestCopyOfTheTallyMakesNoSecondProposal`, `TestExcludedRelayConsentsToOneCommitment`, and the promise check's `consents_*` and `proposal_forgotten_*`. The simulation now forbids a second masked sum in every schedule.

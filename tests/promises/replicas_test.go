@@ -88,22 +88,31 @@ var replicaScenarios = []scenario{
 	newConfirmedReportScenario(0), newConfirmedReportScenario(1), newConfirmedReportScenario(2),
 }
 
-// newConfirmedReportScenario destroys a node of the tally, and every relay, once their reports are confirmed.
+// newConfirmedReportScenario destroys a node of the tally once the reports are confirmed. No relay can repeat its report: two
+// are destroyed, which the quorum allows, and the others are cut off until the set is fixed.
 func newConfirmedReportScenario(nodeIndex int) scenario {
 	s := newScenario(fmt.Sprint("confirmed_reports_outlive_node_", nodeIndex), []expectation{published}, failNodes(25, "tally", record.Wipe, permanent, nodeIndex)...)
 	for index := range defaultRelayCount {
-		s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Wipe, permanent})
+		if index/2 == nodeIndex {
+			s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Wipe, permanent})
+		} else {
+			s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Partition, 24})
+		}
 	}
+	s.tallyLogCounts = map[string]int{extensionMessage: 0}
 	return s.setTallyNodeCount(replicaCount)
 }
 
-// newReportBurstScenario destroys a node of the tally, and half of the relays, while reports are being confirmed.
+// newReportBurstScenario destroys a node of the tally while reports are being confirmed. Half of the relays cannot repeat
+// theirs: two are destroyed, and two are cut off until the set is fixed.
 func newReportBurstScenario(nodeIndex int, offset float64) scenario {
 	s := newScenario(fmt.Sprint("confirmed_reports_in_the_burst_outlive_node_", nodeIndex), []expectation{expectUndecided(1, 2, 3, 4)},
 		failNodes(offset, "tally", record.Wipe, permanent, nodeIndex)...)
-	for index := 1; index <= 4; index++ {
-		s.faults = append(s.faults, fault{offset, record.FormatRelayName(index), record.Wipe, permanent})
-	}
+	s.faults = append(s.faults,
+		fault{offset, "relay-1", record.Wipe, permanent}, fault{offset, "relay-2", record.Wipe, permanent},
+		fault{offset, "relay-3", record.Partition, 28}, fault{offset, "relay-4", record.Partition, 28},
+	)
+	s.tallyLogCounts = map[string]int{extensionMessage: 0}
 	return s.setTallyNodeCount(replicaCount)
 }
 

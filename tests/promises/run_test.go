@@ -64,6 +64,7 @@ func runScenario(t *testing.T, s scenario) check.Report {
 	r.recordRun()
 	r.checkResumptions()
 	r.checkFlippedBits()
+	r.checkTallyLogs()
 	r.recordNodeFailures()
 	for _, relay := range r.network.Relays {
 		requireNoError(t, probe.RecordLog(relay.Name, relay.GetLogFile(), r.writer))

@@ -42,6 +42,8 @@ type scenario struct {
 	isSuspended bool
 	// tallyOpenFileLimit is the tally's RLIMIT_NOFILE, unless it is zero.
 	tallyOpenFileLimit int
+	// tallyLogCounts holds, by message, how many lines on the first round the tally's nodes must log together.
+	tallyLogCounts map[string]int
 }
 
 type forwardingMode string

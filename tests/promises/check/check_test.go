@@ -262,7 +262,7 @@ var editedRecords = []struct {
 	{"round lost to a wiped tally", "published", abortAfterFault("", newFault("tally", record.Wipe, 41, 42))},
 	{"round lost to a tally that is wiped at its deadline", "published", abortAfterFault("", newFault("tally", record.Wipe, 50, 51))},
 	{"round lost to a restarted tally beside absent relays", "published", func(r *record.Record) {
-		r.Faults = append(r.Faults, newFault("relay-1", record.Stop, 1, 95), newFault("relay-2", record.Stop, 1, 95), newFault("relay-3", record.Stop, 1, 95))
+		r.Faults = append(r.Faults, newFault("relay-1", record.Stop, 35, 95), newFault("relay-2", record.Stop, 35, 95), newFault("relay-3", record.Stop, 35, 95))
 		abortAfterFault("", newFault("tally", record.Stop, 41, 42))(r)
 	}},
 	{"round lost to a wiped tally beside an absent relay", "published", func(r *record.Record) {

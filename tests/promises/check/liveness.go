@@ -28,9 +28,14 @@ func (c *checker) checkRound(r round) RoundReport {
 		report.ExpectedOutcome = MustPublish
 	}
 
+	consentTime, hasConsents := c.findConsentTime(r, closingTime)
 	if report.Totals == nil {
-		if report.ExpectedOutcome == MustPublish && !c.mayLackConsents(r, len(report.RequiredRelays)) {
+		switch {
+		case report.ExpectedOutcome != MustPublish:
+		case hasConsents && !c.mayHaveForgottenConsents(r, report.RequiredRelays):
 			c.addViolation("published", "round %s has no result, although every collector was back with its disk in time", r.id)
+		default:
+			c.checkConsentReason(r)
 		}
 		c.checkRoundWithoutResult(r, lostKeepers)
 		report.Reasons = c.listFinalReasons(r)
@@ -39,6 +44,7 @@ func (c *checker) checkRound(r round) RoundReport {
 	if report.ExpectedOutcome == MustNotPublish {
 		c.addViolation("unconfirmed-set", "round %s has a result, although keepers %q were lost or too few relays ran", r.id, lostKeepers)
 	}
+	c.checkConsents(r)
 	for _, relay := range report.RequiredRelays {
 		if !slices.Contains(report.Totals.Included, relay) && !c.isExcludedByLateCollector(relay, r) {
 			c.addViolation("included", "round %s excludes %s, which had no fault that permits it", r.id, relay)
@@ -46,7 +52,7 @@ func (c *checker) checkRound(r round) RoundReport {
 		c.checkRefusals(relay, r)
 		c.checkAcknowledgmentDelays(relay, r)
 	}
-	limit := c.extendResultLimit(closingTime.Add(c.grace))
+	limit := getLater(c.extendResultLimit(closingTime.Add(c.grace)), consentTime.Add(c.grace))
 	if served := c.firstResults[r.id].Time; report.ExpectedOutcome == MustPublish && served.After(limit) && c.partyFaults.isFaultFree(closingTime, limit, c.collectors...) {
 		c.addViolation("bounded-wait", "round %s was first served %s after its report deadline", r.id, served.Sub(r.deadline))
 	}

@@ -46,9 +46,7 @@ var reasonClauses = []reasonClause{
 		faultyCount, _ := c.countNodes(groups[0], func(node string) bool { return !c.nodeFaults.isFaultFree(r.start, r.expiry, node) })
 		return faultyCount >= 2
 	}),
-	newClause(`consents: (\d+) missing`, false, func(c *checker, r round, _ record.Listing, _ []string) bool {
-		return !c.nodeFaults.isFaultFree(r.end, r.expiry, c.Setup.ListNodes(c.collectors[0])...)
-	}),
+	newClause(`consents: (\d+) missing`, false, (*checker).canLackConsents),
 	newClause(`relays: (\d+) reported, (\d+) needed`, false, (*checker).isReportCountPossible),
 	newClause(`proposal signed by NAMES`, false, func(c *checker, r round, listing record.Listing, groups []string) bool {
 		return !slices.ContainsFunc(splitNames(groups[0]), func(keeper string) bool {

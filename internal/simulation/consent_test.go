@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func (o *observations) recordCommitments(r *relayIdentity, status *protocol.Status) {
+	for _, shown := range status.Rounds {
+		if round := o.findRound(shown.Round); shown.Commitment != (protocol.Commitment{}) {
+			if round.latestCommitment = shown.Commitment; !slices.Contains(round.commitments[r], shown.Commitment) {
+				round.commitments[r] = append(round.commitments[r], shown.Commitment)
+			}
+		}
+	}
+}
+
+// canConsent reports whether a relay has kept a round since it got the descriptor, was available before the expiry, and has been
+// shown no commitment that the tally has forgotten.
+func (s *simulator) canConsent(r *relayIdentity, round *observedRound) bool {
+	_, end, expiry := round.getTimes()
+	intervals := r.listIntervals()
+	deliveredAt, isDelivered := s.observations.deliveries[delivery{r.host, round.Digest}]
+	if !isDelivered || deliveredAt > end-2*maxClockSkew || intervals.overlaps(unavailable, expiry-2*s.schedule.ReportGrace, expiry) ||
+		intervals.overlaps(stateReverted|clockWrong, deliveredAt, expiry) {
+		return false
+	}
+	for _, loss := range intervals.filter(stateLost, deliveredAt, expiry) {
+		// A crash has no duration. After it, the relay takes the round from its schedule before the end, or from a report's file.
+		restartedAt := intervals.filter(unavailable, loss.from, loss.from).findEnd(loss.from)
+		if loss.to > loss.from || restartedAt > end-2*maxClockSkew && round.confirmed[r] != protocol.Included {
+			return false
+		}
+	}
+	return s.hasKeptState(round) || !slices.ContainsFunc(round.commitments[r], func(shown protocol.Commitment) bool { return shown != round.latestCommitment })
+}
+
+// mayLackConsents reports whether the relays that can consent are no quorum, and lack one that has sent a report.
+func (s *simulator) mayLackConsents(round *observedRound) bool {
+	thresholds, err := round.GetThresholds(round.roster.Roster)
+	assert.RequireNoError(s.t, err)
+	all, consentCount := thresholds[0], 0
+	for _, r := range s.relays {
+		if round.roster.HasRelay(r.key.Public()) && s.canConsent(r, round) {
+			consentCount++
+		}
+	}
+	isQuorum := 2*consentCount > all.ListedCount+all.ColludingCount && consentCount > all.ListedCount+all.ColludingCount-all.MinIncludedCount
+	return !isQuorum && slices.ContainsFunc(s.observations.reports, func(report sentReport) bool { return report.Round == round.ID && !s.canConsent(report.relay, round) })
+}
+
+// checkConsentReason requires that a round which lacks consents says so, if the collectors were there to observe its expiry.
+func (s *simulator) checkConsentReason(round *observedRound) {
+	start, _, expiry := round.getTimes()
+	if s.hasOutage(start, expiry-s.schedule.ReportGrace, expiry+propagationDelay) {
+		return
+	}
+	var reasons []string
+	for _, h := range s.hosts {
+		if h.role == relayRole || h.process == nil || h.process.ledger.Get(round.ID) == nil {
+			continue
+		}
+		reason := h.process.ledger.DescribeEntry(h.process.ledger.Get(round.ID)).Reason
+		if strings.Contains(reason, "; consents: ") {
+			return
+		}
+		reasons = append(reasons, reason)
+	}
+	s.reportViolation("true reason", "%s has the reasons %q, expected that consents are missing", round, slices.Compact(reasons))
+}
+
+// Of 7 relays, 5 must be included and 5 are a quorum. Each fault follows the confirmation of the reports.
+func TestRelaysThatFailAfterTheirReportsConsentOnTheirReturn(t *testing.T) {
+	const downtime = 15 * time.Second
+	for name, test := range map[string]struct {
+		inject      func(*host)
+		isPublished bool
+	}{
+		"clean stop": {func(h *host) { h.stop(downtime, true) }, true},
+		"crash":      {func(h *host) { h.stop(downtime, false) }, true},
+		"pause":      {func(h *host) { h.pause(downtime) }, true},
+		"partition":  {func(h *host) { h.isolate(downtime) }, true},
+		"wipe":       {func(h *host) { h.wipeDisk(downtime) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var returnedAt time.Duration
+			plan := func(s *simulator) {
+				s.setHorizon(1)
+				failedAt := s.schedule.RoundDuration + s.schedule.ReportGrace/2
+				returnedAt = failedAt + downtime
+				s.faultHorizon = returnedAt
+				s.runAt(failedAt, func() {
+					s.relays[0].host.wipeDisk(downtime)
+					s.relays[1].host.wipeDisk(downtime)
+					test.inject(s.relays[2].host)
+				})
+			}
+			network := layout{relayCount: 7, nodeCounts: []int{1, 1, 1}, schedule: measurement.Schedule{
+				RoundDuration: 16 * time.Second, EnrollWindow: 8 * time.Second, ReportGrace: 8 * time.Second, PublishTimeout: 32 * time.Second, MaxSourceGap: 2 * time.Second,
+			}}
+			s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "consent", layout: &network, plan: plan}})
+			round := s.observations.rounds[0]
+			if s.violation != "" || (round.result != nil) != test.isPublished || s.mayLackConsents(round) == test.isPublished {
+				t.Fatalf("%s has the result %v and the violation %q, expected isPublished = %t", round, round.result, s.violation, test.isPublished)
+			}
+			if test.isPublished && (round.publishedAt < returnedAt || len(round.result.Proposal.ListEnrollments()) != len(s.relays)) {
+				t.Errorf("%s is published at %s with %v, expected all relays after %s", round, round.publishedAt, round.result.Proposal.Inclusions, returnedAt)
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# Open: a round is lost if too many relays vanish between their reports and the consent
+
+**Found by** an independent model, testing [the relays' consent](second-proposal-from-concurrent-tally.md), whose cost this is.
+
+**How it shows.** Of 20 relays, 13 have confirmed reports, 12 are needed, and 7 do not run. One of the 13 dies for good, loses its disk or cannot write to it until the expiry. The round expires with the reason `consents: 1 missing`.
+It takes fewer relays than the quorum, which is 65% of the roster as shipped, and an included relay that is not among them.
+A tally that loses its disks after some relays have consented, and cannot rebuild the same set, counts those relays as vanished. So does each of two tallies that split them.
+
+**Cause.** The tally signs only with the consent of a quorum or of all included relays.
+
+**Two executions.** In the other, a copy of the tally or an earlier run has also had the report of a fourteenth relay, and has proposed with the consent of the colluding relays and of those that are now silent. This tally holds and hears the same in both. Proposing would show that relay's count in the second.
+
+**Cost of the remedy.** That leak. A proposal without consent, just before the expiry, was built and [taken out](second-proposal-from-concurrent-tally.md).
+
+**Test.** `TestRoundIsPublishedWhileTheSurvivingRelaysMeetTheThresholds`, expected to fail. The simulation and the promise check excuse such a round only if the faults leave too few relays, and its reason says so.

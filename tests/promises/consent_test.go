@@ -1,0 +1,64 @@
+package promises
+
+import (
+	"os"
+	"regexp"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// Messages of the tally's log.
+const (
+	extensionMessage      = "extending the report deadline"
+	proposalMessage       = "proposing the included set"
+	missingConsentMessage = "the proposal lacks the relays' consent"
+)
+
+// consentScenarios fail relays after their confirmed reports. The quorum is 6 of the 8 relays.
+var consentScenarios = []scenario{
+	newConsentScenario("consents_of_a_quorum", published, 0),
+	newConsentScenario("consents_await_a_crashed_relay", published, 1, fault{25, "relay-3", record.Kill, 25}),
+	newConsentScenario("consents_await_absent_relays", published, 1,
+		fault{25, "relay-3", record.Stop, 25}, fault{25, "relay-4", record.Partition, 25}, fault{25, "relay-5", record.Pause, 25}, fault{26, "tally", record.Stop, 1},
+	),
+	newConsentScenario("consents_never_arrive", noResult, 1, fault{25, "relay-3", record.Wipe, 1}),
+	// Two relays have crashed in the round, and consent in the place of the destroyed ones.
+	newConsentScenario("consents_of_excluded_relays", expectExcluded(3, 4), 0, fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Kill, 1}),
+	newForgottenProposalScenario("proposal_forgotten_by_wipe", record.Wipe),
+	newForgottenProposalScenario("proposal_forgotten_by_rollback", record.Rollback),
+}
+
+// newConsentScenario destroys relays 1 and 2 after their reports. warningCount is 1 if the tally must wait for consents.
+func newConsentScenario(name string, expected expectation, warningCount int, faults ...fault) scenario {
+	s := newScenario(name, []expectation{expected}, append(faults, fault{25, "relay-1", record.Wipe, permanent}, fault{25, "relay-2", record.Wipe, permanent})...)
+	s.tallyLogCounts = map[string]int{missingConsentMessage: warningCount}
+	return s
+}
+
+// newForgottenProposalScenario lets the keepers hide a proposal, as dishonest ones could: one is down at the vote, and all then
+// return to their disks from before it. The tally forgets it by action, and relay 1 cannot repeat its report. A second
+// proposal would differ from the first by that relay's count.
+func newForgottenProposalScenario(name string, action record.Action) scenario {
+	s := newScenario(name, []expectation{noResult},
+		fault{15, "tally", saveSnapshot, 0}, fault{33, "tally", action, 3}, fault{33, "relay-1", record.Kill, permanent},
+		fault{26, "keeper-0", saveSnapshot, 0}, fault{26, "keeper-1", saveSnapshot, 0}, fault{26, "keeper-2", saveSnapshot, 0},
+		fault{34, "keeper-0", record.Rollback, 1}, fault{34, "keeper-1", record.Rollback, 1}, fault{28, "keeper-2", record.Rollback, 7},
+	)
+	s.tallyLogCounts = map[string]int{proposalMessage: 1, missingConsentMessage: 1}
+	return s
+}
+
+func (r *run) checkTallyLogs() {
+	for message, expectedCount := range r.scenario.tallyLogCounts {
+		pattern, count := regexp.MustCompile(`msg="`+message+`" .*round=`+api.FormatRoundID(r.setup.FirstRound)), 0
+		for _, node := range r.network.Tally.Siblings {
+			text, err := os.ReadFile(node.GetLogFile())
+			requireNoError(r.t, err)
+			count += len(pattern.FindAll(text, -1))
+		}
+		if count != expectedCount {
+			r.writer.AppendFailure("expected", "the tally has logged %q %d times for the first round, expected %d", message, count, expectedCount)
+		}
+	}
+}
