@@ -4,7 +4,7 @@ Found by an independent model, trying to break [the escrow](key-with-two-shares.
 
 **How it showed.** With 20 s rounds, a 10 s enroll window and syncs of 0.4 s at all three nodes of a keeper, no further round was described. The code before the escrow published them.
 
-**Cause.** A node stored its escrow state after every change, 8 to 11 times per round, under the lock that all decisions need. A key then took longer than the tally's 0.7 s, so the tally asked the other two nodes as well. Each created a key, which tripled the writes, and the competing offers failed.
+**Cause.** A node stored its escrow state after every change, 7 to 11 times per round, under the lock that all decisions need. A key then took longer than the tally's 0.7 s, so the tally asked the other two nodes as well. Each created a key, which tripled the writes, and the competing offers failed.
 
 **Fix.** A node stores the changes in one write, before its next message to a sibling. A crash before that is like one before the messages that caused them. A node that has answered a sibling's earlier probe waits for that key, for at most two poll intervals, and not for a sibling that is down.
 
