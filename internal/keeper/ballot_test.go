@@ -10,6 +10,7 @@ import (
 )
 
 func TestVoteSurvivesLossOfAnyNodeAfterAnyTask(t *testing.T) {
+	t.Parallel()
 	for lostSlot := range nodeCount {
 		for taskCount, isIdle := 0, false; !isIdle; taskCount++ {
 			c := newEnrolledCluster(t, uint64(taskCount))

@@ -10,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-var scheduleCount = flag.Int("schedules", 100, "number of random schedules in TestNodesNeverContradictEachOther")
+var scheduleCount = flag.Int("schedules", 100, "base number of random schedules per test")
 
 // schedule is a cluster under random faults, whose tally asks each process for something else.
 type schedule struct {
@@ -79,12 +79,11 @@ func (s *schedule) recordSignatures() {
 
 // One slot loses its disk again and again, and its replaced processes keep running and get requests.
 func TestNodesNeverContradictEachOther(t *testing.T) {
+	t.Parallel()
 	outcomes := map[string]int{}
-	isCovered := func() bool {
-		return outcomes["1 chains, 1 votes, 1 sums, abort false"] > 0 && outcomes["1 chains, 1 votes, 0 sums, abort true"] > 0
-	}
-	// The second outcome has a probability of 4%, so further schedules run until both have occurred.
-	for seed, count := uint64(0), uint64(*scheduleCount); seed < count || seed < 4*count && !isCovered(); seed++ {
+	// An abort after a vote has a probability of 4%, so fewer schedules would miss its required rate by chance.
+	const repetitionCount = 4
+	for seed := range uint64(repetitionCount * *scheduleCount) {
 		s := &schedule{cluster: newCluster(t, seed, nodeCount), heldChains: map[int]bool{}, votes: map[codec.Digest]bool{}, sums: map[string]bool{}}
 		s.describeRound(0)
 		s.now = s.now.Add(s.round.Times.GetExpiryTime().Sub(s.now) - 20*clockTick)
@@ -123,7 +122,7 @@ func TestNodesNeverContradictEachOther(t *testing.T) {
 		}
 		outcomes[fmt.Sprintf("%d chains, %d votes, %d sums, abort %t", len(s.heldChains), len(s.votes), len(s.sums), s.hasAborted)]++
 	}
-	if t.Log(outcomes); !isCovered() {
-		t.Errorf("the schedules lack a release, or an abort after a vote: %v", outcomes)
+	if t.Log(outcomes); min(outcomes["1 chains, 1 votes, 1 sums, abort false"], outcomes["1 chains, 1 votes, 0 sums, abort true"]) < repetitionCount {
+		t.Errorf("fewer than %d schedules have a release, or an abort after a vote: %v", repetitionCount, outcomes)
 	}
 }

@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,22 @@ func TestHealthAfterVoteNamesAwaitedKeeper(t *testing.T) {
 	progress := f.keeper.GetHealth().Rounds[0]
 	if !strings.HasSuffix(progress.Detail, "waiting for "+absent.Name) || progress.EnrolledCount != nodetest.RelayCount || progress.ReportedCount != nodetest.RelayCount {
 		t.Errorf("progress after the vote is %+v, expected all relays and only %s", progress, absent.Name)
+	}
+}
+
+// A keeper cannot tell whether the tally lacks reports.
+func TestOverdueAdviceNamesTheRelaysUntilThereIsAProposal(t *testing.T) {
+	f := newEnrolledFixture(t, 0)
+	f.runFor(f.round.Measurement.Schedule.ReportGrace + time.Second)
+	for _, hasProposal := range []bool{false, true} {
+		if hasProposal {
+			f.sendProposal(f.buildProposal(), 0)
+		}
+		problems := f.keeper.GetHealth().Problems
+		index := slices.IndexFunc(problems, func(problem node.Problem) bool { return problem.Kind == node.RoundOverdue })
+		if index < 0 || strings.Contains(problems[index].Action, "enough relays") == hasProposal {
+			t.Errorf("hasProposal is %t, and the problems are %v", hasProposal, problems)
+		}
 	}
 }
 

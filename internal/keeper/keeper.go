@@ -33,9 +33,9 @@ type Keeper struct {
 	decisionMutex sync.Mutex
 	// replicas is ordered by round.
 	replicas []*replica
-	// nextDeadlineSave and nextPartCountSave are uptimes.
-	nextDeadlineSave, nextPartCountSave time.Duration
-	savedPartCounts                     []partCount
+	// nextDeadlineSave, nextPartCountSave and nextLeaseRenewal are uptimes.
+	nextDeadlineSave, nextPartCountSave, nextLeaseRenewal time.Duration
+	savedPartCounts                                       []partCount
 	// summaries and deadlines are immutable extracts of replicas as of the latest Step. deadlines holds uptimes.
 	deadlines atomic.Pointer[map[protocol.Times]time.Duration]
 	summaries atomic.Pointer[map[protocol.RoundID]summary]
@@ -106,7 +106,9 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 		}
 	}
 	k.deleteUnusedReplicas()
+	k.renewLeases(alarm)
 	k.updateEscrowState(alarm)
+	firstActiveRound := findFirstActiveRound(k.listKeys())
 	for _, r := range k.replicas {
 		entry := k.refreshReplica(r)
 		k.applyKeyDeadline(r, alarm)
@@ -121,10 +123,17 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 		if !k.isSingle(r) {
 			k.reconcileReplica(r, entry)
 			k.pollSiblings(r, entry, alarm)
-			k.unloadIfIsolated(r, alarm)
 		}
 		if entry != nil {
 			k.abortIfDue(r, entry, alarm)
+		}
+		if r.times.ID < firstActiveRound {
+			continue
+		}
+		if !k.isSingle(r) {
+			k.unloadIfIsolated(r, alarm)
+		}
+		if entry != nil {
 			k.recoverSeeds(entry)
 		}
 	}

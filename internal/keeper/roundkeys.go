@@ -15,7 +15,7 @@ type heldKey struct {
 	node.RoundKeyInfo
 	// digest is that of PublicKey, or zero.
 	digest codec.Digest
-	// isIncomplete is set for a share whose worker needs the share of another node.
+	// isIncomplete is set for a share whose worker needs the share of another node, once the node is to rebuild the key.
 	isIncomplete bool
 }
 
@@ -27,15 +27,21 @@ func (h heldKey) isWhole() bool { return h.isStored() && !h.isShare() }
 
 // restoreKeys erases the keys of another slot, which come from a copy of that node's disk.
 func (k *Keeper) restoreKeys() {
+	// The start may hang before the first Step.
+	k.keys.RenewLeases(0, minLeaseDuration)
 	infos, err := k.keys.List()
 	k.env.ExitOnError(err)
 	k.heldKeys.Store(new([]heldKey))
 	for _, info := range infos {
 		if k.isOwnPlacement(info.Placement) {
-			k.putKey(info, info.Placement != nil)
+			k.putKey(info, false)
 		} else {
 			k.env.ExitOnError(k.keys.Erase(info.KeyID))
 		}
+	}
+	firstActiveRound := findFirstActiveRound(k.listKeys())
+	for _, key := range k.listKeys() {
+		k.modifyKey(key.KeyID, func(listed *heldKey) { listed.isIncomplete = key.isShare() && key.Times.ID >= firstActiveRound })
 	}
 }
 

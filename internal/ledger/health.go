@@ -32,10 +32,14 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 		}
 		if info.State == Closing && isOverdue(entry, now) {
 			actionDeadline := entry.Times.GetExpiryTime().Add(-entry.Round.Measurement.Schedule.ReportGrace)
+			action := fmt.Sprintf("Have every collector running with its disk before %s.", actionDeadline.Format(time.RFC3339))
+			if entry.Proposal == nil {
+				action += " The round also needs enough relays to report by then: kalcount status at the tally says whether they have."
+			}
 			health.Problems = append(health.Problems, node.Problem{
 				Kind:        node.RoundOverdue,
 				Description: fmt.Sprintf("Round %s has no result yet: %s.", entry.ID, progress.Detail),
-				Action:      fmt.Sprintf("Have every collector running with its disk before %s.", actionDeadline.Format(time.RFC3339)),
+				Action:      action,
 			})
 		}
 		if info.State == Unconfirmed && entry.Network == l.GetChain().At(now.Unix()) {

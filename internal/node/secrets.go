@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
@@ -46,6 +47,9 @@ type RoundKeyInfo struct {
 	Epoch     keyshare.Epoch
 }
 
+// MaxActiveRoundCount is the number of latest rounds whose keys a keeper's node keeps loaded.
+const MaxActiveRoundCount = 4 * protocol.MaxRoundsAhead
+
 // RoundKeys holds a node's round keys, or its shares of them, without exposing them or any seed to the keeper's
 // process. It is safe for concurrent use. An error other than ErrRoundKeyLost and ErrRoundKeyStorage is transient. After
 // an error from a method that stores, the disk may hold the old key, the new one or neither.
@@ -63,6 +67,9 @@ type RoundKeys interface {
 	Erase(id KeyID) error
 	// Unload removes everything of a key from memory, and leaves its file. A share is then incomplete.
 	Unload(id KeyID)
+	// RenewLeases counts as a use of each key from firstRound on. From then on, a key without a use for duration is unloaded,
+	// also if the calling process is stopped.
+	RenewLeases(firstRound protocol.RoundID, duration time.Duration)
 
 	// OpenPartLog is Store.OpenLog for a round's parts. They are stored beside the keys, so that no old or empty state
 	// directory leaves a node with a key and without the enrollments that it has confirmed under that key.

@@ -77,11 +77,6 @@ func parsePartLogName(name string) (times protocol.Times, isPartLog bool) {
 // SetDamageHandler sets storage.Store.OnDamage for the part logs.
 func (k *RoundKeys) SetDamageHandler(onDamage func(error)) { k.store.OnDamage = onDamage }
 
-// OpenPartLog implements node.RoundKeys.
-func (k *RoundKeys) OpenPartLog(times protocol.Times, visit func(position int64, record []byte)) (node.Log, error) {
-	return k.store.OpenLog(formatPartLogName(times), visit)
-}
-
 // ListPartLogs implements node.RoundKeys.
 func (k *RoundKeys) ListPartLogs() ([]protocol.Times, error) {
 	return listFiles(os.DirFS(k.path), parsePartLogName)

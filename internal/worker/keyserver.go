@@ -21,7 +21,7 @@ type keyServer struct {
 	holder keyshare.Holder
 }
 
-// serveRoundKey returns when the parent's end of the pipe closes.
+// serveRoundKey returns when the parent's end of the pipe closes. The process also ends with its lease.
 func serveRoundKey() error {
 	// A terminal or service manager signals the whole process group. The parent decides when this process ends.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
@@ -32,6 +32,8 @@ func serveRoundKey() error {
 	if err := writeMessage(os.Stdout, keyResponse{Failure: newFailure(server.loadFile())}); err != nil {
 		return err
 	}
+	var idleLease lease
+	idleLease.beginRequest(server.LeaseDuration)()
 	var writeMutex sync.Mutex
 	var lastEnrollments []codec.Digest
 	for {
@@ -45,7 +47,9 @@ func serveRoundKey() error {
 			lastEnrollments = codec.SplitDigests(request.JoinedEnrollments)
 		}
 		request.enrollments, request.JoinedEnrollments = lastEnrollments, nil
+		endRequest := idleLease.beginRequest(request.LeaseDuration)
 		go func() {
+			defer endRequest()
 			response := keyResponse{ID: request.ID}
 			response.Failure = newFailure(server.handle(&request, &response))
 			writeMutex.Lock()

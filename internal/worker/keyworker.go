@@ -37,6 +37,8 @@ type startRequest struct {
 	Path []byte
 	// AllowsEmpty starts a worker without a key if the file does not exist.
 	AllowsEmpty bool
+	// LeaseDuration is the latest argument of RoundKeys.RenewLeases, or zero.
+	LeaseDuration time.Duration
 }
 
 // keyOperation names a method of node.RoundKeys.
@@ -63,6 +65,8 @@ const (
 type keyRequest struct {
 	ID        uint64
 	Operation keyOperation
+	// LeaseDuration, if not zero, replaces the worker's.
+	LeaseDuration time.Duration
 	// PublicKey is the recipient of an operation that seals, and the round key of one that stores a share.
 	PublicKey []byte
 	// EscrowKey is the first round of an escrow key.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
@@ -29,6 +30,12 @@ type RoundKeys struct {
 	workers   map[node.KeyID]*keyWorker
 	// location is nil unless a state directory records this one.
 	location *location
+	// leaseDuration is that of new workers.
+	leaseDuration time.Duration
+
+	// logMutex guards openLogs, the part logs with an open file in the order of their opening. It is taken before theirs.
+	logMutex sync.Mutex
+	openLogs []*partLog
 }
 
 var _ node.RoundKeys = (*RoundKeys)(nil)
@@ -86,8 +93,12 @@ func (k *RoundKeys) List() (keys []node.RoundKeyInfo, err error) {
 			return err
 		}
 		isListed := map[node.KeyID]bool{}
-		for _, id := range ids {
+		for index, id := range ids {
+			hadWorker := k.workers[id] != nil
 			info, err := k.verifyKey(id)
+			if !hadWorker && index < len(ids)-node.MaxActiveRoundCount {
+				k.stopWorker(id)
+			}
 			if errors.Is(err, node.ErrRoundKeyLost) {
 				err = k.eraseKey(id)
 			} else {
@@ -231,7 +242,7 @@ func (k *RoundKeys) ensureWorker(id node.KeyID, allowsEmpty bool) (*keyWorker, e
 	if err := k.checkPath(); err != nil {
 		return nil, err
 	}
-	worker, err := startKeyWorker(startRequest{ID: id, Path: []byte(k.getKeyPath(id)), AllowsEmpty: allowsEmpty}, missedPingLimit)
+	worker, err := startKeyWorker(startRequest{ID: id, Path: []byte(k.getKeyPath(id)), AllowsEmpty: allowsEmpty, LeaseDuration: k.leaseDuration}, missedPingLimit)
 	if err == nil {
 		k.workers[id] = worker
 	}

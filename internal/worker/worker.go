@@ -24,7 +24,7 @@ import (
 const (
 	argumentPrefix   = "--kalcount-worker="
 	layerArgument    = argumentPrefix + "layer/2"
-	roundKeyArgument = argumentPrefix + "round-key/6"
+	roundKeyArgument = argumentPrefix + "round-key/7"
 )
 
 const maxMessageSize = 1 << 30

@@ -8,8 +8,10 @@ Found by a model, while designing [the keeper's replication](../keeper-replicati
 
 **Fix.** A node whose polls of both siblings have failed for a poll interval, at least 10 s, ends its workers and keeps its shares. It can sign nothing alone, and rebuilds the key from the first sibling that answers.
 
-**Still open.** The key stays for up to two poll intervals after the cut, and for as long as the node is paused. A copy of its memory or of two key directories also outlives the vote. No process can change memory that does not run, and a vote that waited for all three nodes would not survive the loss of one. Threshold decapsulation would avoid the whole key, but Go has none for ML-KEM.
+That rule runs in the node's steps, so a node whose disk had stalled, or whose process was stopped without its workers, still kept the key until it went on. A worker therefore has a lease, which each request and the node's steps renew, and exits after two poll intervals without either, at least 30 s.
 
-**Cost.** After such a cut the node recovers its seeds again, as after a restart.
+**Still open.** The key stays for up to two poll intervals, and for as long as the workers are paused too. A copy of its memory or of two key directories also outlives the vote. Take one execution in which the third machine is paused and one in which it is destroyed. The other two get the same messages in both, and must vote in the second, while in the first no instruction runs that could change its memory. Rebuilding the key only for each request would shorten the exposure, but the recovered seeds reveal as much. Threshold decapsulation would avoid the whole key, but Go has none for ML-KEM.
 
-**Test.** `TestIsolatedNodeKeepsOnlyItsShareAndVotesAfterItsReturn`; expected to fail: `TestPausedNodeHasNoKeyInMemoryAfterTheVote`.
+**Cost.** After such a cut, stall or stop, the node recovers its seeds again, as after a restart. One message per worker and quarter of a lease.
+
+**Test.** `TestIsolatedNodeKeepsOnlyItsShareAndVotesAfterItsReturn`, `TestWorkerEndsWithItsLease`, `TestRunningKeeperHoldsAShortLeaseAtAllTimes`; expected to fail: `TestPausedNodeHasNoKeyInMemoryAfterTheVote`.

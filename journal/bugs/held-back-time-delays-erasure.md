@@ -12,6 +12,8 @@ Found by a model, while designing [the keeper's replication](../keeper-replicati
 
 **Still open.** The first bound is one round after the expiry as the others predict it, and they can understate the time by up to four rounds when they ask for the key. Take one execution in which they do so and the keeper's clock is right, and one in which they are honest and its clock is that far ahead. It has the same wall, raw and remote readings in both, and in the second an earlier erasure would let one wrong clock cost the round.
 
+A node whose start keeps failing has no running time, so only a sibling's clock or another collector's ends its keys. It has the same readings as one that boots with a wrong clock among honest collectors.
+
 **Cost.** One small write per round, and one per 10 minutes.
 
 **Test.** `TestRestartsDoNotExtendTheLifeOfAKey`, `TestRunningTimeBeforeARebootCountsTowardsTheDeadline`, `TestRawClockOfAnotherBootCostsNoKey`; expected to fail: `TestKeyIsErasedAtItsTrueExpiryAlthoughPeersStopTheClock`.

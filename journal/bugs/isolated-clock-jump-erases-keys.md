@@ -10,4 +10,6 @@ Found by the model that designed [the agreed clock](../agreed-clock.md#cost), as
 
 The raw clock does not separate the two. A hypervisor that pauses a guest can stop its counter, so the raw, monotonic and boot clocks all stand still, the boot's ID stays, and the wall clock then steps: exactly the readings of a wrong step. Only the host knows that time has passed. Waiting for a peer would keep the key of a paused and disconnected machine for up to its remaining running time.
 
+**Cost of a remedy.** Any wait that saves the key in the first execution keeps an expired key for as long in the second. A wait of two poll intervals, as after a start, would weaken the erasure and still lose the rounds after a longer cut.
+
 **Test.** Expected to fail: `TestClockJumpWithoutPeersCostsNoKey`.

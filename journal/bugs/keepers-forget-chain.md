@@ -16,6 +16,6 @@ It also pointed out that a keeper knows when it has truncated a corrupt log. A d
 
 **Still open.** A keeper whose two directories are both reverted holds a second chain, and so does one whose log ends in what looks like a torn append of parts that it has not counted yet. A wrong total needs that at a majority of keepers, and a tally that has forgotten too. For a copied or reverted relay and reverted disks no fix exists. Take one execution in which a run enrolled, acknowledged events and died, and all those disks went back to before the enrollment, and one in which that run never started. Every party has the same state in both, and in the second the relay must be included.
 
-**Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too. A relay replaces one small file per enrollment, and a keeper one per sync interval in which it gets parts. Damage at most keepers excludes the relays that enroll or restart later in that round.
+**Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too. A relay replaces one small file per enrollment, and a keeper one per sync interval in which it gets parts. Damage at most keepers excludes the relays that enroll or restart later in that round. If the tally then loses all its disks too, every relay enrolls again, so those whose parts were lost are excluded, and the round can end without a result. No collector then knows whether another run of such a relay was confirmed.
 
 **Test.** `TestCrashedRelayBeginsNoSecondChainAtCollectorsThatHaveForgottenTheFirst`, `TestAcknowledgmentWaitsForTheWriteOfTheChain`, `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles`, `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`, `TestDamageRecordReplacesCorruptPartsButNoTornAppend`, `TestEnrollmentIsRefusedOnlyIfMostKeepersMayHaveForgottenAChain`, and those of `internal/keeper/damage_test.go`; expected to fail: `TestKeeperWithRevertedDiskNoticesSecondChain`.

@@ -12,3 +12,4 @@ A model compared each with the brief and the manual. None has a test that is exp
 | Many addresses can fill the handshake slots, and one client can use up the site's budget | Stalled handshakes are evicted, so they delay relays and lock out none. The site's cap exists to protect rounds. Nothing promises service under a flood, and a limit per address would hit the relays and readers that share one. |
 | A collector's node exits on a full disk or a failed sync, and drops the records after a corrupt one | failures.md says so. Each record builds on the previous ones, so skipping one could give a wrong sum. The node reports it and recovers as from an old disk. |
 | A tally of one node that hangs, and is restored elsewhere without being stopped, keeps its relays until their requests time out | `restore` says to stop any other copy, and a second tally is allowed to cost the relays that report to it. Found and judged by reading. |
+| Of three or more keepers, one that lies can sign its vote or release in two valid ways, and sign a receipt for both results, so that honest collectors serve different bytes | The totals and the included set are equal, and such a keeper can already shift a total. The threat model states it. Ed25519 signatures are not unique, and requiring every receipt would let one keeper's failure after its release withhold a result. Found and judged by reading. |

@@ -10,4 +10,6 @@ Found by a model, reading the threat model. Open.
 
 **Why it is not fixed.** Take one execution in which the operator moves a dead machine's disk to another host and starts it, and one in which a thief does. The siblings get the same messages in both, and in the first the round needs that node. Telling them apart takes a secret that is on no node's disk, such as an operator's offline key or a hardware module. Until then, encrypt the disks, and re-key the collector after a theft.
 
+**Cost of a remedy.** With a secret that the operator keeps offline, no node could move or be replaced without that operator, and each keeper would have one more key to lose. It would also be a new feature, with new formats for the membership and for backups.
+
 **Test.** Expected to fail: `TestOneDiskObtainsNoKeyFromARunningSibling`.

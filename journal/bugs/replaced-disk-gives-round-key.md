@@ -14,7 +14,7 @@ A breadth-first search of two holders and two replacements, in which replaced pr
 
 **Tried or rejected.** Giving a replacement no share leaves up to three rounds unable to survive a second failure. In the search, a ballot for its own epoch only loses the round, and a request while the holders differ puts them two epochs apart.
 
-**Still open.** A key is refreshed only while two of its holders run. If two nodes are replaced at once before the start, their successors vote with a revision's key, and two of the three former disks still give the superseded one. That key unmasks only what relays sent under the superseded descriptor. No running node can change those disks. The simulation's first check of replaced disks included such keys, and failed on one (seed 5,000,310); it now covers the described key.
+**Still open.** A key is refreshed only while two of its holders run. If two nodes are replaced at once before the start, their successors vote with a revision's key, and two of the three former disks still give the superseded one. That key unmasks only what relays sent under the superseded descriptor. No running node can change those disks. Take one execution in which they were destroyed, and one in which they are kept: the running nodes see the same in both, and two disks must suffice for a key, or no round would survive the loss of one. The simulation's first check of replaced disks included such keys, and failed on one (seed 5,000,310); it now covers the described key.
 
 **Cost.** A join takes one more round trip, and one file replacement at each holder. Key files gain a record, ballots two fields, and sibling messages change. Keys that v0.2.0 created cannot be refreshed, so the rounds open at the upgrade keep the leak. A crash between the rename and the overwrite leaves the former share in unlinked blocks.
 

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
@@ -235,6 +237,12 @@ func (r *RoundKeys) Erase(id node.KeyID) error {
 func (r *RoundKeys) Unload(id node.KeyID) {
 	defer r.lock()()
 	delete(r.holders, id)
+}
+
+// RenewLeases implements node.RoundKeys. The leases of the rounds before firstRound end at once, and no others do.
+func (r *RoundKeys) RenewLeases(firstRound protocol.RoundID, _ time.Duration) {
+	defer r.lock()()
+	maps.DeleteFunc(r.holders, func(id node.KeyID, _ *keyshare.Holder) bool { return id.Times.ID < firstRound })
 }
 
 func formatPartLogName(times protocol.Times) string {
