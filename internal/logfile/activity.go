@@ -19,9 +19,10 @@ type fileActivity struct {
 	// These describe the first opening with a write. isFiltered is set if another file of the log was read during it.
 	firstOpenEvent, firstWritePoll, firstClosePoll int
 	isFiltered                                     bool
-	// hasWriter is set from a write until a writer closes the file, which closeCount counts.
-	hasWriter  bool
-	closeCount int
+	// isCreatedEmpty is set if a writer has closed the file before its first write.
+	isCreatedEmpty bool
+	// hasWriter is set from a write until a writer closes the file. hasUnseenWriter is set by a write that no opening precedes.
+	hasWriter, hasUnseenWriter bool
 	// writeCount counts the writes and truncations since the last poll. Those without another event between them count once.
 	writeCount int
 	// isOwnOpenDue is set if the next opening is the Follower's.
@@ -38,14 +39,6 @@ type writerState struct {
 	// hasWriterExited is set by the close of a writer that does not open the file for each line. exitedAt is its time, if known.
 	hasWriterExited bool
 	exitedAt        time.Time
-}
-
-// countOpenings returns the number of openings with a write, the current one included.
-func (a *fileActivity) countOpenings() int {
-	if a.isClosed && a.closeCount > 0 {
-		return a.closeCount
-	}
-	return a.closeCount + 1
 }
 
 // takeWriterExit reports each exit once. A writer that has only just closed the file may yet reopen it, so the next poll decides.
@@ -69,6 +62,7 @@ func (h *directoryHistory) recordActivity(file *fileHistory, kind eventKind) {
 			file.firstOpenEvent = h.eventIndex
 		}
 	case kind == fileWritten:
+		file.hasUnseenWriter = file.hasUnseenWriter || file.openPoll == 0
 		file.mayBeWritten, file.hasWriter, file.isClosed, file.writeCount = true, true, false, file.writeCount+1
 		file.firstWritePoll, file.stateBeforeOpen.isClosed = cmp.Or(file.firstWritePoll, h.pollIndex), false
 	case kind == writerClosed:
@@ -93,9 +87,7 @@ func (h *directoryHistory) recordWriterClose(file *fileHistory) {
 			file.isFiltered = file.isFiltered || (other != file && other.lastAccessEvent > file.firstOpenEvent)
 		}
 	}
-	if file.hasWriter {
-		file.closeCount++
-	}
+	file.isCreatedEmpty = file.isCreatedEmpty || !file.mayBeWritten
 	// A writer that opens the file for each line keeps it open across at most one poll.
 	if h.pollIndex-file.openPoll > 1 {
 		file.hasWriterExited, file.exitedAt = true, h.promptReadAt

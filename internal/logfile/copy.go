@@ -1,94 +1,92 @@
 package logfile
 
 import (
-	"hash/maphash"
+	"fmt"
 	"slices"
+	"time"
 )
 
 const (
 	// maxCopyPollCount is the most polls in which a program that has read its input writes a copy.
 	maxCopyPollCount = 20
-	// maxComparedBytes bounds the search of an earlier file, which must not stall the follower. A longer one may hold any line.
-	maxComparedBytes = 64 << 20
+	// maxRenameDelay is the longest time from the close of a full file to its rename, in a writer that rotates its own log.
+	maxRenameDelay = 100 * time.Millisecond
 )
 
-// This file decides whether a new log without numbered heartbeats is a copy of an earlier one. Equal events are common, so
-// content alone cannot. A copy needs all of these:
-//
-//  1. Another process has read an earlier file.
-//  2. The new file's first writer has closed it soon after its first write, or as that reader ended. A daemon keeps it open.
-//  3. The read fell within that opening, as in a filter, or the new file repeats its predecessor's lines, as in an editor.
+var errPossibleCopy = fmt.Errorf("%w: the new file was written and closed like an editor's copy of an earlier one; "+
+	"keep the log open, number its heartbeats, or create it empty after a rotation and let no other program read it", ErrLinesLost)
 
-// listReadFiles returns the files other than file that another process has read since Open.
-func (f *Follower) listReadFiles(file *openFile) []*openFile {
-	return slices.DeleteFunc(slices.Clone(f.files), func(other *openFile) bool { return other == file || !other.history.isRead })
+// This file decides whether a new log without numbered heartbeats may be a copy. Equal events are common, and an editor can keep or
+// alter any of them, so it compares no content. The file is a loss unless one of these holds:
+//
+//  1. No other process can have had an earlier line: none has read a file of the log, and the log was empty at Open.
+//  2. Its first writer keeps it open, or closes it to rotate it, as a daemon does.
+//  3. It was created empty, as by logrotate, nobody has read its predecessor, and no older file was read during its first write.
+
+// isExposed reports whether another process may have lines of a file other than file.
+func (f *Follower) isExposed(file *openFile) bool {
+	return f.hasExposedLines || slices.ContainsFunc(f.files, func(other *openFile) bool {
+		return other != file && (other.history.isRead || other.hasInitialLines)
+	})
 }
 
 // mayBecomeCopy reports whether a later poll can find that the lines read so far from file are a copy.
 func (f *Follower) mayBecomeCopy(file *openFile) bool {
 	history, pollIndex := file.history, f.history.pollIndex
 	isUndecided := history.firstClosePoll == 0 || pollIndex-history.firstClosePoll <= 1
-	return isUndecided && file.firstData.pollIndex > 0 && pollIndex-file.firstData.pollIndex <= maxCopyPollCount+1 &&
-		!f.chain.isNumbered && history.name == f.history.log.name && len(f.listReadFiles(file)) > 0
+	return isUndecided && file.firstData.pollIndex > 0 && pollIndex-file.firstData.pollIndex <= maxCopyPollCount+1 && f.needsCopyCheck(file)
 }
 
-// isCopy judges file in the poll after its first writer's close and in the next, because cp closes its source last. A writer that
-// fills a file in order to rotate it has renamed it by then.
+func (f *Follower) needsCopyCheck(file *openFile) bool {
+	return !f.chain.isNumbered && !file.hasInitialLines && !file.history.isCopyReported && file.history.name == f.history.log.name && f.isExposed(file)
+}
+
+// isCopy applies the rule to file. It waits for maxRenameDelay before it returns true.
 func (f *Follower) isCopy(file *openFile) bool {
-	history, isUnread := file.history, file.offset == 0
-	// The close of a file in a directory that had no watch may have been missed.
-	mayBeClosed := history.isAdopted && isUnread
-	isDue := mayBeClosed || (history.firstClosePoll > 0 && (isUnread || f.history.pollIndex-history.firstClosePoll <= 1))
-	if !isDue || history.isCopyReported || f.chain.isNumbered || history.name != f.history.log.name {
+	if !f.needsCopyCheck(file) {
 		return false
 	}
-	var predecessor *openFile
-	for _, other := range f.files {
-		if other != file && other.info.Size() > 0 {
-			predecessor = other
-		}
+	history := file.history
+	isAppended := history.isCreatedEmpty && !file.predecessor.isRead && !history.isFiltered
+	if isAppended || !f.hasShortWriter(file) || !hasUnnumberedEvent(file, f.buffer) {
+		return false
 	}
-	return slices.ContainsFunc(f.listReadFiles(file), func(original *openFile) bool {
-		isQuick := history.firstClosePoll-history.firstWritePoll <= maxCopyPollCount || history.firstClosePoll-original.history.lastReadPoll <= 1
-		return isQuick && (history.isFiltered || (original == predecessor && f.repeatsLines(file, original)))
-	})
+	time.Sleep(maxRenameDelay)
+	f.readEvents()
+	return history.name == f.history.log.name
 }
 
-// repeatsLines reports whether most of the distinct events at the start of file are in original, or file has over half its size, as
-// after an edit of every line. One event per opening is a per-line writer's, unless it is all that original has.
-func (f *Follower) repeatsLines(file, original *openFile) bool {
-	hashes, eventCount, originalCount := map[uint64]bool{}, 0, 0
-	defer clear(hashes)
-	f.scanEvents(file, ReadBytes, func(hash uint64) {
-		hashes[hash] = true
-		eventCount++
-	})
-	isPerLine, distinctCount := eventCount <= file.history.countOpenings(), len(hashes)
-	switch size := original.info.Size(); {
-	case eventCount == 0 || (isPerLine && size > ReadBytes):
-		return false
-	case !isPerLine && (size > maxComparedBytes || 2*file.info.Size() > size):
+// hasShortWriter reports whether the first writer of file has just turned out not to keep it open.
+func (f *Follower) hasShortWriter(file *openFile) bool {
+	history, pollIndex, isUnread := file.history, f.history.pollIndex, file.offset == 0
+	// A file in a directory that had no watch may have been closed already, until a write without an opening shows its writer.
+	if history.isAdopted && isUnread && file.predecessor.isRead {
 		return true
 	}
-	f.scanEvents(original, original.info.Size(), func(hash uint64) {
-		delete(hashes, hash)
-		originalCount++
-	})
-	return 2*len(hashes) < distinctCount && (!isPerLine || originalCount == 1)
+	if file.isWrittenUnseen && !history.hasUnseenWriter && pollIndex-file.firstData.pollIndex == maxCopyPollCount {
+		return true
+	}
+	// The poll after the close counts too, because cp closes its source last.
+	isDue := history.firstClosePoll > 0 && (isUnread || pollIndex-history.firstClosePoll <= 1)
+	return isDue && (history.firstClosePoll-history.firstWritePoll <= maxCopyPollCount || slices.ContainsFunc(f.files, func(other *openFile) bool {
+		return other != file && history.firstClosePoll-other.history.lastReadPoll <= 1
+	}))
 }
 
-// scanEvents passes the hash of each event in the first maxBytes of file.
-func (f *Follower) scanEvents(file *openFile, maxBytes int64, handleHash func(uint64)) {
+// hasUnnumberedEvent reports whether file may have an event before its first numbered heartbeat.
+func hasUnnumberedEvent(file *openFile, buffer []byte) bool {
+	data, err := file.readAt(buffer, 0)
+	defer clear(data)
+	hasEvent, isNumbered := false, false
 	splitter := Splitter{HandleLine: func(line []byte) {
-		if beginsObject(line) && !isHeartbeat(line) {
-			handleHash(maphash.Bytes(fingerprintSeed, line))
+		if isHeartbeat(line) {
+			parsed, _ := parseHeartbeat(line) // checkHeartbeat reports the error.
+			isNumbered = isNumbered || parsed.isNumbered()
+		} else if beginsObject(line) && !isNumbered {
+			hasEvent = true
 		}
 	}}
-	defer splitter.reset(false)
-	for offset := int64(0); offset < maxBytes; offset += ReadBytes {
-		data, _ := file.readAt(f.buffer, offset) // The read of its lines reports an error.
-		splitter.Split(data)
-		clear(data)
-	}
-	splitter.flushObject()
+	splitter.Split(data)
+	splitter.Flush()
+	return hasEvent || err != nil || (len(data) == len(buffer) && !isNumbered)
 }

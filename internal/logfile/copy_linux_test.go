@@ -19,8 +19,8 @@ func TestOnlyACopyOfAShortWritersLogIsALoss(t *testing.T) {
 		"mv log old; cat old | (sleep 0.1; tail -n 2) > log":     ErrLinesLost,
 		"mv log old; echo {1} > log":                             nil,
 		"mv log old; printf '{1}\n{2}\n{3}\n' >> log":            nil,
-		"tail log; mv log old; echo {1} >> log; echo {2} >> log": nil,
-		"mv log old; grep -c . old; printf '{3}\n{4}\n' >>log":   nil,
+		"tail log; mv log old; echo {1} >> log; echo {2} >> log": ErrLinesLost,
+		"mv log old; grep -c . old; printf '{3}\n{4}\n' >>log":   ErrLinesLost,
 	} {
 		path := t.TempDir() + "/log"
 		l := openTestLogAt(t, path, path)
@@ -113,6 +113,7 @@ func TestRotationOfALogFromBeforeTheStartIsNoCopy(t *testing.T) {
 	l.appendOnce(text)
 	assert.RequireNoError(t, l.poll())
 	l.renameFile("", ".1")
+	l.appendOnce("")
 	l.appendOnce(text)
 	assert.RequireNoError(t, l.pollRepeatedly())
 }

@@ -46,8 +46,11 @@ type openFile struct {
 	isShredded   bool
 	marker       truncationMarker
 	openedAt     time.Time
-	history      *fileHistory
-	watchID      int
+	// predecessor is the history of the file that had the log's name before, and is empty if there was none.
+	history, predecessor *fileHistory
+	watchID              int
+	// hasInitialLines is set if the file was not empty at Open. isWrittenUnseen is set if a later one was written without events.
+	hasInitialLines, isWrittenUnseen bool
 }
 
 // fileID identifies a file under all of its names.

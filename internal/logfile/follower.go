@@ -6,7 +6,7 @@
 //  2. A file only grows (file.go, truncation.go).
 //  3. Each byte becomes part of a line that is not torn, within MaxLineDuration. Only content decides that (line.go).
 //  4. No line is a copy, and none has died with its writer. Numbered heartbeats prove that (heartbeat.go). Without them, the
-//     Follower recognizes a copy that replaces the log (copy.go), and a writer's exit (activity.go).
+//     Follower refuses what may be a copy that replaces the log (copy.go), and a writer's exit (activity.go).
 //  5. A loss concerns no tick before GetFirstUnverifiedTick, as of the previous poll, or else before that of its own.
 //
 // It stores and logs no position, because that is a count of the log's events. See journal/log-files.md.
@@ -69,6 +69,8 @@ type Follower struct {
 	ownReadWatchID int
 	chain          heartbeatChain
 	hasHeartbeats  bool
+	// hasExposedLines is set once another process may have lines of a file that has been closed.
+	hasExposedLines bool
 	// now belongs to the current poll.
 	now readTime
 	// files are the files that path has led to, oldest first. hadFile is set if it led to one at the last poll.
@@ -96,6 +98,7 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 	err = f.openNewFiles()
 	for _, file := range f.files {
 		err = cmp.Or(err, file.skipToEnd())
+		file.hasInitialLines, file.isWrittenUnseen = file.offset > 0, false
 	}
 	if err != nil {
 		f.Close()
@@ -201,11 +204,14 @@ func (f *Follower) readFile(file *openFile, isNewest bool) error {
 			defer f.HandleWriterExit()
 		}
 	}
-	if history.hasOldLines || f.isCopy(file) {
+	if history.hasOldLines {
 		err := f.skipOldLines(file, errReplaced)
-		history.isRead = history.isRead || err != nil // The program that has saved it may save it again.
 		history.hasOldLines, history.isCopyReported = false, err != nil && history.firstClosePoll > 0
 		return err
+	}
+	if f.isCopy(file) {
+		history.isCopyReported = true
+		return f.skipOldLines(file, errPossibleCopy)
 	}
 	if err := file.readLines(f.buffer, f.now); err != nil || f.now.readAt.Sub(file.incompleteLine.readAt) <= f.MaxLineDuration {
 		return err
@@ -268,7 +274,7 @@ func (f *Follower) GetFirstUnverifiedTick() int64 {
 func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 	for index := len(f.files) - 2; index >= 0; index-- {
 		file, newest := f.files[index], f.files[len(f.files)-1]
-		isReplaced := !newest.lastDataAt.IsZero() && newest.lastDataAt.Sub(file.lastDataAt) > deletedFileTimeout && !f.mayBecomeCopy(newest)
+		isReplaced := !newest.lastDataAt.IsZero() && newest.lastDataAt.Sub(file.lastDataAt) > deletedFileTimeout && (!file.history.isRead || !f.mayBecomeCopy(newest))
 		file.isSuperseded = file.lastDataAt.Before(pollStartedAt) && (file.isSuperseded || newest.lastDataAt.After(file.lastDataAt))
 		if file.isShredded || (isReplaced && isDeleted(file.info)) {
 			f.closeFile(file)
@@ -282,6 +288,7 @@ func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 // closeFile keeps a watch on file, because nothing proves that it has no writer.
 func (f *Follower) closeFile(file *openFile) {
 	f.loss = cmp.Or(f.loss, file.dropIncompleteLine())
+	f.hasExposedLines = f.hasExposedLines || file.history.isRead || file.hasInitialLines
 	f.unlockFile(file)
 	delete(f.history.watched, file.watchID)
 	f.watcher.removeWatch(file.watchID)

@@ -51,22 +51,3 @@ func TestShreddingOfAClosedFileIsNoLoss(t *testing.T) {
 	assert.RequireNoError(t, os.WriteFile(l.path+".0", []byte("shredded"), 0o600))
 	knownissue.ExpectFailure(t, "follow-drops-idle-writer", l.pollRepeatedly())
 }
-
-func TestSaveOfOneEventOrOfAnEarlierFileIsALoss(t *testing.T) {
-	for _, isRotated := range []bool{false, true} {
-		l, savedText := openTestLog(t, "{1}\n{2}\n{3}\n"), "{3}\n"
-		if text := l.readLog(""); isRotated {
-			l.renameFile("", ".1")
-			l.appendOnce("{4}\n")
-			savedText = text
-		}
-		assert.RequireNoError(t, l.pollRepeatedly())
-		l.renameFile("", "~")
-		l.appendOnce(savedText)
-		var violation error
-		if l.pollRepeatedly() == nil {
-			violation = fmt.Errorf("%q has counted again, and no loss is reported", savedText)
-		}
-		knownissue.ExpectFailure(t, "follow-counts-appended-old-lines", violation)
-	}
-}

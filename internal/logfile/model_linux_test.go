@@ -2,7 +2,6 @@ package logfile
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -28,12 +27,11 @@ const (
 	modelPollInterval  = 100 * time.Millisecond
 	modelTickPollCount = 10
 	modelPollCount     = 150
-	// maxStepBytes exceeds what the writer appends between two polls.
-	maxStepEventCount, maxStepBytes = 3, 400
+	maxStepEventCount  = 3
 )
 
 // logModel drives a writer, its operator and a Follower on real files, with a fake clock. Each tick is a round: it must be exact
-// or lost, and no tick may be lost in a schedule without a fault.
+// or lost, and no tick may be lost in a schedule without a fault, except where the manual says that a new file passes for a copy.
 type logModel struct {
 	*testLog
 	random *rand.Rand
@@ -46,20 +44,24 @@ type logModel struct {
 	pendingText  string
 	pendingSteps []func()
 	// sequence and eventCount are those of the next heartbeat.
-	sequence, eventCount          int
-	pollIndex                     int
-	rotationCount, fileEventCount int
+	sequence, eventCount int
+	pollIndex            int
+	rotationCount        int
 	// firstLinePoll is that of the first write to the current file, or 0. isRotationPending is set until the writer has reopened.
 	firstLinePoll     int
 	isRotationPending bool
-	// hasReader is set by the first read. previousSize is that of the last rotated file that is not empty.
-	previousSize int64
-	hasReader    bool
+	// isRead and hasInitialLines describe the current file. isExposed is set if either held for an earlier one of this follower.
+	isRead, hasInitialLines, isExposed                 bool
+	isPredecessorRead, isCreatedEmpty, hasClosedWriter bool
+	// copyDeadlinePoll is the last poll that may take a healthy writer's file for a copy. copyPoll is the last one that has.
+	copyDeadlinePoll, copyPoll int
+	// loadedLines are in an editor, from any earlier time.
+	loadedLines []string
 
-	written, counted map[int64][]string
-	isLost           map[int64]bool
-	unverifiedTick   int64
-	hasFault         bool
+	written, counted  map[int64][]string
+	isLost, isExcused map[int64]bool
+	unverifiedTick    int64
+	hasFault          bool
 	// nextNumberedFaultPoll keeps a lost event and an appended one from having one heartbeat, whose count would be right.
 	nextNumberedFaultPoll int
 	trace                 []string
@@ -75,14 +77,23 @@ func (m *logModel) startFollower() {
 		}
 	})
 	assert.RequireNoError(m.T, err)
+	m.isRead, m.isExposed, m.isPredecessorRead, m.hasInitialLines = false, false, false, m.getLogSize() > 0
+	if !m.hasInitialLines {
+		m.loadedLines, m.isCreatedEmpty = nil, false // The Follower has no trace of them.
+	}
 }
 
 // recordLoss loses the ticks that the caller of a Follower still holds.
 func (m *logModel) recordLoss(err error) {
 	if assert.RequireNoError(m.T, m.follower.recordLoss(err)); err != nil {
 		m.trace = append(m.trace, fmt.Sprintf("%d: %v", m.pollIndex, err))
+		// The skipped content of such a file can end within a line.
+		isExcused := (errors.Is(err, errPossibleCopy) || errors.Is(err, errIncompleteLine) && m.copyPoll == m.pollIndex-1) && m.pollIndex <= m.copyDeadlinePoll
+		if errors.Is(err, errPossibleCopy) {
+			m.copyPoll = m.pollIndex
+		}
 		for tick := m.getTick(); tick == m.getTick() || (m.unverifiedTick > 0 && tick >= m.unverifiedTick); tick-- {
-			m.isLost[tick] = true
+			m.isLost[tick], m.isExcused[tick] = true, isExcused && (m.isExcused[tick] || !m.isLost[tick])
 		}
 	}
 }
@@ -98,6 +109,11 @@ func (m *logModel) runPoll() {
 func (m *logModel) closeWriter() {
 	if m.writer != nil {
 		assert.RequireNoError(m.T, m.writer.Close())
+		if !m.isRotationPending && !m.hasClosedWriter {
+			if m.hasClosedWriter = true; m.isLikeACopy() {
+				m.copyDeadlinePoll = m.pollIndex + 1
+			}
+		}
 	}
 	m.writer, m.isRotationPending = nil, false
 }
@@ -121,7 +137,7 @@ func (m *logModel) createEvent() string {
 		line = fmt.Sprintf(`{"type":"event","n":%d}`, m.random.Int())
 	}
 	m.written[m.getTick()] = append(m.written[m.getTick()], line)
-	m.eventCount, m.fileEventCount = m.eventCount+1, m.fileEventCount+1
+	m.eventCount++
 	return line + "\n"
 }
 
@@ -155,19 +171,20 @@ func (m *logModel) stopWriter() {
 func (m *logModel) renameLog() string {
 	m.rotationCount++
 	path := fmt.Sprint(m.path, ".", m.rotationCount)
-	if m.previousSize = cmp.Or(m.getLogSize(), m.previousSize); os.Rename(m.path, path) != nil {
+	if os.Rename(m.path, path) != nil {
 		return ""
 	}
-	m.firstLinePoll, m.fileEventCount, m.isRotationPending = 0, 0, m.writer != nil
+	m.firstLinePoll, m.isRotationPending = 0, m.writer != nil
+	m.isExposed, m.isPredecessorRead = m.isExposed || m.isRead || m.hasInitialLines, m.isRead
+	m.isRead, m.hasInitialLines, m.isCreatedEmpty, m.hasClosedWriter = false, false, false, false
 	return path
 }
 
 func (m *logModel) rotateLog() {
-	// After a log of one event, a per-line writer's equal event is like a copy of it.
-	if (m.isUniform && m.isPerLine && m.fileEventCount == 1) || m.renameLog() == "" {
+	if m.renameLog() == "" {
 		return
 	}
-	if m.random.IntN(2) == 0 {
+	if m.isCreatedEmpty = m.random.IntN(2) == 0; m.isCreatedEmpty {
 		assert.RequireNoError(m.T, m.openWriter("").Close())
 	}
 	if m.random.IntN(2) == 0 && m.writer != nil {
@@ -179,8 +196,8 @@ func (m *logModel) rotateLog() {
 
 // replaceWithCopy saves some of the log's lines as a filter or an editor does, possibly across a poll.
 func (m *logModel) replaceWithCopy(isFilter bool) {
-	// One line that returns alone is like a per-line writer's. A file's reads show only once a poll has opened it.
-	if m.stopWriter(); m.firstLinePoll > m.pollIndex || len(m.readEventLines(m.path)) < 2 {
+	// A file's reads show only once a poll has opened it.
+	if m.stopWriter(); m.firstLinePoll > m.pollIndex || len(m.readEventLines(m.path)) == 0 {
 		return
 	}
 	path := m.renameLog()
@@ -189,7 +206,7 @@ func (m *logModel) replaceWithCopy(isFilter bool) {
 		output = m.openWriter("")
 	}
 	lines := m.readEventLines(path)
-	if lines = lines[m.random.IntN(len(lines)-1):]; !isFilter {
+	if lines = lines[m.random.IntN(len(lines)):]; !isFilter {
 		output = m.openWriter("")
 	}
 	m.writeText(output, strings.Join(lines, ""))
@@ -203,8 +220,8 @@ func (m *logModel) replaceWithCopy(isFilter bool) {
 }
 
 func (m *logModel) readEventLines(path string) (lines []string) {
-	m.hasReader = true
-	data, _ := os.ReadFile(path) // An absent log has no line.
+	data, err := os.ReadFile(path) // An absent log has no line.
+	m.isRead = m.isRead || (err == nil && path == m.path)
 	for line := range bytes.Lines(data) {
 		if parseEventType(line) == "event" {
 			lines = append(lines, string(line))
@@ -215,8 +232,8 @@ func (m *logModel) readEventLines(path string) (lines []string) {
 
 // isLikeACopy reports whether the writer's close would now leave what an editor leaves. Numbered heartbeats tell them apart.
 func (m *logModel) isLikeACopy() bool {
-	isQuick := m.firstLinePoll > 0 && m.pollIndex-m.firstLinePoll <= maxCopyPollCount
-	return m.heartbeatKind != "numbered" && !m.isPerLine && m.hasReader && isQuick && (m.isUniform || 2*(m.getLogSize()+2*maxStepBytes) > m.previousSize)
+	isQuick := m.pollIndex-(m.firstLinePoll-1) <= maxCopyPollCount
+	return m.heartbeatKind != "numbered" && isQuick && m.isExposed && (!m.isCreatedEmpty || m.isPredecessorRead)
 }
 
 func (m *logModel) getLogSize() int64 {
@@ -229,23 +246,15 @@ func (m *logModel) getLogSize() int64 {
 
 var healthyActions = map[string]func(m *logModel){
 	"rotate": (*logModel).rotateLog,
-	"read":   func(m *logModel) { m.readEventLines(m.path) },
+	"read":   func(m *logModel) { m.loadedLines = m.readEventLines(m.path) },
 	"delete": func(m *logModel) {
 		if path := fmt.Sprint(m.path, ".", m.rotationCount-1); m.rotationCount > 1 {
 			_ = os.Remove(path) // It may be gone.
 		}
 	},
-	"reopen": func(m *logModel) {
-		if !m.isLikeACopy() {
-			m.closeWriter()
-		}
-	},
-	"stop": func(m *logModel) {
-		if !m.isLikeACopy() {
-			m.stopWriter()
-		}
-	},
-	"start": (*logModel).startWriter,
+	"reopen": (*logModel).closeWriter,
+	"stop":   (*logModel).stopWriter,
+	"start":  (*logModel).startWriter,
 	"write in two parts": func(m *logModel) {
 		if m.isRunning && m.pollIndex%modelTickPollCount < modelTickPollCount-1 {
 			line := m.createEvent()
@@ -295,6 +304,12 @@ var faultActions = map[string]func(m *logModel){
 	},
 	"filter": func(m *logModel) { m.replaceWithCopy(true) },
 	"edit":   func(m *logModel) { m.replaceWithCopy(false) },
+	"save what an editor has loaded": func(m *logModel) {
+		if m.stopWriter(); len(m.loadedLines) > 0 {
+			m.renameLog()
+			m.appendOnce(strings.Join(m.loadedLines[m.random.IntN(len(m.loadedLines)):], ""))
+		}
+	},
 	"move a copy in": func(m *logModel) {
 		assert.RequireNoError(m.T, errors.Join(os.WriteFile(m.path+".new", []byte(strings.Join(m.readEventLines(m.path), "")), 0o600), os.Rename(m.path+".new", m.path)))
 		m.closeWriter()
@@ -370,12 +385,12 @@ func runSchedule(t *testing.T, seed uint64) {
 	m := &logModel{
 		testLog: &testLog{T: t, path: filepath.Join(t.TempDir(), "events.jsonl")}, random: random,
 		heartbeatKind: []string{"none", "bare", "numbered"}[random.IntN(3)], isPerLine: random.IntN(2) == 0, isUniform: random.IntN(2) == 0,
-		written: map[int64][]string{}, counted: map[int64][]string{}, isLost: map[int64]bool{},
+		written: map[int64][]string{}, counted: map[int64][]string{}, isLost: map[int64]bool{}, isExcused: map[int64]bool{},
 	}
 	m.startFollower()
 	defer func() { m.follower.Close() }()
 	hasFaults := random.IntN(3) > 0
-	for m.startWriter(); m.pollIndex < modelPollCount || m.pendingText != "" || len(m.pendingSteps) > 0 || m.isLikeACopy(); m.runPoll() {
+	for m.startWriter(); m.pollIndex < modelPollCount || m.pendingText != "" || len(m.pendingSteps) > 0; m.runPoll() {
 		m.runStep(hasFaults)
 	}
 	m.stopWriter()
@@ -383,7 +398,7 @@ func runSchedule(t *testing.T, seed uint64) {
 	m.recordLoss(m.follower.CheckLastLine())
 	for tick := range m.getTick() + 1 {
 		isExact := slices.Equal(slices.Sorted(slices.Values(m.written[tick])), slices.Sorted(slices.Values(m.counted[tick])))
-		if (m.isLost[tick] && !m.hasFault) || (!m.isLost[tick] && !isExact) {
+		if (m.isLost[tick] && !m.hasFault && !m.isExcused[tick]) || (!m.isLost[tick] && !isExact) {
 			t.Fatalf("seed %d (heartbeats %s, isPerLine %t, isUniform %t): tick %d has %d of %d events, and isLost is %t:\n%s", seed,
 				m.heartbeatKind, m.isPerLine, m.isUniform, tick, len(m.counted[tick]), len(m.written[tick]), m.isLost[tick], strings.Join(m.trace, "\n"))
 		}

@@ -190,6 +190,7 @@ func (f *Follower) openSuccessors() (unexplained *openFile, hasFile bool, err er
 func (f *Follower) adoptOpenLog() {
 	if len(f.files) > 0 && f.history.files[f.history.log.name] == nil {
 		file, history := f.files[len(f.files)-1], f.history.adoptLog()
+		history.firstWritePoll, history.firstClosePoll, history.isCreatedEmpty = file.history.firstWritePoll, file.history.firstClosePoll, file.history.isCreatedEmpty
 		file.history, history.isRead, f.history.watched[file.watchID] = history, true, history
 	}
 }
@@ -239,6 +240,10 @@ func (f *Follower) openNames(names []string, candidates map[fileID]*openFile) (o
 func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile, err error) {
 	h := &f.history
 	addFile := func(file *openFile, history *fileHistory) {
+		file.predecessor, file.isWrittenUnseen = &fileHistory{}, history.isAdopted && file.info.Size() > 0
+		if len(f.files) > 0 {
+			file.predecessor = f.files[len(f.files)-1].history
+		}
 		file.history, file.watchID, f.files = history, f.watcher.addReaderWatch(file.file), append(f.files, file)
 		file.splitter.HandleLine = func(line []byte) { f.checkLine(file, line) }
 		file.readBytes = func(buffer []byte, offset int64) (int, error) { return f.readUnobserved(file, buffer, offset) }
@@ -270,6 +275,7 @@ func (f *Follower) mayHoldOldLines(file *openFile) bool {
 
 // skipOldLines drops the lines of a file that could count twice, and returns loss unless the file is empty.
 func (f *Follower) skipOldLines(file *openFile, loss error) error {
+	file.isWrittenUnseen = false
 	if err := file.skipToEnd(); err != nil || (file.offset == 0 && errors.Is(loss, errReplaced)) {
 		return err
 	}

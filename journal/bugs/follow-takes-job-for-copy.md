@@ -1,14 +1,18 @@
-# After a reader, a job's first events in a new log can be taken for a copy (open)
+# A job's first events in a new log can be taken for a copy (open)
 
 Found by an independent model, testing the rebuilt follower.
 
-**How it shows.** A log without numbered heartbeats is read by `tail` and rotated. The first writer of the new file appends several events and closes it within 2 s. If most are common ones, or the file has over half the old one's size, the relay is excluded.
-So it is with any events if the old file exceeds 64 MiB, whose search would stall the follower. Per-line writers that overlap look like one job, and so does one whose old log had a single, equal event. logrotate's `compress` without `delaycompress` is a reader.
+**How it shows.** A log without numbered heartbeats is rotated, and the first writer of the new file closes it within 2 s. The relay is excluded:
 
-**Cause.** An editor that saves those lines makes the same system calls, and [the rule for copies](follow-copy-rule.md) prefers an exclusion to a wrong total.
+- once, if the file was created empty and another program, such as `tail`, has read the previous one;
+- at each rotation, if the writer itself creates the file, and the log has ever been read or was not empty at the follower's start.
 
-**Tried.** Comparing pairs of events, and the log's usual rate. Each let real edits count twice.
+**Cause.** [The rule for copies](follow-copy-rule.md) prefers an exclusion to a wrong total.
 
-**What an operator can do.** Number the heartbeats, keep the log open, or append one event per opening.
+**Two executions.** A program reads the log, and the log is renamed. In one execution a job then writes an event that equals an old one. In the other, the program writes that old event. The system calls and the bytes are the same, and file events name no process.
+
+**Tried.** Three comparisons of content, and the log's usual rate. Each let real edits count twice.
+
+**Cost of a remedy.** Wrong totals after an editor's save. An operator can instead number the heartbeats, keep the log open, or rotate with `create` and leave the log unread.
 
 **Test.** `TestHealthyRotationThatLooksLikeAnEditIsNoLoss`, expected to fail.
