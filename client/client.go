@@ -49,6 +49,9 @@ type Status struct {
 	Counting bool
 	// IsDelivered reports whether Close has written everything to the relay, and only waits for its answer.
 	IsDelivered bool
+	// One of IsRequired and IsOptional is set once the relay has answered a source that covers time. With IsRequired, it last said that
+	// it takes the absence of that source for a gap.
+	IsRequired, IsOptional bool
 	// Reason says why Connected or Counting is false.
 	Reason string
 	// SourceID names the source that records new events, from the Unix millisecond StartMilliseconds on. A clock step changes it.
@@ -96,6 +99,7 @@ type Client struct {
 	status           Status
 	clock            clock
 	lastHeartbeat    time.Duration // uptime; only for a forwarder
+	isInputDated     bool          // the last call of AdvanceTick had a time
 	needsSourceSince time.Time     // of the first of consecutive welcomes with NeedsSource, or zero
 	// firstEventTick is the least tick of an event.
 	firstEventTick int64

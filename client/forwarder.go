@@ -18,8 +18,9 @@ func (c *Client) isBatchJob() bool { return c.options.Batch && !c.isForwarder() 
 // MarkCaughtUp declares that a forwarder has passed every event written so far to Send. Call it several times a second.
 // Send files an event under the tick of the last call, and no later tick is closed.
 //
-// If the last call was more than Options.MaxLag ago, the times of the events since then are unknown. MarkCaughtUp then
-// declares those ticks lost, as ReportLoss does, and returns true. It does nothing without Options.MaxLag.
+// If the last call was more than minStall ago, the relay gives up a round that has started or ended since, unless AdvanceTick has
+// dated the input. After more than Options.MaxLag, MarkCaughtUp declares those ticks lost in any case, as ReportLoss does, and returns true.
+// It does nothing without Options.MaxLag.
 func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -31,7 +32,7 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	lag := c.clock.uptime - previousUptime
 	hasLagged = lag > c.options.MaxLag
 	if !hasLagged && lag > minStall && steadyTick > previousTick {
-		s.declareStall(previousTick, steadyTick, lag)
+		s.declareStall(previousTick, steadyTick, lag, !c.isInputDated)
 	}
 	if hasLagged {
 		c.loseTicks(steadyTick)
@@ -56,12 +57,18 @@ func (c *Client) GetTick() int64 {
 }
 
 // AdvanceTick declares that the rest of a forwarder's backlog was written at writtenAt or later, and returns its least tick.
+// writtenAt is zero if the input has no times.
 func (c *Client) AdvanceTick(writtenAt time.Time) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// After a clock step, the recording stream is still on the old clock.
 	first := max(c.clock.tick, min(toTick(writtenAt), toTick(c.options.Now()), toTick(c.clock.origin.Add(c.clock.getUptime()))))
 	if c.stopCause == nil && c.isForwarder() {
+		// The input itself is late, so the events around writtenAt go in a later tick than their own.
+		delay := time.UnixMilli(c.clock.milliseconds).Sub(writtenAt)
+		if c.isInputDated = !writtenAt.IsZero(); c.isInputDated && toTick(writtenAt) < c.clock.tick && delay > minStall {
+			c.getRecordingStream().declareStall(toTick(writtenAt)-1, c.clock.tick, delay, true)
+		}
 		c.openTick(first)
 	}
 	return first
@@ -91,18 +98,22 @@ func (c *Client) holdTicks(first int64) {
 	}
 }
 
-// ReportBacklog declares that a forwarder's first events may have been written at any time from since on, which is a stall.
+// ReportBacklog declares that a forwarder's first events may have been written at any time from since on. The relay gives up a
+// round that has started or ended since.
 func (c *Client) ReportBacklog(since time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := c.options.Now(); c.stopCause == nil && now.Sub(since) > minStall {
-		c.getRecordingStream().declareStall(toTick(since), toTick(now), now.Sub(since))
+		c.getRecordingStream().declareStall(toTick(since), toTick(now), now.Sub(since), true)
 	}
 }
 
 // declareStall reconnects, so that the relay can charge a stall across a round's boundary before it has that round's last tick.
-func (s *stream) declareStall(first, last int64, duration time.Duration) {
-	s.stall = tick.Stall{First: cmp.Or(s.stall.First, first), Last: last, Milliseconds: max(s.stall.Milliseconds, duration.Milliseconds())}
+func (s *stream) declareStall(first, last int64, duration time.Duration, isUndated bool) {
+	s.stall = tick.Stall{
+		First: min(cmp.Or(s.stall.First, first), first), Last: last,
+		Milliseconds: max(s.stall.Milliseconds, duration.Milliseconds()), IsUndated: s.stall.IsUndated || isUndated,
+	}
 	if s.session != nil {
 		s.session.cancel(errResynchronizing)
 	}

@@ -65,7 +65,7 @@ func TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage(t *testing.T) {
 		time.Sleep(1700 * time.Millisecond)
 		s.client.RecordHeartbeat()
 		s.client.MarkCaughtUp()
-		s.stall = tick.Stall{First: 100, Last: 101, Milliseconds: 1700}
+		s.stall = tick.Stall{First: 100, Last: 101, Milliseconds: 1700, IsUndated: true}
 		s.acceptHello(100, 99)
 		s.forwardFor(time.Second)
 		s.client.RecordHeartbeat()
@@ -81,10 +81,13 @@ func TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage(t *testing.T) {
 func TestForwarderFilesAnEventOfAStallUnderItsOwnTick(t *testing.T) {
 	var violation error
 	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
-		time.Sleep(1500 * time.Millisecond) // The event is written now.
+		s.forwardFor(time.Second / 2)
+		time.Sleep(400 * time.Millisecond)
+		s.client.MarkCaughtUp()
+		time.Sleep(400 * time.Millisecond) // The event is written now.
 		actual, err := s.client.Send([]byte("a"))
 		assert.RequireNoError(t, err)
-		if actual != 101 && !s.client.MarkCaughtUp() {
+		if actual != 101 && !s.client.MarkCaughtUp() && !s.client.streams[0].stall.IsUndated {
 			violation = fmt.Errorf("an event of tick 101 is in tick %d, without a loss", actual)
 		}
 	})

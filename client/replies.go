@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
@@ -49,9 +50,11 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	}
 	switch m := m.(type) {
 	case tick.Welcome:
+		c.recordRequirement(s, m.IsOptional)
 		c.handleWelcome(current, m)
 		return nil
 	case tick.Ack:
+		c.recordRequirement(s, m.IsOptional)
 		m.Tick = min(m.Tick, s.getLastClosedTick())
 		if c.acknowledgeTicks(current, m); !m.Counted && m.Tick >= c.firstEventTick {
 			c.isUncounted, c.uncountedReason = true, m.Reason
@@ -80,6 +83,18 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 		return fmt.Errorf("%w: %s", ErrRefused, m.Cause)
 	}
 	return fmt.Errorf("unexpected %T from the relay", m)
+}
+
+// recordRequirement ignores a stream that a later one has replaced, which makes it optional. The caller holds c.mutex.
+func (c *Client) recordRequirement(s *stream, isOptional bool) {
+	for _, newest := range slices.Backward(c.streams) {
+		if !newest.isBatch {
+			if newest == s {
+				c.status.IsRequired, c.status.IsOptional = !isOptional, isOptional
+			}
+			return
+		}
+	}
 }
 
 // handleWelcome applies m. The caller holds c.mutex.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -45,6 +46,8 @@ type eventSender struct {
 	// inputID is the same in a repetition of a batch. It is empty for a device, such as a terminal, which holds no batch.
 	inputID    string
 	modifiedAt time.Time
+	// lossCauses are those that printLoss has printed.
+	lossCauses []string
 	// hasStarted is unset while waitUntilCounting prints an outage itself.
 	hasStarted atomic.Bool
 }
@@ -82,14 +85,14 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 		Example: `  kalcount send --socket myrelay/events.sock events.jsonl
   echo '{"type":"exit_circuit"}' | kalcount send --socket myrelay/events.sock
   kalcount send --socket myrelay/events.sock --follow /run/kalvane/events.jsonl`,
-		Args: cobra.MaximumNArgs(1),
+		Args: func(command *cobra.Command, arguments []string) error {
+			err := cmp.Or(cobra.MaximumNArgs(1)(command, arguments), s.validateDurations())
+			if err != nil && !isFollowing && !isContinuous {
+				recordUnsentInputs(command, socketPath, arguments)
+			}
+			return err
+		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if s.timeout <= 0 {
-				return fmt.Errorf("--timeout is %v, expected a positive duration", s.timeout)
-			}
-			if s.maxLag < defaultMaxLag {
-				return fmt.Errorf("--max-lag is %v, expected at least %v", s.maxLag, defaultMaxLag)
-			}
 			if command.Flags().Changed("timeout") {
 				s.writerTimeout = s.timeout
 			}
@@ -110,9 +113,8 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 				return s.followLog(ctx, socketPath)
 			}
 			if err := s.inspectInput(); err != nil {
-				// On a terminal it is a typing error, which its user sees.
-				if !isContinuous && s.stdin == nil && !isTerminal(s.stderr) {
-					_ = runfile.FindDirectory(socketPath).SaveFailedBatch(s.formatPathID(), time.Now()) // The exit status shows the failure in any case.
+				if !isContinuous {
+					recordUnsentInputs(command, socketPath, arguments)
 				}
 				return err
 			}
@@ -131,6 +133,38 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	command.Flags().DurationVar(&s.maxLag, "max-lag", defaultMaxLag,
 		"with --follow or --continuous: longest stall of this command, and longest time between heartbeats")
 	return command
+}
+
+func (s *eventSender) validateDurations() error {
+	if s.timeout <= 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", s.timeout)
+	}
+	if s.maxLag < defaultMaxLag {
+		return fmt.Errorf("--max-lag is %v, expected at least %v", s.maxLag, defaultMaxLag)
+	}
+	return nil
+}
+
+// recordUnsentInputs records each batch of a command that cannot start. On a terminal that is a typing error, which its user sees.
+func recordUnsentInputs(command *cobra.Command, socketPath string, paths []string) {
+	if isTerminal(command.ErrOrStderr()) {
+		return
+	}
+	if len(paths) == 0 {
+		paths = []string{"-"}
+	}
+	for _, path := range paths {
+		input := &eventSender{inputName: path}
+		if path == "-" {
+			input.stdin = command.InOrStdin()
+		}
+		if input.inspectInput() != nil {
+			input.inputID = input.formatPathID()
+		}
+		if input.inputID != "" {
+			_ = runfile.FindDirectory(socketPath).SaveFailedBatch(input.inputID, time.Now()) // The exit status shows the failure in any case.
+		}
+	}
 }
 
 // inspectInput sets isRegularFile, inputID and modifiedAt. It does not open the input, because opening a FIFO blocks until it has a writer.

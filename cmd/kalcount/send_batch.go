@@ -27,6 +27,8 @@ const maxDeniedDialCount = 5
 // maxPendingRejectionCount is about a second of the relay's answers to rejected lines.
 const maxPendingRejectionCount = 100_000
 
+var errTornInput = errors.New("the input ends within an event, so its writer may have crashed")
+
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
 // sendBatch sends the input once the relay is counting, and claims no time.
@@ -49,8 +51,8 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 			_ = runDirectory.SaveFailedBatch(s.inputID, startedAt) // The exit status shows the failure in any case.
 		}
 	}
-	if !s.source.GetStatus().Connected {
-		recordFailure() // The relay may return before this command ends, or a crash may end it.
+	if !s.source.GetStatus().Counting {
+		recordFailure() // The relay may seal the round during the wait, or a crash may end this command.
 	}
 	if err := s.waitUntilCounting(startContext); err != nil {
 		recordFailure()
@@ -65,10 +67,17 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	select {
 	case err = <-s.startInput():
 	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	// A signal to a whole pipeline ends its writer too, so the end of a pipe then proves nothing.
+	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || (err == nil && !s.isRegularFile)) {
 		err = fmt.Errorf("stopped before the end of %s: %w", s.inputName, context.Cause(ctx))
 	}
 	switch {
-	case !s.isRegularFile: // A signal is the usual end of a pipe.
+	case !s.isRegularFile:
+		if startedAt = time.Now(); err != nil {
+			recordFailure()
+		}
 	case err == nil:
 		// A file that was written after an attempt at its path is another batch.
 		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatchesSince(s.formatPathID(), s.modifiedAt))
@@ -176,12 +185,15 @@ func (s *eventSender) sendLines(input io.Reader) error {
 		splitter.Split(buffer[:byteCount])
 		clear(buffer[:byteCount])
 		isAtEnd := errors.Is(readErr, io.EOF)
+		isTorn := isAtEnd && !s.isRegularFile && splitter.HasTornLine()
 		if isAtEnd {
 			splitter.Flush()
 		}
 		switch {
 		case sendErr != nil:
 			return s.formatLineError(lineNumber, sendErr)
+		case isTorn:
+			return s.formatLineError(lineNumber, errTornInput)
 		case isAtEnd:
 			return nil
 		case readErr != nil:

@@ -25,9 +25,10 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		return errors.New("--follow needs the path of a log file")
 	}
 	var sendErr error
+	hasLines := false
 	follower, err := logfile.Open(s.inputName, func(line []byte) {
 		if len(line) > 0 {
-			sendErr = cmp.Or(sendErr, s.sendLine(line))
+			hasLines, sendErr = true, cmp.Or(sendErr, s.sendLine(line))
 		}
 	})
 	if err != nil {
@@ -54,9 +55,10 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		s.reportLoss("the log was already being written; start this command before the daemon")
 	}
 	defer record.writes.Wait()
-	record.update(false)
+	record.update()
 	lastPollAt, err := s.pollUntilIdle(ctx, follower, func() error {
-		record.update(follower.HasHeartbeats())
+		record.wasRequired = record.wasRequired && (!hasLines || follower.HasHeartbeats())
+		record.update()
 		return sendErr
 	})
 	if err != nil {
@@ -69,19 +71,19 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	record.writes.Wait()
 	// The log has been idle for idleLogTimeout, so a margin for the resolution of file times hides no line.
 	stoppedAt := lastPollAt.Add(-time.Second)
-	if follower.HasHeartbeats() {
+	if record.isRequired() {
 		defer record.saveReadMark(stoppedAt)
 		return s.finishRun(ctx, nil)
 	}
 	// No gap shows the lines that follow, so the relay must wait for the next start.
 	if follower.HasRotatedFileInUse() {
-		return s.abortRun("the log has no heartbeat, and its writer may still append to a rotated file")
+		return s.abortRun("the log has no heartbeat that the relay requires, and its writer may still append to a rotated file")
 	}
 	hello, err := record.savePause(stoppedAt, follower.HasFile())
 	if err != nil {
-		return s.abortRun(fmt.Sprintf("the log has no heartbeat, and the next start could not tell whether it has missed lines: %v", err))
+		return s.abortRun(fmt.Sprintf("the log has no heartbeat that the relay requires, and the next start could not tell whether it has missed lines: %v", err))
 	}
-	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat, so rounds count only if this command starts again; to retire the log, run `kalcount reset-sources`\n", s.inputName)
+	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat that the relay requires, so rounds count only if this command starts again; to retire the log, run `kalcount reset-sources`\n", s.inputName)
 	// The relay gets the pause before the goodbye, because a reboot may remove the run directory. It would withhold the bye if the
 	// pause were disconnected, or if it had found the run file.
 	connection, err := s.announceSource(socketPath, hello)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,7 +48,12 @@ func (s *eventSender) reportLoss(cause string) {
 	s.printLoss(cause)
 }
 
+// printLoss prints each cause once, because a cause can recur with each event, and the lines would count them.
 func (s *eventSender) printLoss(cause string) {
+	if slices.Contains(s.lossCauses, cause) {
+		return
+	}
+	s.lossCauses = append(s.lossCauses, cause)
 	fmt.Fprintf(s.stderr, "%s: the current round will not count: %s\n", s.inputName, cause)
 }
 
@@ -60,12 +66,11 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 		return errors.New("--continuous reads standard input: redirect a FIFO with <")
 	}
 	backlogSince, hasBacklog := findBacklog(s.stdin)
-	isBacklogOld := time.Since(backlogSince) > s.maxLag
 	if err := s.openForwarder(socketPath, s.buildOptions()); err != nil {
 		return err
 	}
-	if hasBacklog && isBacklogOld {
-		s.reportLoss("the pipe holds events that may be older than --max-lag; start this command with the daemon")
+	if hasBacklog && backlogSince.IsZero() {
+		s.reportLoss("the pipe holds events of an unknown time; start this command with the daemon")
 	} else if hasBacklog {
 		s.source.ReportBacklog(backlogSince)
 	}

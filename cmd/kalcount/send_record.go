@@ -11,15 +11,17 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-// logRecord is what a follower leaves in the run directory, for the time after its stop or crash. In a log with heartbeats that time
-// is a gap, and a read mark lets the next start find lines in it. Any other log has a log run, for which the relay waits.
+// logRecord is what a follower leaves in the run directory, for the time after its stop or crash. If the relay requires the log's
+// daemon, that time is a gap, and a read mark lets the next start find lines in it. Any other log has a log run, for which the relay waits.
 type logRecord struct {
 	sender    *eventSender
 	directory runfile.Directory
 	openedAt  time.Time
 	// isEstablished is set once the log is known to exist. A mistyped path must not make the relay wait for ever.
 	isEstablished bool
-	// sourceID is that of the last log run, or "" after a heartbeat.
+	// wasRequired is set if the relay required the log's daemon in the previous run, and the log has not lost its heartbeats since.
+	wasRequired bool
+	// sourceID is that of the last log run, or "" without one.
 	sourceID  string
 	writes    sync.WaitGroup
 	isWriting atomic.Bool
@@ -32,10 +34,10 @@ func (r *logRecord) reportMissedLines(modifiedAt, changedAt time.Time) {
 	readAt, pausedAt := r.directory.GetMarkTime(runfile.GetReadMark(s.inputName)), r.directory.GetMarkTime(runfile.GetPauseMark(s.inputName))
 	pause := runfile.BuildPauseHello(s.inputName, pausedAt)
 	runs, _ := r.directory.ListLogRuns(s.inputName) // Without the directory, the manual's limits apply.
-	r.isEstablished = len(runs) > 0
+	r.isEstablished, r.wasRequired = len(runs) > 0, len(runs) == 0 && pausedAt.IsZero() && !readAt.IsZero()
 	for _, run := range runs {
 		if run.Source != pause.Source { // Its follower has crashed, and a writer may have appended to a file that has been rotated since.
-			s.printLoss("the log has no heartbeat, and the previous run of this command has not stopped cleanly")
+			s.printLoss("the log has no heartbeat that the relay requires, and the previous run of this command has not stopped cleanly")
 			s.source.EndEarlierSource(run.Source, time.Unix(run.Start, 0), time.Now())
 		}
 	}
@@ -54,10 +56,16 @@ func (r *logRecord) reportMissedLines(modifiedAt, changedAt time.Time) {
 	}
 }
 
-// update keeps the record current. It writes in the background, because a slow disk must not delay a poll.
-func (r *logRecord) update(hasHeartbeats bool) {
+// isRequired reports whether the relay takes a time without this log's heartbeats for a gap.
+func (r *logRecord) isRequired() bool {
 	status := r.sender.source.GetStatus()
-	if hasHeartbeats {
+	return status.IsRequired || (r.wasRequired && !status.IsOptional)
+}
+
+// update keeps the record current. It writes in the background, because a slow disk must not delay a poll.
+func (r *logRecord) update() {
+	status, isRequired := r.sender.source.GetStatus(), r.isRequired()
+	if isRequired {
 		status.SourceID = ""
 	}
 	if status.SourceID == r.sourceID || r.isWriting.Swap(true) {
@@ -67,7 +75,7 @@ func (r *logRecord) update(hasHeartbeats bool) {
 	r.writes.Go(func() {
 		defer r.isWriting.Store(false)
 		hello := tick.Hello{Source: status.SourceID, StartMilliseconds: status.StartMilliseconds, Batch: true}
-		if hasHeartbeats {
+		if isRequired {
 			r.saveReadMark(r.openedAt)
 		} else if r.directory.SaveLogRun(r.sender.inputName, hello) == nil {
 			_ = r.directory.RemoveMark(runfile.GetReadMark(r.sender.inputName)) // A mark that remains can only cost a round.

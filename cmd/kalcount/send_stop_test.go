@@ -100,9 +100,9 @@ func TestContinuousWaitsForASlowDaemon(t *testing.T) {
 	}
 }
 
-func TestContinuousDeclaresAnOldBacklogLost(t *testing.T) {
+func TestContinuousDeclaresTheAgeOfItsBacklog(t *testing.T) {
 	t.Parallel()
-	for age, expectedErr := range map[time.Duration]error{0: nil, 10 * time.Second: nil, time.Hour: client.ErrDiscarded} {
+	for _, age := range []time.Duration{0, 10 * time.Second, time.Hour} {
 		relay, path := ticktest.StartRelay(t, ticktest.Behavior{}), filepath.Join(t.TempDir(), "events.fifo")
 		assert.RequireNoError(t, syscall.Mkfifo(path, 0o600))
 		writer, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -112,7 +112,7 @@ func TestContinuousDeclaresAnOldBacklogLost(t *testing.T) {
 		_, err = writer.WriteString("{}\n")
 		assert.RequireNoError(t, errors.Join(err, writer.Close(), os.Chtimes(path, time.Now().Add(-age), time.Time{})))
 		_, err = runSendCommand(t.Context(), relay, reader, "--continuous", "--max-lag=1m")
-		if r := relay.GetRecord(); !errors.Is(err, expectedErr) || (r.GapCount > 0) != (expectedErr != nil) || (err == nil && r.LongestStall < age) {
+		if r := relay.GetRecord(); err != nil || r.GapCount > 0 || r.LongestStall < age || (age > 0 && !r.HasUndatedStall) {
 			t.Errorf("age %v: error is %v and record is %+v", age, err, r)
 		}
 		assert.RequireNoError(t, reader.Close())

@@ -40,6 +40,22 @@ def encode_line(value: object) -> bytes:
     return json.dumps(value, separators=(",", ":"), ensure_ascii=False).encode(errors="backslashreplace") + b"\n"
 
 
+def find_run_directory(socket_path: str) -> str:
+    """Return the directory beside the socket that socket_path leads to."""
+    return os.path.realpath(socket_path) + ".sources"
+
+
+def create_empty_file(path: str) -> None:
+    """Durably create a file of the run directory, if that is possible."""
+    with contextlib.suppress(OSError):
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
+        directory = os.open(os.path.dirname(path), os.O_RDONLY)
+        try:
+            os.fsync(directory)
+        finally:
+            os.close(directory)
+
+
 def read_clock_origin() -> float:
     """Return the wall clock minus the monotonic clock, which only a step changes."""
     while True:  # A stall between the two readings would look like a step.
@@ -194,18 +210,12 @@ class Source:
             await asyncio.sleep(RECONNECT_SECONDS)
 
     def _format_run_path(self, stream: Stream) -> str:
-        return f"{self._socket_path}.sources/run-{int(stream.started_at * 1000)}-false-{stream.source_id}"
+        return f"{find_run_directory(self._socket_path)}/run-{int(stream.started_at * 1000)}-false-{stream.source_id}"
 
     def _save_run_file(self, stream: Stream) -> None:
         """Tell a relay that may not know stream to wait for it. Otherwise a crash would pass for downtime."""
         if not self._is_batch:
-            with contextlib.suppress(OSError):  # The file exists, unless a relay has read and removed it.
-                os.close(os.open(self._format_run_path(stream), os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
-                directory = os.open(f"{self._socket_path}.sources", os.O_RDONLY)
-                try:
-                    os.fsync(directory)
-                finally:
-                    os.close(directory)
+            create_empty_file(self._format_run_path(stream))  # It exists, unless a relay has read and removed it.
 
     async def _run_connection(self, stream: Stream) -> bool:
         """Serve one connection, and return whether stream has ended and was removed."""
@@ -321,6 +331,8 @@ async def send_standard_input(socket_path: str) -> bool:
     threading.Thread(target=read_input, daemon=True).start()  # A read from a pipe cannot be interrupted.
     if failure := await input_result:
         logger.error("stdin: %s", failure)
+        if not sys.stdin.isatty():  # A relay in batch mode must not report a part of a batch.
+            create_empty_file(f"{find_run_directory(socket_path)}/batch-{secrets.token_hex(16)}-{int(time.time() * 1000)}")
     return await source.close() and not failure
 
 

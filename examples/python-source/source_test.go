@@ -2,6 +2,7 @@ package pythonsource_test
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 )
 
@@ -69,7 +71,10 @@ func TestProgramForwardsLinesUnchangedAndSaysGoodbyeAfterASignal(t *testing.T) {
 		`{"a":` + strings.Repeat("[", 5000) + strings.Repeat("]", 5000) + `}`,
 	}
 	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	directory, linkPath := runfile.FindDirectory(relay.SocketPath), relay.SocketPath+".link"
+	assert.RequireNoError(t, errors.Join(directory.Create(-1), os.Symlink(relay.SocketPath, linkPath)))
 	command, stderr := newSourceCommand(t, relay)
+	command.Args[len(command.Args)-1] = linkPath
 	stdin, err := command.StdinPipe()
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, command.Start())
@@ -80,6 +85,9 @@ func TestProgramForwardsLinesUnchangedAndSaysGoodbyeAfterASignal(t *testing.T) {
 	err = command.Wait()
 	if r := relay.GetRecord(); err == nil || !slices.Equal(r.Events, append(expected, "{}")) || r.GoodbyeCount != 1 {
 		t.Errorf("error is %v, stderr is %q, events are %.50q and GoodbyeCount is %d", err, stderr, r.Events, r.GoodbyeCount)
+	}
+	if records, err := directory.ListFailedBatches(time.Time{}); err != nil || len(records) != 1 {
+		t.Errorf("the failed batches are %v with error %v, expected 1", records, err)
 	}
 }
 

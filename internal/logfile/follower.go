@@ -155,16 +155,19 @@ func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 	}
 	for index, file := range f.files {
 		err := f.readFile(file, index == len(f.files)-1)
-		if errors.Is(err, errTruncated) && file.isSuperseded {
+		// In a numbered run, the next heartbeat shows whether a rotated file had unread lines.
+		isRotated := index < len(f.files)-1 && file.history.name != f.history.log.name
+		if errors.Is(err, errTruncated) && (file.isSuperseded || (isRotated && f.chain.isRunning)) {
 			file.isShredded = true
 		} else if err := f.recordLoss(err); err != nil {
 			return false, err
 		}
 		hasData = hasData || !file.lastDataAt.Before(startedAt)
 	}
-	if f.closeUnusedFiles(startedAt); f.hasLateWrite {
-		f.hasLateWrite, f.loss = false, cmp.Or(f.loss, errLateWrite)
+	if f.closeUnusedFiles(startedAt); f.hasLateWrite && !f.chain.isRunning {
+		f.loss = cmp.Or(f.loss, errLateWrite)
 	}
+	f.hasLateWrite = false
 	f.lastPollAt = startedAt
 	return hasData, f.loss
 }
@@ -235,7 +238,7 @@ func (f *Follower) checkLine(file *openFile, line []byte) {
 
 func (f *Follower) checkHeartbeat(line []byte) {
 	next, err := parseHeartbeat(line)
-	f.loss = cmp.Or(f.loss, err, f.chain.addHeartbeat(next, f.now.tick, f.lastPollAt, f.MaxLineDuration))
+	f.loss = cmp.Or(f.loss, err, f.chain.addHeartbeat(next, f.now.tick, splitClocks(f.lastPollAt), splitClocks(time.Now()), f.MaxLineDuration))
 	f.hasHeartbeats = true
 	var writtenAt time.Time
 	if f.chain.isNumbered {

@@ -54,7 +54,19 @@ type heartbeatChain struct {
 	// These belong to the last heartbeat: its fields, the tick of its poll, and the events since.
 	sequence, milliseconds, tick, eventCount int64
 	// polledAt is that of addHeartbeat.
-	polledAt time.Time
+	polledAt clockReading
+}
+
+// clockReading separates the two clocks of a time.Time, whose difference shows a step.
+type clockReading struct {
+	wall      time.Time
+	monotonic time.Duration
+}
+
+var monotonicOrigin = time.Now()
+
+func splitClocks(at time.Time) clockReading {
+	return clockReading{at.Round(0), at.Sub(monotonicOrigin)}
 }
 
 func (c *heartbeatChain) addEvent() error {
@@ -64,9 +76,9 @@ func (c *heartbeatChain) addEvent() error {
 	return nil
 }
 
-// addHeartbeat checks next, which was read in tick and written after polledAt, within maxAge of its time. After a loss, the chain
+// addHeartbeat checks next, which was read in tick at now, and written after polledAt, within maxAge of its time. After a loss, the chain
 // continues from it.
-func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, polledAt time.Time, maxAge time.Duration) error {
+func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, polledAt, now clockReading, maxAge time.Duration) error {
 	previous := *c
 	if !next.isNumbered() {
 		if *c = (heartbeatChain{}); previous.isNumbered {
@@ -75,12 +87,12 @@ func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, polledAt time.
 		return nil
 	}
 	// A heartbeat that precedes the previous one is a copy, unless the clock has stepped back since.
-	now, milliseconds := time.Now(), int64(*next.Milliseconds)
-	hasSteppedBack := now.Round(0).Sub(previous.polledAt) < now.Sub(previous.polledAt)-time.Millisecond
+	milliseconds := int64(*next.Milliseconds)
+	hasSteppedBack := now.wall.Sub(previous.polledAt.wall) < now.monotonic-previous.polledAt.monotonic-time.Millisecond
 	isRepeated := milliseconds < previous.milliseconds && !hasSteppedBack
 	// After a step, either reading of the wall clock may be the earlier one.
-	if milliseconds < min(polledAt.UnixMilli(), now.UnixMilli())-maxAge.Milliseconds() || isRepeated {
-		c.isNumbered, c.isRunning, c.milliseconds = true, false, min(previous.milliseconds, now.UnixMilli()) // A time in the future must not last.
+	if milliseconds < min(polledAt.wall.UnixMilli(), now.wall.UnixMilli())-maxAge.Milliseconds() || isRepeated {
+		c.isNumbered, c.isRunning, c.milliseconds = true, false, min(previous.milliseconds, now.wall.UnixMilli()) // A time in the future must not last.
 		return errOldHeartbeat
 	}
 	*c = heartbeatChain{isNumbered: true, isRunning: !next.IsLast, sequence: *next.Sequence, milliseconds: milliseconds, tick: tick, polledAt: polledAt}

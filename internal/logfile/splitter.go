@@ -58,6 +58,11 @@ func (s *Splitter) Flush() {
 	s.reset(false)
 }
 
+// HasTornLine reports whether the incomplete line is the start of an event.
+func (s *Splitter) HasTornLine() bool {
+	return isTorn(bytes.TrimSpace(bytes.TrimPrefix(s.partial, []byte("\ufeff"))))
+}
+
 // flushObject handles an incomplete line that is a whole JSON object, because its newline may come late or never.
 func (s *Splitter) flushObject() {
 	if line := bytes.TrimSpace(bytes.TrimPrefix(s.partial, []byte("\ufeff"))); bytes.HasSuffix(line, []byte("}")) && json.Valid(line) {

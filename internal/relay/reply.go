@@ -56,7 +56,13 @@ func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
 	if needsSource {
 		reason = "no relay daemon is connected; " + r.adviseOnSources()
 	}
-	return tick.Welcome{Next: next, Counting: reason == "", NeedsSource: needsSource, Reason: reason}
+	return tick.Welcome{Next: next, Counting: reason == "", NeedsSource: needsSource, Reason: reason, IsOptional: r.isOptional(source)}
+}
+
+// isOptional reports whether source covers time, and the relay has enough daemons without it.
+func (r *Relay) isOptional(source *sourceState) bool {
+	otherCount := r.sources.countSources(func(other *sourceState) bool { return other != source && other.isLive() })
+	return !source.IsBatch && otherCount >= r.computeRequiredSourceCount()
 }
 
 // buildBye describes the round of the source's last tick, or an earlier one that no acknowledgment has revoked. If the round now lacks a source, a daemon may be restarting,
@@ -95,7 +101,7 @@ func (s *Session) acknowledge() (hasReplied bool) {
 		if round == nil && r.options.SourceMode == BatchMode {
 			r.saveUncountedTick(s.acknowledged)
 		}
-		s.reply(tick.Ack{Tick: s.acknowledged, Counted: reason == "", Reason: reason})
+		s.reply(tick.Ack{Tick: s.acknowledged, Counted: reason == "", Reason: reason, IsOptional: r.isOptional(s.source)})
 	}
 	if s.isByeDue {
 		s.reply(r.buildBye(s.source))

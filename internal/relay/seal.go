@@ -27,7 +27,7 @@ func (r *Relay) hasUnsavedEvidence(round *roundState) bool {
 // the reading is overdue, the report is saved unverified, so that a crash in an outage of the tally does not cost it.
 func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	switch isVerified := round.timeRequestCount == 0; {
-	case round.Phase == counting && r.pollSealTime(round, alarm) && (isVerified || r.pollUnverifiedSealTime(round, alarm)) && !r.admitRecordedRuns(alarm.Now):
+	case round.Phase == counting && r.pollSealTime(round, alarm) && (isVerified || r.pollUnverifiedSealTime(round, alarm)) && !r.hasUndecidedLag(round) && !r.admitRecordedRuns(alarm.Now):
 		round.report, round.classifier = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes()), nil
 		if isVerified {
 			round.applyTransition(vectorSealed)

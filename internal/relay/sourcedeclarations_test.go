@@ -112,6 +112,10 @@ func TestBatchWhoseClockIsBehindExcludesTheRound(t *testing.T) {
 
 // runDriftingSource runs a source whose clock is right at its first hello, and 4 s behind from lagSecond on.
 func runDriftingSource(t *testing.T, statesTime bool, lagSecond int) *fixture {
+	return runDriftingSourceUntil(t, statesTime, lagSecond, 69)
+}
+
+func runDriftingSourceUntil(t *testing.T, statesTime bool, lagSecond, endSecond int) *fixture {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	start := f.now.Unix()
 	hello := tick.Hello{Version: tick.Version, Source: "a", Start: start, StartMilliseconds: start * 1000, Acknowledged: start - 1}
@@ -122,7 +126,7 @@ func runDriftingSource(t *testing.T, statesTime bool, lagSecond int) *fixture {
 		return f.connectSource(formatLine(hello))
 	}
 	session := connect(0)
-	for second := range 69 {
+	for second := range endSecond {
 		f.advanceTo(float64(second))
 		for _, isClosing := session.TakeOutput(nil); isClosing; _, isClosing = session.TakeOutput(nil) {
 			f.advanceBy(250 * time.Millisecond)
@@ -149,9 +153,17 @@ func TestSteadyLagOfASourceThatStatesNoTimeExcludesTheRound(t *testing.T) {
 	runDriftingSource(t, false, 0).requireCounts(noReport)
 }
 
+func TestLagThatBeginsJustBeforeTheEndExcludesTheRound(t *testing.T) {
+	for _, lagSecond := range []int{55, 59} {
+		runDriftingSourceUntil(t, false, lagSecond, 76).requireCounts(noReport)
+	}
+}
+
+// The source falls silent before its tenth late tick.
 func TestLagOfASourceThatStatesNoTimeIsNoticed(t *testing.T) {
 	var violation error
-	if runDriftingSource(t, false, 55).readReport(0).IsAllocated() {
+	f := runDriftingSource(t, false, 55)
+	if f.advanceTo(73); f.readReport(0).IsAllocated() {
 		violation = errors.New("the relay has reported with a source that is 4 s behind, at a max_source_gap of 2 s")
 	}
 	knownissue.ExpectFailure(t, "released-source-clock-behind", violation)
@@ -186,6 +198,9 @@ func TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary(t *testing.T) {
 		{First: startTick + 50, Last: startTick + 53, Milliseconds: 3000}: 60,
 		{First: startTick + 59, Last: startTick + 60, Milliseconds: 1500}: 60,
 		{First: startTick + 57, Last: startTick + 60, Milliseconds: 3000}: noReport,
+
+		{First: startTick + 50, Last: startTick + 59, Milliseconds: 9000, IsUndated: true}: 60,
+		{First: startTick + 59, Last: startTick + 60, Milliseconds: 600, IsUndated: true}:  noReport,
 	} {
 		f := newDescribedFixture(t, relay.ContinuousMode)
 		d := f.startRecordableDaemon()

@@ -15,20 +15,23 @@ const (
 	maxLateDuration = 30 * time.Second
 	// minSteadyTickCount is the number of equally late ticks, at least minTickSpacing apart, that show the lag of a source without now_ms.
 	minSteadyTickCount, minTickSpacing = 10, 500 * time.Millisecond
+	// maxTickSpacing is the silence that ends such a series.
+	maxTickSpacing = 2 * time.Second
 )
 
 // steadyLateness is a series of ticks that are late by the same time, within minSourceLag. A backlog grows or shrinks instead.
 type steadyLateness struct {
 	first, least time.Duration
 	tickCount    int
+	firstTick    int64
 	// countedAt is the uptime of the last tick in tickCount.
 	countedAt time.Duration
 }
 
 // addTick returns the lag that the series shows, or 0.
-func (l *steadyLateness) addTick(lateness, uptime time.Duration) time.Duration {
+func (l *steadyLateness) addTick(last int64, lateness, uptime time.Duration) time.Duration {
 	if lateness < 2*minSourceLag || (lateness-l.first).Abs() > minSourceLag {
-		*l = steadyLateness{first: lateness, least: lateness, countedAt: uptime}
+		*l = steadyLateness{first: lateness, least: lateness, firstTick: last, countedAt: uptime}
 	} else if l.least = min(l.least, lateness); uptime-l.countedAt >= minTickSpacing {
 		l.tickCount, l.countedAt = l.tickCount+1, uptime
 	}
@@ -69,7 +72,12 @@ func (s *Session) checkDrift() {
 	source, uptime := s.source, s.relay.env.GetUptime()
 	switch lateness := s.relay.env.Now().Sub(time.Unix(source.Cursor+1, 0)); {
 	case !source.statesTime:
-		source.lag = max(source.lag, s.lateness.addTick(lateness, uptime))
+		lag := s.lateness.addTick(source.Cursor, lateness, uptime)
+		source.lag = max(source.lag, lag)
+		if round := s.relay.findRound(s.lateness.firstTick); round != nil && lag > round.SourceLag {
+			round.SourceLag = lag
+			s.relay.env.Wake()
+		}
 	case lateness <= source.lag+2*minSourceLag:
 		source.lateSince = 0
 	case source.lateSince == 0:
@@ -79,14 +87,32 @@ func (s *Session) checkDrift() {
 	}
 }
 
-// recordStall charges a forwarder's stall to the rounds between which it may have moved events.
+// hasUndecidedLag reports whether the next ticks of a source can yet show that its last ones in round had a lag beyond the allowance.
+func (r *Relay) hasUndecidedLag(round *roundState) bool {
+	return r.sources.countSources(func(source *sourceState) bool {
+		if source.session == nil {
+			return false
+		}
+		series := source.session.lateness
+		return series.least > max(round.getAllowance(), 2*minSourceLag) && round.overlaps(series.firstTick, series.firstTick) &&
+			series.tickCount < minSteadyTickCount && r.env.GetUptime()-series.countedAt <= maxTickSpacing
+	}) > 0
+}
+
+// recordStall charges a forwarder's stall to the rounds between which it may have moved events. It loses them if it is undated.
 func (r *Relay) recordStall(stall tick.Stall) {
 	size := time.Duration(min(stall.Milliseconds, maxCorrectionSize.Milliseconds())) * time.Millisecond
 	for _, round := range r.rounds {
-		if start := int64(round.ID); stall.First < start && start <= stall.Last {
+		start, end := int64(round.ID), round.Times.End
+		isAtStart, isAtEnd := stall.First < start && start <= stall.Last, stall.First < end && end <= stall.Last
+		if stall.IsUndated && (isAtStart || isAtEnd) {
+			r.giveUp(round, ticksLost, "a source's events from %s to %s were delayed, and may belong to a neighbouring round; give `kalcount send` enough CPU time, or number the heartbeats",
+				formatTick(stall.First), formatTick(stall.Last))
+		}
+		if isAtStart {
 			round.StartStall = max(round.StartStall, size)
 		}
-		if stall.First < round.Times.End && round.Times.End <= stall.Last {
+		if isAtEnd {
 			round.EndStall = max(round.EndStall, size)
 		}
 	}

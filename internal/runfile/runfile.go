@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -74,6 +75,9 @@ func (d Directory) ListRuns() (hellos []tick.Hello, err error) {
 
 func parseRunName(name string) (hello tick.Hello, isValid bool) {
 	_, err := fmt.Sscanf(name, runNameFormat, &hello.StartMilliseconds, &hello.Batch, &hello.Source)
+	if fields := strings.SplitN(name, "-", 4); len(fields) == 4 {
+		hello.Source = fields[3] // Sscanf stops at a space.
+	}
 	hello.Version, hello.Start = tick.Version, hello.StartMilliseconds/1000
 	hello.Acknowledged = hello.Start - 1
 	return hello, err == nil && hello.Start > 0 && hello.Start <= tick.MaxTick && formatRunName(hello) == name

@@ -16,7 +16,7 @@ func TestListRunsReturnsOnlySavedRuns(t *testing.T) {
 	socketPath, linkPath := filepath.Join(t.TempDir(), "events.sock"), filepath.Join(t.TempDir(), "link.sock")
 	directory := FindDirectory(socketPath)
 	assert.RequireNoError(t, errors.Join(directory.Create(-1), os.Symlink(socketPath, linkPath)))
-	expected := tick.Hello{Version: tick.Version, Source: "a-1", Start: 100, StartMilliseconds: 100_250, Acknowledged: 99, Batch: true}
+	expected := tick.Hello{Version: tick.Version, Source: "a-1 b", Start: 100, StartMilliseconds: 100_250, Acknowledged: 99, Batch: true}
 	assert.RequireNoError(t, FindDirectory(linkPath).SaveRun(expected))
 	for _, name := range []string{"notes", "run-", "run-0-false-a", "run--5000-false-a", "run-99999999999999999-false-a", string(GetReadMark("log"))} {
 		assert.RequireNoError(t, os.WriteFile(filepath.Join(string(directory), name), nil, 0o600))

@@ -66,6 +66,8 @@ type Stall struct {
 	First        int64 `json:"first"`
 	Last         int64 `json:"last"`
 	Milliseconds int64 `json:"ms"`
+	// IsUndated is set unless the input states the times of those events. A round that starts or ends among these ticks is then lost.
+	IsUndated bool `json:"undated,omitempty"`
 }
 
 // Welcome is the relay's answer to Hello.
@@ -78,6 +80,8 @@ type Welcome struct {
 	// NeedsSource tells a Batch source that waiting is useless: the relay's source_mode is continuous, and no source
 	// that covers time is connected.
 	NeedsSource bool `json:"needs_source,omitempty"`
+	// IsOptional tells a source that covers time that its absence would be no gap, because the relay needs no further daemon.
+	IsOptional bool `json:"optional,omitempty"`
 }
 
 // Begin opens a tick. Its event lines follow.
@@ -102,12 +106,14 @@ type Ack struct {
 	// relay can report. Reason then says why.
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason"`
+	// IsOptional is as in Welcome.
+	IsOptional bool `json:"optional,omitempty"`
 }
 
 // Received says that the relay has applied every tick up to this one, and withholds their Ack. The source may drop their events.
 type Received int64
 
-// Bye answers Goodbye and acknowledges every tick. Its fields are those of Ack.
+// Bye answers Goodbye and acknowledges every tick. Its fields are as in Ack.
 type Bye struct {
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason"`

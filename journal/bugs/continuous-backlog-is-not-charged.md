@@ -10,4 +10,4 @@ Found by an independent model, testing the clients. It is the rest of [a fixed b
 
 **Cost.** One reconnection at such a start.
 
-**Test.** `TestContinuousDeclaresAnOldBacklogLost`.
+**Test.** `TestContinuousDeclaresTheAgeOfItsBacklog`.

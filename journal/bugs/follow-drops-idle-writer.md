@@ -1,4 +1,4 @@
-# The follower silently stopped reading a file that still had a writer
+# The follower silently stopped reading a file that still had a writer (its cost is open)
 
 Found by an independent model, testing the rebuilt follower.
 
@@ -10,6 +10,9 @@ Found by an independent model, testing the rebuilt follower.
 
 **Wrong guesses.** Watching only files with a write since their last close missed one of two writers. Taking an empty file for idle since ever closed the newest first. Another independent model showed both, and that sparing a write after a new opening, for `shred`, lets a reader hide the writer.
 
-**Cost.** Up to 256 inotify watches. Shredding a file that has kept its inode through 16 rotations costs the round, because the events do not show who has written; `compress` avoids that (`TestShreddingOfAClosedFileIsNoLoss`, expected to fail).
+**Two executions.** A closed file is written and then deleted. In one execution that is `shred`. In the other an idle writer appends an event just before logrotate deletes the file. A lease would prove that no writer has it open, but only the file's owner can take one.
+In a numbered run the next heartbeat tells them apart, so there neither a late write nor a shredding at the rotation is a loss by itself. The latter was found by a further independent model (`TestShreddingOfANumberedLogIsALossOnlyWithUnreadLines`).
+
+**Cost.** Up to 256 inotify watches. Without numbered heartbeats, shredding a file that has kept its inode through 16 rotations costs the round, because the events do not show who has written; `compress` avoids that (`TestShreddingOfAClosedFileIsNoLoss`, expected to fail).
 
 **Tests.** `TestWriteToAFileThatWasClosedIsALoss`, `TestWriterThatNeverReopensIsReadAfterManyRotations`, `TestIdleWriterOfARotatedFileIsReadOrALoss`.

@@ -11,4 +11,6 @@ Sparing both would let repeated crashes lose more than `max_source_gap`.
 
 **Fix for other logs.** With [numbered heartbeats](follow-unflushed-buffer.md) a close means nothing (`TestOnlyTheLastHeartbeatEndsANumberedRun`).
 
+**Cost of a remedy.** Wrong totals after such crashes.
+
 **Test.** `TestReopeningThatIsReadLateIsNoExit`, expected to fail.

@@ -4,7 +4,7 @@ Found by an independent model, testing the clients. It is the rest of [a fixed b
 
 **How it shows.** A daemon flushes only with each heartbeat, as the manual of v0.2.0 allowed, and crashes. Up to a second of events is missing. That time counts against `max_source_gap`, unless the daemon is back within 10 ms, but the relay is included.
 
-**Why no rule helps.** One daemon writes a heartbeat, has no traffic for 0.9 s, and exits cleanly. Another writes a heartbeat, buffers events for 0.9 s, and is killed. The log, its times and the file events are the same,
+**Cause, and two executions.** One daemon writes a heartbeat, has no traffic for 0.9 s, and exits cleanly. Another writes a heartbeat, buffers events for 0.9 s, and is killed. The log, its times and the file events are the same,
 and the first restart must keep the round.
 
 That holds for the bare heartbeat.
@@ -14,6 +14,6 @@ That shows a crash, a failed write, a skipped file and appended old lines, witho
 
 The model test showed that a copy which begins with a recent last heartbeat can fit the chain, so a heartbeat must not precede its predecessor. A count cannot show a lost event and an appended one between the same two heartbeats.
 
-**Cost.** With numbered heartbeats, a daemon's crash costs the round even if it had flushed everything, as any source's does.
+**Cost.** With numbered heartbeats, a daemon's crash costs the round even if it had flushed everything, as any source's does. A remedy for bare heartbeats would cost the round at every clean restart.
 
 **Tests.** `TestNumberedHeartbeatsShowEveryLossAndRepetition`, `TestRunFromBeforeTheStartIsNotCountedAgain`, `TestNumberedLogNeedsNoFileEvents`. `TestUnflushedBufferOfACrashedWriterIsALoss`, with no numbers, is expected to fail.

@@ -1,21 +1,24 @@
-# A stall of `send` across a round's boundary moves events (open within `max_source_gap`)
+# A delay of `send` across a round's boundary moves events (open up to 0.5 s)
 
 Found by an independent model, testing the clients.
 
-**How it shows.** `send --follow` or `--continuous` is stopped for 1.5 s from just before a round's end. Events that the daemon writes after the end count in that round.
+**How it showed.** `send --follow` or `--continuous` was stopped for 1.5 s from just before a round's end. About 1,000 events that the daemon wrote after the end counted in that round, and the relay was included.
+Another model moved 70 of 200 events by pausing a `tee` between the daemon and its log.
 
-**Cause.** A line has no time. The forwarder files its backlog under the tick in which it last caught up.
+**Cause.** A line has no time. The forwarder files its backlog under the tick in which it last caught up, and a late input under the tick in which it arrives.
 
-**Fixed part.** The relay did not know of such a stall, so the error came on top of `max_source_gap`, by up to `--max-lag`. A forwarder now reconnects after a stall of over 0.5 s, and states it in the hello.
-Across a round's boundary the relay charges it to both rounds as a clock error.
+**Fix.** A forwarder reconnects after a stall of over 0.5 s, and states it in the hello. If the stall is *undated*, the relay gives up the rounds on both sides of a boundary within it. The same holds for a pipe's backlog at the start, and for a numbered heartbeat that arrives over 0.5 s late and in a later second.
+The exclusion does not depend on whether the backlog had an event, which it would publish.
 
-A [numbered heartbeat](follow-unflushed-buffer.md) has a time, and the follower files the backlog after it under that tick. A daemon that begins each second with one, as the example does, loses no event to another round (`TestTimesInABacklogFileItsEvents`).
-Another independent model showed that a stall within a poll still did, because the clock was read after it. A poll in which a second has ended is now repeated before that (`TestStallWithinAPollMovesNoLine`).
+A [numbered heartbeat](follow-unflushed-buffer.md) has a time, and the follower files the backlog after it under that tick. A daemon that begins each second with one, as the example does, loses no event to another round, so that stall only counts against `max_source_gap`.
+A poll in which a second has ended is repeated before the clock is read (`TestStallWithinAPollMovesNoLine`).
 
-**Why the rest stays.** Pipes and bare heartbeats have no times. In one execution the daemon writes a line just before the boundary, and in another just after it, both during the stall and before a further line. The bytes, the file's times and the file events are the same,
-so one of the two is misfiled. That holds without a stall too, for the fraction of a millisecond between the boundary and the poll. Polling earlier would only move the error to the other side.
-Excluding both rounds would be exact. But every poll has some delay, a stall at midnight is common, and a clock error of the same size is accepted. An exact count needs the daemon to state the time.
+**Failed attempt.** Charging every stall to `max_source_gap` left the totals wrong within that allowance.
 
-**Cost.** One reconnection per stall.
+**Two executions.** The forwarder wakes a millisecond after the boundary. In one execution the daemon has written a line just before the boundary, and in the other just after it. The bytes, the file's coarse times and the file events are the same, so one of the two is misfiled.
+Polling earlier would only move the error to the other side. A late input with numbered heartbeats is likewise noticed only by its next heartbeat.
 
-**Tests.** `TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary`. `TestForwarderFilesAnEventOfAStallUnderItsOwnTick` is expected to fail.
+**Cost.** Without numbered heartbeats, a stall or a pause of the machine for over 0.5 s across a boundary costs two rounds. One reconnection per stall, and the optional field `undated`.
+Ending the rest would exclude every busy relay from every round, because each poll has some delay.
+
+**Tests.** `TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary`, `TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage`, `TestStallOfADatedInputIsNotUndated`, `TestInputThatArrivesInALaterTickIsAnUndatedStall`, `TestTimesInABacklogFileItsEvents`. `TestForwarderFilesAnEventOfAStallUnderItsOwnTick` is expected to fail.

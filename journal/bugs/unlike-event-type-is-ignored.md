@@ -4,10 +4,12 @@ Found by an independent model, testing sources.
 
 **How it showed.** 10,000 events of `kalvane.sample` in place of `sample` gave a total of 0, no `rejected_events` and no warning.
 
-**Two executions.** In one, the daemon's author meant `sample`. In the other, the daemon has an event `kalvane.sample` that this measurement does not read, which must be ignored so that one daemon serves every measurement. The bytes are the same.
+**Cause, and two executions.** In one, the daemon's author meant `sample`. In the other, the daemon has an event `kalvane.sample` that this measurement does not read, which must be ignored so that one daemon serves every measurement. The bytes are the same.
 
 **Tried.** Rejecting unused types emptied correct totals, and warning of each fired in correct daemons: see [the scanner](../event-scanner.md). A wider notion of resemblance only moves the edge.
 
-**Next step.** A measurement could list the types that it ignores, and reject all others. That changes its format.
+Failing a batch without any measured type would fail the correct batch of a relay that has only unmeasured events, and its exit status would depend on their types.
+
+**Cost of a remedy.** A measurement would list the types that it ignores, and reject all others. That changes its format, and each new type of a daemon would need the collectors' approval.
 
 **Test.** `TestEventTypeThatResemblesNoMeasuredType`, expected to fail.

@@ -23,6 +23,8 @@ type Behavior struct {
 	NotCountingReason string
 	// NeedsSource is sent in each welcome.
 	NeedsSource bool
+	// IsOptional is sent in each welcome and ack.
+	IsOptional bool
 	// UncountedReason, if set, is sent in each ack and bye, whose counted is false.
 	UncountedReason string
 	// OmitAcks suppresses every ack and bye.
@@ -43,6 +45,8 @@ type Record struct {
 	GapCount   int
 	// LongestStall is the longest one that a hello has declared.
 	LongestStall time.Duration
+	// HasUndatedStall is set if one was undated.
+	HasUndatedStall bool
 	// GoodbyeCount is the number of goodbyes that follow a tick. TicklessSources has the source of each other one.
 	GoodbyeCount    int
 	TicklessSources []string
@@ -193,6 +197,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 	case tick.Hello:
 		r.record.HelloCount++
 		r.record.LongestStall = max(r.record.LongestStall, time.Duration(m.Stall.Milliseconds)*time.Millisecond)
+		r.record.HasUndatedStall = r.record.HasUndatedStall || m.Stall.IsUndated
 		r.record.Sources = append(slices.Clip(r.record.Sources), m.Source)
 		c.source, c.isBatch, c.ignoreEvents = m.Source, m.Batch, r.behavior.IgnoreEvents
 		if m.Warnings {
@@ -206,7 +211,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 			r.cursors[m.Source] = m.Acknowledged
 		}
 		reason := r.behavior.NotCountingReason
-		return tick.Welcome{Next: r.cursors[m.Source] + 1, Counting: reason == "", Reason: reason, NeedsSource: r.behavior.NeedsSource}
+		return tick.Welcome{Next: r.cursors[m.Source] + 1, Counting: reason == "", Reason: reason, NeedsSource: r.behavior.NeedsSource, IsOptional: r.behavior.IsOptional}
 	case tick.Begin:
 		if c.isOpen {
 			r.t.Errorf("tick %d begins inside tick %d", m, c.open)
@@ -217,7 +222,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 			r.t.Errorf("end %d closes no tick; the last one was %d", m, c.open)
 		}
 		r.applyTick(c, int64(m))
-		reply = tick.Ack{Tick: int64(m), Counted: r.behavior.UncountedReason == "", Reason: r.behavior.UncountedReason}
+		reply = tick.Ack{Tick: int64(m), Counted: r.behavior.UncountedReason == "", Reason: r.behavior.UncountedReason, IsOptional: r.behavior.IsOptional}
 	case tick.Goodbye:
 		if c.open == 0 {
 			r.record.TicklessSources = append(slices.Clip(r.record.TicklessSources), c.source)

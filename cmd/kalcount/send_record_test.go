@@ -1,0 +1,167 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick/ticktest"
+	"github.com/kalvane/kalcount/internal/unixsocket"
+)
+
+func startRelayWithRunDirectory(t *testing.T, behavior ticktest.Behavior) (*ticktest.Relay, runfile.Directory) {
+	relay := ticktest.StartRelay(t, behavior)
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, directory.Create(-1))
+	return relay, directory
+}
+
+func listFailedBatches(t *testing.T, directory runfile.Directory) []time.Time {
+	records, err := directory.ListFailedBatches(time.Time{})
+	assert.RequireNoError(t, err)
+	return records
+}
+
+func TestLogOfAnOptionalSourceKeepsItsRunAndNoticesARotation(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{IsOptional: true})
+	l := startFollowing(t, relay, filepath.Join(t.TempDir(), "events.jsonl"))
+	l.appendLines(heartbeatLine)
+	_, err := l.stop()
+	runs, listErr := directory.ListAllLogRuns()
+	if err != nil || listErr != nil || len(runs) != 1 {
+		t.Errorf("the log runs are %+v with errors %v and %v, expected the pause", runs, err, listErr)
+	}
+	l.appendLines(heartbeatLine, "{}")
+	assert.RequireNoError(t, os.Rename(l.path, l.path+".1"))
+	if _, err := startFollowing(t, relay, l.path).stop(); !errors.Is(err, client.ErrDiscarded) {
+		t.Errorf("error is %v, expected %v", err, client.ErrDiscarded)
+	}
+}
+
+func TestIdleFollowerRemembersThatItsDaemonIsRequired(t *testing.T) {
+	t.Parallel()
+	l, directory := startFollowingWithRunDirectory(t)
+	l.appendLines(heartbeatLine)
+	for range 2 {
+		_, err := l.stop()
+		assert.RequireNoError(t, errors.Join(err, os.RemoveAll(l.path)))
+		l.waitForLogRunCount(directory, 0)
+		if pausedAt := directory.GetMarkTime(runfile.GetPauseMark(l.path)); !pausedAt.IsZero() {
+			t.Errorf("the follower has paused at %v, expected a gap", pausedAt)
+		}
+		l = startFollowing(t, l.relay, l.path)
+	}
+	l.appendLines("{}") // Its writer has no heartbeats any more.
+	_, err := l.stop()
+	assert.RequireNoError(t, err)
+	l.waitForLogRunCount(directory, 1)
+}
+
+func TestEachCauseOfALossIsPrintedOnce(t *testing.T) {
+	var stderr strings.Builder
+	sender := &eventSender{stderr: &stderr}
+	for _, cause := range []string{"first", "first", "second", "first"} {
+		sender.printLoss(cause)
+	}
+	if strings.Count(stderr.String(), "\n") != 2 {
+		t.Errorf("stderr is %q, expected 2 lines", stderr.String())
+	}
+}
+
+func TestPipeThatEndsEarlyIsRecorded(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		lastText      string
+		isSignaled    bool
+		expectedCount int
+	}{{"", false, 0}, {"{}", false, 0}, {"invalid", false, 0}, {`{"type":"exi`, false, 1}, {"", true, 1}} {
+		relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
+		reader, writer := createPipe(t)
+		ctx, stop := context.WithCancel(t.Context())
+		_, err := writer.WriteString("{}\n" + test.lastText)
+		assert.RequireNoError(t, err)
+		result := make(chan error, 1)
+		go func() {
+			_, err := runSendCommand(ctx, relay, reader)
+			result <- err
+		}()
+		if relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) > 0 }); test.isSignaled {
+			stop()
+		}
+		assert.RequireNoError(t, writer.Close())
+		if err, records := <-result, listFailedBatches(t, directory); len(records) != test.expectedCount {
+			t.Errorf("%+v: the records are %v with error %v", test, records, err)
+		}
+		stop()
+	}
+}
+
+func TestContinuousPipeThatEndsWithinAnEventIsALoss(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	_, err := runSendCommand(t.Context(), relay, strings.NewReader("{}\n{\"type\":"), "--continuous", "--max-lag=1m")
+	if r := relay.GetRecord(); !errors.Is(err, client.ErrDiscarded) || r.GapCount == 0 {
+		t.Errorf("error is %v and record is %+v, expected a loss", err, r)
+	}
+}
+
+func TestUsageErrorIsRecordedUntilEachFileIsSent(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
+	first, second := filepath.Join(t.TempDir(), "1.jsonl"), filepath.Join(t.TempDir(), "2.jsonl")
+	assert.RequireNoError(t, errors.Join(os.WriteFile(first, nil, 0o600), os.WriteFile(second, nil, 0o600)))
+	for _, test := range []struct {
+		arguments     []string
+		expectedCount int
+	}{{[]string{first, second}, 2}, {[]string{first}, 1}, {[]string{second}, 0}, {[]string{"--follow", first, second}, 0}, {[]string{"--timeout=0", first}, 1}} {
+		_, err := runSendCommand(t.Context(), relay, nil, test.arguments...)
+		if records := listFailedBatches(t, directory); len(records) != test.expectedCount {
+			t.Errorf("%+v: the records are %v with error %v", test, records, err)
+		}
+	}
+}
+
+func TestBatchIsRecordedWhileItWaitsForAConnectedRelay(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{NotCountingReason: "waiting"})
+	path, result := filepath.Join(t.TempDir(), "events.jsonl"), make(chan error, 1)
+	assert.RequireNoError(t, os.WriteFile(path, []byte("{}\n"), 0o600))
+	go func() {
+		_, err := runSendCommand(t.Context(), relay, nil, "--timeout=1h", path)
+		result <- err
+	}()
+	relay.WaitUntil(func(ticktest.Record) bool { return len(listFailedBatches(t, directory)) == 1 })
+	relay.SetBehavior(ticktest.Behavior{})
+	if err, records := <-result, listFailedBatches(t, directory); err != nil || len(records) != 0 {
+		t.Errorf("the records are %v with error %v, expected none", records, err)
+	}
+}
+
+// Any second can be a round's boundary.
+func TestPartialBatchIsRecordedOnBothSidesOfABoundary(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
+	reader, writer := io.Pipe()
+	sender := &eventSender{stdin: reader, stderr: io.Discard, timeout: time.Minute, interrupted: t.Context(), dial: unixsocket.Dial, isRegularFile: true, inputID: "file"}
+	result := make(chan error, 1)
+	go func() { result <- sender.sendBatch(t.Context(), relay.SocketPath) }()
+	_, err := io.WriteString(writer, "{}\n{}\n")
+	assert.RequireNoError(t, err)
+	relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) > 0 }) // Their tick has ended.
+	boundary := time.Now().Truncate(time.Second)
+	writer.CloseWithError(io.ErrUnexpectedEOF)
+	err = <-result
+	records := listFailedBatches(t, directory)
+	if err == nil || len(records) != 2 || records[0].Before(boundary) == records[1].Before(boundary) {
+		t.Errorf("the records are %v with error %v, expected one on each side of %v", records, err, boundary)
+	}
+}

@@ -1,0 +1,14 @@
+# A relay was included without the jobs that logged while their follower was stopped
+
+Found by an independent model, testing the clients.
+
+**How it showed.** Short jobs wrote a log with numbered heartbeats for a batch relay. The follower was stopped or killed, and the relay was included with 10 or 0 of 40 events.
+In the opposite case, a follower that started and stopped while its daemon was down took the log for one without heartbeats, and a rotation then cost the round.
+
+**Cause.** After one heartbeat the follower left no [log run](stopped-follower-reports-zeros.md), because the time without it would be a gap. That holds only if the relay needs that daemon, which the follower cannot see. And it forgot the heartbeats at each start.
+
+**Fix.** The relay says in `welcome` and `ack` whether a source is `optional`. The follower keeps its log run unless it is required. Until an answer, the read mark of its previous run decides, unless the log gets lines without a heartbeat.
+
+**Cost.** One optional field. A daemon that a relay has not declared, or had for `max_source_gap`, is treated like jobs: once its follower has stopped, the relay waits for it.
+
+**Tests.** `TestSourceIsOptionalIfItsAbsenceWouldBeNoGap`, `TestLogOfAnOptionalSourceKeepsItsRunAndNoticesARotation`, `TestIdleFollowerRemembersThatItsDaemonIsRequired`.
