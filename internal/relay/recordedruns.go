@@ -119,7 +119,7 @@ func (r *Relay) adviseOnAbsentSource(source *sourceState) string {
 func (r *Relay) explainFailedBatch(round *roundState) string {
 	for _, startedAt := range r.runListing.failedBatches {
 		if r.options.SourceMode == BatchMode && round.overlaps(startedAt.Unix(), startedAt.Unix()) {
-			return fmt.Sprintf("the `kalcount send` of %s has failed; send its file again only if none of its events was sent", formatTick(startedAt.Unix()))
+			return fmt.Sprintf("the `kalcount send` of %s is still waiting, or has failed; send its file again only if none of its events was sent, and it has exited", formatTick(startedAt.Unix()))
 		}
 	}
 	return ""
