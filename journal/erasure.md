@@ -100,7 +100,7 @@ All six had schedule logs of one size. With `GOMAXPROCS` 4, the saturated relay'
 - The tally's running sum over the first report equals that report, until the second arrives; the test uses this as its control.
   Two versions of the sum also differ by the reports in between. Either is still masked by every keeper.
 - `confine.Run` erases 20 KiB of stack, which [now holds every event](bugs/event-fragments-in-memory.md).
-- Signals are blocked only on Linux, and registers zeroed only on amd64 and arm64. The arm64 code has run only in emulation.
+- Signals are blocked only on Linux and FreeBSD, and registers zeroed only on amd64 and arm64. The arm64 code has run only in emulation, and the FreeBSD code never.
 - A checkpoint reads the live vector outside `confine.Run`, so a signal could save one masked word. That was never observed.
 - The `client` package erases its buffers but not its caller's registers and stacks: 2 of 10,000 addresses remained in the source.
 - A bare 4-byte IPv4 address matches memory by chance, so the search uses the text and the IPv4-mapped form, which the relay hashes.

@@ -18,7 +18,7 @@ type (
 )
 
 // Run calls process and erases registers and stack. process must erase its own heap memory, and use at most 20 KiB
-// of stack. Signal frames are prevented only on Linux, and registers are erased only on amd64 and arm64.
+// of stack. Signal frames are prevented only on Linux and FreeBSD, and registers are erased only on amd64 and arm64.
 func Run(process func()) { runOnStack[smallPadding, smallFrame](process) }
 
 // runOnStack reports whether the stack stayed in place. If not, its old copy has not been erased.

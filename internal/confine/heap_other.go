@@ -2,5 +2,5 @@
 
 package confine
 
-// CanEraseHeap reports false: here Run cannot prevent signal frames or erase registers.
+// CanEraseHeap reports false: the erasure of the heap is verified on Linux alone.
 func CanEraseHeap() bool { return false }

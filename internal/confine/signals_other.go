@@ -1,8 +1,8 @@
-//go:build !linux
+//go:build !linux && !freebsd
 
 package confine
 
-// blockSignals does nothing: without cgo, only Linux offers the signal mask of a thread.
+// blockSignals has no implementation for this system.
 func blockSignals() struct{} { return struct{}{} }
 
 func restoreSignals(struct{}) {}

@@ -1,4 +1,4 @@
-# Fragments of events could stay in a relay's memory; outside Linux they still can
+# Fragments of events could stay in a relay's memory
 
 Found by a model, measuring the stack for [erasure](../erasure.md#limits).
 
@@ -8,8 +8,14 @@ Found by a model, measuring the stack for [erasure](../erasure.md#limits).
 
 **Fix.** The scanner keeps the open brackets in an array of 99 bytes. Over 256 field values are in one heap array per round, which is erased after each line.
 
-**Still open.** On FreeBSD, and on architectures other than amd64 and arm64, a signal can save registers where nothing overwrites them, and freed objects are not overwritten. That needs a thread's signal mask without cgo, and no such machine was available to test it. On every platform, the `client` package cannot erase its caller's stack, and no program can erase flash, swap or the kernel's buffers.
+On FreeBSD, a signal could also save the registers where nothing overwrites them. Counting now blocks signals there too.
+
+**Wrong guess.** That a thread's signal mask needs cgo on FreeBSD. The Go runtime sets it with a plain system call, and the fix makes the same call.
+
+**Not checked.** No FreeBSD machine was available. That code is compiled and vetted, and its constants were compared with the runtime's, but it has never run, and no memory was searched there.
+
+**Limits.** Architectures that have no release keep their registers. The `client` package cannot erase its caller's stack, and no program can erase flash, swap or the kernel's buffers.
 
 **Cost.** With over 255 fields, sources take turns in counting.
 
-**Test.** `TestEveryLineIsCountedWithinTheErasedStack`; expected to fail: `TestErasureOnEachReleasedPlatform`.
+**Test.** `TestEveryLineIsCountedWithinTheErasedStack`, and `TestErasureOnEachReleasedPlatform`, which checks only the files of each build.
