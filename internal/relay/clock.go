@@ -98,7 +98,7 @@ func (r *Relay) observeClock() time.Time {
 		r.env.Logger.Warn("the wall clock has stepped", "step", step)
 		r.clock.origin, r.interruptedAt = r.clock.origin.Add(step), now
 		r.moveOffset(now, step)
-		r.sources.addMeasuredStep(step)
+		r.sources.addMeasuredStep(step, now)
 	}
 	// After a pause, a source's lines can arrive before the overdue Step.
 	isLate := now.Sub(r.nextStep) > pauseThreshold

@@ -40,7 +40,7 @@ func (r *Relay) computeGapBetween(round *roundState, from, until int64) (gap tim
 	for _, source := range r.sources.Known {
 		end := until
 		if source.HasSaidGoodbye {
-			end = min(end, source.EndedAt, (source.Cursor+1)*1000)
+			end = min(end, max(min(source.EndedAt, (source.Cursor+1)*1000), source.SkippedUntil))
 		} else if source.computeLastTick() < int64(round.ID) && source.session == nil {
 			continue
 		}

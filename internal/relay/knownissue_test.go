@@ -81,7 +81,7 @@ func TestRelayThatReceivesNothingAfterTheEnd(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.startDaemon()
 	f.advanceTo(59)
-	f.tally.nodes[0].latency = time.Hour
+	f.tally.nodes[0].dropsAnswers = true
 	knownissue.ExpectFailure(t, "report-needs-collectors-time", f.checkReported())
 }
 

@@ -77,6 +77,6 @@ func (r *Relay) measureMovementSince(record bootRecord, elapsed time.Duration) (
 func (r *Relay) recordDowntimeStep(record bootRecord, movement, downtime time.Duration) {
 	step := limitOffset(time.UnixMilli(r.describeBoot().MonotonicOrigin).Sub(time.UnixMilli(record.MonotonicOrigin)))
 	if record.MonotonicOrigin != 0 && subtractDrift(step-movement, limitOffset(downtime)-step).Abs() < minClockStep {
-		r.sources.addMeasuredStep(step)
+		r.sources.addMeasuredStep(step, r.env.Now())
 	}
 }

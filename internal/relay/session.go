@@ -259,6 +259,7 @@ func (s *Session) handleGoodbye(goodbye tick.Goodbye) {
 		s.endTick(s.openTick)
 	}
 	s.relay.recordStepsOfGoodbye(s.source, goodbye)
+	s.source.recordSkippedTime(goodbye)
 	s.source.HasSaidGoodbye, s.isByeDue, s.source.saidGoodbyeAt = true, true, s.relay.env.GetUptime()
 	s.source.EndedAt = cmp.Or(goodbye.AtMilliseconds, s.source.EndedAt, s.relay.env.Now().UnixMilli())
 	s.relay.env.Wake()

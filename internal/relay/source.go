@@ -35,6 +35,8 @@ type sourceState struct {
 	// line that states no time covers its whole tick. Without a goodbye, EndedAt is the time of the latest disconnection.
 	StartedAt int64 `cbor:"started_at"`
 	EndedAt   int64 `cbor:"ended_at"`
+	// SkippedUntil is the Unix millisecond to which a forward step that has ended the source has moved the clock, or 0.
+	SkippedUntil int64 `cbor:"skipped_until,omitempty"`
 	// MeasuredSteps is the total size of the clock steps that the relay has charged since it has known the source.
 	MeasuredSteps time.Duration `cbor:"measured_steps,omitempty"`
 	// Revocation names a round that was lost after all of its ticks had been acknowledged.
@@ -45,6 +47,8 @@ type sourceState struct {
 	acknowledged int64
 	// isEndedByStep is set if the latest hello said that a clock step has ended this ID.
 	isEndedByStep bool
+	// shownThrough is the latest tick that the clock can have shown before a step that the relay has measured.
+	shownThrough int64
 	// hasDelivered is set once a tick has followed the latest hello, so that Cursor is not that of an unread backlog.
 	hasDelivered bool
 	// statedLag is by how much the latest hello was behind the wall clock, and lag the part that is proven.

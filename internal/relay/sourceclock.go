@@ -29,9 +29,10 @@ func (r *Relay) recordReportedSteps(source *sourceState, hello tick.Hello, now t
 	}
 }
 
-func (t *sourceTable) addMeasuredStep(step time.Duration) {
+func (t *sourceTable) addMeasuredStep(step time.Duration, now time.Time) {
 	for _, source := range t.Known {
 		source.MeasuredSteps = limitOffset(source.MeasuredSteps + limitOffset(step).Abs())
+		source.shownThrough = max(source.shownThrough, now.Add(-step).Unix())
 	}
 }
 
@@ -44,6 +45,16 @@ func (r *Relay) recordStepsOfGoodbye(source *sourceState, goodbye tick.Goodbye) 
 	now := r.observeClock()
 	if slices.ContainsFunc(r.clock.outages, func(entry outage) bool { return entry.Until/1000 >= source.Cursor }) {
 		r.recordReportedSteps(source, tick.Hello{StepMilliseconds: goodbye.StepMilliseconds, SteppedAtMilliseconds: goodbye.SteppedAtMilliseconds}, now)
+	}
+}
+
+// recordSkippedTime lets a source cover the time that a forward step has skipped, as one that reports no steps does with empty ticks.
+// The step is charged as a clock error, and so is a return that passes through that time.
+func (s *sourceState) recordSkippedTime(goodbye tick.Goodbye) {
+	s.SkippedUntil = 0
+	difference := goodbye.SteppedAtMilliseconds - goodbye.AtMilliseconds - goodbye.StepMilliseconds
+	if goodbye.StepMilliseconds > 0 && goodbye.AtMilliseconds <= (s.Cursor+1)*1000 && max(difference, -difference) < minClockStep.Milliseconds() {
+		s.SkippedUntil = goodbye.SteppedAtMilliseconds
 	}
 }
 
@@ -73,7 +84,8 @@ func (r *Relay) recordOverlap(hello tick.Hello, now time.Time) {
 // recordTicksAhead records the lead of a source whose tick last has not begun. If the relay has been interrupted since
 // SyncedTick, the lead may have begun then and shrunk since, which matters once it reaches across a round's boundary.
 func (r *Relay) recordTicksAhead(source *sourceState, last int64, now time.Time) {
-	if last <= now.Unix() {
+	// A timed source ends its ID at a step, so its ticks from before one are no lead.
+	if last <= now.Unix() || !source.IsUntimed && last <= source.shownThrough {
 		return
 	}
 	// The start of the range depends on the source's events, so it must not select the rounds.
@@ -102,7 +114,7 @@ func (r *Relay) retractFutureTimes(now time.Time) {
 		cursorLimit = now.Add(r.rounds[count-1].getAllowance())
 	}
 	for _, source := range r.sources.Known {
-		source.EndedAt = min(source.EndedAt, now.UnixMilli())
+		source.EndedAt, source.SkippedUntil = min(source.EndedAt, now.UnixMilli()), min(source.SkippedUntil, now.UnixMilli())
 		if !source.isRunning() && source.Cursor > cursorLimit.Unix() {
 			r.giveUpTicks(max(now.Unix()+1, source.Start), source.Cursor, "came ahead of their time")
 			source.Cursor = now.Unix()

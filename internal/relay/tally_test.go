@@ -36,9 +36,9 @@ type mockTally struct {
 type mockNode struct {
 	address     string
 	incarnation uint64
-	// err fails every call. A silent node lets them time out.
-	err      error
-	isSilent bool
+	// err fails every call. A silent node lets them time out, and one that dropsAnswers handles them without a timeout.
+	err                    error
+	isSilent, dropsAnswers bool
 	// latency delays every answer, and reportLatency that to a report further.
 	latency, reportLatency time.Duration
 	// reportRefusal, if set, answers reports.
@@ -175,6 +175,7 @@ type openCall struct {
 	incarnation uint64
 	request     protocol.Message
 	sentAt      time.Time
+	isDelivered bool
 	timeout     time.Duration
 	done        func(protocol.Message, error)
 }
@@ -189,7 +190,7 @@ func (r *heldRuntime) Call(peer network.Collector, request protocol.Message, tim
 		tally.latestPoll = poll
 	}
 	node.requests = append(node.requests, request)
-	r.calls = append(r.calls, &openCall{node, node.incarnation, request, r.fixture.now, timeout, done})
+	r.calls = append(r.calls, &openCall{node, node.incarnation, request, r.fixture.now, false, timeout, done})
 }
 
 // completeCalls reports whether any call has ended.
@@ -204,6 +205,11 @@ func (r *heldRuntime) completeCalls(isCutOff bool) (hasCompleted bool) {
 			latency += call.node.reportLatency
 		}
 		switch {
+		case call.node.dropsAnswers:
+			if !call.isDelivered {
+				call.isDelivered = true
+				r.fixture.tally.answer(call.node, call.request, now)
+			}
 		case call.node.err != nil:
 			err = call.node.err
 		case isCutOff || call.incarnation != call.node.incarnation:

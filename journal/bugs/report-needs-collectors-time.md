@@ -4,14 +4,18 @@ Found by an independent model, reproducing the known limits.
 
 **How it showed.** A proxy passes its requests and drops the answers, from the round's end until the deadline. Its counts are complete, and it is excluded as `no_report`.
 
-**Cause.** In one execution, the relay's clocks are right. In the other, its machine was reverted to a memory snapshot and has lost events. Without an answer the relay gets the same inputs in both, and so cannot decide by itself.
+**Cause.** A relay reports only after a reading of the collectors' time, since its machine may have been reverted to a memory snapshot.
 
-**Tried, on paper.** The tally could decide, if a report stated the relay's time, its spare allowance and its [sequence number](memory-snapshot-with-advancing-clocks.md). That was not built, because it weakens three safety rules:
+**Failed attempt.** The tally decided instead. An unverified report went out with the request for the time, the relay's own time, its spare allowance and its [sequence number](memory-snapshot-with-advancing-clocks.md). With real processes, that included the relay with its exact count. It also gave three wrong outcomes in unit tests:
 
-- A reverted relay would send a second vector with the first one's masks. A fresh layer hides their difference from the tally, but not from the tally together with the keepers, and it needs an enrollment whose confirmation never arrives.
-- A report that has left cannot be withdrawn. Today a relay without an answer [withdraws it](unverified-report-ignores-loss.md) when a late source declares a loss.
-- A tally whose [time is stale](stale-tally-time.md) would decide on one reading, which the relay now repeats.
+| Execution | Today | With the attempt |
+|---|---|---|
+| A late source delivers 7 events after the report has left, and the relay is cut off by then | Excluded | Included with 60 of 67 |
+| The clock is 3 s ahead and the request takes 4 s, at a limit of 2 s | Excluded | Included: one message cannot tell a lead from a delay |
+| A reverted relay gets no answer | Sends nothing | Sends a second vector under the first one's masks |
 
-It would also help only on a connection that is already open, and whose TCP acknowledgments still arrive. In a real one-way outage they do not, and no handshake completes.
+**Two executions.** In both, the relay receives nothing from the round's end on, and the last of its messages that arrives leaves at a time T. In the first it is healthy. In the second, a source that was unknown delivers events of the round just after T. Every collector has the same inputs in both, so whatever includes the first publishes the second without those events. Today a report waits for an answer, and [is withdrawn](unverified-report-ignores-loss.md) in the second.
 
-**Test.** `TestRelayThatReceivesNothingAfterTheEnd`, expected to fail.
+**Cost of the remedy.** That wrong total. It would help only on a connection that is already open, and whose TCP acknowledgments still arrive. In a real one-way outage they do not, and no handshake completes.
+
+**Test.** `TestRelayWithoutAnswersSendsNoReportThatALateSourceRefutes`, `TestSlowReadingOfTheTimeIsRepeated` and `TestRevertedRelayWithoutAnswersSendsNoVector` are the three rows. Expected to fail: `TestRelayThatReceivesNothingAfterTheEnd`.
