@@ -148,6 +148,8 @@ type ProgressResponse struct {
 	Flags []byte `cbor:"flags,omitempty"`
 	// LastKeeperOutage is when an enrollment last waited for a keeper that did not answer, in Unix milliseconds.
 	LastKeeperOutage int64 `cbor:"last_keeper_outage,omitempty"`
+	// Sequences has the highest number of each relay's SequenceRequests. It is empty if all are 0.
+	Sequences []uint32 `cbor:"sequences,omitempty"`
 	// IsJoining is set while the node is no voter of one of the round's registers.
 	IsJoining bool `cbor:"is_joining,omitempty"`
 	// ReachableSlots has one bit per other node that answers the sender's polls.

@@ -38,6 +38,7 @@ type collection struct {
 	recordCount, newsCount atomic.Uint64
 	// substituteSlots has one bit per node that reaches every keeper while this one does not.
 	substituteSlots atomic.Uint32
+	sequences       sequenceTable
 
 	// fileMutex is held for reading while the log is in use, and for writing to close it. It is taken
 	// before mutex. log is nil once it is closed.
@@ -75,8 +76,6 @@ type relayState struct {
 	hasConflictNotice bool
 	// isDisputedAtSibling is set once another node has shown a disputed record of the relay.
 	isDisputedAtSibling bool
-	// sequence is the highest number of the relay's SequenceRequests.
-	sequence uint32
 	// chain is the longest that a majority of the keepers are known to have held.
 	chain protocol.Chain
 }
@@ -105,6 +104,7 @@ func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *coll
 			c.enqueue(e)
 		}
 	}
+	c.loadSequences()
 	openReplica := func(suffix string, slots []int) *register.Register {
 		if !slices.Contains(slots, t.env.NodeIndex) {
 			return nil

@@ -80,6 +80,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	if !entry.NeedsMasks() || !alarm.PollDeadline(c.round.GetEnrollTime()) {
 		return
 	}
+	c.stepSequences(alarm)
 	if len(state.siblings) > 1 && t.isShardUnavailable(r) {
 		state.lastShardOutage = alarm.Now
 	}
@@ -109,6 +110,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.reachableSlots = response.ReachableSlots
 				sibling.adoptResponse(c, response)
+				c.mergeSequences(response.Sequences)
 				if response.IsJoining {
 					err = errJoining
 				} else {
@@ -210,7 +212,7 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 }
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
-	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round)}
+	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.listSequences()}
 	for _, sibling := range t.listSiblings() {
 		if sibling.IsReachable {
 			response.ReachableSlots |= 1 << sibling.Slot

@@ -1,12 +1,91 @@
 package tally
 
 import (
+	"slices"
+	"sync"
+	"time"
+
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// recordSequence returns a refusal if the relay has sent this run of the node a higher number. It keeps the numbers in
-// memory only: a node that has lost one can miss a revert, but never suspects one.
+// sequenceSaveInterval is below a relay's least interval, so a crash loses at most the latest of its numbers.
+const sequenceSaveInterval = 5 * time.Second
+
+// sequenceTable holds the highest number of each relay's SequenceRequests to any node. No confirmation waits until a number
+// is saved or shared: a node that lacks one can miss a revert, but never suspects one.
+type sequenceTable struct {
+	mutex sync.Mutex
+	// numbers is indexed like the roster, and nil while all are 0.
+	numbers             []uint32
+	isChanged, isSaving bool
+	savedAt             time.Time
+}
+
+func (c *collection) formatSequenceFileName() string {
+	return enrollmentDirectory + "/" + c.name + "-sequences"
+}
+
+// raiseSequence returns the relay's highest number. The caller holds the table's mutex.
+func (c *collection) raiseSequence(relayIndex int, number uint32) uint32 {
+	table := &c.sequences
+	if table.numbers == nil {
+		if number == 0 {
+			return 0
+		}
+		table.numbers = make([]uint32, len(c.roster.Relays))
+	}
+	if number > table.numbers[relayIndex] {
+		if !table.isChanged {
+			c.env.Wake()
+		}
+		table.numbers[relayIndex], table.isChanged = number, true
+	}
+	return table.numbers[relayIndex]
+}
+
+// mergeSequences takes the numbers of another node.
+func (c *collection) mergeSequences(numbers []uint32) {
+	c.sequences.mutex.Lock()
+	defer c.sequences.mutex.Unlock()
+	for relayIndex, number := range numbers[:min(len(numbers), len(c.roster.Relays))] {
+		c.raiseSequence(relayIndex, number)
+	}
+}
+
+func (c *collection) listSequences() []uint32 {
+	c.sequences.mutex.Lock()
+	defer c.sequences.mutex.Unlock()
+	return slices.Clone(c.sequences.numbers)
+}
+
+func (c *collection) loadSequences() {
+	var numbers []uint32
+	if c.env.LoadOrExit(c.formatSequenceFileName(), &numbers) && len(numbers) == len(c.roster.Relays) {
+		c.sequences.numbers = numbers
+	}
+}
+
+// stepSequences saves a changed table. deleteObsoleteFiles removes the file.
+func (c *collection) stepSequences(alarm *node.Alarm) {
+	table := &c.sequences
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if !table.isChanged || table.isSaving || !alarm.PollElapsed(table.savedAt, sequenceSaveInterval) {
+		return
+	}
+	table.isChanged, table.isSaving, table.savedAt = false, true, alarm.Now
+	c.env.Go(func() {
+		c.useFiles(func() { c.env.SaveOrExit(c.formatSequenceFileName(), c.listSequences()) })
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		table.isSaving = false
+		c.env.Wake()
+	})
+}
+
+// recordSequence returns a refusal if the relay is known to have sent a higher number.
 func (t *Tally) recordSequence(peer identity.PublicKey, request *protocol.SequenceRequest) *protocol.Refusal {
 	c := t.findCollection(request.Round)
 	if c == nil {
@@ -16,13 +95,11 @@ func (t *Tally) recordSequence(peer identity.PublicKey, request *protocol.Sequen
 	if !isListed {
 		return nil
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	relay := &c.relays[relayIndex]
-	if request.Sequence < relay.sequence {
-		return protocol.Refuse(protocol.Conflict, "sequence number %d of round %s is below %d, which this relay has sent before", request.Sequence, request.Round, relay.sequence)
+	c.sequences.mutex.Lock()
+	defer c.sequences.mutex.Unlock()
+	if highest := c.raiseSequence(relayIndex, request.Sequence); request.Sequence < highest {
+		return protocol.Refuse(protocol.Conflict, "sequence number %d of round %s is below %d, which this relay has sent before", request.Sequence, request.Round, highest)
 	}
-	relay.sequence = request.Sequence
 	return nil
 }
 
