@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // failingRunDirectory fails each listing while err is set.
@@ -138,4 +139,12 @@ func TestReportThatIsNoLongerWithheldOutlivesACrash(t *testing.T) {
 	f.startRelay()
 	f.isCutOff = false
 	f.requireCounts(60)
+}
+
+func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
+	f, _ := newUnverifiedFixture(t)
+	f.isDiskReadOnly = true
+	f.connectSource(formatLine(lateHello)).Close()
+	f.restartAfterDiskFault()
+	knownissue.ExpectFailure(t, "read-only-disk-forgets-late-source", f.checkExactOrExcluded(61))
 }

@@ -14,7 +14,11 @@ A copy has another lock, and an old disk comes too late for that status, whateve
 
 **Not chosen.** A process ID with its start time looks ended from another PID namespace of the same boot.
 
-**Still open.** After a power loss, and outside Linux, the lock proves nothing. In one execution the machine has rebooted. In the other, a copy of its disk has booted elsewhere, and the original goes on to acknowledge events and dies. The new run and the collectors get the same inputs in both, unless every run speaks to the keepers once more after the start, before it acknowledges. An outage of the collectors at a round's start beyond the sources' `Retention` would then exclude every relay. Today it excludes none.
+**Still open.** After a power loss, and outside Linux, the lock proves nothing. In one execution the machine has rebooted. In the other, a copy of its disk has booted elsewhere, and the original is cut off, goes on to acknowledge events and dies. The new run and the collectors get the same inputs in both.
+
+Inheriting without the lock was built. It keeps the round after a power loss, and gave 18 wrong totals in 400 simulated schedules of copies and moves.
+
+**Cost of the remedy.** The two executions differ only if every run speaks to the keepers once more after the start, before it acknowledges. An outage of the collectors at a round's start beyond the sources' `Retention` would then exclude every relay. Today it excludes none.
 
 **Cost.** A second write of that file per enrollment.
 

@@ -4,7 +4,13 @@ Found by an independent model, measuring side channels.
 
 **How it showed.** After 840 s without its relay, a source at 3,000 events a second was included, and one at 4,000 had overflowed and was excluded. So it is in a pause just beyond `Retention`, or when a source exits in a pause with more than its socket holds.
 
-**Cause, and why it stays.** A finite buffer loses events at some rate. The relay must then be excluded, and the brief requires that to be published. The outcome is independent of the rate only if every outage excludes. [Four options](../load-side-channels.md#inclusion-after-an-outage) were weighed.
+**Cause.** A finite buffer loses events at some rate. The relay must then be excluded, and the brief requires that to be published.
+
+**Tried.** Empty ticks now expire too, which removed the difference at realistic rates for a stopped relay. [Three other options](../load-side-channels.md#inclusion-after-an-outage) were rejected.
+
+**Two executions.** Take an outage that an idle relay survives, and a buffer of B bytes. A source does not know the measurement, so it must keep whatever any statistic could count. There are more event streams than states of the buffer, so two streams with different counts leave the same state. No later step can tell them apart, so the relay must be excluded in them, while the idle one is included.
+
+**Cost of the remedy.** The outcome is independent of the rate only if every outage excludes, also a clean restart.
 
 A source could instead keep counters in the outage, whose size does not depend on the rate. Unmasked, those are per-relay counts, and masking them would make every source a relay. Spilling to disk stores raw events.
 

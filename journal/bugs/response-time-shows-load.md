@@ -6,8 +6,8 @@ Found by an independent model, [measuring side channels](../load-side-channels.m
 
 **Cause.** Counting a tick takes time that depends on its events, on the processor that also serves the connection.
 
-**Tried.** A random delay and a second thread did not remove such differences.
+**Failed attempts.** A random delay of up to 20 ms before each poll, and a second thread, were both built and measured. The differences remained. Writing each tick in one piece was kept, and removed them except at the start of a second.
 
-**Not built.** Sending requests only on a coarse grid of times would delay every failover and consent, and leave the transport's own replies as samples. Padding every tick to the largest relay's work would still leave the load of the daemon itself on the same machine.
+**Cost of the remedy.** Sending requests only on a coarse grid of times would delay every failover and consent, and leave the transport's own replies as samples. Padding every tick to the largest relay's work would still leave the load of the daemon itself on the same machine.
 
 **Test.** `TestWorkPerTickAtTwoEventRates`, expected to fail. It compares the work, and times nothing.
