@@ -27,13 +27,15 @@ type collectorApprovals struct {
 	name string
 	// isIncoming is set if only a generation that has not started lists the collector.
 	isIncoming bool
-	digests    []codec.Digest
+	// isNew is set if only generations after that of the latest round list the collector, so that it has no file in use.
+	isNew   bool
+	digests []codec.Digest
 }
 
 // listMissingApprovals names the present and incoming collectors that lack another's newest generation, measurement or roster.
 func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 	chain, ownKey := l.GetChain(), l.env.Key.Public()
-	present := chain.At(now.Unix())
+	present, described := chain.At(now.Unix()), chain.At(int64(l.GetLatestID()))
 	var keys []identity.PublicKey
 	var generations, measurements, rosters []collectorApprovals
 	for _, generation := range chain[slices.Index(chain, present):] {
@@ -50,9 +52,10 @@ func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 					continue
 				}
 			}
-			generations = append(generations, collectorApprovals{collector.Name, generation != present, status.Generations})
-			measurements = append(measurements, collectorApprovals{collector.Name, generation != present, status.Measurements})
-			rosters = append(rosters, collectorApprovals{collector.Name, generation != present, status.Rosters})
+			isNew := generation.Start > described.Start && !described.HasCollector(collector.PublicKey)
+			generations = append(generations, collectorApprovals{collector.Name, generation != present, isNew, status.Generations})
+			measurements = append(measurements, collectorApprovals{collector.Name, generation != present, isNew, status.Measurements})
+			rosters = append(rosters, collectorApprovals{collector.Name, generation != present, isNew, status.Rosters})
 		}
 	}
 	if !slices.Contains(keys, ownKey) {
@@ -63,16 +66,16 @@ func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 		listIncomingProblems("measurement", measurements), listIncomingProblems("roster", rosters))
 }
 
-// listIncomingProblems names the incoming collectors that lack the file in use, which is a present collector's first.
+// listIncomingProblems names the new collectors that lack the file in use, which is any other collector's first.
 func listIncomingProblems(fileKind string, collectors []collectorApprovals) []node.Problem {
-	index := slices.IndexFunc(collectors, func(collector collectorApprovals) bool { return !collector.isIncoming && len(collector.digests) > 0 })
+	index := slices.IndexFunc(collectors, func(collector collectorApprovals) bool { return !collector.isNew && len(collector.digests) > 0 })
 	if index < 0 {
 		return nil
 	}
 	inUse := collectors[index].digests[0]
 	var names []string
 	for _, collector := range collectors {
-		if collector.isIncoming && len(collector.digests) > 0 && !slices.Contains(collector.digests, inUse) {
+		if collector.isNew && len(collector.digests) > 0 && !slices.Contains(collector.digests, inUse) {
 			names = append(names, collector.name)
 		}
 	}
@@ -81,7 +84,7 @@ func listIncomingProblems(fileKind string, collectors []collectorApprovals) []no
 	}
 	return []node.Problem{{
 		Kind:        node.ApprovalMissing,
-		Description: fmt.Sprintf("The %s in use, %.16s, lacks the approval of %s, which the next generation adds.", fileKind, inUse, strings.Join(names, ", ")),
+		Description: fmt.Sprintf("The %s in use, %.16s, lacks the approval of %s, which a new generation adds.", fileKind, inUse, strings.Join(names, ", ")),
 		Action:      "Their operators review the file and run kalcount approve on it. Otherwise no round of that generation is described.",
 	}}
 }
