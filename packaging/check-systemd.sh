@@ -96,7 +96,7 @@ create_network() {
 	done
 	kalcount roster add --roster roster.csv /var/lib/kalcount-relay/*/roster-line.csv
 	cat >measurement.toml <<-END
-		schedule = {round_duration = "${round_seconds}s", report_grace = "20s", publish_timeout = "3m"}
+		schedule = {round_duration = "${round_seconds}s", report_grace = "20s", publish_timeout = "10m", max_source_gap = "${round_seconds}s"}
 		privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 1.0, max_colluding_fraction = 0.2}
 		statistic = [{name = "bytes", event = "exit_stream", role = "exit", sum = ["bytes_read"], user_bound = 1}]
 	END
@@ -108,8 +108,6 @@ create_network() {
 	# The check feeds the relays by hand.
 	echo "source_mode = 'batch'" | tee --append /var/lib/kalcount-relay/*/config.toml
 	configure_options
-	# A relay's reboot counts against max_source_gap if it has lost the tally first. Only here do they share a machine.
-	install -D -m 0644 /dev/stdin /etc/systemd/system/kalcount-relay@.service.d/order.conf <<<$'[Unit]\nAfter=kalcount-tally@tally.service'
 	systemctl enable --now "${units[@]}"
 }
 
@@ -232,6 +230,8 @@ run_first_boot() {
 	wait_for_next_round >reboot-round
 	send_events
 	check_denials
+	# A reboot without the tally counts against max_source_gap. The emulator's takes most of a round.
+	systemctl stop kalcount-tally@tally
 	systemctl reboot
 }
 
@@ -246,6 +246,8 @@ run_second_boot() {
 		rm -r "/var/lib/kalcount-$node"
 		sudo -u "kalcount-${node%/*}" kalcount restore --dir "/var/lib/kalcount-$node" "/tmp/${node#*/}.tar.gz"
 		systemctl start "kalcount-${node/\//@}"
+		# A relay enrolls once it has had a source. A round without it would be overdue until its expiry.
+		[[ $node != relay/* ]] || wait_until send_event "${node#*/}"
 	done
 	wait_until send_events
 	# The restored keeper has lost the keys of the rounds that are already described.

@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -104,27 +107,68 @@ func (s *simulator) planWithdrawal() {
 			settings.Measurements, settings.Rosters = settings.Measurements[:1], settings.Rosters[:1]
 		})
 		// The first generation describes its last round before a late successor is installed.
-		s.runAt(max(s.now, s.successorInstalledAt)+propagationDelay, func() { s.reapproveFilesInUse(c, installed) })
+		s.runAt(max(s.now, s.successorInstalledAt)+propagationDelay, func() { s.reapproveFilesInUse(c, installed, s.now) })
 	})
 }
 
-// reapproveFilesInUse restores the approvals of an incoming collector that has withdrawn a file which only the others have
-// put in use. No round of its generation may be described without that approval.
-func (s *simulator) reapproveFilesInUse(c *collector, installed *node.Settings) {
-	usesWithdrawnFile := func(h *host) bool {
+// reapproveFilesInUse restores an incoming collector's approval of each withdrawn file that only the others have put in
+// use. No round of its generation may be described without it. The operator acts only on a status that names the
+// collector and the file, which is due once the faults after since have ended.
+func (s *simulator) reapproveFilesInUse(c *collector, installed *node.Settings, since time.Duration) {
+	if s.chain[0].HasCollector(c.key.Public()) {
+		return
+	}
+	inUse, ownInUse := listFilesInUse(s.hosts), listFilesInUse(c.hosts)
+	lacking := slices.DeleteFunc(slices.Clone(c.withdrawn), func(digest codec.Digest) bool {
+		settings := c.nodes[0].settings
+		isApproved := node.FindApproved(settings.Measurements, digest) != nil || node.FindApproved(settings.Rosters, digest) != nil
+		return !slices.Contains(inUse, digest) || slices.Contains(ownInUse, digest) || isApproved
+	})
+	if len(lacking) == 0 {
+		return
+	}
+	for _, digest := range lacking {
+		if !s.isReportedAsMissing(c, digest) {
+			continue
+		}
+		s.statistics["change: approval of a file in use"]++
+		s.writeLog(c.name, "approves %.16s again", digest)
+		s.successorInstalledAt, since = s.now, s.now
+		c.install(func(settings *node.Settings) {
+			if node.FindApproved(installed.Measurements, digest) != nil {
+				settings.Measurements = installed.Measurements
+			} else {
+				settings.Rosters = installed.Rosters
+			}
+		})
+	}
+	if s.now > s.intervals.findEnd(since)+propagationDelay {
+		s.reportViolation("reasons", "no status says that %s lacks the approval of %.16s, which is in use", c.name, lacking)
+		return
+	}
+	s.runAfter(time.Second, func() { s.reapproveFilesInUse(c, installed, since) })
+}
+
+func listFilesInUse(hosts []*host) (digests []codec.Digest) {
+	for _, h := range hosts {
+		if h.process != nil && h.process.ledger != nil {
+			measurement, roster := h.process.ledger.GetFilesInUse()
+			digests = append(digests, measurement.Digest, roster.Digest)
+		}
+	}
+	return digests
+}
+
+// isReportedAsMissing reports whether the status of a collector's node names c and the file that c has not approved.
+func (s *simulator) isReportedAsMissing(c *collector, digest codec.Digest) bool {
+	return slices.ContainsFunc(s.hosts, func(h *host) bool {
 		if h.process == nil || h.process.ledger == nil {
 			return false
 		}
-		measurement, roster := h.process.ledger.GetFilesInUse()
-		return slices.Contains(c.withdrawn, measurement.Digest) || slices.Contains(c.withdrawn, roster.Digest)
-	}
-	if s.chain[0].HasCollector(c.key.Public()) || !slices.ContainsFunc(s.hosts, usesWithdrawnFile) || slices.ContainsFunc(c.hosts, usesWithdrawnFile) {
-		return
-	}
-	s.writeLog(c.name, "approves the files in use again")
-	s.successorInstalledAt = s.now
-	c.install(func(settings *node.Settings) {
-		settings.Measurements, settings.Rosters = installed.Measurements, installed.Rosters
+		return slices.ContainsFunc(h.process.machine.(interface{ GetHealth() node.Health }).GetHealth().Problems, func(problem node.Problem) bool {
+			return (problem.Kind == node.ApprovalMissing || problem.Kind == node.NoDescriptor) &&
+				strings.Contains(problem.Description, c.name) && strings.Contains(problem.Description, fmt.Sprintf("%.16s", digest))
+		})
 	})
 }
 

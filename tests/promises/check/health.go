@@ -53,16 +53,23 @@ func (c *checker) checkOutageReported(health record.Health, from, to time.Time) 
 	}
 }
 
-// lacksOnlyNode reports whether node 0 of a collector fails between from and to, while a round can be open that was
-// described before the collector's third node was added, at most two rounds ahead. Such a round runs on node 0 alone.
+// lacksOnlyNode reports whether node 0 of a collector is down between from and to, while a round is open that was
+// described before the collector's third node was added. Such a round runs on node 0 alone.
 func (c *checker) lacksOnlyNode(collector string, from, to time.Time) bool {
 	nodes := c.Setup.ListNodes(collector)
 	return len(nodes) >= 3 && slices.ContainsFunc(c.nodeFaults, func(growth record.Fault) bool {
 		if growth.Node != nodes[2] || growth.Action != record.Unlisted {
 			return false
 		}
-		closingTime, _ := c.findClosingTime(c.findRoundAt(growth.End.Add(2 * c.roundDuration)))
-		return from.Before(closingTime) && !c.nodeFaults.isFaultFree(from, getEarlier(to, closingTime), nodes[0])
+		// A round is described one round and half an enroll window before its start.
+		last := c.findRoundAt(growth.End.Add(c.settle + c.roundDuration + c.roundDuration/4))
+		closingTime, _ := c.findClosingTime(last)
+		for _, result := range c.Results {
+			if result.Round == last.id {
+				closingTime = getEarlier(closingTime, result.Time)
+			}
+		}
+		return from.Before(closingTime) && c.nodeFaults.hasFault(nodes[0], from, getEarlier(to, closingTime), append([]record.Action{record.DiskFull}, outageActions...)...)
 	})
 }
 
@@ -82,9 +89,12 @@ func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
 	}) {
 		possibleKinds = append(possibleKinds, "no_descriptor")
 	}
+	// Each such collector explains one problem.
+	excusedCount := len(slices.DeleteFunc(slices.Clone(c.collectors), func(collector string) bool { return !c.lacksOnlyNode(collector, from, to) }))
 	if slices.ContainsFunc(health.Problems, func(kind string) bool {
 		if kind == "collector_unreachable" {
-			return !slices.ContainsFunc(c.collectors, func(collector string) bool { return c.lacksOnlyNode(collector, from, to) })
+			excusedCount--
+			return excusedCount < 0
 		}
 		return !hasEarlierFault && !slices.Contains(possibleKinds, kind)
 	}) {
