@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os/user"
 	"strconv"
 	"syscall"
@@ -13,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -30,19 +33,15 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil, fmt.Errorf("event_socket: %w", err)
 	}
 	d.addCloser(eventListener.Close)
-	runDirectory := runfile.FindDirectory(d.config.EventSocket)
-	createRunDirectory := func() {
-		if err := runDirectory.Create(groupID); err != nil {
-			d.logger.Warn("cannot create the run directory beside the event socket", "error", err)
-		}
+	runDirectory := restoringRunDirectory{runfile.FindDirectory(d.config.EventSocket), groupID}
+	if err := runDirectory.Create(groupID); err != nil {
+		d.logger.Warn("cannot create the run directory beside the event socket", "error", err)
 	}
-	createRunDirectory()
 	eventListener.OnRebind = func(err error) {
 		if err != nil {
 			d.logger.Error("the event socket has been removed, and cannot be created again", "path", d.config.EventSocket, "error", err)
 		} else {
 			d.logger.Warn("the event socket had been removed, and has been created again", "path", d.config.EventSocket)
-			createRunDirectory()
 		}
 	}
 	listeners, err := d.listenForStatus(ctx)
@@ -77,6 +76,21 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil
 	})
 	return machine, nil
+}
+
+// restoringRunDirectory creates its directory again after a removal, because sources leave no record without it.
+type restoringRunDirectory struct {
+	runfile.Directory
+	groupID int
+}
+
+// ListRuns implements relay.RunDirectory.
+func (d restoringRunDirectory) ListRuns() ([]tick.Hello, error) {
+	hellos, err := d.Directory.ListRuns()
+	if errors.Is(err, fs.ErrNotExist) && d.Create(d.groupID) == nil {
+		return d.Directory.ListRuns()
+	}
+	return hellos, err
 }
 
 func convertSourceMode(cfg *config.Config) relay.SourceMode {

@@ -55,12 +55,10 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 	logRuns, logErr := r.options.RunDirectory.ListAllLogRuns()
 	failedBatches, batchErr := r.options.RunDirectory.ListFailedBatches(time.Unix(r.computeOldestTick(now), 0).Add(-failedBatchRetention))
 	hasNewBatch := len(failedBatches) > len(r.runListing.failedBatches)
-	if err = cmp.Or(err, logErr, batchErr); err == nil {
-		r.runListing.logRuns, r.runListing.failedBatches = logRuns, failedBatches
-	}
-	// No source can have left a record in a directory that does not exist.
-	if r.runListing.err = err; errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		r.runListing.err = nil
+	err = cmp.Or(err, logErr, batchErr)
+	// A directory that does not exist is empty.
+	if r.runListing.err = err; err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		r.runListing.logRuns, r.runListing.failedBatches, r.runListing.err = logRuns, failedBatches, nil
 	}
 	for _, hello := range slices.Concat(logRuns, hellos) {
 		hasAdmitted = r.admitRecordedRun(hello, now) || hasAdmitted

@@ -82,6 +82,16 @@ func TestMissingRunDirectoryCostsNoRound(t *testing.T) {
 	f.requireCounts(60, 60)
 }
 
+func TestRemovedRunDirectoryHasNoFailedBatch(t *testing.T) {
+	f, directory := newFixtureWithRunDirectory(t, relay.BatchMode)
+	f.advanceTo(10)
+	assert.RequireNoError(t, directory.SaveFailedBatch("file", f.readClock()))
+	f.advanceTo(12)
+	assert.RequireNoError(t, os.RemoveAll(string(directory)))
+	f.sendBatch(5)
+	f.requireCounts(5)
+}
+
 // newUnverifiedFixture returns a relay at second 64 that has saved the first round's report without the tally.
 func newUnverifiedFixture(t *testing.T) (*fixture, runfile.Directory) {
 	f, directory := newFixtureWithRunDirectory(t, relay.ContinuousMode)

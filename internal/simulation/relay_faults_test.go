@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,11 +104,11 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 	h.identity.reservedUntil = never
 	powerOff := sync.OnceFunc(func() {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
+		isUnchecked := h.awaitsLastReading && h.hasFaultTowardTally(s.now-stopTimeout)
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
 		h.bootCount++
-		if h.awaitsLastReading {
+		if h.awaitsLastReading = false; isUnchecked {
 			h.addInterval(rebootUnchecked, s.now, min(h.downUntil, floorTime(s.now+downtime, time.Second)+time.Second+startPhase))
-			h.awaitsLastReading = false
 		}
 		onPowerOff(downtime)
 		for _, index := range stopped {
@@ -124,6 +125,14 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 		}
 	})
 	s.runFaultStep(goodbyeTimeout+stopTimeout, func() {})
+}
+
+// hasFaultTowardTally reports whether a fault of the relay, the network or a collector can have kept a request that was sent
+// since the given time from its answer.
+func (h *host) hasFaultTowardTally(since time.Duration) bool {
+	s := h.simulator
+	return h.identity.listIntervals().overlaps(unavailable, since, s.now) ||
+		slices.ContainsFunc(s.intervals.filter(anyEffect, since-rejoinTime, s.now), func(interval *faultInterval) bool { return interval.relay == nil })
 }
 
 // observeLastReading returns done, extended to keep awaitsLastReading. Only a stopping relay's TimeRequest names no round.

@@ -8,7 +8,9 @@ Found by the simulation, in a range of seeds that had never run.
 
 In the second, the relay's last request for the time was lost, so the [whole reboot](clock-error-hidden-by-reboot.md) of 6.9 s counted. The checker had only the part inside the round.
 
-**Fix.** In the checker: an outage lasts until a daemon with a wrong socket connects, and a reboot counts in full if the relay has asked for the time and has had no answer.
+**Fix.** In the checker: an outage lasts until a daemon with a wrong socket connects, and a reboot counts in full if the relay has asked for the time and a fault can explain that it has had no answer. The manual now says when an outage ends.
+
+**Failed attempt.** At first any missing answer was excused. An independent model planted a timeout of 1 µs, which then showed in 9 of 700 schedules instead of 53.
 
 **Cost.** None in the product.
 

@@ -6,8 +6,10 @@ Found by an independent model, testing the core.
 
 **Cause.** A failed listing was taken for an empty one.
 
-**Fix.** A failed listing keeps the earlier lists, and no round is sealed until one succeeds. `status` names the error. Only a directory that does not exist counts as empty, since no source can write to it.
+**Fix.** A failed listing keeps the earlier lists, and no round is sealed until one succeeds. `status` names the error. Only a directory that does not exist counts as empty, since no source can write to it. The relay creates it again.
+
+**Failed attempt.** The first version kept the lists for a missing directory too. An independent model showed that a repeated batch then still cost its round.
 
 **Cost.** A relay that may not read the directory reports no round.
 
-**Test.** `TestSealWaitsForAListingOfTheRunDirectory`, `TestStatusNamesARunDirectoryThatCannotBeListed`; `TestMissingRunDirectoryCostsNoRound` bounds the cost.
+**Test.** `TestSealWaitsForAListingOfTheRunDirectory`, `TestStatusNamesARunDirectoryThatCannotBeListed`, `TestRemovedRunDirectoryHasNoFailedBatch`, `TestRelayCreatesARemovedRunDirectoryAgain`; `TestMissingRunDirectoryCostsNoRound` bounds the cost.

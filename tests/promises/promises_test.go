@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/check"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -157,6 +158,9 @@ func listUnmetExpectations(s scenario, report check.Report) (details []string) {
 				continue
 			}
 			relay := record.FormatRelayName(relayIndex)
+			if slices.Contains(expected.includedOrConflicted, relayIndex) && slices.Contains(round.Totals.Excluded, api.Exclusion{Relay: relay, Reason: "conflict"}) {
+				continue
+			}
 			if isIncluded := slices.Contains(round.Totals.Included, relay); isIncluded == slices.Contains(expected.excluded, relayIndex) {
 				addDetail("round %d (%s): included is %t for %s, expected %t", roundIndex, round.ID, isIncluded, relay, !isIncluded)
 			}

@@ -31,7 +31,7 @@ var relayScenarios = []scenario{
 		fault{8, "relay-6", record.Stop, 14}, fault{28, "relay-6", record.SourceStop, 2}, fault{33, "relay-6", record.Stop, 0},
 		fault{5, "relay-7", record.Stop, 3}, fault{18, "relay-7", record.Stop, 4}, fault{38, "relay-7", record.Pause, 4},
 	),
-	newScenario("relay_crashes", []expectation{expectExcluded(0, 1, 2, 6), {check.MustPublish, []int{3, 4, 7}, []int{6}}, expectExcluded(5)},
+	newScenario("relay_crashes", []expectation{expectExcluded(0, 1, 2, 6), {outcome: check.MustPublish, excluded: []int{3, 4, 7}, includedOrConflicted: []int{6}}, expectExcluded(5)},
 		fault{6, "relay-0", record.Kill, 1},
 		fault{3, "relay-1", record.Stop, 1}, fault{7, "relay-1", record.Kill, 1},
 		fault{8, "relay-2", record.SourceCrash, 1},
@@ -63,7 +63,7 @@ var relayScenarios = []scenario{
 		fault{14, "relay-3", record.SourceStop, 3}, fault{15, "relay-3", record.Stop, 1}, fault{26, "relay-3", record.SourceStop, 3}, fault{27, "relay-3", record.Rollback, 1},
 		fault{22, "relay-4", record.SourceStop, 2}, fault{23, "relay-4", record.Stop, 0.5}, fault{26, "relay-4", record.SourceStop, 2}, fault{27, "relay-4", record.Rollback, 0.5},
 	),
-	newScenario("sources_and_relays_fail_together", []expectation{expectExcluded(3, 4, 6), {check.MustPublish, []int{5, 6}, []int{3}}, published},
+	newScenario("sources_and_relays_fail_together", []expectation{expectExcluded(3, 4, 6), {outcome: check.MustPublish, excluded: []int{5, 6}, undecided: []int{3}}, published},
 		// A new source starts while its relay is away, and the relay returns after the round's end. Only a source that
 		// reports clock steps covers such an outage, so these relays have even indexes.
 		fault{14, "relay-0", record.SourceStop, 3}, fault{16, "relay-0", record.Stop, 6},
@@ -118,7 +118,7 @@ var relayScenarios = []scenario{
 		fault{-4, "relay-3", record.Kill, 1}, fault{-5, "relay-3", record.Partition, 6},
 		fault{-4, "relay-7", record.Kill, 1}, fault{-5, "relay-7", record.Partition, 6},
 	),
-	newScenario("corrupt_state_files", []expectation{{check.MustPublish, []int{1, 6}, []int{2}}, published, published},
+	newScenario("corrupt_state_files", []expectation{{outcome: check.MustPublish, excluded: []int{1, 6}, undecided: []int{2}}, published, published},
 		fault{4, "relay-1", corruptAll, 1}, fault{4, "relay-6", corruptAll, 1}, fault{4, "relay-2", corruptSome, 1},
 		// While counting, with the reports, and after the last publication.
 		fault{6, "tally", corruptAll, 1}, fault{23, "tally", corruptSome, 1}, fault{43, "tally", corruptAll, 1},

@@ -78,6 +78,8 @@ type expectation struct {
 	outcome check.ExpectedOutcome
 	// excluded lists exactly the relays that a published round omits, apart from undecided ones.
 	excluded, undecided []int
+	// includedOrConflicted lists the relays that a round may omit only as a conflict.
+	includedOrConflicted []int
 }
 
 var (

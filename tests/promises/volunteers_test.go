@@ -54,7 +54,7 @@ var volunteerScenarios = []scenario{
 	{
 		// Each relay has learned that it has two daemons, and one is retired.
 		name: "daemons_are_retired", roundCount: 3, daemons: map[int]daemonPlan{1: {count: 2}, 2: {count: 2}},
-		expected: []expectation{published, {check.MustPublish, []int{1}, []int{2}}, expectExcluded(1)},
+		expected: []expectation{published, {outcome: check.MustPublish, excluded: []int{1}, undecided: []int{2}}, expectExcluded(1)},
 		faults:   []fault{{23, "relay-1", record.SourceStop, permanent}, {23, "relay-2", record.SourceStop, permanent}, {25, "relay-2", resetSources, 0}, {45, "relay-2", record.Stop, 1}},
 	},
 	newScenario("disk_reverted_after_a_run_without_the_tally", []expectation{expectExcluded(1, 2), published},
