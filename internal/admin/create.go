@@ -57,6 +57,18 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.Count == 1 {
+		return createRelayDirectories(options, directory, chain)
+	}
+	// Another command must not keep a directory that this one removes after an error.
+	err = config.WithDirectoryLock(filepath.Dir(directory), func() error {
+		lines, err = createRelayDirectories(options, directory, chain)
+		return err
+	})
+	return lines, err
+}
+
+func createRelayDirectories(options RelayOptions, directory string, chain network.Chain) (lines []byte, err error) {
 	var created []string
 	isIncomplete := options.Count > 1 && isMissing(directory+"-"+strconv.Itoa(options.Count))
 	for number := 1; number <= options.Count; number++ {

@@ -71,17 +71,20 @@ func addEntries(generation *network.Generation, entries []config.Entry) error {
 			generation.Keepers = append(generation.Keepers, entry.Collector)
 		}
 	}
-	return checkEntryAddresses(generation, entries)
+	for _, entry := range entries {
+		if err := checkAddressesAreUnused(entry.Collector, generation.ListCollectors()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// checkEntryAddresses refuses an entry with an address of another collector, since a process serves one key.
-func checkEntryAddresses(generation *network.Generation, entries []config.Entry) error {
-	for _, entry := range entries {
-		for _, other := range generation.ListCollectors() {
-			for _, address := range other.ListAddresses() {
-				if other.PublicKey != entry.PublicKey && slices.ContainsFunc(entry.ListAddresses(), func(own string) bool { return strings.EqualFold(own, address) }) {
-					return fmt.Errorf("%q and %q both have the address %s: give each its own host or port", entry.Name, other.Name, address)
-				}
+// checkAddressesAreUnused refuses a collector with an address of another one, since a process serves one key.
+func checkAddressesAreUnused(collector network.Collector, collectors []network.Collector) error {
+	for _, other := range collectors {
+		for _, address := range other.ListAddresses() {
+			if other.PublicKey != collector.PublicKey && slices.ContainsFunc(collector.ListAddresses(), func(own string) bool { return strings.EqualFold(own, address) }) {
+				return fmt.Errorf("%q and %q both have the address %s: give each its own host or port", collector.Name, other.Name, address)
 			}
 		}
 	}

@@ -85,6 +85,9 @@ func changeNodes(cfg *config.Config, options NodeOptions, change func(*collector
 				nodes.adoptMembership(answer.Membership)
 			}
 		}
+		if err := nodes.checkNewAddress(options.Address, stored); err != nil {
+			return err
+		}
 		// A backup can precede the replacement of its own node, which then takes its slot back.
 		if addresses := nodes.collector.ListAddresses(); cfg.NodeIndex >= len(addresses) {
 			return fmt.Errorf("the nodes of %s are now %q, without node %d", nodes.collector.Name, addresses, cfg.NodeIndex)
@@ -97,6 +100,20 @@ func changeNodes(cfg *config.Config, options NodeOptions, change func(*collector
 		}
 		return change(nodes)
 	})
+}
+
+// checkNewAddress refuses an address of another present or incoming collector, unless this one lists it already.
+func (n *collectorNodes) checkNewAddress(address string, memberships map[identity.PublicKey]*network.Membership) error {
+	if address == "" || slices.Contains(n.collector.ListAddresses(), address) {
+		return nil
+	}
+	var others []network.Collector
+	for _, generation := range n.chain[slices.Index(n.chain, n.chain.At(time.Now().Unix())):] {
+		for _, other := range generation.ListCollectors() {
+			others = append(others, other.WithMembership(memberships[other.PublicKey]))
+		}
+	}
+	return checkAddressesAreUnused(network.Collector{Name: n.collector.Name, PublicKey: n.collector.PublicKey, Address: address}, others)
 }
 
 // listRunning returns the addresses of those slots in which the slot's own node answers.

@@ -122,3 +122,20 @@ func TestRelaysAreCompletedOnlyWithTheSameOptions(t *testing.T) {
 		t.Errorf("the roster lines are %q, expected %q and one more", lines, firstLines)
 	}
 }
+
+func TestNoOtherCommandCanKeepARelayThatMayYetBeRemoved(t *testing.T) {
+	parent, syncCount := t.TempDir(), 0
+	options := RelayOptions{Directory: parent + "/alice", NetworkPath: configtest.NewNode(t, config.Relay, 100).Network, Operator: "alice", Count: 3}
+	original := storage.SyncDirectory
+	defer func() { storage.SyncDirectory = original }()
+	storage.SyncDirectory = func(string) error {
+		syncCount++
+		if locked, err := storage.LockDirectory(parent); err == nil {
+			return errors.Join(errors.New("the parent directory is not locked"), locked.Close())
+		}
+		return nil
+	}
+	if _, err := CreateRelays(options); err != nil || syncCount == 0 {
+		t.Errorf("the command ends with %v after %d syncs, expected a success under the lock", err, syncCount)
+	}
+}

@@ -30,3 +30,13 @@ func TestTwoCollectorsCannotGetOneAddress(t *testing.T) {
 	entries[0].OtherAddresses = nil
 	assert.RequireNoError(t, CreateNetwork(io.Discard, path, "kalvane", entries))
 }
+
+func TestNodeCannotGetTheAddressOfAnotherCollector(t *testing.T) {
+	cfg, chain := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()
+	chain[0].Keepers[1].OtherAddresses = []string{"b.example:1"}
+	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
+	options := NodeOptions{Directory: t.TempDir() + "/sibling", Address: "b.example:1"}
+	assert.ExpectError(t, AddNode(io.Discard, cfg, options), "both have the address")
+	addSibling(t, cfg)
+	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, options), "both have the address")
+}

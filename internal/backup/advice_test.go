@@ -133,3 +133,14 @@ func TestBackupFailsIfTheRunningNodeMayHaveMoreResults(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupIsWrittenAlthoughTheNodeCannotBeAsked(t *testing.T) {
+	cfg, path := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/backup.tar.gz"
+	writePublishedRound(t, cfg)
+	// A loop of links fails for root too, as the socket's mode does for another user.
+	assert.RequireNoError(t, os.Symlink(cfg.GetStatusSocket(), cfg.GetStatusSocket()))
+	assert.ExpectError(t, Create(cfg, path), "cannot ask the node")
+	restored, err := Restore(path, t.TempDir()+"/restored")
+	assert.RequireNoError(t, err)
+	assert.ExpectText(t, configtest.ReadFile(t, restored.StateDirectory+"/results/"+roundName), "published result")
+}

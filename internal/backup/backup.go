@@ -45,12 +45,9 @@ func Create(cfg *config.Config, archivePath string) error {
 		return err
 	}
 	// The node stores a result before it counts it, so the archive must have at least as many.
-	report, err := fetchCaughtUpReport(cfg)
-	if err != nil {
-		return err
-	}
+	publishedCount, statusErr := fetchPublishedCount(cfg)
 	var saved savedRecord
-	err = config.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
+	err := config.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
 		compressor := gzip.NewWriter(file)
 		writer := archiveWriter{tar.NewWriter(compressor)}
 		saved, err = writer.addNode(cfg)
@@ -59,7 +56,7 @@ func Create(cfg *config.Config, archivePath string) error {
 	if err != nil {
 		return err
 	}
-	if err := saved.checkCompleteness(cfg, report); err != nil {
+	if err := saved.checkCompleteness(cfg, publishedCount, statusErr); err != nil {
 		return fmt.Errorf("wrote %s, which holds the identity key but %w", archivePath, err)
 	}
 	return nil

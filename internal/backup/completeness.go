@@ -25,19 +25,24 @@ const (
 // catchUpTimeout lets a backup follow the node's start at once. It is a variable so that a test need not wait.
 var catchUpTimeout = 5 * time.Second
 
-// fetchCaughtUpReport returns the report of a collector's running node, or nil. The report lacks a history if the node
-// cannot show within catchUpTimeout that it has every round.
-func fetchCaughtUpReport(cfg *config.Config) (*status.Report, error) {
+// fetchPublishedCount returns the number of results of a collector's running node, or 0 if none runs. It fails unless the node
+// shows within catchUpTimeout that it has every round.
+func fetchPublishedCount(cfg *config.Config) (int, error) {
 	if cfg.Role == config.Relay {
-		return nil, nil
+		return 0, nil
 	}
 	for deadline := time.Now().Add(catchUpTimeout); ; time.Sleep(catchUpPollInterval) {
 		report, err := status.Fetch(context.Background(), cfg)
-		if err != nil || slices.ContainsFunc(report.Problems, func(problem node.Problem) bool { return problem.Kind == status.NotRunning }) {
-			return nil, err
-		}
-		if report.History != nil || !time.Now().Before(deadline) {
-			return report, nil
+		switch {
+		case err != nil:
+			return 0, fmt.Errorf("cannot ask the node whether it has every round: %w", err)
+		case slices.ContainsFunc(report.Problems, func(problem node.Problem) bool { return problem.Kind == status.NotRunning }):
+			return 0, nil
+		case report.History != nil:
+			return report.History.RoundCounts[string(ledger.Published)], nil
+		case !time.Now().Before(deadline):
+			return 0, errors.New("the node is catching up with the other collectors, cannot reach them, or does not respond. " +
+				"Back up again once it answers /v1/rounds, or stop it to save only the rounds that it has")
 		}
 	}
 }
@@ -75,11 +80,10 @@ func (s *savedRecord) addFile(name string, payload []byte) error {
 	return nil
 }
 
-// checkCompleteness returns an error that continues a sentence about the archive. report is that of fetchCaughtUpReport.
-func (s *savedRecord) checkCompleteness(cfg *config.Config, report *status.Report) error {
-	if report != nil && report.History == nil && (s.recordCount > 0 || s.usageRound > 0) {
-		return errors.New("may be incomplete: the node is catching up with the other collectors, cannot reach them, or does not respond. " +
-			"Back up again once it answers /v1/rounds, or stop it to save only the rounds that it has")
+// checkCompleteness returns an error that continues a sentence about the archive. It takes the results of fetchPublishedCount.
+func (s *savedRecord) checkCompleteness(cfg *config.Config, publishedCount int, statusErr error) error {
+	if statusErr != nil && (s.recordCount > 0 || s.usageRound > 0) {
+		return fmt.Errorf("may be incomplete: %w", statusErr)
 	}
 	var omissions []string
 	for _, name := range s.corruptNames {
@@ -93,10 +97,8 @@ func (s *savedRecord) checkCompleteness(cfg *config.Config, report *status.Repor
 	if s.recordCount == 0 && s.usageRound > 0 {
 		omissions = append(omissions, fmt.Sprintf("the collector has had rounds, but %s holds none", cfg.StateDirectory))
 	}
-	if len(omissions) == 0 && report != nil && report.History != nil {
-		if publishedCount := report.History.RoundCounts[string(ledger.Published)]; s.resultCount < publishedCount {
-			omissions = append(omissions, fmt.Sprintf("the node has published %d rounds, but %s holds %d", publishedCount, cfg.StateDirectory, s.resultCount))
-		}
+	if len(omissions) == 0 && s.resultCount < publishedCount {
+		omissions = append(omissions, fmt.Sprintf("the node has published %d rounds, but %s holds %d", publishedCount, cfg.StateDirectory, s.resultCount))
 	}
 	if len(omissions) == 0 {
 		return nil

@@ -136,6 +136,18 @@ func (c *Config) callLocked(operation int, call func() error) error {
 			return err
 		}
 	}
+	return callWithDirectoryLock(path, operation, call)
+}
+
+// WithDirectoryLock creates the directory at path if it is missing, and calls change while no other caller locks it.
+func WithDirectoryLock(path string, change func() error) error {
+	if err := createMissingDirectory(path); err != nil {
+		return err
+	}
+	return callWithDirectoryLock(path, syscall.LOCK_EX, change)
+}
+
+func callWithDirectoryLock(path string, operation int, call func() error) error {
 	directory, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		// No change has begun.

@@ -10,6 +10,8 @@ Found by an independent model, testing the operator's tools.
 
 **Limit.** A stopped node's backup holds the rounds that it has stored. So does that of a node which has never known a round, such as one that is being set up.
 
-**Cost.** `backup` exits 1 at a running node that has restarted and cannot reach enough collectors.
+**Failed attempt.** The first version wrote no archive for a user who may read the files but not connect to the status socket, as an independent model found.
 
-**Test.** `TestBackupFailsIfTheRunningNodeMayHaveMoreResults`, `TestAdviceRepairsEveryFileOfAPublishedRound`.
+**Cost.** `backup` writes the archive but exits 1 for such a user, and at a running node that has restarted and cannot reach enough collectors.
+
+**Test.** `TestBackupFailsIfTheRunningNodeMayHaveMoreResults`, `TestBackupIsWrittenAlthoughTheNodeCannotBeAsked`, `TestAdviceRepairsEveryFileOfAPublishedRound`.

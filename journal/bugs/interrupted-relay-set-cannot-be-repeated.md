@@ -8,6 +8,8 @@ Found by an independent model, testing the operator's tools.
 
 **Fix.** While the last directory is missing, the command keeps each earlier one that has the same options and has never run, and prints its line with the others.
 
+**Failed attempt.** The first version held no lock. An independent model ran two at once: one kept directories that the other removed after its error, and printed their keys. The command now locks the parent directory.
+
 **Cost.** None.
 
-**Test.** `TestKilledCommandLeavesWholeOutputOrNone`, `TestRelaysAreCompletedOnlyWithTheSameOptions`.
+**Test.** `TestKilledCommandLeavesWholeOutputOrNone`, `TestRelaysAreCompletedOnlyWithTheSameOptions`, `TestNoOtherCommandCanKeepARelayThatMayYetBeRemoved`.

@@ -6,8 +6,8 @@ Found by an independent model, testing the operator's tools.
 
 **Cause.** Addresses were compared within one collector, and with the previous generation, but not within a generation.
 
-**Fix.** `network create` and `network propose` refuse an entry with another collector's address. Installed files load as before. Two names of one host are not detected.
+**Fix.** `network create` and `network propose` refuse an entry with another collector's address. So do `node add` and `node replace`, which a second independent model found missing. Installed files load as before. Two names of one host are not detected.
 
 **Cost.** None.
 
-**Test.** `TestTwoCollectorsCannotGetOneAddress`.
+**Test.** `TestTwoCollectorsCannotGetOneAddress`, `TestNodeCannotGetTheAddressOfAnotherCollector`.
