@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -116,14 +119,14 @@ func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
 	if stored == nil {
 		return nil, fmt.Errorf("%s: %w", c.Roster, os.ErrNotExist)
 	}
-	info, statErr := os.Stat(stored.Path)
+	writeTime, statErr := getWriteTime(stored.Path)
 	revision, err := c.LoadRevision(RosterKind)
 	if err := cmp.Or(stored.Err, statErr, err); err != nil {
 		return nil, err
 	}
 	latest := &LatestRoster{
 		Roster: stored.GetContent().(*roster.Roster), Text: stored.Text, Record: roster.ParseFollowRecord(stored.Text),
-		Time: info.ModTime(), Version: stored.Entry.Version, Log: log,
+		Time: writeTime, Version: stored.Entry.Version, Log: log,
 	}
 	// Each is an upper bound: a copy has a later modification time, and the clock of the command may have been ahead.
 	commandTime := time.UnixMicro(stored.Entry.Version)
@@ -145,6 +148,19 @@ func (c *Config) LoadLatestRoster() (*LatestRoster, error) {
 		}
 	}
 	return latest, nil
+}
+
+// getWriteTime returns an upper bound for the time at which a file was written. An archive can give it a modification time
+// at the epoch, but no change time.
+func getWriteTime(path string) (time.Time, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return time.Time{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	if modifiedAt := time.Unix(stat.Mtim.Unix()); modifiedAt.UnixMicro() >= approval.MinVersion {
+		return modifiedAt, nil
+	}
+	return time.Unix(stat.Ctim.Unix()), nil
 }
 
 // LoadBaseline returns the roster that record names as its baseline.
