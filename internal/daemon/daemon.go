@@ -107,7 +107,9 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 		return err
 	}
 	hasStarted = true
-	stopStartWatch()
+	if stopStartWatch(); cfg.Role == config.Keeper {
+		go d.clearEscrowMarks(nodeContext)
+	}
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 
 	defer context.AfterFunc(ctx, func() { cancel(nil) })()

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/keeper"
@@ -16,13 +15,17 @@ import (
 // minEscrowTimeout keeps a slow start under a short schedule from costing an escrow key.
 const minEscrowTimeout = 3 * startTimeout
 
+func getEscrowTimeout(schedule keeper.EscrowSchedule) time.Duration {
+	return max(schedule.ClockTimeout, minEscrowTimeout)
+}
+
 // expireEscrowKeys checks the escrow keys in directory whose first round can have expired. It marks a key when it first
-// finds that, and again whenever a sibling shows that the key opens no share of an expired round. It erases a key whose
+// finds that, and again whenever another node shows that the key opens no share of an expired round. It erases a key whose
 // mark is older than the timeout that it returns.
 func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
 	files, state, err := worker.ReadEscrowFiles(directory)
 	schedule := keeper.ParseEscrowSchedule(state)
-	timeout = max(schedule.ClockTimeout, minEscrowTimeout)
+	timeout = getEscrowTimeout(schedule)
 	var answers *collectorAnswers
 	for _, file := range files {
 		now, expiry := time.Now(), schedule.PredictExpiry(file.FirstRound)
@@ -34,9 +37,7 @@ func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
 			if answers == nil {
 				answers = d.pollCollectors()
 			}
-			if isExpired = !answers.limitTime(now).Before(expiry); len(answers.siblings) > 0 {
-				isExpired = keeper.FindLastUnsignedRound(answers.chain, answers.ownKey, slices.Concat(answers.siblings...), answers.limitTime(now)) >= file.FirstRound
-			}
+			isExpired = answers.latestTime.IsZero() || keeper.FindLastUnsignedRound(answers.chain, answers.ownKey, answers.inventories, answers.limitTime(now)) >= file.FirstRound
 		}
 		if !isExpired {
 			err = errors.Join(err, worker.MarkEscrowKey(directory, file.FirstRound, now))
@@ -55,5 +56,19 @@ func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
 func (d *daemon) watchEscrowKeys(ctx context.Context, directory string) {
 	for delay := startTimeout; waitForDelay(ctx, delay); {
 		delay = d.expireEscrowKeys(directory) / 3
+	}
+}
+
+// clearEscrowMarks removes the marks whenever the keeper has run for long enough to have applied its own rule, until ctx ends.
+func (d *daemon) clearEscrowMarks(ctx context.Context) {
+	directory := d.config.RoundKeyDirectory
+	_, state, _ := worker.ReadEscrowFiles(directory)
+	for timeout := getEscrowTimeout(keeper.ParseEscrowSchedule(state)); waitForDelay(ctx, timeout+time.Second); {
+		files, _, _ := worker.ReadEscrowFiles(directory)
+		for _, file := range files {
+			if unmarked := file.FirstRound.Time(); file.MarkTime.After(unmarked) {
+				_ = worker.MarkEscrowKey(directory, file.FirstRound, unmarked) // The keeper may have erased the key meanwhile.
+			}
+		}
 	}
 }

@@ -24,28 +24,32 @@ import (
 
 const siblingAddress = "sibling:1"
 
-// mockSibling answers every request with its inventories.
-type mockSibling []protocol.Inventory
+// mockPeer answers every request with its inventories.
+type mockPeer []protocol.Inventory
 
-func (mockSibling) GetRequestLimit(identity.PublicKey) int { return protocol.MaxCollectorMessageSize }
-func (mockSibling) IsCollector(identity.PublicKey) bool    { return true }
-func (m mockSibling) Handle(_ identity.PublicKey, _ protocol.Message, respond func(protocol.Message)) {
+func (mockPeer) GetRequestLimit(identity.PublicKey) int { return protocol.MaxCollectorMessageSize }
+func (mockPeer) IsCollector(identity.PublicKey) bool    { return true }
+func (m mockPeer) Handle(_ identity.PublicKey, _ protocol.Message, respond func(protocol.Message)) {
 	respond(&protocol.SyncResponse{Time: time.Now().UnixMilli(), Inventories: m})
 }
 
-// startMockSibling returns options with which a keeper reaches sibling, and no other node.
-func startMockSibling(t *testing.T, sibling mockSibling) Options {
+// startMockPeer returns options with which a keeper reaches peer, as its sibling or as the tally, and no other node.
+func startMockPeer(t *testing.T, peer mockPeer, isSibling bool) Options {
+	key, peerAddress := configtest.NewKey(0), configtest.NewChain()[0].Tally.Address
+	if isSibling {
+		key, peerAddress = configtest.NewKey(1), siblingAddress
+	}
 	listener, err := peerserver.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
 	options := isolatedOptions
-	server := peerserver.New(configtest.NewKey(1), sibling, options.Logger, peerserver.Options{
+	server := peerserver.New(key, peer, options.Logger, peerserver.Options{
 		MaxHandshakes: 16, MaxRelaySockets: 16, MaxHeldConnections: peerserver.DefaultMaxHeldConnections,
 		GetPollSchedule: func() node.PollSchedule { return node.PollSchedule{} },
 	})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
 	options.Dial = func(ctx context.Context, protocolName, address string) (net.Conn, error) {
-		if address != siblingAddress {
+		if address != peerAddress {
 			return isolatedOptions.Dial(ctx, protocolName, address)
 		}
 		return new(net.Dialer).DialContext(ctx, protocolName, listener.Addr().String())
@@ -90,18 +94,18 @@ func TestStartThatKeepsFailingErasesTheShareOfAMissedRound(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		absence  time.Duration
-		sibling  mockSibling
+		peer     mockPeer
 		isErased bool
 	}{
-		"no sibling answers":                 {10 * day, nil, true},
+		"no node answers":                    {10 * day, nil, true},
 		"no round can have expired":          {day, nil, false},
-		"a round has expired without a vote": {10 * day, mockSibling{buildInventory(4*day, 0b11, 0), buildInventory(3*day, 0, 0b10)}, true},
-		"the keeper has voted or aborted":    {10 * day, mockSibling{buildInventory(11*day, 0, 0), buildInventory(4*day, 0b01, 0), buildInventory(3*day, 0, 0b01), buildInventory(day, 0, 0)}, false},
+		"a round has expired without a vote": {10 * day, mockPeer{buildInventory(4*day, 0b11, 0), buildInventory(3*day, 0, 0b10)}, true},
+		"the keeper has voted or aborted":    {10 * day, mockPeer{buildInventory(11*day, 0, 0), buildInventory(4*day, 0b01, 0), buildInventory(3*day, 0, 0b01), buildInventory(day, 0, 0)}, false},
 	} {
-		t.Run(name, func(t *testing.T) {
+		for _, isSibling := range []bool{true, false} {
 			cfg, options := newAbsentKeeper(t, test.absence), isolatedOptions
-			if test.sibling != nil {
-				options = startMockSibling(t, test.sibling)
+			if test.peer != nil {
+				options = startMockPeer(t, test.peer, isSibling)
 			}
 			cfg.StateDirectory = filepath.Join(cfg.Path, "state")
 			// The timeout is two poll intervals, which are 10 minutes.
@@ -109,11 +113,21 @@ func TestStartThatKeepsFailingErasesTheShareOfAMissedRound(t *testing.T) {
 				advanceMarks(t, cfg, delay)
 				assert.ExpectError(t, Run(t.Context(), cfg, options), "state")
 				if isErased := len(listEscrowFiles(t, cfg)) == 0; isErased != (test.isErased && index == 2) {
-					t.Fatalf("isErased is %t after start %d", isErased, index)
+					t.Errorf("%s, isSibling is %t: isErased is %t after start %d", name, isSibling, isErased, index)
 				}
 			}
-		})
+		}
 	}
+}
+
+// A keeper of one node has no escrow state, so its timeout is minEscrowTimeout.
+func TestRunThatLastsClearsTheMarks(t *testing.T) {
+	t.Parallel()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	startNode(t, cfg, isolatedOptions)
+	const firstRound protocol.RoundID = 1_000_000
+	configtest.WriteFile(t, filepath.Join(cfg.RoundKeyDirectory, fmt.Sprintf("escrow-%d.secret", int64(firstRound))), "")
+	waitForReport(t, cfg, func(*status.Report) bool { return listEscrowFiles(t, cfg)[0].MarkTime.Equal(firstRound.Time()) })
 }
 
 func TestStartThatHangsErasesTheShareOfAMissedRound(t *testing.T) {

@@ -136,8 +136,9 @@ type collectorAnswers struct {
 	ownKey identity.PublicKey
 	// latestTime is the latest wall clock among the answers, so that no minority can delay an erasure, or the zero value.
 	latestTime time.Time
-	// siblings holds the inventories of each node of this keeper that has answered.
-	siblings [][]protocol.Inventory
+	// inventories holds those of the siblings if hasSibling is set, and otherwise those of all nodes that have answered.
+	inventories []protocol.Inventory
+	hasSibling  bool
 }
 
 // limitTime returns the earlier of now and a.latestTime, if any node has answered.
@@ -191,7 +192,10 @@ func (a *collectorAnswers) recordResponse(response *protocol.SyncResponse, isSib
 	if remoteTime := time.UnixMilli(response.Time); remoteTime.After(a.latestTime) {
 		a.latestTime = remoteTime
 	}
-	if isSibling {
-		a.siblings = append(a.siblings, response.Inventories)
+	if isSibling && !a.hasSibling {
+		a.inventories, a.hasSibling = nil, true
+	}
+	if isSibling == a.hasSibling {
+		a.inventories = append(a.inventories, response.Inventories...)
 	}
 }

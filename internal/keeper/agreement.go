@@ -13,7 +13,12 @@ import (
 // the two knows of, but only for the latest of its requests to which one of them has agreed. They store those requests,
 // and take that proposal. No safety rule depends on any of this. See journal/bugs/two-tallies-split-ballots.md.
 
-// grant is a request for agreement that the node has granted, or the zero value.
+const agreementDirectory = "agreements"
+
+func formatAgreementName(id protocol.RoundID) string { return agreementDirectory + "/" + id.String() }
+
+// grant is a request for agreement that the node has granted, or the zero value. Proposal is nil after a loss of the state
+// directory: the round key directory has room only for ID.
 type grant struct {
 	ID       protocol.AgreementID `cbor:"id"`
 	Proposal *protocol.Proposal   `cbor:"proposal,omitempty"`
@@ -21,20 +26,51 @@ type grant struct {
 
 // agreements is a replica's state in the choice of a proposal.
 type agreements struct {
+	// granted is stored, and holds the latest grant to each slot.
+	granted [keyshare.NodeCount]grant
 	// pending is the node's own request, whose Proposal is zero once it is given up. pendingDeadline is an uptime.
 	pending         protocol.AgreementID
 	pendingDeadline time.Duration
 }
 
-// recordGrant keeps a grant beside the shares, so that no loss of the state directory leaves a share without it.
-func (k *Keeper) recordGrant(id protocol.RoundID, slot int, granted grant) {
-	state := &k.escrow.state
-	if state.Grants == nil {
-		state.Grants = map[protocol.RoundID][keyshare.NodeCount]grant{}
+// restoreAgreements follows restoreReplicas.
+func (k *Keeper) restoreAgreements() {
+	for _, name := range k.env.ListFilesOrExit(agreementDirectory) {
+		id, err := protocol.ParseRoundID(name)
+		if r := k.findReplica(id); err == nil && r != nil {
+			k.env.LoadOrExit(formatAgreementName(id), &r.agreements.granted)
+		} else {
+			k.env.DeleteOrExit(agreementDirectory + "/" + name)
+		}
 	}
-	grants := state.Grants[id]
-	grants[slot] = granted
-	state.Grants[id], k.escrow.isModified = grants, true
+	for _, r := range k.replicas {
+		for slot, id := range k.escrow.state.Grants[r.times.ID] {
+			if granted := &r.agreements.granted[slot]; id.Proposal == granted.ID.Proposal {
+				granted.ID.Sequence = max(granted.ID.Sequence, id.Sequence)
+			} else if id.Sequence > granted.ID.Sequence {
+				*granted = grant{ID: id}
+			}
+		}
+	}
+}
+
+// saveGrants uses both directories, so that the loss of either file leaves no share without the node's grants.
+func (k *Keeper) saveGrants(r *replica) {
+	k.env.SaveOrExit(formatAgreementName(r.times.ID), &r.agreements.granted)
+	var ids [keyshare.NodeCount]protocol.AgreementID
+	for slot, granted := range r.agreements.granted {
+		ids[slot] = granted.ID
+	}
+	if k.escrow.state.Grants == nil {
+		k.escrow.state.Grants = map[protocol.RoundID][keyshare.NodeCount]protocol.AgreementID{}
+	}
+	k.escrow.state.Grants[r.times.ID], k.escrow.isModified = ids, true
+}
+
+func (k *Keeper) deleteAgreements(r *replica) {
+	if r.agreements.granted != ([keyshare.NodeCount]grant{}) {
+		k.env.DeleteOrExit(formatAgreementName(r.times.ID))
+	}
 }
 
 // requestAgreement continues with decide once a sibling has agreed to proposal, or has named another that it would agree
@@ -47,7 +83,7 @@ func (a *advance) requestAgreement(proposal *protocol.Proposal) {
 	}
 	state.pendingDeadline = a.env.GetUptime() + a.ledger.GetTiming().SyncTimeout
 	own, request := state.pending, &protocol.AgreementRequest{Sequence: state.pending.Sequence, Proposal: proposal, Slot: a.requiringSlot}
-	for slot, granted := range a.escrow.state.Grants[r.times.ID] {
+	for slot, granted := range state.granted {
 		request.Granted[slot] = granted.ID
 	}
 	a.requestMajority(r, false, &protocol.ReplicaRequest{Times: r.times, Agreement: request}, func(response *protocol.ReplicaResponse, refusal *protocol.Refusal) {
@@ -75,8 +111,8 @@ func (a *advance) requestAgreement(proposal *protocol.Proposal) {
 // adoptRequiredProposal makes castBallot use the proposal that response requires, once per request of the tally.
 func (a *advance) adoptRequiredProposal(response *protocol.ReplicaResponse) *protocol.Refusal {
 	proposal := response.Proposal
-	for _, granted := range a.escrow.state.Grants[a.replica.times.ID] {
-		if granted.ID.Proposal == response.RequiredProposal {
+	for _, granted := range a.replica.agreements.granted {
+		if granted.ID.Proposal == response.RequiredProposal && granted.Proposal != nil {
 			proposal = granted.Proposal
 		}
 	}
@@ -101,8 +137,8 @@ func (k *Keeper) answerAgreement(r *replica, senderSlot int, request *protocol.A
 	if isPendingOther && k.env.NodeIndex < senderSlot && k.env.GetUptime() < state.pendingDeadline || !k.holdsKey(r.times.ID, heldKey.isShare) {
 		return protocol.Refuse(protocol.Unavailable, "node %d has no share of round %s for this proposal", k.env.NodeIndex, r.times.ID)
 	}
-	grants, thirdSlot := k.escrow.state.Grants[r.times.ID], keyshare.NodeCount-senderSlot-k.env.NodeIndex
-	required := grants[thirdSlot]
+	thirdSlot := keyshare.NodeCount - senderSlot - k.env.NodeIndex
+	required := state.granted[thirdSlot]
 	if other := request.Granted[thirdSlot]; other.Sequence > required.ID.Sequence {
 		required = grant{ID: other}
 	}
@@ -117,9 +153,10 @@ func (k *Keeper) answerAgreement(r *replica, senderSlot int, request *protocol.A
 	if isPendingOther {
 		state.pending.Proposal = codec.Digest{}
 	}
-	switch id, latest := (protocol.AgreementID{Sequence: request.Sequence, Proposal: digest}), grants[senderSlot].ID; {
+	switch id, latest := (protocol.AgreementID{Sequence: request.Sequence, Proposal: digest}), state.granted[senderSlot].ID; {
 	case id.Sequence > latest.Sequence:
-		k.recordGrant(r.times.ID, senderSlot, grant{id, request.Proposal})
+		state.granted[senderSlot] = grant{id, request.Proposal}
+		k.saveGrants(r)
 	case digest != latest.Proposal:
 		return protocol.Refuse(protocol.Unavailable, "node %d has granted a later request of the same node", k.env.NodeIndex)
 	}

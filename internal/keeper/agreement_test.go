@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -62,6 +63,7 @@ func TestTwoTalliesDoNotSplitTwoNodes(t *testing.T) {
 // loseAgreements restarts nodes without what they have agreed to, so that the next ballot can be for another proposal.
 func (c *cluster) loseAgreements(slots ...int) {
 	for _, slot := range slots {
+		assert.RequireNoError(c.t, c.nodes[slot].state.Remove("agreements/"+roundID.String()))
 		content, err := c.nodes[slot].keys.Read(nodetest.EscrowStateName)
 		assert.RequireNoError(c.t, errors.Join(err, c.nodes[slot].keys.Write(nodetest.EscrowStateName, nodetest.RemoveGrants(content))))
 		c.restartNode(slot, c.nodes[slot].disk)
@@ -82,16 +84,36 @@ func TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals(t *testing.T) {
 	c.requireRelease(2, c.buildProposal())
 }
 
-func TestAgreementSurvivesLossOfTheStateDirectory(t *testing.T) {
+func TestAgreementSurvivesLossOfEitherFile(t *testing.T) {
+	for _, losesState := range []bool{true, false} {
+		c := newEnrolledCluster(t, 1)
+		c.isCut[1][2], c.isCut[2][1] = true, true
+		c.castLoneBallot(1, c.buildProposal())
+		remaining := c.nodes[0].disk
+		if losesState {
+			remaining.state = nodetest.NewStore()
+		} else {
+			assert.RequireNoError(t, remaining.keys.Remove(nodetest.EscrowStateName))
+		}
+		c.restartNode(0, remaining)
+		c.runFor(recoveryTime)
+		c.startRequest(c.nodes[2], c.buildAdvance(c.buildProposal(7), 0), func(protocol.Message) {})
+		for len(c.listBallots(2)) == 0 && !c.runTasks(1) {
+		}
+		c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+		c.runFor(recoveryTime)
+		c.requireRelease(2, c.buildProposal())
+	}
+}
+
+// The key volume is sized by the number of relays, and a proposal grows with the number of counters.
+func TestKeyDirectoryHoldsNoProposal(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
-	c.isCut[1][2], c.isCut[2][1] = true, true
-	c.castLoneBallot(1, c.buildProposal())
-	c.restartNode(0, disk{nodetest.NewStore(), c.nodes[0].keys})
-	c.runFor(recoveryTime)
-	c.runUntilBallot(2, c.buildProposal(7))
-	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
-	c.runFor(recoveryTime)
-	c.requireRelease(2, c.buildProposal())
+	proposal := c.buildProposal()
+	c.castLoneBallot(1, proposal)
+	if content, err := c.nodes[0].keys.Read(nodetest.EscrowStateName); err != nil || bytes.Contains(content, proposal.MaskedSum) {
+		t.Errorf("the escrow state has the masked sum, or the read error %v", err)
+	}
 }
 
 // Every node is offered any of three proposals, under cuts, pauses and restarts. One node is then destroyed.

@@ -1,9 +1,12 @@
 package keeper_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -101,4 +104,40 @@ func TestPredecessorGetsNoConsentThatNeedsNoShare(t *testing.T) {
 	request := &protocol.ReplicaRequest{Times: c.round.Times, Sender: predecessor, IsRelease: true}
 	c.nodes[0].Handle(c.GetKeeperKey(0).Public(), request, func(message protocol.Message) { answer = message })
 	nodetest.RequireRefusal(t, answer, "has been replaced")
+}
+
+// removeEpochs restarts a slot with shares that look like those of v0.2.0.
+func (c *cluster) removeEpochs(slot int) {
+	keys := c.nodes[slot].keys
+	names, err := keys.List(nodetest.KeyDirectory)
+	assert.RequireNoError(c.t, err)
+	for _, name := range names {
+		var file struct {
+			Info   node.RoundKeyInfo
+			Secret []byte
+		}
+		content, err := keys.Read(nodetest.KeyDirectory + "/" + name)
+		assert.RequireNoError(c.t, errors.Join(err, codec.Decode(content, &file)))
+		file.Info.Epoch = keyshare.Epoch{}
+		assert.RequireNoError(c.t, keys.Write(nodetest.KeyDirectory+"/"+name, codec.Encode(file)))
+	}
+	c.restartNode(slot, c.nodes[slot].disk)
+}
+
+// Such a key needs no refresh, which would take both siblings too.
+func TestOneHolderGivesNoShareOfAKeyWithoutEpoch(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	for slot := range nodeCount {
+		c.removeEpochs(slot)
+	}
+	c.runFor(recoveryTime)
+	c.setIsolated(1, true)
+	c.restartNode(2, newDisk())
+	if c.runFor(recoveryTime); len(c.listKeyFiles(2)) > 0 {
+		t.Fatal("node 2 has a share, although its predecessor may have voted with node 1")
+	}
+	c.setIsolated(1, false)
+	if c.runFor(recoveryTime); len(c.listKeyFiles(2)) == 0 {
+		t.Error("node 2 has no share from both holders")
+	}
 }

@@ -58,11 +58,12 @@ func (k *Keeper) sealEscrow(key heldKey, escrowKeys [keyshare.NodeCount]*protoco
 	return escrow, nil
 }
 
-// storeEscrow precedes any message that shows the node's share of the same key.
+// storeEscrow precedes the storing of a share that a sibling holds too. No holder fetches an escrow afterwards.
 func (k *Keeper) storeEscrow(escrow protocol.Escrow) {
 	state := &k.escrow.state
 	if !slices.ContainsFunc(state.Escrows, func(stored protocol.Escrow) bool { return bytes.Equal(stored.PublicKey, escrow.PublicKey) }) {
 		state.Escrows, k.escrow.isModified = append(state.Escrows, escrow), true
+		k.flushEscrowState()
 	}
 }
 

@@ -2,10 +2,12 @@ package keeper_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -88,6 +90,32 @@ func TestNodeThatStopsBetweenProbeAndOfferGetsItsShare(t *testing.T) {
 	c.runFor(roundID.Time().Sub(c.now))
 	c.requireRelease(2, c.buildProposal())
 	c.requireNoKey()
+}
+
+// Node 1 returns to what its disk held just after the write of its share.
+func TestNodeThatCrashesAfterStoringItsShareHasTheEscrow(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.nodes[2].isStopped = true
+	var crashed disk
+	c.wrapKeys = func(store node.Store) node.Store {
+		return observedStore{store, func(name string) {
+			if crashed.keys == nil && strings.HasPrefix(name, nodetest.KeyDirectory+"/") {
+				crashed = disk{c.nodes[1].state.Clone(), c.nodes[1].keys.Clone()}
+			}
+		}}
+	}
+	c.restartNode(1, c.nodes[1].disk)
+	c.wrapKeys = nil
+	c.runFor(2 * clockTick)
+	c.requireKey(0)
+	c.restartNode(1, crashed)
+	c.runFor(2 * clockTick)
+	c.describeRound(0)
+	c.enrollRelays(0)
+	c.nodes[0].isStopped = true
+	c.startNode(2, c.nodes[2].disk)
+	c.runFor(roundID.Time().Sub(c.now))
+	c.requireRelease(2, c.buildProposal())
 }
 
 // Node 0 has never met the present disk of node 2.

@@ -52,17 +52,11 @@ func predictNextRound(earliestStart int64, schedule measurement.Schedule) protoc
 	return protocol.ComputeTimes(protocol.RoundID((earliestStart+seconds-1)/seconds*seconds), schedule)
 }
 
-// FindLastUnsignedRound returns the latest round that has expired at now, and for which none of inventories shows the vote
-// or abort of the keeper with ownKey. It returns 0 if there is none.
+// FindLastUnsignedRound returns the latest round of inventories that has expired at now without the vote or abort of the
+// keeper with ownKey, or 0.
 func FindLastUnsignedRound(chain network.Chain, ownKey identity.PublicKey, inventories []protocol.Inventory, now time.Time) (last protocol.RoundID) {
-	isSigned := map[protocol.RoundID]bool{}
 	for _, inventory := range inventories {
-		if id := inventory.Times.ID; showsSignedOutcome(inventory, chain.At(int64(id)).FindKeeper(ownKey)) {
-			isSigned[id] = true
-		}
-	}
-	for _, inventory := range inventories {
-		if times := inventory.Times; !isSigned[times.ID] && !now.Before(times.GetExpiryTime()) {
+		if times := inventory.Times; !now.Before(times.GetExpiryTime()) && !showsSignedOutcome(inventory, chain.At(int64(times.ID)).FindKeeper(ownKey)) {
 			last = max(last, times.ID)
 		}
 	}

@@ -68,6 +68,7 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k.env = k.ledger.GetEnvironment()
 	k.restoreFirstSplitRound()
 	k.restoreReplicas()
+	k.restoreAgreements()
 	k.restoreDeadlines()
 	k.publishDeadlines()
 	k.eraseKeys(k.isKeyUsed)

@@ -16,9 +16,7 @@ func TestVoteSurvivesLossOfNodeThatHasForgottenItsAgreement(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.isCut[1][2], c.isCut[2][1] = true, true
 	c.castLoneBallot(1, c.buildProposal())
-	assert.RequireNoError(t, c.nodes[0].keys.Remove(nodetest.EscrowStateName))
-	c.restartNode(0, c.nodes[0].disk)
-	c.runFor(recoveryTime)
+	c.loseAgreements(0)
 	c.runUntilBallot(2, c.buildProposal(7))
 	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
 	c.runFor(recoveryTime)

@@ -216,6 +216,7 @@ func (k *Keeper) deleteUnusedReplicas() {
 			return false
 		}
 		k.deleteRecord(r)
+		k.deleteAgreements(r)
 		return true
 	})
 }

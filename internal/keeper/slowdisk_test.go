@@ -50,28 +50,32 @@ func TestNodeCreatesAKeyIfTheEarlierProbeGivesNone(t *testing.T) {
 	}
 }
 
-// writeCountingStore counts the writes of the escrow state.
-type writeCountingStore struct {
+// observedStore calls afterWrite with the name of each file that it has written.
+type observedStore struct {
 	node.Store
-	writeCount *int
+	afterWrite func(name string)
 }
 
-func (s writeCountingStore) Write(name string, data []byte) error {
-	if name == nodetest.EscrowStateName {
-		*s.writeCount++
-	}
+func (s observedStore) Write(name string, data []byte) error {
+	defer s.afterWrite(name)
 	return s.Store.Write(name, data)
 }
 
-// A node needs a write per sibling that it hears from, one for its next escrow key and one for its share.
-func TestKeyCreationStoresTheEscrowStateAtMostOncePerMessage(t *testing.T) {
-	const maxWriteCount = 4
+// A node needs a write per sibling that it hears from, one for its next escrow key, and one before and one after its share.
+func TestKeyCreationBatchesTheWritesOfTheEscrowState(t *testing.T) {
+	const maxWriteCount = 5
 	for seed := range uint64(20) {
 		c := newCluster(t, seed, nodeCount)
 		c.describeRound(0)
 		var writeCounts [nodeCount]int
 		for slot, p := range c.nodes {
-			c.wrapKeys = func(store node.Store) node.Store { return writeCountingStore{store, &writeCounts[slot]} }
+			c.wrapKeys = func(store node.Store) node.Store {
+				return observedStore{store, func(name string) {
+					if name == nodetest.EscrowStateName {
+						writeCounts[slot]++
+					}
+				}}
+			}
 			c.restartNode(slot, p.disk)
 		}
 		c.runFor(recoveryTime)

@@ -123,6 +123,7 @@ func (e *equivocator) planLoneBallot(keeper *collector) {
 				if h != c.caller.host {
 					h.stop(time.Second/2, false)
 					image := maps.Clone(h.disk.image)
+					delete(image, "agreements/"+e.round.ID.String())
 					if records := image[nodetest.EscrowStateName]; len(records) > 0 {
 						image[nodetest.EscrowStateName] = file{nodetest.RemoveGrants(records[0])}
 					}

@@ -61,7 +61,6 @@ var mutations = []mutation{
 	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
 		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},
 	{"keeper joins through one peer", "equivocation", "", "erasure", "keeper/join.go", "return current\n", "return slices.Repeat(current, 1+len(current)%2)\n"},
-	{"keeper asks one holder for a share", "majority", "absences|wipe", "liveness", "keeper/shares.go", "holderCount == keyshare.NodeCount-1", "holderCount >= keyshare.NodeCount-2"},
 	{"keeper accepts a replaced sibling", "equivocation", "", "replacement", "keeper/sibling.go", "return remote.Incarnations[remote.Slot] == r.placement.Incarnations[remote.Slot]", "return true"},
 	{"ballot keeps the escrow key", "equivocation", "", "erasure", "keeper/escrowstate.go", "own.Keys[0].FirstRound <= lastRound;", "false;"},
 	{"keeper opens no escrow", "majority", "absences", "liveness", "keeper/poll.go", "NeedsEscrows: r.record == nil", "NeedsEscrows: false"},

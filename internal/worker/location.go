@@ -28,6 +28,35 @@ const (
 // a volume that is not mounted yet.
 var ErrKeysAbsent = errors.New("the round keys are absent")
 
+var errRecordPending = errors.New("the write of the record has not returned")
+
+// erasureMarkerFormat names an empty file that stands in for a round's erased key, while the record still requires that.
+const erasureMarkerFormat = "erased-%d"
+
+// listRecordedKeys returns the key files and the erasure markers in directory.
+func listRecordedKeys(directory string) ([]node.KeyID, error) {
+	return listFiles(os.DirFS(directory), func(name string) (node.KeyID, bool) {
+		if id, isMarker := parseErasureMarker(name); isMarker {
+			return id, true
+		}
+		return parseKeyFileName(name)
+	})
+}
+
+func parseErasureMarker(name string) (id node.KeyID, isMarker bool) {
+	_, _ = fmt.Sscanf(name, erasureMarkerFormat, (*int64)(&id.Times.ID))
+	return id, name == fmt.Sprintf(erasureMarkerFormat, int64(id.Times.ID))
+}
+
+// removeErasureMarkers follows a write of the record.
+func (k *RoundKeys) removeErasureMarkers() error {
+	ids, err := listFiles(k.directory.FS(), parseErasureMarker)
+	for _, id := range ids {
+		err = errors.Join(err, k.directory.Remove(fmt.Sprintf(erasureMarkerFormat, int64(id.Times.ID))))
+	}
+	return err
+}
+
 // locationRecord is the content of LocationFileName. The directory holds a key of FirstRound or of a later round, unless
 // FirstRound is 0. That stays true of an old record for as long as the keeper has any key.
 type locationRecord struct {
@@ -84,7 +113,7 @@ type location struct {
 	lastSave chan struct{}
 }
 
-// saveRecord writes record after the earlier ones. It returns nil if that takes until timeout, which may be nil.
+// saveRecord writes record after the earlier ones. It returns errRecordPending if that takes until timeout, which may be nil.
 func (l *location) saveRecord(record locationRecord, timeout <-chan time.Time) error {
 	previous, done, result := l.lastSave, make(chan struct{}), make(chan error, 1)
 	l.lastSave = done
@@ -97,13 +126,14 @@ func (l *location) saveRecord(record locationRecord, timeout <-chan time.Time) e
 	}()
 	select {
 	case err := <-result:
-		if err != nil {
-			return err
+		if err == nil {
+			l.record = record
 		}
+		return err
 	case <-timeout:
+		l.record = record
+		return errRecordPending
 	}
-	l.record = record
-	return nil
 }
 
 // OpenRecordedRoundKeys is OpenRoundKeys for the keeper with the given state directory, whose configuration is in
@@ -117,8 +147,8 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 		return nil, err
 	}
 	previous := record.resolvePath(directory, nodeDirectory)
-	ids, err := listKeyFiles(os.DirFS(directory))
-	previousIDs, previousErr := listKeyFiles(os.DirFS(previous))
+	ids, err := listRecordedKeys(directory)
+	previousIDs, previousErr := listRecordedKeys(previous)
 	// A mount point or a symbolic link in the node's directory would exist even without its volume.
 	_, linkErr := os.Lstat(previous)
 	isDeleted := errors.Is(linkErr, fs.ErrNotExist) && previous == directory && filepath.Dir(previous) == nodeDirectory
@@ -154,6 +184,9 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 	}
 	if err == nil {
 		err = keys.recordKeys(nil)
+	}
+	if err == nil {
+		err = keys.removeErasureMarkers()
 	}
 	if err != nil {
 		return nil, errors.Join(err, keys.Close())
@@ -192,11 +225,19 @@ func (k *RoundKeys) recordKeys(erased *node.KeyID) error {
 		}
 		record.Expiry = max(record.Expiry, id.Times.Expiry)
 	}
-	switch known := k.location.record; {
+	known := k.location.record
+	switch {
 	case k.location.lastSave == nil:
 		return k.location.saveRecord(record, nil)
 	case record.FirstRound == known.FirstRound && record.Expiry == known.Expiry:
 		return nil
 	}
-	return k.location.saveRecord(record, time.After(recordTimeout))
+	var markerErr error
+	if err = k.location.saveRecord(record, time.After(recordTimeout)); err != nil && erased != nil {
+		markerErr = errors.Join(k.directory.WriteFile(fmt.Sprintf(erasureMarkerFormat, int64(known.FirstRound)), nil, 0o600), syncRoot(k.directory))
+	}
+	if errors.Is(err, errRecordPending) {
+		return markerErr
+	}
+	return errors.Join(err, markerErr)
 }

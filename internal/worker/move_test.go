@@ -85,6 +85,22 @@ func TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten(t *testing.T) {
 	}
 }
 
+func TestStartAwaitsNoKeyWhoseErasureWasNotRecorded(t *testing.T) {
+	isReleased := make(chan struct{})
+	defer close(isReleased)
+	for _, state := range []node.Store{new(failingStore), blockingStore{isReleased: isReleased}} {
+		n := newRecordedNode(t)
+		keys := n.requireOpen()
+		keys.location.state = state
+		_ = keys.Erase(testKeyID)
+		assert.RequireNoError(t, keys.Close())
+		n.requireOpen()
+		if ids, err := listRecordedKeys(n.directory); err != nil || len(ids) > 0 {
+			t.Errorf("the directory has the keys or markers %v, with the error %v", ids, err)
+		}
+	}
+}
+
 func TestEscrowsMoveAlsoWithoutARoundKey(t *testing.T) {
 	n := newRecordedNode(t)
 	keys, previous := n.requireOpen(), n.directory

@@ -16,8 +16,8 @@ Found by an independent model, trying to break [the escrow](key-with-two-shares.
 
 These are single runs of real processes, whose syncs a seccomp filter delayed. With the fewer writes alone, 0.4 s published every round, but two of them needed a revision. The remaining writes still lower the limit, which is near a fiftieth of a round for these schedules.
 
-**Tried or rejected.** Announcing the earlier probe in the answer to the later one missed the usual case, since the slow creator answers last.
+**Tried or rejected.** Deferring the escrow itself past the share left a holder without it after a crash, as an independent model showed, so that write stays. Announcing the earlier probe in the answer to the later one missed the usual case, since the slow creator answers last.
 
 **Cost.** If the creator restarts between its probe and its offer, a sibling that the tally has asked meanwhile answers up to two poll intervals later. Probes carry their start time.
 
-**Test.** `TestKeyCreationStoresTheEscrowStateAtMostOncePerMessage`, `TestRequestsToEveryNodeCreateOneKey`, `TestNodeCreatesAKeyIfTheEarlierProbeGivesNone`.
+**Test.** `TestKeyCreationBatchesTheWritesOfTheEscrowState`, `TestNodeThatCrashesAfterStoringItsShareHasTheEscrow`, `TestRequestsToEveryNodeCreateOneKey`, `TestNodeCreatesAKeyIfTheEarlierProbeGivesNone`.

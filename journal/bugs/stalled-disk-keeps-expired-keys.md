@@ -8,6 +8,8 @@ Found by an independent model, testing the core.
 
 **Fix.** A second goroutine erases keys by the agreed time and the stored deadlines, and takes no lock that a write of the state holds. A running node waits at most 2 s for that record. A second model found the same in a start that hangs, which now erases expired keys after 5 s, by the rule of a failed start.
 
-**Cost.** If the record takes longer and the node then crashes without any key, its next start waits for the keys until their expiry.
+An independent model saw by reading that, if that record fails or takes longer, the next start would wait for the erased key until its expiry. An empty file `erased-START` in the key directory now stands in for it.
 
-**Test.** `TestKeyIsErasedAtItsExpiryAlthoughTheStateDirectoryStalls`, `TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten`, `TestStartThatHangsInAWriteErasesOnlyExpiredKeys`, `TestPeriodicErasureDoesNotTrustTheClockAtBoot`.
+**Cost.** One more kind of file.
+
+**Test.** `TestKeyIsErasedAtItsExpiryAlthoughTheStateDirectoryStalls`, `TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten`, `TestStartAwaitsNoKeyWhoseErasureWasNotRecorded`, `TestStartThatHangsInAWriteErasesOnlyExpiredKeys`, `TestPeriodicErasureDoesNotTrustTheClockAtBoot`.

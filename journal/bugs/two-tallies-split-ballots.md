@@ -12,10 +12,10 @@ Any two ballots are equal. If both nodes had the same sibling's agreement, the l
 
 **Tried or rejected.** Making the first agreement final moves the deadlock to the agreements. Storing only the digest blocks the round if the asker and its tally are both gone. Asking both siblings again after one has named a proposal can alternate between two for ever. Ordering by the proposals' digests made the timing depend on the masked sum, which the simulation's comparison of traces found.
 
-The agreements were at first in `state/`, whose loss or reversion let the agreeing node agree twice. They are now part of `escrow-state`, beside the share. A node that loses that directory has no share, and agrees to nothing.
+The agreements were at first only in `state/`, whose loss or reversion let the agreeing node agree twice. Their digests are now also in `escrow-state`, beside the share. Moving the whole proposals there, as a first version did, overflowed a key volume of the documented size, which an independent model showed.
 
-**Still open.** If that one file is corrupted or deleted between the two requests, ballots can differ, and the round is lost if the node then fails for good. Take one execution in which the third node is cut off with a ballot under the forgotten agreement, and one in which it is dead and never had one. The other two have the same files and messages in both, and in the second they must vote. Refusing would lose the round after a corrupt file and one failure, without any second tally. A further copy would cost two syncs in every vote, and can be lost too. Safety does not depend on the agreements, and the simulation deletes them to test that.
+**Still open.** If both files are lost between the two requests while the share stays, ballots can differ, and the round is lost if the node then fails for good. Take one execution in which the third node is cut off with a ballot under the forgotten agreement, and one in which it is dead and never had one. The other two have the same files and messages in both, and in the second they must vote. Refusing would lose the round without any second tally. Safety does not depend on the agreements, and the simulation deletes them to test that.
 
-**Cost.** One round trip at a replicated keeper 0 per round, which carries the proposal, and one write of it to the key volume of each sibling.
+**Cost.** One round trip at a replicated keeper 0 per round, which carries the proposal, and two writes at each sibling. A node that has lost `state/` knows only the digest, so another tally's proposal waits until the asker or its tally returns.
 
-**Test.** `TestTwoTalliesDoNotSplitTwoNodes`, `TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals`, `TestAgreementSurvivesLossOfTheStateDirectory`, `TestNodesNeverCastBallotsForDifferentProposals`; expected to fail: `TestVoteSurvivesLossOfNodeThatHasForgottenItsAgreement`.
+**Test.** `TestTwoTalliesDoNotSplitTwoNodes`, `TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals`, `TestAgreementSurvivesLossOfEitherFile`, `TestKeyDirectoryHoldsNoProposal`, `TestNodesNeverCastBallotsForDifferentProposals`; expected to fail: `TestVoteSurvivesLossOfNodeThatHasForgottenItsAgreement`.
