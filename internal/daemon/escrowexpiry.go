@@ -19,9 +19,9 @@ func getEscrowTimeout(schedule keeper.EscrowSchedule) time.Duration {
 	return max(schedule.ClockTimeout, minEscrowTimeout)
 }
 
-// expireEscrowKeys checks the escrow keys in directory whose first round can have expired. It marks a key when it first
-// finds that, and again whenever another node shows that the key opens no share of an expired round. It erases a key whose
-// mark is older than the timeout that it returns.
+// expireEscrowKeys erases an escrow key in directory if a round that it may serve has expired, and no start has lasted for
+// the timeout that it returns. A key's mark is the time of the first start after that expiry, or until then of a recent one.
+// The other nodes show the rounds, and without them the stored schedule does.
 func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
 	files, state, err := worker.ReadEscrowFiles(directory)
 	schedule := keeper.ParseEscrowSchedule(state)
@@ -29,19 +29,21 @@ func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
 	var answers *collectorAnswers
 	for _, file := range files {
 		now, expiry := time.Now(), schedule.PredictExpiry(file.FirstRound)
-		if now.Before(expiry) {
+		isMarked, isMarkOld := file.MarkTime.After(file.FirstRound.Time()), now.Sub(file.MarkTime).Abs() >= timeout
+		if now.Before(file.FirstRound.Time()) || isMarked && !isMarkOld && now.Before(expiry) {
 			continue
 		}
-		isExpired := false
-		if !file.MarkTime.Before(expiry) {
-			if answers == nil {
-				answers = d.pollCollectors()
-			}
-			isExpired = answers.latestTime.IsZero() || keeper.FindLastUnsignedRound(answers.chain, answers.ownKey, answers.inventories, answers.limitTime(now)) >= file.FirstRound
+		if isMarked && answers == nil {
+			answers = d.pollCollectors()
 		}
-		if !isExpired {
+		isExpired := isMarked && !now.Before(expiry)
+		if isMarked && !answers.latestTime.IsZero() {
+			expiry, isExpired = keeper.FindUnsignedExpiry(answers.chain, answers.ownKey, answers.inventories, file.FirstRound)
+			isExpired = isExpired && !answers.limitTime(now).Before(expiry)
+		}
+		if !isExpired || file.MarkTime.Before(expiry) {
 			err = errors.Join(err, worker.MarkEscrowKey(directory, file.FirstRound, now))
-		} else if now.Sub(file.MarkTime).Abs() >= timeout {
+		} else if isMarkOld {
 			d.logger.Warn("erasing an escrow key, because its round has expired and no start has lasted", "first_round", file.FirstRound)
 			err = errors.Join(err, worker.EraseEscrowKeyFile(directory, file.FirstRound))
 		}

@@ -100,6 +100,7 @@ func TestStartThatKeepsFailingErasesTheShareOfAMissedRound(t *testing.T) {
 		"no node answers":                    {10 * day, nil, true},
 		"no round can have expired":          {day, nil, false},
 		"a round has expired without a vote": {10 * day, mockPeer{buildInventory(4*day, 0b11, 0), buildInventory(3*day, 0, 0b10)}, true},
+		"the schedule has become shorter":    {day, mockPeer{{Times: protocol.Times{ID: protocol.RoundID(time.Now().Unix() - 7200), Expiry: time.Now().Unix() - 3600}}}, true},
 		"the keeper has voted or aborted":    {10 * day, mockPeer{buildInventory(11*day, 0, 0), buildInventory(4*day, 0b01, 0), buildInventory(3*day, 0, 0b01), buildInventory(day, 0, 0)}, false},
 	} {
 		for _, isSibling := range []bool{true, false} {

@@ -98,7 +98,8 @@ func TestAgreementSurvivesLossOfEitherFile(t *testing.T) {
 		c.restartNode(0, remaining)
 		c.runFor(recoveryTime)
 		c.startRequest(c.nodes[2], c.buildAdvance(c.buildProposal(7), 0), func(protocol.Message) {})
-		for len(c.listBallots(2)) == 0 && !c.runTasks(1) {
+		for isIdle := false; !isIdle && len(c.listBallots(2)) == 0; {
+			isIdle = c.runTasks(1)
 		}
 		c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
 		c.runFor(recoveryTime)

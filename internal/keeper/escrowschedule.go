@@ -52,15 +52,16 @@ func predictNextRound(earliestStart int64, schedule measurement.Schedule) protoc
 	return protocol.ComputeTimes(protocol.RoundID((earliestStart+seconds-1)/seconds*seconds), schedule)
 }
 
-// FindLastUnsignedRound returns the latest round of inventories that has expired at now without the vote or abort of the
-// keeper with ownKey, or 0.
-func FindLastUnsignedRound(chain network.Chain, ownKey identity.PublicKey, inventories []protocol.Inventory, now time.Time) (last protocol.RoundID) {
+// FindUnsignedExpiry returns the earliest expiry of a round of inventories, from first on, without the vote or abort of the
+// keeper with ownKey.
+func FindUnsignedExpiry(chain network.Chain, ownKey identity.PublicKey, inventories []protocol.Inventory, first protocol.RoundID) (earliest time.Time, found bool) {
 	for _, inventory := range inventories {
-		if times := inventory.Times; !now.Before(times.GetExpiryTime()) && !showsSignedOutcome(inventory, chain.At(int64(times.ID)).FindKeeper(ownKey)) {
-			last = max(last, times.ID)
+		times := inventory.Times
+		if times.ID >= first && (!found || times.GetExpiryTime().Before(earliest)) && !showsSignedOutcome(inventory, chain.At(int64(times.ID)).FindKeeper(ownKey)) {
+			earliest, found = times.GetExpiryTime(), true
 		}
 	}
-	return last
+	return earliest, found
 }
 
 // showsSignedOutcome reports whether the keeper with keeperIndex has voted or aborted in a round. keeperIndex is -1 if it
