@@ -49,8 +49,8 @@ type Status struct {
 	Counting bool
 	// IsDelivered reports whether Close has written everything to the relay, and only waits for its answer.
 	IsDelivered bool
-	// One of IsRequired and IsOptional is set once the relay has answered a source that covers time. With IsRequired, it last said that
-	// it takes the absence of that source for a gap.
+	// One of IsRequired and IsOptional is set once the relay has said whether it takes the absence of this client's
+	// coverage for a gap.
 	IsRequired, IsOptional bool
 	// Reason says why Connected or Counting is false.
 	Reason string

@@ -50,11 +50,11 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	}
 	switch m := m.(type) {
 	case tick.Welcome:
-		c.recordRequirement(s, m.IsOptional)
+		c.recordRequirement(s, m.Requirement)
 		c.handleWelcome(current, m)
 		return nil
 	case tick.Ack:
-		c.recordRequirement(s, m.IsOptional)
+		c.recordRequirement(s, m.Requirement)
 		m.Tick = min(m.Tick, s.getLastClosedTick())
 		if c.acknowledgeTicks(current, m); !m.Counted && m.Tick >= c.firstEventTick {
 			c.isUncounted, c.uncountedReason = true, m.Reason
@@ -86,11 +86,11 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 }
 
 // recordRequirement ignores a stream that a later one has replaced, which makes it optional. The caller holds c.mutex.
-func (c *Client) recordRequirement(s *stream, isOptional bool) {
+func (c *Client) recordRequirement(s *stream, requirement tick.Requirement) {
 	for _, newest := range slices.Backward(c.streams) {
 		if !newest.isBatch {
-			if newest == s {
-				c.status.IsRequired, c.status.IsOptional = !isOptional, isOptional
+			if newest == s && requirement != "" {
+				c.status.IsRequired, c.status.IsOptional = requirement == tick.Required, requirement == tick.Optional
 			}
 			return
 		}

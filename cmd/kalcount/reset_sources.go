@@ -29,7 +29,7 @@ func newResetSourcesCommand() *cobra.Command {
 		Long: `A relay remembers the most daemons that have fed it at once, and reports a round only if as many cover it.
 This command resets that number to source_count, or in batch mode to none. A running relay also reloads source_count and source_mode,
 and the command waits for that.
-It also ends the wait for each log without heartbeats whose follower has stopped. Start the other followers again afterwards.`,
+It also ends the wait for each followed log whose follower has stopped.`,
 		Example: "  kalcount reset-sources --config myrelay/config.toml",
 		Args:    cobra.NoArgs,
 	}

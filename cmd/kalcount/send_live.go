@@ -85,6 +85,9 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 			s.markCaughtUp()
 			if err != nil {
 				s.source.ReportLoss()
+			} else if file, isFile := s.stdin.(*os.File); isFile {
+				// Only a read with data sets the access time, which dates the next run's backlog. An older one can only cost a round.
+				_ = unix.Futimes(int(file.Fd()), nil)
 			}
 			return s.finishRun(ctx, err)
 		case <-signaled:

@@ -11,6 +11,9 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
+// logRunInterval is the time after which a log run is created again if `kalcount reset-sources` has removed it.
+const logRunInterval = 500 * time.Millisecond
+
 // logRecord is what a follower leaves in the run directory, for the time after its stop or crash. If the relay requires the log's
 // daemon, that time is a gap, and a read mark lets the next start find lines in it. Any other log has a log run, for which the relay waits.
 type logRecord struct {
@@ -23,6 +26,7 @@ type logRecord struct {
 	wasRequired bool
 	// sourceID is that of the last log run, or "" without one.
 	sourceID  string
+	savedAt   time.Time
 	writes    sync.WaitGroup
 	isWriting atomic.Bool
 }
@@ -68,10 +72,11 @@ func (r *logRecord) update() {
 	if isRequired {
 		status.SourceID = ""
 	}
-	if status.SourceID == r.sourceID || r.isWriting.Swap(true) {
+	isCurrent := status.SourceID == r.sourceID && (isRequired || time.Since(r.savedAt) < logRunInterval)
+	if isCurrent || r.isWriting.Swap(true) {
 		return
 	}
-	r.sourceID = status.SourceID
+	r.sourceID, r.savedAt = status.SourceID, time.Now()
 	r.writes.Go(func() {
 		defer r.isWriting.Store(false)
 		hello := tick.Hello{Source: status.SourceID, StartMilliseconds: status.StartMilliseconds, Batch: true}

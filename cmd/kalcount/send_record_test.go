@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,7 +33,13 @@ func listFailedBatches(t *testing.T, directory runfile.Directory) []time.Time {
 
 func TestLogOfAnOptionalSourceKeepsItsRunAndNoticesARotation(t *testing.T) {
 	t.Parallel()
-	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{IsOptional: true})
+	for _, behavior := range []ticktest.Behavior{{IsOptional: true}, {IsUndecided: true}} {
+		checkStopOfAJobLog(t, behavior)
+	}
+}
+
+func checkStopOfAJobLog(t *testing.T, behavior ticktest.Behavior) {
+	relay, directory := startRelayWithRunDirectory(t, behavior)
 	l := startFollowing(t, relay, filepath.Join(t.TempDir(), "events.jsonl"))
 	l.appendLines(heartbeatLine)
 	_, err := l.stop()
@@ -64,6 +71,29 @@ func TestIdleFollowerRemembersThatItsDaemonIsRequired(t *testing.T) {
 	_, err := l.stop()
 	assert.RequireNoError(t, err)
 	l.waitForLogRunCount(directory, 1)
+}
+
+func TestRunningFollowerRestoresItsLogRun(t *testing.T) {
+	t.Parallel()
+	l, directory := startFollowingWithRunDirectory(t)
+	l.waitForLogRunCount(directory, 1)
+	assert.RequireNoError(t, directory.RemoveAllLogRuns())
+	l.waitForLogRunCount(directory, 1)
+	_, err := l.stop()
+	assert.RequireNoError(t, err)
+}
+
+func TestContinuousDatesTheEndOfAFIFOWithoutEvents(t *testing.T) {
+	t.Parallel()
+	path, oldTime := filepath.Join(t.TempDir(), "events.fifo"), time.Now().Add(-time.Hour).Truncate(time.Second)
+	assert.RequireNoError(t, errors.Join(syscall.Mkfifo(path, 0o600), os.Chtimes(path, oldTime, oldTime)))
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	assert.RequireNoError(t, err)
+	defer reader.Close()
+	_, err = runSendCommand(t.Context(), ticktest.StartRelay(t, ticktest.Behavior{}), reader, "--continuous", "--max-lag=1m")
+	if since, _ := findBacklog(reader); err != nil || !since.After(oldTime) {
+		t.Errorf("the next backlog would date from %v, with error %v", since, err)
+	}
 }
 
 func TestEachCauseOfALossIsPrintedOnce(t *testing.T) {

@@ -7,31 +7,26 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-func TestSourceIsOptionalIfItsAbsenceWouldBeNoGap(t *testing.T) {
-	expectOptional := func(d *daemon, expected bool) {
+func TestSourceIsRequiredOnlyIfItIsALastingDaemonThatTheRelayNeeds(t *testing.T) {
+	expectRequirement := func(d *daemon, expectedFirst, expectedLast tick.Requirement) {
 		t.Helper()
-		if welcome := findReply[tick.Welcome](d); welcome.IsOptional != expected {
-			t.Errorf("welcome is %+v, expected IsOptional %t", welcome, expected)
+		var last tick.Ack
+		for _, reply := range d.replies {
+			if ack, isAck := reply.(tick.Ack); isAck {
+				last = ack
+			}
+		}
+		if welcome := findReply[tick.Welcome](d); welcome.Requirement != expectedFirst || last.Requirement != expectedLast {
+			t.Errorf("the replies are %+v and %+v, expected %q and %q", welcome, last, expectedFirst, expectedLast)
 		}
 	}
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	first, second := f.startDaemon(), f.startDaemon()
-	f.advanceBy(timeStep)
-	expectOptional(first, false)
-	expectOptional(second, true)
-
-	f = newDescribedFixture(t, relay.BatchMode)
-	first = f.startRecordableDaemon()
-	f.advanceBy(timeStep)
-	expectOptional(first, true)
-	f.advanceTo(20)
-	var last tick.Ack
-	for _, reply := range first.replies {
-		if ack, isAck := reply.(tick.Ack); isAck {
-			last = ack
-		}
-	}
-	if last.Tick == 0 || last.IsOptional {
-		t.Errorf("the last ack is %+v, expected that the relay has learned of the daemon", last)
+	for mode, expectedFirst := range map[relay.SourceMode]tick.Requirement{relay.ContinuousMode: "", relay.BatchMode: tick.Optional} {
+		f := newDescribedFixture(t, mode)
+		first := f.startRecordableDaemon()
+		f.advanceTo(20)
+		expectRequirement(first, expectedFirst, tick.Required)
+		job := f.startDaemon()
+		f.advanceTo(21.5)
+		expectRequirement(job, tick.Optional, tick.Optional)
 	}
 }

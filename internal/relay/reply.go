@@ -56,13 +56,19 @@ func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
 	if needsSource {
 		reason = "no relay daemon is connected; " + r.adviseOnSources()
 	}
-	return tick.Welcome{Next: next, Counting: reason == "", NeedsSource: needsSource, Reason: reason, IsOptional: r.isOptional(source)}
+	return tick.Welcome{Next: next, Counting: reason == "", NeedsSource: needsSource, Reason: reason, Requirement: r.computeRequirement(source)}
 }
 
-// isOptional reports whether source covers time, and the relay has enough daemons without it.
-func (r *Relay) isOptional(source *sourceState) bool {
-	otherCount := r.sources.countSources(func(other *sourceState) bool { return other != source && other.isLive() })
-	return !source.IsBatch && otherCount >= r.computeRequiredSourceCount()
+func (r *Relay) computeRequirement(source *sourceState) tick.Requirement {
+	switch otherCount := r.sources.countSources(func(other *sourceState) bool { return other != source && other.isLive() }); {
+	case source.IsBatch:
+		return ""
+	case otherCount >= r.computeRequiredSourceCount():
+		return tick.Optional
+	case len(r.rounds) > 0 && source.Cursor*1000-source.StartedAt >= r.rounds[len(r.rounds)-1].getAllowance().Milliseconds():
+		return tick.Required
+	}
+	return ""
 }
 
 // buildBye describes the round of the source's last tick, or an earlier one that no acknowledgment has revoked. If the round now lacks a source, a daemon may be restarting,
@@ -101,7 +107,7 @@ func (s *Session) acknowledge() (hasReplied bool) {
 		if round == nil && r.options.SourceMode == BatchMode {
 			r.saveUncountedTick(s.acknowledged)
 		}
-		s.reply(tick.Ack{Tick: s.acknowledged, Counted: reason == "", Reason: reason, IsOptional: r.isOptional(s.source)})
+		s.reply(tick.Ack{Tick: s.acknowledged, Counted: reason == "", Reason: reason, Requirement: r.computeRequirement(s.source)})
 	}
 	if s.isByeDue {
 		s.reply(r.buildBye(s.source))

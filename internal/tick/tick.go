@@ -79,10 +79,19 @@ type Welcome struct {
 	Reason   string `json:"reason"`
 	// NeedsSource tells a Batch source that waiting is useless: the relay's source_mode is continuous, and no source
 	// that covers time is connected.
-	NeedsSource bool `json:"needs_source,omitempty"`
-	// IsOptional tells a source that covers time that its absence would be no gap, because the relay needs no further daemon.
-	IsOptional bool `json:"optional,omitempty"`
+	NeedsSource bool        `json:"needs_source,omitempty"`
+	Requirement Requirement `json:"requirement,omitempty"`
 }
+
+// Requirement tells a source that covers time whether its absence would be a gap. It is empty while that is undecided.
+type Requirement string
+
+const (
+	// Optional says that the relay has enough daemons without the source.
+	Optional Requirement = "optional"
+	// Required says that it has not, and that the source has run for longer than a job that happens to fill a daemon's gap.
+	Required Requirement = "required"
+)
 
 // Begin opens a tick. Its event lines follow.
 type Begin int64
@@ -104,10 +113,9 @@ type Ack struct {
 	Tick int64 `json:"tick"`
 	// Counted is false if an event of the newly acknowledged ticks is not in a round that the
 	// relay can report. Reason then says why.
-	Counted bool   `json:"counted"`
-	Reason  string `json:"reason"`
-	// IsOptional is as in Welcome.
-	IsOptional bool `json:"optional,omitempty"`
+	Counted     bool        `json:"counted"`
+	Reason      string      `json:"reason"`
+	Requirement Requirement `json:"requirement,omitempty"`
 }
 
 // Received says that the relay has applied every tick up to this one, and withholds their Ack. The source may drop their events.
@@ -182,7 +190,7 @@ func (m Received) appendLine(buffer []byte) []byte {
 }
 
 func (m Ack) appendLine(buffer []byte) []byte {
-	if m.Counted && m.Reason == "" {
+	if m == (Ack{Tick: m.Tick, Counted: true}) {
 		return appendTick(buffer, ackPrefix, m.Tick, countedAckSuffix)
 	}
 	return appendObject(buffer, "ack", m)

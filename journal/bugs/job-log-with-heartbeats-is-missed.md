@@ -7,8 +7,11 @@ In the opposite case, a follower that started and stopped while its daemon was d
 
 **Cause.** After one heartbeat the follower left no [log run](stopped-follower-reports-zeros.md), because the time without it would be a gap. That holds only if the relay needs that daemon, which the follower cannot see. And it forgot the heartbeats at each start.
 
-**Fix.** The relay says in `welcome` and `ack` whether a source is `optional`. The follower keeps its log run unless it is required. Until an answer, the read mark of its previous run decides, unless the log gets lines without a heartbeat.
+**Fix.** The relay says in `welcome` and `ack` whether a source is `required` or `optional`. The follower keeps its log run unless it is required. Until an answer, the read mark of its previous run decides, unless the log gets lines without a heartbeat.
 
-**Cost.** One optional field. A daemon that a relay has not declared, or had for `max_source_gap`, is treated like jobs: once its follower has stopped, the relay waits for it.
+**Wrong guess.** The first version required every source without which the relay had too few daemons. Another independent model ran a job during the daemon's restart, so a source must now have run for `max_source_gap`.
+It also showed that `reset-sources` removed the log run of a running follower for good, which now creates it again (`TestRunningFollowerRestoresItsLogRun`).
 
-**Tests.** `TestSourceIsOptionalIfItsAbsenceWouldBeNoGap`, `TestLogOfAnOptionalSourceKeepsItsRunAndNoticesARotation`, `TestIdleFollowerRemembersThatItsDaemonIsRequired`.
+**Cost.** One optional field. Until its first run has lasted `max_source_gap`, a daemon is treated like jobs: once its follower has stopped, the relay waits for it.
+
+**Tests.** `TestSourceIsRequiredOnlyIfItIsALastingDaemonThatTheRelayNeeds`, `TestLogOfAnOptionalSourceKeepsItsRunAndNoticesARotation`, `TestIdleFollowerRemembersThatItsDaemonIsRequired`.

@@ -23,8 +23,8 @@ type Behavior struct {
 	NotCountingReason string
 	// NeedsSource is sent in each welcome.
 	NeedsSource bool
-	// IsOptional is sent in each welcome and ack.
-	IsOptional bool
+	// IsOptional replaces tick.Required in each welcome and ack. IsUndecided omits it.
+	IsOptional, IsUndecided bool
 	// UncountedReason, if set, is sent in each ack and bye, whose counted is false.
 	UncountedReason string
 	// OmitAcks suppresses every ack and bye.
@@ -33,6 +33,16 @@ type Behavior struct {
 	WarningCauses map[string]string
 	// IgnoreEvents neither validates nor records event lines, for benchmarks.
 	IgnoreEvents bool
+}
+
+func (b Behavior) getRequirement() tick.Requirement {
+	switch {
+	case b.IsUndecided:
+		return ""
+	case b.IsOptional:
+		return tick.Optional
+	}
+	return tick.Required
 }
 
 // Record is what a Relay has observed.
@@ -211,7 +221,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 			r.cursors[m.Source] = m.Acknowledged
 		}
 		reason := r.behavior.NotCountingReason
-		return tick.Welcome{Next: r.cursors[m.Source] + 1, Counting: reason == "", Reason: reason, NeedsSource: r.behavior.NeedsSource, IsOptional: r.behavior.IsOptional}
+		return tick.Welcome{Next: r.cursors[m.Source] + 1, Counting: reason == "", Reason: reason, NeedsSource: r.behavior.NeedsSource, Requirement: r.behavior.getRequirement()}
 	case tick.Begin:
 		if c.isOpen {
 			r.t.Errorf("tick %d begins inside tick %d", m, c.open)
@@ -222,7 +232,7 @@ func (r *Relay) handleControl(c *sourceConnection, line []byte) tick.Message {
 			r.t.Errorf("end %d closes no tick; the last one was %d", m, c.open)
 		}
 		r.applyTick(c, int64(m))
-		reply = tick.Ack{Tick: int64(m), Counted: r.behavior.UncountedReason == "", Reason: r.behavior.UncountedReason, IsOptional: r.behavior.IsOptional}
+		reply = tick.Ack{Tick: int64(m), Counted: r.behavior.UncountedReason == "", Reason: r.behavior.UncountedReason, Requirement: r.behavior.getRequirement()}
 	case tick.Goodbye:
 		if c.open == 0 {
 			r.record.TicklessSources = append(slices.Clip(r.record.TicklessSources), c.source)
