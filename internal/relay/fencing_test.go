@@ -119,7 +119,7 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.advanceTo(55)
 			f.isCutOff = true
 			f.advanceTo(65)
-			if ack := findReply[tick.Ack](d); ack != (tick.Ack{Tick: startTick + 64, Counted: true}) {
+			if ack := findReply[tick.Ack](d); ack != (tick.Ack{Tick: startTick + 64, Counted: true, Requirement: tick.Required}) {
 				f.t.Errorf("latest ack is %+v, expected one for tick 64", ack)
 			}
 			f.isCutOff = false

@@ -66,7 +66,7 @@ func TestSessionHandlesSplitAndLongLines(t *testing.T) {
 		for _, lineIndex := range []int{3, 4} {
 			expected += formatLine(tick.EventError{Tick: startTick, Line: lineIndex, Cause: event.ErrLineTooLong.Error()})
 		}
-		requireOutput(t, session, expected+formatLine(tick.Ack{Tick: startTick, Counted: true})+formatLine(tick.Bye{Counted: true}), false)
+		requireOutput(t, session, expected+formatLine(tick.Ack{Tick: startTick, Counted: true, Requirement: tick.Optional})+formatLine(tick.Bye{Counted: true}), false)
 		f.requireCounts(4, 0)
 		if rejectedCount := f.readReport(0).Counters()[1]; rejectedCount != 2 {
 			t.Errorf("chunkSize %d: rejected_events is %d, expected 2", chunkSize, rejectedCount)

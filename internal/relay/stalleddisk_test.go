@@ -29,7 +29,7 @@ func TestRelayCountsAndReportsWhileItsDiskIsStalled(t *testing.T) {
 	f.advanceTo(5)
 	f.tally.areKeepersDown, f.runtime.areTasksHeld = false, true
 	f.advanceTo(40)
-	if ack := findReply[tick.Ack](d); ack != (tick.Ack{Tick: startTick + 39, Counted: true}) {
+	if ack := findReply[tick.Ack](d); ack != (tick.Ack{Tick: startTick + 39, Counted: true, Requirement: tick.Required}) {
 		t.Errorf("the latest ack is %+v, expected one for tick 39", ack)
 	}
 	f.requireHealth("has not returned", node.StorageFailing)
