@@ -187,6 +187,7 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	g.vectors.SliceCounts = countSlices(g.round, valid)
 	g.writeImplausibleResult(decodeValue[protocol.Result](g.t, encoded))
 	g.writeOverflowResult(decodeValue[protocol.Result](g.t, encoded))
+	g.writeDisputedResult(decodeValue[protocol.Result](g.t, encoded))
 	edits := map[string]func(*protocol.Result){
 		"version":    func(r *protocol.Result) { r.Version++ },
 		"descriptor": func(r *protocol.Result) { r.Descriptor.Signatures[2] = r.Descriptor.Signatures[1] },
@@ -250,6 +251,23 @@ func (g *generator) writeOverflowResult(result *protocol.Result) {
 	result.Proposal.MaskedSum[len(result.Proposal.MaskedSum)-1] ^= 1
 	g.signResult(result)
 	g.writeFile("invalid/overflow-checksum.result", "checksum", codec.Encode(result))
+}
+
+// writeDisputedResult flags two included relays.
+func (g *generator) writeDisputedResult(result *protocol.Result) {
+	result.Proposal.Disputed = []int{1, 4}
+	g.signResult(result)
+	result, err := g.round.AssembleResult(g.Roster, result.Proposal, result.Votes, result.Releases)
+	assert.RequireNoError(g.t, err)
+	g.writeFile("disputed.result", "", codec.Encode(result))
+
+	result.Totals.DisputedCount = 0
+	g.writeFile("invalid/disputed-count.result", "totals", codec.Encode(result))
+	result.Proposal.Disputed = nil
+	g.writeFile("invalid/disputed-removed.result", "proposal", codec.Encode(result))
+	result.Proposal.Disputed, result.Totals.DisputedCount = []int{includedCount}, 1
+	g.signResult(result)
+	g.writeFile("invalid/disputed-excluded.result", "disputed", codec.Encode(result))
 }
 
 func (g *generator) writeSummaries(result *protocol.Result) {

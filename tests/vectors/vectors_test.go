@@ -36,7 +36,7 @@ var causeByFailure = map[string]string{
 	"version": "format version", "descriptor": "descriptor signature", "roster": "roster does not match",
 	"proposal": "proposal signature", "vote": "vote signature", "release": "release signature",
 	"threshold": "too few relays", "checksum": "fails its checksum", "deficit": "below zero", "totals": "do not follow",
-	"segments": "for this roster", "receipt": "receipt signature", "majority": "receipts of fewer than",
+	"disputed": "proposal disputes", "segments": "for this roster", "receipt": "receipt signature", "majority": "receipts of fewer than",
 }
 
 func TestVectors(t *testing.T) {

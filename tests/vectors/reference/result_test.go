@@ -21,6 +21,14 @@ func findResultFailure(generations []Generation, data []byte) string {
 	if !bytes.Equal(hashBytes(encodeValue(result["roster"])), getField[[]byte](r.descriptor, "roster")) {
 		return "roster"
 	}
+	inclusions, previousIndex := getField[[]byte](proposal, "inclusions"), int64(-1)
+	for position := range getField[[]any](proposal, "disputed") {
+		index := getField[int64](proposal, "disputed", position)
+		if r.version < 3 || index <= previousIndex || index >= int64(len(inclusions)) || inclusions[index] != includedState {
+			return "disputed"
+		}
+		previousIndex = index
+	}
 	digest := computeProposalDigest(proposal)
 	if !bytes.Equal(getField[[]byte](proposal, "descriptor"), r.digest) || !r.isSignedBy(0, "proposal", digest, getField[[]byte](proposal, "signature")) {
 		return "proposal"
