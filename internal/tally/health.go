@@ -173,7 +173,10 @@ func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags,
 		flags[index] |= flagPolling
 	}
 	if len(t.ledger.ListDownCollectors(entry.Network)) == 0 {
-		return flags, !isViewPartial && t.env.Now().After(r.collection.round.GetReportDeadline())
+		// A keeper that answers its polls can still lack the majority to take an enrollment, which moves the deadline.
+		c := r.collection
+		keeperDeadline := findLatest(c.getLastKeeperOutage(), r.progress.lastKeeperOutage).Add(c.round.Measurement.Schedule.ReportGrace)
+		return flags, !isViewPartial && t.env.Now().After(findLatest(c.round.GetReportDeadline(), keeperDeadline))
 	}
 	flags = slices.Clone(flags)
 	for index := range flags {
@@ -186,15 +189,19 @@ func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags,
 
 func isEnrolled(flags relayFlags) bool { return flags&flagEnrolled != 0 }
 
+// hasSentEnrollment also accepts an enrollment that awaits a keeper, for which the relay is not to blame.
+func hasSentEnrollment(flags relayFlags) bool { return flags&flagEnrolling != 0 }
+
 // canBeIncluded reports whether a relay has reported, or has enrolled and is not known to have lost the round.
 func canBeIncluded(flags relayFlags) bool {
-	return isIncluded(flags) || isEnrolled(flags) && flags&(flagPolling|flagGivenUp|flagConflicted) == flagPolling
+	return isIncluded(flags) || hasSentEnrollment(flags) && flags&(flagPolling|flagGivenUp|flagConflicted) == flagPolling
 }
 
 // checkParticipation fills in the counts of progress. From the middle of the enroll window on, it reports a problem
 // if the relays that can still report could not carry the round.
 func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags, isReportDue bool, progress *node.RoundProgress) []node.Problem {
-	enrolled, enrolledCount := selectRelays(flags, isEnrolled)
+	enrolled, _ := selectRelays(flags, hasSentEnrollment)
+	_, enrolledCount := selectRelays(flags, isEnrolled)
 	reported, reportedCount := selectRelays(flags, isIncluded)
 	remaining, remainingCount := selectRelays(flags, canBeIncluded)
 	progress.EnrolledCount, progress.ReportedCount, progress.Roles = enrolledCount, reportedCount, c.countByRole(flags)
