@@ -4,9 +4,13 @@ Found by an independent model, testing known limits. This is what remains of [a 
 
 **How it shows.** Two runs of a relay each have a daemon. One reports. The other first reaches the tally after the proposal is signed. The relay is included with the first run's events only, and is not flagged. The tally logs a warning if the round is still open.
 
+**Cause.** The signed proposal fixes the set and the flags, and only the copy's notice shows that there is a copy.
+
 **After the publication, no fix exists.** Until then, the execution is the same for every collector and for the first run as one without a copy. That one must include the relay, and a round has one result. Waiting longer only moves the edge.
 
 **Between the signature and the publication** lie the votes and releases: milliseconds, unless a keeper is down. Keeper 0 erases its key for that one proposal, so the tally can only publish it or lose the round, which any relay could then force.
 Signing only when every keeper answers would shorten the interval, but would keep all round keys alive during another keeper's outage.
+
+**Cost of the remedy.** Losing every round in which a notice follows the signature, or keeping all keys alive as above. Neither helps after the publication.
 
 **Test.** `TestCopyThatTheTallyLearnsOfTooLateExcludesItsRelay`, expected to fail.

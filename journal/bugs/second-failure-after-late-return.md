@@ -4,8 +4,11 @@ Found by an independent model, reviewing [the deadline](../reasons-of-lost-round
 
 **How it shows.** The tally returns three minutes before the expiry, where the manual asks for a grace period of ten. One enrolled relay is dead, so the tally waits for it. A keeper fails for good two minutes later, and the round is lost. A tally that keeps restarting until the expiry does the same.
 
+**Cause.** After an outage the tally waits a quarter of a grace period for the relays that are retrying.
+
 **Two executions.** When enough relays have reported, the tally sees the same in both. In one, the silent relays are healthy and about to retry, and nothing fails again: proposing excludes them, up to 40% of the roster. In the other they are dead and a keeper is about to fail: waiting loses the round.
-A shorter wait only moves the edge. The wait stays, because the first takes one fault and the second two.
+
+**Cost of the remedy.** A shorter wait excludes healthy relays, and only moves the edge. The wait stays, because the first takes one fault and the second two.
 
 **No longer part of it.** A keeper's clock that is ahead by more than the voting time costs nothing, since keepers follow the agreed time (`TestKeeperClockThatIsAheadCostsNoRoundAfterALateReturn`).
 
