@@ -29,6 +29,8 @@ type describer struct {
 	retry   node.Retry
 	// loggedCauses holds the error texts since the latest success, without local ports.
 	loggedCauses []string
+	// refusedDraft is the hash of the latest draft that a keeper has refused to sign.
+	refusedDraft codec.Digest
 }
 
 // recordCause reports whether err has a cause that has not been logged since the latest success.
@@ -51,8 +53,11 @@ func (d *describer) recordCause(err error) (isNew bool) {
 func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
 	drafts := t.stepDrafts(alarm)
 	approvals := t.ledger.GetApprovals()
-	candidates := t.listCandidates(approvals, alarm, timing)
-	if drafts == nil || len(candidates) == 0 {
+	var candidates []candidate
+	if drafts != nil {
+		candidates = t.listCandidates(drafts, approvals, alarm, timing)
+	}
+	if len(candidates) == 0 {
 		if !t.describer.retry.IsRunning() {
 			t.describer = describer{}
 		}
@@ -61,8 +66,9 @@ func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
 	if !t.describer.standby.pollTakeover(t, true, alarm, timing) || !t.ledger.IsCaughtUp(candidates[0].id) || !t.describer.retry.Begin(alarm) {
 		return
 	}
+	refusedDraft := t.describer.refusedDraft
 	t.env.Go(func() {
-		t.describeRound(drafts, approvals, candidates, timing, func(err error) {
+		t.describeRound(drafts, approvals, candidates, refusedDraft, timing, func(err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			if t.describer.recordCause(err) {
@@ -75,7 +81,7 @@ func (t *Tally) stepDescriber(alarm *node.Alarm, timing ledger.Timing) {
 }
 
 // describeRound collects the keepers' round keys, registers the draft, collects their signatures, and calls done with the outcome.
-func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings, candidates []candidate, timing ledger.Timing, done func(error)) {
+func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings, candidates []candidate, refusedDraft codec.Digest, timing ledger.Timing, done func(error)) {
 	descriptor, chosen, err := t.chooseFiles(approvals, candidates)
 	if err != nil {
 		done(err)
@@ -96,7 +102,7 @@ func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings
 			done(err)
 			return
 		}
-		t.registerDraft(drafts, descriptor, func(draft *protocol.Descriptor, err error) {
+		t.registerDraft(drafts, descriptor, refusedDraft, func(draft *protocol.Descriptor, err error) {
 			if err != nil {
 				done(err)
 			} else {
@@ -113,7 +119,19 @@ func (t *Tally) collectSignatures(chain network.Chain, draft *protocol.Descripto
 		return
 	}
 	signed := protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: []protocol.Signature{round.SignDescriptor(t.env.Key)}}
-	requestFromKeepers(t.ledger, round.Network.Keepers, &protocol.DescribeRequest{Draft: signed}, timing.RequestTimeout, done, func(answers []*protocol.DescribeResponse) {
+	fail := func(err error) {
+		if _, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
+			t.mutex.Lock()
+			t.describer.refusedDraft = codec.HashValue(draft)
+			t.mutex.Unlock()
+		}
+		done(err)
+	}
+	requestFromKeepers(t.ledger, round.Network.Keepers, &protocol.DescribeRequest{Draft: signed}, timing.RequestTimeout, fail, func(answers []*protocol.DescribeResponse) {
+		if entry := t.ledger.Get(round.ID); entry != nil && round.ID.Time().Sub(t.env.Now()) < timing.SyncInterval && !t.hasAnyLostKey(entry) {
+			done(fmt.Errorf("revision %d of round %s would reach the relays after the start, so the earlier descriptor stays", round.Revision, round.ID))
+			return
+		}
 		for _, answer := range answers {
 			signed.Signatures = append(signed.Signatures, answer.Signature)
 		}

@@ -1,8 +1,10 @@
 package tally
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -17,6 +19,12 @@ const (
 	relaysPerShard   = 1000
 	maxShardsPerNode = 4
 )
+
+// draftCache spares each Step the decoding of the drafts' register.
+type draftCache struct {
+	head   []byte
+	drafts []protocol.Descriptor
+}
 
 // chooseShardCount returns the ShardCount of a descriptor.
 func chooseShardCount(nodeCount, relayCount int) int {
@@ -44,23 +52,45 @@ func (t *Tally) stepDrafts(alarm *node.Alarm) *register.Register {
 	return drafts
 }
 
-// registerDraft calls done with the draft that the tally signs for the round of offered. That is an earlier draft of
-// any node if it differs only in its random salts. Otherwise it is offered, with a revision above every earlier one.
-func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descriptor, done func(*protocol.Descriptor, error)) {
+func (t *Tally) decodeDrafts(value register.Value) (drafts []protocol.Descriptor) {
+	if len(value.Head) > 0 {
+		t.env.ExitOnError(codec.Decode(value.Head, &drafts))
+	}
+	return drafts
+}
+
+// listUnfinishedDrafts returns this node's drafts for rounds from earliest on that the ledger lacks, or has an earlier revision
+// of. The node that registered one may have completed it and failed, and its relays or its disk may have the descriptor.
+func (t *Tally) listUnfinishedDrafts(drafts *register.Register, earliest time.Time) []protocol.Descriptor {
+	if head := drafts.GetValue().Head; !bytes.Equal(head, t.draftCache.head) {
+		t.draftCache.head, t.draftCache.drafts = head, t.decodeDrafts(register.Value{Head: head})
+	}
+	return slices.DeleteFunc(slices.Clone(t.draftCache.drafts), func(draft protocol.Descriptor) bool {
+		entry := t.ledger.Get(draft.Round)
+		return draft.Round.Time().Before(earliest) || entry != nil && (entry.Round == nil || entry.Round.Revision >= draft.Revision)
+	})
+}
+
+// registerDraft calls done with the draft that the tally signs for the round of offered. That is an earlier draft of any node
+// if it differs only in its random salts, or in keys that no keeper has refused: two nodes that describe at once can get different
+// keys, and a needless revision costs the round if it spreads late. Otherwise it is offered, with a revision above every earlier one.
+func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descriptor, refusedDraft codec.Digest, done func(*protocol.Descriptor, error)) {
 	var chosen protocol.Descriptor
 	drafts.Update(func(current register.Value) (register.Value, bool) {
-		var known []protocol.Descriptor
-		if len(current.Head) > 0 {
-			t.env.ExitOnError(codec.Decode(current.Head, &known))
-		}
+		known := t.decodeDrafts(current)
 		chosen = *offered
 		if index := slices.IndexFunc(known, func(draft protocol.Descriptor) bool { return draft.Round == offered.Round }); index >= 0 {
 			earlier := known[index]
 			chosen.Revision, chosen.Sketches = max(offered.Revision, earlier.Revision), earlier.Sketches
-			if codec.HashValue(&chosen) == codec.HashValue(&earlier) {
+			earlierDigest := codec.HashValue(&earlier)
+			if earlierDigest != refusedDraft && len(earlier.RoundKeys) == len(offered.RoundKeys) {
+				chosen.RoundKeys = earlier.RoundKeys
+			}
+			if codec.HashValue(&chosen) == earlierDigest {
 				return current, false
 			}
-			chosen.Revision, chosen.Sketches = max(offered.Revision, earlier.Revision+1), offered.Sketches
+			chosen = *offered
+			chosen.Revision = max(offered.Revision, earlier.Revision+1)
 		}
 		now := t.env.Now()
 		known = slices.DeleteFunc(known, func(draft protocol.Descriptor) bool {

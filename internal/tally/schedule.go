@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/register"
 )
 
 // candidate is a round that is due to be described, with one of the measurements that it could use.
@@ -23,11 +24,12 @@ type candidate struct {
 }
 
 // listCandidates returns the ways to describe the most urgent round, newest measurement first.
-func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timing ledger.Timing) (candidates []candidate) {
+func (t *Tally) listCandidates(drafts *register.Register, approvals node.Settings, alarm *node.Alarm, timing ledger.Timing) (candidates []candidate) {
 	// A descriptor must leave time to collect signatures and to reach the relays.
 	minimumLead := 2 * timing.SyncInterval
 	earliest := alarm.Now.Add(minimumLead)
-	revised, described := t.findRoundToRevise(earliest), t.ledger.ListTimesFrom(earliest)
+	unfinished := t.listUnfinishedDrafts(drafts, earliest)
+	revised, described := t.findRoundToRevise(unfinished, earliest), t.ledger.ListTimesFrom(earliest)
 	for _, approved := range slices.Backward(approvals.Measurements) {
 		schedule := approved.Content.Schedule
 		if revised != nil {
@@ -39,6 +41,11 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 		from := earliest.Add(schedule.EnrollWindow)
 		if len(described) > 0 {
 			from = findLatest(earliest, described[0].GetEndTime())
+		}
+		for _, draft := range unfinished {
+			if draft.Measurement.Schedule.RoundDuration == schedule.RoundDuration {
+				from = findEarliest(from, draft.Round.Time())
+			}
 		}
 		id, found := t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
 		// A successor's tally, or a clock that was ahead, may have described a later round first.
@@ -67,21 +74,28 @@ func (t *Tally) listCandidates(approvals node.Settings, alarm *node.Alarm, timin
 	return candidates
 }
 
-// findRoundToRevise returns the first round that starts after earliest and whose key a keeper has lost.
-func (t *Tally) findRoundToRevise(earliest time.Time) *ledger.Entry {
+// findRoundToRevise returns the first round that starts after earliest, and whose key a keeper has lost or that has an unfinished draft.
+func (t *Tally) findRoundToRevise(unfinished []protocol.Descriptor, earliest time.Time) *ledger.Entry {
 	for _, entry := range t.ledger.ListOpen() {
 		isOwnRound := entry.Network.Tally.PublicKey == t.key
 		isBeingDecided := entry.Inventory.Aborts != 0 || entry.Proposal != nil
 		if !isOwnRound || isBeingDecided || entry.Round == nil || !entry.Round.IsCurrentVersion() || entry.ID.Time().Before(earliest) {
 			continue
 		}
-		for keeperIndex := range entry.Network.Keepers {
-			if t.hasLostKey(entry, keeperIndex) {
-				return entry
-			}
+		if t.hasAnyLostKey(entry) || slices.ContainsFunc(unfinished, func(draft protocol.Descriptor) bool { return draft.Round == entry.ID }) {
+			return entry
 		}
 	}
 	return nil
+}
+
+func (t *Tally) hasAnyLostKey(entry *ledger.Entry) bool {
+	for keeperIndex := range entry.Network.Keepers {
+		if entry.Round != nil && t.hasLostKey(entry, keeperIndex) {
+			return true
+		}
+	}
+	return false
 }
 
 // findNextStart returns the first multiple of duration, not before from, in a generation that has this tally.

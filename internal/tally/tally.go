@@ -54,6 +54,7 @@ type Tally struct {
 	// needsCleanup is set when files may have become obsolete, and isCleaningUp while deleteObsoleteFiles runs.
 	needsCleanup, isCleaningUp bool
 	describer                  describer
+	draftCache                 draftCache
 	announcer                  announcer
 	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
 	announcedReturns [network.MaxTallyNodeCount]time.Time
