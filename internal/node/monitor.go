@@ -20,6 +20,8 @@ type MonitoredStore struct {
 	// writeStarts holds the uptime at which each running write began, oldest first, and lastWriteStart that of the latest.
 	writeStarts    []time.Duration
 	lastWriteStart time.Duration
+	// latency is the duration of the write that has ended last.
+	latency time.Duration
 }
 
 // NewMonitoredStore measures the writes of store by the uptime of runtime.
@@ -47,8 +49,15 @@ func (s *MonitoredStore) BeginWrite() (endWrite func()) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		index := slices.Index(s.writeStarts, start)
-		s.writeStarts = slices.Delete(s.writeStarts, index, index+1)
+		s.writeStarts, s.latency = slices.Delete(s.writeStarts, index, index+1), s.runtime.GetUptime()-start
 	}
+}
+
+// GetLatency returns the duration of the write that has ended last.
+func (s *MonitoredStore) GetLatency() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.latency
 }
 
 // GetDurations returns how long the oldest running write has taken or, if none is running, how long ago the latest began.

@@ -53,10 +53,11 @@ type progress struct {
 }
 
 type siblingProgress struct {
-	poll     node.Retry
-	lastPoll time.Time
-	flags    []relayFlags
-	digest   codec.Digest
+	poll node.Retry
+	// lastPoll is sentAt, truncated to a multiple of SyncInterval.
+	lastPoll, sentAt time.Time
+	flags            []relayFlags
+	digest           codec.Digest
 	// reachableSlots is that of the latest answer.
 	reachableSlots uint32
 	silence        silence
@@ -65,6 +66,10 @@ type siblingProgress struct {
 	// joinedReturn is the node's ReachableSince as of the latest poll that it has answered as a voter of all its registers.
 	joinedReturn time.Time
 }
+
+// joinPollInterval spaces the polls of a node that is joining. After a start, all nodes poll each other for every open round
+// while they join its registers.
+const joinPollInterval = 500 * time.Millisecond
 
 var errJoining = errors.New("the node has not joined its registers")
 
@@ -92,7 +97,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		if !status.IsReachable && alarm.Now.Sub(status.LastContact) > failover.ComputeHeartbeatInterval(c.round)+minFailoverTime {
 			sibling.clearPollingFlags()
 		}
-		isDue := alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || state.mayBeJoining(c.round, status)
+		isDue := alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || state.mayBeJoining(c.round, status) && alarm.PollElapsed(sibling.sentAt, joinPollInterval)
 		if slot == t.env.NodeIndex || !isDue || !sibling.poll.Begin(alarm) {
 			continue
 		}
@@ -100,6 +105,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		sibling.lastPoll = alarm.Now.Truncate(timing.SyncInterval)
 		request := &protocol.ProgressRequest{Round: c.round.ID, Descriptor: c.round.Digest, Known: sibling.digest}
 		sentAt := alarm.Now
+		sibling.sentAt = sentAt
 		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ProgressResponse, err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()

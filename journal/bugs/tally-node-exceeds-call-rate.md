@@ -11,8 +11,9 @@ The second had a whole second's burst of the pacer on top of its steady rate. Th
 
 **Wrong guess.** All three seeds pass on later code without either change, because their schedules have changed. The first two were therefore checked on the commit on which they fail.
 
-**Still over the limit.** Seed 85 of `TestTallyAmnesiaGivesNoSecondMaskedSum`, outside the default range, reverts all four nodes of a tally with six open rounds. One then sends over 400 requests in a second to join its registers and forward the relays' backlog. Registers of three nodes are not paced. No fix was tried.
+**A fourth case.** Seed 85 of `TestTallyAmnesiaGivesNoSecondMaskedSum` wiped all four nodes of a tally with six open rounds. In one second, one node sent 176 register requests, 69 batches of parts, and 84 polls of siblings that were joining, which it repeated after 50 ms.
+Those polls are now 0.5 s apart. On the commit on which the seed fails, that leaves 382 requests. The rest is a finite burst: pacing registers of three nodes would delay every join.
 
-**Cost.** After a start, a node of five or more joins its registers up to 0.5 s later.
+**Cost.** After a start, a node of five or more joins its registers up to 0.5 s later, and a sibling's join shows up to 0.5 s later.
 
-**Test.** `TestRequestsOfManyFormerRunsCauseOnePoll`, and the simulation's limit on calls.
+**Test.** `TestRequestsOfManyFormerRunsCauseOnePoll`, `TestJoiningNodesArePolledAtABoundedRate`, and the simulation's limit on calls.
