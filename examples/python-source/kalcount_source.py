@@ -332,7 +332,8 @@ async def send_standard_input(socket_path: str) -> bool:
     if failure := await input_result:
         logger.error("stdin: %s", failure)
         if not sys.stdin.isatty():  # A relay in batch mode must not report a part of a batch.
-            create_empty_file(f"{find_run_directory(socket_path)}/batch-{secrets.token_hex(16)}-{int(time.time() * 1000)}")
+            name = f"batch-{secrets.token_hex(16)}-{int(time.time() * 1000)}"
+            create_empty_file(os.path.join(find_run_directory(socket_path), name))
     return await source.close() and not failure
 
 

@@ -18,7 +18,7 @@ A poll in which a second has ended is repeated before the clock is read (`TestSt
 **Two executions.** The forwarder wakes a millisecond after the boundary. In one execution the daemon has written a line just before the boundary, and in the other just after it. The bytes, the file's coarse times and the file events are the same, so one of the two is misfiled.
 Polling earlier would only move the error to the other side. A late input with numbered heartbeats is likewise noticed only by its next heartbeat.
 
-**Cost.** Without numbered heartbeats, a stall or a pause of the machine for over 0.5 s across a boundary costs two rounds. One reconnection per stall, and the optional field `undated`.
+**Cost.** Without numbered heartbeats, a stall or a pause of the machine for over 0.5 s across a boundary costs two rounds. So do two stalls on either side of one while the relay acknowledges nothing, because a hello states one range. One reconnection per stall, and the optional field `undated`.
 Ending the rest would exclude every busy relay from every round, because each poll has some delay.
 
 **Tests.** `TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary`, `TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage`, `TestStallOfADatedInputIsNotUndated`, `TestInputThatArrivesInALaterTickIsAnUndatedStall`, `TestTimesInABacklogFileItsEvents`. `TestForwarderFilesAnEventOfAStallUnderItsOwnTick` is expected to fail.
