@@ -62,12 +62,18 @@ func newOpenFile(file *os.File) (*openFile, error) {
 		file.Close()
 		return nil, err
 	}
-	return &openFile{file: file, readBytes: file.ReadAt, info: info, openedAt: time.Now(), fingerprint: maphash.Bytes(fingerprintSeed, nil)}, nil
+	marker := truncationMarker{firstBirthTime: getBirthTime(file)}
+	return &openFile{marker: marker, file: file, readBytes: file.ReadAt, info: info, openedAt: time.Now(), fingerprint: maphash.Bytes(fingerprintSeed, nil)}, nil
 }
 
 func (f *openFile) getID() fileID {
 	status := f.info.Sys().(*syscall.Stat_t)
 	return fileID{uint64(status.Dev), status.Ino} //nolint:unconvert // Dev has 32 bits on some systems.
+}
+
+// getCreationTime returns the time of the last write if the file system records no creation.
+func getCreationTime(file *openFile) time.Time {
+	return cmp.Or(getBirthTime(file.file), file.info.ModTime())
 }
 
 // getLastUseTime returns the time of the last new bytes, or else of the opening.
@@ -81,7 +87,7 @@ func (f *openFile) close() {
 
 // readLines handles the lines up to the size in f.info. After errTruncated it continues at the end.
 func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
-	if f.marker.set(f.file, f.info.Size()); f.marker.isLost() {
+	if f.marker.set(f.file, f.info.Size()); f.marker.isLost(f.file) {
 		return cmp.Or(f.skipToEnd(), errTruncated)
 	}
 	for {

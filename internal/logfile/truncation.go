@@ -2,8 +2,10 @@ package logfile
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,12 +15,25 @@ const markerByte = 0xff
 
 // truncationMarker detects a file that was emptied, even if it has got the same bytes again. It is a private mapping of the file's
 // first page, filled with markerByte. Linux discards such a copy when it truncates the file; other systems may keep it.
-type truncationMarker struct{ page []byte }
+type truncationMarker struct {
+	page []byte
+	// The birth time changes when overlayfs copies a file to its upper layer. A descriptor from before that maps the lower file, which
+	// nothing writes. firstBirthTime is as of the descriptor's opening, and birthTime as of set.
+	firstBirthTime, birthTime time.Time
+}
 
 // set does nothing if the marker is set, or the file is empty or cannot be mapped.
 func (m *truncationMarker) set(file *os.File, size int64) {
 	if m.page != nil || size == 0 {
 		return
+	}
+	if m.birthTime = getBirthTime(file); !m.birthTime.Equal(m.firstBirthTime) {
+		upper, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))
+		if err != nil {
+			return
+		}
+		defer upper.Close()
+		file = upper
 	}
 	page, err := unix.Mmap(int(file.Fd()), 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
 	if err == nil {
@@ -28,10 +43,10 @@ func (m *truncationMarker) set(file *os.File, size int64) {
 	}
 }
 
-// isLost reports whether the file has been emptied since set.
-func (m *truncationMarker) isLost() bool {
+// isLost reports whether file may have been emptied since set.
+func (m *truncationMarker) isLost(file *os.File) bool {
 	isKept := m.page == nil
-	if !isKept {
+	if !isKept && getBirthTime(file).Equal(m.birthTime) {
 		accessMapping(func() { isKept = m.page[0] == markerByte })
 	}
 	return !isKept

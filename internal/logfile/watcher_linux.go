@@ -99,11 +99,11 @@ func (w *watcher) readEvents(handleEvent func(fileEvent)) {
 
 func (w *watcher) close() { unix.Close(w.descriptor) }
 
-// getCreationTime returns the time of the last write if the file system records no creation.
-func getCreationTime(file *openFile) time.Time {
+// getBirthTime returns zero if the file system records no creation.
+func getBirthTime(file *os.File) time.Time {
 	var status unix.Statx_t
-	if err := unix.Statx(int(file.file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return file.info.ModTime()
+	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))
 }

@@ -18,4 +18,4 @@ func (*watcher) removeWatch(int)                    {}
 func (*watcher) waitForEvent(timeout time.Duration) { time.Sleep(timeout) }
 func (*watcher) readEvents(func(fileEvent))         {}
 func (*watcher) close()                             {}
-func getCreationTime(file *openFile) time.Time      { return file.info.ModTime() }
+func getBirthTime(*os.File) time.Time               { return time.Time{} }

@@ -7,9 +7,11 @@ Found by an independent model, testing the rebuilt follower. v0.2.0 has it too.
 **Cause.** Only a change of the 256 bytes before the offset showed a truncation.
 
 **Fix.** The follower maps the file's first page privately and fills that copy with a marker. Linux discards private pages when it truncates their file, so a missing marker proves a truncation, whatever was written since.
+On overlayfs, a descriptor of a lower layer's file keeps mapping that file after its copy to the upper layer. So an overwriting went unnoticed, and an empty log in a container's image looked truncated at each poll.
+The file's birth time shows the copy, and the follower then maps a new descriptor (`TestOnlyOverwritingIsALossInAnOverlay`).
 
 **Not chosen.** A write event without growth misses a job that writes more than the last one, and races with writes in progress.
 
-**Cost.** One page per open file. Elsewhere than on Linux, and for a file that was empty at the last poll, the earlier checks are all there is.
+**Cost.** One page per open file. The first opening for writing of a non-empty log in a container's image costs the round. Elsewhere than on Linux, and for a file that was empty at the last poll, the earlier checks are all there is.
 
 **Test.** `TestOverwritingWithTheSameLinesIsALoss`.
