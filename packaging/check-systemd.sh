@@ -122,6 +122,7 @@ configure_options() {
 }
 
 # Stands for the relay daemon: a source that stays connected to alice-1 through restarts, and stops at shutdown.
+# It ends its input first, because a batch that a signal interrupts costs the round.
 start_relay_daemon() {
 	useradd --system --groups kalcount-relay kalvane
 	mkfifo --mode 0666 events.fifo
@@ -130,7 +131,8 @@ start_relay_daemon() {
 		After=kalcount-relay@alice-1.service
 		[Service]
 		User=kalvane
-		ExecStart=sh -c 'exec kalcount send --timeout 5m --socket /var/lib/kalcount-relay/alice-1/events.sock <>/check/events.fifo'
+		ExecStart=sh -c 'sed --unbuffered /^end/Q <>/check/events.fifo | kalcount send --timeout 5m --socket /var/lib/kalcount-relay/alice-1/events.sock'
+		ExecStop=sh -c 'echo end 1<>/check/events.fifo; tail --follow --sleep-interval 0.1 --pid \${MAINPID} /dev/null'
 		[Install]
 		WantedBy=multi-user.target
 	END

@@ -19,3 +19,4 @@ The second test relied on the former default bound, which [leaked a count](rejec
 
 **The systemd check** had not run since v0.1.0, and failed twice. Its reboot stopped the tally first, which now [counts against `max_source_gap`](clock-error-hidden-by-reboot.md), and the emulator's reboot takes far longer than the default of 2 s.
 The check now always stops the tally first, with a `max_source_gap` of one round. A restored relay also got no source until the other nodes were restored, and the round without it stayed overdue until its expiry. It now gets one at once.
+The stand-in for the daemon ends its pipe before it stops, since a batch that a signal interrupts costs the round. The check then passed on Debian 12.
