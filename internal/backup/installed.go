@@ -85,21 +85,30 @@ func visitApprovals(cfg *config.Config, kind config.Kind, visit visitor) error {
 	if err != nil {
 		return err
 	}
+	for approval := range log.ReadOlderFiles {
+		if err := visitApproval(cfg, kind, approval, visit); err != nil {
+			return err
+		}
+	}
 	isImported := func(approval *config.Approval) bool { return slices.Contains(log.Imported, approval) }
 	for _, approval := range slices.Concat(log.Imported, slices.DeleteFunc(log.Files, isImported)) {
-		// The target of a link may be any file, and only a valid approval is known to be public.
-		if info, err := os.Lstat(approval.Path); approval.Err != nil && (err != nil || !info.Mode().IsRegular()) {
-			continue
-		}
-		name := string(kind)
-		if filepath.Dir(approval.Path) == cfg.ApprovedDirectory {
-			name = path.Join(approvedDirectory, filepath.Base(approval.Path))
-		}
-		if err := visitFile(name, approval.Path, visit); err != nil {
+		if err := visitApproval(cfg, kind, approval, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func visitApproval(cfg *config.Config, kind config.Kind, approval *config.Approval, visit visitor) error {
+	// The target of a link may be any file, and only a valid approval is known to be public.
+	if info, err := os.Lstat(approval.Path); approval.Err != nil && (err != nil || !info.Mode().IsRegular()) {
+		return nil
+	}
+	name := string(kind)
+	if filepath.Dir(approval.Path) == cfg.ApprovedDirectory {
+		name = path.Join(approvedDirectory, filepath.Base(approval.Path))
+	}
+	return visitFile(name, approval.Path, visit)
 }
 
 func visitFile(name, source string, visit visitor) error {

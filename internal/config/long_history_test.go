@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 )
 
@@ -22,8 +23,14 @@ func TestUpgradeKeepsPendingApprovalsOfAFileInUseThatIsNotImported(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg, content := createReleasedNode(t, letters, 0), parseRoster(t, test.inUse)
-			assert.RequireNoError(t, cfg.InitializeUsage(config.RosterKind, config.Usage{Round: 60, Digest: content.ComputeDigest(), Content: content}))
-			expectRosters(t, cfg, test.expected...)
+			directory := t.TempDir()
+			assert.RequireNoError(t, backup.Create(cfg, directory+"/backup.tar.gz"))
+			restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
+			assert.RequireNoError(t, err)
+			for _, cfg := range []*config.Config{cfg, restored} {
+				assert.RequireNoError(t, cfg.InitializeUsage(config.RosterKind, config.Usage{Round: 60, Digest: content.ComputeDigest(), Content: content}))
+				expectRosters(t, cfg, test.expected...)
+			}
 		})
 	}
 }

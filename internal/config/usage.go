@@ -190,12 +190,26 @@ func (c *Config) InitializeUsage(kind Kind, stored Usage) error {
 	})
 }
 
-// hasOlderFile reports whether a file that precedes the whole log approves that of usage.
+// ReadOlderFiles yields the readable files that precede the whole log, as long as InitializeUsage may need them.
+func (l *ApprovalLog) ReadOlderFiles(yield func(*Approval) bool) {
+	if _, isFound, _ := l.config.loadUsage(l.kind); isFound {
+		return
+	}
+	for _, path := range l.olderPaths {
+		if older, err := readApproval(l.kind, path); err == nil && !yield(older) {
+			return
+		}
+	}
+}
+
+// hasOlderFile reports whether one of ReadOlderFiles approves the file of usage.
 func (l *ApprovalLog) hasOlderFile(usage Usage) bool {
-	return slices.ContainsFunc(l.olderPaths, func(path string) bool {
-		older, err := readApproval(l.kind, path)
-		return err == nil && (older.Digest == usage.Digest || hasEqualDeclarations(older, usage.Content))
-	})
+	for older := range l.ReadOlderFiles {
+		if older.Digest == usage.Digest || hasEqualDeclarations(older, usage.Content) {
+			return true
+		}
+	}
+	return false
 }
 
 // ReplayUsage applies the rounds that the node has missed, oldest first. startVersions lists the log as of the node's start:

@@ -6,7 +6,7 @@ Found by a model, reading the import of v0.2.0's approvals.
 
 **Cause.** The log imports the last 16 files, which bounds the reading at each load. The first start took a file in use that the log lacks for an approval that this node has missed, and retired what might precede it.
 
-**Fix.** That start reads the older files once. If one of them is the file in use, the whole log follows it. The older files have no other effect, as in both releases.
+**Fix.** That start reads the older files once. If one of them is the file in use, the whole log follows it. The older files have no other effect, as in both releases. A backup before that start holds them too, which an independent model found missing.
 
 **Limit.** v0.2.0 deleted a followed roster after 8 later approvals. If that is the one in use, nothing orders it, and only it and the latest approval count. The maintainers' later signature supersedes the others.
 
