@@ -21,6 +21,8 @@ func (f *fixture) offerCommitment(commitment protocol.Commitment) protocol.Commi
 	for range 40 {
 		f.advanceBy(timeStep)
 	}
+	// A restarted relay must not be shown the commitment again.
+	f.tally.news.Rounds[0].Commitment = protocol.Commitment{}
 	for _, held := range f.tally.latestPoll.Rounds {
 		if held.Round == roundID {
 			return held.Consent
