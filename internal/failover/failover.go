@@ -43,6 +43,9 @@ type Selector struct {
 	RetryLimit time.Duration
 	// UploadSize is the size in bytes of the request that the node in use has not answered.
 	UploadSize int
+	// UrgentHeartbeatInterval, unless it is 0, bounds how long the node in use may be silent. It also applies to a tally's only
+	// node, since only a request shows that a connection has not survived a reboot.
+	UrgentHeartbeatInterval time.Duration
 
 	// probes holds the start of the running probes, by address.
 	probes map[string]time.Time
@@ -99,7 +102,10 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 				}
 			}
 		}
-	case len(addresses) == 1 || isProbing:
+	case isProbing:
+	case s.UrgentHeartbeatInterval > 0 && waitingSince.IsZero() && alarm.PollElapsed(s.answeredAt, s.UrgentHeartbeatInterval):
+		return []string{s.Address}
+	case len(addresses) == 1:
 	case !waitingSince.IsZero():
 		if alarm.PollElapsed(waitingSince, probeDelay) && alarm.PollElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
 			return []string{s.Address}

@@ -35,9 +35,8 @@ type roundRecord struct {
 	Enrollment protocol.Enrollment       `cbor:"enrollment"`
 	// Vector is empty if the round has no tick. It has one layer more than the live vector, so that neither their
 	// difference nor that of two checkpoints is a count.
-	Vector  []byte              `cbor:"vector,omitempty"`
-	Report  *protocol.Report    `cbor:"report,omitempty"`
-	Consent protocol.Commitment `cbor:"consent,omitzero"`
+	Vector []byte           `cbor:"vector,omitempty"`
+	Report *protocol.Report `cbor:"report,omitempty"`
 	// Time, in Unix milliseconds, and Boot are set for an unverified report.
 	Time int64       `cbor:"time,omitempty"`
 	Boot *bootRecord `cbor:"boot,omitempty"`
@@ -62,7 +61,7 @@ func (r *Relay) writeCheckpoint() error {
 			}
 			continue
 		}
-		saved := roundRecord{Descriptor: round.Signed, Consent: round.consent}
+		saved := roundRecord{Descriptor: round.Signed}
 		if round.masked.IsAllocated() && round.HasTicks {
 			// Resuming adds a layer too.
 			if len(round.enrollment.Header.Layers)+2 > protocol.MaxLayerCount {
@@ -100,6 +99,7 @@ func (r *Relay) restore() {
 	r.updateChain()
 	r.loadSourceCount()
 	r.loadChains()
+	r.loadConsents()
 	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
 		r.restoreReport(reportDirectory + "/" + name)
 	}
@@ -130,9 +130,7 @@ func (r *Relay) restoreRound(record *roundRecord) *roundState {
 	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.overlaps(int64(verified.ID), verified.Times.End-1) }) {
 		return nil
 	}
-	round := r.insertRound(verified, record.Progress)
-	round.consent = record.Consent
-	return round
+	return r.insertRound(verified, record.Progress)
 }
 
 // restoreReport deletes a file that it cannot use.

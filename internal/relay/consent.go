@@ -1,29 +1,75 @@
 package relay
 
 import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// The relay consents to one proposal per round. A tally with an old disk, or a copy of it, cannot know of another proposal, and
-// two masked sums would differ by single relays' counts.
-//
-// The relay need not have a report. After a round's end it takes no descriptor of it, so a later run holds the round only
-// through the report's file or the checkpoint, and both have the consent.
+// The relay consents to one proposal per round, with or without a report. A tally with an old disk, or a copy of it, cannot know
+// of another proposal, and two masked sums would differ by single relays' counts.
 
-// applyCommitment consents to the first commitment that the tally shows for a round.
-func (r *Relay) applyCommitment(round *roundState, commitment protocol.Commitment) {
-	if commitment == (protocol.Commitment{}) || round.consent != (protocol.Commitment{}) {
-		return
+// consentsName is the state file with the latest protocol.MaxHeldRoundCount consents. They outlive their rounds, because a run
+// with a wrong clock can take an ended round again.
+const consentsName = "consents"
+
+type consentRecord struct {
+	Round   protocol.RoundID    `cbor:"round"`
+	Consent protocol.Commitment `cbor:"consent"`
+}
+
+// consentStore is the content and the state of the file consentsName.
+type consentStore struct {
+	// given is in the order of the consents. stored is its value at the latest write that has succeeded.
+	given, stored []consentRecord
+	file          stateFile
+}
+
+// findConsent returns the zero value if records has none for the round.
+func findConsent(records []consentRecord, id protocol.RoundID) protocol.Commitment {
+	for _, record := range slices.Backward(records) {
+		if record.Round == id {
+			return record.Consent
+		}
 	}
-	if round.consent = commitment; round.report != nil {
-		r.startReportUpdate(round)
+	return protocol.Commitment{}
+}
+
+func (r *Relay) loadConsents() {
+	r.env.LoadOrExit(consentsName, &r.consents.given)
+	r.consents.stored, r.consents.file.isCurrent = r.consents.given, true
+}
+
+// applyCommitment consents to the first commitment that the tally shows for a round. The relay shows only a stored consent.
+func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitment) {
+	given := r.consents.given
+	if commitment != (protocol.Commitment{}) && findConsent(given, id) == (protocol.Commitment{}) {
+		r.consents.given = slices.Concat(given[max(len(given)+1-protocol.MaxHeldRoundCount, 0):], []consentRecord{{id, commitment}})
+		r.startConsentUpdate()
 	}
 }
 
-// getStoredConsent returns the zero value while the report's file may lack the consent.
-func (round *roundState) getStoredConsent() protocol.Commitment {
-	if round.report != nil && !round.file.isCurrent {
-		return protocol.Commitment{}
+func (r *Relay) startConsentUpdate() {
+	c, given := &r.consents, r.consents.given
+	update := r.prepareFileUpdate(&c.file, func() error { return r.env.Store.Write(consentsName, codec.Encode(given)) })
+	r.startFileUpdate(&c.file, update, func() {
+		if c.file.isCurrent {
+			c.stored = given
+		}
+	})
+}
+
+// pollConsentHeartbeat returns the interval of the probes while a round is overdue, or 0. The tally may be waiting for this
+// relay's consent, and a silent node would hold its long poll past the expiry. A round that closes on time causes no probe.
+func (l *link) pollConsentHeartbeat(alarm *node.Alarm) time.Duration {
+	for _, round := range l.rounds {
+		grace := round.Measurement.Schedule.ReportGrace
+		if alarm.PollDeadline(round.GetReportDeadline().Add(time.Duration((1 + round.delayFraction) * float64(grace/8)))) {
+			return max(grace/4, time.Second)
+		}
 	}
-	return round.consent
+	return 0
 }

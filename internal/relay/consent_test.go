@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
@@ -104,5 +105,34 @@ func TestRelayConsentsWhenItReturnsAfterItsReport(t *testing.T) {
 				t.Errorf("the consent is %v, expected the commitment", consent)
 			}
 		})
+	}
+}
+
+// The run's clock is before the round's end for its first second, so it takes the round from its schedule again.
+func TestRelayThatTakesAnEndedRoundAgainGivesNoSecondConsent(t *testing.T) {
+	f := newReportedFixture(t)
+	f.offerCommitment(protocol.Commitment{1})
+	f.tally.news.Rounds = nil
+	f.tally.closeRound(roundID)
+	f.advanceBy(time.Second)
+	f.tally.closed = nil
+	f.stepClock(-20 * time.Second)
+	f.startRelay()
+	f.advanceBy(time.Second)
+	f.stepClock(20 * time.Second)
+	if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
+		t.Errorf("the consent is %v, expected the first commitment", consent)
+	}
+}
+
+func TestRelayLeavesASilentNodeToConsent(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.requireCounts(60)
+	shard[0].isSilent = true
+	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, Reported: true, Commitment: protocol.Commitment{1}}}
+	round := f.rounds[0]
+	f.advanceTo(round.GetReportDeadline().Add(round.Measurement.Schedule.ReportGrace / 2).Sub(roundID.Time()).Seconds())
+	if consent := f.tally.latestPoll.Rounds[0].Consent; consent != (protocol.Commitment{1}) {
+		t.Errorf("the consent is %v half a grace period after the deadline, expected the commitment", consent)
 	}
 }

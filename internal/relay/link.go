@@ -83,14 +83,14 @@ func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
 	for _, round := range l.rounds {
 		hasGivenUp := r.options.SourceMode == ContinuousMode &&
 			(round.Phase.isGivenUp() || round.Phase.isCounting() && r.explainRisk(round, r.env.Now()) != "")
-		held = append(held, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest, HasGivenUp: hasGivenUp, Consent: round.getStoredConsent()})
+		held = append(held, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest, HasGivenUp: hasGivenUp, Consent: findConsent(r.consents.stored, round.ID)})
 	}
 	return held
 }
 
 // stepLink keeps a long poll running at the node in use, and probes it if the poll's request or answer is outdated.
 func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
-	l.UploadSize = 0
+	l.UploadSize, l.UrgentHeartbeatInterval = 0, l.pollConsentHeartbeat(alarm)
 	for _, round := range l.rounds {
 		if s := &round.submission; s.retry.IsRunning() && s.target.address == l.Address {
 			l.UploadSize += s.requestSize
@@ -201,7 +201,7 @@ func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Sta
 		if round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || roundStatus.Closed {
 			continue
 		}
-		r.applyCommitment(round, roundStatus.Commitment)
+		r.applyCommitment(round.ID, roundStatus.Commitment)
 		round.isUnlisted = roundStatus.IsUnlisted
 		isMissing := round.Phase == reported && !roundStatus.Reported || round.Phase == conflicted && !roundStatus.Conflicted
 		switch targets := l.ListRoundAddresses(round.Round); {

@@ -77,6 +77,7 @@ type Relay struct {
 	rounds   []*roundState
 	schedule scheduleWriter
 	chains   chainStore
+	consents consentStore
 
 	sources    sourceTable
 	sessions   []*Session

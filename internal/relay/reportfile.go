@@ -22,7 +22,7 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 	if round.report != nil {
 		// The rest of the progress would make the file's size depend on the timing of the source and of the confirmation.
 		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain}
-		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report, Consent: round.consent}
+		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
 		if round.Phase == unverified {
 			record.Time, record.Boot = r.observeClock().UnixMilli(), new(r.describeBoot())
 			record.Progress.Phase, record.Progress.Sequence, record.Progress.SealedCursors = unverified, round.Sequence, round.SealedCursors

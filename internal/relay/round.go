@@ -84,9 +84,8 @@ type roundState struct {
 	// sequenceConfirmedAt is when the tally confirmed this run's latest SequenceRequest.
 	sequenceConfirmedAt time.Time
 
-	report  *protocol.Report
-	file    stateFile
-	consent protocol.Commitment
+	report *protocol.Report
+	file   stateFile
 	// savedEvidence is that in the file of an unverified report.
 	savedEvidence sealEvidence
 	isDelayLogged bool

@@ -31,7 +31,7 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 }
 
 func (r *Relay) listStateFiles() []*stateFile {
-	files := []*stateFile{&r.schedule.file, &r.chains.file}
+	files := []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file}
 	for _, round := range r.rounds {
 		if round.report != nil {
 			files = append(files, &round.file)
@@ -65,6 +65,9 @@ func (r *Relay) retryWrites() {
 	}
 	if r.chains.file.needsRetry() {
 		r.startChainUpdate()
+	}
+	if r.consents.file.needsRetry() {
+		r.startConsentUpdate()
 	}
 	for _, round := range r.rounds {
 		if round.report != nil && round.file.needsRetry() {

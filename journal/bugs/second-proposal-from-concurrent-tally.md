@@ -9,7 +9,7 @@ It proposed without consent at the last voting time, or earlier if its own relay
 
 **Fix.** Privacy ranks above confirmed reports, so every run needs [a quorum of consents, or those of all included relays](../../docs/protocol.md#consent). The proposal without consent and the lower count are deleted, with the runs' ages, the relays' clocks in status requests, the cutoff, timely consents and authenticated commitments. No clock decides any more.
 
-Any listed relay now counts for the quorum. It takes no descriptor after a round's end, so it holds the round only in memory, in its checkpoint or in its report's file, and each has the consent. That spares a round in which over 35% of the relays run but are excluded.
+Any listed relay now counts for the quorum. It [stores its consents in a file of their own](relay-clock-gives-second-consent.md). That spares a round in which over 35% of the relays run but are excluded.
 
 **Model.** `TestConsentModelIsolatesNoRelay` checks the product's function on two drafts without shared state, for every membership and consent of up to 8 relays and every threshold. It finds a violation with each of five weaker rules.
 
@@ -17,8 +17,8 @@ Any listed relay now counts for the quorum. It takes no descriptor after a round
 
 - *All included relays but a few.* Those few can be in both sums. The model finds it with one.
 - *Dropping a silent relay from the draft.* The tally stores only the sum.
-- *Consent from memory when the report's file cannot be written.* The write may have stored the report, and a later run would consent again.
+- *Consent from memory when the disk is full.* A later run would consent again.
 
-**Cost.** [Relays that vanish after their reports can cost the round](vanished-relays-cost-round.md), now also without a restart of the tally. A relay that is copied or reverted can consent twice, and counts as a colluding one. `HeldRound.Consent` is a bare commitment, `StatusRequest` has no time, and a checkpoint has the consent.
+**Cost.** [Relays that vanish after their reports can cost the round](vanished-relays-cost-round.md), now also without a restart of the tally. A relay that is copied or reverted can consent twice, and counts as a colluding one. `HeldRound.Consent` is a bare commitment, and `StatusRequest` has no time.
 
 **Test.** `TestCopyOfTheTallyMakesNoSecondProposal`, `TestExcludedRelayConsentsToOneCommitment`, and the promise check's `consents_*` and `proposal_forgotten_*`. The simulation now forbids a second masked sum in every schedule.
