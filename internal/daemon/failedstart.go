@@ -136,9 +136,8 @@ type collectorAnswers struct {
 	ownKey identity.PublicKey
 	// latestTime is the latest wall clock among the answers, so that no minority can delay an erasure, or the zero value.
 	latestTime time.Time
-	// inventories holds those of the siblings if hasSibling is set, and otherwise those of all nodes that have answered.
+	// inventories holds those of all answers, so any node that knows of a round counts.
 	inventories []protocol.Inventory
-	hasSibling  bool
 }
 
 // limitTime returns the earlier of now and a.latestTime, if any node has answered.
@@ -178,7 +177,7 @@ func (d *daemon) pollCollectors() *collectorAnswers {
 					mutex.Lock()
 					defer mutex.Unlock()
 					if response, _ := answer.(*protocol.SyncResponse); response != nil {
-						result.recordResponse(response, isSibling)
+						result.recordResponse(response)
 					}
 				})
 			}
@@ -188,14 +187,9 @@ func (d *daemon) pollCollectors() *collectorAnswers {
 	return result
 }
 
-func (a *collectorAnswers) recordResponse(response *protocol.SyncResponse, isSibling bool) {
+func (a *collectorAnswers) recordResponse(response *protocol.SyncResponse) {
 	if remoteTime := time.UnixMilli(response.Time); remoteTime.After(a.latestTime) {
 		a.latestTime = remoteTime
 	}
-	if isSibling && !a.hasSibling {
-		a.inventories, a.hasSibling = nil, true
-	}
-	if isSibling == a.hasSibling {
-		a.inventories = append(a.inventories, response.Inventories...)
-	}
+	a.inventories = append(a.inventories, response.Inventories...)
 }

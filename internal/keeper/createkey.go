@@ -99,7 +99,7 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 		return protocol.Refuse(protocol.Unavailable, "node %d knows no other node of its keeper yet, or is creating another key", k.env.NodeIndex)
 	}
 	probe := &keyProbe{times: times, responders: []func(protocol.Message){respond}, pendingCount: len(siblings), deadline: k.env.GetUptime() + timing.SyncInterval}
-	r.probe, probe.startTime, probe.offerDeadline = probe, k.env.Now().UnixMicro(), k.computeOfferDeadline()
+	r.probe, probe.startTime, probe.offerDeadline = probe, k.env.Now().UnixMicro(), k.computeOfferDeadline(times)
 	request := &protocol.ReplicaRequest{Times: times, EscrowKeys: k.ensureEscrowKeys(), Sender: k.prepareMessageState(r, times), IsProbe: true, ProbeTime: probe.startTime}
 	for _, status := range siblings {
 		node.Request(k.env, status.Collector, request, timing.SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
@@ -147,8 +147,9 @@ type expectedOffer struct {
 	deadline  time.Duration
 }
 
-func (k *Keeper) computeOfferDeadline() time.Duration {
-	return k.env.GetUptime() + 2*k.ledger.GetTiming().SyncTimeout
+// computeOfferDeadline leaves half of the tally's timeout, and half of the time until the start, for another key.
+func (k *Keeper) computeOfferDeadline(times protocol.Times) time.Duration {
+	return k.env.GetUptime() + min(k.ledger.GetTiming().RequestTimeout, times.ID.Time().Sub(k.env.Now()))/2
 }
 
 // awaitsOffer reports whether a sibling has begun earlier to create a key, and may still offer it. The tally asks every
@@ -235,7 +236,7 @@ func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, respo
 	}
 	if !sharesKey && k.checkRoundTimes(request.Times) == nil {
 		response.Recipient = k.getRecipient(request.Times, codec.Digest{})
-		r.siblings[request.Sender.Placement.Slot].offer = expectedOffer{request.Times, request.ProbeTime, k.computeOfferDeadline()}
+		r.siblings[request.Sender.Placement.Slot].offer = expectedOffer{request.Times, request.ProbeTime, k.computeOfferDeadline(request.Times)}
 	}
 }
 

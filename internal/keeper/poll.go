@@ -88,7 +88,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		request.EscrowKeys = k.escrow.ownKeys.Load()
 	}
 	s.nextPoll = k.env.GetUptime() + timing.SyncInterval
-	isAfterDraftDeadline := k.hasPassed(k.getDraftDeadline(r.times.ID))
+	isAfterDraftDeadline, offer := k.hasPassed(k.getDraftDeadline(r.times.ID)), s.offer
 	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
 		if err == nil {
 			k.mergeEvidence(response.Evidence)
@@ -100,6 +100,9 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 			err = k.acceptResponse(r, status.Slot, &response.State)
 		}
 		s.poll.End(k.env, err, timing.SyncInterval)
+		if err == nil && !response.IsCreatingKey && s.offer == offer {
+			s.offer = expectedOffer{}
+		}
 		// A refresh would need both siblings, and would void the share in escrow.
 		if err == nil && k.openEscrows(response.Escrows, request.EscrowKeys) {
 			s.nextPoll = 0
@@ -157,7 +160,7 @@ func (r *replica) pollNow() {
 
 func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
 	poll := request.Poll
-	response.DraftEnd = k.getDraftEnd(r.times.ID)
+	response.DraftEnd, response.IsCreatingKey = k.getDraftEnd(r.times.ID), r.probe != nil || len(r.offeredKeys) > 0
 	if poll.Inventory != nil {
 		_, evidence := k.ledger.Answer(*poll.Inventory)
 		response.Evidence = &evidence

@@ -41,9 +41,7 @@ func TestNodeCreatesAKeyIfTheEarlierProbeGivesNone(t *testing.T) {
 		c.runUntilIdle()
 		endProbe(c)
 		c.nodes[2].isPaused = false
-		if c.runFor(2 * clockTick); name == "restarts" {
-			c.runFor(recoveryTime)
-		}
+		c.runFor(2 * clockTick)
 		if publicKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, answer).PublicKey; !c.holdsShare(2, publicKey) {
 			t.Errorf("node 0 %s, and node 2 has no share of the key of node 1", name)
 		}

@@ -188,6 +188,8 @@ type ReplicaResponse struct {
 	// MayConflict is the node's mask.Tag.MayConflict for each part of the request.
 	MayConflict []bool `cbor:"may_conflict,omitempty"`
 
+	// IsCreatingKey answers a poll while a probe or an offer of the node is under way.
+	IsCreatingKey bool `cbor:"creating_key,omitempty"`
 	// DraftEnd answers a poll with the latest end of the round in its descriptor or in a draft to which the node has
 	// consented. It is 0 if there is neither.
 	DraftEnd int64 `cbor:"draft_end,omitempty"`
