@@ -49,19 +49,19 @@ func (k *Keeper) detectShortenedPartLogs() {
 			log.appendMarker(node.PartLogDamageRecord)
 		}
 	}
-	k.savePartCounts()
+	k.savePartCounts(k.env.SaveOrExit)
 }
 
 // savePartCounts stores the counts if they have changed, at most once per sync interval. The caller holds decisionMutex.
-func (k *Keeper) savePartCounts() {
+func (k *Keeper) savePartCounts(save func(name string, value any)) {
 	var counts []partCount
 	for _, r := range k.replicas {
 		if log := k.findPartLog(r.times.ID); log != nil && (log.durableCount.Load() > 0 || log.isDamaged.Load()) {
 			counts = append(counts, partCount{r.times.ID, log.durableCount.Load(), log.isDamaged.Load()})
 		}
 	}
-	if uptime := k.env.GetUptime(); uptime >= k.nextPartCountSave && !slices.Equal(counts, k.savedPartCounts) {
-		k.env.SaveOrExit(partCountsName, counts)
+	if uptime := k.env.GetUptime(); uptime >= k.nextPartCountSave && !k.isSavingBounds.Load() && !slices.Equal(counts, k.savedPartCounts) {
+		save(partCountsName, counts)
 		k.savedPartCounts, k.nextPartCountSave = counts, uptime+k.ledger.GetTiming().SyncInterval
 	}
 }

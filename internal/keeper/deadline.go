@@ -69,15 +69,25 @@ func (k *Keeper) publishDeadlines() {
 func (k *Keeper) saveDeadlines() {
 	replicas := slices.DeleteFunc(slices.Clone(k.replicas), func(r *replica) bool { return r.deadline == 0 || !k.holdsKey(r.times.ID, heldKey.isStored) })
 	uptime := k.env.GetUptime()
-	if !slices.ContainsFunc(replicas, func(r *replica) bool { return r.deadline != r.savedDeadline || uptime >= k.nextDeadlineSave }) {
+	if k.isSavingBounds.Load() || !slices.ContainsFunc(replicas, func(r *replica) bool { return r.deadline != r.savedDeadline || uptime >= k.nextDeadlineSave }) {
 		return
 	}
 	stored := storedDeadlines{BootID: k.env.RawClock.BootID, RawTime: k.readRawClock()}
 	for _, r := range replicas {
 		stored.Deadlines, r.savedDeadline = append(stored.Deadlines, storedDeadline{r.times.ID, r.deadlineExpiry, r.deadline - uptime}), r.deadline
 	}
-	k.env.SaveOrExit(deadlinesName, &stored)
+	k.saveBounds(deadlinesName, &stored)
 	k.nextDeadlineSave = uptime + deadlineSaveInterval
+}
+
+// saveBounds stores a file for which no message waits, without decisionMutex. It requires that isSavingBounds is not set.
+func (k *Keeper) saveBounds(name string, value any) {
+	k.isSavingBounds.Store(true)
+	k.env.Go(func() {
+		k.env.SaveOrExit(name, value)
+		k.isSavingBounds.Store(false)
+		k.env.Wake()
+	})
 }
 
 // restoreDeadlines deducts the time since the save if the machine has not rebooted. That time is otherwise unknown.

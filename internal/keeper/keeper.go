@@ -36,6 +36,8 @@ type Keeper struct {
 	// nextDeadlineSave, nextPartCountSave and nextLeaseRenewal are uptimes.
 	nextDeadlineSave, nextPartCountSave, nextLeaseRenewal time.Duration
 	savedPartCounts                                       []partCount
+	// isSavingBounds is set while the deadlines or the part counts are being written.
+	isSavingBounds atomic.Bool
 	// summaries and deadlines are immutable extracts of replicas as of the latest Step. deadlines holds uptimes.
 	deadlines atomic.Pointer[map[protocol.Times]time.Duration]
 	summaries atomic.Pointer[map[protocol.RoundID]summary]
@@ -140,7 +142,7 @@ func (k *Keeper) stepReplicas(alarm *node.Alarm) {
 	}
 	k.publishDeadlines()
 	k.saveDeadlines()
-	k.savePartCounts()
+	k.savePartCounts(k.saveBounds)
 	k.updateFirstSplitRound()
 	k.summarizeReplicas()
 }

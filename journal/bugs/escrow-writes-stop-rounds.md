@@ -6,12 +6,12 @@ Found by an independent model, trying to break [the escrow](key-with-two-shares.
 
 **Cause.** A node stored its escrow state after every change, 7 to 11 times per round, under the lock that all decisions need. A key then took longer than the tally's 0.7 s, so the tally asked the other two nodes as well. Each created a key, which tripled the writes, and the competing offers failed.
 
-**Fix.** A node stores the changes in one write, before its next message to a sibling. A crash before that is like one before the messages that caused them. A node that has answered a sibling's earlier probe waits for that key while the sibling's polls show that it is still at work, for at most half of the tally's timeout and of the time until the start.
+**Fix.** A node stores the changes in one write, before its next message to a sibling. A crash before that is like one before the messages that caused them. A node that has answered a sibling's earlier probe waits for that key while the sibling's polls show that it is still at work, for at most half of the tally's timeout and of the time until the start. The key deadlines and part counts, for which no message waits, are written outside the lock. Without that, one run in eight still lost a round at 0.4 s.
 
 | Sync | Before the escrow | With it | Fixed |
 |---|---|---|---|
-| 0.4 s | 4 of 4 rounds | 2 | 4 in each of four runs |
-| 0.5 s | 3, in two runs | 0 | 0 and 2 |
+| 0.4 s | 4 of 4 rounds, in six runs | 2 | 4, in six runs |
+| 0.5 s | 3, in two runs | 0 | 1 and 2 |
 
 These are runs of real processes, whose syncs a seccomp filter delayed. A node still syncs about 40 times per round, against about 30 before the escrow, so the limit remains somewhat lower: a fiftieth of a round per sync.
 
