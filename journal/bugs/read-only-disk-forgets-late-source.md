@@ -6,7 +6,7 @@ Found by an independent model, testing the fix of [a report that ignored a loss]
 
 **Cause.** The report's file could not be replaced, and looked complete. The run file was deleted already.
 
-**Fix.** A file that lacks evidence and cannot be replaced is removed, which works on a full disk. Run files stay until the evidence is durable.
+**Fix.** A file that lacks evidence and cannot be replaced is removed, which works on a full disk. Run files stay until the evidence is durable. After a restart on a failing disk the report waits up to 5 s, as a seal does, so that a source which still runs can connect again.
 
 A restored report also compares new evidence with that in its file. It used to compare with none, so a stale `is_withheld` could cost the round at a later crash.
 
@@ -14,4 +14,4 @@ A restored report also compares new evidence with that in its file. It used to c
 
 **Cost of the remedy.** Discarding every unverified report that has no checkpoint would exclude each relay that [crashes in an outage of the tally](crash-while-awaiting-time.md), and would not find a source that [never connects](undeclared-daemon-is-missed.md). `source_count` covers both for a daemon.
 
-**Test.** `TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport`, `TestRunFileStaysUntilItsEvidenceIsSaved`, `TestReportThatIsNoLongerWithheldOutlivesACrash`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`.
+**Test.** `TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport`, `TestRunFileStaysUntilItsEvidenceIsSaved`, `TestReportThatIsNoLongerWithheldOutlivesACrash`, `TestRestoredReportWaitsForSourcesToReconnect`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`.
