@@ -102,9 +102,10 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 		return
 	}
 	h.identity.reservedUntil = never
+	var signaledAt time.Duration
 	powerOff := sync.OnceFunc(func() {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
-		isUnchecked := h.awaitsLastReading && h.hasFaultTowardTally(s.now-stopTimeout)
+		isUnchecked := h.awaitsLastReading && h.hasFaultTowardTally(signaledAt)
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
 		h.bootCount++
 		if h.awaitsLastReading = false; isUnchecked {
@@ -117,6 +118,7 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 		h.identity.reservedUntil = s.now
 	})
 	h.stopDaemons(func() {
+		signaledAt = s.now
 		if p := h.process; p != nil && s.now >= h.pausedUntil {
 			p.execute(func() { p.relay.PrepareShutdown(func() { s.runAfter(0, powerOff) }) })
 			s.runAfter(stopTimeout, powerOff)
