@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -11,9 +12,10 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-func (o *observations) recordCommitments(r *relayIdentity, status *protocol.Status) {
+func (s *simulator) recordCommitments(r *relayIdentity, status *protocol.Status) {
 	for _, shown := range status.Rounds {
-		if round := o.findRound(shown.Round); shown.Commitment != (protocol.Commitment{}) {
+		if round := s.observations.findRound(shown.Round); shown.Commitment != (protocol.Commitment{}) {
+			round.firstShownAt[shown.Commitment] = cmp.Or(round.firstShownAt[shown.Commitment], s.now)
 			if round.latestCommitment = shown.Commitment; !slices.Contains(round.commitments[r], shown.Commitment) {
 				round.commitments[r] = append(round.commitments[r], shown.Commitment)
 			}
@@ -21,17 +23,17 @@ func (o *observations) recordCommitments(r *relayIdentity, status *protocol.Stat
 	}
 }
 
-// canConsent reports whether a relay has kept a round since it got the descriptor, was available before the expiry, and has been
+// canConsent reports whether a relay has kept a round since it got the descriptor, was available between from and to, and has been
 // shown no commitment that the tally has forgotten.
-func (s *simulator) canConsent(r *relayIdentity, round *observedRound) bool {
-	_, end, expiry := round.getTimes()
+func (s *simulator) canConsent(r *relayIdentity, round *observedRound, from, to time.Duration) bool {
+	_, end, _ := round.getTimes()
 	intervals := r.listIntervals()
 	deliveredAt, isDelivered := s.observations.deliveries[delivery{r.host, round.Digest}]
-	if !isDelivered || deliveredAt > end-2*maxClockSkew || intervals.overlaps(unavailable, expiry-2*s.schedule.ReportGrace, expiry) ||
-		intervals.overlaps(stateReverted|clockWrong, deliveredAt, expiry) {
+	if !isDelivered || deliveredAt > end-2*maxClockSkew || intervals.overlaps(unavailable, from, to) ||
+		intervals.overlaps(stateReverted|clockWrong, deliveredAt, to) {
 		return false
 	}
-	for _, loss := range intervals.filter(stateLost, deliveredAt, expiry) {
+	for _, loss := range intervals.filter(stateLost, deliveredAt, to) {
 		// A crash has no duration. After it, the relay takes the round from its schedule before the end, or from a report's file.
 		restartedAt := intervals.filter(unavailable, loss.from, loss.from).findEnd(loss.from)
 		if loss.to > loss.from || restartedAt > end-2*maxClockSkew && round.confirmed[r] != protocol.Included {
@@ -41,18 +43,34 @@ func (s *simulator) canConsent(r *relayIdentity, round *observedRound) bool {
 	return s.hasKeptState(round) || !slices.ContainsFunc(round.commitments[r], func(shown protocol.Commitment) bool { return shown != round.latestCommitment })
 }
 
-// mayLackConsents reports whether the relays that can consent are no quorum, and lack one that has sent a report.
+// mayLackConsents reports whether too few relays could consent before the expiry, and also when the tally first asked them,
+// unless a collector or the network had a fault then.
 func (s *simulator) mayLackConsents(round *observedRound) bool {
+	_, _, expiry := round.getTimes()
+	if shownAt, isShown := round.firstShownAt[round.latestCommitment]; isShown {
+		from, to := shownAt-reportTime, shownAt+propagationDelay
+		hasFault := slices.ContainsFunc(s.intervals.filter(anyEffect, from, to), func(interval *faultInterval) bool { return interval.relay == nil })
+		if !hasFault && to < expiry && !s.lacksConsentsBetween(round, from, to) {
+			return false
+		}
+	}
+	return s.lacksConsentsBetween(round, expiry-2*s.schedule.ReportGrace, expiry)
+}
+
+// lacksConsentsBetween reports whether the relays that can consent are no quorum, and lack one that has sent a report.
+func (s *simulator) lacksConsentsBetween(round *observedRound, from, to time.Duration) bool {
 	thresholds, err := round.GetThresholds(round.roster.Roster)
 	assert.RequireNoError(s.t, err)
 	all, consentCount := thresholds[0], 0
 	for _, r := range s.relays {
-		if round.roster.HasRelay(r.key.Public()) && s.canConsent(r, round) {
+		if round.roster.HasRelay(r.key.Public()) && s.canConsent(r, round, from, to) {
 			consentCount++
 		}
 	}
 	isQuorum := 2*consentCount > all.ListedCount+all.ColludingCount && consentCount > all.ListedCount+all.ColludingCount-all.MinIncludedCount
-	return !isQuorum && slices.ContainsFunc(s.observations.reports, func(report sentReport) bool { return report.Round == round.ID && !s.canConsent(report.relay, round) })
+	return !isQuorum && slices.ContainsFunc(s.observations.reports, func(report sentReport) bool {
+		return report.Round == round.ID && !s.canConsent(report.relay, round, from, to)
+	})
 }
 
 // checkConsentReason requires that a round which lacks consents says so, if the collectors were there to observe its expiry.

@@ -60,6 +60,8 @@ type observedRound struct {
 	// latestCommitment is the latest that a node of the tally has shown to a relay. commitments lists those of each relay, once each.
 	latestCommitment protocol.Commitment
 	commitments      map[*relayIdentity][]protocol.Commitment
+	// firstShownAt holds when each commitment first reached a relay.
+	firstShownAt map[protocol.Commitment]time.Duration
 	// proposal is the first that has left the tally, and votes and releases hold those of each keeper.
 	proposal *protocol.Proposal
 	votes    map[int]codec.Digest
@@ -105,7 +107,7 @@ func (o *observations) findRound(id protocol.RoundID) *observedRound {
 func (o *observations) addRound(described *protocol.Round) {
 	o.rounds = append(o.rounds, &observedRound{
 		Round: described, confirmed: map[*relayIdentity]protocol.Inclusion{}, hasConflictNotice: map[*relayIdentity]bool{}, votes: map[int]codec.Digest{}, releases: map[int]*protocol.Release{},
-		commitments: map[*relayIdentity][]protocol.Commitment{},
+		commitments: map[*relayIdentity][]protocol.Commitment{}, firstShownAt: map[protocol.Commitment]time.Duration{},
 	})
 	slices.SortFunc(o.rounds, func(a, b *observedRound) int { return int(a.ID - b.ID) })
 }
@@ -172,7 +174,7 @@ func (c *call) observeResponse(message protocol.Message) {
 func (c *call) observeOutcome(message protocol.Message, err error) {
 	s, o := c.caller.simulator, &c.caller.simulator.observations
 	if status, isStatus := message.(*protocol.Status); isStatus {
-		o.recordCommitments(c.caller.identity, status)
+		s.recordCommitments(c.caller.identity, status)
 		for _, signed := range status.Descriptors {
 			o.deliveries[delivery{c.caller.host, codec.HashBytes(signed.Body)}] = s.now
 		}

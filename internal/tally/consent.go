@@ -84,6 +84,9 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	if p.isApproved = p.missingCount == 0; p.isApproved {
 		return
 	}
+	if p.firstPoll.IsZero() {
+		t.env.Logger.Info("asking the relays for their consent", "round", c.round.ID, "needed", p.missingCount)
+	}
 	if p.firstPoll.IsZero() || p.firstPoll.After(alarm.Now) {
 		p.firstPoll = alarm.Now
 	}

@@ -3,6 +3,8 @@ package promises
 import (
 	"os"
 	"regexp"
+	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
@@ -11,6 +13,7 @@ import (
 // Messages of the tally's log.
 const (
 	extensionMessage      = "extending the report deadline"
+	draftMessage          = "asking the relays for their consent"
 	proposalMessage       = "proposing the included set"
 	missingConsentMessage = "the proposal lacks the relays' consent"
 )
@@ -49,16 +52,31 @@ func newForgottenProposalScenario(name string, action record.Action) scenario {
 	return s
 }
 
+// listTallyLogTimes returns when the tally's nodes have logged message for the first round.
+func (r *run) listTallyLogTimes(message string) (times []time.Time) {
+	pattern := regexp.MustCompile(`time=(\S+) .*msg="` + message + `" .*round=` + api.FormatRoundID(r.setup.FirstRound))
+	for _, node := range r.network.Tally.Siblings {
+		text, err := os.ReadFile(node.GetLogFile())
+		requireNoError(r.t, err)
+		for _, match := range pattern.FindAllStringSubmatch(string(text), -1) {
+			loggedTime, err := time.Parse(time.RFC3339, match[1])
+			requireNoError(r.t, err)
+			times = append(times, loggedTime)
+		}
+	}
+	return times
+}
+
 func (r *run) checkTallyLogs() {
 	for message, expectedCount := range r.scenario.tallyLogCounts {
-		pattern, count := regexp.MustCompile(`msg="`+message+`" .*round=`+api.FormatRoundID(r.setup.FirstRound)), 0
-		for _, node := range r.network.Tally.Siblings {
-			text, err := os.ReadFile(node.GetLogFile())
-			requireNoError(r.t, err)
-			count += len(pattern.FindAll(text, -1))
-		}
-		if count != expectedCount {
+		if count := len(r.listTallyLogTimes(message)); count != expectedCount {
 			r.writer.AppendFailure("expected", "the tally has logged %q %d times for the first round, expected %d", message, count, expectedCount)
+		}
+	}
+	if seconds := r.scenario.draftLimitSeconds; seconds > 0 {
+		limit := r.setup.FirstRound.Add(r.scenario.scaleSeconds(seconds))
+		if times := r.listTallyLogTimes(draftMessage); !slices.ContainsFunc(times, limit.After) {
+			r.writer.AppendFailure("expected", "the tally has fixed the first round's set at %v, expected before %s", times, limit)
 		}
 	}
 }

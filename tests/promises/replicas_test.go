@@ -99,7 +99,7 @@ func newConfirmedReportScenario(nodeIndex int) scenario {
 			s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Partition, 24})
 		}
 	}
-	s.tallyLogCounts = map[string]int{extensionMessage: 0}
+	s.tallyLogCounts, s.draftLimitSeconds = map[string]int{extensionMessage: 0}, 25+24
 	return s.setTallyNodeCount(replicaCount)
 }
 
@@ -112,7 +112,7 @@ func newReportBurstScenario(nodeIndex int, offset float64) scenario {
 		fault{offset, "relay-1", record.Wipe, permanent}, fault{offset, "relay-2", record.Wipe, permanent},
 		fault{offset, "relay-3", record.Partition, 28}, fault{offset, "relay-4", record.Partition, 28},
 	)
-	s.tallyLogCounts = map[string]int{extensionMessage: 0}
+	s.tallyLogCounts, s.draftLimitSeconds = map[string]int{extensionMessage: 0}, offset+28
 	return s.setTallyNodeCount(replicaCount)
 }
 

@@ -44,6 +44,8 @@ type scenario struct {
 	tallyOpenFileLimit int
 	// tallyLogCounts holds, by message, how many lines on the first round the tally's nodes must log together.
 	tallyLogCounts map[string]int
+	// draftLimitSeconds, unless it is zero, is the offset before which the tally must have fixed the first round's set.
+	draftLimitSeconds float64
 }
 
 type forwardingMode string

@@ -106,9 +106,12 @@ func (c *checker) checkConsents(r round) {
 	}
 }
 
-// canLackConsents reports whether a fault between the end of r and its expiry can have kept a consent from the tally.
+// canLackConsents reports whether the relays' faults leave too few consents for r, the tally may have forgotten or split them, or
+// it may have begun to ask for them only at the expiry.
 func (c *checker) canLackConsents(r round, _ record.Listing, _ []string) bool {
 	closingTime, _ := c.findClosingTime(r)
 	_, hasConsents := c.findConsentTime(r, closingTime)
-	return !hasConsents || !c.nodeFaults.isFaultFree(r.end, r.expiry, c.Setup.ListNodes(c.collectors...)...)
+	lastGraceStart := r.expiry.Add(-c.grace)
+	return !hasConsents || c.partyFaults.hasFault("tally", r.deadline, r.expiry, slices.Concat(diskActions, []record.Action{record.Duplicate})...) ||
+		!c.partyFaults.isFaultFree(lastGraceStart, r.expiry, c.collectors...)
 }
