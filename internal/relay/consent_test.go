@@ -136,3 +136,42 @@ func TestRelayLeavesASilentNodeToConsent(t *testing.T) {
 		t.Errorf("the consent is %v half a grace period after the deadline, expected the commitment", consent)
 	}
 }
+
+func TestRelayWhoseClockJumpsPastTheExpiryConsents(t *testing.T) {
+	for name, interrupt := range map[string]func(*machine){"same run": func(*machine) {}, "restart": (*machine).restartCleanly, "crash": (*machine).startRelay} {
+		t.Run(name, func(t *testing.T) {
+			f := newReportedFixture(t)
+			f.stepClock(24 * time.Hour)
+			interrupt(f.machine)
+			f.advanceBy(3 * time.Second)
+			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+				t.Errorf("the consent is %v, expected the commitment", consent)
+			}
+		})
+	}
+}
+
+// Only a request resumes a suspended connection before its poll, or shows that the node has rebooted.
+func TestRelayProbesTheOnlyNodeWhileARoundIsOverdue(t *testing.T) {
+	f := newReportedFixture(t)
+	round := f.rounds[0]
+	countProbesUntil := func(instant time.Time) (count int) {
+		node := f.tally.nodes[0]
+		node.requests = nil
+		f.advanceTo(instant.Sub(roundID.Time()).Seconds())
+		for _, request := range node.requests {
+			if status, isStatus := request.(*protocol.StatusRequest); isStatus && status.Token == 0 {
+				count++
+			}
+		}
+		return count
+	}
+	grace := round.Measurement.Schedule.ReportGrace
+	countProbesUntil(round.GetReportDeadline().Add(-grace / 2))
+	if count := countProbesUntil(round.GetReportDeadline().Add(grace / 10)); count != 0 {
+		t.Errorf("the relay has sent %d probes around the deadline, expected none", count)
+	}
+	if count := countProbesUntil(round.GetReportDeadline().Add(grace)); count < 3 || count > 4 {
+		t.Errorf("the relay has sent %d probes in a grace period after the deadline, expected 3 or 4", count)
+	}
+}
