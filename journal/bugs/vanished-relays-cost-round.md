@@ -3,7 +3,7 @@
 **Found by** an independent model, testing [the relays' consent](second-proposal-from-concurrent-tally.md), whose cost this is.
 
 **How it shows.** Of 20 relays, 13 have confirmed reports, 12 are needed, and 7 do not run. One of the 13 dies for good, loses its disk, or has a full or stalled one until the expiry. The round expires with the reason `consents: 1 missing`.
-It takes fewer relays than the quorum, which is 65% of the roster as shipped, and an included relay that is not among them.
+It takes fewer relays than the quorum, which as shipped is 66 of 100 or 8 of 10, and an included relay that is not among them.
 A tally that loses its disks after some relays have consented, and cannot rebuild the same set, counts those relays as vanished. So does each of two tallies that split them.
 
 **Cause.** The tally signs only with the consent of a quorum or of all included relays.
