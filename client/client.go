@@ -94,13 +94,15 @@ type Client struct {
 	mutex sync.Mutex
 	// streams holds the sources that have not received a bye, oldest first. Each has a connection
 	// of its own, and only the last records events.
-	streams          []*stream
-	isReachable      bool // the last connection attempt was welcomed
-	status           Status
-	clock            clock
-	lastHeartbeat    time.Duration // uptime; only for a forwarder
-	isInputDated     bool          // the last call of AdvanceTick had a time
-	needsSourceSince time.Time     // of the first of consecutive welcomes with NeedsSource, or zero
+	streams       []*stream
+	isReachable   bool // the last connection attempt was welcomed
+	status        Status
+	clock         clock
+	lastHeartbeat time.Duration // uptime; only for a forwarder
+	// isInputDated is set if the last call of AdvanceTick had a time at the start of its second. wasInputDated is its value at the last
+	// MarkCaughtUp, because a pause of the whole machine delays that time too.
+	isInputDated, wasInputDated bool
+	needsSourceSince            time.Time // of the first of consecutive welcomes with NeedsSource, or zero
 	// firstEventTick is the least tick of an event.
 	firstEventTick int64
 	// uncountedReason is the relay's last reason why a tick from firstEventTick on, or the goodbye of a batch job, does not count.

@@ -19,7 +19,7 @@ func (c *Client) isBatchJob() bool { return c.options.Batch && !c.isForwarder() 
 // Send files an event under the tick of the last call, and no later tick is closed.
 //
 // If the last call was more than minStall ago, the relay gives up a round that has started or ended since, unless AdvanceTick has
-// dated the input. After more than Options.MaxLag, MarkCaughtUp declares those ticks lost in any case, as ReportLoss does, and returns true.
+// had the start of each second. After more than Options.MaxLag, MarkCaughtUp declares those ticks lost in any case, as ReportLoss does, and returns true.
 // It does nothing without Options.MaxLag.
 func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	c.mutex.Lock()
@@ -32,8 +32,9 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	lag := c.clock.uptime - previousUptime
 	hasLagged = lag > c.options.MaxLag
 	if !hasLagged && lag > minStall && steadyTick > previousTick {
-		s.declareStall(previousTick, steadyTick, lag, !c.isInputDated)
+		s.declareStall(previousTick, steadyTick, lag, !c.isInputDated && !c.wasInputDated)
 	}
+	c.wasInputDated = c.isInputDated
 	if hasLagged {
 		c.loseTicks(steadyTick)
 		c.lastHeartbeat = c.clock.uptime // Later ones may be unread.
@@ -66,7 +67,8 @@ func (c *Client) AdvanceTick(writtenAt time.Time) int64 {
 	if c.stopCause == nil && c.isForwarder() {
 		// The input itself is late, so the events around writtenAt go in a later tick than their own.
 		delay := time.UnixMilli(c.clock.milliseconds).Sub(writtenAt)
-		if c.isInputDated = !writtenAt.IsZero(); c.isInputDated && toTick(writtenAt) < c.clock.tick && delay > minStall {
+		c.isInputDated = !writtenAt.IsZero() && time.Duration(writtenAt.Nanosecond()) <= minStall
+		if !writtenAt.IsZero() && toTick(writtenAt) < c.clock.tick && delay > minStall {
 			c.getRecordingStream().declareStall(toTick(writtenAt)-1, c.clock.tick, delay, true)
 		}
 		c.openTick(first)
@@ -110,10 +112,16 @@ func (c *Client) ReportBacklog(since time.Time) {
 
 // declareStall reconnects, so that the relay can charge a stall across a round's boundary before it has that round's last tick.
 func (s *stream) declareStall(first, last int64, duration time.Duration, isUndated bool) {
-	s.stall = tick.Stall{
-		First: min(cmp.Or(s.stall.First, first), first), Last: last,
-		Milliseconds: max(s.stall.Milliseconds, duration.Milliseconds()), IsUndated: s.stall.IsUndated || isUndated,
+	next := tick.Stall{First: first, Last: last, Milliseconds: duration.Milliseconds(), IsUndated: isUndated}
+	if count := len(s.stalls); count > 0 {
+		// Two stalls that share a tick have no boundary between them.
+		previous := s.stalls[count-1]
+		if (first <= previous.Last && previous.IsUndated == isUndated) || count > len(tick.StallList{}) {
+			s.stalls, next.First = s.stalls[:count-1], min(first, previous.First)
+			next.Milliseconds, next.IsUndated = max(next.Milliseconds, previous.Milliseconds), isUndated || previous.IsUndated
+		}
 	}
+	s.stalls = append(s.stalls, next)
 	if s.session != nil {
 		s.session.cancel(errResynchronizing)
 	}

@@ -37,7 +37,8 @@ type stream struct {
 	hasNoTicks   bool
 	session      *session // the current connection, or nil
 	lastRejected tick.EventError
-	stall        tick.Stall
+	// stalls are those of the ticks after released, oldest first.
+	stalls []tick.Stall
 	// lostFrom is Hello.LostFrom until a welcome has answered it.
 	lostFrom int64
 	// These are the fields of tick.Hello and tick.Goodbye, in milliseconds.
@@ -58,8 +59,12 @@ func (c *Client) startStream(startedAt int64, isBatch bool) *stream {
 func (s *stream) buildHello() tick.Hello {
 	hello := tick.Hello{
 		Version: tick.Version, Source: s.source, Start: s.start, Acknowledged: s.released, Warnings: true, Batch: s.isBatch,
-		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt, Stall: s.stall, LostFrom: s.lostFrom,
+		StartMilliseconds: s.startedAt, StepMilliseconds: s.stepTotal, SteppedAtMilliseconds: s.steppedAt, LostFrom: s.lostFrom,
 		Receipts: true,
+	}
+	if last := len(s.stalls) - 1; last >= 0 {
+		hello.Stall = s.stalls[last]
+		copy(hello.EarlierStalls[:], s.stalls[:last])
 	}
 	if s.received > s.released {
 		hello.Received = s.received
@@ -185,9 +190,8 @@ func (c *Client) releaseTicks(s *stream, last int64) (eventCount int64) {
 		batchCount++
 	}
 	s.batches = slices.Delete(s.batches, 0, batchCount)
-	if s.released = max(s.released, last); s.released >= s.stall.Last {
-		s.stall = tick.Stall{}
-	}
+	s.released = max(s.released, last)
+	s.stalls = slices.DeleteFunc(s.stalls, func(stall tick.Stall) bool { return stall.Last <= s.released })
 	c.notifyWaiters()
 	return eventCount
 }

@@ -124,6 +124,16 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 			return s.sendBatch(ctx, socketPath)
 		},
 	}
+	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		// The arguments after that flag are unknown, so no repetition removes the record.
+		if socketPath != "" && !isFollowing && !isContinuous && !isTerminal(command.ErrOrStderr()) {
+			_ = runfile.FindDirectory(socketPath).SaveFailedBatch(rand.Text(), time.Now()) // The exit status shows the failure in any case.
+		}
+		if command.HasParent() {
+			return command.Parent().FlagErrorFunc()(command, err)
+		}
+		return err
+	})
 	addRequiredFlag(command, &socketPath, "socket", "`PATH` of the relay's event socket (required)")
 	command.Flags().BoolVar(&isFollowing, "follow", false, "send the lines that are appended to FILE until stopped")
 	command.Flags().BoolVar(&isContinuous, "continuous", false, "the pipe comes straight from a daemon, which writes each event at once")

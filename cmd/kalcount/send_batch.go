@@ -24,6 +24,9 @@ import (
 // not enough: a relay that is starting denies access until it has set its socket's group and mode.
 const maxDeniedDialCount = 5
 
+// maxSignalDelay is the time by which a signal to a pipeline may reach this process after the end of its pipe.
+const maxSignalDelay = 200 * time.Millisecond
+
 // maxPendingRejectionCount is about a second of the relay's answers to rejected lines.
 const maxPendingRejectionCount = 100_000
 
@@ -66,6 +69,12 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 
 	select {
 	case err = <-s.startInput():
+		if !s.isRegularFile && s.inputID != "" {
+			select {
+			case <-ctx.Done():
+			case <-time.After(maxSignalDelay):
+			}
+		}
 	case <-ctx.Done():
 		err = ctx.Err()
 	}

@@ -135,6 +135,18 @@ func TestPipeThatEndsEarlyIsRecorded(t *testing.T) {
 	}
 }
 
+func TestSignalJustAfterTheEndOfAPipeIsRecorded(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	sender := &eventSender{stderr: io.Discard, timeout: time.Minute, interrupted: t.Context(), dial: unixsocket.Dial, inputID: "pipe"}
+	sender.stdin = checkedReader{strings.NewReader(""), func() { time.AfterFunc(time.Millisecond, stop) }}
+	if err, records := sender.sendBatch(ctx, relay.SocketPath), listFailedBatches(t, directory); err == nil || len(records) != 1 {
+		t.Errorf("the records are %v with error %v, expected 1", records, err)
+	}
+}
+
 func TestContinuousPipeThatEndsWithinAnEventIsALoss(t *testing.T) {
 	t.Parallel()
 	relay := ticktest.StartRelay(t, ticktest.Behavior{})
@@ -152,7 +164,7 @@ func TestUsageErrorIsRecordedUntilEachFileIsSent(t *testing.T) {
 	for _, test := range []struct {
 		arguments     []string
 		expectedCount int
-	}{{[]string{first, second}, 2}, {[]string{first}, 1}, {[]string{second}, 0}, {[]string{"--follow", first, second}, 0}, {[]string{"--timeout=0", first}, 1}} {
+	}{{[]string{first, second}, 2}, {[]string{first}, 1}, {[]string{second}, 0}, {[]string{"--follow", first, second}, 0}, {[]string{"--timeout=0", first}, 1}, {[]string{"--timeout=60", first}, 2}} {
 		_, err := runSendCommand(t.Context(), relay, nil, test.arguments...)
 		if records := listFailedBatches(t, directory); len(records) != test.expectedCount {
 			t.Errorf("%+v: the records are %v with error %v", test, records, err)

@@ -47,7 +47,7 @@ func (f *Follower) isCopy(file *openFile) bool {
 		return false
 	}
 	history := file.history
-	isAppended := history.isCreatedEmpty && !file.predecessor.isRead && !history.isFiltered
+	isAppended := history.isCreatedEmpty && !history.hasUnseenWriter && !file.predecessor.isRead && !history.isFiltered
 	if isAppended || !f.hasShortWriter(file) || !hasUnnumberedEvent(file, f.buffer) {
 		return false
 	}
@@ -60,7 +60,7 @@ func (f *Follower) isCopy(file *openFile) bool {
 func (f *Follower) hasShortWriter(file *openFile) bool {
 	history, pollIndex, isUnread := file.history, f.history.pollIndex, file.offset == 0
 	// A file in a directory that had no watch may have been closed already, until a write without an opening shows its writer.
-	if history.isAdopted && isUnread && file.predecessor.isRead {
+	if file.isWrittenUnseen && isUnread && file.predecessor.isRead {
 		return true
 	}
 	if file.isWrittenUnseen && !history.hasUnseenWriter && pollIndex-file.firstData.pollIndex == maxCopyPollCount {

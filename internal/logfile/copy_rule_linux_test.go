@@ -103,11 +103,47 @@ func TestLogInANewDirectoryIsACopyUnlessItsWriterHasItOpen(t *testing.T) {
 			if l.expectPoll(nil, "{}"); isWriterRunning {
 				l.writeText(writer, "{}\n")
 			}
+			if err := l.follower.CheckLastLine(); !errors.Is(err, errPossibleCopy) {
+				t.Errorf("a stop before the next poll gives %v, expected %v", err, errPossibleCopy)
+			}
 			for range maxCopyPollCount - 1 {
 				assert.RequireNoError(t, l.poll())
 			}
 			l.expectUnverified(1)
 			l.expectPoll(expectedErr)
 		})
+	}
+}
+
+func TestFileThatAPollFindsEmptyWasCreatedEmpty(t *testing.T) {
+	for _, script := range []string{
+		"mv events.jsonl old; truncate -s 0 events.jsonl",
+		"mkdir next; touch next/file; ln -sfn next/file events.jsonl",
+	} {
+		for _, isDaemon := range []bool{false, true} {
+			l := openTestLog(t, "{}\n")
+			if isDaemon {
+				l.readLog("")
+			}
+			l.runShell(script)
+			l.expectPoll(nil)
+			if isDaemon {
+				l.appendText("", "{}\n")
+			} else {
+				l.appendOnce("{}\n")
+			}
+			l.expectPoll(nil, "{}")
+			assert.RequireNoError(t, l.pollRepeatedly())
+		}
+	}
+}
+
+func TestWaitEndsAtANewDirectory(t *testing.T) {
+	l := openTestLog(t, "")
+	directory := filepath.Dir(l.path)
+	assert.RequireNoError(t, errors.Join(os.Remove(directory), os.Mkdir(directory, 0o700)))
+	startedAt := time.Now()
+	if l.follower.Wait(time.Minute); time.Since(startedAt) >= time.Minute {
+		t.Error("Wait has lasted for its whole duration")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,6 +152,10 @@ func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 		if file.offset == 0 && file.info.Size() == 0 && file.history.writeCount > 1 {
 			f.loss = cmp.Or(f.loss, errTruncated)
 		}
+		// Its first write was a truncation.
+		if history := file.history; file.offset == 0 && file.info.Size() == 0 && history.firstClosePoll > 0 {
+			history.isCreatedEmpty, history.firstWritePoll, history.firstClosePoll, history.isFiltered = true, 0, 0, false
+		}
 		file.history.writeCount = 0
 	}
 	for index, file := range f.files {
@@ -173,14 +178,15 @@ func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 }
 
 // Wait sleeps for duration, and meanwhile reads the file events as they come. They have no times, and only their times tell a writer
-// that reopens its log from one that is restarted.
+// that reopens its log from one that is restarted. It ends early at a new directory or link, which needs its watch before the first write.
 func (f *Follower) Wait(duration time.Duration) {
 	for deadline := time.Now().Add(duration); ; {
 		f.watcher.waitForEvent(time.Until(deadline))
 		if now := time.Now(); now.Sub(deadline) <= maxReopenDuration {
 			f.observedAt = now
 		}
-		if f.readEvents(); !time.Now().Before(deadline) {
+		previousCounts := maps.Clone(f.replacementCounts)
+		if f.readEvents(); !time.Now().Before(deadline) || !maps.Equal(previousCounts, f.replacementCounts) {
 			return
 		}
 		time.Sleep(min(eventReadInterval, time.Until(deadline)))
@@ -308,13 +314,16 @@ func (f *Follower) closeFile(file *openFile) {
 	f.files = slices.DeleteFunc(f.files, func(other *openFile) bool { return other == file })
 }
 
-// CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends within a line, or within a run.
+// CheckLastLine is for a log whose writer has stopped. It returns ErrLinesLost if the log ends within a line, or within a run, or with a file that may be a copy.
 func (f *Follower) CheckLastLine() (loss error) {
 	if f.chain.isRunning {
 		loss = errRunCrashed
 	}
 	for _, file := range f.files {
 		loss = cmp.Or(loss, file.dropIncompleteLine())
+		if file.isWrittenUnseen && !file.history.hasUnseenWriter && f.mayBecomeCopy(file) && hasUnnumberedEvent(file, f.buffer) {
+			loss = cmp.Or(loss, errPossibleCopy)
+		}
 	}
 	return loss
 }

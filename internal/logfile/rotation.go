@@ -240,7 +240,11 @@ func (f *Follower) openNames(names []string, candidates map[fileID]*openFile) (o
 func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile, err error) {
 	h := &f.history
 	addFile := func(file *openFile, history *fileHistory) {
-		file.predecessor, file.isWrittenUnseen = &fileHistory{}, history.isAdopted && file.info.Size() > 0
+		if file.predecessor = (&fileHistory{}); history.isAdopted {
+			info, err := file.file.Stat() // The events show only later writes.
+			file.isWrittenUnseen = err != nil || info.Size() > 0
+			history.isCreatedEmpty = !file.isWrittenUnseen
+		}
 		if len(f.files) > 0 {
 			file.predecessor = f.files[len(f.files)-1].history
 		}

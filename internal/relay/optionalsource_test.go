@@ -28,5 +28,6 @@ func TestSourceIsRequiredOnlyIfItIsALastingDaemonThatTheRelayNeeds(t *testing.T)
 		job := f.startDaemon()
 		f.advanceTo(21.5)
 		expectRequirement(job, tick.Optional, tick.Optional)
+		expectRequirement(first, expectedFirst, "")
 	}
 }

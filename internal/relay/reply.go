@@ -59,13 +59,18 @@ func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
 	return tick.Welcome{Next: next, Counting: reason == "", NeedsSource: needsSource, Reason: reason, Requirement: r.computeRequirement(source)}
 }
 
+// computeRequirement lets no short job decide the answer, for itself or for a daemon beside it.
 func (r *Relay) computeRequirement(source *sourceState) tick.Requirement {
-	switch otherCount := r.sources.countSources(func(other *sourceState) bool { return other != source && other.isLive() }); {
+	isOther := func(other *sourceState) bool { return other != source && other.isLive() }
+	isLasting := func(s *sourceState) bool {
+		return len(r.rounds) > 0 && s.Cursor*1000-s.StartedAt >= r.rounds[len(r.rounds)-1].getAllowance().Milliseconds()
+	}
+	switch requiredCount := r.computeRequiredSourceCount(); {
 	case source.IsBatch:
 		return ""
-	case otherCount >= r.computeRequiredSourceCount():
+	case r.sources.countSources(func(other *sourceState) bool { return isOther(other) && isLasting(other) }) >= requiredCount:
 		return tick.Optional
-	case len(r.rounds) > 0 && source.Cursor*1000-source.StartedAt >= r.rounds[len(r.rounds)-1].getAllowance().Milliseconds():
+	case r.sources.countSources(isOther) < requiredCount && isLasting(source):
 		return tick.Required
 	}
 	return ""

@@ -185,7 +185,9 @@ func (s *Session) handleHello(hello tick.Hello) {
 		source.EndedAt = 0
 	}
 	r.recordReportedSteps(source, hello, now)
-	r.recordStall(hello.Stall)
+	for _, stall := range append(hello.EarlierStalls[:], hello.Stall) {
+		r.recordStall(stall)
+	}
 	r.limitRebootErrors(hello)
 	if hello.LostFrom != 0 {
 		r.giveUpTicks(hello.LostFrom, hello.Acknowledged, "lack events")

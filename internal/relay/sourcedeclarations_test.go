@@ -211,6 +211,18 @@ func TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEarlierStallAcrossABoundaryCostsTheRounds(t *testing.T) {
+	for last, expected := range map[int64]int64{59: 60, 60: noReport} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		d := f.startRecordableDaemon()
+		f.advanceTo(55)
+		d.disconnect()
+		d.hello.EarlierStalls[0] = tick.Stall{First: startTick + 58, Last: startTick + last, Milliseconds: 800, IsUndated: true}
+		d.hello.Stall, d.isDisconnected = tick.Stall{First: startTick + 62, Last: startTick + 63, Milliseconds: 800, IsUndated: true}, false
+		f.requireCounts(expected, expected)
+	}
+}
+
 func TestByeRevokesARoundThatIsLostAfterItsLastAcknowledgment(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	d := f.startRecordableDaemon()

@@ -101,12 +101,17 @@ func validate(m Message) error {
 		if len(m.Source) == 0 || len(m.Source) > MaxSourceBytes {
 			return fmt.Errorf("source has %d bytes, expected 1 to %d", len(m.Source), MaxSourceBytes)
 		}
+		for _, stall := range append(m.EarlierStalls[:], m.Stall) {
+			err := cmp.Or(checkRange("stall.first", stall.First, MaxTick), checkRange("stall.last", stall.Last, MaxTick), checkRange("stall.ms", stall.Milliseconds, maxMilliseconds))
+			if err != nil {
+				return err
+			}
+		}
 		return cmp.Or(
 			checkRange("start", m.Start, MaxTick), checkRange("acknowledged", m.Acknowledged, MaxTick), checkRange("lost_from", m.LostFrom, MaxTick),
 			checkRange("received", m.Received, MaxTick),
 			checkRange("start_ms", m.StartMilliseconds, maxMilliseconds), checkRange("stepped_at_ms", m.SteppedAtMilliseconds, maxMilliseconds),
 			checkRange("now_ms", m.NowMilliseconds, maxMilliseconds), checkRange("stop_timeout_ms", m.StopTimeoutMilliseconds, maxMilliseconds),
-			checkRange("stall.first", m.Stall.First, MaxTick), checkRange("stall.last", m.Stall.Last, MaxTick), checkRange("stall.ms", m.Stall.Milliseconds, maxMilliseconds),
 		)
 	case Goodbye:
 		return cmp.Or(checkRange("at_ms", m.AtMilliseconds, maxMilliseconds), checkRange("stepped_at_ms", m.SteppedAtMilliseconds, maxMilliseconds))

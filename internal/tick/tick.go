@@ -5,7 +5,10 @@
 package tick
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
+	"slices"
 	"strconv"
 )
 
@@ -59,6 +62,26 @@ type Hello struct {
 	StopTimeoutMilliseconds int64 `json:"stop_timeout_ms,omitempty"`
 	// Stall is set while a stall of a forwarder may have moved events between unacknowledged ticks.
 	Stall Stall `json:"stall,omitzero"`
+	// EarlierStalls has the others, because a round's boundary may lie between two.
+	EarlierStalls StallList `json:"earlier_stalls,omitzero"`
+}
+
+// StallList ends at its first zero element. It is an array so that a Hello is comparable.
+type StallList [16]Stall
+
+// MarshalJSON omits the zero elements.
+func (l StallList) MarshalJSON() ([]byte, error) {
+	return json.Marshal(slices.DeleteFunc(l[:], func(stall Stall) bool { return stall == Stall{} }))
+}
+
+// UnmarshalJSON rejects a list that is too long.
+func (l *StallList) UnmarshalJSON(data []byte) error {
+	var stalls []Stall
+	if err := json.Unmarshal(data, &stalls); err != nil || len(stalls) > len(l) {
+		return cmp.Or(err, errors.New("too many stalls"))
+	}
+	copy(l[:], stalls)
+	return nil
 }
 
 // Stall says that events of the ticks from First to Last may be filed up to Milliseconds from their time.

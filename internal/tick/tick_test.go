@@ -8,26 +8,27 @@ import (
 
 var encodings = map[string]Message{
 	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9}]`:                                   Hello{Version: Version, Source: "a", Start: 10, Acknowledged: 9},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"warnings":true}]`:                   Hello{Version, "a", 10, 0, 9, 0, false, 0, true, false, 0, 0, 0, 0, Stall{}},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"warnings":true}]`:                   Hello{Version, "a", 10, 0, 9, 0, false, 0, true, false, 0, 0, 0, 0, Stall{}, StallList{}},
 	`["welcome",{"next":10,"counting":true,"reason":""}]`:                                                Welcome{10, true, "", false, ""},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"batch":true}]`:                      Hello{Version, "a", 10, 0, 9, 0, false, 0, false, true, 0, 0, 0, 0, Stall{}},
-	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"step_ms":7000}]`:                    Hello{Version, "a", 10, 0, 9, 0, false, 0, false, false, 7000, 0, 0, 0, Stall{}},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"batch":true}]`:                      Hello{Version, "a", 10, 0, 9, 0, false, 0, false, true, 0, 0, 0, 0, Stall{}, StallList{}},
+	`["hello",{"version":1,"source":"a","start":10,"acknowledged":9,"step_ms":7000}]`:                    Hello{Version, "a", 10, 0, 9, 0, false, 0, false, false, 7000, 0, 0, 0, Stall{}, StallList{}},
 	`["welcome",{"next":10,"counting":false,"reason":"r","needs_source":true,"requirement":"optional"}]`: Welcome{10, false, "r", true, Optional},
 	`["tick",0]`:            Begin(0),
 	`["tick",1800000000]`:   Begin(1800000000),
 	`["end",1099511627776]`: End(MaxTick),
 	`["received",10]`:       Received(10),
 	`["goodbye"]`:           Goodbye{},
-	`["ack",{"tick":10,"counted":true,"reason":"","requirement":"required"}]`:      Ack{10, true, "", Required},
-	`["ack",{"tick":10,"counted":true,"reason":""}]`:                               Ack{10, true, "", ""},
-	`["ack",{"tick":10,"counted":false,"reason":"a\nb","requirement":"optional"}]`: Ack{10, false, "a\nb", Optional},
-	`["bye",{"counted":true,"reason":""}]`:                                         Bye{true, ""},
-	`["error",{"tick":10,"line":0,"cause":"c"}]`:                                   EventError{10, 0, "c"},
-	`["warning",{"tick":10,"line":0,"cause":"c"}]`:                                 Warning{10, 0, "c"},
-	`["refused",{"cause":"c","retry":true}]`:                                       Refused{"c", true},
+	`["hello",{"version":1,"source":"a","start":1,"acknowledged":0,"earlier_stalls":[{"first":1,"last":2,"ms":900}]}]`: Hello{Version: Version, Source: "a", Start: 1, EarlierStalls: StallList{{1, 2, 900, false}}},
+	`["ack",{"tick":10,"counted":true,"reason":"","requirement":"required"}]`:                                          Ack{10, true, "", Required},
+	`["ack",{"tick":10,"counted":true,"reason":""}]`:                                                                   Ack{10, true, "", ""},
+	`["ack",{"tick":10,"counted":false,"reason":"a\nb","requirement":"optional"}]`:                                     Ack{10, false, "a\nb", Optional},
+	`["bye",{"counted":true,"reason":""}]`:                                                                             Bye{true, ""},
+	`["error",{"tick":10,"line":0,"cause":"c"}]`:                                                                       EventError{10, 0, "c"},
+	`["warning",{"tick":10,"line":0,"cause":"c"}]`:                                                                     Warning{10, 0, "c"},
+	`["refused",{"cause":"c","retry":true}]`:                                                                           Refused{"c", true},
 
-	`["hello",{"version":1,"source":"a","start":1,"start_ms":1250,"acknowledged":0,"stepped_at_ms":9000}]`:                 Hello{Version, "a", 1, 1250, 0, 0, false, 0, false, false, 0, 9000, 0, 0, Stall{}},
-	`["hello",{"version":1,"source":"a","start":1,"acknowledged":0,"now_ms":1500,"stop_timeout_ms":3000}]`:                 Hello{Version, "a", 1, 0, 0, 0, false, 0, false, false, 0, 0, 1500, 3000, Stall{}},
+	`["hello",{"version":1,"source":"a","start":1,"start_ms":1250,"acknowledged":0,"stepped_at_ms":9000}]`:                 Hello{Version, "a", 1, 1250, 0, 0, false, 0, false, false, 0, 9000, 0, 0, Stall{}, StallList{}},
+	`["hello",{"version":1,"source":"a","start":1,"acknowledged":0,"now_ms":1500,"stop_timeout_ms":3000}]`:                 Hello{Version, "a", 1, 0, 0, 0, false, 0, false, false, 0, 0, 1500, 3000, Stall{}, StallList{}},
 	`["hello",{"version":1,"source":"a","start":1,"acknowledged":0,"stall":{"first":1,"last":2,"ms":900,"undated":true}}]`: Hello{Version: Version, Source: "a", Start: 1, Stall: Stall{1, 2, 900, true}},
 	`["goodbye",{"at_ms":10250}]`: Goodbye{AtMilliseconds: 10250},
 }
@@ -71,8 +72,9 @@ func TestParseRejectsInvalidLines(t *testing.T) {
 		`["hello",{"start":1}]`:     "source has 0 bytes",
 		`["end",99999999999999999]`: "tick is missing or outside",
 
-		`["hello",{"source":"a","start":1}]`:                     "acknowledged is missing",
-		`["hello",{"source":"` + strings.Repeat("a", 65) + `"}]`: "source has 65 bytes",
+		`["hello",{"earlier_stalls":[` + strings.Repeat("{},", 16) + `{}]}]`: "wrong JSON type",
+		`["hello",{"source":"a","start":1}]`:                                 "acknowledged is missing",
+		`["hello",{"source":"` + strings.Repeat("a", 65) + `"}]`:             "source has 65 bytes",
 	} {
 		_, err := Parse([]byte(line))
 		if err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "192.0.2.7") {

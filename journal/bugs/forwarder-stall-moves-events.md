@@ -14,11 +14,12 @@ A [numbered heartbeat](follow-unflushed-buffer.md) has a time, and the follower 
 A poll in which a second has ended is repeated before the clock is read (`TestStallWithinAPollMovesNoLine`).
 
 **Failed attempt.** Charging every stall to `max_source_gap` left the totals wrong within that allowance.
+Another independent model showed that one merged range cost two rounds after two harmless stalls in a relay's outage, so a hello now lists up to 17, and that heartbeats late in their second date nothing.
 
 **Two executions.** The forwarder wakes a millisecond after the boundary. In one execution the daemon has written a line just before the boundary, and in the other just after it. The bytes, the file's coarse times and the file events are the same, so one of the two is misfiled.
 Polling earlier would only move the error to the other side. A late input with numbered heartbeats is likewise noticed only by its next heartbeat.
 
-**Cost.** Without numbered heartbeats, a stall or a pause of the machine for over 0.5 s across a boundary costs two rounds. So do two stalls on either side of one while the relay acknowledges nothing, because a hello states one range. One reconnection per stall, and the optional field `undated`.
+**Cost.** Without numbered heartbeats, a stall or a pause of the machine for over 0.5 s across a boundary costs two rounds. One reconnection per stall, and the optional fields `undated` and `earlier_stalls`.
 Ending the rest would exclude every busy relay from every round, because each poll has some delay.
 
-**Tests.** `TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary`, `TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage`, `TestStallOfADatedInputIsNotUndated`, `TestInputThatArrivesInALaterTickIsAnUndatedStall`, `TestTimesInABacklogFileItsEvents`. `TestForwarderFilesAnEventOfAStallUnderItsOwnTick` is expected to fail.
+**Tests.** `TestStallCountsAgainstTheAllowanceOnlyAcrossARoundBoundary`, `TestStallBelowMaxLagIsDeclaredAndEndsNoCoverage`, those of `client/dated_input_test.go`, `TestTimesInABacklogFileItsEvents`. `TestForwarderFilesAnEventOfAStallUnderItsOwnTick` is expected to fail.

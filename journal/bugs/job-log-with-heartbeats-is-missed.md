@@ -10,7 +10,8 @@ In the opposite case, a follower that started and stopped while its daemon was d
 **Fix.** The relay says in `welcome` and `ack` whether a source is `required` or `optional`. The follower keeps its log run unless it is required. Until an answer, the read mark of its previous run decides, unless the log gets lines without a heartbeat.
 
 **Wrong guess.** The first version required every source without which the relay had too few daemons. Another independent model ran a job during the daemon's restart, so a source must now have run for `max_source_gap`.
-It also showed that `reset-sources` removed the log run of a running follower for good, which now creates it again (`TestRunningFollowerRestoresItsLogRun`).
+A third had a job make the daemon's log optional just before a reboot, so only such lasting sources make another optional.
+The second also showed that `reset-sources` removed the log run of a running follower for good, which now creates it again (`TestRunningFollowerRestoresItsLogRun`).
 
 **Cost.** One optional field. Until its first run has lasted `max_source_gap`, a daemon is treated like jobs: once its follower has stopped, the relay waits for it.
 
