@@ -109,7 +109,7 @@ func findBacklog(input io.Reader) (since time.Time, hasBacklog bool) {
 		return since, false
 	}
 	var status unix.Stat_t
-	if unix.Fstat(int(file.Fd()), &status) == nil {
+	if unix.Fstat(int(file.Fd()), &status) == nil && status.Atim.Sec > 0 { // A socket may have no times.
 		since = time.Unix(status.Atim.Unix())
 	}
 	for descriptors := []unix.PollFd{{Fd: int32(file.Fd()), Events: unix.POLLIN}}; ; {

@@ -38,8 +38,10 @@ type logModel struct {
 	// heartbeatKind is "none", "bare" or "numbered". With isUniform, all events are equal.
 	heartbeatKind        string
 	isPerLine, isUniform bool
-	isRunning            bool
-	writer               *os.File
+	// isCautious keeps a lasting writer from closing a file that would pass for a copy, so that none of its losses is excused.
+	isCautious bool
+	isRunning  bool
+	writer     *os.File
 	// pendingText is the rest of a write that a poll has seen in progress. pendingSteps run after the next polls, one each.
 	pendingText  string
 	pendingSteps []func()
@@ -110,7 +112,7 @@ func (m *logModel) closeWriter() {
 	if m.writer != nil {
 		assert.RequireNoError(m.T, m.writer.Close())
 		if !m.isRotationPending && !m.hasClosedWriter {
-			if m.hasClosedWriter = true; m.isLikeACopy() {
+			if m.hasClosedWriter = true; m.isLikeACopy() && (m.isPerLine || !m.isCautious) {
 				m.copyDeadlinePoll = m.pollIndex + 1
 			}
 		}
@@ -236,6 +238,10 @@ func (m *logModel) isLikeACopy() bool {
 	return m.heartbeatKind != "numbered" && isQuick && m.isExposed && (!m.isCreatedEmpty || m.isPredecessorRead)
 }
 
+func (m *logModel) mustKeepWriter() bool {
+	return m.isCautious && m.writer != nil && !m.isRotationPending && !m.hasClosedWriter && m.isLikeACopy()
+}
+
 func (m *logModel) getLogSize() int64 {
 	info, err := os.Stat(m.path)
 	if err != nil {
@@ -252,9 +258,20 @@ var healthyActions = map[string]func(m *logModel){
 			_ = os.Remove(path) // It may be gone.
 		}
 	},
-	"reopen": (*logModel).closeWriter,
-	"stop":   (*logModel).stopWriter,
-	"start":  (*logModel).startWriter,
+	"reopen": func(m *logModel) {
+		if !m.mustKeepWriter() {
+			m.closeWriter()
+		}
+	},
+	"stop": func(m *logModel) {
+		if m.isCautious && m.isRunning && m.writer == nil && !m.isPerLine {
+			m.writeLog("\n") // The last heartbeat would open the file.
+		}
+		if !m.mustKeepWriter() {
+			m.stopWriter()
+		}
+	},
+	"start": (*logModel).startWriter,
 	"write in two parts": func(m *logModel) {
 		if m.isRunning && m.pollIndex%modelTickPollCount < modelTickPollCount-1 {
 			line := m.createEvent()
@@ -380,17 +397,17 @@ func (m *logModel) runStep(hasFaults bool) {
 	}
 }
 
-func runSchedule(t *testing.T, seed uint64) {
+func runSchedule(t *testing.T, seed uint64, isCautious bool) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &logModel{
-		testLog: &testLog{T: t, path: filepath.Join(t.TempDir(), "events.jsonl")}, random: random,
+		testLog: &testLog{T: t, path: filepath.Join(t.TempDir(), "events.jsonl")}, random: random, isCautious: isCautious,
 		heartbeatKind: []string{"none", "bare", "numbered"}[random.IntN(3)], isPerLine: random.IntN(2) == 0, isUniform: random.IntN(2) == 0,
 		written: map[int64][]string{}, counted: map[int64][]string{}, isLost: map[int64]bool{}, isExcused: map[int64]bool{},
 	}
 	m.startFollower()
 	defer func() { m.follower.Close() }()
 	hasFaults := random.IntN(3) > 0
-	for m.startWriter(); m.pollIndex < modelPollCount || m.pendingText != "" || len(m.pendingSteps) > 0; m.runPoll() {
+	for m.startWriter(); m.pollIndex < modelPollCount || m.pendingText != "" || len(m.pendingSteps) > 0 || m.mustKeepWriter(); m.runPoll() {
 		m.runStep(hasFaults)
 	}
 	m.stopWriter()
@@ -399,14 +416,16 @@ func runSchedule(t *testing.T, seed uint64) {
 	for tick := range m.getTick() + 1 {
 		isExact := slices.Equal(slices.Sorted(slices.Values(m.written[tick])), slices.Sorted(slices.Values(m.counted[tick])))
 		if (m.isLost[tick] && !m.hasFault && !m.isExcused[tick]) || (!m.isLost[tick] && !isExact) {
-			t.Fatalf("seed %d (heartbeats %s, isPerLine %t, isUniform %t): tick %d has %d of %d events, and isLost is %t:\n%s", seed,
-				m.heartbeatKind, m.isPerLine, m.isUniform, tick, len(m.counted[tick]), len(m.written[tick]), m.isLost[tick], strings.Join(m.trace, "\n"))
+			t.Fatalf("seed %d (heartbeats %s, isPerLine %t, isUniform %t, isCautious %t): tick %d has %d of %d events, and isLost is %t:\n%s", seed,
+				m.heartbeatKind, m.isPerLine, m.isUniform, isCautious, tick, len(m.counted[tick]), len(m.written[tick]), m.isLost[tick], strings.Join(m.trace, "\n"))
 		}
 	}
 }
 
 func TestRandomSchedulesAreExactOrLost(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		synctest.Test(t, func(t *testing.T) { runSchedule(t, seed) })
+		for _, isCautious := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) { runSchedule(t, seed, isCautious) })
+		}
 	}
 }

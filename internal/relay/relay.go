@@ -89,7 +89,7 @@ type Relay struct {
 	clock clock
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	interruptedAt, nextStep time.Time
-	// sourceExpectedAt is the time of the latest withheld bye or refusal, after which a source may connect with old ticks.
+	// sourceExpectedAt is the time of the latest refusal, after which a source may connect with old ticks.
 	sourceExpectedAt time.Time
 	storage          storageState
 	// descriptorError is that of the latest descriptor received.
@@ -140,12 +140,15 @@ func (r *Relay) Step() time.Time {
 
 func (r *Relay) sendWithheldReplies(now time.Time) {
 	for _, session := range r.sessions {
-		wasByeDue := session.isByeDue
+		wasByeDue, source := session.isByeDue, session.source
 		if session.acknowledge() {
 			session.notify()
 		}
-		if wasByeDue && !session.isByeDue {
-			r.sourceExpectedAt = now
+		for _, round := range r.rounds {
+			// Without a step, the successor of a source that has started after a round has no tick in it.
+			if wasByeDue && !session.isByeDue && (source.Start < round.Times.End || source.isEndedByStep || source.IsUntimed) {
+				round.lateByeAt = now
+			}
 		}
 	}
 }

@@ -81,6 +81,8 @@ type roundState struct {
 	// blockedAt is when a source began to wait for an acknowledgment that explainMissingTicks withholds.
 	blockedAt time.Time
 	sealAt    time.Time
+	// lateByeAt is the time of the latest withheld bye after which a source may connect with ticks of the round.
+	lateByeAt time.Time
 	// sequenceConfirmedAt is when the tally confirmed this run's latest SequenceRequest.
 	sequenceConfirmedAt time.Time
 
@@ -162,8 +164,10 @@ func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 	// A source that has only just started may still be connecting: after an interruption of the relay, after its refusal
 	// or the late bye of its predecessor, and whenever one was missing at the round's end.
 	waitFrom := r.interruptedAt
-	if r.sourceExpectedAt.After(waitFrom) && !r.sourceExpectedAt.After(alarm.Now) {
-		waitFrom = r.sourceExpectedAt
+	for _, expectedAt := range []time.Time{r.sourceExpectedAt, round.lateByeAt} {
+		if expectedAt.After(waitFrom) && !expectedAt.After(alarm.Now) {
+			waitFrom = expectedAt
+		}
 	}
 	if waitFrom.Before(end) && r.sources.countRunningAt(round.Times.End) < max(r.computeRoundSourceCount(round), 1) {
 		waitFrom = end
