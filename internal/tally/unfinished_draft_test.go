@@ -47,14 +47,21 @@ func (c *cluster) completeUnsharedDescriptor(revision int) *protocol.Round {
 	return evidence.Get(roundID).Round
 }
 
-func (c *cluster) requireDescriptorAtStart(expected *protocol.Round) {
+// requirePublication requires that the siblings have expected at the start, and publish it although node 0 returns in the round.
+func (c *cluster) requirePublication(expected *protocol.Round) {
 	c.t.Helper()
 	c.advanceTo(roundID.Time())
 	for slot, n := range c.nodes[1:] {
 		if entry := n.tally.GetLedger().Get(roundID); entry == nil || entry.Round.Digest != expected.Digest {
-			c.t.Errorf("node %d lacks revision %d at the round's start", slot+1, expected.Revision)
+			c.t.Fatalf("node %d lacks revision %d at the round's start", slot+1, expected.Revision)
 		}
 	}
+	c.tamper, c.round, c.contributions = nil, expected, nodetest.BuildContributions(c.t, expected)
+	c.enrollRelays()
+	c.startNode(0, c.nodes[0].store)
+	c.advanceTo(expected.Times.GetEndTime())
+	c.sendReports(allRelays)
+	c.requireTotal(allRelays)
 }
 
 // replaceOfferedKey makes keeper 0 answer each RoundKeyRequest with another key, as a second node of it can.
@@ -73,14 +80,14 @@ func TestRoundSurvivesFailureOfNodeThatHasJustDescribedIt(t *testing.T) {
 	c := newDraftingCluster(t)
 	described := c.completeUnsharedDescriptor(1)
 	c.runtime.SetTime(described.GetEnrollTime())
-	c.requireDescriptorAtStart(described)
+	c.requirePublication(described)
 }
 
 func TestSecondKeyOfAKeeperCausesNoRevision(t *testing.T) {
 	c := newDraftingCluster(t)
 	described := c.completeUnsharedDescriptor(1)
 	c.replaceOfferedKey()
-	c.requireDescriptorAtStart(described)
+	c.requirePublication(described)
 }
 
 func TestDraftThatAKeeperRefusesIsReplaced(t *testing.T) {
@@ -135,7 +142,7 @@ func TestSiblingsCompleteTheRevisionOfANodeThatHasFailed(t *testing.T) {
 	c.tamper = omitRoundKeys
 	revised := c.completeUnsharedDescriptor(2)
 	c.tamper = nil
-	c.requireDescriptorAtStart(revised)
+	c.requirePublication(revised)
 }
 
 func TestRevisionThatIsSignedTooLateIsDiscarded(t *testing.T) {
