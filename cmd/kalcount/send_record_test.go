@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 	"github.com/kalvane/kalcount/internal/unixsocket"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func startRelayWithRunDirectory(t *testing.T, behavior ticktest.Behavior) (*ticktest.Relay, runfile.Directory) {
@@ -52,6 +53,17 @@ func checkStopOfAJobLog(t *testing.T, behavior ticktest.Behavior) {
 	if _, err := startFollowing(t, relay, l.path).stop(); !errors.Is(err, client.ErrDiscarded) {
 		t.Errorf("error is %v, expected %v", err, client.ErrDiscarded)
 	}
+}
+
+func TestRebootSoonAfterADaemonsFirstStartIsAGap(t *testing.T) {
+	t.Parallel()
+	relay, _ := startRelayWithRunDirectory(t, ticktest.Behavior{IsUndecided: true})
+	l := startFollowing(t, relay, filepath.Join(t.TempDir(), "events.jsonl"))
+	l.appendLines(heartbeatLine)
+	_, err := l.stop()
+	assert.RequireNoError(t, errors.Join(err, os.Remove(l.path)))
+	_, err = startFollowing(t, relay, l.path).stop()
+	knownissue.ExpectFailure(t, "new-daemon-log-is-not-required", err)
 }
 
 func TestIdleFollowerRemembersThatItsDaemonIsRequired(t *testing.T) {
