@@ -99,7 +99,6 @@ func (r *Relay) restore() {
 	r.updateChain()
 	r.loadSourceCount()
 	r.loadChains()
-	r.loadConsents()
 	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
 		r.restoreReport(reportDirectory + "/" + name)
 	}
@@ -107,6 +106,7 @@ func (r *Relay) restore() {
 	r.restoreUncountedTick()
 	r.adoptDescriptors(schedule.Descriptors, schedule.Roles)
 	r.descriptorError = nil
+	r.loadConsents()
 	// Protocol 1 stored descriptors without roles, and two files that have no successor.
 	if len(schedule.Roles) < len(schedule.Descriptors) {
 		for _, name := range []string{"started-rounds", "undescribed-round"} {

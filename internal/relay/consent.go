@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 // with a wrong clock can take an ended round again.
 const consentsName = "consents"
 
+// consentRecord with a zero Consent stands for the lost consents of Round and of all earlier rounds.
 type consentRecord struct {
 	Round   protocol.RoundID    `cbor:"round"`
 	Consent protocol.Commitment `cbor:"consent"`
@@ -38,15 +41,31 @@ func findConsent(records []consentRecord, id protocol.RoundID) protocol.Commitme
 	return protocol.Commitment{}
 }
 
+// loadConsents follows the restoration of the rounds. With a corrupt file, the relay may have consented in any that has started.
 func (r *Relay) loadConsents() {
-	r.env.LoadOrExit(consentsName, &r.consents.given)
+	_, err := r.env.Store.Read(consentsName)
+	isLoaded := r.env.LoadOrExit(consentsName, &r.consents.given)
 	r.consents.stored, r.consents.file.isCurrent = r.consents.given, true
+	if isLoaded || errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var lost consentRecord
+	for _, round := range r.rounds {
+		if round.Phase.isSealed() || !r.env.Now().Before(round.ID.Time()) {
+			lost.Round = round.ID
+		}
+	}
+	r.consents.given = []consentRecord{lost}
+	r.startConsentUpdate()
 }
 
 // applyCommitment consents to the first commitment that the tally shows for a round. The relay shows only a stored consent.
 func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitment) {
 	given := r.consents.given
-	if commitment != (protocol.Commitment{}) && findConsent(given, id) == (protocol.Commitment{}) {
+	isDecided := func(record consentRecord) bool {
+		return record.Round == id || record.Round > id && record.Consent == (protocol.Commitment{})
+	}
+	if commitment != (protocol.Commitment{}) && !slices.ContainsFunc(given, isDecided) {
 		r.consents.given = slices.Concat(given[max(len(given)+1-protocol.MaxHeldRoundCount, 0):], []consentRecord{{id, commitment}})
 		r.startConsentUpdate()
 	}

@@ -100,6 +100,9 @@ type Relay struct {
 func New(env *node.Environment, options Options) *Relay {
 	now := env.Now()
 	r := &Relay{env: env, options: options, memberships: map[identity.PublicKey]*network.Membership{}, interruptedAt: now, nextStep: now}
+	// The restoration starts writes, whose tasks take the mutex.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.restore()
 	return r
 }

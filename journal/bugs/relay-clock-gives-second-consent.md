@@ -10,6 +10,6 @@
 
 **Rejected.** Requiring the collectors' time to have been before the end. Dishonest keepers can hold that time back.
 
-**Cost.** One more state file, of at most 14 KB. An excluded relay needs a writable disk to consent, like an included one. A corrupt file counts as an old disk.
+**Cost.** One more state file, of at most 14 KB. An excluded relay needs a writable disk to consent, like an included one. A corrupt file [ends its consents in the open rounds](corrupt-consents-give-second-consent.md).
 
 **Test.** `TestRelayThatTakesAnEndedRoundAgainGivesNoSecondConsent`.
