@@ -110,13 +110,6 @@ func (s faultyStore) Write(name string, data []byte) error {
 	return s.Store.Write(name, data)
 }
 
-func (s faultyStore) OpenLog(name string, visit func(int64, []byte)) (node.Log, error) {
-	if s.machine.isDiskReadOnly {
-		return nil, syscall.EROFS
-	}
-	return s.Store.OpenLog(name, visit)
-}
-
 func (s faultyStore) Remove(name string) error {
 	if s.machine.isDiskReadOnly {
 		return syscall.EROFS

@@ -39,7 +39,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	case round.Phase == unverified && r.computeSpareAllowance(round, alarm.Now) < 0 && isVerified:
 		r.giveUp(round, sealRevoked, "its gaps and the clock error that is possible since its end exceed max_source_gap (%s); %s", round.getAllowance(), clockAdvice)
 		return
-	case round.Phase == unverified && isVerified && r.explainPendingTicks(round, alarm.Now) == "" && r.pollReconnectionTime(round, alarm):
+	case round.Phase == unverified && isVerified && r.explainPendingTicks(round, alarm.Now) == "":
 		round.applyTransition(sealVerified)
 	case round.Phase == unverified && r.collectSealEvidence(round) != round.savedEvidence:
 	default:
@@ -48,12 +48,6 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	round.isUnconfirmed = true
 	// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.
 	r.startReportUpdate(round)
-}
-
-// pollReconnectionTime gives sources time to connect after a start on a failing disk, which may lack their run files and the
-// previous run's evidence.
-func (r *Relay) pollReconnectionTime(round *roundState, alarm *node.Alarm) bool {
-	return r.storage.err == nil || alarm.PollElapsed(r.interruptedAt, round.computeReconnectDelay())
 }
 
 // pollUnverifiedSealTime requires that a reading has vouched for this boot's clock, or a clock that is ahead would end the round.

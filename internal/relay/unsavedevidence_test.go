@@ -151,20 +151,6 @@ func TestReportThatIsNoLongerWithheldOutlivesACrash(t *testing.T) {
 	f.requireCounts(60)
 }
 
-// The source has been connected to the previous run, which could not save that. It can leave no run file either.
-func TestRestoredReportWaitsForSourcesToReconnect(t *testing.T) {
-	f, _ := newUnverifiedFixture(t)
-	f.isDiskReadOnly = true
-	f.connectSource(formatLine(lateHello))
-	f.advanceTo(65)
-	f.isCutOff = false
-	f.startRelay()
-	f.advanceTo(65.3)
-	f.isDiskReadOnly = false
-	f.connectSource(formatLine(lateHello) + formatTicks(50, 50, 7) + goodbye)
-	f.requireCounts(noReport)
-}
-
 func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
 	f, _ := newUnverifiedFixture(t)
 	f.isDiskReadOnly = true

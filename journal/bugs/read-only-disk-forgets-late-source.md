@@ -6,12 +6,14 @@ Found by an independent model, testing the fix of [a report that ignored a loss]
 
 **Cause.** The report's file could not be replaced, and looked complete. The run file was deleted already.
 
-**Fix.** A file that lacks evidence and cannot be replaced is removed, which works on a full disk. Run files stay until the evidence is durable. After a restart on a failing disk the report waits up to 5 s, as a seal does, so that a source which still runs can connect again.
+**Fix.** A file that lacks evidence and cannot be replaced is removed, which works on a full disk. Run files stay until the evidence is durable.
 
 A restored report also compares new evidence with that in its file. It used to compare with none, so a stale `is_withheld` could cost the round at a later crash.
+
+**Wrong guess.** That a report which is restored on a read-only disk must wait for sources to connect again. A relay does not start there, because it cannot create its status socket, so that wait was removed. Waiting after every restart excluded healthy relays that return just before the deadline.
 
 **Still open.** The disk is read-only, the late source connects and so leaves no run file, and then both it and the relay end before the tally returns. In another execution that source never ran. The relay's next run finds the same disk in both, and no other party has heard of the source.
 
 **Cost of the remedy.** Discarding every unverified report that has no checkpoint would exclude each relay that [crashes in an outage of the tally](crash-while-awaiting-time.md), and would not find a source that [never connects](undeclared-daemon-is-missed.md). `source_count` covers both for a daemon.
 
-**Test.** `TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport`, `TestRunFileStaysUntilItsEvidenceIsSaved`, `TestReportThatIsNoLongerWithheldOutlivesACrash`, `TestRestoredReportWaitsForSourcesToReconnect`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`.
+**Test.** `TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport`, `TestRunFileStaysUntilItsEvidenceIsSaved`, `TestReportThatIsNoLongerWithheldOutlivesACrash`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`.
