@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
@@ -13,6 +14,8 @@ import (
 func TestRequestsStateAndHealthDoNotDependOnEvents(t *testing.T) {
 	var traces [2][]string
 	for index, eventCount := range []int{0, 50} {
+		// Both relays draw the same random delays.
+		cryptotest.SetGlobalRandom(t, 1)
 		f := newDescribedFixture(t, relay.ContinuousMode)
 		d, node := f.startDaemon(), f.tally.nodes[0]
 		record := func(format string, arguments ...any) {

@@ -1,9 +1,10 @@
 package nodetest
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -70,7 +71,12 @@ func (r *Runtime) StepWallClock(offset time.Duration) {
 }
 
 // Random implements node.Runtime.
-func (r *Runtime) Random() uint64 { return rand.Uint64() }
+func (r *Runtime) Random() uint64 {
+	// cryptotest.SetGlobalRandom makes this source repeatable.
+	var value [8]byte
+	rand.Read(value[:])
+	return binary.LittleEndian.Uint64(value[:])
+}
 
 // Call implements node.Runtime. RunUntilIdle delivers the request and the answer through their wire encoding.
 func (r *Runtime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
