@@ -87,7 +87,7 @@ func TestForwarderFilesAnEventOfAStallUnderItsOwnTick(t *testing.T) {
 		time.Sleep(400 * time.Millisecond) // The event is written now.
 		actual, err := s.client.Send([]byte("a"))
 		assert.RequireNoError(t, err)
-		if actual != 101 && !s.client.MarkCaughtUp() && len(s.client.streams[0].stalls) == 0 {
+		if actual != 101 && !s.client.MarkCaughtUp() && !s.client.streams[0].buildHello().Stall.IsUndated {
 			violation = fmt.Errorf("an event of tick 101 is in tick %d, without a loss", actual)
 		}
 	})

@@ -80,9 +80,7 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		return s.abortRun("the log has no heartbeat that the relay requires, and its writer may still append to a rotated file")
 	}
 	hello, err := record.savePause(stoppedAt, follower.HasFile())
-	if err != nil && follower.HasHeartbeats() && !s.source.GetStatus().IsOptional {
-		return s.finishRun(ctx, nil) // The relay has too few daemons without this one, so the time is a gap.
-	} else if err != nil {
+	if err != nil {
 		return s.abortRun(fmt.Sprintf("the log has no heartbeat that the relay requires, and the next start could not tell whether it has missed lines: %v", err))
 	}
 	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat that the relay requires, so rounds count only if this command starts again; to retire the log, run `kalcount reset-sources`\n", s.inputName)

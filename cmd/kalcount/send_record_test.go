@@ -55,6 +55,15 @@ func checkStopOfAJobLog(t *testing.T, behavior ticktest.Behavior) {
 	}
 }
 
+func TestStopOfAnUndecidedLogWithoutARunDirectoryIsALoss(t *testing.T) {
+	t.Parallel()
+	l := startFollowing(t, ticktest.StartRelay(t, ticktest.Behavior{IsUndecided: true}), filepath.Join(t.TempDir(), "events.jsonl"))
+	l.appendLines(heartbeatLine)
+	if _, err := l.stop(); err == nil || !strings.Contains(err.Error(), "will not count") {
+		t.Errorf("error is %v, expected a stop without a goodbye", err)
+	}
+}
+
 func TestRebootSoonAfterADaemonsFirstStartIsAGap(t *testing.T) {
 	t.Parallel()
 	relay, _ := startRelayWithRunDirectory(t, ticktest.Behavior{IsUndecided: true})

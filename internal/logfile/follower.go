@@ -34,6 +34,8 @@ const (
 	maxClosedWatchCount = 256
 	// eventReadInterval is the least time between two reads of file events in Wait.
 	eventReadInterval = 5 * time.Millisecond
+	// maxDeniedDuration is the longest time for which a poll waits for access to the log.
+	maxDeniedDuration = time.Second
 	// defaultMaxLineDuration is the value of MaxLineDuration after Open.
 	defaultMaxLineDuration = 2 * time.Second
 )
@@ -140,7 +142,11 @@ func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 	startedAt := time.Now()
 	f.now, f.loss = readTime{tick, f.history.pollIndex, startedAt}, nil
 	defer func() { f.history.pollIndex++ }()
-	if err := f.openNewFiles(); err != nil {
+	// A new directory gets its owner after its creation. To the caller, this wait is a stall.
+	for err = f.openNewFiles(); errors.Is(err, os.ErrPermission) && time.Since(startedAt) < maxDeniedDuration; err = f.openNewFiles() {
+		time.Sleep(eventReadInterval)
+	}
+	if err != nil {
 		return false, err
 	}
 	// With the sizes from newest to oldest, no line of a writer that moves to the next file is read before an earlier one.

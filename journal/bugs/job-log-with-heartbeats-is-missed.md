@@ -13,6 +13,7 @@ In the opposite case, a follower that started and stopped while its daemon was d
 A third had a job make the daemon's log optional just before a reboot, so only such lasting sources make another optional.
 The second also showed that `reset-sources` removed the log run of a running follower for good, which now creates it again (`TestRunningFollowerRestoresItsLogRun`).
 The log runs of frequent jobs then made the relay withhold byes, each of which postponed the previous round's seal. A late bye now postpones only the rounds in which its source's successor can have a tick (`TestLateByesOfTheNextRoundDoNotPostponeTheSeal`).
+A fourth showed that a follower without access to the run directory took an undecided log for a required one (`TestStopOfAnUndecidedLogWithoutARunDirectoryIsALoss`).
 
 **Cost.** One optional field. Until its first run has lasted `max_source_gap`, a daemon is treated like jobs: once its follower has stopped, the relay waits for it.
 
