@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/knownissue"
@@ -50,4 +51,12 @@ func TestShreddingOfAClosedFileIsNoLoss(t *testing.T) {
 	}
 	assert.RequireNoError(t, os.WriteFile(l.path+".0", []byte("shredded"), 0o600))
 	knownissue.ExpectFailure(t, "follow-drops-idle-writer", l.pollRepeatedly())
+}
+
+func TestAppendingToALogOfALowerLayerIsNoLoss(t *testing.T) {
+	l := openTestLog(t, "{}\n")
+	marker := &l.follower.files[0].marker
+	marker.birthTime = marker.birthTime.Add(-time.Hour) // The copy to the upper layer changes it.
+	l.appendOnce("{}\n")
+	knownissue.ExpectFailure(t, "follow-overwritten-log", l.pollRepeatedly())
 }

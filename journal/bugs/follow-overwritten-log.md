@@ -1,4 +1,4 @@
-# A followed log that was overwritten with equal events showed no loss
+# A followed log that was overwritten with equal events showed no loss (its cost on overlayfs is open)
 
 Found by an independent model, testing the rebuilt follower. v0.2.0 has it too.
 
@@ -12,6 +12,6 @@ The file's birth time shows the copy, and the follower then maps a new descripto
 
 **Not chosen.** A write event without growth misses a job that writes more than the last one, and races with writes in progress.
 
-**Cost.** One page per open file. The first opening for writing of a non-empty log in a container's image costs the round. Elsewhere than on Linux, and for a file that was empty at the last poll, the earlier checks are all there is.
+**Cost.** One page per open file. The first opening for writing of a non-empty log in a container's image costs the round, as another independent model showed: an append and an overwriting with the same first bytes both only change the birth time (`TestAppendingToALogOfALowerLayerIsNoLoss`, expected to fail). Sparing it would miss that overwriting. Elsewhere than on Linux, and for a file that was empty at the last poll, the earlier checks are all there is.
 
 **Test.** `TestOverwritingWithTheSameLinesIsALoss`.
