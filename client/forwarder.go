@@ -20,19 +20,27 @@ func (c *Client) isBatchJob() bool { return c.options.Batch && !c.isForwarder() 
 //
 // If the last call was more than minStall ago, the relay gives up a round that has started or ended since, unless AdvanceTick has
 // had the start of each second. After more than Options.MaxLag, MarkCaughtUp declares those ticks lost in any case, as ReportLoss does, and returns true.
-// It does nothing without Options.MaxLag.
+// A forward step of the wall clock is a stall too, because the monotonic clock may have stopped while the input's writer ran.
+// MarkCaughtUp does nothing without Options.MaxLag.
 func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.stopCause != nil || !c.isForwarder() {
 		return false
 	}
-	s, previousUptime, previousTick := c.getRecordingStream(), c.clock.uptime, c.clock.tick
+	s, previous := c.getRecordingStream(), c.clock
 	steadyTick, step := c.clock.update()
-	lag := c.clock.uptime - previousUptime
+	lag, wallLag := c.clock.uptime-previous.uptime, time.UnixMilli(c.clock.milliseconds).Sub(time.UnixMilli(previous.milliseconds))
 	hasLagged = lag > c.options.MaxLag
-	if !hasLagged && lag > minStall && steadyTick > previousTick {
-		s.declareStall(previousTick, steadyTick, lag, !c.isInputDated && !c.wasInputDated)
+	if step > 0 || (wallLag-lag > minStall && c.clock.tick > previous.tick) {
+		first := previous.tick
+		if step > 0 && s.coveredUntil != 0 {
+			// The skipped time extends the coverage. That moves the gap since the last heartbeat, so the stall includes the gap.
+			first, s.skippedUntil = min(first, s.coveredUntil/1000), min(s.coveredUntil+step.Milliseconds(), c.clock.milliseconds)
+		}
+		s.declareStall(first, c.clock.tick, wallLag, true)
+	} else if !hasLagged && lag > minStall && steadyTick > previous.tick {
+		s.declareStall(previous.tick, steadyTick, lag, !c.isInputDated && !c.wasInputDated)
 	}
 	c.wasInputDated = c.isInputDated
 	if hasLagged {
@@ -43,6 +51,7 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 	}
 	if isBatch := s.isBatch || c.clock.uptime-c.lastHeartbeat > c.options.MaxLag; step != 0 || isBatch != s.isBatch {
 		c.replaceStream(isBatch, step)
+		c.markCovered(0) // Only a heartbeat extends the successor's coverage.
 	}
 	if hasLagged && step != 0 {
 		c.loseTicks(c.clock.tick) // The backlog goes in this tick.

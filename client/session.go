@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -304,7 +305,8 @@ func (s *session) appendOutput(output []byte) []byte {
 		case isEnding:
 			s.saidGoodbye = true
 			return appendControl(output, tick.Goodbye{
-				AtMilliseconds: s.stream.coveredUntil, StepMilliseconds: s.stream.stepTotal, SteppedAtMilliseconds: s.stream.steppedAt,
+				AtMilliseconds: s.stream.coveredUntil, StepMilliseconds: s.stream.stepTotal,
+				SteppedAtMilliseconds: cmp.Or(s.stream.skippedUntil, s.stream.steppedAt),
 			})
 		default:
 			return output

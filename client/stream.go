@@ -43,6 +43,9 @@ type stream struct {
 	lostFrom int64
 	// These are the fields of tick.Hello and tick.Goodbye, in milliseconds.
 	startedAt, stepTotal, steppedAt, coveredUntil int64
+	// skippedUntil is coveredUntil plus the forward step that has ended a forwarder's stream, or 0. It replaces steppedAt in the
+	// goodbye, after a hello that has reported the step.
+	skippedUntil int64
 }
 
 // startStream appends a stream that starts at startedAt, in Unix milliseconds, and connects it. The caller holds c.mutex.
