@@ -86,8 +86,7 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 			if err != nil {
 				s.source.ReportLoss()
 			} else if file, isFile := s.stdin.(*os.File); isFile {
-				// Only a read with data sets the access time, which dates the next run's backlog. An older one can only cost a round.
-				_ = unix.Futimes(int(file.Fd()), nil)
+				markPipeEmpty(file)
 			}
 			return s.finishRun(ctx, err)
 		case <-signaled:
@@ -98,6 +97,15 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 		case <-waitExpired:
 			return s.abortRun("its writer is still running")
 		}
+	}
+}
+
+// markPipeEmpty sets the access time, which dates the next run's backlog, because only a read with data does. A FIFO can get a new
+// writer at any time, so the time is one at which it was still empty.
+func markPipeEmpty(file *os.File) {
+	emptyAt := unix.NsecToTimeval(time.Now().UnixNano())
+	if _, hasBacklog := findBacklog(file); !hasBacklog {
+		_ = unix.Futimes(int(file.Fd()), []unix.Timeval{emptyAt, emptyAt}) // An older time can only cost a round.
 	}
 }
 

@@ -117,6 +117,20 @@ func TestContinuousDatesTheEndOfAFIFOWithoutEvents(t *testing.T) {
 	}
 }
 
+func TestEndOfAFIFODoesNotDateTheEventsOfItsNextWriter(t *testing.T) {
+	t.Parallel()
+	path, oldTime := filepath.Join(t.TempDir(), "events.fifo"), time.Now().Add(-time.Hour).Truncate(time.Second)
+	assert.RequireNoError(t, errors.Join(syscall.Mkfifo(path, 0o600), os.Chtimes(path, oldTime, oldTime)))
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	assert.RequireNoError(t, err)
+	defer reader.Close()
+	assert.RequireNoError(t, os.WriteFile(path, []byte("{}\n"), 0o600))
+	markPipeEmpty(reader)
+	if since, hasBacklog := findBacklog(reader); !hasBacklog || !since.Equal(oldTime) {
+		t.Errorf("hasBacklog is %t since %v, expected a backlog since %v", hasBacklog, since, oldTime)
+	}
+}
+
 func TestEachCauseOfALossIsPrintedOnce(t *testing.T) {
 	var stderr strings.Builder
 	sender := &eventSender{stderr: &stderr}
