@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -126,6 +127,7 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	}
 	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		// The arguments after that flag are unknown, so no repetition removes the record.
+		socketPath := cmp.Or(findBatchSocketPath(os.Args), socketPath)
 		if socketPath != "" && !isFollowing && !isContinuous && !isTerminal(command.ErrOrStderr()) {
 			_ = runfile.FindDirectory(socketPath).SaveFailedBatch(rand.Text(), time.Now()) // The exit status shows the failure in any case.
 		}
@@ -143,6 +145,20 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	command.Flags().DurationVar(&s.maxLag, "max-lag", defaultMaxLag,
 		"with --follow or --continuous: longest stall of this command, and longest time between heartbeats")
 	return command
+}
+
+// findBatchSocketPath returns the value of --socket in arguments that do not parse, or "" if they are not those of a batch.
+func findBatchSocketPath(arguments []string) (socketPath string) {
+	for index, argument := range arguments {
+		if value, hasValue := strings.CutPrefix(argument, "--socket="); hasValue {
+			socketPath = value
+		} else if argument == "--socket" && index+1 < len(arguments) {
+			socketPath = arguments[index+1]
+		} else if argument == "--follow" || argument == "--continuous" {
+			return ""
+		}
+	}
+	return socketPath
 }
 
 func (s *eventSender) validateDurations() error {

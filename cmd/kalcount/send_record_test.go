@@ -207,6 +207,32 @@ func TestUsageErrorIsRecordedUntilEachFileIsSent(t *testing.T) {
 	}
 }
 
+func TestInvalidFlagBeforeTheSocketIsRecorded(t *testing.T) {
+	// os.Args is global, so this test is not parallel.
+	defer func(arguments []string) { os.Args = arguments }(os.Args)
+	for commandLine, expectedCount := range map[string]int{
+		"send --timeout 60 --socket SOCKET events.jsonl": 1,
+		"send --timeout --socket SOCKET events.jsonl":    1,
+		"send -batch --socket=SOCKET":                    1,
+		"--quiet=true send --socket SOCKET":              1,
+		"send --quiet --socket SOCKET --follow log":      0,
+		"send --quiet --socket":                          0,
+	} {
+		socketPath := filepath.Join(t.TempDir(), "events.sock")
+		directory := runfile.FindDirectory(socketPath)
+		assert.RequireNoError(t, directory.Create(-1))
+		os.Args = []string{"kalcount"}
+		for argument := range strings.FieldsSeq(commandLine) {
+			os.Args = append(os.Args, strings.ReplaceAll(argument, "SOCKET", socketPath))
+		}
+		command := newRootCommand()
+		command.SetErr(io.Discard)
+		if err, records := command.Execute(), listFailedBatches(t, directory); err == nil || len(records) != expectedCount {
+			t.Errorf("%s: the records are %v with error %v, expected %d", commandLine, records, err, expectedCount)
+		}
+	}
+}
+
 func TestBatchIsRecordedWhileItWaitsForAConnectedRelay(t *testing.T) {
 	t.Parallel()
 	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{NotCountingReason: "waiting"})

@@ -14,7 +14,7 @@ The name has a hash of the input's inode and modification time, so a repetition 
 The first version removed it as soon as the relay counted, so an unreadable file left none, as another independent model showed. A file that is sent in part leaves one that no repetition removes (`TestFileThatCannotBeReadToItsEndIsRecorded`).
 A third model showed that a path which cannot be found left none, and that the advice in `status` made an operator repeat a partial file. Such a path, or a directory, is now recorded by its name, except on a terminal, and only a file that is older than the attempt removes that record.
 A fourth model got three more failures past it: a signal that stops a pipe, a second path, and a kill while `send` waits for a relay that is connected but not counting. Each now leaves a record, and so does a pipe that ends within an event, or a signal to the Python example.
-A fifth showed that a flag which does not parse left none, and that a signal to a process group can arrive after the end of the pipe, so `send` waits 0.2 s for one. A flag error before `--socket` still leaves none, because the directory is unknown.
+A fifth showed that a flag which does not parse left none, and that a signal to a process group can arrive after the end of the pipe, so `send` waits 0.2 s for one. The parser stops at an invalid flag, so `send` then searches its arguments for `--socket` (`TestInvalidFlagBeforeTheSocketIsRecorded`).
 A producer that dies alone between two lines looks like the end of its batch, which is again two executions.
 
 **Not chosen.** In continuous mode the file is ignored, because [a failed `send` must not cost a daemon's round](waiting-send-looks-like-a-crash.md). Recognizing a pipe by its content would store a function of the events.
