@@ -12,10 +12,17 @@ import (
 
 // An idle daemon closes its ticks in longer ranges, and opens none with an event.
 func TestRequestsStateAndHealthDoNotDependOnEvents(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { compareIdleAndBusyTraces(t, seed) })
+	}
+}
+
+func compareIdleAndBusyTraces(t *testing.T, seed uint64) {
+	t.Helper()
 	var traces [2][]string
 	for index, eventCount := range []int{0, 50} {
 		// Both relays draw the same random delays.
-		cryptotest.SetGlobalRandom(t, 1)
+		cryptotest.SetGlobalRandom(t, seed)
 		f := newDescribedFixture(t, relay.ContinuousMode)
 		d, node := f.startDaemon(), f.tally.nodes[0]
 		record := func(format string, arguments ...any) {

@@ -6,7 +6,9 @@
 
 **Cause.** The probes for a consent begin after a random delay, which depends on no event. The two relays drew different ones.
 
-**Fix.** Both relays draw from the same seed. The traces must still be equal.
+**Fix.** Both relays draw from the same seed, for each of 16 seeds. The traces must still be equal.
+
+**Failed attempt.** One seed was less strict than the old test. An independent model showed that it missed a planted bug in which a busy relay always draws a long delay.
 
 **Cost.** None: the product is unchanged.
 
