@@ -103,6 +103,8 @@ type Client struct {
 	// MarkCaughtUp, because a pause of the whole machine delays that time too.
 	isInputDated, wasInputDated bool
 	needsSourceSince            time.Time // of the first of consecutive welcomes with NeedsSource, or zero
+	// lastCoveringTick is that of the last MarkCaughtUp at which a stream that covers time had no bye, or the clock had stepped.
+	lastCoveringTick int64
 	// firstEventTick is the least tick of an event.
 	firstEventTick int64
 	// uncountedReason is the relay's last reason why a tick from firstEventTick on, or the goodbye of a batch job, does not count.

@@ -53,6 +53,9 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 		c.replaceStream(isBatch, step)
 		c.markCovered(0) // Only a heartbeat extends the successor's coverage.
 	}
+	if c.hasCoveringStream() || step != 0 {
+		c.lastCoveringTick = c.clock.tick
+	}
 	if hasLagged && step != 0 {
 		c.loseTicks(c.clock.tick) // The backlog goes in this tick.
 	}

@@ -112,3 +112,22 @@ func TestEachChangeOfTheUncountedReasonIsReportedWithoutEvents(t *testing.T) {
 		t.Errorf("reasons are %q, expected %q", reasons, expected)
 	}
 }
+
+func TestIdleForwarderBecomesOptionalOnlyAfterItsOwnCoverageHasEnded(t *testing.T) {
+	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
+		s.forwardFor(time.Second)
+		s.client.RecordHeartbeat()
+		s.expectLines(`["tick",100]`, `["end",100]`)
+		s.writeReply(tick.Ack{Tick: 100, Counted: true, Requirement: tick.Required})
+		s.client.EndCoverage()
+		s.isBatch = true
+		s.acceptGoodbye(101, `["tick",101]`, `["goodbye",{"at_ms":101000}]`)
+		for index, isOptional := range []bool{false, true} {
+			s.forwardFor(time.Second)
+			s.writeReply(tick.Ack{Tick: 101 + int64(index), Counted: true, Requirement: tick.Optional})
+			if status := s.client.GetStatus(); status.IsOptional != isOptional || status.IsRequired == isOptional {
+				s.Errorf("ack %d: status is %+v, expected IsOptional %t", index, status, isOptional)
+			}
+		}
+	})
+}

@@ -56,6 +56,10 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	case tick.Ack:
 		c.recordRequirement(s, m.Requirement)
 		m.Tick = min(m.Tick, s.getLastClosedTick())
+		// Another source has replaced the daemon of an idle forwarder. Before that tick, it may have been the forwarder's own.
+		if m.Requirement == tick.Optional && m.Tick > c.lastCoveringTick && !c.hasCoveringStream() {
+			c.status.IsRequired, c.status.IsOptional = false, true
+		}
 		if c.acknowledgeTicks(current, m); !m.Counted && m.Tick >= c.firstEventTick {
 			c.isUncounted, c.uncountedReason = true, m.Reason
 		}

@@ -126,6 +126,10 @@ func (c *Client) getRecordingStream() *stream {
 	return c.streams[len(c.streams)-1]
 }
 
+func (c *Client) hasCoveringStream() bool {
+	return slices.ContainsFunc(c.streams, func(s *stream) bool { return !s.isBatch })
+}
+
 // openTick closes the ticks of the recording stream before current.
 func (c *Client) openTick(current int64) {
 	if s := c.getRecordingStream(); current > s.open {

@@ -19,6 +19,6 @@ A producer that dies alone between two lines looks like the end of its batch, wh
 
 **Not chosen.** In continuous mode the file is ignored, because [a failed `send` must not cost a daemon's round](waiting-send-looks-like-a-crash.md). Recognizing a pipe by its content would store a function of the events.
 
-**Cost.** A pipe that fails or gets a signal costs the round even if it is repeated, and so does a mistyped path in a script, unless the operator removes its file. A remedy for the rest needs a declared schedule of batches, which is a feature.
+**Cost.** A signal within 0.2 s after a complete pipe's end costs the round too, because a producer that the same signal has ended looks alike. A pipe that fails or gets a signal costs the round even if it is repeated, and so does a mistyped path in a script, unless the operator removes its file. A remedy for the rest needs a declared schedule of batches, which is a feature.
 
 **Tests.** Those of `cmd/kalcount/send_record_test.go`, `TestFailedBatchIsRecordedUntilTheSameFileIsSent`, `TestFailedBatchCostsItsRoundInBatchModeUnlessItIsRepeated`. `TestBatchThatNeverReachesTheRelay`, which leaves no file, is expected to fail.
