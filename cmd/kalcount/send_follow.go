@@ -69,8 +69,8 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	}
 	s.source.HoldTicks(0)
 	record.writes.Wait()
-	// The log has been idle for idleLogTimeout, so a margin for the resolution of file times hides no line.
-	stoppedAt := lastPollAt.Add(-time.Second)
+	// The log has been idle for idleLogTimeout, so markMargin hides no line.
+	stoppedAt := lastPollAt.Add(-markMargin)
 	if record.isRequired() {
 		defer record.saveReadMark(stoppedAt)
 		return s.finishRun(ctx, nil)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +16,9 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 func startFollowingWithRunDirectory(t *testing.T) (*followedLog, runfile.Directory) {
@@ -110,4 +114,39 @@ func TestStallWithinAPollMovesNoLine(t *testing.T) {
 	if !errors.Is(err, io.EOF) || filedTick == 0 || filedTick > writtenTick {
 		t.Errorf("filedTick is %d with error %v, expected at most %d", filedTick, err, writtenTick)
 	}
+}
+
+// recordingConnection copies each write to lines.
+type recordingConnection struct {
+	net.Conn
+	lines *sync.Map
+}
+
+func (c recordingConnection) Write(data []byte) (int, error) {
+	c.lines.Store(string(data), nil)
+	return c.Conn.Write(data)
+}
+
+// Any second can be a round's boundary.
+func TestUnreadLinesCostEveryTickSinceTheReadMark(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
+	var lines sync.Map
+	sender := &eventSender{inputName: "events.jsonl", stderr: io.Discard, maxLag: time.Hour}
+	assert.RequireNoError(t, sender.openForwarder(relay.SocketPath, client.Options{Dial: func(ctx context.Context, socketPath string) (net.Conn, error) {
+		connection, err := unixsocket.Dial(ctx, socketPath)
+		return recordingConnection{connection, &lines}, err
+	}}))
+	defer sender.source.Abort()
+	readAt, modifiedAt := time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
+	assert.RequireNoError(t, directory.SaveMark(runfile.GetReadMark(sender.inputName), readAt))
+	(&logRecord{sender: sender, directory: directory}).reportMissedLines(modifiedAt, modifiedAt)
+	relay.WaitUntil(func(r ticktest.Record) bool { return r.GapCount == 1 })
+	for line := range lines.Range {
+		message, _ := tick.Parse([]byte(line.(string)))
+		if hello, isHello := message.(tick.Hello); isHello && hello.Start == readAt.Unix()+1 && hello.Acknowledged == modifiedAt.Unix() {
+			return
+		}
+	}
+	t.Errorf("no hello declares the ticks from %d to %d lost", readAt.Unix()+1, modifiedAt.Unix())
 }

@@ -14,6 +14,9 @@ import (
 // logRunInterval is the time after which a log run is created again if `kalcount reset-sources` has removed it.
 const logRunInterval = 500 * time.Millisecond
 
+// markMargin is the time by which the mark of a stop precedes the last poll, for the resolution of file times.
+const markMargin = time.Second
+
 // logRecord is what a follower leaves in the run directory, for the time after its stop or crash. If the relay requires the log's
 // daemon, that time is a gap, and a read mark lets the next start find lines in it. Any other log has a log run, for which the relay waits.
 type logRecord struct {
@@ -33,7 +36,7 @@ type logRecord struct {
 
 // reportMissedLines tells the relay whether the log has changed since an earlier follower last read it.
 func (r *logRecord) reportMissedLines(modifiedAt, changedAt time.Time) {
-	const message = "%s: the round of its last change will not count: this command was not running then\n"
+	const message = "%s: the rounds from this command's previous run to the log's last change will not count\n"
 	s := r.sender
 	readAt, pausedAt := r.directory.GetMarkTime(runfile.GetReadMark(s.inputName)), r.directory.GetMarkTime(runfile.GetPauseMark(s.inputName))
 	pause := runfile.BuildPauseHello(s.inputName, pausedAt)
@@ -56,7 +59,7 @@ func (r *logRecord) reportMissedLines(modifiedAt, changedAt time.Time) {
 		_ = r.directory.RemoveMark(runfile.GetPauseMark(s.inputName)) // A mark that remains can only cost a round.
 	case !readAt.IsZero() && modifiedAt.After(readAt):
 		fmt.Fprintf(s.stderr, message, s.inputName)
-		s.source.EndEarlierSource(rand.Text(), modifiedAt, modifiedAt)
+		s.source.EndEarlierSource(rand.Text(), readAt.Add(min(markMargin, modifiedAt.Sub(readAt))), modifiedAt)
 	}
 }
 
