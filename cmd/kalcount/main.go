@@ -14,7 +14,7 @@ import (
 
 func main() {
 	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
-	if err := newRootCommand().Execute(); err != nil {
+	if err := executeCommand(newRootCommand()); err != nil {
 		fmt.Fprintln(os.Stderr, "kalcount:", err)
 		os.Exit(1)
 	}
@@ -47,7 +47,6 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand(), newResetSourcesCommand())
 	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
 	addUsageToArgumentErrors(root)
-	failOnOutputError(root)
 	return root
 }
 

@@ -20,17 +20,12 @@ func (w *checkedWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// failOnOutputError makes every subcommand of root fail if a write to its standard output has failed.
-func failOnOutputError(root *cobra.Command) {
-	var output checkedWriter
-	root.PersistentPreRun = func(command *cobra.Command, _ []string) {
-		output.writer = command.OutOrStdout()
-		command.SetOut(&output)
+// executeCommand runs root, and fails if a write to its standard output has failed. Cobra runs no hook around --help.
+func executeCommand(root *cobra.Command) error {
+	output := checkedWriter{writer: root.OutOrStdout()}
+	root.SetOut(&output)
+	if err := root.Execute(); err != nil || output.err == nil {
+		return err
 	}
-	root.PersistentPostRunE = func(*cobra.Command, []string) error {
-		if output.err != nil {
-			return fmt.Errorf("the command has finished, but its output is incomplete: %w", output.err)
-		}
-		return nil
-	}
+	return fmt.Errorf("the command has finished, but its output is incomplete: %w", output.err)
 }

@@ -19,11 +19,13 @@ func TestCommandFailsIfItsOutputCannotBeWritten(t *testing.T) {
 	t.Chdir(t.TempDir())
 	configtest.WriteFile(t, "old.csv", configtest.FormatRoster(2))
 	configtest.WriteFile(t, "new.csv", configtest.FormatRoster(3))
-	root := newRootCommand()
-	root.SetArgs([]string{"roster", "compare", "old.csv", "new.csv"})
-	root.SetOut(fullWriter{})
-	if err := root.Execute(); !errors.Is(err, syscall.ENOSPC) {
-		t.Errorf("error is %v, expected ENOSPC", err)
+	for _, arguments := range [][]string{{"roster", "compare", "old.csv", "new.csv"}, {"--help"}, {"plan", "-h"}, {"help", "plan"}} {
+		root := newRootCommand()
+		root.SetArgs(arguments)
+		root.SetOut(fullWriter{})
+		if err := executeCommand(root); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("error of %q is %v, expected ENOSPC", arguments, err)
+		}
 	}
 }
 

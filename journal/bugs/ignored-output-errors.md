@@ -8,6 +8,8 @@
 
 **Fix.** The root command keeps the first error of any subcommand's standard output, and fails with it.
 
+**First attempt.** Cobra's hooks did that, but none runs around `--help`, as a second model showed. The check now surrounds the whole execution.
+
 **Cost.** A command that has taken effect can exit 1. Its message says that it has finished.
 
 **Test.** `TestCommandFailsIfItsOutputCannotBeWritten`.
