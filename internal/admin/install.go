@@ -67,8 +67,15 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 	if index < 0 {
 		return fmt.Errorf("this %s is not in generation %d and has nothing to endorse: run kalcount network install", c.config.Role, previousCount)
 	}
+	missingCount := len(listMissingEndorsers(chain))
 	successor.Endorsements[index] = successor.Endorse(c.key)
-	if err := c.checkEndorsement(ctx, installed, chain); err != nil {
+	if len(listMissingEndorsers(chain)) == missingCount && config.CountCommonGenerations(installed, chain) < len(chain) {
+		// The file already has this signature, as after a restore, so the command only installs it.
+		err = c.checkInstallation(ctx, chain)
+	} else {
+		err = c.checkEndorsement(ctx, installed, chain)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", c.path, err)
 	}
 	text, err := config.EncodeNetwork(chain)

@@ -77,6 +77,18 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	assert.ExpectText(t, output.String(), `Not endorsed by ["tally" "keeper-a" "keeper-b"]`)
 }
 
+// The restored keeper has the network file from before its endorsement, and the successor has started.
+func TestRestoredCollectorRepeatsItsEndorsement(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	restored := configtest.NewNode(t, config.Keeper, 1)
+	s.now = proposalTime.AddDate(0, 0, 5)
+	assert.RequireNoError(t, s.endorse(restored))
+	if configtest.ReadFile(t, restored.Network) != configtest.ReadFile(t, s.path) {
+		t.Error("the restored keeper's network file differs from the endorsed file")
+	}
+}
+
 func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
 	keeper := configtest.NewNode(t, config.Keeper, 1)
 	path := proposeReplacementOfKeeperB(t, keeper)
