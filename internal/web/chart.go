@@ -142,7 +142,7 @@ func (c *chart) addRun(yAxis axis, firstIndex int, points []point, marksAll bool
 			marker.Class = "saturated"
 		} else if p.IsLost {
 			marker.Class = "lost"
-		} else if p.IsPartial {
+		} else if p.IsPartial || p.IsDisputed {
 			marker.Class = "partial"
 		}
 		if marksAll || len(points) == 1 || marker.Class != "value" {

@@ -23,6 +23,8 @@ type figure struct {
 	// IsPartial marks a counter that has no network estimate, and a distinct count that lacks some relays.
 	IsPartial, IsDistinct              bool
 	IsLost, IsSaturated, IsImplausible bool
+	// IsDisputed marks every value of a round with a disputed relay.
+	IsDisputed bool
 }
 
 func newFigure(view *results.View, statistic *results.Statistic, binIndex int) figure {
@@ -31,6 +33,7 @@ func newFigure(view *results.View, statistic *results.Statistic, binIndex int) f
 		interval: estimate.Interval{Value: value, Low: value, High: value}, Quantity: results.FormatQuantity(float64(value), isBytes),
 		Total: results.FormatInteger(value), Coverage: view.DescribeCoverage(statistic.GetRole()), IsDistinct: statistic.Distinct != nil,
 		IsLost: statistic.IsLostInNoise(value), IsSaturated: statistic.Kind == results.KindLowerBound, IsImplausible: statistic.IsImplausible,
+		IsDisputed: view.Totals.DisputedCount > 0,
 	}
 	f.IsPartial = f.IsDistinct && statistic.Coverage < 1
 	if isBytes {
@@ -59,6 +62,9 @@ func newFigure(view *results.View, statistic *results.Statistic, binIndex int) f
 // describe returns the figure as plain text.
 func (f figure) describe() string {
 	text := f.Quantity
+	if f.IsDisputed {
+		text = "disputed, " + text
+	}
 	switch {
 	case f.IsImplausible:
 		return text + " (implausible)"

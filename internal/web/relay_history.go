@@ -25,6 +25,7 @@ type relayRound struct {
 	results.RoundEntry
 	Outcome    relayOutcome
 	IsIncluded bool
+	IsDisputed bool
 	// IsParticipationKnown is set for a round without a result whose missing relays the tally has recorded.
 	// HasNoReport is set if the tally had confirmed no report at all.
 	IsParticipationKnown, IsMissing, HasNoReport bool
@@ -50,7 +51,7 @@ func (p *pageRequest) loadRelayHistory(search string, fallback *roster.Relay, re
 				return nil, err
 			}
 			if row, isListed := history.findRelay(view.Result); isListed {
-				round.Outcome, round.IsIncluded = row.GetOutcome(), row.IsIncluded()
+				round.Outcome, round.IsIncluded, round.IsDisputed = row.GetOutcome(), row.IsIncluded(), row.IsDisputed
 				history.PublishedCount++
 			}
 		}
@@ -107,5 +108,5 @@ func (h *relayHistory) findRelay(result *protocol.Result) (relayRow, bool) {
 	if index < 0 {
 		return relayRow{}, false
 	}
-	return relayRow{Relay: &h.Relay, Inclusion: result.Proposal.Inclusions[index]}, true
+	return newRelayRow(result, index), true
 }

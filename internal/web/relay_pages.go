@@ -26,19 +26,33 @@ var relayOutcomes = map[protocol.Inclusion]relayOutcome{
 		"a restored backup or snapshot, or a restart after a crash. Stop any copy."},
 }
 
+var disputedOutcome = relayOutcome{"included, but disputed", "A second run with its key had a source in the round, " +
+	"so the totals may lack that run's events. Stop any copy."}
+
 // relayRow is a relay of a published round.
 type relayRow struct {
 	*roster.Relay
-	Inclusion protocol.Inclusion
+	Inclusion  protocol.Inclusion
+	IsDisputed bool
 	// rank orders the matches of a search.
 	rank int
+}
+
+func newRelayRow(result *protocol.Result, index int) relayRow {
+	_, isDisputed := slices.BinarySearch(result.Proposal.Disputed, index)
+	return relayRow{Relay: &result.Roster.Relays[index], Inclusion: result.Proposal.Inclusions[index], IsDisputed: isDisputed}
 }
 
 // IsIncluded reports whether the relay's counts are in the totals.
 func (r relayRow) IsIncluded() bool { return r.Inclusion == protocol.Included }
 
 // GetOutcome returns the relay's outcome in words.
-func (r relayRow) GetOutcome() relayOutcome { return relayOutcomes[r.Inclusion] }
+func (r relayRow) GetOutcome() relayOutcome {
+	if r.IsDisputed {
+		return disputedOutcome
+	}
+	return relayOutcomes[r.Inclusion]
+}
 
 // BuildLink returns the URL of the relay's history.
 func (r relayRow) BuildLink() string { return "/relays?" + url.Values{"search": {r.Name}}.Encode() }
@@ -73,9 +87,9 @@ func listRelays(result *protocol.Result, search string) (rows []relayRow, includ
 	lowerSearch := strings.ToLower(search)
 	key, _ := identity.ParsePublicKey(search) // No relay has the zero key.
 	var groups [2 * rankNone][]relayRow
-	for index, inclusion := range result.Proposal.Inclusions {
-		relay := &result.Roster.Relays[index]
-		row := relayRow{relay, inclusion, rankRelay(relay, search, lowerSearch, key)}
+	for index := range result.Proposal.Inclusions {
+		row := newRelayRow(result, index)
+		row.rank = rankRelay(row.Relay, search, lowerSearch, key)
 		if row.rank == rankNone {
 			continue
 		}

@@ -129,6 +129,28 @@ func TestSiteFollowsChangingMeasurement(t *testing.T) {
 	}
 }
 
+func TestPeriodLinksCrossPeriodsWithoutTheStatistic(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	for age, name := range map[protocol.RoundID]string{70: "retired", 35: "temporary", 1: "added"} {
+		setMeasurement(t, collector, fmt.Sprintf("[[statistic]]\nname = %q\nevent = \"fetch\"\nuser_bound = 1\n", name))
+		collector.Publish(t, webtest.GetToday()-age*webtest.Day, protocoltest.Outcome{})
+	}
+	handler := web.NewHandler(collector.GetSource())
+	crawlSite(t, handler)
+	requireText(t, getBody(t, handler, "/statistic?name=retired"), "No value in this period", `rel="prev"`)
+	getResponse(t, handler, "/statistic?name=unknown&rounds=90", http.StatusNotFound)
+}
+
+func TestSeriesAndRelayPagesMarkADisputedRound(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	setMeasurement(t, collector, "[[statistic]]\nname = \"fetches\"\nevent = \"fetch\"\nuser_bound = 1\n")
+	collector.Publish(t, webtest.GetToday()-webtest.Day, protocoltest.Outcome{Disputed: []int{3}})
+	handler := web.NewHandler(collector.GetSource())
+	crawlSite(t, handler)
+	requireText(t, getBody(t, handler, "/statistic?name=fetches"), ">disputed</span>")
+	requireText(t, getBody(t, handler, "/relays?search="+url.QueryEscape(collector.Roster.Relays[3].Name)), "included, but disputed")
+}
+
 func TestNamesStayText(t *testing.T) {
 	const hostile = `=1+<img src=x>"/../&`
 	collector, id := webtest.NewCollector(2, 10), webtest.GetToday()-webtest.Day

@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"net/url"
 	"slices"
@@ -174,7 +175,8 @@ func (p *pageRequest) buildStatisticList() (any, error) {
 	return data, err
 }
 
-// statisticPage shows either one trend with Points, or the largest bins' trends with Breakdown.
+// statisticPage shows either one trend with Points, or the largest bins' trends with Breakdown. Without Latest, it
+// only links to the other periods.
 type statisticPage struct {
 	page
 	Window    *window
@@ -215,7 +217,10 @@ func (p *pageRequest) buildStatisticPage() (any, error) {
 	}
 	bin := p.query.Get("bin")
 	view, statistic, err := p.findLatestWithBin(w, p.query.Get("name"), bin)
-	if err != nil {
+	if _, isAbsent := errors.AsType[notFoundError](err); isAbsent && (w.Earlier != "" || w.Later != "") {
+		// Another period may have the statistic, and a search of all periods would be unbounded.
+		return statisticPage{page: p.newPage("No value in this period", "/statistics"), Window: w}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	data := statisticPage{Window: w, Heading: newHeading(p.query, statistic), Latest: newPublished(view), Statistic: statistic}

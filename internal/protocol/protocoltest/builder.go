@@ -124,6 +124,8 @@ type Outcome struct {
 	DistinctCounts map[string]float64
 	// Excluded holds the reason for each excluded relay, by roster index.
 	Excluded map[int]protocol.Inclusion
+	// Disputed holds the ascending roster indexes of the disputed relays.
+	Disputed []int
 	// HasNoise adds noise of the declared deviation, seeded by the round ID. Otherwise totals equal Counts.
 	HasNoise bool
 }
@@ -154,7 +156,7 @@ func (b *Builder) BuildPublication(t testing.TB, id protocol.RoundID, outcome Ou
 // SignResult returns a result with all signed parts but no totals, and does not check that it may be published.
 func (b *Builder) SignResult(round *protocol.Round, outcome Outcome) *protocol.Result {
 	source := newRandom(round.ID, "result")
-	proposal := &protocol.Proposal{Descriptor: round.Digest, Deadline: round.GetReportDeadline().UnixMilli()}
+	proposal := &protocol.Proposal{Descriptor: round.Digest, Deadline: round.GetReportDeadline().UnixMilli(), Disputed: outcome.Disputed}
 	for index := range b.Roster.Relays {
 		inclusion, isExcluded := outcome.Excluded[index]
 		if !isExcluded {
