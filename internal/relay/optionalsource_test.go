@@ -31,3 +31,24 @@ func TestSourceIsRequiredOnlyIfItIsALastingDaemonThatTheRelayNeeds(t *testing.T)
 		expectRequirement(first, expectedFirst, "")
 	}
 }
+
+// A follower whose log has no more heartbeats is a batch source.
+func TestBatchSourceIsOptionalOnlyBesideTheLastingDaemonsThatTheRelayNeeds(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	follower := f.startDaemon()
+	follower.hello.Batch = true
+	requireRequirementAt := func(second float64, expected tick.Requirement) {
+		t.Helper()
+		f.advanceTo(second)
+		if ack := findReply[tick.Ack](follower); ack.Tick < startTick+int64(second)-1 || ack.Requirement != expected {
+			t.Fatalf("at second %v the latest ack is %+v, expected the requirement %q", second, ack, expected)
+		}
+	}
+	first := f.startDaemon()
+	requireRequirementAt(10.5, tick.Optional)
+	first.stop()
+	requireRequirementAt(11.5, "")
+	f.startDaemon()
+	requireRequirementAt(12.5, "")
+	requireRequirementAt(16.5, tick.Optional)
+}

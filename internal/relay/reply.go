@@ -66,10 +66,10 @@ func (r *Relay) computeRequirement(source *sourceState) tick.Requirement {
 		return len(r.rounds) > 0 && s.Cursor*1000-s.StartedAt >= r.rounds[len(r.rounds)-1].getAllowance().Milliseconds()
 	}
 	switch requiredCount := r.computeRequiredSourceCount(); {
-	case source.IsBatch:
-		return ""
 	case r.sources.countSources(func(other *sourceState) bool { return isOther(other) && isLasting(other) }) >= requiredCount:
 		return tick.Optional
+	case source.IsBatch:
+		return ""
 	case r.sources.countSources(isOther) < requiredCount && isLasting(source):
 		return tick.Required
 	}

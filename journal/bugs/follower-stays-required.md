@@ -10,4 +10,4 @@ Found by a model, reading the fix for [logs of jobs](job-log-with-heartbeats-is-
 
 **Cost.** Stopping such a follower for good needs `kalcount reset-sources`, as for any log that is not required. The answer comes once the daemon has used the socket for `max_source_gap`; a follower that stops earlier retires the log with its daemon.
 
-**Test.** `TestIdleForwarderBecomesOptionalOnlyAfterItsOwnCoverageHasEnded`.
+**Tests.** `TestBatchSourceIsOptionalOnlyBesideTheLastingDaemonsThatTheRelayNeeds`, `TestIdleForwarderBecomesOptionalOnlyAfterItsOwnCoverageHasEnded`.
