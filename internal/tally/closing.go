@@ -61,7 +61,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 			t.env.Go(func() { t.requestAdvance(r, call, timing) })
 		})
 	}
-	if state.isActive || state.standby.pollTakeover(t, len(due) > 0, alarm, timing) {
+	if state.isActive || state.standby.pollTakeover(t, len(due) > 0, nil, alarm, timing) {
 		state.isActive = state.isActive || len(due) > 0 && entry.Inventory.Votes != 0
 		for _, sendRequest := range due {
 			sendRequest()

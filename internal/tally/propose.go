@@ -17,6 +17,8 @@ const (
 	forecastLeadDivisor = 5
 	// While reports arrive after the scheduled deadline, scans run for at most 1 / scanTimeDivisor of the time.
 	scanTimeDivisor = 10
+	// A proposal takes up to proposalWriteCount writes of registers in sequence, and two coordinators preempt each other at each.
+	proposalWriteCount = 10
 )
 
 // coordinator is this node's volatile state on the way to a round's proposal:
@@ -76,7 +78,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	hasProposal := len(c.proposal.GetValue().Head) > 0
 	// Shortly before the expiry there is no time to wait for an earlier coordinator after the deadline.
 	lastWait := findLatest(c.round.Times.GetExpiryTime().Add(-2*c.round.Measurement.Schedule.ReportGrace), c.round.GetReportDeadline())
-	state.isActive = state.isActive || state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), alarm, timing)
+	state.isActive = state.isActive || state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r), alarm, timing)
 	// The attempts of a node that is cut off would only preempt the one that has taken over.
 	if !state.isActive || t.isCutOffFrom(c.proposal.Slots) {
 		return
@@ -108,6 +110,18 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		s.isComplete = true
 		t.env.Go(func() { t.finishScan(c, state, s, timing) })
 	}
+}
+
+// estimateWriteTimes returns by slot how long the writes of a proposal may take. It omits the nodes that lack a keeper while
+// this one reaches all, since they cannot complete the round.
+func (t *Tally) estimateWriteTimes(r *round) map[int]time.Duration {
+	writeTimes, reachesKeepers := map[int]time.Duration{}, t.reachesKeepers(r.collection.round)
+	for slot := range r.progress.siblings {
+		if !reachesKeepers || !r.progress.siblings[slot].reachedKeepersAt.IsZero() {
+			writeTimes[slot] = proposalWriteCount * t.outages.store.GetLatency()
+		}
+	}
+	return writeTimes
 }
 
 // chooseScan begins the scan that is due, if any. A shard closes only with all records of the snapshot. A conflict can take

@@ -13,12 +13,10 @@ import (
 	"github.com/kalvane/kalcount/internal/register"
 )
 
-// A node leaves a task to each earlier coordinator that answers for two poll intervals and takeoverWriteCount writes of its own
-// disk, within these limits. The closing takes that many writes in sequence, and two coordinators preempt each other at each.
+// A node leaves a task to each earlier coordinator that answers for two poll intervals, within these limits.
 const (
-	takeoverWriteCount = 10
-	minTakeoverDelay   = 2 * time.Second
-	maxTakeoverDelay   = 30 * time.Second
+	minTakeoverDelay = 2 * time.Second
+	maxTakeoverDelay = 30 * time.Second
 )
 
 // listCoordinatorSlots returns the slots that store a round's drafts and its proposal, in order of precedence.
@@ -173,7 +171,8 @@ type standby struct {
 }
 
 // pollTakeover reports whether every earlier coordinator is unreachable or cut off, or has had its time since the task became due.
-func (s *standby) pollTakeover(t *Tally, isDue bool, alarm *node.Alarm, timing ledger.Timing) bool {
+// writeTimes extends that time by slot, and may be nil.
+func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Duration, alarm *node.Alarm, timing ledger.Timing) bool {
 	if !isDue {
 		s.dueSince = time.Time{}
 	} else if s.dueSince.IsZero() {
@@ -186,7 +185,7 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, alarm *node.Alarm, timing l
 	for _, sibling := range t.listSiblings() {
 		// A sibling that this run has not polled yet may well be running.
 		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable && !sibling.IsCutOff || sibling.LastContact.IsZero() && sibling.LastError == nil) {
-			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+takeoverWriteCount*t.outages.store.GetLatency(), maxTakeoverDelay)
+			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot], maxTakeoverDelay)
 		}
 	}
 	return delay == 0 || isDue && alarm.PollElapsed(s.dueSince, delay)

@@ -1,46 +1,88 @@
 package tally_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// slowStore advances the cluster's time by latency in each write.
+// slowStore advances the cluster's time by latency in each write before endTime. Without that limit, the cluster may never be idle.
 type slowStore struct {
 	node.Store
 	owner   *clusterNode
 	latency time.Duration
+	endTime time.Time
 }
 
 func (s slowStore) Write(name string, data []byte) error {
-	runtime := s.owner.cluster.runtime
-	runtime.SetTime(runtime.Now().Add(s.latency))
-	s.owner.SetTime(runtime.Now())
+	if runtime := s.owner.cluster.runtime; runtime.Now().Before(s.endTime) {
+		runtime.SetTime(runtime.Now().Add(s.latency))
+		s.owner.SetTime(runtime.Now())
+	}
 	return s.Store.Write(name, data)
 }
 
-// Node 0 answers polls, and none of its requests for round keys arrives.
-func TestTakeoverAllowsForSlowWrites(t *testing.T) {
-	const latency = time.Second
-	c := newCluster(t, 3)
+// measureTakeover returns how long after start node 1, whose writes take latency, first sends a request that isTask accepts.
+// Node 0 answers polls, and no such request of any node arrives.
+func (c *cluster) measureTakeover(start time.Time, latency time.Duration, isTask func(protocol.Message) bool) time.Duration {
 	var takenOverAt time.Time
 	for slot, n := range c.nodes {
 		n.isCallLost = func(request protocol.Message) bool {
-			_, isKeyRequest := request.(*protocol.RoundKeyRequest)
-			if isKeyRequest && slot == 1 && takenOverAt.IsZero() {
+			if isTask(request) && slot == 1 && takenOverAt.IsZero() {
 				takenOverAt = c.runtime.Now()
 			}
-			return isKeyRequest
+			return isTask(request)
 		}
 	}
-	c.nodes[1].disk.Store = slowStore{c.nodes[1].store, c.nodes[1], latency}
-	start := c.runtime.Now()
+	c.nodes[1].disk.Store = slowStore{c.nodes[1].store, c.nodes[1], latency, start.Add(30 * latency)}
 	c.runUntil(time.Minute, func() bool { return !takenOverAt.IsZero() })
-	if delay := takenOverAt.Sub(start); delay < 10*latency || delay > 20*latency {
+	return takenOverAt.Sub(start)
+}
+
+// measureProposalTakeover is measureTakeover from the report deadline to the first request for a register of the round.
+func measureProposalTakeover(t *testing.T, latency time.Duration, isCutOffFromKeepers bool) time.Duration {
+	c := newReportingCluster(t, 3)
+	c.sendReports(allRelays)
+	c.silentRelays = allRelays
+	c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool {
+		return isCutOffFromKeepers && peer.PublicKey != c.Chain[0].Tally.PublicKey
+	}
+	c.advanceTo(c.round.GetReportDeadline().Add(-30 * time.Second))
+	return c.measureTakeover(c.round.GetReportDeadline(), latency, func(request protocol.Message) bool {
+		_, isScan := request.(*protocol.ShardRequest)
+		update, isUpdate := request.(*protocol.RegisterRequest)
+		return isScan || isUpdate && strings.Contains(update.Name, roundID.String())
+	})
+}
+
+func TestTakeoverOfAProposalAllowsForSlowWrites(t *testing.T) {
+	const latency = time.Second
+	if delay := measureProposalTakeover(t, latency, false); delay < 10*latency || delay > 20*latency {
 		t.Errorf("node 1 takes over after %s, expected 10 to 20 writes of %s", delay, latency)
+	}
+}
+
+func TestTakeoverAwaitsNoWritesOfANodeWithoutKeepers(t *testing.T) {
+	const latency = time.Second
+	if delay := measureProposalTakeover(t, latency, true); delay < 0 || delay >= 10*latency {
+		t.Errorf("node 1 takes over after %s, expected less than 10 writes of %s", delay, latency)
+	}
+}
+
+// Node 0 may be cut off from a keeper, and requests to keepers preempt nothing.
+func TestTakeoverOfRequestsToKeepersAwaitsNoWrites(t *testing.T) {
+	const latency = time.Second
+	c := newCluster(t, 3)
+	delay := c.measureTakeover(c.runtime.Now(), latency, func(request protocol.Message) bool {
+		_, isKeyRequest := request.(*protocol.RoundKeyRequest)
+		return isKeyRequest
+	})
+	if delay < 0 || delay >= 10*latency {
+		t.Errorf("node 1 takes over after %s, expected less than 10 writes of %s", delay, latency)
 	}
 }
 

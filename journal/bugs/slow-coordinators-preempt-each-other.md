@@ -6,10 +6,12 @@
 
 **Cause.** Node 1 took over after two poll intervals, which were 4 s, while node 0 needed up to ten writes in sequence to close the shards and store the draft and its approval. Each preemption cost a backoff and a new preparation. The consent's approval had added one more step at which they met.
 
-**Fix.** A node also leaves each earlier coordinator the time of ten writes of its own disk. With a fixed delay of that size, 30 rounds took 7 to 26 s, with a median of 13 s.
+**Fix.** For the proposal, a node also leaves each earlier coordinator the time of ten writes of its own disk, unless that one lacks a keeper and this one reaches all. With a fixed delay of that size, 30 rounds took 7 to 26 s, with a median of 13 s.
+
+**First attempt.** The wait applied to descriptions and votes too, and to nodes without a keeper. An independent model showed that it then lost rounds with a `publish_timeout` of 22 s, writes of 0.8 s, and node 0 cut off from a keeper.
 
 **Wrong guess.** The join's timeout was not involved: all reports were confirmed.
 
-**Cost.** A node with a slow disk takes over later, by at most 30 s, from a sibling that answers and makes no progress.
+**Cost.** A node with a slow disk takes over a proposal later, by at most 30 s, from a sibling that answers and makes no progress. With 0.5 s per fsync, a round takes nearly all of a `publish_timeout` of 22 s without a cut, and is still lost with one.
 
-**Test.** `TestTakeoverAllowsForSlowWrites`.
+**Test.** `TestTakeoverOfAProposalAllowsForSlowWrites`, `TestTakeoverAwaitsNoWritesOfANodeWithoutKeepers`, `TestTakeoverOfRequestsToKeepersAwaitsNoWrites`.
