@@ -194,6 +194,12 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 	if !empty.IsCaughtUp(roundID) {
 		t.Fatal("the ledger has not caught up from two keepers of three")
 	}
+	if _, err := empty.ReadResult(roundID + 60); !errors.Is(err, ledger.ErrNotPublished) {
+		t.Fatalf("ReadResult returned %v for a round without a descriptor, expected ErrNotPublished", err)
+	}
+	// Keepers 0 and 1 do not answer, and their receipts would publish the stored result.
+	requireResult(ledger.ErrCatchingUp)
+	empty.pullFrom(t, source, "keeper-0", "keeper-2")
 	requireResult(ledger.ErrNotPublished)
 	assert.RequireNoError(t, source.mergeAll(evidence, "receipts"))
 	empty.pullFrom(t, source, "keeper-2")

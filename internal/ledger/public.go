@@ -121,6 +121,10 @@ func (l *Ledger) isInEveryQuorum() bool {
 	usableCount, otherCount := network.CountUsableNodes(len(siblings)+1), 0
 	for _, p := range siblings {
 		if p.Slot < usableCount && !p.isCurrent(now, timing) {
+			// Node 0 finishes alone the rounds from before the collector was replicated.
+			if p.Slot == 0 {
+				return false
+			}
 			otherCount++
 		}
 	}
@@ -156,7 +160,7 @@ func (l *Ledger) findPublished(id protocol.RoundID) (*Entry, error) {
 		return entry, nil
 	case entry != nil && entry.IsAborted():
 		return nil, ErrNotPublished
-	case entry != nil && entry.IsCertified() && !l.hasReadQuorum(l.isCurrentWith):
+	case entry != nil && (entry.IsCertified() || entry.Inventory.HasResult()) && !l.hasReadQuorum(l.isCurrentWith):
 		// After its release, a round no longer needs this collector.
 	case l.isReadable():
 		return nil, ErrNotPublished

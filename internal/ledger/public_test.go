@@ -63,3 +63,30 @@ func TestOnlyNodeOfACollectorListsItsRoundsWhileTheOthersAreDown(t *testing.T) {
 		}
 	}
 }
+
+func TestCutOffNodeDeniesNoResultThatLacksReceipts(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(time.Second)
+	only, published := c.findNode("keeper-0/0"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	assert.RequireNoError(t, only.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded}))
+	for _, n := range c.nodes {
+		n.cannotDial = true
+	}
+	c.runFor(2 * time.Second)
+	if _, err := only.ReadResult(published.Round.ID); !errors.Is(err, ledger.ErrCatchingUp) {
+		t.Errorf("error is %v, expected ErrCatchingUp", err)
+	}
+}
+
+// Node 0 finishes alone the rounds from before the collector had siblings.
+func TestMajorityWithoutTheFirstNodeDeniesNoPublishedRound(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		n.isDown = n != c.findNode("keeper-0/1") && n != c.findNode("keeper-0/2")
+	}
+	c.runFor(2 * c.findNode("keeper-0/1").GetTiming().SyncTimeout)
+	if _, err := c.findNode("keeper-0/1").ReadResult(roundID - 60); !errors.Is(err, ledger.ErrCatchingUp) {
+		t.Errorf("error is %v, expected ErrCatchingUp", err)
+	}
+}

@@ -8,6 +8,8 @@
 
 **Fix.** It must also be current with enough other collectors, unless no round can start without it or a sibling with which it is current. A round with every vote needs nobody's further consent, so 404 for it needs the other collectors too. Otherwise the answer is 503.
 
+[Two cases](cut-off-collector-denies-result.md) were fixed later.
+
 **Not chosen, or failed.** Requiring the other collectors always would hide the list in exactly the outages that it explains.
 
 **Cost.** A replicated collector's last node lists no rounds while most other collectors are unreachable too.
