@@ -73,7 +73,8 @@ func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) {
 	c, p := r.collection, r.coordinator.pending
 	// A tally that loses its disks between the consent and keeper 0's copy of the proposal can only propose the same set.
-	if p.firstPoll.IsZero() && !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable {
+	// Once a sibling has shown the commitment here, waiting protects nothing, and only this node may reach all the others.
+	if p.firstPoll.IsZero() && r.consents.offered != p.commitment && !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable {
 		return
 	}
 	if p.isChanged {

@@ -76,6 +76,24 @@ func TestNodeThatIsCutOffFromItsSiblingsSendsItsRelaysOnAtTheDeadline(t *testing
 	c.requireTotal(allRelays)
 }
 
+// Only node 1 reaches both siblings, and a quorum needs the relays of all three nodes.
+func TestNodeWithoutTheFirstKeeperCollectsConsentsForItsSiblings(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	c.sendReports(allRelays)
+	addresses := c.Chain[0].Tally.ListAddresses()
+	c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == addresses[2] }
+	c.nodes[1].isPeerUnreachable = func(peer network.Collector) bool { return peer.Name == "keeper-0" }
+	c.nodes[2].isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == addresses[0] }
+	c.silentRelays = allRelays
+	c.runUntil(c.round.GetReportDeadline().Sub(c.runtime.Now())+20*time.Second, func() bool {
+		for relayIndex := range 7 {
+			c.consentAt(c.nodes[relayIndex%3].tally, relayIndex)
+		}
+		return len(c.proposals) > 0
+	})
+	c.requireTotal(allRelays)
+}
+
 func TestLateConflictOutlivesTheNodeThatHadItsNotice(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.sendReports(allRelays)
