@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -18,17 +19,29 @@ import (
 // with a wrong clock can take an ended round again.
 const consentsName = "consents"
 
-// consentRecord with a zero Consent stands for the lost consents of Round and of all earlier rounds.
+const lostConsentReason = "its state file " + consentsName + " was corrupt, so it cannot consent to the round's result; check the disk"
+
 type consentRecord struct {
 	Round   protocol.RoundID    `cbor:"round"`
 	Consent protocol.Commitment `cbor:"consent"`
 }
 
+// consentHistory is the content of the file consentsName.
+type consentHistory struct {
+	// Given is ordered by round.
+	Given []consentRecord `cbor:"given"`
+	// LostThrough is the latest start of a round in which the relay may have given a consent that Given lacks.
+	LostThrough protocol.RoundID `cbor:"lost_through"`
+	// IsLossUnbounded is set from the discovery of a corrupt file until the collectors' time has made LostThrough final.
+	IsLossUnbounded bool `cbor:"is_loss_unbounded"`
+}
+
 // consentStore is the content and the state of the file consentsName.
 type consentStore struct {
-	// given is in the order of the consents. stored is its value at the latest write that has succeeded.
-	given, stored []consentRecord
-	file          stateFile
+	consentHistory
+	// stored is Given at the latest write that has succeeded.
+	stored []consentRecord
+	file   stateFile
 }
 
 // findConsent returns the zero value if records has none for the round.
@@ -43,40 +56,62 @@ func findConsent(records []consentRecord, id protocol.RoundID) protocol.Commitme
 
 // loadConsents follows the restoration of the rounds. With a corrupt file, the relay may have consented in any that has started.
 func (r *Relay) loadConsents() {
+	c := &r.consents
 	_, err := r.env.Store.Read(consentsName)
-	isLoaded := r.env.LoadOrExit(consentsName, &r.consents.given)
-	r.consents.stored, r.consents.file.isCurrent = r.consents.given, true
-	if isLoaded || errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	var lost consentRecord
-	for _, round := range r.rounds {
-		if round.Phase.isSealed() || !r.env.Now().Before(round.ID.Time()) {
-			lost.Round = round.ID
-		}
-	}
-	r.consents.given = []consentRecord{lost}
-	r.startConsentUpdate()
-}
-
-// applyCommitment consents to the first commitment that the tally shows for a round. The relay shows only a stored consent.
-func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitment) {
-	given := r.consents.given
-	isDecided := func(record consentRecord) bool {
-		return record.Round == id || record.Round > id && record.Consent == (protocol.Commitment{})
-	}
-	if commitment != (protocol.Commitment{}) && !slices.ContainsFunc(given, isDecided) {
-		r.consents.given = slices.Concat(given[max(len(given)+1-protocol.MaxHeldRoundCount, 0):], []consentRecord{{id, commitment}})
+	isLoaded := r.env.LoadOrExit(consentsName, &c.consentHistory)
+	c.stored, c.file.isCurrent = c.Given, true
+	if !isLoaded && !errors.Is(err, fs.ErrNotExist) {
+		c.LostThrough, c.IsLossUnbounded = r.findLatestStartedRound(r.env.Now()), true
 		r.startConsentUpdate()
 	}
 }
 
+// findLatestStartedRound returns the latest held round that is sealed or has started by instant, or 0.
+func (r *Relay) findLatestStartedRound(instant time.Time) (id protocol.RoundID) {
+	for _, round := range r.rounds {
+		if round.Phase.isSealed() || !instant.Before(round.ID.Time()) {
+			id = round.ID
+		}
+	}
+	return id
+}
+
+// boundLostConsents raises LostThrough to this run's start, by the later of the wall clock and collectorTime, which is in Unix
+// milliseconds. The stored rounds may be incomplete, and either clock may be behind. It waits for a round that starts later,
+// because a clock that is far ahead would otherwise end the relay's consents and reports for good.
+func (r *Relay) boundLostConsents(collectorTime int64) {
+	c := &r.consents
+	if !c.IsLossUnbounded {
+		return
+	}
+	startedAt := time.UnixMilli(max(r.env.Now().UnixMilli(), collectorTime)).Add(-r.env.GetUptime())
+	c.LostThrough = max(c.LostThrough, r.findLatestStartedRound(startedAt))
+	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return startedAt.Before(round.ID.Time()) }) {
+		c.LostThrough, c.IsLossUnbounded = max(c.LostThrough, protocol.RoundID(startedAt.Unix())), false
+		r.startConsentUpdate()
+	}
+}
+
+// applyCommitment consents to the first commitment that the tally shows for a round. The relay shows only a stored consent.
+func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitment) {
+	c := &r.consents
+	index, isGiven := slices.BinarySearchFunc(c.Given, id, func(record consentRecord, id protocol.RoundID) int { return cmp.Compare(record.Round, id) })
+	if commitment == (protocol.Commitment{}) || isGiven || c.IsLossUnbounded || id <= c.LostThrough {
+		return
+	}
+	c.Given = slices.Concat(c.Given[:index], []consentRecord{{id, commitment}}, c.Given[index:])
+	if len(c.Given) > protocol.MaxHeldRoundCount {
+		c.LostThrough, c.Given = c.Given[0].Round, c.Given[1:]
+	}
+	r.startConsentUpdate()
+}
+
 func (r *Relay) startConsentUpdate() {
-	c, given := &r.consents, r.consents.given
-	update := r.prepareFileUpdate(&c.file, func() error { return r.env.Store.Write(consentsName, codec.Encode(given)) })
+	c, history := &r.consents, r.consents.consentHistory
+	update := r.prepareFileUpdate(&c.file, func() error { return r.env.Store.Write(consentsName, codec.Encode(history)) })
 	r.startFileUpdate(&c.file, update, func() {
 		if c.file.isCurrent {
-			c.stored = given
+			c.stored = history.Given
 		}
 	})
 }

@@ -190,6 +190,7 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 		r.saveSchedule()
 	}
 	r.inheritChains(status.Time)
+	r.boundLostConsents(status.Time)
 	l.Admission = *cmp.Or(status.Admission, &protocol.Admission{})
 }
 

@@ -47,6 +47,7 @@ var (
 	reportConfirmed   = transition{sealed: reported}
 	countsIncomplete  = transition{described: fencing, enrolling: fencing, counting: excluded}
 	ticksLost         = transition{described: fencing, enrolling: fencing, counting: excluded, unverified: excluded}
+	consentLost       = ticksLost
 	chainRefused      = transition{described: refused, enrolling: refused, counting: refused, unverified: refused, sealed: refused, fencing: refused}
 	conflictConfirmed = transition{refused: conflicted}
 	confirmationLost  = transition{reported: sealed, conflicted: refused}

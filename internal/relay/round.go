@@ -130,6 +130,10 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	default:
 		r.giveUp(round, countsIncomplete, "this machine's clock differed from the collectors' time by more than max_source_gap (%s); %s", round.getAllowance(), clockAdvice)
 	}
+	// The proposal of a set below the quorum needs the consent of every included relay. A sealed report may be in the sum already.
+	if round.ID <= r.consents.LostThrough {
+		r.giveUp(round, consentLost, lostConsentReason)
+	}
 	if round.Phase.isCounting() {
 		r.checkBlockedSources(round, alarm)
 	}

@@ -10,6 +10,6 @@ Found by an independent model, testing [the separate file of consents](relay-clo
 
 **Not chosen.** Refusing every round up to the wall clock. A clock far ahead at that start would end the relay's consents for good.
 
-**Cost.** That relay's consent in the running round and in those that are still open. Its reports still count.
+**Cost.** That relay's consent in the running round and in those that are still open. It [gives those up](corrupt-consents-cost-round.md), unless it has a final report.
 
 **Test.** `TestRelayWithCorruptConsentsGivesNoSecondConsent`.
