@@ -87,17 +87,22 @@ func eraseKeysPeriodically(ctx context.Context, machine *keeper.Keeper) {
 // checkReleasedKeys returns worker.ErrKeysAbsent in the first start after an upgrade, if the state directory shows a round
 // that needs its key and neither directory that this start would read has it.
 func (d *daemon) checkReleasedKeys() error {
-	id, err := keeper.FindReleasedRound(d.environment.Store)
+	if _, err := d.environment.Store.Read(worker.LocationFileName); err == nil {
+		return nil
+	}
+	var latestKeyRound protocol.RoundID
+	for _, directory := range d.listKeyDirectories() {
+		keys, _ := worker.ListKeyTimes(directory)
+		for _, times := range keys {
+			latestKeyRound = max(latestKeyRound, times.ID)
+		}
+	}
+	id, err := keeper.FindReleasedRound(d.environment, latestKeyRound)
 	isUnexpired := func(approved node.Approved[*measurement.Measurement]) bool {
 		return d.environment.Now().Before(protocol.ComputeTimes(id, approved.Content.Schedule).GetExpiryTime())
 	}
-	if _, recordErr := d.environment.Store.Read(worker.LocationFileName); err != nil || recordErr == nil || !slices.ContainsFunc(d.environment.GetSettings().Measurements, isUnexpired) {
+	if err != nil || id == 0 || !slices.ContainsFunc(d.environment.GetSettings().Measurements, isUnexpired) {
 		return err
-	}
-	for _, directory := range d.listKeyDirectories() {
-		if keys, _ := worker.ListKeyTimes(directory); slices.ContainsFunc(keys, func(times protocol.Times) bool { return times.ID >= id }) {
-			return nil
-		}
 	}
 	return fmt.Errorf("%w: the previous release had a key for round %s, which is not in %s", worker.ErrKeysAbsent, id, d.config.RoundKeyDirectory)
 }

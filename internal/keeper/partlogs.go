@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -138,17 +137,4 @@ func (k *Keeper) importPartLog(times protocol.Times, openSource func(visit func(
 	_, err = destination.Append(records)
 	k.env.ExitOnError(err)
 	k.env.ExitOnError(destination.Close())
-}
-
-// FindReleasedRound returns the latest round for which an earlier release has left a part log and no ballot in store,
-// or 0. That release held the round's key in a directory that it did not record.
-func FindReleasedRound(store node.Store) (latest protocol.RoundID, _ error) {
-	names, partsErr := store.List(ReleasedPartDirectory)
-	ballots, ballotsErr := store.List(ballotDirectory)
-	for _, name := range names {
-		if id, err := protocol.ParseRoundID(name); err == nil && !slices.Contains(ballots, name) {
-			latest = max(latest, id)
-		}
-	}
-	return latest, errors.Join(partsErr, ballotsErr)
 }
