@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -136,12 +139,30 @@ func listOtherApprovals(output io.Writer, cfg *config.Config, kind config.Kind) 
 	if err != nil {
 		return
 	}
-	pending, _ := log.ListPending()
+	pending, isKnown, _ := log.PredictPending(loadStoredUsage(cfg, kind))
+	label := "Still approved"
+	if !isKnown {
+		label = "Approved earlier, unless rounds have retired it"
+	}
 	for _, other := range pending {
 		if other != log.GetLatest() {
-			fmt.Fprintf(output, "Still approved: %s, digest %.12s.\n", other.Path, other.Digest)
+			fmt.Fprintf(output, "%s: %s, digest %.12s.\n", label, other.Path, other.Digest)
 		}
 	}
+}
+
+// loadStoredUsage returns the file in use by the state directory, or the zero value. v0.2.0 records it only there.
+func loadStoredUsage(cfg *config.Config, kind config.Kind) config.Usage {
+	record, readErr := os.ReadFile(filepath.Join(cfg.StateDirectory, ledger.FilesInUseName))
+	data, parseErr := storage.ParseRecord(record)
+	inUse, rosterDigest, decodeErr := ledger.DecodeFilesInUse(data)
+	switch {
+	case errors.Join(readErr, parseErr, decodeErr) != nil || inUse == nil:
+		return config.Usage{}
+	case kind == config.MeasurementKind:
+		return config.Usage{Digest: inUse.ComputeDigest(), Content: inUse}
+	}
+	return config.Usage{Digest: rosterDigest}
 }
 
 // ListPendingApprovals names the files that a restored collector may approve. It omits those in use, if the backup tells.

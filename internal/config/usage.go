@@ -175,19 +175,24 @@ func (c *Config) InitializeUsage(kind Kind, stored Usage) error {
 		return err
 	}
 	return c.changeUsage(kind, func(log *ApprovalLog, record *usageRecord, _ bool) bool {
-		if record.Round = stored.Round; stored.Digest != (codec.Digest{}) {
-			// If this release refuses the file in use, the latest approval is its correction.
-			var laterVersions []int64
-			if log.hasOlderFile(stored) {
-				laterVersions = log.ListVersions()
-			} else if latest := log.GetLatest(); latest != nil {
-				laterVersions = append(laterVersions, latest.Entry.Version)
-			}
-			log.applyUsage(record, stored, laterVersions)
-			record.Missed = nil
-		}
+		log.initializeRecord(record, stored)
 		return true
 	})
+}
+
+func (l *ApprovalLog) initializeRecord(record *usageRecord, stored Usage) {
+	if record.Round = stored.Round; stored.Digest == (codec.Digest{}) {
+		return
+	}
+	// If this release refuses the file in use, the latest approval is its correction.
+	var laterVersions []int64
+	if l.hasOlderFile(stored) {
+		laterVersions = l.ListVersions()
+	} else if latest := l.GetLatest(); latest != nil {
+		laterVersions = append(laterVersions, latest.Entry.Version)
+	}
+	l.applyUsage(record, stored, laterVersions)
+	record.Missed = nil
 }
 
 // ReadOlderFiles yields the readable files that precede the whole log, as long as InitializeUsage may need them.
@@ -345,6 +350,18 @@ func (l *ApprovalLog) listPending(record *usageRecord) (pending []*Approval) {
 func (l *ApprovalLog) ListPending() ([]*Approval, error) {
 	record, err := l.loadUsage()
 	return l.listPending(record), err
+}
+
+// PredictPending is ListPending as of the node's next start, which passes stored to InitializeUsage. isKnown is unset if
+// neither that nor a record tells which approvals are retired.
+func (l *ApprovalLog) PredictPending(stored Usage) (pending []*Approval, isKnown bool, err error) {
+	record, isFound, err := l.config.loadUsage(l.kind)
+	if isFound || err != nil {
+		pending, err = l.ListPending()
+		return pending, isFound, err
+	}
+	l.initializeRecord(record, stored)
+	return l.listPending(record), stored.Digest != codec.Digest{}, nil
 }
 
 // ListInForce returns the digest of the file in use, which is zero if there is none, and those of ListPending.

@@ -10,7 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-const filesInUseName = "files-in-use"
+// FilesInUseName is the file of the store that DecodeFilesInUse reads.
+const FilesInUseName = "files-in-use"
 
 // filesInUse is the stored form of the approved files that the latest descriptor uses.
 type filesInUse struct {
@@ -19,6 +20,13 @@ type filesInUse struct {
 	// Releases up to v0.2.0 did not store the rounds.
 	MeasurementRound protocol.RoundID `cbor:"measurement_round,omitempty"`
 	RosterRound      protocol.RoundID `cbor:"roster_round,omitempty"`
+}
+
+// DecodeFilesInUse returns the measurement, which may be nil, and the roster's digest in the content of FilesInUseName.
+func DecodeFilesInUse(data []byte) (*measurement.Measurement, codec.Digest, error) {
+	var stored filesInUse
+	err := codec.Decode(data, &stored)
+	return stored.Measurement, stored.Roster, err
 }
 
 // FileInUse has nil content until a descriptor has used a file of its kind.
@@ -51,7 +59,7 @@ func (l *Ledger) GetFilesInUse() (FileInUse[measurement.Measurement], FileInUse[
 // restoreFilesInUse takes the latest of the stored record, the installed files and the open rounds.
 func (l *Ledger) restoreFilesInUse() {
 	var stored filesInUse
-	if l.env.LoadOrExit(filesInUseName, &stored) {
+	if l.env.LoadOrExit(FilesInUseName, &stored) {
 		if stored.Measurement != nil {
 			l.measurementInUse = FileInUse[measurement.Measurement]{node.ApproveMeasurement(stored.Measurement), stored.MeasurementRound}
 		}
@@ -89,7 +97,7 @@ func (l *Ledger) retireOlderFiles(entry *Entry) {
 	hasNewMeasurement := l.measurementInUse.advance(entry, settings.Measurements, settings.Retired, entry.Round.MeasurementDigest, &entry.Round.Measurement)
 	hasNewRoster := l.rosterInUse.advance(entry, settings.Rosters, settings.Retired, entry.Round.Roster, entry.Roster)
 	if hasNewMeasurement || hasNewRoster {
-		l.env.SaveOrExit(filesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round})
+		l.env.SaveOrExit(FilesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round})
 	}
 }
 
