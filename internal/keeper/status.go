@@ -86,11 +86,7 @@ func (k *Keeper) getStatus() protocol.KeeperStatus {
 	if k.splitsKeys() {
 		status.IsSettled = slices.ContainsFunc(k.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.IsReachable })
 	}
-	for _, tallyNode := range k.ledger.ListNodes(k.ledger.GetChain().At(k.env.Now().Unix()).Tally.PublicKey) {
-		if tallyNode.IsReachable {
-			status.ReachableTallySlots |= 1 << tallyNode.Slot
-		}
-	}
+	status.ReachableTallyNodes = k.ledger.ListReachableTallyNodes()
 	for _, key := range k.listKeys() {
 		if key.isStored() {
 			status.RoundKeys = append(status.RoundKeys, key.digest)

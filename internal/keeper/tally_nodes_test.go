@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -9,12 +10,12 @@ import (
 
 func TestKeeperNamesTheTallyNodesThatAnswerIt(t *testing.T) {
 	f := newFixture(t, 0)
-	getSlots := func() uint32 {
-		return nodetest.RequireAnswer[protocol.SyncResponse](t, f.sendRequest(new(protocol.SyncRequest))).Keeper.ReachableTallySlots
+	listSets := func() []protocol.TallyNodeSet {
+		return nodetest.RequireAnswer[protocol.SyncResponse](t, f.sendRequest(new(protocol.SyncRequest))).Keeper.ReachableTallyNodes
 	}
-	answeringSlots := getSlots()
+	answering, expected := listSets(), []protocol.TallyNodeSet{{Tally: f.Chain[0].Tally.PublicKey, Slots: 1}}
 	f.startKeeper(f.runtime.Now())
-	if unpolledSlots := getSlots(); answeringSlots != 1 || unpolledSlots != 0 {
-		t.Errorf("the slots are %b, and %b before the first poll; expected 1 and 0", answeringSlots, unpolledSlots)
+	if unpolled := listSets(); !slices.Equal(answering, expected) || len(unpolled) > 0 {
+		t.Errorf("the nodes are %v, and %v before the first poll; expected %v and none", answering, unpolled, expected)
 	}
 }

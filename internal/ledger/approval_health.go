@@ -48,9 +48,10 @@ func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 			if collector.PublicKey != ownKey {
 				peer := l.GetPeerStatus(collector.PublicKey)
 				// What an unreachable collector approves is unknown, and a problem of its own names it.
-				if status = peer.Keeper; !peer.IsReachable {
+				if !peer.IsReachable {
 					continue
 				}
+				status.Generations, status.Measurements, status.Rosters = peer.Generations, peer.Measurements, peer.Rosters
 			}
 			isNew := generation.Start > described.Start && !described.HasCollector(collector.PublicKey)
 			generations = append(generations, collectorApprovals{collector.Name, generation != present, isNew, status.Generations})

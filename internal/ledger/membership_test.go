@@ -109,7 +109,7 @@ func TestKeeperApprovesByMajorityAndHoldsAnyKey(t *testing.T) {
 	c.findNode("keeper-0/0").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first, second, second}}
 	c.findNode("keeper-0/2").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first}, RoundKeys: []codec.Digest{second}, IsSettled: true}
 	c.runFor(0)
-	status := c.nodes[0].GetPeerStatus(c.peers.Chain[0].Keepers[0].PublicKey).Keeper
+	status := c.nodes[0].GetPeerStatus(c.peers.Chain[0].Keepers[0].PublicKey)
 	if !slices.Equal(status.Rosters, []codec.Digest{first}) || !slices.Equal(status.RoundKeys, []codec.Digest{second}) || !status.IsSettled {
 		t.Errorf("status is %+v, expected one roster and one settled round key", status)
 	}

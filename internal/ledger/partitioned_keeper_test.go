@@ -17,7 +17,7 @@ func TestCutOffNodeDoesNotSpeakForItsKeepersKeys(t *testing.T) {
 	cutOff := c.findNode("keeper-1/1")
 	cutOff.cannotDial, cutOff.keeperStatus = true, protocol.KeeperStatus{RoundKeys: []codec.Digest{{1}}}
 	c.runFor(3 * time.Second)
-	if keys := c.findNode("tally/0").GetPeerStatus(c.peers.Chain[0].Keepers[1].PublicKey).Keeper.RoundKeys; len(keys) > 0 {
+	if keys := c.findNode("tally/0").GetPeerStatus(c.peers.Chain[0].Keepers[1].PublicKey).RoundKeys; len(keys) > 0 {
 		t.Errorf("the keeper has the keys %v, expected none", keys)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// PeerStatus is what this node has last heard from another node, or from a collector as a whole.
+// PeerStatus is what this node has last heard from another node.
 type PeerStatus struct {
 	// Collector has the node's address as its only one.
 	network.Collector
@@ -48,19 +48,30 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 	return nodes
 }
 
-// GetPeerStatus returns the status of another collector, which is reachable if any of its nodes is. A keeper approves
-// what a majority of its nodes do, and holds the round keys that any reachable one lists, unless that one is cut off
-// from the siblings that it needs. RequestSequence and
-// Keeper.IsSettled are those of the reachable node that was asked last among the settled ones.
-func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
+// CollectorStatus is what this node has last heard from another collector as a whole. It has only those fields of
+// PeerStatus and protocol.KeeperStatus that GetPeerStatus combines over the nodes.
+type CollectorStatus struct {
+	LastContact, ReachableSince time.Time
+	// IsReachable is set if any node is, and IsWorking if such a node is not cut off from its siblings.
+	IsReachable, IsWorking bool
+	LastError              error
+	// A collector approves what a majority of its nodes do.
+	Measurements, Rosters, Generations []codec.Digest
+	// RoundKeys has those that any reachable node lists, unless that one is cut off from the siblings that it needs.
+	RoundKeys []codec.Digest
+	// IsSettled and RequestSequence are those of the reachable node that was asked last among the settled ones.
+	IsSettled       bool
+	RequestSequence uint64
+}
+
+// GetPeerStatus returns the status of another collector.
+func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 	// The tally calls this for every keeper and round in each Step, so the usual number of nodes stays on the stack.
 	nodes := l.appendNodes(make([]PeerStatus, 0, network.ReplicaCount), key)
 	if len(nodes) == 0 {
-		return PeerStatus{}
-	} else if len(nodes) == 1 {
-		return nodes[0]
+		return CollectorStatus{}
 	}
-	whole := PeerStatus{Collector: nodes[0].Collector, LastError: nodes[0].LastError}
+	whole := CollectorStatus{LastError: nodes[0].LastError}
 	for _, status := range nodes {
 		if status.LastContact.After(whole.LastContact) {
 			whole.LastContact = status.LastContact
@@ -71,21 +82,61 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) PeerStatus {
 		if !whole.IsReachable || status.ReachableSince.Before(whole.ReachableSince) {
 			whole.IsReachable, whole.ReachableSince, whole.LastError = true, status.ReachableSince, nil
 		}
+		whole.IsWorking = whole.IsWorking || !status.IsCutOff
 		if status.Keeper.IsSettled || !status.IsCutOff {
-			whole.Keeper.RoundKeys = append(whole.Keeper.RoundKeys, status.Keeper.RoundKeys...)
+			whole.RoundKeys = append(whole.RoundKeys, status.Keeper.RoundKeys...)
 		}
 		if status.Keeper.IsSettled {
-			whole.Keeper.IsSettled, whole.RequestSequence = true, max(whole.RequestSequence, status.RequestSequence)
+			whole.IsSettled, whole.RequestSequence = true, max(whole.RequestSequence, status.RequestSequence)
 		}
 	}
 	nodes = nodes[:network.CountUsableNodes(len(nodes))]
-	whole.Keeper.Measurements = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Measurements })
-	whole.Keeper.Rosters = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Rosters })
-	whole.Keeper.Generations = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Generations })
+	whole.Measurements = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Measurements })
+	whole.Rosters = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Rosters })
+	whole.Generations = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Generations })
 	return whole
 }
 
+// ListReachableTallyNodes returns a keeper's KeeperStatus.ReachableTallyNodes.
+func (l *Ledger) ListReachableTallyNodes() (sets []protocol.TallyNodeSet) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, timing := l.env.Now(), l.computeTiming()
+	for _, generation := range l.peerGenerations {
+		set := protocol.TallyNodeSet{Tally: generation.Tally.PublicKey}
+		for _, p := range l.peersByCollector[set.Tally] {
+			if p.isReachable(now, timing) {
+				set.Slots |= 1 << p.Slot
+			}
+		}
+		if set.Slots != 0 && !slices.Contains(sets, set) {
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
+// GetReachedTallySlots returns one bit per node of generation's tally that answers a reachable node of one of its keepers.
+func (l *Ledger) GetReachedTallySlots(generation *network.Generation) (slots uint32) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, timing := l.env.Now(), l.computeTiming()
+	for _, keeper := range generation.Keepers {
+		for _, p := range l.peersByCollector[keeper.PublicKey] {
+			for _, set := range p.Keeper.ReachableTallyNodes {
+				if set.Tally == generation.Tally.PublicKey && p.isReachable(now, timing) {
+					slots |= set.Slots
+				}
+			}
+		}
+	}
+	return slots
+}
+
 func listApprovedByMajority(nodes []PeerStatus, listApproved func(protocol.KeeperStatus) []codec.Digest) (approved []codec.Digest) {
+	if len(nodes) == 1 {
+		return listApproved(nodes[0].Keeper)
+	}
 	counts := map[codec.Digest]int{}
 	for _, status := range nodes {
 		digests := listApproved(status.Keeper)

@@ -35,7 +35,7 @@ func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
 	c.startNode(successor.Keepers[1], 0, c.peers.BuildSettings(), nodetest.NewStore()).isDown = true
 	for _, expected := range []string{"keeper-1/0", "moved"} {
 		c.runFor(40 * time.Second)
-		if actual := c.findNode("keeper-0/0").GetPeerStatus(successor.Keepers[1].PublicKey).Address; actual != expected {
+		if actual := c.findNode("keeper-0/0").ListNodes(successor.Keepers[1].PublicKey)[0].Address; actual != expected {
 			t.Errorf("the address at %s is %q, expected %q", c.now, actual, expected)
 		}
 	}

@@ -78,12 +78,18 @@ type KeeperStatus struct {
 	IsSettled bool `cbor:"settled,omitempty"`
 	// BlockedRounds lists the started rounds whose key is held by fewer than two of the nodes that the sender reaches.
 	BlockedRounds []RoundID `cbor:"blocked_rounds,omitempty"`
-	// ReachableTallySlots has one bit per node of the present tally that answers the sender's polls.
-	ReachableTallySlots uint32 `cbor:"reachable_tally_slots,omitempty"`
+	// ReachableTallyNodes has the nodes that answer the sender's polls, for each tally that may have an open round.
+	ReachableTallyNodes []TallyNodeSet `cbor:"reachable_tally_nodes,omitempty"`
 	// FirstSplitRound tells the keeper's other nodes that its node 0 has no whole key for that round or a later one.
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 	// EscrowKeys is set only for the keeper's other nodes.
 	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
+}
+
+// TallyNodeSet has one bit in Slots per node of the tally with the key Tally.
+type TallyNodeSet struct {
+	Tally identity.PublicKey `cbor:"tally"`
+	Slots uint32             `cbor:"slots"`
 }
 
 // FetchRequest asks a collector for the Evidence that the holder of Inventory lacks.

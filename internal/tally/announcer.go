@@ -35,7 +35,7 @@ type announcer struct {
 	// newsCount is the sum over the collections, and retiredNewsCount the part of those that are discarded.
 	newsCount, retiredNewsCount uint64
 
-	// isIsolated is set while the tally has other nodes, and this one reaches neither them nor a majority of the keepers.
+	// isIsolated is set while this node reaches neither a majority of the tally's nodes nor a majority of working keepers.
 	// Relays may still reach it, and would return to it for as long as it answered their probes.
 	isIsolated bool
 	// isBypassed is the latest result of Tally.isBypassed.
@@ -95,7 +95,7 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 	}
 	switch {
 	case a.isIsolated && isConfirmed:
-		respond(protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the tally, and no majority of the keepers"))
+		respond(protocol.Refuse(protocol.Unavailable, "this node reaches no majority of the tally's nodes, and no majority of the keepers"))
 		return
 	case a.isBypassed && isConfirmed:
 		respond(protocol.Refuse(protocol.Unavailable, "a round is closing, and this node is cut off from a majority of the tally's nodes"))
@@ -122,11 +122,10 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
 	if !isConfirmed {
 		return
 	}
-	_, isConnected := t.findConnectedSince(t.ledger.GetChain().At(now.Unix()))
 	siblings := t.listSiblings()
-	siblingCount := len(siblings)
+	nodeCount := len(siblings) + 1
 	a.failingNodeCount = len(slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.LastError == nil }))
-	a.isIsolated = !isConnected && siblingCount > 0 && a.failingNodeCount == siblingCount
+	a.isIsolated = nodeCount-a.failingNodeCount < node.ComputeMajority(nodeCount) && !t.reachesWorkingKeepers(t.ledger.GetChain().At(now.Unix()))
 	wasBypassed := a.isBypassed
 	if a.isBypassed = t.isBypassed(now); a.isBypassed && !wasBypassed {
 		// The relays ask again, and are refused.

@@ -58,7 +58,7 @@ func TestNodeThatIsCutOffFromItsSiblingsSendsItsRelaysOnAtTheDeadline(t *testing
 	c.sendReports(allRelays)
 	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync {
-			response.Keeper.ReachableTallySlots = 0b111
+			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Chain[0].Tally.PublicKey, Slots: 0b111}}
 		}
 		return answer
 	}

@@ -43,8 +43,9 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 	return &protocol.ConsentResponse{HasConsented: slices.Clone(table.hasConsented), Conflicts: c.listConflictNotices()}
 }
 
-// isBypassed reports whether a round awaits its proposal, and a majority of its nodes that the keepers reach work without
-// this one. They cannot read the consents of the relays that poll here. The caller holds the mutex.
+// isBypassed reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They
+// cannot read the consents of the relays that poll here. Only the keepers can tell that those nodes are down.
+// The caller holds the mutex.
 func (t *Tally) isBypassed(now time.Time) bool {
 	return slices.ContainsFunc(t.rounds, func(r *round) bool {
 		c, entry := r.collection, t.ledger.Get(r.id)
@@ -52,11 +53,11 @@ func (t *Tally) isBypassed(now time.Time) bool {
 			return false
 		}
 		slots := listCoordinatorSlots(c.round.TallyNodeCount)
-		var reachedSlots uint32
-		for _, keeper := range c.round.Network.Keepers {
-			reachedSlots |= t.ledger.GetPeerStatus(keeper.PublicKey).Keeper.ReachableTallySlots
+		if !t.isCutOffFrom(slots) && !r.progress.siblings[t.env.NodeIndex].silence.isSilent {
+			return false
 		}
-		others := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return slot == t.env.NodeIndex || reachedSlots>>slot&1 == 0 })
-		return len(others) >= node.ComputeMajority(len(slots)) && (t.isCutOffFrom(slots) || r.progress.siblings[t.env.NodeIndex].silence.isSilent)
+		reachedSlots, isKnown := t.ledger.GetReachedTallySlots(c.round.Network), t.reachesWorkingKeepers(c.round.Network)
+		others := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return slot == t.env.NodeIndex || isKnown && reachedSlots>>slot&1 == 0 })
+		return len(others) >= node.ComputeMajority(len(slots))
 	})
 }

@@ -165,14 +165,8 @@ func (s *siblingProgress) adoptResponse(c *collection, response *protocol.Progre
 // isViewPartial reports whether a node of r that this one cannot poll still answers another, or a keeper. It may be
 // serving relays, of which at most the enrollments are passed on.
 func (t *Tally) isViewPartial(r *round) bool {
-	var unreachable, reachedByOthers uint32
-	for _, keeper := range r.collection.round.Network.Keepers {
-		for _, status := range t.ledger.ListNodes(keeper.PublicKey) {
-			if status.IsReachable {
-				reachedByOthers |= status.Keeper.ReachableTallySlots
-			}
-		}
-	}
+	var unreachable uint32
+	reachedByOthers := t.ledger.GetReachedTallySlots(r.collection.round.Network)
 	for _, sibling := range t.listSiblings() {
 		if sibling.Slot >= len(r.progress.siblings) {
 			continue

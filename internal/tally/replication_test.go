@@ -165,7 +165,7 @@ func TestNodeThatCannotDialRefusesRelays(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.nodes[0].isCallLost = func(protocol.Message) bool { return true }
 	c.advanceBy(15 * time.Second)
-	nodetest.RequireRefusal(t, c.sendToNode(0, 0, new(protocol.StatusRequest)), "reaches no other node")
+	nodetest.RequireRefusal(t, c.sendToNode(0, 0, new(protocol.StatusRequest)), "no majority of the keepers")
 	c.getRoundStatus(1, 0)
 	c.nodes[0].isCallLost = nil
 	c.advanceBy(15 * time.Second)

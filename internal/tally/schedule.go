@@ -110,8 +110,8 @@ func (t *Tally) findNextStart(chain network.Chain, from time.Time, duration time
 	return 0, false
 }
 
-func isApproved(keeper ledger.PeerStatus, digest codec.Digest) bool {
-	return slices.Contains(keeper.Keeper.Measurements, digest) || slices.Contains(keeper.Keeper.Rosters, digest)
+func isApproved(keeper ledger.CollectorStatus, digest codec.Digest) bool {
+	return slices.Contains(keeper.Measurements, digest) || slices.Contains(keeper.Rosters, digest)
 }
 
 // checkApproval returns an error that names the first keeper that is not known to approve the given file.

@@ -44,7 +44,23 @@ func (t *Tally) isCutOffFrom(slots []int) bool {
 	answering := slices.DeleteFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
 		return sibling.LastError != nil || !slices.Contains(slots, sibling.Slot)
 	})
-	return len(answering)+1 < node.ComputeMajority(len(slots))
+	answeringCount := len(answering)
+	if slices.Contains(slots, t.env.NodeIndex) {
+		answeringCount++
+	}
+	return answeringCount < node.ComputeMajority(len(slots))
+}
+
+// reachesWorkingKeepers reports whether a majority of the keepers answer from a node that is not cut off from its siblings.
+// One that is may be on this node's side of a partition, and then knows as little of the other side.
+func (t *Tally) reachesWorkingKeepers(generation *network.Generation) bool {
+	workingCount := 0
+	for _, keeper := range generation.Keepers {
+		if t.ledger.GetPeerStatus(keeper.PublicKey).IsWorking {
+			workingCount++
+		}
+	}
+	return workingCount >= generation.GetMajority()
 }
 
 func (t *Tally) openRegister(name string, slots []int, allowsPartialJoin func(hasJoined bool) bool) *register.Register {

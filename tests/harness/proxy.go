@@ -3,6 +3,7 @@ package harness
 import (
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,6 +35,10 @@ const (
 	LinkCorruptPayloads
 	// LinkSlow forwards slowSegmentSize bytes per slowSegmentInterval, in each direction of each connection.
 	LinkSlow
+	// LinkSiblingsDown is LinkDown for the connections with the other nodes of the same collector.
+	LinkSiblingsDown
+	// LinkCollectorsDown is LinkDown for the connections with collectors' nodes that have another mode.
+	LinkCollectorsDown
 )
 
 const (
@@ -201,6 +206,12 @@ func (p *proxy) closeDamagedConnections() {
 }
 
 func isForwarding(sender, receiver *Node) bool {
+	if sender.Role != "relay" && receiver.Role != "relay" {
+		modes := []LinkMode{sender.getLinkMode(), receiver.getLinkMode()}
+		if slices.Contains(modes, LinkSiblingsDown) && slices.Contains(sender.Siblings, receiver) || slices.Contains(modes, LinkCollectorsDown) && modes[0] != modes[1] {
+			return false
+		}
+	}
 	return sender.getLinkMode() != LinkDown && sender.getLinkMode() != LinkInboundOnly &&
 		receiver.getLinkMode() != LinkDown && receiver.getLinkMode() != LinkOutboundOnly
 }

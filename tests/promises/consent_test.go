@@ -30,6 +30,18 @@ var consentScenarios = []scenario{
 	newConsentScenario("consents_of_excluded_relays", expectExcluded(3, 4), 0, fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Kill, 1}),
 	newForgottenProposalScenario("proposal_forgotten_by_wipe", record.Wipe),
 	newForgottenProposalScenario("proposal_forgotten_by_rollback", record.Rollback),
+	newCutOffNodeScenario("consents_bypass_node_without_siblings", failNodes(23, "tally", record.SiblingPartition, 30, 2)),
+	newCutOffNodeScenario("consents_bypass_node_without_collectors", failNodes(23, "tally", record.CollectorPartition, 30, 1)),
+	newCutOffNodeScenario("consents_bypass_minority_of_each_collector", failEachCollector(23, 0, record.CollectorPartition, 30)),
+}
+
+// newCutOffNodeScenario has faults that cut off a node of the tally after the reports, while its relays still reach it. With two
+// relays wiped, the quorum needs all others. The next round's reports would move them to another node at 40 s, but with the
+// default schedule a round has expired by then.
+func newCutOffNodeScenario(name string, faults []fault) scenario {
+	s := newReplicatedScenario(name, []expectation{published}, faults, []fault{{23, "relay-1", record.Wipe, 1}, {23, "relay-2", record.Wipe, 1}})
+	s.proposalLimitSeconds = 2 * roundSeconds
+	return s
 }
 
 // newConsentScenario destroys relays 1 and 2 after their reports. warningCount is 1 if the tally must wait for consents.
@@ -73,10 +85,10 @@ func (r *run) checkTallyLogs() {
 			r.writer.AppendFailure("expected", "the tally has logged %q %d times for the first round, expected %d", message, count, expectedCount)
 		}
 	}
-	if seconds := r.scenario.draftLimitSeconds; seconds > 0 {
+	for message, seconds := range map[string]float64{draftMessage: r.scenario.draftLimitSeconds, proposalMessage: r.scenario.proposalLimitSeconds} {
 		limit := r.setup.FirstRound.Add(r.scenario.scaleSeconds(seconds))
-		if times := r.listTallyLogTimes(draftMessage); !slices.ContainsFunc(times, limit.After) {
-			r.writer.AppendFailure("expected", "the tally has fixed the first round's set at %v, expected before %s", times, limit)
+		if times := r.listTallyLogTimes(message); seconds > 0 && !slices.ContainsFunc(times, limit.After) {
+			r.writer.AppendFailure("expected", "the tally has logged %q for the first round at %v, expected before %s", message, times, limit)
 		}
 	}
 }

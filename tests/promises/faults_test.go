@@ -48,6 +48,7 @@ var clockOffsets = map[record.Action]time.Duration{
 
 var linkModes = map[record.Action]harness.LinkMode{
 	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.DropOutbound: harness.LinkInboundOnly, record.SlowLink: harness.LinkSlow,
+	record.SiblingPartition: harness.LinkSiblingsDown, record.CollectorPartition: harness.LinkCollectorsDown,
 	record.CorruptLengths: harness.LinkCorruptLengths, record.CorruptPayloads: harness.LinkCorruptPayloads,
 	record.CorruptInboundLengths: harness.LinkCorruptInboundLengths, record.CorruptResponseLengths: harness.LinkCorruptResponseLengths,
 }

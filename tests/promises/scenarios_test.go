@@ -46,6 +46,8 @@ type scenario struct {
 	tallyLogCounts map[string]int
 	// draftLimitSeconds, unless it is zero, is the offset before which the tally must have fixed the first round's set.
 	draftLimitSeconds float64
+	// proposalLimitSeconds is that for the signature of the proposal.
+	proposalLimitSeconds float64
 }
 
 type forwardingMode string

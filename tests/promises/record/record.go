@@ -103,6 +103,10 @@ const (
 	DropInbound  Action = "drop_inbound"
 	DropOutbound Action = "drop_outbound"
 	Wipe         Action = "wipe"
+	// SiblingPartition cuts a collector's node off from its siblings, and CollectorPartition from all collectors' nodes
+	// that do not have that fault too. Relays still reach it.
+	SiblingPartition   Action = "sibling_partition"
+	CollectorPartition Action = "collector_partition"
 	// OldState restores an earlier state/, and Rollback also the round-keys/ of that time.
 	OldState    Action = "old_state"
 	Rollback    Action = "rollback"

@@ -1,0 +1,121 @@
+package tally_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// newClusterWithReplicatedKeepers returns a tally at the end of the round, whose keepers have three nodes each.
+func newClusterWithReplicatedKeepers(t *testing.T, nodeCount int) *cluster {
+	c := newCluster(t, nodeCount)
+	for index := range c.Chain[0].Keepers {
+		keeper := &c.Chain[0].Keepers[index]
+		keeper.OtherAddresses = []string{keeper.Name + "-1:7000", keeper.Name + "-2:7000"}
+	}
+	for slot := range c.nodes {
+		c.startNode(slot, nodetest.NewStore())
+	}
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(c.round.Times.GetEndTime())
+	return c
+}
+
+// keeperAccess is what the nodes on the minority side of a partition reach of the keepers.
+type keeperAccess int
+
+const (
+	allKeeperNodes keeperAccess = iota
+	cutOffKeeperNodes
+	noKeeperNodes
+)
+
+// partitionNodes cuts the links between minoritySlots and the tally's other nodes. Relays reach all nodes.
+func (c *cluster) partitionNodes(minoritySlots []int, access keeperAccess) {
+	tally := c.Chain[0].Tally
+	var minorityBits uint32
+	for _, slot := range minoritySlots {
+		minorityBits |= 1 << slot
+	}
+	// A node's calls are answered before the next node runs.
+	isCallerInMinority := false
+	for slot, n := range c.nodes {
+		n.isPeerUnreachable = func(peer network.Collector) bool {
+			isCallerInMinority = slices.Contains(minoritySlots, slot)
+			if peer.PublicKey != tally.PublicKey {
+				return isCallerInMinority && access == noKeeperNodes
+			}
+			return isCallerInMinority != slices.Contains(minoritySlots, slices.Index(tally.ListAddresses(), peer.Address))
+		}
+	}
+	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isSync := answer.(*protocol.SyncResponse); isSync {
+			slots := uint32(1)<<len(c.nodes) - 1
+			if response.IsCutOff = isCallerInMinority && access == cutOffKeeperNodes; response.IsCutOff {
+				slots = minorityBits
+			}
+			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: tally.PublicKey, Slots: slots}}
+		}
+		return answer
+	}
+}
+
+func TestMinorityOfAPartitionRefusesItsRelaysAtTheDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount     int
+		minoritySlots []int
+		access        keeperAccess
+	}{
+		"one node with the keepers":            {3, []int{2}, allKeeperNodes},
+		"one node with a node of each keeper":  {3, []int{2}, cutOffKeeperNodes},
+		"two of five without the keepers":      {5, []int{3, 4}, noKeeperNodes},
+		"a coordinator and the fourth of four": {4, []int{2, 3}, allKeeperNodes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithReplicatedKeepers(t, test.nodeCount)
+			c.sendReports(allRelays)
+			c.silentRelays = allRelays
+			c.partitionNodes(test.minoritySlots, test.access)
+			c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
+			for _, slot := range test.minoritySlots {
+				nodetest.RequireRefusal(t, c.sendToNode(slot, 0, new(protocol.StatusRequest)), "majority of the tally's nodes")
+			}
+			c.getRoundStatus(0, 0)
+			// Two of four nodes lack the majority of a shard.
+			if test.nodeCount != 4 {
+				c.silentRelays = 0
+				c.requireTotal(allRelays)
+			}
+		})
+	}
+}
+
+// Such a node would never show its relays another descriptor.
+func TestMinorityWithoutWorkingKeepersRefusesItsRelaysAtAnyTime(t *testing.T) {
+	for _, access := range []keeperAccess{cutOffKeeperNodes, noKeeperNodes} {
+		c := newClusterWithReplicatedKeepers(t, 5)
+		c.partitionNodes([]int{3, 4}, access)
+		c.advanceTo(c.round.GetReportDeadline().Add(-2 * time.Second))
+		nodetest.RequireRefusal(t, c.sendToNode(4, 0, new(protocol.StatusRequest)), "no majority of the keepers")
+		c.getRoundStatus(0, 0)
+	}
+}
+
+func TestLastNodeServesItsRelaysAfterTheDeadline(t *testing.T) {
+	c := newClusterWithReplicatedKeepers(t, 3)
+	c.stopNode(1)
+	c.stopNode(2)
+	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isSync := answer.(*protocol.SyncResponse); isSync {
+			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Chain[0].Tally.PublicKey, Slots: 0b001}}
+		}
+		return answer
+	}
+	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
+	c.getRoundStatus(0, 0)
+}
