@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -20,7 +19,7 @@ func formatBatchPrefix(inputID string) string {
 
 // SaveFailedBatch records that the input which inputID names was due at startedAt, and has not been sent.
 func (d Directory) SaveFailedBatch(inputID string, startedAt time.Time) error {
-	return d.saveFile(filepath.Join(string(d), fmt.Sprint(formatBatchPrefix(inputID), startedAt.UnixMilli())), time.Time{})
+	return d.saveFile(d.formatPath(fmt.Sprint(formatBatchPrefix(inputID), startedAt.UnixMilli())), time.Time{})
 }
 
 // RemoveFailedBatches removes every record of an input.
@@ -33,7 +32,7 @@ func (d Directory) RemoveFailedBatchesSince(inputID string, first time.Time) err
 	names, err := d.listNames(formatBatchPrefix(inputID))
 	for _, name := range names {
 		if startedAt, parseErr := parseBatchStart(name); parseErr == nil && startedAt.UnixMilli() >= first.UnixMilli() {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), name)))
+			err = errors.Join(err, os.RemoveAll(d.formatPath(name)))
 		}
 	}
 	return err
@@ -49,7 +48,7 @@ func (d Directory) ListFailedBatches(oldest time.Time) (startTimes []time.Time, 
 	names, err := d.listNames(batchPrefix)
 	for _, name := range names {
 		if startedAt, parseErr := parseBatchStart(name); parseErr == nil && startedAt.Before(oldest) {
-			_ = os.RemoveAll(filepath.Join(string(d), name)) // The list is complete without that.
+			_ = os.RemoveAll(d.formatPath(name)) // The list is complete without that.
 		} else if parseErr == nil {
 			startTimes = append(startTimes, startedAt)
 		}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -21,7 +20,7 @@ func formatLogRunPrefix(logPath string) string { return logRunPrefix + hashLogPa
 // SaveLogRun replaces the log runs of logPath with that of hello.
 func (d Directory) SaveLogRun(logPath string, hello tick.Hello) error {
 	name := formatLogRunPrefix(logPath) + formatRunName(hello)
-	if err := d.saveFile(filepath.Join(string(d), name), time.Time{}); err != nil {
+	if err := d.saveFile(d.formatPath(name), time.Time{}); err != nil {
 		return err
 	}
 	return d.removeFiles(formatLogRunPrefix(logPath), name)
@@ -72,7 +71,7 @@ func (d Directory) removeFiles(prefix, keptName string) error {
 	}
 	for _, name := range names {
 		if name != keptName {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(string(d), name)), d.syncEntries())
+			err = errors.Join(err, os.RemoveAll(d.formatPath(name)), d.syncEntries())
 		}
 	}
 	return err

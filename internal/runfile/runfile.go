@@ -20,18 +20,29 @@ import (
 // runNameFormat has a hello's StartMilliseconds, Batch and Source.
 const runNameFormat = "run-%d-%t-%s"
 
+// maxLinkCount is the number of symbolic links that Linux follows in one path.
+const maxLinkCount = 40
+
 // Directory is the path of the directory. The relay creates it, so a source with a wrong socket path stores nothing.
 type Directory string
 
 // FindDirectory returns the directory of the socket at socketPath, which need not exist.
 func FindDirectory(socketPath string) Directory {
-	if destination, err := os.Readlink(socketPath); err == nil && filepath.IsAbs(destination) {
+	for range maxLinkCount {
+		destination, err := os.Readlink(socketPath)
+		if err != nil {
+			break
+		}
+		if parent, _ := filepath.Split(socketPath); !filepath.IsAbs(destination) {
+			destination = parent + destination
+		}
 		socketPath = destination
-	} else if err == nil {
-		socketPath = filepath.Join(filepath.Dir(socketPath), destination)
 	}
 	return Directory(socketPath + ".sources")
 }
+
+// formatPath does not clean the path as filepath.Join does, because ".." after a link is not the link's lexical parent.
+func (d Directory) formatPath(name string) string { return string(d) + "/" + name }
 
 // Create gives write access to the users of the socket. A groupID of -1 keeps the default group.
 func (d Directory) Create(groupID int) error {
@@ -51,7 +62,7 @@ func formatRunName(hello tick.Hello) string {
 }
 
 func (d Directory) formatRunPath(hello tick.Hello) string {
-	return filepath.Join(string(d), formatRunName(hello))
+	return d.formatPath(formatRunName(hello))
 }
 
 // SaveRun records a source that is running, but cannot connect. hello.Source must be valid in a file name.
@@ -107,12 +118,12 @@ func BuildPauseHello(logPath string, pausedAt time.Time) tick.Hello {
 // SaveMark durably sets the time of mark.
 func (d Directory) SaveMark(mark Mark, markedAt time.Time) error {
 	_ = d.RemoveMark(mark) // Only its owner can set the time of an earlier file.
-	return d.saveFile(filepath.Join(string(d), string(mark)), markedAt)
+	return d.saveFile(d.formatPath(string(mark)), markedAt)
 }
 
 // GetMarkTime returns the time of mark, or zero.
 func (d Directory) GetMarkTime(mark Mark) time.Time {
-	info, err := os.Stat(filepath.Join(string(d), string(mark)))
+	info, err := os.Stat(d.formatPath(string(mark)))
 	if err != nil {
 		return time.Time{}
 	}
@@ -121,7 +132,7 @@ func (d Directory) GetMarkTime(mark Mark) time.Time {
 
 // RemoveMark removes the file of mark.
 func (d Directory) RemoveMark(mark Mark) error {
-	return os.Remove(filepath.Join(string(d), string(mark)))
+	return os.Remove(d.formatPath(string(mark)))
 }
 
 // saveFile durably creates an empty file. A zero modifiedAt is the current time.

@@ -41,3 +41,21 @@ func TestTwoPausesInOneSecondAreTwoSources(t *testing.T) {
 		t.Errorf("sources are %q and %q, expected two valid IDs", first.Source, second.Source)
 	}
 }
+
+func TestFindDirectoryResolvesLinksAsTheKernelDoes(t *testing.T) {
+	root := t.TempDir()
+	for _, name := range []string{"relay", "run", "var"} {
+		assert.RequireNoError(t, os.Mkdir(filepath.Join(root, name), 0o700))
+	}
+	for name, destination := range map[string]string{"var/run": "../run", "run/relative": "../relay/events.sock", "chain": "run/relative", "cycle": "cycle"} {
+		assert.RequireNoError(t, os.Symlink(destination, filepath.Join(root, name)))
+	}
+	directory, hello := FindDirectory(root+"/relay/events.sock"), BuildPauseHello("log", time.Unix(100, 0))
+	assert.RequireNoError(t, directory.Create(-1))
+	for _, name := range []string{"var/run/relative", "chain", "var/run/../relay/events.sock"} {
+		if err := errors.Join(FindDirectory(root+"/"+name).SaveRun(hello), directory.RemoveRun(hello)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	assert.ExpectError(t, FindDirectory(root+"/cycle").SaveRun(hello), "no such file")
+}
