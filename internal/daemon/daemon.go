@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
@@ -107,8 +108,9 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 		return err
 	}
 	hasStarted = true
-	if stopStartWatch(); cfg.Role == config.Keeper {
-		go d.clearEscrowMarks(nodeContext)
+	stopStartWatch()
+	if keeperMachine, isKeeper := machine.(*keeper.Keeper); isKeeper {
+		go d.clearEscrowMarks(nodeContext, keeperMachine)
 	}
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 

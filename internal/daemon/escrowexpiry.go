@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
-// A keeper erases the escrow key of an expired round only once it has run for two poll intervals. These functions apply the
+// A keeper may erase the escrow key of an expired round only after two to four poll intervals. These functions apply the
 // same rule across starts that fail, hang or soon crash. See journal/bugs/escrow-key-outlives-expiry.md.
 
 // minEscrowTimeout keeps a slow start under a short schedule from costing an escrow key.
@@ -61,11 +61,13 @@ func (d *daemon) watchEscrowKeys(ctx context.Context, directory string) {
 	}
 }
 
-// clearEscrowMarks removes the marks whenever the keeper has run for long enough to have applied its own rule, until ctx ends.
-func (d *daemon) clearEscrowMarks(ctx context.Context) {
+// clearEscrowMarks removes the marks whenever machine has applied its own rule, until ctx ends.
+func (d *daemon) clearEscrowMarks(ctx context.Context, machine *keeper.Keeper) {
 	directory := d.config.RoundKeyDirectory
-	_, state, _ := worker.ReadEscrowFiles(directory)
-	for timeout := getEscrowTimeout(keeper.ParseEscrowSchedule(state)); waitForDelay(ctx, timeout+time.Second); {
+	for waitForDelay(ctx, time.Second) {
+		if !machine.HasCheckedEscrowKeys() {
+			continue
+		}
 		files, _, _ := worker.ReadEscrowFiles(directory)
 		for _, file := range files {
 			if unmarked := file.FirstRound.Time(); file.MarkTime.After(unmarked) {

@@ -121,7 +121,7 @@ func TestStartThatKeepsFailingErasesTheShareOfAMissedRound(t *testing.T) {
 	}
 }
 
-// A keeper of one node has no escrow state, so its timeout is minEscrowTimeout.
+// A keeper of one node lists no escrow key, so its check is complete at once.
 func TestRunThatLastsClearsTheMarks(t *testing.T) {
 	t.Parallel()
 	cfg := configtest.NewNode(t, config.Keeper, 1)

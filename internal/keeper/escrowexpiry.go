@@ -15,6 +15,7 @@ import (
 // after an outage, first has as long to open its later rounds as it has to confirm its clock. The caller holds decisionMutex.
 func (k *Keeper) expireEscrowKeys(alarm *node.Alarm) {
 	expired, found := k.findExpiredEscrow(alarm)
+	k.escrow.isChecked.Store(!found && (k.env.GetUptime() >= k.getClockTimeout() || len(k.escrow.ownKeys.Load().Keys) == 0))
 	if !found {
 		k.escrow.expiryDeadline = 0
 		return
@@ -31,8 +32,11 @@ func (k *Keeper) expireEscrowKeys(alarm *node.Alarm) {
 	}
 }
 
+// HasCheckedEscrowKeys reports whether the latest Step could rely on its clock, and has found no escrow key to erase.
+func (k *Keeper) HasCheckedEscrowKeys() bool { return k.escrow.isChecked.Load() }
+
 // findExpiredEscrow returns the earliest expired round that the node's oldest key may have served, and in which its keeper
-// is not known to have signed. Without the other collectors, it assumes a round after the last that it knows.
+// is not known to have signed. It assumes a round after the last that it knows, unless the ledger has ruled that out.
 func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found bool) {
 	keys := k.escrow.ownKeys.Load().Keys
 	if len(keys) == 0 {
@@ -57,10 +61,13 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 			k.escrow.firstUnsignedRound = times.ID + 1
 		}
 	}
-	_, _, isConfirmed := k.ledger.ReadClock()
+	// The ledger lags by up to two poll intervals. A confirmed clock shows nothing: it stays so when the node is cut off.
+	if k.ledger.IsReadable() {
+		k.escrow.readableUntil = alarm.Now.Add(-k.getClockTimeout()).Unix()
+	}
 	for _, approved := range k.ledger.GetApprovals().Measurements {
-		times := predictNextRound(next, approved.Content.Schedule)
-		if nextExpiry = min(nextExpiry, times.Expiry); !isConfirmed && hasExpired(times) {
+		times := predictNextRound(max(next, k.escrow.readableUntil), approved.Content.Schedule)
+		if nextExpiry = min(nextExpiry, times.Expiry); hasExpired(times) {
 			return times, true
 		}
 	}

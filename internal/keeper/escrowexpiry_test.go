@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,51 @@ func TestUnopenedShareExpires(t *testing.T) {
 				t.Error("the disks give the key after the expiry")
 			}
 		})
+	}
+}
+
+// Node 2 has had its clock confirmed, and is cut off while it runs.
+func TestUnopenedShareExpiresAtANodeThatLosesEveryConnection(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.setIsolated(2, true)
+	c.isCutFromCollectors[2] = true
+	c.runFor(recoveryTime)
+	c.describeRound(0)
+	c.nodes[1].isStopped = true
+	if !c.canRebuildKey(1, 2) {
+		t.Fatal("the disk of node 2 opens no share")
+	}
+	if c.runFor(c.round.Times.GetExpiryTime().Sub(c.now)); c.canRebuildKey(0, 1, 2) {
+		t.Error("the disks give the key after the expiry")
+	}
+}
+
+func TestShortPartitionAfterALongTimeWithoutRoundsCostsNoEscrowKey(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.runFor(10 * time.Minute)
+	expected, _ := c.nodes[2].roundKeys.ListEscrowKeys()
+	c.setIsolated(2, true)
+	c.isCutFromCollectors[2] = true
+	c.runFor(time.Minute)
+	if firstRounds, err := c.nodes[2].roundKeys.ListEscrowKeys(); err != nil || len(expected) == 0 || !slices.Equal(firstRounds, expected) {
+		t.Errorf("node 2 has the escrow keys %v with the error %v, expected %v", firstRounds, err, expected)
+	}
+}
+
+func TestEscrowKeysCountAsCheckedOnlyAfterTheirErasure(t *testing.T) {
+	c := newEscrowCluster(t, 1)
+	c.nodes[1].isStopped = true
+	c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) + recoveryTime)
+	c.setIsolated(2, true)
+	c.isCutFromCollectors[2] = true
+	c.startNode(2, c.nodes[2].disk)
+	for deadline := c.now.Add(time.Minute); !c.nodes[2].HasCheckedEscrowKeys(); c.runFor(clockTick) {
+		if c.now.After(deadline) {
+			t.Fatal("node 2 has not checked its escrow keys after a minute")
+		}
+	}
+	if c.canRebuildKey(1, 2) {
+		t.Errorf("the check is complete at the uptime %s, and the disks still give the key", c.nodes[2].GetUptime())
 	}
 }
 

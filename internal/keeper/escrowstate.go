@@ -47,10 +47,14 @@ type escrowStore struct {
 	nextAttempt time.Duration
 	// statusKeys holds the set in the latest status of each sibling that has been recorded.
 	statusKeys [keyshare.NodeCount]*protocol.EscrowKeySet
-	// So do the next three. expiryDeadline is the uptime at which expireEscrowKeys acts, or zero. It has erased the keys
+	// So do the next four. expiryDeadline is the uptime at which expireEscrowKeys acts, or zero. It has erased the keys
 	// before firstUnexpiredRound, and need not check the rounds before firstUnsignedRound again.
 	expiryDeadline                          time.Duration
 	firstUnexpiredRound, firstUnsignedRound protocol.RoundID
+	// readableUntil is the time, in Unix seconds, before which no round starts that the ledger lacks.
+	readableUntil int64
+	// isChecked is the result of HasCheckedEscrowKeys.
+	isChecked atomic.Bool
 	// nextExpiry is the earliest expiry that the latest Step has found for a share in escrow, in Unix seconds.
 	nextExpiry atomic.Int64
 	// keyMutex serializes the creation and erasure of keys. ownKeys points to an immutable set of those on disk.

@@ -79,6 +79,13 @@ func (l *Ledger) isReadable() bool {
 		(l.isInEveryQuorum() || l.hasReadQuorum(l.isCurrentWith)) && !l.lacksSuccessor()
 }
 
+// IsReadable is isReadable for other packages.
+func (l *Ledger) IsReadable() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isReadable()
+}
+
 // lacksSuccessor reports whether a generation that this node has not installed is in force at other collectors. It then
 // cannot verify their rounds.
 func (l *Ledger) lacksSuccessor() bool {
