@@ -5,19 +5,25 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"hash/maphash"
 	"io"
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // fingerprintBytes is the number of bytes before the offset that each read checks again.
 const fingerprintBytes = 256
 
+// headBytes is the number of bytes at the start of a file that each poll checks again. A writer without O_APPEND begins there.
+const headBytes = 4096
+
 var fingerprintSeed = maphash.MakeSeed()
 
-var errTruncated = fmt.Errorf("%w: the file was truncated or overwritten; rotate it by renaming, not with copytruncate", ErrLinesLost)
+var errTruncated = fmt.Errorf("%w: the file was truncated or overwritten; open it with O_APPEND, and rotate it by renaming, not with copytruncate", ErrLinesLost)
 
 // readTime says when a byte was read. It is zero for none.
 type readTime struct {
@@ -36,16 +42,25 @@ type openFile struct {
 	offset int64
 	// fingerprint is the hash of the bytes before offset. It detects a file that was truncated and has grown again.
 	fingerprint uint64
-	splitter    Splitter
+	// headChecksum is the CRC of the bytes before both offset and headBytes.
+	headChecksum uint32
+	// offsetModifiedAt is the modification time in the info that offset has last advanced to.
+	offsetModifiedAt time.Time
+	// hasWriteEvent is set if a write event lies between the last two values of info.
+	hasWriteEvent bool
+	splitter      Splitter
 	// firstData is for the file's first new byte, and incompleteLine for the first byte of the line that the splitter holds.
 	firstData, incompleteLine readTime
 	// lastDataAt is the time of the last read that returned new bytes.
 	lastDataAt time.Time
 	// isSuperseded is set once the file has been read to its end after its writer had moved to a newer one.
 	isSuperseded bool
-	isShredded   bool
-	marker       truncationMarker
-	openedAt     time.Time
+	// hasSecondWriter is set from new bytes in a superseded file until a writer closes it.
+	hasSecondWriter bool
+	// isShredded is set once a rotated file has been overwritten or truncated without a loss.
+	isShredded bool
+	marker     truncationMarker
+	openedAt   time.Time
 	// predecessor is the history of the file that had the log's name before, and is empty if there was none.
 	history, predecessor *fileHistory
 	watchID              int
@@ -90,6 +105,11 @@ func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
 	if f.marker.set(f.file, f.info.Size()); f.marker.isLost(f.file) {
 		return cmp.Or(f.skipToEnd(), errTruncated)
 	}
+	if checksum, err := f.computeHeadChecksum(); err != nil {
+		return err
+	} else if checksum != f.headChecksum || f.hasWriteWithoutGrowth() {
+		return cmp.Or(f.skipToEnd(), errTruncated)
+	}
 	for {
 		knownBytes := min(f.offset, fingerprintBytes)
 		length := min(knownBytes+max(f.info.Size()-f.offset, 0), int64(len(buffer)))
@@ -103,6 +123,7 @@ func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
 		}
 		if int64(len(data)) > knownBytes {
 			f.lastDataAt, f.firstData = time.Now(), cmp.Or(f.firstData, now)
+			f.headChecksum = crc32.Update(f.headChecksum, crc32.IEEETable, data[knownBytes:min(knownBytes+max(headBytes-f.offset, 0), int64(len(data)))])
 			f.advanceOffset(f.offset+int64(len(data))-knownBytes, data)
 			if f.splitter.Split(data[knownBytes:]); f.splitter.hasSkipped {
 				loss = errIncompleteLine
@@ -117,6 +138,39 @@ func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
 		f.incompleteLine = cmp.Or(f.incompleteLine, now)
 	}
 	return loss
+}
+
+// computeHeadChecksum returns the value that headChecksum would have for the file's present content.
+func (f *openFile) computeHeadChecksum() (uint32, error) {
+	if f.offset == 0 {
+		return 0, nil
+	}
+	var buffer [headBytes]byte
+	defer clear(buffer[:])
+	data, err := f.readAt(buffer[:min(f.offset, headBytes)], 0)
+	return crc32.ChecksumIEEE(data), err
+}
+
+// hasWriteWithoutGrowth detects an overwriting with equal bytes. An append sets the modification time, then the size, and then queues
+// its event. So the event of an append that has been read comes with the old time, and the time of one in progress without an event.
+func (f *openFile) hasWriteWithoutGrowth() bool {
+	if !f.hasWriteEvent || f.offset == 0 || f.info.Size() != f.offset || f.info.ModTime().Equal(f.offsetModifiedAt) {
+		return false
+	}
+	// Two appends can give both. This seek waits for the inode's lock, which the one in progress holds.
+	_, _ = f.file.Seek(0, unix.SEEK_DATA) // No read uses the position.
+	info, err := f.file.Stat()
+	return err != nil || info.Size() <= f.offset
+}
+
+// hasEventAtEnd reports whether the last line before offset has an event. The random bytes of shred have none.
+func (f *openFile) hasEventAtEnd(buffer []byte) bool {
+	length := min(f.offset, int64(len(buffer)))
+	data, err := f.readAt(buffer[:length], f.offset-length)
+	defer clear(data)
+	lines := bytes.TrimSpace(data)
+	// The start of the last line can be a hole or random bytes, so only the key of an event identifies it.
+	return err != nil || bytes.Contains(lines[bytes.LastIndexByte(lines, '\n')+1:], []byte(`"type"`))
 }
 
 // dropIncompleteLine gives up the line that the splitter holds, if any.
@@ -142,11 +196,14 @@ func (f *openFile) skipToEnd() (err error) {
 	f.advanceOffset(start+int64(len(data)), data)
 	f.incompleteLine = readTime{}
 	f.splitter.reset(len(data) > 0 && data[len(data)-1] != '\n')
-	return err
+	checksum, headErr := f.computeHeadChecksum()
+	f.headChecksum = checksum
+	return cmp.Or(err, headErr)
 }
 
 // advanceOffset moves to offset, at which data ends.
 func (f *openFile) advanceOffset(offset int64, data []byte) {
+	f.offsetModifiedAt = f.info.ModTime()
 	f.offset, f.fingerprint = offset, maphash.Bytes(fingerprintSeed, data[max(len(data)-fingerprintBytes, 0):])
 }
 

@@ -3,7 +3,7 @@
 // A Follower passes on each line once, or reports that lines may be lost. That rests on five invariants:
 //
 //  1. Each file that has had the log's name is read from its first byte. The kernel's file events name them (rotation.go).
-//  2. A file only grows (file.go, truncation.go).
+//  2. A file only grows, and each write extends it (file.go, truncation.go).
 //  3. Each byte becomes part of a line that is not torn, within MaxLineDuration. Only content decides that (line.go).
 //  4. No line is a copy, and none has died with its writer. Numbered heartbeats prove that (heartbeat.go). Without them, the
 //     Follower refuses what may be a copy that replaces the log (copy.go), and a writer's exit (activity.go).
@@ -155,22 +155,22 @@ func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 			return false, err
 		}
 		// An empty file has no bytes whose change would show that it was written and truncated again.
-		if file.offset == 0 && file.info.Size() == 0 && file.history.writeCount > 1 {
+		if file.offset == 0 && file.info.Size() == 0 && file.history.writeCount > 1 && !file.isShredded {
 			f.loss = cmp.Or(f.loss, errTruncated)
 		}
 		// Its first write was a truncation.
 		if history := file.history; file.offset == 0 && file.info.Size() == 0 && history.firstClosePoll > 0 {
 			history.isCreatedEmpty, history.firstWritePoll, history.firstClosePoll, history.isFiltered = true, 0, 0, false
 		}
-		file.history.writeCount = 0
+		file.hasWriteEvent, file.history.writeCount = file.history.writeCount > 0, 0
 	}
 	for index, file := range f.files {
-		err := f.readFile(file, index == len(f.files)-1)
-		// In a numbered run, the next heartbeat shows whether a rotated file had unread lines.
-		isRotated := index < len(f.files)-1 && file.history.name != f.history.log.name
-		if errors.Is(err, errTruncated) && (file.isSuperseded || (isRotated && f.chain.isRunning)) {
-			file.isShredded = true
-		} else if err := f.recordLoss(err); err != nil {
+		if index < len(f.files)-1 && file.history.name != f.history.log.name {
+			err = f.readRotatedFile(file)
+		} else {
+			err = f.readFile(file, index == len(f.files)-1)
+		}
+		if err := f.recordLoss(err); err != nil {
 			return false, err
 		}
 		hasData = hasData || !file.lastDataAt.Before(startedAt)
@@ -203,6 +203,27 @@ func (f *Follower) Wait(duration time.Duration) {
 func (f *Follower) recordLoss(err error) error {
 	if errors.Is(err, ErrLinesLost) {
 		f.loss = cmp.Or(f.loss, err)
+		return nil
+	}
+	return err
+}
+
+// readRotatedFile is readFile, except that file may be shredded or truncated while nothing shows a writer in it. It stays open
+// afterwards, because isSuperseded shows only that one writer has left it.
+func (f *Follower) readRotatedFile(file *openFile) error {
+	offset, fingerprint, wasEmptied := file.offset, file.fingerprint, file.marker.isLost(file.file)
+	err := f.readFile(file, false)
+	if !errors.Is(err, errTruncated) {
+		isLate := file.isSuperseded && file.offset > offset
+		// A file that has left the directory has no close events.
+		file.hasSecondWriter = (file.hasSecondWriter || isLate) && !file.history.isClosed && file.history.name != ""
+		return err
+	}
+	// shred begins at the start, so a long file can still have its old end.
+	hasNewEnd := wasEmptied || file.offset != offset || file.fingerprint != fingerprint
+	// In a numbered run, the next heartbeat shows whether file had unread lines.
+	if f.chain.isRunning || (file.isSuperseded && !file.hasSecondWriter && (!hasNewEnd || !file.hasEventAtEnd(f.buffer))) {
+		file.isShredded = true
 		return nil
 	}
 	return err
@@ -285,13 +306,13 @@ func (f *Follower) GetFirstUnverifiedTick() int64 {
 	return slices.Min(ticks)
 }
 
-// closeUnusedFiles closes the rotated files that are in excess, shredded, or deleted and replaced. An open file keeps its events on the disk.
+// closeUnusedFiles closes the rotated files that are in excess, or deleted and replaced. An open file keeps its events on the disk.
 func (f *Follower) closeUnusedFiles(pollStartedAt time.Time) {
 	for index := len(f.files) - 2; index >= 0; index-- {
 		file, newest := f.files[index], f.files[len(f.files)-1]
 		isReplaced := !newest.lastDataAt.IsZero() && newest.lastDataAt.Sub(file.lastDataAt) > deletedFileTimeout && (!file.history.isRead || !f.mayBecomeCopy(newest))
 		file.isSuperseded = file.lastDataAt.Before(pollStartedAt) && (file.isSuperseded || newest.lastDataAt.After(file.lastDataAt))
-		if file.isShredded || (isReplaced && isDeleted(file.info)) {
+		if isReplaced && isDeleted(file.info) {
 			f.closeFile(file)
 		}
 	}
@@ -307,14 +328,12 @@ func (f *Follower) closeFile(file *openFile) {
 	f.unlockFile(file)
 	delete(f.history.watched, file.watchID)
 	f.watcher.removeWatch(file.watchID)
-	if !file.isShredded {
-		if f.closedWatchIDs = append(f.closedWatchIDs, f.watcher.addWriteWatch(file.file)); len(f.closedWatchIDs) > maxClosedWatchCount {
-			f.watcher.removeWatch(f.closedWatchIDs[0])
-			f.closedWatchIDs = f.closedWatchIDs[1:]
-		}
-		if info, err := file.file.Stat(); err != nil || info.Size() > file.offset {
-			f.hasLateWrite = true
-		}
+	if f.closedWatchIDs = append(f.closedWatchIDs, f.watcher.addWriteWatch(file.file)); len(f.closedWatchIDs) > maxClosedWatchCount {
+		f.watcher.removeWatch(f.closedWatchIDs[0])
+		f.closedWatchIDs = f.closedWatchIDs[1:]
+	}
+	if info, err := file.file.Stat(); err != nil || info.Size() > file.offset {
+		f.hasLateWrite = true
 	}
 	file.close()
 	f.files = slices.DeleteFunc(f.files, func(other *openFile) bool { return other == file })

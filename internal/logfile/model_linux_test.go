@@ -319,6 +319,13 @@ var faultActions = map[string]func(m *logModel){
 			assert.RequireNoError(m.T, os.WriteFile(m.path, []byte(m.createEvent()+m.createEvent()), 0o600))
 		}
 	},
+	"overwrite in place": func(m *logModel) {
+		if m.stopWriter(); m.heartbeatKind != "none" || len(m.readEventLines(m.path)) < 2 {
+			return
+		}
+		m.runPoll() // Growth in the same poll would hide equal bytes.
+		m.writeAtStart("", m.createEvent())
+	},
 	"filter": func(m *logModel) { m.replaceWithCopy(true) },
 	"edit":   func(m *logModel) { m.replaceWithCopy(false) },
 	"save what an editor has loaded": func(m *logModel) {

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestShreddingOfANumberedLogIsALossOnlyWithUnreadLines(t *testing.T) {
@@ -31,4 +34,85 @@ func TestShreddingOfANumberedLogIsALossOnlyWithUnreadLines(t *testing.T) {
 			}
 		}
 	}
+}
+
+// openRotatedTestLog returns a log whose first writer has moved to a new file, and a second writer that has stayed in the file ".1".
+func openRotatedTestLog(t *testing.T) (*testLog, *os.File) {
+	l := openTestLog(t, "")
+	secondWriter := l.openWriter("")
+	l.appendOnce(repeatEvent(1000))
+	assert.RequireNoError(t, l.poll())
+	l.renameFile("", ".1")
+	l.appendText("", "{1}\n")
+	l.expectPoll(nil, "{1}")
+	return l, secondWriter
+}
+
+// shredSteps are the states in which a poll can find the file ".1" of openRotatedTestLog during `shred -u`.
+var shredSteps = []func(l *testLog){
+	func(l *testLog) { l.writeAtStart(".1", strings.Repeat("\xfe{\n", 1000)) },
+	func(l *testLog) { l.writeAtStart(".1", strings.Repeat("\xfe{\n", 7000)) },
+	func(l *testLog) { l.writeAtStart(".1", strings.Repeat("\xfd\n{", 7000)) },
+	func(l *testLog) { assert.RequireNoError(l.T, os.Truncate(l.path+".1", 0)) },
+	func(l *testLog) { assert.RequireNoError(l.T, os.Remove(l.path+".1")) },
+}
+
+func TestSecondWriterOfAShreddedFileIsReadOrALoss(t *testing.T) {
+	for stepCount := 1; stepCount <= len(shredSteps); stepCount++ {
+		for _, isLastStepPolled := range []bool{true, false} {
+			t.Run(fmt.Sprint(stepCount, isLastStepPolled), func(t *testing.T) {
+				l, secondWriter := openRotatedTestLog(t)
+				for _, runStep := range shredSteps[:stepCount] {
+					l.expectPoll(nil)
+					runStep(l)
+				}
+				if isLastStepPolled {
+					l.expectPoll(nil)
+				}
+				l.writeText(secondWriter, repeatEvent(1))
+				if isLastStepPolled || stepCount == len(shredSteps) {
+					l.expectPoll(nil, eventLine)
+				} else {
+					l.expectPoll(errTruncated)
+				}
+			})
+		}
+	}
+}
+
+func TestWriteToAShreddedFileThatWasClosedIsALoss(t *testing.T) {
+	l, secondWriter := openRotatedTestLog(t)
+	l.follower.files[0].lastDataAt = time.Now().Add(-2 * deletedFileTimeout)
+	for _, runStep := range shredSteps {
+		runStep(l)
+		l.expectPoll(nil)
+	}
+	l.writeText(secondWriter, repeatEvent(1))
+	l.expectPoll(errLateWrite)
+}
+
+func TestShreddingIsALossWhileASecondWriterIsKnown(t *testing.T) {
+	for hasClosed, expectedErr := range map[bool]error{true: nil, false: errTruncated} {
+		l, secondWriter := openRotatedTestLog(t)
+		l.writeText(secondWriter, repeatEvent(1))
+		l.expectPoll(nil, eventLine)
+		if hasClosed {
+			assert.RequireNoError(t, secondWriter.Close())
+		}
+		l.appendText("", "{2}\n")
+		l.expectPoll(nil, "{2}")
+		assert.RequireNoError(t, os.Truncate(l.path+".1", 0))
+		l.expectPoll(expectedErr)
+	}
+}
+
+func TestFirstWriteOfAnIdleWriterJustBeforeTheShreddingIsALoss(t *testing.T) {
+	l, secondWriter := openRotatedTestLog(t)
+	l.writeText(secondWriter, repeatEvent(1))
+	assert.RequireNoError(t, os.Truncate(l.path+".1", 0))
+	var violation error
+	if l.poll() == nil {
+		violation = errors.New("an event is missing, and no loss is reported")
+	}
+	knownissue.ExpectFailure(t, "follow-forgets-shredded-file", violation)
 }

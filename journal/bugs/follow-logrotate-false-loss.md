@@ -6,7 +6,7 @@ Found by an independent model, testing the clients.
 
 **Cause.** A deleted predecessor was taken for an editor's work. A rotated file was checked for truncation for as long as it was open.
 
-**Fix.** [File events](follow-recounts-replaced-log.md) tell a copy from a new log. A rotated file that was read to its end after the writer had moved on is closed when it is overwritten.
+**Fix.** [File events](follow-recounts-replaced-log.md) tell a copy from a new log. A rotated file that was read to its end after the writer had moved on may be overwritten, and [stays open](follow-forgets-shredded-file.md).
 
 **Cost.** None.
 

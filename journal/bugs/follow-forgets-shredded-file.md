@@ -1,0 +1,17 @@
+# The follower stopped watching a rotated file once it was shredded (open for a write just before that)
+
+**Found by** an independent model, testing the clients.
+
+**How it showed.** One of two writers did not reopen the log. After logrotate's `shred`, or a truncation of the rotated file, it appended 30 events. The relay was included with 161 of 191.
+
+**Cause.** The follower closed an overwritten file without a watch if some writer had moved to a newer one.
+
+**Fix.** Such a file stays open like any rotated one, so later lines count, and it gets a [watch](follow-drops-idle-writer.md) when it is closed.
+The overwriting itself is a loss if the file then ends with a new event, or if a writer has appended to it after another had left, and has not closed it.
+
+**Two executions.** Between two polls, a rotated file is written and then emptied. In one execution both are `shred`. In the other the write is an idle writer's first since the rotation. The kernel merges their events.
+A loss in both would cost every round with `shred`. Numbered heartbeats tell them apart.
+
+**Cost.** None.
+
+**Test.** `TestSecondWriterOfAShreddedFileIsReadOrALoss`, `TestWriteToAShreddedFileThatWasClosedIsALoss`, `TestShreddingIsALossWhileASecondWriterIsKnown`. `TestFirstWriteOfAnIdleWriterJustBeforeTheShreddingIsALoss` is expected to fail.
