@@ -55,7 +55,7 @@ type StatusRequest struct {
 // MaxHeldRoundCount limits the rounds that a relay holds, which are those that have neither closed nor expired.
 const MaxHeldRoundCount = 256
 
-// HeldRound names a round and the descriptor that a relay holds for it.
+// HeldRound names a round and the descriptor that a relay holds for it. Descriptor is zero if the relay only consents.
 type HeldRound struct {
 	Round      RoundID      `cbor:"round"`
 	Descriptor codec.Digest `cbor:"descriptor"`
@@ -65,7 +65,8 @@ type HeldRound struct {
 	Consent Commitment `cbor:"consent,omitzero"`
 }
 
-// Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round that it holds.
+// Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round in the request, and then for each
+// other round in which the tally asks for its consent.
 type Status struct {
 	Token uint64 `cbor:"token"`
 	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.

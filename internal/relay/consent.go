@@ -30,6 +30,9 @@ type consentRecord struct {
 type consentHistory struct {
 	// Given is ordered by round.
 	Given []consentRecord `cbor:"given"`
+	// CompleteFrom is the earliest round that the relay has held with this file before the round's end, or 0. A predecessor of the
+	// file can have had a consent only in an earlier round.
+	CompleteFrom protocol.RoundID `cbor:"complete_from"`
 	// LostThrough is the latest start of a round in which the relay may have given a consent that Given lacks.
 	LostThrough protocol.RoundID `cbor:"lost_through"`
 	// IsLossUnbounded is set from the discovery of a corrupt file until the collectors' time has made LostThrough final.
@@ -90,6 +93,32 @@ func (r *Relay) boundLostConsents(collectorTime int64) {
 		c.LostThrough, c.IsLossUnbounded = max(c.LostThrough, protocol.RoundID(startedAt.Unix())), false
 		r.startConsentUpdate()
 	}
+}
+
+// extendConsentHistory makes CompleteFrom follow the held rounds. It normally writes once in the life of a state directory.
+func (r *Relay) extendConsentHistory(now time.Time) {
+	index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return !round.Phase.isSealed() && now.Before(round.Times.GetEndTime()) })
+	if c := &r.consents; index >= 0 && (c.CompleteFrom == 0 || r.rounds[index].ID < c.CompleteFrom) {
+		c.CompleteFrom = r.rounds[index].ID
+		r.startConsentUpdate()
+	}
+}
+
+// applyUnheldStatus consents in a round that the relay does not hold, and lists the round while the tally asks for that.
+// No descriptor vouches for status.Round, so it must be a past round of this tally: future ones could raise LostThrough.
+func (r *Relay) applyUnheldStatus(l *link, status protocol.RoundStatus) {
+	c, id := &r.consents, status.Round
+	l.unheldRounds = slices.DeleteFunc(l.unheldRounds, func(other protocol.RoundID) bool { return other == id })
+	isPast := int64(id) < r.env.Now().Unix() || len(r.rounds) > 0 && id < r.rounds[len(r.rounds)-1].ID
+	if status.Commitment == (protocol.Commitment{}) || !isPast || r.chain.At(int64(id)).Tally.PublicKey != l.tally.PublicKey {
+		return
+	}
+	if c.CompleteFrom != 0 && id >= c.CompleteFrom {
+		r.applyCommitment(id, status.Commitment)
+	}
+	l.unheldRounds = slices.DeleteFunc(append(l.unheldRounds, id), func(other protocol.RoundID) bool {
+		return findConsent(c.Given, other) == (protocol.Commitment{})
+	})
 }
 
 // applyCommitment consents to the first commitment that the tally shows for a round. The relay shows only a stored consent.

@@ -74,22 +74,15 @@ func newExcludedFixture(t *testing.T) *fixture {
 }
 
 func TestExcludedRelayConsentsToOneCommitment(t *testing.T) {
-	for name, test := range map[string]struct {
-		interrupt func(*machine)
-		expected  protocol.Commitment
-	}{
-		"same run": {func(*machine) {}, protocol.Commitment{1}},
-		"restart":  {(*machine).restartCleanly, protocol.Commitment{1}},
-		"crash":    {(*machine).startRelay, protocol.Commitment{}},
-	} {
+	for name, interrupt := range map[string]func(*machine){"same run": func(*machine) {}, "restart": (*machine).restartCleanly, "crash": (*machine).startRelay} {
 		t.Run(name, func(t *testing.T) {
 			f := newExcludedFixture(t)
 			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
 				t.Fatalf("the consent is %v, expected the first commitment", consent)
 			}
-			test.interrupt(f.machine)
-			if consent := f.offerCommitment(protocol.Commitment{2}); consent != test.expected {
-				t.Errorf("the consent is %v, expected %v", consent, test.expected)
+			interrupt(f.machine)
+			if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
+				t.Errorf("the consent is %v, expected the first commitment", consent)
 			}
 		})
 	}

@@ -21,6 +21,8 @@ type link struct {
 	failover.Selector
 	// rounds are those of this tally, as of the latest Step.
 	rounds []*roundState
+	// unheldRounds lists the other rounds in which the relay has consented, while this tally shows a commitment for them.
+	unheldRounds []protocol.RoundID
 	// token, incarnation, awaitsApproval and answeredAt are those of the latest status.
 	token, incarnation uint64
 	awaitsApproval     bool
@@ -78,14 +80,28 @@ func (r *Relay) refreshStatuses() {
 }
 
 // listHeldRounds marks the rounds that the relay does not expect to report. In batch mode it marks none, because the time of
-// a source's failure would show when the relay had events.
+// a source's failure would show when the relay had events. It adds l.unheldRounds, without descriptors.
 func (r *Relay) listHeldRounds(l *link) (held []protocol.HeldRound) {
 	for _, round := range l.rounds {
 		hasGivenUp := r.options.SourceMode == ContinuousMode &&
 			(round.Phase.isGivenUp() || round.Phase.isCounting() && r.explainRisk(round, r.env.Now()) != "")
 		held = append(held, protocol.HeldRound{Round: round.ID, Descriptor: round.Digest, HasGivenUp: hasGivenUp, Consent: findConsent(r.consents.stored, round.ID)})
 	}
+	for _, id := range l.unheldRounds {
+		index, isHeld := slices.BinarySearchFunc(held, id, func(other protocol.HeldRound, id protocol.RoundID) int { return cmp.Compare(other.Round, id) })
+		if !isHeld && len(held) < protocol.MaxHeldRoundCount {
+			held = slices.Insert(held, index, protocol.HeldRound{Round: id, Consent: findConsent(r.consents.stored, id)})
+		}
+	}
 	return held
+}
+
+// findLinkRound returns the held round of the link's tally with the given ID, or nil.
+func (r *Relay) findLinkRound(l *link, id protocol.RoundID) *roundState {
+	if round := r.findRound(int64(id)); round != nil && round.ID == id && round.Network.Tally.PublicKey == l.tally.PublicKey {
+		return round
+	}
+	return nil
 }
 
 // stepLink keeps a long poll running at the node in use, and probes it if the poll's request or answer is outdated.
@@ -178,8 +194,10 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	l.isStatusAwaited = false
 	isChanged := r.adoptNetworkUpdate(protocol.NetworkUpdate{Successors: status.Successors, Memberships: status.Memberships})
 	for _, roundStatus := range status.Rounds {
-		switch round := r.findRound(int64(roundStatus.Round)); {
-		case round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || !roundStatus.Closed:
+		switch round := r.findLinkRound(l, roundStatus.Round); {
+		case round == nil:
+			r.applyUnheldStatus(l, roundStatus)
+		case !roundStatus.Closed:
 		case l.answeredAt.Before(round.Times.GetEndTime()):
 			r.giveUp(round, roundRejected, "the collectors have closed it")
 		default:
@@ -198,8 +216,8 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 // learns of a report late, so a confirmation that its status lacks only causes probes of the shard's nodes.
 func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Status) {
 	for _, roundStatus := range status.Rounds {
-		round := r.findRound(int64(roundStatus.Round))
-		if round == nil || round.Network.Tally.PublicKey != l.tally.PublicKey || roundStatus.Closed {
+		round := r.findLinkRound(l, roundStatus.Round)
+		if round == nil || roundStatus.Closed {
 			continue
 		}
 		r.applyCommitment(round.ID, roundStatus.Commitment)

@@ -126,6 +126,7 @@ func (r *Relay) Step() time.Time {
 	r.retractFutureTimes(alarm.Now)
 	r.retractUncountedTick(alarm.Now)
 	r.checkOverlapReset()
+	r.extendConsentHistory(alarm.Now)
 	r.retryWrites()
 	r.repeatStaleReading()
 	r.updateLinks(alarm.Now)

@@ -18,6 +18,8 @@ type mockTally struct {
 	// news is the part of each status that does not depend on the request. Token changes with it.
 	news   protocol.Status
 	closed []protocol.RoundID
+	// commitments are shown whether or not the request lists their rounds.
+	commitments map[protocol.RoundID]protocol.Commitment
 	// areKeepersDown makes enrollments wait.
 	areKeepersDown bool
 	// isUnlisted marks the relay as missing from the roster of every held round.
@@ -147,7 +149,13 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 		status.Rounds = append(slices.Clip(status.Rounds), protocol.RoundStatus{
 			Round: held.Round, IsUnlisted: m.isUnlisted, Closed: slices.Contains(m.closed, held.Round), Reported: m.reports[held.Round] != nil, Conflicted: m.conflicts[held.Round],
 			NeedsEnrollment: m.reports[held.Round] == nil && len(chain) > 0 && !slices.Contains(node.tags, chain[len(chain)-1]),
+			Commitment:      m.commitments[held.Round],
 		})
+	}
+	for id, commitment := range m.commitments {
+		if !slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool { return held.Round == id }) {
+			status.Rounds = append(slices.Clip(status.Rounds), protocol.RoundStatus{Round: id, Reported: m.reports[id] != nil, Commitment: commitment})
+		}
 	}
 	return &status
 }

@@ -202,3 +202,22 @@ func TestRelaysThatConsentTwiceGetNoSumsOfDisjointSets(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "disjoint-sets-give-two-sums", violation)
 }
+
+func TestTallyAsksForTheConsentOfARelayThatDoesNotHoldTheRound(t *testing.T) {
+	c := newReportingCluster(t, 1)
+	c.sendReports(allRelays)
+	c.silentRelays = allRelays
+	listRoundStatuses := func() []protocol.RoundStatus {
+		return c.sendToNode(0, 0, new(protocol.StatusRequest)).(*protocol.Status).Rounds
+	}
+	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
+	expected := c.getRoundStatus(0, 0)
+	if actual := listRoundStatuses(); expected.Commitment == (protocol.Commitment{}) || !slices.Equal(actual, []protocol.RoundStatus{expected}) {
+		t.Errorf("the rounds of the status are %+v, expected %+v with a commitment", actual, expected)
+	}
+	c.silentRelays = 0
+	c.requireTotal(allRelays)
+	if actual := listRoundStatuses(); len(actual) > 0 {
+		t.Errorf("the rounds of the status are %+v after the result, expected none", actual)
+	}
+}

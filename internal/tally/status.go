@@ -41,13 +41,26 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 		t.announcer.admission = *cmp.Or(status.Admission, new(protocol.Admission))
 	}
 	for _, held := range request.Rounds {
-		entry := t.ledger.Get(held.Round)
-		// Every keeper holds the masked sum of a round with a result, so no relay needs to repeat its report.
-		roundStatus := protocol.RoundStatus{Round: held.Round, Closed: entry != nil && !entry.NeedsMasks()}
-		if r := t.findRound(held.Round); r != nil && r.collection != nil && !roundStatus.Closed {
-			r.describeRelay(peer, &roundStatus)
+		status.Rounds = append(status.Rounds, t.buildRoundStatus(peer, held.Round))
+	}
+	// A relay that has missed a round, or lost it in a crash, can consent too.
+	for _, r := range t.rounds {
+		if r.consents.offered == (protocol.Commitment{}) || slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool { return held.Round == r.id }) {
+			continue
 		}
-		status.Rounds = append(status.Rounds, roundStatus)
+		if roundStatus := t.buildRoundStatus(peer, r.id); roundStatus.Commitment != (protocol.Commitment{}) && len(status.Rounds) < protocol.MaxHeldRoundCount {
+			status.Rounds = append(status.Rounds, roundStatus)
+		}
+	}
+	return status
+}
+
+func (t *Tally) buildRoundStatus(peer identity.PublicKey, id protocol.RoundID) protocol.RoundStatus {
+	entry := t.ledger.Get(id)
+	// Every keeper holds the masked sum of a round with a result, so no relay needs to repeat its report.
+	status := protocol.RoundStatus{Round: id, Closed: entry != nil && !entry.NeedsMasks()}
+	if r := t.findRound(id); r != nil && r.collection != nil && !status.Closed {
+		r.describeRelay(peer, &status)
 	}
 	return status
 }

@@ -12,4 +12,4 @@ It then refuses every earlier round, whether it holds it or not. That round keep
 
 **Cost.** A relay that restarts again before it has reached the tally also loses the rounds that have started by then. With both clocks before the round's start, it still consents again, like one with an old disk.
 
-**Tests.** `TestRelayWithCorruptConsentsAndAnEarlyClockGivesNoSecondConsent`, `TestRelayThatFindsCorruptConsentsWithItsClockFarAheadConsentsInLaterRounds`.
+**Tests.** `TestRelayWithCorruptConsentsAndAnEarlyClockGivesNoSecondConsent`, `TestRelayThatFindsCorruptConsentsWithItsClockFarAheadConsentsInLaterRounds`, `TestRelayGivesNoSecondConsentAfterTheFirstHasLeftItsRecord`.
