@@ -24,7 +24,11 @@ func (w *checkedWriter) Write(data []byte) (int, error) {
 func executeCommand(root *cobra.Command) error {
 	output := checkedWriter{writer: root.OutOrStdout()}
 	root.SetOut(&output)
-	if err := root.Execute(); err != nil || output.err == nil {
+	command, err := root.ExecuteC()
+	if err != nil && command == root { // An invalid flag can hide the subcommand, and only send has --socket.
+		recordInvalidCommandLine(root, "")
+	}
+	if err != nil || output.err == nil {
 		return err
 	}
 	return fmt.Errorf("the command has finished, but its output is incomplete: %w", output.err)

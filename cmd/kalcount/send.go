@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -45,8 +46,9 @@ type eventSender struct {
 	isRegularFile bool
 	isBatch       bool
 	// inputID is the same in a repetition of a batch. It is empty for a device, such as a terminal, which holds no batch.
-	inputID    string
-	modifiedAt time.Time
+	inputID string
+	// inputInfo describes a regular file at the start, and is nil for any other input.
+	inputInfo os.FileInfo
 	// lossCauses are those that printLoss has printed.
 	lossCauses []string
 	// hasStarted is unset while waitUntilCounting prints an outage itself.
@@ -126,10 +128,8 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 		},
 	}
 	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		// The arguments after that flag are unknown, so no repetition removes the record.
-		socketPath := cmp.Or(findBatchSocketPath(os.Args), socketPath)
-		if socketPath != "" && !isFollowing && !isContinuous && !isTerminal(command.ErrOrStderr()) {
-			_ = runfile.FindDirectory(socketPath).SaveFailedBatch(rand.Text(), time.Now()) // The exit status shows the failure in any case.
+		if !isFollowing && !isContinuous {
+			recordInvalidCommandLine(command, socketPath)
 		}
 		if command.HasParent() {
 			return command.Parent().FlagErrorFunc()(command, err)
@@ -147,18 +147,42 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	return command
 }
 
-// findBatchSocketPath returns the value of --socket in arguments that do not parse, or "" if they are not those of a batch.
-func findBatchSocketPath(arguments []string) (socketPath string) {
+// recordInvalidCommandLine records a batch whose arguments do not parse. Its input is unknown, so no repetition removes the record.
+func recordInvalidCommandLine(command *cobra.Command, parsedSocketPath string) {
+	socketPath, isBatch := findBatchSocketPath(os.Args)
+	if socketPath = cmp.Or(socketPath, parsedSocketPath); isBatch && socketPath != "" && !isTerminal(command.ErrOrStderr()) {
+		saveUnsentBatch(socketPath, rand.Text(), false)
+	}
+}
+
+// findBatchSocketPath returns the value of --socket in arguments that do not parse, and whether they are those of a batch.
+func findBatchSocketPath(arguments []string) (socketPath string, isBatch bool) {
 	for index, argument := range arguments {
-		if value, hasValue := strings.CutPrefix(argument, "--socket="); hasValue {
-			socketPath = value
-		} else if argument == "--socket" && index+1 < len(arguments) {
-			socketPath = arguments[index+1]
-		} else if argument == "--follow" || argument == "--continuous" {
-			return ""
+		name, value, hasValue := strings.Cut(argument, "=")
+		switch isEnabled, _ := strconv.ParseBool(value); strings.Replace(name, "--", "-", 1) {
+		case "-socket":
+			if socketPath = value; !hasValue && index+1 < len(arguments) {
+				socketPath = arguments[index+1]
+			}
+		case "-follow", "-continuous":
+			if isEnabled || !hasValue {
+				return "", false
+			}
 		}
 	}
-	return socketPath
+	return socketPath, true
+}
+
+// saveUnsentBatch records a batch that cannot start. The exit status shows the failure even if that fails.
+func saveUnsentBatch(socketPath, inputID string, isRepeatable bool) {
+	directory, now := runfile.FindDirectory(socketPath), time.Now()
+	if isRepeatable {
+		_ = directory.SaveFailedBatch(inputID, now)
+		return
+	}
+	record := directory.NewBatch(inputID, now)
+	defer record.Close()
+	_ = record.MarkFailed(now)
 }
 
 func (s *eventSender) validateDurations() error {
@@ -185,15 +209,14 @@ func recordUnsentInputs(command *cobra.Command, socketPath string, paths []strin
 			input.stdin = command.InOrStdin()
 		}
 		if input.inspectInput() != nil {
-			input.inputID = input.formatPathID()
-		}
-		if input.inputID != "" {
-			_ = runfile.FindDirectory(socketPath).SaveFailedBatch(input.inputID, time.Now()) // The exit status shows the failure in any case.
+			saveUnsentBatch(socketPath, input.formatPathID(), true)
+		} else {
+			saveUnsentBatch(socketPath, input.inputID, input.isRegularFile)
 		}
 	}
 }
 
-// inspectInput sets isRegularFile, inputID and modifiedAt. It does not open the input, because opening a FIFO blocks until it has a writer.
+// inspectInput sets isRegularFile, inputID and inputInfo. It does not open the input, because opening a FIFO blocks until it has a writer.
 func (s *eventSender) inspectInput() (err error) {
 	var info os.FileInfo
 	if file, isFile := s.stdin.(*os.File); isFile {
@@ -206,7 +229,7 @@ func (s *eventSender) inspectInput() (err error) {
 	}
 	s.isRegularFile = err == nil && info != nil && info.Mode().IsRegular()
 	if s.isRegularFile {
-		s.modifiedAt = info.ModTime()
+		s.inputInfo = info
 		s.inputID = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, " ", info.ModTime().UnixNano())
 	} else if info != nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
 		s.inputID = rand.Text() // Nothing shows that a later pipe has the same events.

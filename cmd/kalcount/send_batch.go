@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +31,8 @@ const maxPendingRejectionCount = 100_000
 
 var errTornInput = errors.New("the input ends within an event, so its writer may have crashed")
 
+var errChangedInput = errors.New("the file has changed since this command started; send a complete file, or use --follow for a log")
+
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
 // sendBatch sends the input once the relay is counting, and claims no time.
@@ -43,29 +44,32 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	options := s.buildOptions()
 	options.Batch, options.BlockTimeout, options.Dial = true, s.timeout, detectDeniedAccess(s.dial, abortStart)
 	options.OnUncounted = func(string) {} // Close returns the reason.
+	// A relay in batch mode must not take the time for one without a batch. Without a run directory, the manual's limits apply.
 	startedAt, runDirectory := time.Now(), runfile.FindDirectory(socketPath)
-	s.source, err = client.Open(socketPath, options)
+	record := runDirectory.NewBatch(s.inputID, startedAt)
+	defer record.Close()
+	closeInput, err := s.openFile()
+	defer closeInput()
+	if s.isRegularFile {
+		_ = record.MarkUnsent()
+	} else {
+		_ = record.MarkRunning()
+	}
 	if err != nil {
 		return err
 	}
-	// A relay in batch mode must not take the time for one without a batch.
-	recordFailure := func() {
-		if s.inputID != "" {
-			_ = runDirectory.SaveFailedBatch(s.inputID, startedAt) // The exit status shows the failure in any case.
-		}
-	}
-	if !s.source.GetStatus().Counting {
-		recordFailure() // The relay may seal the round during the wait, or a crash may end this command.
+	if s.source, err = client.Open(socketPath, options); err != nil {
+		return err
 	}
 	if err := s.waitUntilCounting(startContext); err != nil {
-		recordFailure()
+		if !s.isRegularFile {
+			_ = record.MarkFailed(startedAt)
+		}
 		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
 		return fmt.Errorf("no event was sent: %w", err)
 	}
 	s.hasStarted.Store(true)
-	if !s.isRegularFile { // A pipe may stay open for many rounds.
-		_ = runDirectory.RemoveFailedBatches(s.inputID) // A record that remains can only cost a round.
-	}
+	_ = record.MarkRunning()
 
 	select {
 	case err = <-s.startInput():
@@ -82,30 +86,70 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || (err == nil && !s.isRegularFile)) {
 		err = fmt.Errorf("stopped before the end of %s: %w", s.inputName, context.Cause(ctx))
 	}
-	switch {
-	case !s.isRegularFile:
-		if startedAt = time.Now(); err != nil {
-			recordFailure()
-		}
+	switch status := s.source.GetStatus(); {
 	case err == nil:
-		// A file that was written after an attempt at its path is another batch.
-		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatchesSince(s.formatPathID(), s.modifiedAt))
-	case s.source.GetStatus().SentCount == 0 && ctx.Err() == nil:
-		recordFailure()
-	default: // A repetition would count a part twice, so it must not remove the record.
-		s.inputID = rand.Text()
-		recordFailure()
-		_ = runDirectory.SaveFailedBatch(s.inputID, time.Now()) // The rest was due in this round, which may be a later one.
+		_ = record.MarkComplete(status.SourceID)
+	case s.isRegularFile && status.SentCount == 0 && ctx.Err() == nil && !errors.Is(err, errChangedInput):
+		_ = record.MarkUnsent()
+	default:
+		_ = record.MarkFailed(time.Now())
 	}
-	return s.finishRun(ctx, err)
+	closeErr := s.closeSource(ctx, s.timeout)
+	// With its bye the relay has taken over, also if it has not counted every event. A record that remains can only cost a round.
+	if err == nil && !errors.Is(closeErr, client.ErrNoBye) && !errors.Is(closeErr, client.ErrRefused) {
+		_ = record.Remove()
+	}
+	if err == nil && s.inputInfo != nil && !errors.Is(closeErr, client.ErrUncounted) {
+		// A file that was written after an attempt at its path is another batch.
+		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatchesSince(s.formatPathID(), s.inputInfo.ModTime()))
+	}
+	return s.summarizeRun(err, closeErr)
+}
+
+// openFile binds the batch to the regular file that inspectInput has seen, because the next job may reuse its path during a wait.
+func (s *eventSender) openFile() (closeFile func(), err error) {
+	file, isFile := s.stdin.(*os.File)
+	closeFile = func() {}
+	if s.isRegularFile && s.stdin == nil {
+		if file, err = os.Open(s.inputName); err != nil {
+			return closeFile, err
+		}
+		isFile, closeFile = true, func() { _ = file.Close() } // It has only been read.
+	}
+	if s.isRegularFile && isFile {
+		s.stdin = unchangedFile{file, s.inputInfo}
+	}
+	return closeFile, nil
+}
+
+// unchangedFile reads a file only for as long as it is the expected one, with the same size and modification time.
+type unchangedFile struct {
+	file     *os.File
+	expected os.FileInfo
+}
+
+func (f unchangedFile) Read(buffer []byte) (int, error) {
+	byteCount, readErr := f.file.Read(buffer)
+	actual, err := f.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if !os.SameFile(actual, f.expected) || actual.Size() != f.expected.Size() || !actual.ModTime().Equal(f.expected.ModTime()) {
+		return 0, errChangedInput
+	}
+	return byteCount, readErr
 }
 
 // finishRun says goodbye, and adds to err why any event was not counted.
 func (s *eventSender) finishRun(ctx context.Context, err error) error {
+	return s.summarizeRun(err, s.closeSource(ctx, s.timeout))
+}
+
+func (s *eventSender) summarizeRun(err, closeErr error) error {
 	if errors.Is(err, client.ErrRefused) {
 		err = nil // Close returns it too.
 	}
-	err = errors.Join(err, s.closeSource(ctx, s.timeout))
+	err = errors.Join(err, closeErr)
 
 	status := s.source.GetStatus()
 	switch {

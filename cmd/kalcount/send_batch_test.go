@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,7 +29,7 @@ func TestFailedBatchIsRecordedUntilTheSameFileIsSent(t *testing.T) {
 	send := func(isSuccess bool, expectedCount int, arguments ...string) {
 		t.Helper()
 		_, sendErr := runSendCommand(t.Context(), relay, nil, arguments...)
-		if records, err := directory.ListFailedBatches(time.Time{}); (sendErr == nil) != isSuccess || err != nil || len(records) != expectedCount {
+		if records, err := directory.ListBatchRecords(time.Now(), time.Time{}); (sendErr == nil) != isSuccess || err != nil || len(records) != expectedCount {
 			t.Errorf("%q: the records are %v with errors %v and %v, expected %d", arguments, records, sendErr, err, expectedCount)
 		}
 	}
@@ -97,19 +98,71 @@ func TestSendDoesNotRunAheadOfRejections(t *testing.T) {
 
 func TestFileThatCannotBeReadToItsEndIsRecorded(t *testing.T) {
 	t.Parallel()
+	info, err := os.Stat("send_batch_test.go")
+	assert.RequireNoError(t, err)
 	for firstLines, expectedCount := range map[string]int{"": 0, "{}\n{}\n": 1} {
 		relay := ticktest.StartRelay(t, ticktest.Behavior{})
 		directory := runfile.FindDirectory(relay.SocketPath)
 		assert.RequireNoError(t, directory.Create(-1))
 		send := func(input io.Reader, expectedCount int) {
 			t.Helper()
-			sender := &eventSender{stdin: input, stderr: io.Discard, timeout: time.Minute, interrupted: t.Context(), dial: unixsocket.Dial, isRegularFile: true, inputID: "file"}
+			sender := &eventSender{stdin: input, stderr: io.Discard, timeout: time.Minute, interrupted: t.Context(), dial: unixsocket.Dial, isRegularFile: true, inputID: "file", inputInfo: info}
 			sendErr := sender.sendBatch(t.Context(), relay.SocketPath)
-			if records, err := directory.ListFailedBatches(time.Time{}); err != nil || min(len(records), 1) != expectedCount {
+			if records, err := directory.ListBatchRecords(time.Now(), time.Time{}); err != nil || min(len(records), 1) != expectedCount {
 				t.Errorf("%q: the records are %v with errors %v and %v, expected %d", firstLines, records, sendErr, err, expectedCount)
 			}
 		}
 		send(io.MultiReader(strings.NewReader(firstLines), iotest.ErrReader(syscall.EIO)), 1)
 		send(strings.NewReader("{}\n"), expectedCount)
+	}
+}
+
+func TestWaitingSendReadsOnlyTheFileOfItsStart(t *testing.T) {
+	t.Parallel()
+	for _, isRenamed := range []bool{true, false} {
+		relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{NotCountingReason: "waiting"})
+		path, result := filepath.Join(t.TempDir(), "events.jsonl"), make(chan error, 1)
+		assert.RequireNoError(t, os.WriteFile(path, []byte("{}\n"), 0o600))
+		go func() {
+			_, err := runSendCommand(t.Context(), relay, nil, "--timeout=1h", path)
+			result <- err
+		}()
+		if relay.WaitUntil(func(r ticktest.Record) bool { return r.HelloCount > 0 }); isRenamed {
+			assert.RequireNoError(t, os.Remove(path))
+		}
+		assert.RequireNoError(t, os.WriteFile(path, []byte("{\"next\":1}\n"), 0o600))
+		relay.SetBehavior(ticktest.Behavior{})
+		err, events, records := <-result, relay.GetRecord().Events, listFailedBatches(t, directory)
+		if isRenamed && (err != nil || len(events) != 1 || events[0] != "{}" || len(records) != 0) ||
+			!isRenamed && (err == nil || len(events) != 0 || len(records) != 1) {
+			t.Errorf("with isRenamed = %t the events are %q and the records %v, with error %v", isRenamed, events, records, err)
+		}
+	}
+}
+
+func TestBatchIsRecordedFromItsFirstReadUntilItsBye(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		behavior      ticktest.Behavior
+		expectedCount int
+	}{{ticktest.Behavior{}, 0}, {ticktest.Behavior{UncountedReason: "no round"}, 0}, {ticktest.Behavior{OmitAcks: true}, 1}} {
+		relay, directory := startRelayWithRunDirectory(t, test.behavior)
+		interrupted, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		sender := &eventSender{stderr: io.Discard, timeout: time.Minute, interrupted: interrupted, dial: unixsocket.Dial, inputID: "pipe"}
+		sender.stdin = checkedReader{strings.NewReader("{}\ninvalid\n"), func() {
+			if records := listFailedBatches(t, directory); len(records) != 1 {
+				t.Errorf("the records at a read are %v, expected 1", records)
+			}
+		}}
+		result := make(chan error, 1)
+		go func() { result <- sender.sendBatch(t.Context(), relay.SocketPath) }()
+		if relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) > 0 && r.GoodbyeCount > 0 }); test.behavior.OmitAcks {
+			interrupt()
+		}
+		err, records := <-result, listFailedBatches(t, directory)
+		if len(records) != test.expectedCount || len(records) > 0 && !slices.Contains(relay.GetRecord().Sources, records[0].Source) {
+			t.Errorf("%+v: the records are %v with error %v", test, records, err)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/tests/knownissue"
@@ -26,8 +27,8 @@ func startRelayWithRunDirectory(t *testing.T, behavior ticktest.Behavior) (*tick
 	return relay, directory
 }
 
-func listFailedBatches(t *testing.T, directory runfile.Directory) []time.Time {
-	records, err := directory.ListFailedBatches(time.Time{})
+func listFailedBatches(t *testing.T, directory runfile.Directory) []tick.BatchRecord {
+	records, err := directory.ListBatchRecords(time.Now(), time.Time{})
 	assert.RequireNoError(t, err)
 	return records
 }
@@ -216,6 +217,12 @@ func TestInvalidFlagBeforeTheSocketIsRecorded(t *testing.T) {
 		"send -batch --socket=SOCKET":                    1,
 		"--quiet=true send --socket SOCKET":              1,
 		"send --quiet --socket SOCKET --follow log":      0,
+		"--quiet send --socket SOCKET events.jsonl":      1,
+		"send -socket SOCKET events.jsonl":               1,
+		"send --bad --socket SOCKET --follow=false log":  1,
+		"send --socket SOCKET --bad --follow log":        0,
+		"send --bad --socket SOCKET --follow=true log":   0,
+		"--quiet send --socket SOCKET --continuous":      0,
 		"send --quiet --socket":                          0,
 	} {
 		socketPath := filepath.Join(t.TempDir(), "events.sock")
@@ -227,7 +234,7 @@ func TestInvalidFlagBeforeTheSocketIsRecorded(t *testing.T) {
 		}
 		command := newRootCommand()
 		command.SetErr(io.Discard)
-		if err, records := command.Execute(), listFailedBatches(t, directory); err == nil || len(records) != expectedCount {
+		if err, records := executeCommand(command), listFailedBatches(t, directory); err == nil || len(records) != expectedCount {
 			t.Errorf("%s: the records are %v with error %v, expected %d", commandLine, records, err, expectedCount)
 		}
 	}
@@ -264,7 +271,7 @@ func TestPartialBatchIsRecordedOnBothSidesOfABoundary(t *testing.T) {
 	writer.CloseWithError(io.ErrUnexpectedEOF)
 	err = <-result
 	records := listFailedBatches(t, directory)
-	if err == nil || len(records) != 2 || records[0].Before(boundary) == records[1].Before(boundary) {
-		t.Errorf("the records are %v with error %v, expected one on each side of %v", records, err, boundary)
+	if err == nil || len(records) != 1 || !records[0].StartedAt.Before(boundary) || records[0].EndedAt.Before(boundary) {
+		t.Errorf("the records are %v with error %v, expected one that spans %v", records, err, boundary)
 	}
 }

@@ -14,11 +14,13 @@ import argparse
 import asyncio
 import codecs
 import contextlib
+import fcntl
 import json
 import logging
 import os
 import secrets
 import signal
+import stat
 import sys
 import threading
 import time
@@ -31,6 +33,7 @@ READ_BYTES = 256 << 10
 MAX_LOGGED_COUNT = 32
 MIN_STEP_SECONDS = 1
 MAX_READ_SECONDS = 0.1
+MAX_SIGNAL_DELAY_SECONDS = 0.2
 
 logger = logging.getLogger("kalcount_source")
 
@@ -45,15 +48,59 @@ def find_run_directory(socket_path: str) -> str:
     return os.path.realpath(socket_path) + ".sources"
 
 
+def sync_directory(path: str) -> None:
+    """Make the entries of the directory at path durable."""
+    directory = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(directory)
+    finally:
+        os.close(directory)
+
+
 def create_empty_file(path: str) -> None:
     """Durably create a file of the run directory, if that is possible."""
     with contextlib.suppress(OSError):
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
-        directory = os.open(os.path.dirname(path), os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)
+        sync_directory(os.path.dirname(path))
+
+
+class BatchRecord:
+    """The file that keeps a relay in batch mode from reporting without a batch. It is locked until the process exits."""
+
+    def __init__(self, socket_path: str) -> None:
+        self._directory = find_run_directory(socket_path)
+        self._start_ms = int(time.time() * 1000)
+        self._path = ""
+
+    def save_state(self, end_ms: int = 0, source_id: str = "") -> None:
+        """Record when the input has ended and, if it was complete, which source's goodbye follows it."""
+        with contextlib.suppress(OSError):
+            if not self._path:  # The relay does not test the lock under this name.
+                path = f"{self._directory}/batch-{secrets.token_hex(16)}-{self._start_ms}"
+                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+                self._path = path
+                os.fchmod(descriptor, 0o644)
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            path = f"{self._directory}/batch-run-{self._start_ms}-{end_ms}-{source_id or secrets.token_hex(16)}"
+            os.rename(self._path, path)
+            self._path = path
+            sync_directory(self._directory)
+
+    def remove_file(self) -> None:
+        """Durably remove the record."""
+        with contextlib.suppress(OSError):
+            os.remove(self._path)
+            sync_directory(self._directory)
+
+
+def is_torn_line(line: bytes) -> bool:
+    """Return whether a last line without a newline is the start of an event."""
+    text = line.removeprefix(codecs.BOM_UTF8).strip()
+    try:
+        json.loads(text)
+    except (ValueError, RecursionError):
+        return text.startswith(b"{")
+    return False
 
 
 def read_clock_origin() -> float:
@@ -106,6 +153,8 @@ class Source:
         self._is_in_outage = False
         self._logged: set[str] = set()
         self._closing = asyncio.Event()
+        self.source_id = ""  # The ID that records new events.
+        self.has_bye = False  # The relay has answered every goodbye.
         self._start_stream()
 
     def send_event(self, event: Mapping[str, object]) -> int:
@@ -146,6 +195,7 @@ class Source:
 
     def _start_stream(self) -> None:
         self._streams.append(Stream())
+        self.source_id = self._streams[-1].source_id
         task = asyncio.create_task(self._run_connections(self._streams[-1]))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -254,6 +304,7 @@ class Source:
                     self._release_ticks(stream, body.get("tick", stream.open))
                     if name == "bye":
                         self._streams = [other for other in self._streams if other is not stream]
+                        self.has_bye = not self._streams
                         return True
                 elif name == "refused" and body["retry"]:
                     self._report_outage(body["cause"])
@@ -299,6 +350,10 @@ class Source:
 
 async def send_standard_input(socket_path: str) -> bool:
     """Send every line of standard input, and return whether all were counted. A signal ends it with a goodbye."""
+    initial, record = os.fstat(sys.stdin.fileno()), BatchRecord(socket_path)
+    is_recorded, is_file = not stat.S_ISCHR(initial.st_mode), stat.S_ISREG(initial.st_mode)
+    if is_recorded:  # A device, such as a terminal, holds no batch.
+        record.save_state()
     source, loop = Source(socket_path, is_batch=True), asyncio.get_running_loop()
     input_result: asyncio.Future[str] = loop.create_future()  # The cause of a failure, or "".
 
@@ -320,6 +375,12 @@ async def send_standard_input(socket_path: str) -> bool:
                 rest = rest[:READ_BYTES]  # The relay rejects a line of that length.
                 asyncio.run_coroutine_threadsafe(send_lines(lines), loop).result()
             asyncio.run_coroutine_threadsafe(send_lines([rest]), loop).result()
+            final = os.fstat(sys.stdin.fileno())
+            if is_file and (final.st_size, final.st_mtime_ns) != (initial.st_size, initial.st_mtime_ns):
+                cause = "the file has changed since this program started"
+            elif is_recorded and not is_file:
+                cause = "the input ends within an event, so its writer may have crashed" if is_torn_line(rest) else ""
+                time.sleep(MAX_SIGNAL_DELAY_SECONDS)  # A signal to a whole pipeline ends its writer too.
         except Exception as error:
             cause = repr(error)
         with contextlib.suppress(RuntimeError):  # After a signal, the loop may have ended.
@@ -331,10 +392,12 @@ async def send_standard_input(socket_path: str) -> bool:
     threading.Thread(target=read_input, daemon=True).start()  # A read from a pipe cannot be interrupted.
     if failure := await input_result:
         logger.error("stdin: %s", failure)
-        if not sys.stdin.isatty():  # A relay in batch mode must not report a part of a batch.
-            name = f"batch-{secrets.token_hex(16)}-{int(time.time() * 1000)}"
-            create_empty_file(os.path.join(find_run_directory(socket_path), name))
-    return await source.close() and not failure
+    if is_recorded:
+        record.save_state(int(time.time() * 1000), "" if failure else source.source_id)
+    is_counted = await source.close()
+    if source.has_bye and not failure:
+        record.remove_file()
+    return is_counted and not failure
 
 
 if __name__ == "__main__":

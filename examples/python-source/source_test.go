@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 )
 
@@ -86,7 +87,7 @@ func TestProgramForwardsLinesUnchangedAndSaysGoodbyeAfterASignal(t *testing.T) {
 	if r := relay.GetRecord(); err == nil || !slices.Equal(r.Events, append(expected, "{}")) || r.GoodbyeCount != 1 {
 		t.Errorf("error is %v, stderr is %q, events are %.50q and GoodbyeCount is %d", err, stderr, r.Events, r.GoodbyeCount)
 	}
-	if records, err := directory.ListFailedBatches(time.Time{}); err != nil || len(records) != 1 {
+	if records, err := directory.ListBatchRecords(time.Now(), time.Time{}); err != nil || len(records) != 1 {
 		t.Errorf("the failed batches are %v with error %v, expected 1", records, err)
 	}
 }
@@ -173,5 +174,32 @@ func TestProgramWaitsForSpaceInItsBuffer(t *testing.T) {
 	command.Stdin = io.MultiReader(blocks...)
 	if err := command.Run(); err != nil || relay.GetRecord().GapCount != 0 {
 		t.Errorf("error is %v with output %q and record %+v", err, stderr, relay.GetRecord())
+	}
+}
+
+func TestProgramIsRecordedUntilItsBye(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		input         string
+		isKilled      bool
+		expectedCount int
+	}{{"{}\ninvalid", false, 0}, {"{}\n{\"a\":", false, 1}, {"{}\n", true, 1}} {
+		relay := ticktest.StartRelay(t, ticktest.Behavior{OmitAcks: test.isKilled})
+		directory := runfile.FindDirectory(relay.SocketPath)
+		assert.RequireNoError(t, directory.Create(-1))
+		command, stderr := newSourceCommand(t, relay)
+		command.Stdin = strings.NewReader(test.input)
+		assert.RequireNoError(t, command.Start())
+		if relay.WaitUntil(func(r ticktest.Record) bool { return r.GoodbyeCount > 0 }); test.isKilled {
+			if records, err := directory.ListBatchRecords(time.Now(), time.Time{}); len(records) != 1 || records[0].State != tick.BatchRunning {
+				t.Errorf("the records are %v with error %v, expected a running batch", records, err)
+			}
+			assert.RequireNoError(t, command.Process.Kill())
+		}
+		assert.ExpectError(t, command.Wait(), "")
+		records, err := directory.ListBatchRecords(time.Now(), time.Time{})
+		if err != nil || len(records) != test.expectedCount || len(records) > 0 && records[0].State != tick.BatchAbandoned {
+			t.Errorf("%+v: the records are %v with error %v and stderr %q", test, records, err, stderr)
+		}
 	}
 }

@@ -19,12 +19,15 @@ type RunDirectory interface {
 	RemoveRun(tick.Hello) error
 	// ListAllLogRuns returns the first hello of each source that stands for a log without heartbeats.
 	ListAllLogRuns() ([]tick.Hello, error)
-	// ListFailedBatches returns the start of each batch that could not be sent and has not been repeated. It forgets those before oldest.
-	ListFailedBatches(oldest time.Time) ([]time.Time, error)
+	// ListBatchRecords returns the batches that their senders have not seen confirmed. It forgets those that have ended before oldest.
+	ListBatchRecords(now, oldest time.Time) ([]tick.BatchRecord, error)
 }
 
 // failedBatchRetention is the time for which a failed batch is kept that precedes all held rounds, because the relay may yet adopt its round.
 const failedBatchRetention = 7 * 24 * time.Hour
+
+// batchStartTimeout is the age from which the record of an unsent batch is a problem, because every batch begins with one.
+const batchStartTimeout = 2 * time.Second
 
 type runListing struct {
 	// dueAt is the uptime of the next listing.
@@ -33,8 +36,8 @@ type runListing struct {
 	// err is that of the latest listing, unless the directory is missing.
 	err error
 	// These are from the last listing that has succeeded.
-	logRuns       []tick.Hello
-	failedBatches []time.Time
+	logRuns []tick.Hello
+	batches []tick.BatchRecord
 }
 
 // pollRecordedRuns lists the directory at the start and about once a second, because a run is taken to have lasted until it is found.
@@ -53,12 +56,10 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 	}
 	hellos, err := r.options.RunDirectory.ListRuns()
 	logRuns, logErr := r.options.RunDirectory.ListAllLogRuns()
-	failedBatches, batchErr := r.options.RunDirectory.ListFailedBatches(time.Unix(r.computeOldestTick(now), 0).Add(-failedBatchRetention))
-	hasNewBatch := len(failedBatches) > len(r.runListing.failedBatches)
+	hasBatchChange, batchErr := r.listBatchRecords(now)
 	err = cmp.Or(err, logErr, batchErr)
-	// A directory that does not exist is empty.
-	if r.runListing.err = err; err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		r.runListing.logRuns, r.runListing.failedBatches, r.runListing.err = logRuns, failedBatches, nil
+	if r.runListing.err = err; isListingComplete(err) {
+		r.runListing.logRuns, r.runListing.err = logRuns, nil
 	}
 	for _, hello := range slices.Concat(logRuns, hellos) {
 		hasAdmitted = r.admitRecordedRun(hello, now) || hasAdmitted
@@ -75,10 +76,41 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 		r.env.Logger.Warn("cannot use the run directory beside the event socket", "error", err)
 	}
 	r.runListing.hasFailed = err != nil
-	if hasAdmitted || hasNewBatch {
+	if hasAdmitted || hasBatchChange {
 		r.env.Wake()
 	}
-	return hasAdmitted || hasNewBatch || r.runListing.err != nil
+	return hasAdmitted || hasBatchChange || r.runListing.err != nil
+}
+
+// isListingComplete takes a directory that does not exist for an empty one.
+func isListingComplete(err error) bool {
+	return err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// listBatchRecords reads the records, and reports whether that has changed which rounds they withhold.
+// In continuous mode they are ignored: a batch that its sender knows to be unsent must not cost the daemon's round.
+func (r *Relay) listBatchRecords(now time.Time) (hasBatchChange bool, err error) {
+	if r.options.RunDirectory == nil {
+		return false, nil
+	}
+	batches, err := r.options.RunDirectory.ListBatchRecords(now, time.Unix(r.computeOldestTick(now), 0).Add(-failedBatchRetention))
+	if !isListingComplete(err) {
+		return false, err
+	}
+	if r.options.SourceMode != BatchMode {
+		batches = nil
+	}
+	listWithheldRounds := func() []*roundState {
+		return slices.DeleteFunc(slices.Clone(r.rounds), func(round *roundState) bool { return r.explainFailedBatch(round) == "" })
+	}
+	previous := listWithheldRounds()
+	r.runListing.batches = batches
+	for _, round := range r.rounds {
+		if reason := r.explainAbandonedBatch(round); reason != "" {
+			r.revokeAcknowledgments(round, reason)
+		}
+	}
+	return !slices.Equal(listWithheldRounds(), previous), err
 }
 
 func (r *Relay) findSource(id string) *sourceState {
@@ -112,13 +144,45 @@ func (r *Relay) adviseOnAbsentSource(source *sourceState) string {
 	return ""
 }
 
-// explainFailedBatch says why a round cannot be reported unless a batch is repeated, or returns "". In continuous mode, a batch
-// that its sender knows to be unsent must not cost the daemon's round.
-func (r *Relay) explainFailedBatch(round *roundState) string {
-	for _, startedAt := range r.runListing.failedBatches {
-		if r.options.SourceMode == BatchMode && round.overlaps(startedAt.Unix(), startedAt.Unix()) {
-			return fmt.Sprintf("the `kalcount send` of %s is still waiting, or has failed; send its file again only if none of its events was sent, and it has exited", formatTick(startedAt.Unix()))
+// findBatchRecords returns the records in a state that a round, which has not been sealed for good, depends on.
+// The relay's own state covers a complete batch whose source is connected or has said goodbye.
+func (r *Relay) findBatchRecords(round *roundState, state tick.BatchState) (records []tick.BatchRecord) {
+	for _, record := range r.runListing.batches {
+		if record.State != state || !round.overlaps(record.StartedAt.Unix(), record.EndedAt.Unix()) || !round.Phase.isCounting() && round.Phase != unverified {
+			continue
 		}
+		if source := r.findSource(record.Source); source == nil || source.session == nil && !source.HasSaidGoodbye {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// explainAbandonedBatch says why no source can make a round reportable again, or returns "".
+func (r *Relay) explainAbandonedBatch(round *roundState) string {
+	if records := r.findBatchRecords(round, tick.BatchAbandoned); len(records) > 0 {
+		const format = "the batch of %s has failed; only if none of its events was sent, remove %s from the run directory and send them again"
+		return fmt.Sprintf(format, formatTick(records[0].StartedAt.Unix()), records[0].Name)
+	}
+	return ""
+}
+
+// explainFailedBatch says why a batch keeps a round from being reported, or returns "".
+func (r *Relay) explainFailedBatch(round *roundState) string {
+	if reason := r.explainAbandonedBatch(round); reason != "" {
+		return reason
+	}
+	now := r.env.Now()
+	isOpen := round.Phase.isCounting() && now.Before(round.Times.GetEndTime())
+	for _, record := range r.findBatchRecords(round, tick.BatchUnsent) {
+		if !isOpen || now.Sub(record.StartedAt) >= batchStartTimeout {
+			return fmt.Sprintf("the `kalcount send` of %s is still waiting, or has failed; send its file again only if none of its events was sent, and it has exited", formatTick(record.StartedAt.Unix()))
+		}
+	}
+	// A pipe may stay open for many rounds, and the round waits for the ticks of a connected one in any case.
+	connectedCount := r.sources.countSources(func(source *sourceState) bool { return source.IsBatch && source.session != nil })
+	if !isOpen && len(r.findBatchRecords(round, tick.BatchRunning)) > connectedCount {
+		return "a `kalcount send` is running, but is not connected; resume it"
 	}
 	return ""
 }

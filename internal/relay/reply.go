@@ -39,6 +39,9 @@ func (s *Session) sendWarning(cause string) {
 }
 
 func (r *Relay) buildWelcome(source *sourceState, now time.Time) tick.Welcome {
+	if source.IsBatch && r.options.SourceMode == BatchMode {
+		_, _ = r.listBatchRecords(now) // The previous batch may have failed just now. The next poll reports an error.
+	}
 	next := source.Cursor + 1
 	for _, round := range r.rounds {
 		if round.Phase.isSealed() && round.Times.End <= now.Unix()+maxWelcomeLead {
@@ -151,6 +154,8 @@ func (r *Relay) explainUncounted(source *sourceState, first int64) (reason strin
 		return fmt.Sprintf("round %s: %s", round.ID, round.Exclusion), round.Times.End - 1
 	case first <= source.LateThrough || first > source.Cursor && round.Phase.isSealed():
 		return fmt.Sprintf("round %s was sealed before the tick arrived", round.ID), round.Times.End - 1
+	case r.explainAbandonedBatch(round) != "":
+		return fmt.Sprintf("round %s: %s", round.ID, r.explainAbandonedBatch(round)), round.Times.End - 1
 	default:
 		return "", round.Times.End - 1
 	}

@@ -27,11 +27,11 @@ func (d *failingRunDirectory) ListRuns() ([]tick.Hello, error) {
 	return d.Directory.ListRuns()
 }
 
-func (d *failingRunDirectory) ListFailedBatches(oldest time.Time) ([]time.Time, error) {
+func (d *failingRunDirectory) ListBatchRecords(now, oldest time.Time) ([]tick.BatchRecord, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	return d.Directory.ListFailedBatches(oldest)
+	return d.Directory.ListBatchRecords(now, oldest)
 }
 
 // lateHello is that of a source which has run in the first round, and is unknown at its seal.

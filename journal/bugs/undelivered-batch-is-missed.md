@@ -8,13 +8,14 @@ Found by an independent model, reproducing the known limits.
 
 **Two executions.** In one, a job never starts `send`. In the other, the day has no further batch. The relay and the collectors get the same inputs, and batch mode promises to report the second.
 
-**Fix.** A `send` that cannot connect, or fails before its first event, leaves a file with its start time in the run directory. A relay in batch mode does not seal that round while the file exists.
-The name has a hash of the input's inode and modification time, so a repetition removes it once it has read the whole file, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
+**Fix.** Each batch has [a record](batch-pipe-fails-unrecorded.md) in the run directory from its start until its bye. A relay in batch mode does not seal that round without the batch.
+Until a file is read, the name has a hash of its inode and modification time, so a repetition removes it, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
+A path that cannot be found is recorded by its name, except on a terminal, and only a file that is older than the attempt removes that record.
+A signal to a process group can arrive after the end of the pipe, so `send` waits 0.2 s for one.
+The parser stops at an invalid flag, which can hide the subcommand too, so the arguments are then searched for `--socket`, `--follow` and `--continuous` (`TestInvalidFlagBeforeTheSocketIsRecorded`).
 
-The first version removed it as soon as the relay counted, so an unreadable file left none, as another independent model showed. A file that is sent in part leaves one that no repetition removes (`TestFileThatCannotBeReadToItsEndIsRecorded`).
-A third model showed that a path which cannot be found left none, and that the advice in `status` made an operator repeat a partial file. Such a path, or a directory, is now recorded by its name, except on a terminal, and only a file that is older than the attempt removes that record.
-A fourth model got three more failures past it: a signal that stops a pipe, a second path, and a kill while `send` waits for a relay that is connected but not counting. Each now leaves a record, and so does a pipe that ends within an event, or a signal to the Python example.
-A fifth showed that a flag which does not parse left none, and that a signal to a process group can arrive after the end of the pipe, so `send` waits 0.2 s for one. The parser stops at an invalid flag, so `send` then searches its arguments for `--socket` (`TestInvalidFlagBeforeTheSocketIsRecorded`).
+**Failed attempt.** The first five versions wrote the record after a failure, and each time another independent model found a path without one: an unreadable file, a missing path, a signal, a kill, an invalid flag, a missing bye.
+
 A producer that dies alone between two lines looks like the end of its batch, which is again two executions.
 
 **Not chosen.** In continuous mode the file is ignored, because [a failed `send` must not cost a daemon's round](waiting-send-looks-like-a-crash.md). Recognizing a pipe by its content would store a function of the events.
