@@ -3,6 +3,7 @@ package logfile
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,8 @@ func TestConcurrentAppendsAreNoOverwriting(t *testing.T) {
 	for range writerCount {
 		assert.RequireNoError(t, <-results)
 	}
+	// A poll between an object and its newline gives a blank line.
+	l.lines = slices.DeleteFunc(l.lines, func(line string) bool { return line == "" })
 	if len(l.lines) != writerCount*lineCount {
 		t.Errorf("%d lines were read, expected %d", len(l.lines), writerCount*lineCount)
 	}
