@@ -81,6 +81,7 @@ type Ledger struct {
 	hedgedCalls       []*hedgedCall
 	draftObservations map[protocol.RoundID]*protocol.Observation
 	gaps              []gap
+	draftSets         []protocol.DraftSet
 }
 
 // Open loads the ledger from the store of env.

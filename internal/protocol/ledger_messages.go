@@ -24,6 +24,8 @@ type SyncRequest struct {
 	Sibling *NodeRun `cbor:"sibling,omitempty"`
 	// HasChange is set if that sibling has evidence which the receiver should fetch at once.
 	HasChange bool `cbor:"has_change,omitempty"`
+	// DraftSets is set only by the tally.
+	DraftSets []DraftSet `cbor:"draft_sets,omitempty"`
 }
 
 // NodeRun identifies one process among the nodes of a collector. ID is random, and not 0.
@@ -56,6 +58,8 @@ type SyncResponse struct {
 	Time int64 `cbor:"time"`
 	// IsCutOff is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.
 	IsCutOff bool `cbor:"is_cut_off,omitempty"`
+	// DraftSets has those that the sender remembers.
+	DraftSets []DraftSet `cbor:"draft_sets,omitempty"`
 	// GenerationStart is the start of the generation that is in force at the sender.
 	GenerationStart int64 `cbor:"generation_start,omitempty"`
 	// IsWithheld is set in the answer to a former collector that has exceeded its quota. It lacks the inventories.

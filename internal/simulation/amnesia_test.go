@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 var amnesiaSeedRange = flag.String("amnesia-seeds", "0:12", "`first:end` range of seeds of TestTallyAmnesiaGivesNoSecondMaskedSum")
@@ -70,4 +73,59 @@ func TestTallyAmnesiaGivesNoSecondMaskedSum(t *testing.T) {
 			t.Errorf("seed %d has %d faults and the violation %q", seed, s.statistics["faults"], s.violation)
 		}
 	}
+}
+
+// Of 7 relays, 5 must be included and 5 are a quorum. Relay 0 misses the deadline. Relays 1 and 2 are cut off after their reports,
+// so the draft has 4 consents when the tally loses its disks. Relay 0 is the first to return.
+func TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo(t *testing.T) {
+	for _, nodeCounts := range [][]int{{1, 1, 1}, {3, 3, 3}} {
+		// The second delay exceeds the grace period that follows the tally's outage.
+		for _, returnDelay := range []time.Duration{2 * time.Second, 14 * time.Second} {
+			s := runForgottenDraft(t, nodeCounts, returnDelay, false)
+			if round := s.observations.rounds[0]; round.result == nil || len(round.result.Proposal.ListEnrollments()) != 6 {
+				t.Errorf("%s with nodeCounts %v and returnDelay %s is published: %t, expected a result of 6 relays", round, nodeCounts, returnDelay, round.result != nil)
+			}
+		}
+	}
+}
+
+func TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper(t *testing.T) {
+	var violation error
+	if s := runForgottenDraft(t, []int{1, 1, 1}, 2*time.Second, true); s.observations.rounds[0].result == nil {
+		violation = errors.New("the round is lost, although every relay runs until the expiry")
+	}
+	knownissue.ExpectFailure(t, "restored-tally-drafts-another-set", violation)
+}
+
+// runForgottenDraft has relays 1 and 2 return returnDelay after the loss of the tally's disks.
+func runForgottenDraft(t *testing.T, nodeCounts []int, returnDelay time.Duration, restartsKeepers bool) *simulator {
+	plan := func(s *simulator) {
+		s.setHorizon(1)
+		end, grace := s.schedule.RoundDuration, s.schedule.ReportGrace
+		wipedAt := end + grace + 3*time.Second
+		s.faultHorizon = wipedAt + returnDelay
+		s.runAt(end-time.Second/2, func() { s.relays[0].host.isolate(wipedAt - s.now) })
+		s.runAt(end+grace/2, func() {
+			s.relays[1].host.isolate(s.faultHorizon - s.now)
+			s.relays[2].host.isolate(s.faultHorizon - s.now)
+		})
+		s.runAt(wipedAt, func() {
+			for _, h := range s.collectors[0].nodes {
+				h.wipeDisk(time.Second / 2)
+			}
+			for _, h := range s.hosts {
+				if restartsKeepers && h.role == keeperRole {
+					h.stop(time.Second/2, false)
+				}
+			}
+		})
+	}
+	network := layout{relayCount: 7, nodeCounts: nodeCounts, schedule: measurement.Schedule{
+		RoundDuration: 16 * time.Second, EnrollWindow: 8 * time.Second, ReportGrace: 8 * time.Second, PublishTimeout: 40 * time.Second, MaxSourceGap: 2 * time.Second,
+	}}
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "forgotten draft", layout: &network, plan: plan}})
+	if s.violation != "" {
+		t.Error(s.violation)
+	}
+	return s
 }

@@ -87,6 +87,7 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	}
 	if p.firstPoll.IsZero() {
 		t.env.Logger.Info("asking the relays for their consent", "round", c.round.ID, "needed", p.missingCount)
+		t.ledger.AnnounceDraftSet(c.round, p.proposal.Inclusions)
 	}
 	if p.firstPoll.IsZero() || p.firstPoll.After(alarm.Now) {
 		p.firstPoll = alarm.Now

@@ -90,6 +90,9 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	if hasProposal || isClosed {
 		return
 	}
+	if latest != nil && latest.awaitsDraftSet {
+		deadline = findLatest(deadline, getDraftSetDeadline(c.round))
+	}
 	if !isOutageOver || c.isWaitingForKeeper() {
 		state.retryDeadline = time.Time{}
 	} else if latest != nil && latest.shortfall == nil && !latest.isFinal && alarm.PollDeadline(deadline) {
@@ -164,6 +167,7 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing ledger.Timing) {
 	latest, err := c.buildSnapshot(s)
 	t.env.ExitOnError(err)
+	latest.compareWithDraftSet(t.ledger.GetDraftSet(c.round))
 	latest.duration = t.env.Now().Sub(s.start)
 	if latest.shortfall == nil && t.env.Now().Before(c.round.GetReportDeadline()) {
 		t.sendForecast(c, latest, timing)
@@ -171,6 +175,9 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if state.scan == s {
+		if latest.awaitsDraftSet && (state.snapshot == nil || !state.snapshot.awaitsDraftSet) {
+			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", getDraftSetDeadline(c.round))
+		}
 		state.scan, state.snapshot = nil, latest
 		if latest.hasLostRecords {
 			state.lastRecordLoss = t.env.Now()

@@ -30,6 +30,10 @@ var consentScenarios = []scenario{
 	newConsentScenario("consents_of_excluded_relays", expectExcluded(3, 4), 0, fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Kill, 1}),
 	newForgottenProposalScenario("proposal_forgotten_by_wipe", record.Wipe),
 	newForgottenProposalScenario("proposal_forgotten_by_rollback", record.Rollback),
+	// The draft lacks relay 3 and has 5 consents when the tally loses its disk. Relay 3 is the first to return.
+	newScenario("consents_outlive_the_tally", []expectation{expectExcluded(3)},
+		fault{19.5, "relay-3", record.Partition, 14.5}, fault{25, "relay-1", record.Partition, 14}, fault{25, "relay-2", record.Partition, 14}, fault{33, "tally", record.Wipe, 1},
+	),
 	newCutOffNodeScenario("consents_bypass_node_without_siblings", failNodes(23, "tally", record.SiblingPartition, 30, 2)),
 	newCutOffNodeScenario("consents_bypass_node_without_collectors", failNodes(23, "tally", record.CollectorPartition, 30, 1)),
 	newCutOffNodeScenario("consents_bypass_minority_of_each_collector", failEachCollector(23, 0, record.CollectorPartition, 30)),

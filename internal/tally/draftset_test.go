@@ -1,0 +1,78 @@
+package tally_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// newForgottenDraftFixture returns a tally that has lost its reports after it has drafted a set without relay 7, for which all but
+// silentRelays have given their consent. The keepers hide any proposal from that run, and return the draft sets to the next.
+func newForgottenDraftFixture(t *testing.T, silentRelays uint8, editSet func(*protocol.DraftSet)) *fixture {
+	f := newEnrolledFixture(t)
+	reverted := f.store.Clone()
+	var sets []protocol.DraftSet
+	f.onRequest = func(_ int, request protocol.Message) protocol.Message {
+		if poll, isSync := request.(*protocol.SyncRequest); isSync && len(poll.DraftSets) > 0 {
+			sets = poll.DraftSets
+		}
+		return nil
+	}
+	f.sendReports(0x7f)
+	f.hideProposals()
+	f.silentRelays = silentRelays
+	f.advanceTo(f.round.GetReportDeadline())
+	if len(sets) != 1 {
+		t.Fatalf("the keepers have %d draft sets at the deadline, expected 1", len(sets))
+	}
+	editSet(&sets[0])
+	f.store, f.onRequest, f.silentRelays = reverted, nil, 0
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		switch response := answer.(type) {
+		case *protocol.SyncResponse:
+			response.DraftSets = sets
+		case *protocol.AdvanceResponse:
+			response.Offer = f.offers[0].GetProposal()
+		}
+		return answer
+	}
+	f.restartTally()
+	return f
+}
+
+func keepSet(*protocol.DraftSet) {}
+
+func TestRestoredTallyTakesOnlyTheReportsOfItsDraftSet(t *testing.T) {
+	f := newForgottenDraftFixture(t, 0xf0, keepSet)
+	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Unavailable)
+	f.sendReports(0x7f)
+	if f.advanceTo(f.runtime.Now().Add(2 * time.Second)); f.readResult() == nil {
+		t.Error("the round is not published 2 s after the last report of the draft set")
+	}
+	f.requireTotal(0x7f)
+}
+
+// Relay 6 is gone, and no relay has consented.
+func TestIncompleteDraftSetYieldsBeforeTheExpiry(t *testing.T) {
+	f := newForgottenDraftFixture(t, allRelays, keepSet)
+	f.silentRelays = 0x40
+	f.sendReports(0x3f)
+	f.advanceTo(f.round.Times.GetExpiryTime().Add(-f.Measurement.Schedule.ReportGrace / 2))
+	f.sendReports(0x80)
+	for range 4 {
+		f.advanceTo(f.runtime.Now().Add(time.Second))
+	}
+	f.requireTotal(0xbf)
+}
+
+func TestTallyThatAwaitsItsDraftSetAdoptsItsProposalFromAKeeper(t *testing.T) {
+	f := newForgottenDraftFixture(t, 0, keepSet)
+	f.requireTotal(0x7f)
+}
+
+func TestForgedDraftSetExcludesNoRelay(t *testing.T) {
+	f := newForgottenDraftFixture(t, allRelays, func(set *protocol.DraftSet) { set.Relays = []byte{0xef} })
+	f.sendReports(allRelays)
+	f.requireTotal(allRelays)
+}
