@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	approvallog "github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -18,6 +19,11 @@ import (
 
 // textFetchTimeout bounds a command's transfer of one file from a sibling that has answered.
 const textFetchTimeout = time.Minute
+
+// siblingCopyTimeout covers a reload and a sibling's poll, with the largest roster. Tests shorten it.
+var siblingCopyTimeout = 20 * time.Second
+
+var errNotCopied = errors.New("the approval is stored at this node, but is missing")
 
 // FetchFile sends a request to one sibling, and returns the text of its answer.
 type FetchFile func(*protocol.FileRequest) ([]byte, error)
@@ -55,11 +61,7 @@ func ReadApprovalFile(cfg *config.Config, request *protocol.FileRequest) ([]byte
 // CopyApprovals merges a sibling's approvals of one kind into those of cfg. It stores them in one call of withLock, so
 // that the node loads no approval without its withdrawal.
 func CopyApprovals(cfg *config.Config, kind config.Kind, fetch FetchFile, withLock func(func() error) error) (isChanged bool, err error) {
-	var offer config.Offer
-	data, err := fetch(&protocol.FileRequest{Kind: string(kind)})
-	if err == nil {
-		err = codec.Decode(data, &offer)
-	}
+	offer, err := fetchOffer(kind, fetch)
 	if err != nil {
 		return false, err
 	}
@@ -108,6 +110,14 @@ func CopyApprovals(cfg *config.Config, kind config.Kind, fetch FetchFile, withLo
 	})
 }
 
+func fetchOffer(kind config.Kind, fetch FetchFile) (offer config.Offer, _ error) {
+	data, err := fetch(&protocol.FileRequest{Kind: string(kind)})
+	if err == nil {
+		err = codec.Decode(data, &offer)
+	}
+	return offer, err
+}
+
 // copyRosterInUse fetches the roster of the latest round if this node lacks it. Later approvals may have displaced its text.
 func copyRosterInUse(cfg *config.Config, log *config.ApprovalLog, fetch FetchFile, withLock func(func() error) error) error {
 	_, unknownDigest, err := log.LoadRosterInUse()
@@ -154,34 +164,78 @@ func fetchBaseline(cfg *config.Config, fetch FetchFile, text []byte, baselines m
 	return nil
 }
 
-// copyFromSiblings makes the next command follow those at the collector's other nodes, and reports whether all of them
-// have answered.
-func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) (isComplete bool) {
+// callSiblings calls call for each other node of the collector, concurrently. errs is indexed like addresses. A collector
+// whose set-up is incomplete has one node.
+func callSiblings(cfg *config.Config, call func(FetchFile) error) (addresses []string, errs []error) {
 	nodes, err := loadCollectorNodes(cfg)
 	if err != nil {
-		return isMissing(cfg.Membership)
+		return nil, nil
 	}
-	addresses := nodes.collector.ListAddresses()
-	errs := make([]error, len(addresses))
+	addresses = nodes.collector.ListAddresses()
+	errs = make([]error, len(addresses))
 	var requests sync.WaitGroup
 	for slot, address := range addresses {
 		if slot == cfg.NodeIndex {
 			continue
 		}
 		requests.Go(func() {
-			timeout := probeTimeout
-			_, errs[slot] = CopyApprovals(cfg, kind, func(request *protocol.FileRequest) ([]byte, error) {
-				text, err := fetchFromNode(nodes.key, nodes.collector.At(address), request, timeout)
-				timeout = textFetchTimeout
-				return text, err
-			}, cfg.WithLock)
+			errs[slot] = call(func(request *protocol.FileRequest) ([]byte, error) {
+				timeout := textFetchTimeout
+				if *request == (protocol.FileRequest{Kind: request.Kind}) {
+					timeout = probeTimeout
+				}
+				return fetchFromNode(nodes.key, nodes.collector.At(address), request, timeout)
+			})
 		})
 	}
 	requests.Wait()
+	return addresses, errs
+}
+
+// copyFromSiblings makes the next command follow those at the collector's other nodes.
+func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) {
+	addresses, errs := callSiblings(cfg, func(fetch FetchFile) error {
+		_, err := CopyApprovals(cfg, kind, fetch, cfg.WithLock)
+		return err
+	})
 	for slot, err := range errs {
 		if err != nil {
 			fmt.Fprintf(output, "Cannot read the approvals of node %d (%s): %v. If it has a withdrawal that this node lacks, that also withdraws this file.\n", slot, addresses[slot], err)
 		}
 	}
-	return errors.Join(errs...) == nil
+}
+
+// WaitForSiblings waits until the collector's other nodes have copied this node's approvals of the kind of the file at
+// path. It fails if one that answers has not done so after siblingCopyTimeout, and names those that do not answer.
+func WaitForSiblings(output io.Writer, cfg *config.Config, path string) error {
+	kind := getApprovalKind(path)
+	log, err := cfg.LoadApprovalLog(kind)
+	if err != nil {
+		return err
+	}
+	addresses, errs := callSiblings(cfg, func(fetch FetchFile) error {
+		for start := time.Now(); ; time.Sleep(probeRetryInterval) {
+			offer, err := fetchOffer(kind, fetch)
+			isLacking := func(entry approvallog.Entry) bool {
+				return entry.Origin == approvallog.Command && !offer.Entries.Contains(entry.Version)
+			}
+			if err != nil || !slices.ContainsFunc(log.Entries, isLacking) {
+				return err
+			} else if time.Since(start) >= siblingCopyTimeout {
+				return errNotCopied
+			}
+		}
+	})
+	var lacking []string
+	for slot, err := range errs {
+		if errors.Is(err, errNotCopied) {
+			lacking = append(lacking, addresses[slot])
+		} else if err != nil {
+			fmt.Fprintf(output, "Node %d (%s) does not answer, and keeps its earlier approvals until it reaches a node that has this one.\n", slot, addresses[slot])
+		}
+	}
+	if len(lacking) > 0 {
+		return fmt.Errorf("%w at %q after %s, so rounds may go by the earlier ones. Nodes copy only from a node that runs and is not replaced: repeat the command at one of those", errNotCopied, lacking, siblingCopyTimeout)
+	}
+	return nil
 }

@@ -34,10 +34,7 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 	if err != nil {
 		return err
 	}
-	kind := config.MeasurementKind
-	if !strings.EqualFold(filepath.Ext(path), ".toml") {
-		kind = config.RosterKind
-	}
+	kind := getApprovalKind(path)
 	content, err := kind.Parse(path, text)
 	if err == nil && kind == config.RosterKind {
 		text = roster.RemoveFollowRecord(text)
@@ -48,8 +45,10 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 	}
 	// The listing is written after the lock is released, because its reader may be slow.
 	var listing bytes.Buffer
-	knowsSiblings := isDryRun || copyFromSiblings(&listing, cfg, kind)
-	approve := func() error { return approveContent(&listing, cfg, kind, path, text, content, isDryRun, knowsSiblings) }
+	if !isDryRun {
+		copyFromSiblings(&listing, cfg, kind)
+	}
+	approve := func() error { return approveContent(&listing, cfg, kind, path, text, content, isDryRun) }
 	if isDryRun {
 		err = approve()
 	} else {
@@ -57,6 +56,13 @@ func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) e
 	}
 	_, _ = listing.WriteTo(output)
 	return err
+}
+
+func getApprovalKind(path string) config.Kind {
+	if strings.EqualFold(filepath.Ext(path), ".toml") {
+		return config.MeasurementKind
+	}
+	return config.RosterKind
 }
 
 // checkStoredRoster checks that the text to be stored reads as the roster that was compared with the previous one.
@@ -68,7 +74,7 @@ func checkStoredRoster(text []byte, checked config.Content) error {
 	return err
 }
 
-func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path string, text []byte, content config.Content, isDryRun, knowsSiblings bool) error {
+func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path string, text []byte, content config.Content, isDryRun bool) error {
 	log, err := cfg.LoadApprovalLog(kind)
 	if err != nil {
 		return err
@@ -109,10 +115,10 @@ func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path
 	} else if isDryRun {
 		fmt.Fprintln(output, "Nothing was approved (dry run).")
 	}
-	// A repetition withdraws what another node has approved without the knowledge of this one.
-	if isDryRun || isRepeated && knowsSiblings {
+	if isDryRun {
 		return nil
 	}
+	// A repetition is stored too. It withdraws what this log lacks: a sibling's approval, or a roster that is signed by now.
 	storedPath, err := cfg.AddApproved(kind, text)
 	if err != nil || isRepeated {
 		return err

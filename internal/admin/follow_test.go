@@ -44,6 +44,17 @@ func (f *follower) offer(text string, expectedCount int) error {
 	return followErr
 }
 
+// The log has no trace of the signed roster, as after a restore or before the node's next poll.
+func TestRepeatedApprovalRefusesEveryRosterThatWasSignedBefore(t *testing.T) {
+	f := newFollower(t, 0.25)
+	approvalTime := time.Now().Add(-2 * time.Hour)
+	path, err := f.cfg.AddApprovedAt(config.RosterKind, []byte(configtest.FormatRoster(13)), approvalTime)
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, Approve(io.Discard, f.cfg, path, false))
+	assert.ExpectError(t, f.offer(configtest.SignRoster(t, 14, approvalTime.Add(time.Hour)), 13), "not after the latest approval")
+	assert.RequireNoError(t, f.offer(f.sign(14), 14))
+}
+
 func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	f := newFollower(t, 0.25)
 	for range config.MaxApprovedCount {

@@ -39,6 +39,23 @@ func TestApprovalFollowsTheWithdrawalOfASiblingThatAnswers(t *testing.T) {
 	}
 }
 
+func TestApprovalThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
+	defer func(original time.Duration) { siblingCopyTimeout = original }(siblingCopyTimeout)
+	siblingCopyTimeout = 0
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	sibling := addSibling(t, cfg)
+	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
+	var output strings.Builder
+	assert.RequireNoError(t, WaitForSiblings(&output, cfg, cfg.Roster))
+	assert.ExpectText(t, output.String(), "Node 1", "keeps its earlier approvals")
+
+	startNode(t, sibling, siblingAddress)
+	assert.ExpectError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster), siblingAddress)
+	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+	copyFromSiblings(io.Discard, sibling, config.RosterKind)
+	assert.RequireNoError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster))
+}
+
 func (s *succession) mergeNetworkFile(target, source *config.Config) {
 	revision, err := source.LoadNetworkRevision()
 	assert.RequireNoError(s.t, err)

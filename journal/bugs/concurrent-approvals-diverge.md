@@ -8,6 +8,6 @@ Found by an independent model, testing the operator's tools.
 
 **Fix.** Nodes merge by union. See [the approval log](withdrawn-approval-is-used.md).
 
-**Cost.** While a sibling does not answer, repeating the latest approval stores an entry, since it may withdraw what another node has.
+**Cost.** Repeating the latest approval [stores an entry](repeated-withdrawal-of-followed-roster.md), since it may withdraw what another node has.
 
 **Test.** `TestNodesMergeTheCommandsThatTheyHaveMissed`.
