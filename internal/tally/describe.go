@@ -91,9 +91,46 @@ func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings
 		done(errors.New("the tally is catching up"))
 		return
 	}
+	t.confirmApprovals(chosen.measurement.Digest, descriptor.Roster, timing, done, func() {
+		t.draftRound(drafts, approvals, descriptor, chosen.measurement.Digest, refusedDraft, timing, done)
+	})
+}
+
+// confirmApprovals calls succeed once a majority of the coordinators approve each of two files that is not in use. It asks
+// them anew, because this node may have missed a withdrawal while it was down, paused or cut off.
+func (t *Tally) confirmApprovals(measurementDigest, rosterDigest codec.Digest, timing ledger.Timing, fail func(error), succeed func()) {
+	measurementInUse, rosterInUse := t.ledger.GetFilesInUse()
+	isNewMeasurement, isNewRoster := measurementDigest != measurementInUse.Digest, rosterDigest != rosterInUse.Digest
+	var siblings []network.Collector
+	slots := listCoordinatorSlots(t.countUsableNodes())
+	for _, sibling := range t.listSiblings() {
+		if slices.Contains(slots, sibling.Slot) {
+			siblings = append(siblings, sibling.Collector)
+		}
+	}
+	if len(slots) == 1 || !isNewMeasurement && !isNewRoster {
+		succeed()
+		return
+	}
+	check := func(_ int, response *protocol.SyncResponse) error {
+		if isNewMeasurement && !slices.Contains(response.Keeper.Measurements, measurementDigest) || isNewRoster && !slices.Contains(response.Keeper.Rosters, rosterDigest) {
+			return fmt.Errorf("another node does not approve measurement %.16s with roster %.16s", measurementDigest, rosterDigest)
+		}
+		return nil
+	}
+	node.RequestQuorum(t.env, siblings, new(protocol.SyncRequest), timing.SyncTimeout, node.ComputeMajority(len(slots))-1, check, func(_ []*protocol.SyncResponse, err error) {
+		if err != nil {
+			fail(fmt.Errorf("confirm the approvals with a majority of the tally's nodes: %w", err))
+		} else {
+			succeed()
+		}
+	})
+}
+
+func (t *Tally) draftRound(drafts *register.Register, approvals node.Settings, descriptor *protocol.Descriptor, measurementDigest, refusedDraft codec.Digest, timing ledger.Timing, done func(error)) {
 	descriptor.Sketches = t.chooseSketches(descriptor)
 	generation := approvals.Chain.At(int64(descriptor.Round))
-	keyRequest := &protocol.RoundKeyRequest{Round: descriptor.Round, Measurement: chosen.measurement.Digest}
+	keyRequest := &protocol.RoundKeyRequest{Round: descriptor.Round, Measurement: measurementDigest}
 	requestFromKeepers(t.ledger, generation.Keepers, keyRequest, timing.RequestTimeout, done, func(keys []*protocol.RoundKeyResponse) {
 		for _, key := range keys {
 			descriptor.RoundKeys = append(descriptor.RoundKeys, key.PublicKey)

@@ -34,3 +34,27 @@ func TestTallyChoosesNoOlderMeasurementOnAStaleStatus(t *testing.T) {
 		t.Error("the next round does not have the measurement that every collector approves")
 	}
 }
+
+// Every keeper approves a measurement that node 0 of the tally still approves, and that its siblings have withdrawn.
+func TestTallyNodeUsesNoFileThatItsSiblingsHaveWithdrawn(t *testing.T) {
+	for _, isWithdrawn := range []bool{true, false} {
+		c := newCluster(t, 3)
+		c.describeRound()
+		newer, stale := *c.Measurement, *c.settings
+		newer.Schedule.PublishTimeout += time.Second
+		stale.Measurements = append(slices.Clone(stale.Measurements), node.ApproveMeasurement(&newer))
+		c.settings = &stale
+		for slot, n := range c.nodes {
+			if slot == 0 || !isWithdrawn {
+				c.startNode(slot, n.store)
+			}
+		}
+		c.advanceTo(roundID.Time().Add(10 * time.Second))
+		entry := c.findRunningNode().GetLedger().Get(protocol.RoundID(c.round.Times.End))
+		if entry == nil {
+			t.Errorf("isWithdrawn is %t: the next round has no descriptor", isWithdrawn)
+		} else if isUsed := entry.Round.MeasurementDigest == newer.ComputeDigest(); isUsed == isWithdrawn {
+			t.Errorf("isWithdrawn is %t, and isUsed is %t", isWithdrawn, isUsed)
+		}
+	}
+}
