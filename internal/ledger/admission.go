@@ -33,8 +33,13 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 }
 
 // listActiveGenerations returns the generations that have rounds to come or to close. A round can close after its expiry.
+// While the ledger lacks the history, the previous generation counts too, whose collectors may be its only holders.
 func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
-	return l.listGenerationsFrom(l.boundTime(now).Unix(), 0)
+	start := l.boundTime(now).Unix()
+	if l.lacksHistory {
+		start = l.GetChain().At(start).Start - 1
+	}
+	return l.listGenerationsFrom(start, 0)
 }
 
 // listUnexpiredGenerations omits the active generations whose rounds have all expired. Their collectors may be gone

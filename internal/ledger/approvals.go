@@ -20,6 +20,8 @@ type filesInUse struct {
 	// Releases up to v0.2.0 did not store the rounds.
 	MeasurementRound protocol.RoundID `cbor:"measurement_round,omitempty"`
 	RosterRound      protocol.RoundID `cbor:"roster_round,omitempty"`
+	// LacksHistory is Ledger.lacksHistory. It also holds without this file, which no backup has.
+	LacksHistory bool `cbor:"lacks_history,omitempty"`
 }
 
 // DecodeFilesInUse returns the measurement, which may be nil, and the roster's digest in the content of FilesInUseName.
@@ -59,7 +61,9 @@ func (l *Ledger) GetFilesInUse() (FileInUse[measurement.Measurement], FileInUse[
 // restoreFilesInUse takes the latest of the stored record, the installed files and the open rounds.
 func (l *Ledger) restoreFilesInUse() {
 	var stored filesInUse
+	l.lacksHistory = true
 	if l.env.LoadOrExit(FilesInUseName, &stored) {
+		l.lacksHistory = stored.LacksHistory
 		if stored.Measurement != nil {
 			l.measurementInUse = FileInUse[measurement.Measurement]{node.ApproveMeasurement(stored.Measurement), stored.MeasurementRound}
 		}
@@ -97,8 +101,12 @@ func (l *Ledger) retireOlderFiles(entry *Entry) {
 	hasNewMeasurement := l.measurementInUse.advance(entry, settings.Measurements, settings.Retired, entry.Round.MeasurementDigest, &entry.Round.Measurement)
 	hasNewRoster := l.rosterInUse.advance(entry, settings.Rosters, settings.Retired, entry.Round.Roster, entry.Roster)
 	if hasNewMeasurement || hasNewRoster {
-		l.env.SaveOrExit(FilesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round})
+		l.saveFilesInUse()
 	}
+}
+
+func (l *Ledger) saveFilesInUse() {
+	l.env.SaveOrExit(FilesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round, l.lacksHistory})
 }
 
 // advance makes content, a file of entry, the file in use if entry is the latest round. The descriptor has this collector's

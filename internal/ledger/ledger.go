@@ -58,6 +58,8 @@ type Ledger struct {
 	sequence uint64
 	// uncachedCount is the number of published entries that the record cache lacks.
 	uncachedCount int
+	// lacksHistory is protocol.SyncResponse.LacksHistory.
+	lacksHistory bool
 
 	measurementInUse FileInUse[measurement.Measurement]
 	rosterInUse      FileInUse[node.Roster]

@@ -48,7 +48,10 @@ func (c *collector) pullFrom(t *testing.T, source *collector, keeperNames ...str
 		} else if fetch, isFetch := request.(*protocol.FetchRequest); isFetch {
 			return source.HandleFetch(fetch)
 		}
-		return source.HandleSync(request.(*protocol.SyncRequest))
+		response := source.HandleSync(request.(*protocol.SyncRequest))
+		// The test has given source the whole history.
+		response.LacksHistory = false
+		return response
 	})
 	if !isIdle {
 		t.Fatal("the exchange does not end")

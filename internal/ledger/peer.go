@@ -25,6 +25,9 @@ type peer struct {
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
 	backlog  []protocol.RoundID
 	isSynced bool
+	// historyBacklog and hasHistory are the same for the first answer without LacksHistory.
+	historyBacklog []protocol.RoundID
+	hasHistory     bool
 	// pendingSince has the time at which each round of pending was announced, or zero if the peer was unreachable before.
 	pendingSince map[protocol.RoundID]time.Time
 	// isWithholding and generationStart are from the latest answer.
@@ -71,12 +74,12 @@ func (p *peer) isPollOverdue(now time.Time) bool {
 }
 
 func (p *peer) restartSync() {
-	p.cursor, p.isSyncRequested, p.isSynced = protocol.SyncCursor{}, true, false
+	p.cursor, p.isSyncRequested, p.isSynced, p.hasHistory = protocol.SyncCursor{}, true, false, false
 }
 
 func (p *peer) removePending(id protocol.RoundID) {
 	delete(p.pendingSince, id)
-	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog} {
+	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog, &p.historyBacklog} {
 		if index, found := slices.BinarySearch(*ids, id); found {
 			*ids = slices.Delete(*ids, index, index+1)
 		}

@@ -75,8 +75,7 @@ func (l *Ledger) DescribeEntry(entry *Entry) RoundInfo { return describeEntry(en
 // isReadable reports whether a round that the ledger lacks has no descriptor. The ledger must have caught up since
 // it was opened, because it may have lost its copy. It must also stay current, unless no round starts without it.
 func (l *Ledger) isReadable() bool {
-	return l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasCaughtUpWith(key, 0) }) &&
-		(l.isInEveryQuorum() || l.hasReadQuorum(l.isCurrentWith)) && !l.lacksSuccessor()
+	return l.hasFetchedHistory() && (l.isInEveryQuorum() || l.hasReadQuorum(l.isCurrentWith)) && !l.lacksSuccessor()
 }
 
 // IsReadable is isReadable for other packages.

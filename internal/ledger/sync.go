@@ -28,6 +28,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(alarm.Now)
+	l.updateLacksHistory()
 	timing, localOrigin := l.computeTiming(), l.clock.read().localOrigin
 	for _, p := range l.peers {
 		needsClockSample := p.clockSample != nil && p.clockSample.isOutdated(localOrigin)
@@ -142,6 +143,9 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 	if !p.isSynced {
 		p.isSynced, p.backlog = true, slices.Clone(p.pending)
 	}
+	if !p.hasHistory && !response.LacksHistory {
+		p.hasHistory, p.historyBacklog = true, slices.Clone(p.pending)
+	}
 	for _, id := range p.pending {
 		if !wasReachable {
 			p.pendingSince[id] = time.Time{}
@@ -153,7 +157,7 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 		_, isPending := slices.BinarySearch(p.pending, id)
 		return !isPending
 	}
-	p.backlog = slices.DeleteFunc(p.backlog, isSettled)
+	p.backlog, p.historyBacklog = slices.DeleteFunc(p.backlog, isSettled), slices.DeleteFunc(p.historyBacklog, isSettled)
 	maps.DeleteFunc(p.pendingSince, func(id protocol.RoundID, _ time.Time) bool { return isSettled(id) })
 }
 
@@ -168,6 +172,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		Cursor:          protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
 		Time:            l.clock.Runtime.Now().UnixMilli(),
 		GenerationStart: l.GetChain().At(l.env.Now().Unix()).Start,
+		LacksHistory:    l.lacksHistory,
 	}
 	response.DraftSets, _ = l.updateDraftSets(request.DraftSets)
 	siblings := l.peersByCollector[l.env.Key.Public()]

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// A node with a new or restored state directory is no evidence that a round does not exist, until it has fetched the
+// earlier rounds. See journal/bugs/peer-without-history-ends-catch-up.md.
+
+// updateLacksHistory requires mutex. Without files in use it stores nothing, and the next start checks again.
+func (l *Ledger) updateLacksHistory() {
+	if l.lacksHistory && l.hasFetchedHistory() && !l.lacksSuccessor() {
+		if l.lacksHistory = false; l.measurementInUse.Content != nil {
+			l.saveFilesInUse()
+		}
+	}
+}
+
+// hasFetchedHistory reports whether the ledger has caught up, since it was opened, with a read quorum of collectors that
+// have the history. A new network has none, so it otherwise needs every collector, and any of the previous generation
+// that answers.
+func (l *Ledger) hasFetchedHistory() bool {
+	hasSuppliedHistory := func(p *peer) bool { return p.hasHistory && len(p.historyBacklog) == 0 }
+	if l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, hasSuppliedHistory) }) {
+		return true
+	}
+	generation, ownKey := l.GetChain().At(l.env.Now().Unix()), l.env.Key.Public()
+	isAwaitedCollector := func(collector network.Collector) bool {
+		return collector.PublicKey != ownKey && !l.hasCaughtUpWith(collector.PublicKey, 0)
+	}
+	isAwaitedPeer := func(p *peer) bool {
+		return p.PublicKey != ownKey && !generation.HasCollector(p.PublicKey) && !p.isCaughtUp(0) && p.sync.LastError == nil
+	}
+	return !slices.ContainsFunc(generation.ListCollectors(), isAwaitedCollector) && (!l.lacksHistory || !slices.ContainsFunc(l.peers, isAwaitedPeer))
+}

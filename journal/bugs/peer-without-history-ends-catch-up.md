@@ -1,0 +1,16 @@
+# A peer that lacked the history ended a node's catch-up
+
+**Found by** an independent model, testing the operator's tools.
+
+**How it showed.** Two collectors were restored while the third was down. Both answered 404 for a published round, and `backup` succeeded. After a successor had re-keyed every collector, new ones that started after its start never fetched an earlier round.
+
+**Cause.** Any peer's inventory counted toward the read quorum, also that of an empty ledger. An empty ledger polled only the present generation.
+
+**Fix.** A node with a new or restored state directory says in each poll's answer that it lacks the history, and keeps that in `files-in-use` until it has fetched it. Only other nodes count toward the quorum.
+Without such a quorum, as in a new network, a node waits for every collector. While it lacks the history it also polls the previous generation, and waits for the nodes of it that answer.
+
+**Limits.** An old disk cannot tell that it lacks rounds. If every collector is re-keyed and all previous ones are down at the new ones' first start, those begin without the history.
+
+**Cost.** One field of protocol 3. A new network answers 503 until every collector has run. So do collectors that were restored together, until one with the history returns or a successor removes it.
+
+**Test.** `TestCollectorsWithoutHistoryDoNotEndEachOthersCatchUp`, `TestNewCollectorsFetchTheHistoryAfterTheirGenerationHasStarted`.
