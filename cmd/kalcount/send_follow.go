@@ -31,11 +31,17 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 			hasLines, sendErr = true, cmp.Or(sendErr, s.sendLine(line))
 		}
 	})
+	record := newLogRecord(s, runfile.FindDirectory(socketPath))
+	defer record.slot.unlockSlot()
 	if err != nil {
-		return err
+		return record.recordFailedStart(err)
 	}
 	defer follower.Close()
-	openedAt, modifiedAt, changedAt := time.Now(), follower.GetModificationTime(), follower.GetChangeTime()
+	if err := record.slot.selectSlot(follower.AdoptFiles); err != nil {
+		return record.recordFailedStart(err)
+	}
+	record.openedAt = time.Now()
+	modifiedAt, changedAt := follower.GetModificationTime(), follower.GetChangeTime()
 	isBeingWritten := time.Since(modifiedAt) <= idleLogTimeout
 	options := s.buildOptions()
 	options.Batch, options.OnRejected, options.OnWarning = true, nil, nil // The numbers of a log's lines are unknown.
@@ -49,18 +55,18 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		return s.source.AdvanceTick(writtenAt)
 	}
 	fmt.Fprintf(s.stderr, `%s: following; unless the relay has source_mode = "batch", the log needs a heartbeat every second (see --help)`+"\n", s.inputName)
-	record := &logRecord{sender: s, directory: runfile.FindDirectory(socketPath), openedAt: openedAt}
 	record.reportMissedLines(modifiedAt, changedAt)
 	if isBeingWritten {
 		s.reportLoss("the log was already being written; start this command before the daemon")
 	}
-	defer record.writes.Wait()
-	record.update()
+	record.update(follower)
 	lastPollAt, err := s.pollUntilIdle(ctx, follower, func() error {
 		record.wasRequired = record.wasRequired && (!hasLines || follower.HasHeartbeats())
-		record.update()
+		record.update(follower)
 		return sendErr
 	})
+	record.writes.Wait()
+	record.slot.saveFileList(follower.EncodeFileList())
 	if err != nil {
 		return s.abortRun(err.Error())
 	}
@@ -68,7 +74,6 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		s.reportLoss(err.Error())
 	}
 	s.source.HoldTicks(0)
-	record.writes.Wait()
 	// The log has been idle for idleLogTimeout, so markMargin hides no line.
 	stoppedAt := lastPollAt.Add(-markMargin)
 	if record.isRequired() {
@@ -79,11 +84,11 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	if follower.HasRotatedFileInUse() {
 		return s.abortRun("the log has no heartbeat that the relay requires, and its writer may still append to a rotated file")
 	}
-	hello, err := record.savePause(stoppedAt, follower.HasFile())
+	hello, err := record.savePause(stoppedAt)
 	if err != nil {
 		return s.abortRun(fmt.Sprintf("the log has no heartbeat that the relay requires, and the next start could not tell whether it has missed lines: %v", err))
 	}
-	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat that the relay requires, so rounds count only if this command starts again; to retire the log, run `kalcount reset-sources`\n", s.inputName)
+	fmt.Fprintf(s.stderr, "%s: the log has no heartbeat that the relay requires, so %s\n", s.inputName, pauseAdvice)
 	// The relay gets the pause before the goodbye, because a reboot may remove the run directory. It would withhold the bye if the
 	// pause were disconnected, or if it had found the run file.
 	connection, err := s.announceSource(socketPath, hello)

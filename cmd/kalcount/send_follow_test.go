@@ -51,26 +51,35 @@ func TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss(t *testing.T) {
 	assert.RequireNoError(t, err)
 }
 
-func TestOnlyALogThatHasExistedKeepsItsRunAfterAStop(t *testing.T) {
+func TestLogKeepsItsRunAfterAStopWhetherOrNotItExists(t *testing.T) {
 	t.Parallel()
 	l, directory := startFollowingWithRunDirectory(t)
-	for _, test := range []struct {
-		changeLog     func() error
-		expectedCount int
-	}{
-		{func() error { return nil }, 0},
-		{func() error { return os.WriteFile(l.path, nil, 0o600) }, 1},
-		{func() error { return os.Remove(l.path) }, 1},
-		{func() error { return nil }, 1},
+	for _, changeLog := range []func() error{
+		func() error { return nil },
+		func() error { return os.WriteFile(l.path, nil, 0o600) },
+		func() error { return os.Remove(l.path) },
+		func() error { return nil },
 	} {
-		assert.RequireNoError(t, test.changeLog())
+		assert.RequireNoError(t, changeLog())
 		_, _ = l.stop() // It reports a change of the log's directory.
-		if runs, err := directory.ListAllLogRuns(); err != nil || len(runs) != test.expectedCount {
-			t.Errorf("the log runs are %+v with error %v, expected %d", runs, err, test.expectedCount)
+		if runs, err := directory.ListAllLogRuns(); err != nil || len(runs) != 1 {
+			t.Errorf("the log runs are %+v with error %v, expected 1", runs, err)
 		}
 		l = startFollowing(t, l.relay, l.path)
 	}
 	_, _ = l.stop()
+}
+
+func TestFollowerThatCannotOpenItsLogLeavesALogRun(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
+	path := t.TempDir() // It is no regular file.
+	for range 2 {
+		_, err := runSendCommand(t.Context(), relay, nil, "--follow", path)
+		if runs, listErr := directory.ListAllLogRuns(); err == nil || listErr != nil || len(runs) != 1 {
+			t.Errorf("the log runs are %+v with errors %v and %v, expected 1", runs, err, listErr)
+		}
+	}
 }
 
 func TestFollowerLosesTheRoundOnlyIfANumberedRunHasNoLastHeartbeat(t *testing.T) {
@@ -140,7 +149,7 @@ func TestUnreadLinesCostEveryTickSinceTheReadMark(t *testing.T) {
 	defer sender.source.Abort()
 	readAt, modifiedAt := time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
 	assert.RequireNoError(t, directory.SaveMark(runfile.GetReadMark(sender.inputName), readAt))
-	(&logRecord{sender: sender, directory: directory}).reportMissedLines(modifiedAt, modifiedAt)
+	newLogRecord(sender, directory).reportMissedLines(modifiedAt, modifiedAt)
 	relay.WaitUntil(func(r ticktest.Record) bool { return r.GapCount == 1 })
 	for line := range lines.Range {
 		message, _ := tick.Parse([]byte(line.(string)))

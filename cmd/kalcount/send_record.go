@@ -2,20 +2,24 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-// logRunInterval is the time after which a log run is created again if `kalcount reset-sources` has removed it.
+// logRunInterval is the time after which the file list is saved again, and a log run is created again if `kalcount reset-sources` has removed it.
 const logRunInterval = 500 * time.Millisecond
 
 // markMargin is the time by which the mark of a stop precedes the last poll, for the resolution of file times.
 const markMargin = time.Second
+
+const pauseAdvice = "rounds count only if this command starts again; to retire the log, run `kalcount reset-sources`"
 
 // logRecord is what a follower leaves in the run directory, for the time after its stop or crash. If the relay requires the log's
 // daemon, that time is a gap, and a read mark lets the next start find lines in it. Any other log has a log run, for which the relay waits.
@@ -23,8 +27,8 @@ type logRecord struct {
 	sender    *eventSender
 	directory runfile.Directory
 	openedAt  time.Time
-	// isEstablished is set once the log is known to exist. A mistyped path must not make the relay wait for ever.
-	isEstablished bool
+	// slot belongs to the background write while there is one.
+	slot logSlot
 	// wasRequired is set if the relay required the log's daemon in the previous run, and the log has not lost its heartbeats since.
 	wasRequired bool
 	// sourceID is that of the last log run, or "" without one.
@@ -34,14 +38,39 @@ type logRecord struct {
 	isWriting atomic.Bool
 }
 
+func newLogRecord(sender *eventSender, directory runfile.Directory) *logRecord {
+	return &logRecord{sender: sender, directory: directory, slot: logSlot{directory: directory, logPath: sender.inputName}}
+}
+
+// recordFailedStart makes the relay wait for a log that cannot be opened, unless an earlier follower has left its record. It returns cause.
+func (r *logRecord) recordFailedStart(cause error) error {
+	if logfile.IsFollowed(cause) {
+		return cause
+	}
+	if r.slot.file == nil {
+		_ = r.slot.selectSlot(func([]byte) (bool, error) { return false, nil }) // Only that function can fail.
+	}
+	if runs, err := r.directory.ListLogRuns(r.slot.getKey()); err != nil || len(runs) > 0 || !r.directory.GetMarkTime(runfile.GetReadMark(r.slot.getKey())).IsZero() {
+		return cause
+	}
+	hello, err := r.savePause(time.Now().Add(-markMargin))
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	return errors.Join(fmt.Errorf("%w; %s", cause, pauseAdvice), r.savePauseRun(hello))
+}
+
 // reportMissedLines tells the relay whether the log has changed since an earlier follower last read it.
 func (r *logRecord) reportMissedLines(modifiedAt, changedAt time.Time) {
 	const message = "%s: the rounds from this command's previous run to the log's last change will not count\n"
-	s := r.sender
-	readAt, pausedAt := r.directory.GetMarkTime(runfile.GetReadMark(s.inputName)), r.directory.GetMarkTime(runfile.GetPauseMark(s.inputName))
-	pause := runfile.BuildPauseHello(s.inputName, pausedAt)
-	runs, _ := r.directory.ListLogRuns(s.inputName) // Without the directory, the manual's limits apply.
-	r.isEstablished, r.wasRequired = len(runs) > 0, len(runs) == 0 && pausedAt.IsZero() && !readAt.IsZero()
+	s, key := r.sender, r.slot.getKey()
+	if r.slot.isAmbiguous {
+		changedAt = time.Now()
+	}
+	readAt, pausedAt := r.directory.GetMarkTime(runfile.GetReadMark(key)), r.directory.GetMarkTime(runfile.GetPauseMark(key))
+	pause := runfile.BuildPauseHello(key, pausedAt)
+	runs, _ := r.directory.ListLogRuns(key) // Without the directory, the manual's limits apply.
+	r.wasRequired = len(runs) == 0 && pausedAt.IsZero() && !readAt.IsZero()
 	for _, run := range runs {
 		if run.Source != pause.Source { // Its follower has crashed, and a writer may have appended to a file that has been rotated since.
 			s.printLoss("the log has no heartbeat that the relay requires, and the previous run of this command has not stopped cleanly")
@@ -56,7 +85,7 @@ func (r *logRecord) reportMissedLines(modifiedAt, changedAt time.Time) {
 			changedAt = time.Time{}
 		}
 		s.source.EndEarlierSource(pause.Source, time.Unix(pause.Start, 0), changedAt)
-		_ = r.directory.RemoveMark(runfile.GetPauseMark(s.inputName)) // A mark that remains can only cost a round.
+		_ = r.directory.RemoveMark(runfile.GetPauseMark(key)) // A mark that remains can only cost a round.
 	case !readAt.IsZero() && modifiedAt.After(readAt):
 		fmt.Fprintf(s.stderr, message, s.inputName)
 		s.source.EndEarlierSource(rand.Text(), readAt.Add(min(markMargin, modifiedAt.Sub(readAt))), modifiedAt)
@@ -70,46 +99,44 @@ func (r *logRecord) isRequired() bool {
 }
 
 // update keeps the record current. It writes in the background, because a slow disk must not delay a poll.
-func (r *logRecord) update() {
+func (r *logRecord) update(follower *logfile.Follower) {
 	status, isRequired := r.sender.source.GetStatus(), r.isRequired()
 	if isRequired {
 		status.SourceID = ""
 	}
-	isCurrent := status.SourceID == r.sourceID && (isRequired || time.Since(r.savedAt) < logRunInterval)
-	if isCurrent || r.isWriting.Swap(true) {
+	isNewSource := status.SourceID != r.sourceID
+	if (!isNewSource && time.Since(r.savedAt) < logRunInterval) || r.isWriting.Swap(true) {
 		return
 	}
 	r.sourceID, r.savedAt = status.SourceID, time.Now()
+	fileList := follower.EncodeFileList() // Saving it only after a rotation would store the time of that.
 	r.writes.Go(func() {
 		defer r.isWriting.Store(false)
+		r.slot.saveFileList(fileList)
 		hello := tick.Hello{Source: status.SourceID, StartMilliseconds: status.StartMilliseconds, Batch: true}
-		if isRequired {
+		if isRequired && isNewSource {
 			r.saveReadMark(r.openedAt)
-		} else if r.directory.SaveLogRun(r.sender.inputName, hello) == nil {
-			_ = r.directory.RemoveMark(runfile.GetReadMark(r.sender.inputName)) // A mark that remains can only cost a round.
+		} else if !isRequired && r.directory.SaveLogRun(r.slot.getKey(), hello) == nil {
+			_ = r.directory.RemoveMark(runfile.GetReadMark(r.slot.getKey())) // A mark that remains can only cost a round.
 		}
 	})
 }
 
 func (r *logRecord) saveReadMark(readAt time.Time) {
-	_ = r.directory.SaveMark(runfile.GetReadMark(r.sender.inputName), readAt) // Without it, later lines are in a gap.
-	if err := r.directory.RemoveLogRuns(r.sender.inputName); err != nil {
+	_ = r.directory.SaveMark(runfile.GetReadMark(r.slot.getKey()), readAt) // Without it, later lines are in a gap.
+	if err := r.directory.RemoveLogRuns(r.slot.getKey()); err != nil {
 		fmt.Fprintf(r.sender.stderr, "%s: cannot update the run directory: %v\n", r.sender.inputName, err)
 	}
 }
 
 // savePause returns the hello of the source that stands for the time from pausedAt until the next start.
-func (r *logRecord) savePause(pausedAt time.Time, hasFile bool) (tick.Hello, error) {
-	mark := runfile.GetPauseMark(r.sender.inputName)
-	r.isEstablished = r.isEstablished || hasFile
+func (r *logRecord) savePause(pausedAt time.Time) (tick.Hello, error) {
+	mark := runfile.GetPauseMark(r.slot.getKey())
 	err := r.directory.SaveMark(mark, pausedAt)
-	return runfile.BuildPauseHello(r.sender.inputName, r.directory.GetMarkTime(mark)), err // As the next start reads it.
+	return runfile.BuildPauseHello(r.slot.getKey(), r.directory.GetMarkTime(mark)), err // As the next start reads it.
 }
 
-// savePauseRun makes the relay wait for the pause in later rounds too.
+// savePauseRun makes the relay wait for the pause in later rounds too, also if the log has never existed, because a job can create it.
 func (r *logRecord) savePauseRun(hello tick.Hello) error {
-	if !r.isEstablished {
-		return r.directory.RemoveLogRuns(r.sender.inputName)
-	}
-	return r.directory.SaveLogRun(r.sender.inputName, hello)
+	return r.directory.SaveLogRun(r.slot.getKey(), hello)
 }

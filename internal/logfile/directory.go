@@ -15,6 +15,9 @@ import (
 
 var errFollowed = errors.New("already follows it, and each event would count twice")
 
+// IsFollowed reports whether an error of Open means that another process follows the log.
+func IsFollowed(err error) bool { return errors.Is(err, errFollowed) }
+
 // logDirectory is the open directory of a log. The process must open it only once, because any close releases the lock.
 type logDirectory struct {
 	file    *os.File

@@ -3,6 +3,7 @@
 // A Follower passes on each line once, or reports that lines may be lost. That rests on five invariants:
 //
 //  1. Each file that has had the log's name is read from its first byte. The kernel's file events name them (rotation.go).
+//     A Follower passes its open files on to its successor (restart.go).
 //  2. A file only grows, and each write extends it (file.go, truncation.go).
 //  3. Each byte becomes part of a line that is not torn, within MaxLineDuration. Only content decides that (line.go).
 //  4. No line is a copy, and none has died with its writer. Numbered heartbeats prove that (heartbeat.go). Without them, the
@@ -112,22 +113,27 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 
 // GetModificationTime returns the time of the last write to the log as of Open or Poll, or zero if its file is absent or empty.
 func (f *Follower) GetModificationTime() time.Time {
-	if len(f.files) == 0 || f.files[len(f.files)-1].info.Size() == 0 {
+	if !f.hadFile || len(f.files) == 0 || f.files[len(f.files)-1].info.Size() == 0 {
 		return time.Time{}
 	}
 	return f.files[len(f.files)-1].info.ModTime()
 }
 
-// GetChangeTime returns the time of the last write to the log, of its rotation or removal, or of a change of a link on its path.
+// GetChangeTime returns the time of the last write to a file of the log, of its rotation or removal, or of a change of a link on its path.
 func (f *Follower) GetChangeTime() time.Time {
 	var status unix.Stat_t
-	hasStatus := len(f.files) > 0 && unix.Fstat(int(f.files[len(f.files)-1].file.Fd()), &status) == nil ||
+	hasStatus := f.hadFile && len(f.files) > 0 && unix.Fstat(int(f.files[len(f.files)-1].file.Fd()), &status) == nil ||
 		f.directory != nil && unix.Fstat(int(f.directory.file.Fd()), &status) == nil
 	resolved, err := resolvePath(f.path)
 	if !hasStatus || err != nil {
 		return time.Now()
 	}
 	changedAt := time.Unix(status.Ctim.Unix())
+	for _, file := range f.files {
+		if file.isSuperseded && file.info.ModTime().After(changedAt) {
+			changedAt = file.info.ModTime()
+		}
+	}
 	for _, step := range resolved.steps {
 		if info, err := os.Lstat(filepath.Join(step.directory, step.name)); err == nil && info.Mode().Type() == os.ModeSymlink && info.ModTime().After(changedAt) {
 			changedAt = info.ModTime()
@@ -355,9 +361,6 @@ func (f *Follower) CheckLastLine() (loss error) {
 
 // HasHeartbeats reports whether a poll has read a heartbeat.
 func (f *Follower) HasHeartbeats() bool { return f.hasHeartbeats }
-
-// HasFile reports whether the log has existed since Open.
-func (f *Follower) HasFile() bool { return len(f.files) > 0 }
 
 // HasRotatedFileInUse reports whether the writer may still append to a file that no longer has the log's name.
 func (f *Follower) HasRotatedFileInUse() bool {

@@ -248,10 +248,8 @@ func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile,
 		if len(f.files) > 0 {
 			file.predecessor = f.files[len(f.files)-1].history
 		}
-		file.history, file.watchID, f.files = history, f.watcher.addReaderWatch(file.file), append(f.files, file)
-		file.splitter.HandleLine = func(line []byte) { f.checkLine(file, line) }
-		file.readBytes = func(buffer []byte, offset int64) (int, error) { return f.readUnobserved(file, buffer, offset) }
-		h.watched[file.watchID] = history
+		f.attachFile(file, history)
+		f.files = append(f.files, file)
 		err = cmp.Or(err, f.lockFile(file))
 	}
 	h.unopened = slices.DeleteFunc(h.unopened, func(history *fileHistory) bool {
@@ -270,6 +268,14 @@ func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile,
 		addFile(unexplained, h.adoptLog())
 	}
 	return unexplained, err
+}
+
+// attachFile connects file to its events, and its lines to the Follower.
+func (f *Follower) attachFile(file *openFile, history *fileHistory) {
+	file.history, file.watchID = history, f.watcher.addReaderWatch(file.file)
+	file.splitter.HandleLine = func(line []byte) { f.checkLine(file, line) }
+	file.readBytes = func(buffer []byte, offset int64) (int, error) { return f.readUnobserved(file, buffer, offset) }
+	f.history.watched[file.watchID] = history
 }
 
 // mayHoldOldLines judges the newest file, of which no event has shown the beginning.

@@ -100,9 +100,12 @@ func (w *watcher) readEvents(handleEvent func(fileEvent)) {
 func (w *watcher) close() { unix.Close(w.descriptor) }
 
 // getBirthTime returns zero if the file system records no creation.
-func getBirthTime(file *os.File) time.Time {
+func getBirthTime(file *os.File) time.Time { return getBirthTimeAt(file, "") }
+
+// getBirthTimeAt is getBirthTime for a name in directory.
+func getBirthTimeAt(directory *os.File, name string) time.Time {
 	var status unix.Statx_t
-	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
+	if err := unix.Statx(int(directory.Fd()), name, unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return time.Time{}
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))

@@ -19,3 +19,4 @@ func (*watcher) waitForEvent(timeout time.Duration) { time.Sleep(timeout) }
 func (*watcher) readEvents(func(fileEvent))         {}
 func (*watcher) close()                             {}
 func getBirthTime(*os.File) time.Time               { return time.Time{} }
+func getBirthTimeAt(*os.File, string) time.Time     { return time.Time{} }
