@@ -99,6 +99,7 @@ func (r *Relay) restore() {
 	r.updateChain()
 	r.loadSourceCount()
 	r.loadChains()
+	r.loadAwaitedSources()
 	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
 		r.restoreReport(reportDirectory + "/" + name)
 	}

@@ -67,6 +67,9 @@ func (r *Relay) explainMissingTicks(round *roundState, now time.Time) string {
 			return fmt.Sprintf("a source disconnected without a goodbye, and its ticks after %s are missing%s", formatTick(source.Cursor), r.adviseOnAbsentSource(source))
 		}
 	}
+	if r.lacksAwaitedSource(round) {
+		return "a source that ran before the relay's crash has not connected again, and its ticks are missing"
+	}
 	spare := r.computeSpareAllowance(round, now)
 	if spare >= 0 {
 		return ""

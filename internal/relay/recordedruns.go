@@ -64,9 +64,15 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 	for _, hello := range slices.Concat(logRuns, hellos) {
 		hasAdmitted = r.admitRecordedRun(hello, now) || hasAdmitted
 	}
-	// Until an unverified report's file shows that a source is missing, its record is the only evidence for the next run.
+	if len(hellos) > 0 {
+		r.saveAwaitedSources(now)
+	}
+	// Until a state file shows that a source is missing, its record is the only evidence for the next run.
 	if !slices.ContainsFunc(r.rounds, r.hasUnsavedEvidence) {
 		for _, hello := range hellos {
+			if r.awaitedSources.isUnsaved(hello.Source) {
+				continue
+			}
 			if removeErr := r.options.RunDirectory.RemoveRun(hello); !errors.Is(removeErr, fs.ErrNotExist) {
 				err = errors.Join(err, removeErr)
 			}

@@ -79,10 +79,11 @@ type Relay struct {
 	chains   chainStore
 	consents consentStore
 
-	sources    sourceTable
-	sessions   []*Session
-	runListing runListing
-	overlap    overlapRecord
+	sources        sourceTable
+	sessions       []*Session
+	runListing     runListing
+	overlap        overlapRecord
+	awaitedSources awaitedSourceStore
 	// uncountedTick is the tick that saveUncountedTick has stored.
 	uncountedTick int64
 
@@ -125,6 +126,7 @@ func (r *Relay) Step() time.Time {
 	r.pollRecordedRuns(alarm.Now)
 	r.retractFutureTimes(alarm.Now)
 	r.retractUncountedTick(alarm.Now)
+	r.saveAwaitedSources(alarm.Now)
 	r.checkOverlapReset()
 	r.extendConsentHistory(alarm.Now)
 	r.retryWrites()

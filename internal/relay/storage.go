@@ -31,7 +31,7 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 }
 
 func (r *Relay) listStateFiles() []*stateFile {
-	files := []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file}
+	files := []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file, &r.awaitedSources.file}
 	for _, round := range r.rounds {
 		if round.report != nil {
 			files = append(files, &round.file)
@@ -68,6 +68,9 @@ func (r *Relay) retryWrites() {
 	}
 	if r.consents.file.needsRetry() {
 		r.startConsentUpdate()
+	}
+	if r.awaitedSources.file.needsRetry() {
+		r.startAwaitedSourceUpdate()
 	}
 	for _, round := range r.rounds {
 		if round.report != nil && round.file.needsRetry() {

@@ -1,0 +1,16 @@
+# A relay's crash before its enrollment hid a daemon's crash
+
+**Found by** an independent model, testing the clients.
+
+**How it showed.** A daemon sent 30 events while its relay was down, and was killed. The relay started, removed the daemon's run file, and was killed too. With a new daemon it was included with 5 of 35 events.
+The same happened to a connected daemon, which has no run file, while the keepers were down.
+
+**Cause.** Only an enrollment that the keepers hold keeps the run after a crash from counting a round anew. Before that, only the relay's memory knew its sources, so the next run took the dead one's time for a gap.
+
+**Fix.** The state file `awaited-sources` has each daemon and each failed source whose last round the keepers do not hold. The next run reports that round only once they have connected again. A run file stays until that entry is stored.
+
+**Not chosen.** Keeping the run file instead. Its source is taken to run for as long as it exists, which would cost later rounds.
+
+**Cost.** Two writes when a daemon runs in a round that is not yet enrolled, and none otherwise. A reply does not wait for the write, so a connected daemon is still forgotten if both crash before that has ended, or while the disk is full. The error then stays within `max_source_gap`.
+
+**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`.
