@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash(t *testing.T) {
@@ -46,4 +47,17 @@ func TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource(t *testing.T) 
 		f.tally.areKeepersDown = false
 		f.requireCounts(expected, 60)
 	}
+}
+
+func TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.tally.areKeepersDown, f.isDiskFull = true, true
+	first := f.startDaemon()
+	f.advanceTo(1)
+	first.kill()
+	f.startDaemon()
+	f.tally.areKeepersDown, f.isDiskFull = false, false
+	f.startRelay()
+	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(60))
 }

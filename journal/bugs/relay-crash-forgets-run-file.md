@@ -11,6 +11,9 @@ The same happened to a connected daemon, which has no run file, while the keeper
 
 **Not chosen.** Keeping the run file instead. Its source is taken to run for as long as it exists, which would cost later rounds.
 
-**Cost.** Two writes when a daemon runs in a round that is not yet enrolled, and none otherwise. A reply does not wait for the write, so a connected daemon is still forgotten if both crash before that has ended, or while the disk is full. The error then stays within `max_source_gap`.
+**Cost.** Two writes when a daemon runs in a round that is not yet enrolled, and none otherwise.
 
-**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`.
+**Still open.** A connected daemon is forgotten if both crash before that write has ended, or while the disk is full. The next run then finds what it would after a time without a daemon, and the error stays within `max_source_gap`.
+The remedy is that a source keeps its run file until its first acknowledgment instead of its `welcome`, which has not been tried.
+
+**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`; expected to fail: `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`.
