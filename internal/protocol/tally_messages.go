@@ -173,12 +173,14 @@ type ConsentRequest struct {
 	Round      RoundID      `cbor:"round"`
 	Descriptor codec.Digest `cbor:"descriptor"`
 	Commitment Commitment   `cbor:"commitment"`
+	// Known is what the sender has collected, which the receiver passes on to the coordinators that cannot dial its source.
+	Known ConsentResponse `cbor:"known"`
 }
 
 // ConsentResponse answers ConsentRequest.
 type ConsentResponse struct {
 	// HasConsented is indexed by relay.
 	HasConsented []bool `cbor:"has_consented"`
-	// Conflicts has the indexes of the relays of which the node has had a ConflictNotice.
+	// Conflicts has the indexes of the relays of which any node is known to have had a ConflictNotice.
 	Conflicts []int `cbor:"conflicts,omitempty"`
 }

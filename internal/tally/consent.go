@@ -105,7 +105,8 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 }
 
 func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alarm, timing ledger.Timing) {
-	request, siblings := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment}, t.listSiblings()
+	request := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment, Known: describeConsents(p.hasConsented, p.conflicts)}
+	siblings := t.listSiblings()
 	for slot := range max(len(siblings), t.env.NodeIndex) + 1 {
 		if slot == len(p.polls) {
 			p.polls = append(p.polls, node.Retry{})
@@ -116,13 +117,8 @@ func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alar
 		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ConsentResponse, err error) {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			if err == nil && len(response.HasConsented) == len(p.hasConsented) {
-				for index, hasConsented := range response.HasConsented {
-					p.hasConsented[index] = p.hasConsented[index] || hasConsented
-				}
-				for _, relayIndex := range response.Conflicts {
-					p.conflicts[relayIndex] = true
-				}
+			if err == nil {
+				mergeConsents(p.hasConsented, p.conflicts, response)
 				p.isChanged = true
 			}
 			p.polls[slot].End(t.env, err, timing.SyncInterval)

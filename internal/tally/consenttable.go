@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,11 +10,31 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// consentTable is what this node has heard from the relays of one collection. The tally's mutex guards it.
+// consentTable is what this node has heard from the relays of one collection, and from coordinators. The tally's mutex guards it.
 type consentTable struct {
 	// offered is the commitment that this node shows to relays. hasConsented is indexed by relay, and refers to it.
 	offered      protocol.Commitment
 	hasConsented []bool
+	// conflicts holds the indexes of the relays that have a conflict notice at any node.
+	conflicts map[int]bool
+}
+
+// mergeConsents adds what another node knows to hasConsented and conflicts. Conflicts travel with the consents, so that a proposal
+// flags those of every node whose consents it counts.
+func mergeConsents(hasConsented []bool, conflicts map[int]bool, known *protocol.ConsentResponse) {
+	if len(known.HasConsented) != len(hasConsented) {
+		return
+	}
+	for index := range hasConsented {
+		hasConsented[index] = hasConsented[index] || known.HasConsented[index]
+	}
+	for _, relayIndex := range known.Conflicts {
+		conflicts[relayIndex] = true
+	}
+}
+
+func describeConsents(hasConsented []bool, conflicts map[int]bool) protocol.ConsentResponse {
+	return protocol.ConsentResponse{HasConsented: slices.Clone(hasConsented), Conflicts: slices.Sorted(maps.Keys(conflicts))}
 }
 
 // recordConsent takes a held round of a status request. Relays repeat their consent in each. The caller holds the mutex.
@@ -35,12 +56,16 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 		return protocol.Refuse(protocol.Unavailable, "node %d has stopped collecting for descriptor %s", t.env.NodeIndex, c.round.Digest)
 	}
 	table := &r.consents
-	if table.offered != request.Commitment {
-		table.offered, table.hasConsented = request.Commitment, make([]bool, len(c.relays))
+	if table.offered != request.Commitment || table.conflicts == nil {
+		*table = consentTable{request.Commitment, make([]bool, len(c.relays)), map[int]bool{}}
 		c.newsCount.Add(1)
 		t.env.Wake()
 	}
-	return &protocol.ConsentResponse{HasConsented: slices.Clone(table.hasConsented), Conflicts: c.listConflictNotices()}
+	mergeConsents(table.hasConsented, table.conflicts, &request.Known)
+	for _, relayIndex := range c.listConflictNotices() {
+		table.conflicts[relayIndex] = true
+	}
+	return new(describeConsents(table.hasConsented, table.conflicts))
 }
 
 // isBypassed reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They

@@ -119,3 +119,39 @@ func TestLastNodeServesItsRelaysAfterTheDeadline(t *testing.T) {
 	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
 	c.getRoundStatus(0, 0)
 }
+
+// No node can dial all others, and a quorum needs the relays of every node. Only the last node has the notice of relay 7.
+func TestConsentsAndConflictsPassThroughSiblings(t *testing.T) {
+	for name, test := range map[string]struct {
+		// cutLinks holds pairs of the slot that dials and the slot that it cannot reach.
+		cutLinks [][2]int
+		// relaySlots holds, by relay, the slot that gets its consent.
+		relaySlots []int
+	}{
+		"three nodes": {[][2]int{{0, 2}, {1, 2}, {2, 0}}, []int{0, 0, 1, 1, 2, 2}},
+		"five nodes":  {[][2]int{{3, 1}, {3, 2}, {4, 0}, {4, 2}, {1, 3}, {2, 3}, {0, 4}, {2, 4}}, []int{0, 1, 2, 3, 4, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newReportingCluster(t, slices.Max(test.relaySlots)+1)
+			c.sendReports(allRelays)
+			c.silentRelays = allRelays
+			addresses := c.Chain[0].Tally.ListAddresses()
+			for slot, n := range c.nodes {
+				n.isPeerUnreachable = func(peer network.Collector) bool {
+					return slices.Contains(test.cutLinks, [2]int{slot, slices.Index(addresses, peer.Address)})
+				}
+			}
+			c.advanceTo(c.round.GetReportDeadline().Add(2 * time.Second))
+			c.sendToNode(len(c.nodes)-1, 7, &protocol.ConflictNotice{Round: roundID})
+			c.runUntil(20*time.Second, func() bool {
+				for relayIndex, slot := range test.relaySlots {
+					c.consentAt(c.nodes[slot].tally, relayIndex)
+				}
+				return len(c.proposals) > 0
+			})
+			if disputed := c.requireTotal(allRelays).Proposal.Disputed; !slices.Equal(disputed, []int{7}) {
+				t.Errorf("the result disputes %v, expected relay 7", disputed)
+			}
+		})
+	}
+}
