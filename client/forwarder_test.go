@@ -72,6 +72,19 @@ func TestForwarderDeclaresItsStallAndBacklogLost(t *testing.T) {
 	}
 }
 
+func TestWelcomeMovesNoEventOutOfALostTick(t *testing.T) {
+	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
+		time.Sleep(10 * time.Second)
+		s.client.MarkCaughtUp()
+		s.expectHello(100, 110)
+		s.writeReply(tick.Welcome{Next: 111, Counting: true})
+		_, err := s.client.Send([]byte("backlog"))
+		s.expectError(err, ErrDiscarded)
+		s.forwardFor(time.Second)
+		s.sendEvent("a", 111)
+	})
+}
+
 func TestReportLossIsDeclaredInTheNextHello(t *testing.T) {
 	runScript(t, Options{}, func(s *script) {
 		s.client.ReportLoss()

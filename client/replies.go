@@ -128,6 +128,9 @@ func (c *Client) handleWelcome(current *session, m tick.Welcome) {
 		}
 	case s.isWaiting && !m.Counting:
 		s.isProbe = true
+	case s.open == s.released && m.Next == s.open+1:
+		// The rest of a lost tick is lost too. In the next tick, it could count in the next round.
+		s.isWaiting = false
 	default:
 		s.open, s.isWaiting = max(s.open, m.Next), false
 	}

@@ -21,6 +21,15 @@ func computePollDelay() time.Duration {
 	return livePollInterval - time.Duration(time.Now().Nanosecond())%livePollInterval
 }
 
+// waitForBacklog lets the reader of a pipe pass on the backlog of a stall since markedAt, which then lasts until the end of this wait.
+// A full pipe takes a few milliseconds. A shorter delay than minPipeStall is not declared to the relay in any case.
+func waitForBacklog(markedAt time.Time) {
+	const minPipeStall = 500 * time.Millisecond
+	if time.Since(markedAt) > minPipeStall {
+		time.Sleep(livePollInterval)
+	}
+}
+
 // openForwarder opens a source that starts at once, like a daemon, and lets the caller close its ticks.
 func (s *eventSender) openForwarder(socketPath string, options client.Options) (err error) {
 	options.MaxLag, options.OnUncounted = s.maxLag, s.printUncounted
@@ -76,9 +85,12 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 	}
 	// A service manager signals the whole pipeline, and the daemon may still write its last events.
 	var waitExpired <-chan struct{}
+	markedAt := time.Now()
 	for inputDone, signaled := s.startInput(), ctx.Done(); ; {
 		select {
 		case <-time.After(computePollDelay()):
+			waitForBacklog(markedAt)
+			markedAt = time.Now()
 			s.markCaughtUp()
 			s.source.RecordHeartbeat()
 		case err := <-inputDone:

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -118,6 +119,17 @@ func TestFollowerRestartDuringWritesRepeatsNothingAndCostsTheRound(t *testing.T)
 	if r := l.relay.GetRecord(); !slices.Equal(r.Events, []string{`{"n":1}`, `{"n":3}`}) || r.GoodbyeCount != 0 || r.CoveredTickCount != 0 {
 		t.Errorf("record is %+v, expected events 1 and 3, no goodbye, and no covered tick without heartbeats", r)
 	}
+}
+
+func TestOnlyAStallDelaysThePipesNextMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for lag, expected := range map[time.Duration]time.Duration{2 * livePollInterval: 0, time.Second: livePollInterval} {
+			start := time.Now()
+			if waitForBacklog(start.Add(-lag)); time.Since(start) != expected {
+				t.Errorf("lag %v: the delay is %v, expected %v", lag, time.Since(start), expected)
+			}
+		}
+	})
 }
 
 func TestOnlyContinuousPipeCoversTime(t *testing.T) {

@@ -290,7 +290,8 @@ class Source:
                     self._is_in_outage = False
                     with contextlib.suppress(OSError):
                         os.remove(self._format_run_path(stream))
-                    if not stream.is_finished:
+                    # The rest of a lost tick is lost too. In the next tick, it could count in the next round.
+                    if not stream.is_finished and not stream.open == stream.released == body["next"] - 1:
                         stream.open = max(stream.open, body["next"])
                     writing = asyncio.create_task(self._write_ticks(stream, writer))
                 elif name == "error":

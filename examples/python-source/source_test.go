@@ -138,6 +138,30 @@ func TestClockStepIsAGapAndStallIsEmptyTime(t *testing.T) {
 	}
 }
 
+// The clock stands still, and the first event overflows the buffer before the first connection.
+const discardedTickScript = `import asyncio, sys, time
+import kalcount_source
+async def run_source() -> None:
+    time.time = lambda now=time.time(): now
+    kalcount_source.read_clock_origin = lambda origin=kalcount_source.read_clock_origin(): origin
+    kalcount_source.BUFFER_BYTES = 20
+    source = kalcount_source.Source(sys.argv[1])
+    first_tick = source.send_event({"n": "x" * 20})
+    await asyncio.sleep(0.5)
+    assert source.send_event({"n": 2}) == first_tick, "the event has moved"
+    await source.close()
+asyncio.run(run_source())`
+
+func TestSourceMovesNoEventOutOfADiscardedTick(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	command, stderr := newSourceCommand(t, relay)
+	command.Args = []string{"python3", "-B", "-c", discardedTickScript, relay.SocketPath}
+	if err, r := command.Run(), relay.GetRecord(); err != nil || len(r.Events) != 0 || r.GapCount != 1 {
+		t.Errorf("error is %v, stderr is %q and record is %+v, expected only a gap", err, stderr, r)
+	}
+}
+
 func TestSourceLogsOutageOnce(t *testing.T) {
 	t.Parallel()
 	relay := ticktest.StartRelay(t, ticktest.Behavior{})
