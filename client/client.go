@@ -78,6 +78,7 @@ type Status struct {
 type Client struct {
 	socketPath string
 	options    Options
+	log        *defaultLog
 
 	runDirectory runfile.Directory
 
@@ -128,13 +129,15 @@ type Client struct {
 //
 // The source covers the time from Open to Close, so a daemon passes every event of that time to Send.
 func Open(socketPath string, options Options) (*Client, error) {
-	if err := options.applyDefaults(); err != nil {
+	log := &defaultLog{loggedCauses: map[string]bool{}}
+	if err := options.applyDefaults(log); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		socketPath:     socketPath,
 		options:        options,
+		log:            log,
 		runDirectory:   runfile.FindDirectory(socketPath),
 		background:     ctx,
 		stop:           stop,
@@ -268,6 +271,7 @@ func (c *Client) stopGoroutines() {
 	c.stop()
 	c.mutex.Unlock()
 	c.goroutines.Wait()
+	c.log.flushEntries()
 	c.mutex.Lock()
 	c.abandonStreams()
 }

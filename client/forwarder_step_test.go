@@ -35,6 +35,22 @@ func TestForwardStepOfAForwarderIsAnUndatedStall(t *testing.T) {
 	}
 }
 
+func TestStallOfAForwardStepBeginsAtTheLastHeartbeat(t *testing.T) {
+	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
+		s.stopRelay()
+		s.forwardFor(time.Second)
+		s.client.RecordHeartbeat()
+		s.forwardFor(time.Second)
+		s.clockOffset.Add(int64(3 * time.Second))
+		s.client.MarkCaughtUp()
+		s.client.mutex.Lock()
+		defer s.client.mutex.Unlock()
+		if stall := s.client.streams[0].buildHello().Stall; stall.First != 101 {
+			s.Errorf("the stall is %+v, expected one from tick 101", stall)
+		}
+	})
+}
+
 func TestForwardStepExtendsAForwardersCoverageByOnlyItsSize(t *testing.T) {
 	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
 		s.stepForwarderClock(3 * time.Second)

@@ -86,6 +86,30 @@ INFO kalcount: connected to the relay
 	}
 }
 
+// blockedWriter blocks until it is closed.
+type blockedWriter chan struct{}
+
+func (w blockedWriter) Write(data []byte) (int, error) {
+	<-w
+	return len(data), nil
+}
+
+func TestBlockedLogDelaysNeitherAReconnectionNorClose(t *testing.T) {
+	defer log.SetOutput(log.Writer())
+	runScript(t, Options{}, func(s *script) {
+		output := make(blockedWriter)
+		defer close(output)
+		log.SetOutput(output)
+		s.stopRelay()
+		time.Sleep(time.Second)
+		s.startRelay()
+		s.acceptHello(100, 99)
+		closed := s.startClose()
+		s.writeReply(tick.Bye{Counted: true})
+		s.expectError(<-closed, nil)
+	})
+}
+
 func TestOpenLogsAbsentOrUnresponsiveRelay(t *testing.T) {
 	for cause, dialError := range map[string]error{"the relay is unreachable: no socket": errors.New("no socket"), "the relay has not answered": nil} {
 		output := captureLog(func() {

@@ -80,25 +80,24 @@ type Rejection struct {
 // Warning identifies a line that the relay accepted, but that may have a misspelled field or type.
 type Warning Rejection
 
-func (o *Options) applyDefaults() error {
+func (o *Options) applyDefaults(log *defaultLog) error {
 	o.Retention = cmp.Or(o.Retention, DefaultRetention)
 	o.BufferBytes = cmp.Or(o.BufferBytes, DefaultBufferBytes)
 	o.ConnectTimeout = cmp.Or(o.ConnectTimeout, DefaultConnectTimeout)
 	if o.MaxLag > 0 {
 		o.ConnectTimeout = min(o.ConnectTimeout, o.MaxLag/4)
 	}
-	loggedCauses := causeLog{}
 	if o.OnRejected == nil {
-		o.OnRejected = loggedCauses.logRejection
+		o.OnRejected = log.logRejection
 	}
 	if o.OnWarning == nil {
-		o.OnWarning = loggedCauses.logWarning
+		o.OnWarning = log.logWarning
 	}
 	if o.OnOutage == nil {
-		o.OnOutage = logOutage
+		o.OnOutage = log.logOutage
 	}
 	if o.OnUncounted == nil {
-		o.OnUncounted = logUncounted
+		o.OnUncounted = log.logUncounted
 	}
 	if o.Now == nil {
 		o.Now = time.Now
