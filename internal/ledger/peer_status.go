@@ -52,7 +52,7 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 // PeerStatus and protocol.KeeperStatus that GetPeerStatus combines over the nodes.
 type CollectorStatus struct {
 	LastContact, ReachableSince time.Time
-	// IsReachable is set if any node is, and IsWorking if such a node is not cut off from its siblings.
+	// IsReachable is set if any node is, and IsWorking if such a node is not cut off from siblings that it needs.
 	IsReachable, IsWorking bool
 	LastError              error
 	// A collector approves what a majority of its nodes do.
@@ -82,7 +82,7 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 		if !whole.IsReachable || status.ReachableSince.Before(whole.ReachableSince) {
 			whole.IsReachable, whole.ReachableSince, whole.LastError = true, status.ReachableSince, nil
 		}
-		whole.IsWorking = whole.IsWorking || !status.IsCutOff
+		whole.IsWorking = whole.IsWorking || !status.IsCutOff || status.Slot == 0 && len(nodes) < network.ReplicaCount
 		if status.Keeper.IsSettled || !status.IsCutOff {
 			whole.RoundKeys = append(whole.RoundKeys, status.Keeper.RoundKeys...)
 		}

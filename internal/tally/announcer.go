@@ -35,7 +35,7 @@ type announcer struct {
 	// newsCount is the sum over the collections, and retiredNewsCount the part of those that are discarded.
 	newsCount, retiredNewsCount uint64
 
-	// isIsolated is set while this node reaches neither a majority of the tally's nodes nor a majority of working keepers.
+	// isIsolated is the latest result of Tally.isIsolated.
 	// Relays may still reach it, and would return to it for as long as it answered their probes.
 	isIsolated bool
 	// isBypassed is the latest result of Tally.isBypassed.
@@ -122,10 +122,8 @@ func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
 	if !isConfirmed {
 		return
 	}
-	siblings := t.listSiblings()
-	nodeCount := len(siblings) + 1
-	a.failingNodeCount = len(slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return sibling.LastError == nil }))
-	a.isIsolated = nodeCount-a.failingNodeCount < node.ComputeMajority(nodeCount) && !t.reachesWorkingKeepers(t.ledger.GetChain().At(now.Unix()))
+	a.failingNodeCount = len(slices.DeleteFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.LastError == nil }))
+	a.isIsolated = t.isIsolated(t.ledger.GetChain().At(now.Unix()))
 	wasBypassed := a.isBypassed
 	if a.isBypassed = t.isBypassed(now); a.isBypassed && !wasBypassed {
 		// The relays ask again, and are refused.

@@ -155,3 +155,26 @@ func TestConsentsAndConflictsPassThroughSiblings(t *testing.T) {
 		})
 	}
 }
+
+// The round runs on node 0 of each collector alone. The nodes that were added since have not started.
+func TestUnstartedNodesDoNotIsolateTheFirst(t *testing.T) {
+	for _, addedAddresses := range [][]string{{"added-1:7000"}, {"added-1:7000", "added-2:7000"}} {
+		c := newReportingCluster(t, 1)
+		tally := c.Chain[0].Tally
+		membership := network.SignMembership(c.GetTallyKey(), 1, append([]string{tally.Address}, addedAddresses...))
+		c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return slices.Contains(addedAddresses, peer.Address) }
+		c.tamper = func(_ int, answer protocol.Message) protocol.Message {
+			if response, isSync := answer.(*protocol.SyncResponse); isSync {
+				response.IsCutOff, response.Memberships = true, []protocol.CollectorMembership{{Collector: tally.PublicKey, Membership: membership}}
+			}
+			return answer
+		}
+		c.advanceBy(3 * time.Second)
+		if siblings := c.nodes[0].tally.GetLedger().ListNodes(tally.PublicKey); len(siblings) != len(addedAddresses) {
+			t.Fatalf("node 0 has %d siblings, expected %d", len(siblings), len(addedAddresses))
+		}
+		c.getRoundStatus(0, 0)
+		c.sendReports(allRelays)
+		c.requireTotal(allRelays)
+	}
+}

@@ -20,8 +20,10 @@ const (
 )
 
 // listCoordinatorSlots returns the slots that store a round's drafts and its proposal, in order of precedence.
-func listCoordinatorSlots(nodeCount int) []int {
-	slots := make([]int, protocol.CountReplicas(nodeCount))
+func listCoordinatorSlots(nodeCount int) []int { return listSlots(protocol.CountReplicas(nodeCount)) }
+
+func listSlots(nodeCount int) []int {
+	slots := make([]int, nodeCount)
 	for slot := range slots {
 		slots[slot] = slot
 	}
@@ -49,6 +51,19 @@ func (t *Tally) isCutOffFrom(slots []int) bool {
 		answeringCount++
 	}
 	return answeringCount < node.ComputeMajority(len(slots))
+}
+
+// isIsolated reports whether this node reaches neither a majority of the tally's usable nodes nor the keepers of generation.
+func (t *Tally) isIsolated(generation *network.Generation) bool {
+	if !t.isCutOffFrom(listSlots(t.countUsableNodes())) {
+		return false
+	}
+	// A round from before a growth needs none of the added nodes, and may need none of the keepers' either.
+	if slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool { return !t.isCutOffFrom(listSlots(c.round.TallyNodeCount)) }) {
+		_, isConnected := t.findConnectedSince(generation)
+		return !isConnected
+	}
+	return !t.reachesWorkingKeepers(generation)
 }
 
 // reachesWorkingKeepers reports whether a majority of the keepers answer from a node that is not cut off from its siblings.
