@@ -2,7 +2,9 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -53,7 +55,7 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	if s.isRegularFile {
 		_ = record.MarkUnsent()
 	} else {
-		_ = record.MarkRunning()
+		_ = record.MarkRunning(rand.Text())
 	}
 	if err != nil {
 		return err
@@ -69,18 +71,11 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 		return fmt.Errorf("no event was sent: %w", err)
 	}
 	s.hasStarted.Store(true)
-	_ = record.MarkRunning()
-
-	select {
-	case err = <-s.startInput():
-		if !s.isRegularFile && s.inputID != "" {
-			select {
-			case <-ctx.Done():
-			case <-time.After(maxSignalDelay):
-			}
+	if err = s.waitForInput(ctx, record); ctx.Err() == nil && !s.isRegularFile && s.inputID != "" {
+		select {
+		case <-ctx.Done():
+		case <-time.After(maxSignalDelay):
 		}
-	case <-ctx.Done():
-		err = ctx.Err()
 	}
 	// A signal to a whole pipeline ends its writer too, so the end of a pipe then proves nothing.
 	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || (err == nil && !s.isRegularFile)) {
@@ -104,6 +99,22 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatchesSince(s.formatPathID(), s.inputInfo.ModTime()))
 	}
 	return s.summarizeRun(err, closeErr)
+}
+
+// waitForInput sends the input until it or ctx ends. Meanwhile record names the source, whose ID a clock step changes.
+func (s *eventSender) waitForInput(ctx context.Context, record *runfile.Batch) error {
+	markRunning := func() { _ = record.MarkRunning(cmp.Or(s.source.GetStatus().SourceID, "refused")) }
+	markRunning()
+	for result := s.startInput(); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Second):
+			markRunning()
+		}
+	}
 }
 
 // openFile binds the batch to the regular file that inspectInput has seen, because the next job may reuse its path during a wait.

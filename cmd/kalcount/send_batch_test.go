@@ -151,8 +151,8 @@ func TestBatchIsRecordedFromItsFirstReadUntilItsBye(t *testing.T) {
 		defer interrupt()
 		sender := &eventSender{stderr: io.Discard, timeout: time.Minute, interrupted: interrupted, dial: unixsocket.Dial, inputID: "pipe"}
 		sender.stdin = checkedReader{strings.NewReader("{}\ninvalid\n"), func() {
-			if records := listFailedBatches(t, directory); len(records) != 1 {
-				t.Errorf("the records at a read are %v, expected 1", records)
+			if records := listFailedBatches(t, directory); len(records) != 1 || records[0].Source != sender.source.GetStatus().SourceID {
+				t.Errorf("the records at a read are %v, expected that of the source", records)
 			}
 		}}
 		result := make(chan error, 1)

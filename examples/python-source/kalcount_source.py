@@ -72,8 +72,8 @@ class BatchRecord:
         self._start_ms = int(time.time() * 1000)
         self._path = ""
 
-    def save_state(self, end_ms: int = 0, source_id: str = "") -> None:
-        """Record when the input has ended and, if it was complete, which source's goodbye follows it."""
+    def save_state(self, end_ms: int, source_id: str) -> None:
+        """Record when the input has ended, or 0, and the source's ID, or "" if the batch has failed."""
         with contextlib.suppress(OSError):
             if not self._path:  # The relay does not test the lock under this name.
                 path = f"{self._directory}/batch-{secrets.token_hex(16)}-{self._start_ms}"
@@ -82,9 +82,10 @@ class BatchRecord:
                 os.fchmod(descriptor, 0o644)
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             path = f"{self._directory}/batch-run-{self._start_ms}-{end_ms}-{source_id or secrets.token_hex(16)}"
-            os.rename(self._path, path)
-            self._path = path
-            sync_directory(self._directory)
+            if path != self._path:
+                os.rename(self._path, path)
+                self._path = path
+                sync_directory(self._directory)
 
     def remove_file(self) -> None:
         """Durably remove the record."""
@@ -353,9 +354,9 @@ async def send_standard_input(socket_path: str) -> bool:
     """Send every line of standard input, and return whether all were counted. A signal ends it with a goodbye."""
     initial, record = os.fstat(sys.stdin.fileno()), BatchRecord(socket_path)
     is_recorded, is_file = not stat.S_ISCHR(initial.st_mode), stat.S_ISREG(initial.st_mode)
-    if is_recorded:  # A device, such as a terminal, holds no batch.
-        record.save_state()
     source, loop = Source(socket_path, is_batch=True), asyncio.get_running_loop()
+    if is_recorded:  # A device, such as a terminal, holds no batch.
+        record.save_state(0, source.source_id)
     input_result: asyncio.Future[str] = loop.create_future()  # The cause of a failure, or "".
 
     def end_input(cause: str) -> None:
@@ -391,6 +392,9 @@ async def send_standard_input(socket_path: str) -> bool:
         if signal.getsignal(number) != signal.SIG_IGN:
             loop.add_signal_handler(number, end_input, f"stopped by {number.name}")
     threading.Thread(target=read_input, daemon=True).start()  # A read from a pipe cannot be interrupted.
+    while is_recorded and not input_result.done():
+        record.save_state(0, source.source_id)  # A clock step changes the ID.
+        await asyncio.wait([input_result], timeout=1)
     if failure := await input_result:
         logger.error("stdin: %s", failure)
     if is_recorded:

@@ -82,6 +82,9 @@ func TestProgramForwardsLinesUnchangedAndSaysGoodbyeAfterASignal(t *testing.T) {
 	_, err = io.WriteString(stdin, strings.Join(expected, "\n")+"\n{}\n")
 	assert.RequireNoError(t, err)
 	relay.WaitUntil(func(r ticktest.Record) bool { return slices.Contains(r.Events, "{}") })
+	if records, err := directory.ListBatchRecords(time.Now(), time.Time{}); len(records) != 1 || records[0].Source != relay.GetRecord().Sources[0] {
+		t.Errorf("the records are %v with error %v, expected that of the source", records, err)
+	}
 	assert.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
 	err = command.Wait()
 	if r := relay.GetRecord(); err == nil || !slices.Equal(r.Events, append(expected, "{}")) || r.GoodbyeCount != 1 {

@@ -14,9 +14,9 @@ import (
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
-// createBatchRecord creates the locked record of a batch that starts now, and has ended now if it names a source.
+// createBatchRecord creates the locked record of a batch that starts now, and has ended now unless source is "", which stands for "pipe".
 func (f *fixture) createBatchRecord(directory runfile.Directory, source string) *os.File {
-	name := fmt.Sprintf("batch-run-%d-0-nonce", f.readClock().UnixMilli())
+	name := fmt.Sprintf("batch-run-%d-0-pipe", f.readClock().UnixMilli())
 	if source != "" {
 		name = fmt.Sprintf("batch-run-%d-%[1]d-%s", f.readClock().UnixMilli(), source)
 	}
@@ -35,7 +35,8 @@ func (f *fixture) abandonBatch(file *os.File) {
 func TestKilledBatchCostsOnlyTheRoundsUntilItIsFound(t *testing.T) {
 	f, directory := newFixtureWithRunDirectory(t, relay.BatchMode)
 	f.advanceTo(10)
-	f.sendBatch(1)
+	hello := tick.Hello{Version: tick.Version, Source: "pipe", Batch: true, Start: startTick + 10, Acknowledged: startTick + 9}
+	f.connectSource(formatLine(hello) + formatTicks(10, 10, 1) + goodbye) // As after a clock step.
 	f.abandonBatch(f.createBatchRecord(directory, ""))
 	f.requireCounts(noReport, 0)
 }
@@ -45,12 +46,14 @@ func TestRunningBatchWithholdsARoundOnlyWhileItIsDisconnected(t *testing.T) {
 		f, directory := newFixtureWithRunDirectory(t, relay.BatchMode)
 		f.advanceTo(10)
 		f.sendBatch(1)
-		if f.createBatchRecord(directory, ""); isConnected {
-			hello := tick.Hello{Version: tick.Version, Source: "pipe", Batch: true, Start: startTick + 10, Acknowledged: startTick + 9}
-			session := f.connectSource(formatLine(hello))
-			f.advanceTo(60.5)
-			sendChunks(session, formatTicks(10, 59, 0), 1)
+		f.createBatchRecord(directory, "")
+		hello := tick.Hello{Version: tick.Version, Source: "follower", Batch: true, Start: startTick + 10, Acknowledged: startTick + 9}
+		if isConnected {
+			hello.Source = "pipe"
 		}
+		session := f.connectSource(formatLine(hello))
+		f.advanceTo(60.5)
+		sendChunks(session, formatTicks(10, 59, 0), 1)
 		f.requireCounts(expected)
 	}
 }

@@ -151,7 +151,7 @@ func (r *Relay) adviseOnAbsentSource(source *sourceState) string {
 }
 
 // findBatchRecords returns the records in a state that a round, which has not been sealed for good, depends on.
-// The relay's own state covers a complete batch whose source is connected or has said goodbye.
+// The relay's own state covers a batch whose source is connected or has said goodbye.
 func (r *Relay) findBatchRecords(round *roundState, state tick.BatchState) (records []tick.BatchRecord) {
 	for _, record := range r.runListing.batches {
 		if record.State != state || !round.overlaps(record.StartedAt.Unix(), record.EndedAt.Unix()) || !round.Phase.isCounting() && round.Phase != unverified {
@@ -185,9 +185,7 @@ func (r *Relay) explainFailedBatch(round *roundState) string {
 			return fmt.Sprintf("the `kalcount send` of %s is still waiting, or has failed; send its file again only if none of its events was sent, and it has exited", formatTick(record.StartedAt.Unix()))
 		}
 	}
-	// A pipe may stay open for many rounds, and the round waits for the ticks of a connected one in any case.
-	connectedCount := r.sources.countSources(func(source *sourceState) bool { return source.IsBatch && source.session != nil })
-	if !isOpen && len(r.findBatchRecords(round, tick.BatchRunning)) > connectedCount {
+	if !isOpen && len(r.findBatchRecords(round, tick.BatchRunning)) > 0 {
 		return "a `kalcount send` is running, but is not connected; resume it"
 	}
 	return ""

@@ -45,8 +45,8 @@ func (d Directory) NewBatch(inputID string, startedAt time.Time) *Batch {
 // MarkUnsent records that a repetition can replace this attempt.
 func (b *Batch) MarkUnsent() error { return b.saveName(b.formatUnsentName()) }
 
-// MarkRunning records that events may be sent from now on, or that the input cannot be repeated.
-func (b *Batch) MarkRunning() error { return b.saveRunName(0, rand.Text()) }
+// MarkRunning records that source may send events from now on. An input that cannot be repeated begins with a random ID.
+func (b *Batch) MarkRunning(source string) error { return b.saveRunName(0, source) }
 
 // MarkComplete records that the goodbye of source follows the whole input.
 func (b *Batch) MarkComplete(source string) error {
@@ -83,7 +83,7 @@ func (b *Batch) saveRunName(endMilliseconds int64, source string) error {
 
 // saveName durably renames the record. It creates a record that is missing, because the directory or a repetition may have come since.
 func (b *Batch) saveName(name string) error {
-	if b.inputID == "" {
+	if b.inputID == "" || name == b.name {
 		return nil
 	}
 	err := fs.ErrNotExist
@@ -166,7 +166,9 @@ func (d Directory) readBatchRecord(name string, now time.Time) (record tick.Batc
 		record.State = tick.BatchAbandoned
 	}
 	if end == 0 {
-		end = now.UnixMilli()
+		if end = now.UnixMilli(); record.State == tick.BatchAbandoned {
+			record.Source = rand.Text() // A goodbye of its ID may be that of a clock step.
+		}
 		if endedName := fmt.Sprintf(batchRunFormat, start, end, record.Source); record.State == tick.BatchAbandoned && os.Rename(d.formatPath(name), d.formatPath(endedName)) == nil {
 			record.Name = endedName
 		}

@@ -20,6 +20,6 @@ type BatchRecord struct {
 	State BatchState
 	// The events were due from StartedAt to EndedAt.
 	StartedAt, EndedAt time.Time
-	// Source is the ID whose goodbye completes the batch. No source has it unless the whole input has been read.
+	// Source is the ID of a running batch, or the one whose goodbye completes it. No source has that of a batch that has failed.
 	Source string
 }

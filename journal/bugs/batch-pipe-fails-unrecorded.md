@@ -2,12 +2,14 @@
 
 **Found by** an independent model, testing the clients.
 
-**How it showed.** `job | send` outlived a relay's crash, read 30 events in the next round and timed out. The restarted batch relay was included with 5 of 35. A kill in that outage had the same effect, and so had the Python example.
+**How it showed.** `job | send` outlived a relay's crash, read 30 events in the next round and timed out. The restarted batch relay was included with 5 of 35. A kill in that outage had the same effect, and so had a file whose acknowledgment was withheld, and the Python example.
 
 **Cause.** The [record of a failure](undelivered-batch-is-missed.md) was written after it, path by path. Once a batch had started, only the relay's memory knew of it.
 
 **Fix.** The record is written first, and only the bye removes it. It is renamed before the first read and after the last. The sender holds a lock on it, so the relay tells a pipe that stays open for many rounds from a killed one.
-The last name has the source's ID, so a timeout in an outage of the keepers costs nothing if the relay has the goodbye. Rejected lines do not affect the record.
+The name has the source's ID, so a timeout in an outage of the keepers costs nothing if the relay has the goodbye. Rejected lines do not affect the record.
+
+**Failed attempt.** The relay first compared the numbers of running records and of connected batch sources. The same model showed that a follower then stood in for a paused `send`.
 
 **Cost.** A batch waits for four `fsync` calls. A failure costs every unreported round since the command's start. A `send` that is killed while the relay is down also costs the round in which the relay finds it. The run directory has a new kind of file.
 
