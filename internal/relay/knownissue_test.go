@@ -45,6 +45,16 @@ func TestBatchThatNeverReachesTheRelay(t *testing.T) {
 	knownissue.ExpectFailure(t, "undelivered-batch-is-missed", f.checkExactOrExcluded(6))
 }
 
+// The source is a forwarder, and its daemon writes the event of second 59 after the forwarder's goodbye.
+func TestForwarderThatIsStoppedUntilAfterTheReport(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	d := f.startDaemon()
+	f.advanceTo(58.9)
+	d.stop()
+	knownissue.ExpectFailure(t, "stopped-forwarder-misses-round-end", f.checkExactOrExcluded(60))
+}
+
 // The reverted relay and daemon have the state of second 20, and clocks that show second 40.
 func TestRevertToAMemorySnapshotWhoseClocksAdvance(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
