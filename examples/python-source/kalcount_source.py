@@ -65,7 +65,7 @@ def create_empty_file(path: str) -> None:
 
 
 class BatchRecord:
-    """The file that keeps a relay in batch mode from reporting without a batch. It is locked until the process exits."""
+    """The file that keeps a relay in batch mode from reporting without a batch. It is locked until the exit."""
 
     def __init__(self, socket_path: str) -> None:
         self._directory = find_run_directory(socket_path)
