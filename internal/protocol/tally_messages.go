@@ -156,6 +156,8 @@ type ProgressResponse struct {
 	ReachableSlots uint32 `cbor:"reachable_slots,omitempty"`
 	// ReachesKeepers is set if every keeper of the round answers the sender's polls.
 	ReachesKeepers bool `cbor:"reaches_keepers,omitempty"`
+	// Commitment is the one that the node shows to its relays, or zero.
+	Commitment Commitment `cbor:"commitment,omitzero"`
 }
 
 // ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.

@@ -55,17 +55,43 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 	if r == nil || r.collection != c {
 		return protocol.Refuse(protocol.Unavailable, "node %d has stopped collecting for descriptor %s", t.env.NodeIndex, c.round.Digest)
 	}
-	table := &r.consents
-	if table.offered != request.Commitment || table.conflicts == nil {
-		*table = consentTable{request.Commitment, make([]bool, len(c.relays)), map[int]bool{}}
+	return new(t.updateConsentTable(r, request.Commitment, &request.Known))
+}
+
+// updateConsentTable shows commitment to the relays, adds known, and returns the table's content. The caller holds the mutex.
+func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, known *protocol.ConsentResponse) protocol.ConsentResponse {
+	c, table := r.collection, &r.consents
+	if table.offered != commitment || table.conflicts == nil {
+		*table = consentTable{commitment, make([]bool, len(c.relays)), map[int]bool{}}
 		c.newsCount.Add(1)
 		t.env.Wake()
 	}
-	mergeConsents(table.hasConsented, table.conflicts, &request.Known)
+	mergeConsents(table.hasConsented, table.conflicts, known)
 	for _, relayIndex := range c.listConflictNotices() {
 		table.conflicts[relayIndex] = true
 	}
-	return new(describeConsents(table.hasConsented, table.conflicts))
+	return describeConsents(table.hasConsented, table.conflicts)
+}
+
+// pushConsents takes the commitment of a sibling that cannot dial this node, and sends it the consents that it cannot read.
+// The caller holds the mutex.
+func (t *Tally) pushConsents(r *round, slot int, sibling *protocol.ProgressResponse, timeout time.Duration) {
+	commitment, offered := sibling.Commitment, r.consents.offered
+	if commitment == (protocol.Commitment{}) || sibling.ReachableSlots>>t.env.NodeIndex&1 != 0 || offered != commitment && offered != (protocol.Commitment{}) {
+		return
+	}
+	known := t.updateConsentTable(r, commitment, new(protocol.ConsentResponse))
+	request := &protocol.ConsentRequest{Round: r.id, Descriptor: r.collection.round.Digest, Commitment: commitment, Known: known}
+	requestNode(t, slot, request, timeout, func(*protocol.ConsentResponse, error) {})
+}
+
+func (t *Tally) getOfferedCommitment(c *collection) protocol.Commitment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if r := t.findRound(c.round.ID); r != nil && r.collection == c {
+		return r.consents.offered
+	}
+	return protocol.Commitment{}
 }
 
 // isBypassed reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They

@@ -129,7 +129,9 @@ func TestConsentsAndConflictsPassThroughSiblings(t *testing.T) {
 		relaySlots []int
 	}{
 		"three nodes": {[][2]int{{0, 2}, {1, 2}, {2, 0}}, []int{0, 0, 1, 1, 2, 2}},
-		"five nodes":  {[][2]int{{3, 1}, {3, 2}, {4, 0}, {4, 2}, {1, 3}, {2, 3}, {0, 4}, {2, 4}}, []int{0, 1, 2, 3, 4, 4}},
+		// Node 0 can close no shard that is on the nodes 2 and 3, and no node can show it the commitment.
+		"four nodes": {[][2]int{{1, 0}, {2, 0}, {3, 0}, {0, 2}, {0, 3}}, []int{0, 0, 1, 1, 2, 3}},
+		"five nodes": {[][2]int{{3, 1}, {3, 2}, {4, 0}, {4, 2}, {1, 3}, {2, 3}, {0, 4}, {2, 4}}, []int{0, 1, 2, 3, 4, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newReportingCluster(t, slices.Max(test.relaySlots)+1)

@@ -117,6 +117,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 				sibling.reachableSlots = response.ReachableSlots
 				sibling.adoptResponse(c, response)
 				c.mergeSequences(response.Sequences)
+				t.pushConsents(r, slot, response, timing.SyncTimeout)
 				if response.IsJoining {
 					err = errJoining
 				} else {
@@ -212,7 +213,7 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 }
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
-	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.listSequences()}
+	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.listSequences(), Commitment: t.getOfferedCommitment(c)}
 	for _, sibling := range t.listSiblings() {
 		if sibling.IsReachable {
 			response.ReachableSlots |= 1 << sibling.Slot
