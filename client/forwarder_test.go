@@ -144,3 +144,17 @@ func TestIdleForwarderBecomesOptionalOnlyAfterItsOwnCoverageHasEnded(t *testing.
 		}
 	})
 }
+
+func TestForwarderWithoutHeartbeatsFailsOnlyForAByeThatRevokesARound(t *testing.T) {
+	for isRevocation, expectedErr := range map[bool]error{false: nil, true: ErrUncounted} {
+		runScript(t, Options{Batch: true, MaxLag: 2 * time.Second}, func(s *script) {
+			s.sendEvent("a", 100)
+			s.forwardFor(time.Second)
+			s.takeLines()
+			s.writeReply(tick.Ack{Tick: 100, Counted: true})
+			closed := s.startClose()
+			s.writeReply(tick.Bye{IsRevocation: isRevocation})
+			s.expectError(<-closed, expectedErr)
+		})
+	}
+}

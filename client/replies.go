@@ -75,7 +75,7 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 			isForwarderBatch := c.isForwarder() && s.isBatch // Its bye is uncounted whenever the daemon is down.
 			eventCount := c.acknowledgeTicks(current, tick.Ack{Tick: s.open, Counted: m.Counted, Reason: m.Reason})
 			// A batch job without events must fail too, if the relay will not report its zeros.
-			if !m.Counted && !s.isProbe && (eventCount > 0 || c.isBatchJob() || (s.open >= c.firstEventTick && !isForwarderBatch)) {
+			if !m.Counted && !s.isProbe && (eventCount > 0 || c.isBatchJob() || (s.open >= c.firstEventTick && (!isForwarderBatch || m.IsRevocation))) {
 				c.isUncounted, c.uncountedReason = true, m.Reason
 			}
 			return errBye

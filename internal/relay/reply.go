@@ -84,7 +84,7 @@ func (r *Relay) computeRequirement(source *sourceState) tick.Requirement {
 func (r *Relay) buildBye(source *sourceState) tick.Bye {
 	last := max(source.Cursor, source.Start)
 	if reason, _ := r.explainUncounted(source, last); reason != "" || source.Revocation != "" {
-		return tick.Bye{Reason: cmp.Or(reason, source.Revocation)}
+		return tick.Bye{Reason: cmp.Or(reason, source.Revocation), IsRevocation: source.Revocation != ""}
 	}
 	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.GetEndTime()) > round.getAllowance() {
 		const format = "round %s counts only if a daemon connects within max_source_gap (%s); %s"

@@ -232,7 +232,7 @@ func TestByeRevokesARoundThatIsLostAfterItsLastAcknowledgment(t *testing.T) {
 	f.connectSource(formatLine(tick.Hello{Version: tick.Version, Source: "lost", Start: startTick + 30, Acknowledged: startTick + 30, Batch: true}) + goodbye)
 	d.stop()
 	f.advanceBy(timeStep)
-	if bye := findReply[tick.Bye](d); bye.Counted || !strings.Contains(bye.Reason, "are lost") {
+	if bye := findReply[tick.Bye](d); bye.Counted || !bye.IsRevocation || !strings.Contains(bye.Reason, "are lost") {
 		t.Errorf("bye is %+v, expected the loss of the first round", bye)
 	}
 }

@@ -144,10 +144,12 @@ type Ack struct {
 // Received says that the relay has applied every tick up to this one, and withholds their Ack. The source may drop their events.
 type Received int64
 
-// Bye answers Goodbye and acknowledges every tick. Its fields are as in Ack.
+// Bye answers Goodbye and acknowledges every tick. Counted and Reason are as in Ack.
 type Bye struct {
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason"`
+	// IsRevocation is set if a round was lost after its last Ack. Otherwise a batch source's Bye may only lack a daemon.
+	IsRevocation bool `json:"revoked,omitempty"`
 }
 
 // EventError reports that the relay rejected an event line. It may repeat after a resend.

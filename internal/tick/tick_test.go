@@ -22,7 +22,7 @@ var encodings = map[string]Message{
 	`["ack",{"tick":10,"counted":true,"reason":"","requirement":"required"}]`:                                          Ack{10, true, "", Required},
 	`["ack",{"tick":10,"counted":true,"reason":""}]`:                                                                   Ack{10, true, "", ""},
 	`["ack",{"tick":10,"counted":false,"reason":"a\nb","requirement":"optional"}]`:                                     Ack{10, false, "a\nb", Optional},
-	`["bye",{"counted":true,"reason":""}]`:                                                                             Bye{true, ""},
+	`["bye",{"counted":true,"reason":""}]`:                                                                             Bye{Counted: true},
 	`["error",{"tick":10,"line":0,"cause":"c"}]`:                                                                       EventError{10, 0, "c"},
 	`["warning",{"tick":10,"line":0,"cause":"c"}]`:                                                                     Warning{10, 0, "c"},
 	`["refused",{"cause":"c","retry":true}]`:                                                                           Refused{"c", true},

@@ -11,3 +11,6 @@ Found by an independent model, testing the clients.
 **Cost.** The source does not know the rounds' boundaries, so it also fails if a later round without any of its events is lost. A follower that has seen a lost round exits 1 when it is stopped.
 
 **Tests.** `TestCloseFailsIfTheRoundOfCountedEventsIsLostLater`, `TestFollowFailsIfItsEventsAreNotCounted`, `TestByeRevokesARoundThatIsLostAfterItsLastAcknowledgment`.
+
+**Second find,** from an independent model's lead. A follower without heartbeats ignored every uncounted `bye`, because its `bye` is uncounted whenever the daemon is down, and so exited 0 after a revocation.
+The `bye` now says `revoked` (`TestForwarderWithoutHeartbeatsFailsOnlyForAByeThatRevokesARound`).
