@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -219,22 +220,31 @@ func recordUnsentInputs(command *cobra.Command, socketPath string, paths []strin
 // inspectInput sets isRegularFile, inputID and inputInfo. It does not open the input, because opening a FIFO blocks until it has a writer.
 func (s *eventSender) inspectInput() (err error) {
 	var info os.FileInfo
+	var birthTime time.Time
 	if file, isFile := s.stdin.(*os.File); isFile {
 		info, err = file.Stat()
+		birthTime = logfile.GetFileBirthTime(file)
 	} else if s.stdin == nil {
 		info, err = os.Stat(s.inputName)
+		birthTime = logfile.GetPathBirthTime(s.inputName)
 	}
 	if err == nil && info != nil && info.IsDir() {
 		return fmt.Errorf("%s is a directory", s.inputName)
 	}
 	s.isRegularFile = err == nil && info != nil && info.Mode().IsRegular()
 	if s.isRegularFile {
-		s.inputInfo = info
-		s.inputID = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, " ", info.ModTime().UnixNano())
+		s.inputInfo, s.inputID = info, formatFileID(info, birthTime)
 	} else if info != nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
 		s.inputID = rand.Text() // Nothing shows that a later pipe has the same events.
 	}
 	return err
+}
+
+// formatFileID includes birthTime, because a later file can get the same inode and modification time. The size would show the event
+// count, and the change time differs after a rename or a chmod.
+func formatFileID(info os.FileInfo, birthTime time.Time) string {
+	status := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprintln(status.Dev, status.Ino, birthTime.Unix(), birthTime.Nanosecond(), info.ModTime().UnixNano())
 }
 
 // formatPathID stands for the inputID of a file that cannot be found.

@@ -65,7 +65,7 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	}
 	if err := s.waitUntilCounting(startContext); err != nil {
 		if !s.isRegularFile {
-			_ = record.MarkFailed(startedAt)
+			defer s.recordFailure(record)
 		}
 		_ = s.closeSource(ctx, min(s.timeout, sendShutdownTimeout)) // It would repeat err.
 		return fmt.Errorf("no event was sent: %w", err)
@@ -81,24 +81,43 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || (err == nil && !s.isRegularFile)) {
 		err = fmt.Errorf("stopped before the end of %s: %w", s.inputName, context.Cause(ctx))
 	}
-	switch status := s.source.GetStatus(); {
+	status, inputEndedAt := s.source.GetStatus(), time.Now()
+	switch {
 	case err == nil:
-		_ = record.MarkComplete(status.SourceID)
+		_ = record.MarkRunning(status.SourceID)
 	case s.isRegularFile && status.SentCount == 0 && ctx.Err() == nil && !errors.Is(err, errChangedInput):
 		_ = record.MarkUnsent()
 	default:
-		_ = record.MarkFailed(time.Now())
+		_ = record.MarkRunning(rand.Text()) // The goodbye must not complete the batch.
+		defer s.recordFailure(record)
 	}
 	closeErr := s.closeSource(ctx, s.timeout)
 	// With its bye the relay has taken over, also if it has not counted every event. A record that remains can only cost a round.
 	if err == nil && !errors.Is(closeErr, client.ErrNoBye) && !errors.Is(closeErr, client.ErrRefused) {
 		_ = record.Remove()
+	} else if err == nil {
+		s.waitForNextSecond()
+		_ = record.MarkComplete(status.SourceID, inputEndedAt)
 	}
 	if err == nil && s.inputInfo != nil && !errors.Is(closeErr, client.ErrUncounted) {
 		// A file that was written after an attempt at its path is another batch.
 		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatchesSince(s.formatPathID(), s.inputInfo.ModTime()))
 	}
 	return s.summarizeRun(err, closeErr)
+}
+
+// recordFailure is the command's last step, because a pipe takes events for as long as it is open.
+func (s *eventSender) recordFailure(record *runfile.Batch) {
+	endedAt := time.Now()
+	s.waitForNextSecond()
+	_ = record.MarkFailed(endedAt)
+}
+
+// waitForNextSecond keeps the change time of a record from showing the batch's exact duration, which is proportional to its event count.
+func (s *eventSender) waitForNextSecond() {
+	if s.inputID != "" {
+		time.Sleep(time.Second - time.Duration(time.Now().Nanosecond()))
+	}
 }
 
 // waitForInput sends the input until it or ctx ends. Meanwhile record names the source, whose ID a clock step changes.

@@ -16,9 +16,11 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 	"github.com/kalvane/kalcount/internal/unixsocket"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestFailedBatchIsRecordedUntilTheSameFileIsSent(t *testing.T) {
@@ -165,4 +167,89 @@ func TestBatchIsRecordedFromItsFirstReadUntilItsBye(t *testing.T) {
 			t.Errorf("%+v: the records are %v with error %v", test, records, err)
 		}
 	}
+}
+
+// Any second can be a round's boundary.
+func TestFailedPipeIsRecordedUntilTheCommandEnds(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{NotCountingReason: "waiting"})
+	reader, _ := createPipe(t)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	result := make(chan error, 1)
+	go func() {
+		_, err := runSendCommand(ctx, relay, reader, "--timeout=1h")
+		result <- err
+	}()
+	relay.WaitUntil(func(r ticktest.Record) bool { return r.HelloCount > 0 })
+	boundary := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(boundary))
+	stop()
+	if err, records := <-result, listFailedBatches(t, directory); err == nil || len(records) != 1 || records[0].EndedAt.Before(boundary) {
+		t.Errorf("the records are %v with error %v, expected one that reaches %v", records, err, boundary)
+	}
+}
+
+func TestRecordShowsNoExactDurationOfItsBatch(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{OmitAcks: true})
+	expectName := func(pattern string) {
+		t.Helper()
+		if paths, err := filepath.Glob(filepath.Join(string(directory), pattern)); len(paths) != 1 {
+			t.Errorf("the records are %v with error %v, expected %s", listFailedBatches(t, directory), err, pattern)
+		}
+	}
+	interrupted, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	sender := &eventSender{stdin: strings.NewReader("{}\n"), stderr: io.Discard, timeout: time.Minute, interrupted: interrupted, dial: unixsocket.Dial, inputID: "pipe"}
+	result := make(chan error, 1)
+	go func() { result <- sender.sendBatch(t.Context(), relay.SocketPath) }()
+	relay.WaitUntil(func(r ticktest.Record) bool { return len(r.Events) > 0 && r.GoodbyeCount > 0 })
+	expectName("batch-run-*-0-*")
+	interrupt()
+	assert.ExpectError(t, <-result, "goodbye")
+	expectName("batch-run-*-*000-*")
+}
+
+// ext4 gives the next file the inode of a removed one.
+func TestFileWithTheInodeAndTimeOfAnUnsentOneKeepsItsRecord(t *testing.T) {
+	t.Parallel()
+	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
+	path, modifiedAt := filepath.Join(t.TempDir(), "events.jsonl"), time.Unix(1_000_000_000, 0)
+	assert.RequireNoError(t, errors.Join(os.WriteFile(path, []byte("{}\n"), 0o600), os.Chtimes(path, modifiedAt, modifiedAt)))
+	if logfile.GetPathBirthTime(path).IsZero() {
+		t.Skip("the file system records no birth time")
+	}
+	relay.Stop()
+	_, err := runSendCommand(t.Context(), relay, nil, "--timeout=50ms", path)
+	assert.ExpectError(t, err, "no event was sent")
+	assert.RequireNoError(t, errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o600), os.Chtimes(path, modifiedAt, modifiedAt)))
+	relay.Start()
+	_, err = runSendCommand(t.Context(), relay, nil, path)
+	if records := listFailedBatches(t, directory); err != nil || len(records) != 1 {
+		t.Errorf("the records are %v with error %v, expected 1", records, err)
+	}
+}
+
+func TestFileIDDependsOnTheDeviceAndTheBirthTime(t *testing.T) {
+	info, err := os.Stat("send_batch_test.go")
+	assert.RequireNoError(t, err)
+	first, later := formatFileID(info, time.Unix(1, 0)), formatFileID(info, time.Unix(1, 1))
+	info.Sys().(*syscall.Stat_t).Dev++
+	if elsewhere := formatFileID(info, time.Unix(1, 0)); first == later || first == elsewhere {
+		t.Errorf("the IDs are %q, %q and %q, expected different ones", first, later, elsewhere)
+	}
+}
+
+func TestOverwrittenFileWithItsOldTimeHasAnotherID(t *testing.T) {
+	sender, modifiedAt := &eventSender{inputName: filepath.Join(t.TempDir(), "events.jsonl")}, time.Unix(1_000_000_000, 0)
+	writeBatch := func(lines string) (inputID string) {
+		assert.RequireNoError(t, errors.Join(os.WriteFile(sender.inputName, []byte(lines), 0o600), os.Chtimes(sender.inputName, modifiedAt, modifiedAt), sender.inspectInput()))
+		return sender.inputID
+	}
+	var violation error
+	if writeBatch("{}\n") == writeBatch("{}\n{}\n") {
+		violation = errors.New("the second batch would remove the record of the first")
+	}
+	knownissue.ExpectFailure(t, "other-file-clears-batch-record", violation)
 }

@@ -32,11 +32,14 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 		}
 	})
 	record := newLogRecord(s, runfile.FindDirectory(socketPath))
+	if err == nil {
+		defer follower.Close()
+	}
+	// The slot is released before the log, or a successor could get the log and then find its slot taken.
 	defer record.slot.unlockSlot()
 	if err != nil {
 		return record.recordFailedStart(err)
 	}
-	defer follower.Close()
 	if err := record.slot.selectSlot(follower.AdoptFiles); err != nil {
 		return record.recordFailedStart(err)
 	}

@@ -36,19 +36,36 @@ func (l *followedLog) waitForLogRunCount(directory runfile.Directory, expected i
 	})
 }
 
+// Nothing shows that the crashed follower has read the heartbeat, so the ticks up to that line may be lost, but no later one.
 func TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss(t *testing.T) {
 	t.Parallel()
 	l, directory := startFollowingWithRunDirectory(t)
 	l.waitForLogRunCount(directory, 1)
 	l.appendLines(heartbeatLine)
+	writtenTick := time.Now().Unix()
 	l.waitForLogRunCount(directory, 0)
 	// A crash would leave the run directory as it is now.
 	relay := ticktest.StartRelay(t, ticktest.Behavior{})
 	assert.RequireNoError(t, os.Rename(string(directory), string(runfile.FindDirectory(relay.SocketPath))))
 	_, err := l.stop()
 	assert.RequireNoError(t, errors.Join(err, os.Rename(l.path, l.path+".1"), os.WriteFile(l.path, nil, 0o600)))
-	_, err = startFollowing(t, relay, l.path).stop()
-	assert.RequireNoError(t, err)
+	var lines sync.Map
+	sender := &eventSender{inputName: l.path, stderr: io.Discard, timeout: time.Minute, maxLag: time.Hour, interrupted: t.Context()}
+	sender.dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
+		connection, err := unixsocket.Dial(ctx, socketPath)
+		return recordingConnection{connection, &lines}, err
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	if err := sender.followLog(ctx, relay.SocketPath); !errors.Is(err, client.ErrDiscarded) {
+		assert.RequireNoError(t, err)
+	}
+	for line := range lines.Range {
+		message, _ := tick.Parse([]byte(line.(string)))
+		if hello, isHello := message.(tick.Hello); isHello && hello.Acknowledged >= hello.Start && hello.Acknowledged > writtenTick {
+			t.Errorf("%+v declares a tick after %d lost", hello, writtenTick)
+		}
+	}
 }
 
 func TestLogKeepsItsRunAfterAStopWhetherOrNotItExists(t *testing.T) {

@@ -42,15 +42,15 @@ func newLogRecord(sender *eventSender, directory runfile.Directory) *logRecord {
 	return &logRecord{sender: sender, directory: directory, slot: logSlot{directory: directory, logPath: sender.inputName}}
 }
 
-// recordFailedStart makes the relay wait for a log that cannot be opened, unless an earlier follower has left its record. It returns cause.
+// recordFailedStart makes the relay wait for a log that cannot be opened, unless another follower of that log has a record. It returns cause.
 func (r *logRecord) recordFailedStart(cause error) error {
-	if logfile.IsFollowed(cause) {
+	if logfile.IsFollowed(cause) || r.slot.isLogRecorded() {
 		return cause
 	}
 	if r.slot.file == nil {
 		_ = r.slot.selectSlot(func([]byte) (bool, error) { return false, nil }) // Only that function can fail.
 	}
-	if runs, err := r.directory.ListLogRuns(r.slot.getKey()); err != nil || len(runs) > 0 || !r.directory.GetMarkTime(runfile.GetReadMark(r.slot.getKey())).IsZero() {
+	if r.slot.hasRecord() {
 		return cause
 	}
 	hello, err := r.savePause(time.Now().Add(-markMargin))

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -112,4 +114,65 @@ func TestFirstFollowerOfASecondLogLeavesThePauseOfTheFirst(t *testing.T) {
 		violation = errors.New("the follower of another log ends the pause")
 	}
 	knownissue.ExpectFailure(t, "followers-share-log-path", violation)
+}
+
+func TestFailedStartLeavesALogRunOnlyForALogWithoutARecord(t *testing.T) {
+	for isOtherLog, expectedCount := range map[bool]int{false: 1, true: 2} {
+		directory, logDirectory := createRunDirectory(t), filepath.Join(t.TempDir(), "log")
+		assert.RequireNoError(t, os.Mkdir(logDirectory, 0o700))
+		path := filepath.Join(logDirectory, "missing", "events.jsonl")
+		running := selectTestSlot(t, directory, path, "a")
+		assert.RequireNoError(t, directory.SaveLogRun(running.getKey(), runfile.BuildPauseHello(running.getKey(), time.Now())))
+		if isOtherLog { // As in another container.
+			assert.RequireNoError(t, errors.Join(os.Rename(logDirectory, logDirectory+".1"), os.Mkdir(logDirectory, 0o700)))
+		}
+		record := newLogRecord(&eventSender{inputName: path}, directory)
+		startErr := record.recordFailedStart(os.ErrPermission)
+		record.slot.unlockSlot()
+		if runs, err := directory.ListAllLogRuns(); !errors.Is(startErr, os.ErrPermission) || err != nil || len(runs) != expectedCount {
+			t.Errorf("isOtherLog %t: the log runs are %+v with errors %v and %v, expected %d", isOtherLog, runs, startErr, err, expectedCount)
+		}
+	}
+}
+
+// isPathOpen reports whether this process has a descriptor of path.
+func isPathOpen(path string) bool {
+	links, _ := filepath.Glob("/proc/self/fd/*") // The pattern is valid.
+	return slices.ContainsFunc(links, func(link string) bool {
+		destination, _ := os.Readlink(link) // A descriptor that has been closed has none.
+		return destination == path
+	})
+}
+
+func TestFollowerReleasesItsSlotBeforeItsLog(t *testing.T) {
+	t.Parallel()
+	l, directory := startFollowingWithRunDirectory(t)
+	l.waitForLogRunCount(directory, 1)
+	logDirectory, err := filepath.EvalSymlinks(filepath.Dir(l.path))
+	assert.RequireNoError(t, err)
+	slotFile, err := os.Open((&logSlot{directory: directory, logPath: l.path}).formatPath(0))
+	assert.RequireNoError(t, err)
+	defer slotFile.Close()
+	result := make(chan error, 1)
+	go func() {
+		for isPathOpen(logDirectory) { // That descriptor holds the log's lock.
+			time.Sleep(time.Millisecond)
+		}
+		result <- syscall.Flock(int(slotFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	}()
+	_, err = l.stop()
+	assert.RequireNoError(t, errors.Join(err, <-result))
+}
+
+func TestWriteToARotatedFileOfARequiredLogDuringAStopIsALoss(t *testing.T) {
+	t.Parallel()
+	l, _ := startFollowingWithRunDirectory(t)
+	l.appendLines(heartbeatLine)
+	_, err := l.stop()
+	assert.RequireNoError(t, err)
+	l.appendLines("{}")
+	assert.RequireNoError(t, errors.Join(os.Rename(l.path, l.path+".1"), os.WriteFile(l.path, nil, 0o600)))
+	if stderr, err := startFollowing(t, l.relay, l.path).stop(); !errors.Is(err, client.ErrDiscarded) || !strings.Contains(stderr, "previous run") {
+		t.Errorf("error is %v and stderr is %q, expected a loss since the previous run", err, stderr)
+	}
 }

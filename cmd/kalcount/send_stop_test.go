@@ -144,7 +144,8 @@ func TestFollowerOfAnIdleLogStopsCleanlyAndNoticesLaterLines(t *testing.T) {
 	assert.RequireNoError(t, err)
 
 	l.appendLines(`{"n":2}`)
-	assert.RequireNoError(t, os.Rename(l.path, l.path+".1"))
+	// A recent write would be a second loss, that of a log which is being written.
+	assert.RequireNoError(t, errors.Join(os.Chtimes(l.path, time.Time{}, time.Now().Add(-time.Hour)), os.Rename(l.path, l.path+".1")))
 	if _, err := startFollowing(t, relay, l.path).stop(); !errors.Is(err, client.ErrDiscarded) || relay.GetRecord().GapCount != 1 {
 		t.Errorf("error is %v and record is %+v, expected a loss", err, relay.GetRecord())
 	}

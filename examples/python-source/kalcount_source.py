@@ -73,7 +73,7 @@ class BatchRecord:
         self._path = ""
 
     def save_state(self, end_ms: int, source_id: str) -> None:
-        """Record when the input has ended, or 0, and the source's ID, or "" if the batch has failed."""
+        """Record when the batch has ended, or 0, and the source's ID, or "" if the batch has failed."""
         with contextlib.suppress(OSError):
             if not self._path:  # The relay does not test the lock under this name.
                 path = f"{self._directory}/batch-{secrets.token_hex(16)}-{self._start_ms}"
@@ -197,6 +197,7 @@ class Source:
     def _start_stream(self) -> None:
         self._streams.append(Stream())
         self.source_id = self._streams[-1].source_id
+        self._save_run_file(self._streams[-1])  # The task connects only at the caller's next await.
         task = asyncio.create_task(self._run_connections(self._streams[-1]))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -397,11 +398,16 @@ async def send_standard_input(socket_path: str) -> bool:
         await asyncio.wait([input_result], timeout=1)
     if failure := await input_result:
         logger.error("stdin: %s", failure)
+    source_id, input_ended_at = "" if failure else source.source_id, time.time()
     if is_recorded:
-        record.save_state(int(time.time() * 1000), "" if failure else source.source_id)
+        record.save_state(0, source_id)
     is_counted = await source.close()
     if source.has_bye and not failure:
         record.remove_file()
+    elif is_recorded:
+        end_ms = int(time.time() if failure else input_ended_at) * 1000  # A pipe takes events until it is closed.
+        await asyncio.sleep(1 - time.time() % 1)  # The exact duration would show the event count.
+        record.save_state(end_ms, source_id)
     return is_counted and not failure
 
 

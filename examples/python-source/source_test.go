@@ -230,3 +230,23 @@ func TestProgramIsRecordedUntilItsBye(t *testing.T) {
 		}
 	}
 }
+
+const earlyCrashScript = `import asyncio, os, sys
+from kalcount_source import Source
+async def run_source() -> None:
+    Source(sys.argv[1]).send_event({"n": 1})
+    os._exit(0)
+asyncio.run(run_source())`
+
+func TestSourceThatCrashesBeforeItsFirstAwaitLeavesARunFile(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, directory.Create(-1))
+	command, stderr := newSourceCommand(t, relay)
+	command.Args = []string{"python3", "-B", "-c", earlyCrashScript, relay.SocketPath}
+	runErr := command.Run()
+	if runs, err := directory.ListRuns(); runErr != nil || err != nil || len(runs) != 1 {
+		t.Errorf("the runs are %+v with errors %v and %v and stderr %q, expected 1", runs, runErr, err, stderr)
+	}
+}

@@ -111,12 +111,15 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 	return f, nil
 }
 
-// GetModificationTime returns the time of the last write to the log as of Open or Poll, or zero if its file is absent or empty.
-func (f *Follower) GetModificationTime() time.Time {
-	if !f.hadFile || len(f.files) == 0 || f.files[len(f.files)-1].info.Size() == 0 {
-		return time.Time{}
+// GetModificationTime returns the time of the last write to a file of the log, rotated or not, as of Open, AdoptFiles or Poll. It is
+// zero if all are empty.
+func (f *Follower) GetModificationTime() (modifiedAt time.Time) {
+	for _, file := range f.files {
+		if file.info.Size() > 0 && file.info.ModTime().After(modifiedAt) {
+			modifiedAt = file.info.ModTime()
+		}
 	}
-	return f.files[len(f.files)-1].info.ModTime()
+	return modifiedAt
 }
 
 // GetChangeTime returns the time of the last write to a file of the log, of its rotation or removal, or of a change of a link on its path.

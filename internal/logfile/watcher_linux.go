@@ -104,8 +104,12 @@ func getBirthTime(file *os.File) time.Time { return getBirthTimeAt(file, "") }
 
 // getBirthTimeAt is getBirthTime for a name in directory.
 func getBirthTimeAt(directory *os.File, name string) time.Time {
+	return readBirthTime(int(directory.Fd()), name)
+}
+
+func readBirthTime(directoryDescriptor int, name string) time.Time {
 	var status unix.Statx_t
-	if err := unix.Statx(int(directory.Fd()), name, unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
+	if err := unix.Statx(directoryDescriptor, name, unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return time.Time{}
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))

@@ -20,3 +20,4 @@ func (*watcher) readEvents(func(fileEvent))         {}
 func (*watcher) close()                             {}
 func getBirthTime(*os.File) time.Time               { return time.Time{} }
 func getBirthTimeAt(*os.File, string) time.Time     { return time.Time{} }
+func readBirthTime(int, string) time.Time           { return time.Time{} }

@@ -18,8 +18,8 @@ import (
 // The name of an unsent batch is batchPrefix, the hash of its input's ID, a hyphen and the Unix millisecond of its start.
 const batchPrefix = "batch-"
 
-// batchRunFormat is the name of any other batch: the Unix milliseconds of its start and end, and its source. The end is 0 while the
-// input is being read. The sender holds an exclusive flock on the file.
+// batchRunFormat is the name of any other batch: the Unix milliseconds of its start and end, and its source. The end is 0 until the
+// sender gives up, and then a whole second. The sender holds an exclusive flock on the file.
 const batchRunFormat = batchPrefix + "run-%d-%d-%s"
 
 func formatBatchPrefix(inputID string) string {
@@ -48,15 +48,13 @@ func (b *Batch) MarkUnsent() error { return b.saveName(b.formatUnsentName()) }
 // MarkRunning records that source may send events from now on. An input that cannot be repeated begins with a random ID.
 func (b *Batch) MarkRunning(source string) error { return b.saveRunName(0, source) }
 
-// MarkComplete records that the goodbye of source follows the whole input.
-func (b *Batch) MarkComplete(source string) error {
-	return b.saveRunName(time.Now().UnixMilli(), source)
+// MarkComplete records that the goodbye of source has followed the whole input, which ended at endedAt.
+func (b *Batch) MarkComplete(source string, endedAt time.Time) error {
+	return b.saveRunName(endedAt.Unix()*1000, source)
 }
 
 // MarkFailed records that a part of the input will never be sent, and was due until endedAt.
-func (b *Batch) MarkFailed(endedAt time.Time) error {
-	return b.saveRunName(endedAt.UnixMilli(), rand.Text())
-}
+func (b *Batch) MarkFailed(endedAt time.Time) error { return b.MarkComplete(rand.Text(), endedAt) }
 
 // Remove durably removes the record.
 func (b *Batch) Remove() error {

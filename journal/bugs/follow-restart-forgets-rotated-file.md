@@ -17,3 +17,6 @@ Nothing tells a follower without privileges whether such a file has a writer, an
 **Cost.** One file of 272 bytes per log, written without fsync. A start reads the status of each file in the log's directory.
 
 **Test.** `TestRestartedFollowerReadsARotatedFile`, `TestSuccessorReadsTheWriterOfARotatedFile`, `TestChangeTimeIncludesTheWritesToARotatedFile`, `TestRotationAndShreddingOfAnAdoptedFileAreNoLoss`. `TestSuccessorNoticesTheWriterOfAFileInAnotherDirectory` is expected to fail.
+
+**Second find,** by an independent model, testing the fixes to `send`. For a required log, only the newest file's time was compared with the read mark, so 30 events that a rotated file got during the stop were skipped: 120 of 150.
+The log's modification time is now the latest of all its open files (`TestWriteToARotatedFileOfARequiredLogDuringAStopIsALoss`). After a follower's crash, a rotated file thus costs what an unrotated one does: the rounds up to its last write.

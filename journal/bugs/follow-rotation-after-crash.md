@@ -10,4 +10,4 @@ Found by an independent model, testing the fixes of `send --follow`.
 
 **What stays.** Without heartbeats, a rotated file that got lines and was deleted leaves what a rotation without lines leaves. Those rounds [are lost](stopped-follower-reports-zeros.md), and the manual says so.
 
-**Test.** `TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss`.
+**Test.** `TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss`. It checks the lost ticks, because those up to the [rotated file's last write](follow-restart-forgets-rotated-file.md) may be.

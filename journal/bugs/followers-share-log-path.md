@@ -16,3 +16,6 @@ Without a match it prefers a slot without a log run, so that the relay goes on w
 **Cost.** With two such logs, a follower whose file is new can end the other's pause instead of its own. The relay is then excluded until both run.
 
 **Test.** `TestFollowersOfTwoLogsWithOnePathKeepTheirOwnRuns`, `TestFollowerFindsItsSlotInAnyOrderOfStarts`, `TestFollowersThatPrecedeTheRunDirectoryGetDifferentSlots`. `TestFirstFollowerOfASecondLogLeavesThePauseOfTheFirst` is expected to fail.
+
+**Regression,** found by an independent model, testing the fixes to `send`. A stopping follower released its log before its slot. A successor that started in between took a second slot, and the first one's pause excluded the relay from every later round.
+The slot is now released first (`TestFollowerReleasesItsSlotBeforeItsLog`).

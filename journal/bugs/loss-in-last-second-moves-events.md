@@ -1,6 +1,6 @@
 # A stall that ended in a round's last second moved its backlog into the next round
 
-**Found by** an independent model, testing the fixes to `send`.
+**Found by** an independent model, testing the fixes to `send`. Another, testing the clients, found it separately: a followed daemon was killed 0.9 s before a boundary, and the next round had 331 events for 318.
 
 **How it showed.** `send --continuous` was stopped for 10 s, until 0.9 s before a round's end. That round was lost, as it should be, and the next was included with up to 15,000 events for 10,000.
 

@@ -9,7 +9,7 @@ Found by an independent model, reproducing the known limits.
 **Two executions.** In one, a job never starts `send`. In the other, the day has no further batch. The relay and the collectors get the same inputs, and batch mode promises to report the second.
 
 **Fix.** Each batch has [a record](batch-pipe-fails-unrecorded.md) in the run directory from its start until its bye. A relay in batch mode does not seal that round without the batch.
-Until a file is read, the name has a hash of its inode and modification time, so a repetition removes it, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
+Until a file is read, the name has a hash of [its identity](other-file-clears-batch-record.md), so a repetition removes it, and the next hour's batch under the same path does not. [Daemons](batch-mode-hides-lost-daemon.md) are covered in this mode too.
 A path that cannot be found is recorded by its name, except on a terminal, and only a file that is older than the attempt removes that record.
 A signal to a process group can arrive after the end of the pipe, so `send` waits 0.2 s for one.
 The parser stops at an invalid flag, which can hide the subcommand too, so the arguments are then searched for `--socket`, `--follow` and `--continuous` (`TestInvalidFlagBeforeTheSocketIsRecorded`).
