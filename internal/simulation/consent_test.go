@@ -34,9 +34,8 @@ func (s *simulator) canConsent(r *relayIdentity, round *observedRound, from, to 
 		return false
 	}
 	for _, loss := range intervals.filter(stateLost, deliveredAt, to) {
-		// A crash has no duration. After it, the relay takes the round from its schedule before the end, or from a report's file.
-		restartedAt := intervals.filter(unavailable, loss.from, loss.from).findEnd(loss.from)
-		if loss.to > loss.from || restartedAt > end-2*maxClockSkew && round.confirmed[r] != protocol.Included {
+		// A crash has no duration, and leaves the record of consents.
+		if loss.to > loss.from {
 			return false
 		}
 	}

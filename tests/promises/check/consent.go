@@ -31,8 +31,8 @@ func (c *checker) mayHaveReported(relay string, r round, until time.Time) bool {
 	return !c.nodeFaults.hasFault(relay, r.start.Add(time.Second), r.end.Add(-time.Second), record.Kill, record.Wipe) && !c.nodeFaults.isDown(relay, r.end, until)
 }
 
-// holdsRound reports whether relay must have had the descriptor of r, and kept the round until the given time. After a
-// crash it has the round from its schedule before the end, and later only from the file of a confirmed report.
+// holdsRound reports whether relay must have had the descriptor of r, and kept its record of consents until the given
+// time. A crash leaves that record.
 func (c *checker) holdsRound(relay string, r round, until time.Time) bool {
 	faults := c.nodeFaults
 	if faults.hasFault(relay, r.start.Add(-2*c.roundDuration), until, record.WrongClock) || faults.hasFault(relay, r.enrollStart, until, record.Duplicate) {
@@ -44,14 +44,8 @@ func (c *checker) holdsRound(relay string, r round, until time.Time) bool {
 			fetchedTime, isFetched = start, true
 		}
 	}
-	keptUntil := until
-	for _, statement := range c.Statements {
-		if statement.Relay == relay && statement.Round == r.id && statement.IsCounted {
-			keptUntil = getEarlier(keptUntil, statement.Time)
-		}
-	}
 	hasUnsavedRestart := faults.hasFault(relay, r.start.Add(-c.roundDuration), until, record.DiskFull) && faults.hasFault(relay, fetchedTime, until, restartActions...)
-	return isFetched && !faults.hasFault(relay, fetchedTime, until, diskActions...) && !faults.hasFault(relay, r.end.Add(-time.Second), keptUntil, record.Kill) && !hasUnsavedRestart
+	return isFetched && !faults.hasFault(relay, fetchedTime, until, diskActions...) && !hasUnsavedRestart
 }
 
 // findConsentTime returns the time by which the tally must have had the consents for r, if the relays' faults leave one. A
