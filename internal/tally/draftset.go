@@ -7,7 +7,7 @@ import (
 )
 
 // Relays consent to one commitment, so a tally that has forgotten its draft needs the same reports again. The keepers tell it
-// which those are. It takes no others and waits for all, until getDraftSetDeadline.
+// which those are. It waits for them until getDraftSetDeadline, and takes no others until shortly before.
 // See journal/bugs/restored-tally-drafts-another-set.md.
 
 // getDraftSetDeadline leaves the usual voting time to another set, which can succeed if few relays have consented.
@@ -15,29 +15,23 @@ func getDraftSetDeadline(round *protocol.Round) time.Time {
 	return round.Times.GetExpiryTime().Add(-round.Measurement.Schedule.ReportGrace / 2)
 }
 
-// isOutsideDraftSet reports whether the relay's report would keep the tally from rebuilding an earlier draft.
+// isOutsideDraftSet reports whether the relay's report would keep the tally from rebuilding an earlier draft. The refused
+// relays get a quarter of a grace period before the closing, which bounds their delay before a retry.
 func (t *Tally) isOutsideDraftSet(round *protocol.Round, relayIndex int) bool {
-	if !t.env.Now().Before(getDraftSetDeadline(round)) {
+	if !t.env.Now().Before(getDraftSetDeadline(round).Add(-round.Measurement.Schedule.ReportGrace / 4)) {
 		return false
 	}
 	set := t.ledger.GetDraftSet(round)
 	return set != nil && !set.HasRelay(relayIndex)
 }
 
-// compareWithDraftSet sets isFinal if s includes exactly the relays of set, and awaitsDraftSet if further reports can make it so.
+// compareWithDraftSet sets isFinal if s includes exactly the relays of set, and otherwise awaitsDraftSet.
 func (s *snapshot) compareWithDraftSet(set *protocol.DraftSet) {
 	if set == nil || s.isFinal {
 		return
 	}
-	isComplete := true
 	for index, inclusion := range s.inclusions {
-		if set.HasRelay(index) == (inclusion == protocol.Included) {
-			continue
-		}
-		if (relayRecord{inclusion: inclusion}).isFinal() {
-			return
-		}
-		isComplete = false
+		s.awaitsDraftSet = s.awaitsDraftSet || set.HasRelay(index) != (inclusion == protocol.Included)
 	}
-	s.isFinal, s.awaitsDraftSet = isComplete, !isComplete
+	s.isFinal = !s.awaitsDraftSet
 }

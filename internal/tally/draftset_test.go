@@ -53,17 +53,21 @@ func TestRestoredTallyTakesOnlyTheReportsOfItsDraftSet(t *testing.T) {
 	f.requireTotal(0x7f)
 }
 
-// Relay 6 is gone, and no relay has consented.
+// No relay has consented. Relay 6 is gone, or reports a quarter of a grace period after relay 7.
 func TestIncompleteDraftSetYieldsBeforeTheExpiry(t *testing.T) {
-	f := newForgottenDraftFixture(t, allRelays, keepSet)
-	f.silentRelays = 0x40
-	f.sendReports(0x3f)
-	f.advanceTo(f.round.Times.GetExpiryTime().Add(-f.Measurement.Schedule.ReportGrace / 2))
-	f.sendReports(0x80)
-	for range 4 {
-		f.advanceTo(f.runtime.Now().Add(time.Second))
+	for _, slowRelays := range []uint8{0, 0x40} {
+		f := newForgottenDraftFixture(t, allRelays, keepSet)
+		grace, expiry := f.Measurement.Schedule.ReportGrace, f.round.Times.GetExpiryTime()
+		f.sendReports(0x3f)
+		f.advanceTo(expiry.Add(-grace * 3 / 4))
+		f.sendReports(0x80)
+		f.advanceTo(expiry.Add(-grace/2 - time.Millisecond))
+		f.sendReports(slowRelays)
+		for range 4 {
+			f.advanceTo(f.runtime.Now().Add(time.Second))
+		}
+		f.requireTotal(int64(0xbf | slowRelays))
 	}
-	f.requireTotal(0xbf)
 }
 
 func TestTallyThatAwaitsItsDraftSetAdoptsItsProposalFromAKeeper(t *testing.T) {

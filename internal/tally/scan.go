@@ -57,7 +57,7 @@ type snapshot struct {
 	// isFinal is set if no relay can report any more, and sum is allocated if every shard is closed.
 	isFinal bool
 	sum     vector.Vector
-	// awaitsDraftSet is set if the set of an earlier draft lacks only reports that may still arrive.
+	// awaitsDraftSet is set if the shards are open, and differ from the set of an earlier draft.
 	awaitsDraftSet bool
 	// hasLostRecords is set if a shard lacks a record of the previous scan, as after the loss of two of its disks.
 	hasLostRecords bool
