@@ -117,12 +117,16 @@ func (l *Ledger) ListReachableTallyNodes() (sets []protocol.TallyNodeSet) {
 }
 
 // GetReachedTallySlots returns one bit per node of generation's tally that answers a reachable node of one of its keepers.
-func (l *Ledger) GetReachedTallySlots(generation *network.Generation) (slots uint32) {
+// isComplete is set if every usable node of some keeper is reachable, so that the tally's other nodes can finish no round.
+func (l *Ledger) GetReachedTallySlots(generation *network.Generation) (slots uint32, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, timing := l.env.Now(), l.computeTiming()
 	for _, keeper := range generation.Keepers {
-		for _, p := range l.peersByCollector[keeper.PublicKey] {
+		peers := l.peersByCollector[keeper.PublicKey]
+		isMissing := func(p *peer) bool { return p.Slot < network.CountUsableNodes(len(peers)) && !p.isReachable(now, timing) }
+		isComplete = isComplete || len(peers) > 0 && !slices.ContainsFunc(peers, isMissing)
+		for _, p := range peers {
 			for _, set := range p.Keeper.ReachableTallyNodes {
 				if set.Tally == generation.Tally.PublicKey && p.isReachable(now, timing) {
 					slots |= set.Slots
@@ -130,7 +134,7 @@ func (l *Ledger) GetReachedTallySlots(generation *network.Generation) (slots uin
 			}
 		}
 	}
-	return slots
+	return slots, isComplete
 }
 
 func listApprovedByMajority(nodes []PeerStatus, listApproved func(protocol.KeeperStatus) []codec.Digest) (approved []codec.Digest) {

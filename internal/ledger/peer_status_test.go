@@ -45,7 +45,7 @@ func TestKeepersNameTheReachableNodesOfEachRoundsTally(t *testing.T) {
 	}
 	c.runFor(2 * time.Second)
 	for index, expected := range []uint32{0b110, 0b001} {
-		if slots := c.findNode("tally/2").GetReachedTallySlots(c.peers.Chain[index]); slots != expected {
+		if slots, _ := c.findNode("tally/2").GetReachedTallySlots(c.peers.Chain[index]); slots != expected {
 			t.Errorf("the keepers reach the slots %03b of the tally of generation %d, expected %03b", slots, index, expected)
 		}
 	}

@@ -95,7 +95,7 @@ func (t *Tally) getOfferedCommitment(c *collection) protocol.Commitment {
 }
 
 // isBypassed reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They
-// cannot read the consents of the relays that poll here. Only the keepers can tell that those nodes are down.
+// cannot read the consents of the relays that poll here. Only all nodes of a keeper can tell that those nodes are down.
 // The caller holds the mutex.
 func (t *Tally) isBypassed(now time.Time) bool {
 	return slices.ContainsFunc(t.rounds, func(r *round) bool {
@@ -107,8 +107,8 @@ func (t *Tally) isBypassed(now time.Time) bool {
 		if !t.isCutOffFrom(slots) && !r.progress.siblings[t.env.NodeIndex].silence.isSilent {
 			return false
 		}
-		reachedSlots, isKnown := t.ledger.GetReachedTallySlots(c.round.Network), t.reachesWorkingKeepers(c.round.Network)
-		others := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return slot == t.env.NodeIndex || isKnown && reachedSlots>>slot&1 == 0 })
+		reachedSlots, isComplete := t.ledger.GetReachedTallySlots(c.round.Network)
+		others := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return slot == t.env.NodeIndex || isComplete && reachedSlots>>slot&1 == 0 })
 		return len(others) >= node.ComputeMajority(len(slots))
 	})
 }

@@ -2,6 +2,7 @@ package tally_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,8 @@ type keeperAccess int
 
 const (
 	allKeeperNodes keeperAccess = iota
+	// oneKeeperNode and cutOffKeeperNodes reach only the minority. The latter also reach no sibling.
+	oneKeeperNode
 	cutOffKeeperNodes
 	noKeeperNodes
 )
@@ -48,7 +51,7 @@ func (c *cluster) partitionNodes(minoritySlots []int, access keeperAccess) {
 		n.isPeerUnreachable = func(peer network.Collector) bool {
 			isCallerInMinority = slices.Contains(minoritySlots, slot)
 			if peer.PublicKey != tally.PublicKey {
-				return isCallerInMinority && access == noKeeperNodes
+				return isCallerInMinority && (access == noKeeperNodes || access != allKeeperNodes && !strings.HasSuffix(peer.Address, "-2:7000"))
 			}
 			return isCallerInMinority != slices.Contains(minoritySlots, slices.Index(tally.ListAddresses(), peer.Address))
 		}
@@ -56,8 +59,8 @@ func (c *cluster) partitionNodes(minoritySlots []int, access keeperAccess) {
 	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync {
 			slots := uint32(1)<<len(c.nodes) - 1
-			if response.IsCutOff = isCallerInMinority && access == cutOffKeeperNodes; response.IsCutOff {
-				slots = minorityBits
+			if isCallerInMinority && access != allKeeperNodes {
+				slots, response.IsCutOff = minorityBits, access == cutOffKeeperNodes
 			}
 			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: tally.PublicKey, Slots: slots}}
 		}
@@ -71,10 +74,11 @@ func TestMinorityOfAPartitionRefusesItsRelaysAtTheDeadline(t *testing.T) {
 		minoritySlots []int
 		access        keeperAccess
 	}{
-		"one node with the keepers":            {3, []int{2}, allKeeperNodes},
-		"one node with a node of each keeper":  {3, []int{2}, cutOffKeeperNodes},
-		"two of five without the keepers":      {5, []int{3, 4}, noKeeperNodes},
-		"a coordinator and the fourth of four": {4, []int{2, 3}, allKeeperNodes},
+		"one node with the keepers":                     {3, []int{2}, allKeeperNodes},
+		"one node with a node of each keeper":           {3, []int{2}, cutOffKeeperNodes},
+		"one node with a connected node of each keeper": {3, []int{2}, oneKeeperNode},
+		"two of five without the keepers":               {5, []int{3, 4}, noKeeperNodes},
+		"a coordinator and the fourth of four":          {4, []int{2, 3}, allKeeperNodes},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterWithReplicatedKeepers(t, test.nodeCount)

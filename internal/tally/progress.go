@@ -167,7 +167,7 @@ func (s *siblingProgress) adoptResponse(c *collection, response *protocol.Progre
 // serving relays, of which at most the enrollments are passed on.
 func (t *Tally) isViewPartial(r *round) bool {
 	var unreachable uint32
-	reachedByOthers := t.ledger.GetReachedTallySlots(r.collection.round.Network)
+	reachedByOthers, _ := t.ledger.GetReachedTallySlots(r.collection.round.Network)
 	for _, sibling := range t.listSiblings() {
 		if sibling.Slot >= len(r.progress.siblings) {
 			continue
