@@ -124,7 +124,9 @@ func (l *Ledger) GetReachedTallySlots(generation *network.Generation) (slots uin
 	now, timing := l.env.Now(), l.computeTiming()
 	for _, keeper := range generation.Keepers {
 		peers := l.peersByCollector[keeper.PublicKey]
-		isMissing := func(p *peer) bool { return p.Slot < network.CountUsableNodes(len(peers)) && !p.isReachable(now, timing) }
+		isMissing := func(p *peer) bool {
+			return p.Slot < network.CountUsableNodes(len(peers)) && !p.isReachable(now, timing)
+		}
 		isComplete = isComplete || len(peers) > 0 && !slices.ContainsFunc(peers, isMissing)
 		for _, p := range peers {
 			for _, set := range p.Keeper.ReachableTallyNodes {
