@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -37,6 +38,25 @@ func TestKeeperAbortsOnlyOnceCaughtUp(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
 	f.startKeeper(f.round.Times.GetExpiryTime())
 	f.runWithoutPeers(time.Minute)
+	f.requireAbortVote("")
+	f.runFor(time.Minute)
+	f.requireAbortVote(protocol.AbortExpired)
+}
+
+// The other keepers are restored too, and only the tally may have the round's result.
+func TestRestoredKeeperAbortsOnlyOnceItHasTheHistory(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	assert.RequireNoError(t, f.store.Remove("files-in-use"))
+	f.startKeeper(f.round.Times.GetExpiryTime())
+	for range 60 {
+		f.runtime.SetTime(f.runtime.Now().Add(time.Second))
+		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
+			if peer.PublicKey == f.Chain[0].Tally.PublicKey {
+				return nil
+			}
+			return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), LacksHistory: true}
+		})
+	}
 	f.requireAbortVote("")
 	f.runFor(time.Minute)
 	f.requireAbortVote(protocol.AbortExpired)

@@ -12,19 +12,25 @@ import (
 
 // updateLacksHistory requires mutex. Without files in use it stores nothing, and the next start checks again.
 func (l *Ledger) updateLacksHistory() {
-	if l.lacksHistory && l.hasFetchedHistory() && !l.lacksSuccessor() {
+	if l.lacksHistory && l.hasFetchedHistory() && !l.lacksSuccessor() && !l.awaitsPreviousGeneration() {
 		if l.lacksHistory = false; l.measurementInUse.Content != nil {
 			l.saveFilesInUse()
 		}
 	}
 }
 
+// HasHistory is false while a new or restored node may lack a result that another collector has.
+func (l *Ledger) HasHistory() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.lacksHistory || l.hasFetchedHistory()
+}
+
 // hasFetchedHistory reports whether the ledger has caught up, since it was opened, with a read quorum of collectors that
 // have the history. A new network has none, so it otherwise needs every collector, and any of the previous generation
 // that answers.
 func (l *Ledger) hasFetchedHistory() bool {
-	hasSuppliedHistory := func(p *peer) bool { return p.hasHistory && len(p.historyBacklog) == 0 }
-	if l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, hasSuppliedHistory) }) {
+	if l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, (*peer).hasSuppliedHistory) }) {
 		return true
 	}
 	generation, ownKey := l.GetChain().At(l.env.Now().Unix()), l.env.Key.Public()
@@ -35,4 +41,14 @@ func (l *Ledger) hasFetchedHistory() bool {
 		return p.PublicKey != ownKey && !generation.HasCollector(p.PublicKey) && !p.isCaughtUp(0) && p.sync.LastError == nil
 	}
 	return !slices.ContainsFunc(generation.ListCollectors(), isAwaitedCollector) && (!l.lacksHistory || !slices.ContainsFunc(l.peers, isAwaitedPeer))
+}
+
+func (p *peer) hasSuppliedHistory() bool { return p.hasHistory && len(p.historyBacklog) == 0 }
+
+// awaitsPreviousGeneration reports whether only collectors that have left can have the earlier rounds. The node then keeps
+// polling them, and denies no round before its generation.
+func (l *Ledger) awaitsPreviousGeneration() bool {
+	generation, ownKey := l.GetChain().At(l.env.Now().Unix()), l.env.Key.Public()
+	hasLeft := func(p *peer) bool { return p.PublicKey != ownKey && !generation.HasCollector(p.PublicKey) }
+	return l.lacksHistory && generation != l.GetChain()[0] && slices.ContainsFunc(l.peers, hasLeft) && !slices.ContainsFunc(l.peers, (*peer).hasSuppliedHistory)
 }

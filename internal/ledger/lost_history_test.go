@@ -73,10 +73,15 @@ func TestNewCollectorsFetchTheHistoryAfterTheirGenerationHasStarted(t *testing.T
 	for _, collector := range successor.ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
-	c.runFor(5 * time.Second)
-	for _, collector := range successor.ListCollectors() {
-		if _, err := c.findNode(collector.Address).ReadResult(publishedID); err != nil {
-			t.Errorf("%s returns the error %v for a round of the previous generation", collector.Address, err)
+	for _, expected := range []error{ledger.ErrCatchingUp, nil} {
+		for _, collector := range c.peers.Chain[0].ListCollectors() {
+			c.findNode(collector.Address).isDown = expected != nil
+		}
+		c.runFor(5 * time.Second)
+		for _, collector := range successor.ListCollectors() {
+			if _, err := c.findNode(collector.Address).ReadResult(publishedID); !errors.Is(err, expected) {
+				t.Errorf("%s returns the error %v for a round of the previous generation, expected %v", collector.Address, err, expected)
+			}
 		}
 	}
 }

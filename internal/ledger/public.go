@@ -168,6 +168,7 @@ func (l *Ledger) findPublished(id protocol.RoundID) (*Entry, error) {
 		return nil, ErrNotPublished
 	case entry != nil && (entry.IsCertified() || entry.Inventory.HasResult()) && !l.hasReadQuorum(l.isCurrentWith):
 		// After its release, a round no longer needs this collector.
+	case int64(id) < l.GetChain().At(l.env.Now().Unix()).Start && l.awaitsPreviousGeneration():
 	case l.isReadable():
 		return nil, ErrNotPublished
 	}
