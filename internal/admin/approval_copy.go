@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -164,12 +165,32 @@ func fetchBaseline(cfg *config.Config, fetch FetchFile, text []byte, baselines m
 	return nil
 }
 
-// callSiblings calls call for each other node of the collector, concurrently. errs is indexed like addresses. A collector
-// whose set-up is incomplete has one node.
-func callSiblings(cfg *config.Config, call func(FetchFile) error) (addresses []string, errs []error) {
-	nodes, err := loadCollectorNodes(cfg)
-	if err != nil {
+// loadSiblings is loadCollectorNodes without the approvals, which may be invalid. A collector that no network file lists
+// yet has no siblings.
+func loadSiblings(cfg *config.Config) (*collectorNodes, error) {
+	if isMissing(cfg.Network) {
 		return nil, nil
+	}
+	key, keyErr := config.LoadKey(cfg.IdentityKey)
+	chain, chainErr := config.LoadNetwork(cfg.Network)
+	membership, membershipErr := cfg.LoadMembership()
+	if err := cmp.Or(keyErr, chainErr, membershipErr); err != nil {
+		return nil, err
+	}
+	collector, err := cfg.FindOwnCollector(chain, key.Public())
+	if err != nil && membership == nil {
+		return nil, nil
+	}
+	nodes := &collectorNodes{config: cfg, key: key, chain: chain, collector: collector}
+	nodes.adoptMembership(membership)
+	return nodes, err
+}
+
+// callSiblings calls call for each other node of the collector, concurrently. errs is indexed like addresses.
+func callSiblings(cfg *config.Config, call func(FetchFile) error) (addresses []string, errs []error, _ error) {
+	nodes, err := loadSiblings(cfg)
+	if nodes == nil || err != nil {
+		return nil, nil, err
 	}
 	addresses = nodes.collector.ListAddresses()
 	errs = make([]error, len(addresses))
@@ -189,12 +210,13 @@ func callSiblings(cfg *config.Config, call func(FetchFile) error) (addresses []s
 		})
 	}
 	requests.Wait()
-	return addresses, errs
+	return addresses, errs, nil
 }
 
 // copyFromSiblings makes the next command follow those at the collector's other nodes.
 func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) {
-	addresses, errs := callSiblings(cfg, func(fetch FetchFile) error {
+	// WaitForSiblings reports a file that hides the siblings.
+	addresses, errs, _ := callSiblings(cfg, func(fetch FetchFile) error {
 		_, err := CopyApprovals(cfg, kind, fetch, cfg.WithLock)
 		return err
 	})
@@ -213,7 +235,7 @@ func WaitForSiblings(output io.Writer, cfg *config.Config, path string) error {
 	if err != nil {
 		return err
 	}
-	addresses, errs := callSiblings(cfg, func(fetch FetchFile) error {
+	addresses, errs, err := callSiblings(cfg, func(fetch FetchFile) error {
 		for start := time.Now(); ; time.Sleep(probeRetryInterval) {
 			offer, err := fetchOffer(kind, fetch)
 			isLacking := func(entry approvallog.Entry) bool {
@@ -226,6 +248,9 @@ func WaitForSiblings(output io.Writer, cfg *config.Config, path string) error {
 			}
 		}
 	})
+	if err != nil {
+		return fmt.Errorf("the approval is stored, but any other node of this collector copies it only after a correction: %w", err)
+	}
 	var lacking []string
 	for slot, err := range errs {
 		if errors.Is(err, errNotCopied) {
@@ -235,7 +260,7 @@ func WaitForSiblings(output io.Writer, cfg *config.Config, path string) error {
 		}
 	}
 	if len(lacking) > 0 {
-		return fmt.Errorf("%w at %q after %s, so rounds may go by the earlier ones. Nodes copy only from a node that runs and is not replaced: repeat the command at one of those", errNotCopied, lacking, siblingCopyTimeout)
+		return fmt.Errorf("%w at %q after %s, so rounds may go by the earlier ones. Nodes copy only from a node that runs, has valid settings and is not replaced: repeat the command at one of those", errNotCopied, lacking, siblingCopyTimeout)
 	}
 	return nil
 }

@@ -105,6 +105,11 @@ func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path
 	if err := errors.Join(compareErr, usageErr); err != nil {
 		return err
 	}
+	if !isInForce {
+		if err := compareWithFileInUse(output, log, kind, after); err != nil {
+			return err
+		}
+	}
 	isRepeated := !isChanged && !isFollowed && isInForce
 	if isRepeated && !isRecordedForAllNodes(cfg, log.GetLatest()) {
 		fmt.Fprintf(output, "%s does not differ from %s at this node.\n", path, log.GetLatest().Path)
@@ -126,6 +131,23 @@ func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path
 	listOtherApprovals(output, cfg, kind)
 	fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n", storedPath)
 	return nil
+}
+
+// compareWithFileInUse completes the listing at a node whose latest approval rounds have retired, as after a restore.
+func compareWithFileInUse(output io.Writer, log *config.ApprovalLog, kind config.Kind, after approval) error {
+	content, err := log.LoadContentInUse()
+	if content == nil || err != nil {
+		return err
+	}
+	var inUse approval
+	inUse.measurement, _ = content.(*measurement.Measurement)
+	inUse.roster, _ = content.(*roster.Roster)
+	fmt.Fprintln(output, "This node's previous approval is not in force. Changes from the file that rounds use:")
+	isChanged, err := compareApprovals(output, kind, inUse, after)
+	if !isChanged {
+		fmt.Fprintln(output, "None.")
+	}
+	return err
 }
 
 // isRecordedForAllNodes reports whether the entry of latest approves its present text at every node of the collector. An edit

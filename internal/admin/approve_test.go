@@ -40,6 +40,16 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 	}
 }
 
+func TestApproveComparesWithTheFileInUseIfThePreviousApprovalIsRetired(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	inUse, err := measurement.Parse("in use", []byte(strings.Replace(measurement.DefaultTOML, "epsilon = 0.3", "epsilon = 0.1", 1)))
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, cfg.RecordUsage(config.MeasurementKind, inUse, 60))
+	var output strings.Builder
+	assert.RequireNoError(t, Approve(&output, cfg, cfg.Measurement, true))
+	assert.ExpectText(t, output.String(), "epsilon 0.1 -> 0.3")
+}
+
 func TestComparisonNamesNewlyRequiredFields(t *testing.T) {
 	after, err := measurement.Parse("new.toml", []byte(measurement.DefaultTOML+`
 [[statistic]]

@@ -101,7 +101,7 @@ func (c networkChange) checkEndorsement(ctx context.Context, installed, chain ne
 	if isInstalled {
 		err = c.checkNodeAccepts(ctx, chain.GetLatest())
 	} else {
-		err = c.checkNewSuccessor(ctx, chain, false)
+		err = c.checkNewSuccessor(ctx, chain, nil)
 	}
 	if err != nil || c.config.Role != config.Tally {
 		return err
@@ -151,7 +151,7 @@ func (c networkChange) checkInstallation(ctx context.Context, chain network.Chai
 	if commonCount == len(chain) || !chain[commonCount-1].HasCollector(c.key.Public()) || len(listMissingEndorsers(chain[:commonCount+1])) == 0 {
 		return nil
 	}
-	return c.checkNewSuccessor(ctx, chain[:commonCount+1], true)
+	return c.checkNewSuccessor(ctx, chain[:commonCount+1], chain)
 }
 
 // checkReplacement refuses a chain that drops a generation in use, or endorsements that relays rely on.
@@ -182,9 +182,10 @@ func (c networkChange) checkReplacement(ctx context.Context, installed, chain ne
 }
 
 // checkNewSuccessor checks the latest generation of chain, which is not installed yet. The collector must have no round
-// from its start on. With mayHaveStarted, a stopped node accepts one that another collector already runs.
-func (c networkChange) checkNewSuccessor(ctx context.Context, chain network.Chain, mayHaveStarted bool) error {
-	successor := chain.GetLatest()
+// from its start on. wholeChain is the file to install, or nil for an endorsement. With it, a stopped node accepts a
+// successor that another collector already runs.
+func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain network.Chain) error {
+	successor, mayHaveStarted := chain.GetLatest(), wholeChain != nil
 	settings, err := c.config.LoadSettings()
 	if err != nil {
 		return err
@@ -217,6 +218,13 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain network.Chai
 		// A running node cannot catch up if too many collectors are gone for good.
 		isRunning := report.Version != ""
 		if err != nil || isInForce || isRunning && confirmsNoRound(answers, successor) {
+			return err
+		}
+		// The previous collectors may all have left. An incoming one may hold an abandoned successor, but no round of it.
+		answers, err = askOtherCollectors(c.config, c.key, wholeChain.At(c.now.Unix()))
+		if err != nil || slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
+			return answer.hasGeneration(successor) && int64(answer.LatestRound) >= successor.Start
+		}) {
 			return err
 		}
 	}

@@ -54,6 +54,8 @@ func TestApprovalThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
 	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
 	copyFromSiblings(io.Discard, sibling, config.RosterKind)
 	assert.RequireNoError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster))
+	configtest.WriteFile(t, cfg.Network, "[[keeper")
+	assert.ExpectError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster), "after a correction")
 }
 
 func (s *succession) mergeNetworkFile(target, source *config.Config) {

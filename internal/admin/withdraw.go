@@ -89,11 +89,15 @@ func checkNoEndorsementMissed(cfg *config.Config, key identity.PrivateKey, insta
 
 // askPreviousCollectors asks the other collectors of the generation before the latest of chain.
 func askPreviousCollectors(cfg *config.Config, key identity.PrivateKey, chain network.Chain) ([]nodeAnswer, error) {
+	return askOtherCollectors(cfg, key, chain[len(chain)-2])
+}
+
+func askOtherCollectors(cfg *config.Config, key identity.PrivateKey, generation *network.Generation) ([]nodeAnswer, error) {
 	memberships, err := loadStoredMemberships(cfg)
 	if err != nil {
 		return nil, err
 	}
-	collectors := slices.DeleteFunc(chain[len(chain)-2].ListCollectors(), func(other network.Collector) bool { return other.PublicKey == key.Public() })
+	collectors := slices.DeleteFunc(generation.ListCollectors(), func(other network.Collector) bool { return other.PublicKey == key.Public() })
 	return askCollectors(key, memberships, collectors), nil
 }
 

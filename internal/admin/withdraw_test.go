@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -121,6 +122,22 @@ func TestRestoredKeeperInstallsASuccessorThatOthersRun(t *testing.T) {
 	assert.ExpectError(t, InstallNetwork(t.Context(), io.Discard, restored, s.path, proposalTime.AddDate(0, 0, 9)), "less than 5 rounds ahead")
 	assert.RequireNoError(t, s.install(s.tally, s.path))
 	assert.RequireNoError(t, InstallNetwork(t.Context(), io.Discard, restored, s.path, proposalTime.AddDate(0, 0, 9)))
+}
+
+func TestRestoredCollectorInstallsASuccessorThatOnlyLaterCollectorsRun(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.install(s.tally, s.path))
+	for _, collector := range configtest.NewChain()[0].ListCollectors() {
+		delete(runningNodes, collector.Address)
+	}
+	// The tally's files stand in for those of keeper-c.
+	successor := s.loadChain(s.path).GetLatest()
+	startNode(t, s.tally, successor.Keepers[len(successor.Keepers)-1].Address)
+	s.now = proposalTime.AddDate(0, 0, 9)
+	assert.ExpectError(t, s.install(s.keeperA, s.path), "less than 5 rounds ahead")
+	knownRound = protocol.RoundID(successor.Start)
+	defer func() { knownRound = 0 }()
+	assert.RequireNoError(t, s.install(s.keeperA, s.path))
 }
 
 func TestEndorsementDoesNotTrustTheWallClock(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -97,6 +98,35 @@ func (c *Config) addApprovals(settings *node.Settings, kind Kind) error {
 		}
 	}
 	return nil
+}
+
+// ApplyWithdrawals returns a copy of previous without the files that have been withdrawn since. It is for a node that
+// cannot load its settings, so it ignores every error, and keeps a list that would become empty.
+func (c *Config) ApplyWithdrawals(previous *node.Settings) *node.Settings {
+	isWithdrawn := map[codec.Digest]bool{}
+	for _, kind := range ApprovedKinds {
+		if log, err := c.LoadApprovalLog(kind); err == nil {
+			for _, stored := range log.Files {
+				isWithdrawn[stored.Digest] = stored.file.IsWithdrawn
+			}
+		}
+	}
+	settings := *previous
+	settings.Measurements = removeWithdrawn(previous.Measurements, previous.FirstMeasurementRound != 0, isWithdrawn)
+	settings.Rosters = removeWithdrawn(previous.Rosters, previous.FirstRosterRound != 0, isWithdrawn)
+	return &settings
+}
+
+func removeWithdrawn[File any](files []node.Approved[File], isFirstInUse bool, isWithdrawn map[codec.Digest]bool) (kept []node.Approved[File]) {
+	for index, file := range files {
+		if index == 0 && isFirstInUse || !isWithdrawn[file.Digest] {
+			kept = append(kept, file)
+		}
+	}
+	if len(kept) == 0 {
+		return files
+	}
+	return kept
 }
 
 // FingerprintSettings returns a value that changes when a file that LoadSettings or LoadRevision reads does. It reads no

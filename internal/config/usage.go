@@ -125,6 +125,17 @@ func (l *ApprovalLog) LoadRosterInUse() (inUse *roster.Roster, unknownDigest cod
 	return nil, record.UnknownDigest, err
 }
 
+// LoadContentInUse returns the file in use, or nil.
+func (l *ApprovalLog) LoadContentInUse() (Content, error) {
+	record, err := l.loadUsage()
+	if record.Measurement != nil {
+		return record.Measurement, err
+	} else if record.Roster != nil {
+		return record.Roster, err
+	}
+	return nil, err
+}
+
 // SupplyRosterInUse stores content if it is the roster in use that the node lacks. The caller holds the lock.
 func (c *Config) SupplyRosterInUse(content Content) error {
 	record, _, err := c.loadUsage(RosterKind)

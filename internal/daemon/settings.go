@@ -36,6 +36,8 @@ type settingsWatcher struct {
 
 	current atomic.Pointer[node.Settings]
 	problem atomic.Pointer[node.Problem]
+	// awaitsSiblings is set from a collector's start until it has tried to copy each sibling's approvals.
+	awaitsSiblings atomic.Bool
 	// shared describes the files in current to the collector's other nodes.
 	shared atomic.Pointer[sharedFiles]
 
@@ -71,6 +73,7 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 // files that the state of an earlier release has retired.
 func (w *settingsWatcher) attachLedger(l *ledger.Ledger) {
 	w.ledger = l
+	w.awaitsSiblings.Store(len(l.ListOwnNodes()) > 1)
 	for _, kind := range config.ApprovedKinds {
 		w.recorders = append(w.recorders, newUsageRecorder(w.config, kind, l, w.logger))
 	}
@@ -80,7 +83,7 @@ func (w *settingsWatcher) attachLedger(l *ledger.Ledger) {
 
 // awaitsHistory returns node.Settings.AwaitsHistory for settings that are loaded now.
 func (w *settingsWatcher) awaitsHistory() bool {
-	return w.config.Role != config.Relay && (w.ledger == nil || slices.ContainsFunc(w.recorders, func(r *usageRecorder) bool { return !r.isReplayed }))
+	return w.config.Role != config.Relay && (w.ledger == nil || w.awaitsSiblings.Load() || slices.ContainsFunc(w.recorders, func(r *usageRecorder) bool { return !r.isReplayed }))
 }
 
 // run polls until ctx ends, and calls onChange after each reload.
@@ -129,7 +132,16 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 			Kind: node.SettingsInvalid, Description: "the node keeps its previous settings: " + err.Error(),
 			Action: "correct or restore the file before the next restart; the node reloads it by itself",
 		})
-		return false
+		previous := w.current.Load()
+		if w.config.Role == config.Relay {
+			return false
+		}
+		reduced := w.config.ApplyWithdrawals(previous)
+		isReduced := len(reduced.Measurements)+len(reduced.Rosters) < len(previous.Measurements)+len(previous.Rosters)
+		if isReduced {
+			w.current.Store(reduced)
+		}
+		return isReduced
 	}
 	w.loadedFingerprint = fingerprint
 	w.current.Store(settings)

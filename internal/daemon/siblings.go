@@ -48,12 +48,8 @@ type siblingState struct {
 
 // run polls until ctx ends.
 func (f *siblingFollower) run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(siblingPollInterval):
-		}
+	f.copyMissedApprovals(ctx)
+	for waitForDelay(ctx, siblingPollInterval) {
 		if f.ledger.IsReplaced() {
 			continue
 		}
@@ -64,6 +60,32 @@ func (f *siblingFollower) run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// copyMissedApprovals ends awaitsSiblings. The nodes that sign a round need not include one that has a withdrawal, as
+// when a collector has two nodes. The polls repeat and report whatever fails.
+func (f *siblingFollower) copyMissedApprovals(ctx context.Context) {
+	d := f.daemon
+	ctx, cancel := context.WithTimeout(ctx, f.ledger.GetTiming().SyncTimeout)
+	defer cancel()
+	var copies sync.WaitGroup
+	for slot, sibling := range f.ledger.ListOwnNodes() {
+		if slot == d.config.NodeIndex {
+			continue
+		}
+		for _, kind := range config.ApprovedKinds {
+			copies.Go(func() {
+				fetch := func(request *protocol.FileRequest) ([]byte, error) { return f.fetchFile(ctx, sibling, request) }
+				for {
+					if _, err := admin.CopyApprovals(d.config, kind, fetch, d.config.TryWithLock); !errors.Is(err, storage.ErrLocked) || !waitForDelay(ctx, collectorPollInterval) {
+						return
+					}
+				}
+			})
+		}
+	}
+	copies.Wait()
+	d.settings.awaitsSiblings.Store(false)
 }
 
 // installMembership keeps a later record outside the state directory, for backups and for a start without that directory.

@@ -25,7 +25,8 @@ type Settings struct {
 	FirstMeasurementRound, FirstRosterRound protocol.RoundID
 	// If UnknownRosterRound is not 0, that round has used a roster that this node lacks.
 	UnknownRosterRound protocol.RoundID
-	// AwaitsHistory is set from a collector's start until the rounds that it has missed have retired their approvals.
+	// AwaitsHistory is set from a collector's start until the rounds that it has missed have retired their approvals, and it
+	// has asked its siblings for the withdrawals that it has missed.
 	AwaitsHistory bool
 	// Retired lists files that were approved before the ones in use, and not again.
 	Retired []codec.Digest

@@ -96,13 +96,13 @@ func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings
 	})
 }
 
-// confirmApprovals calls succeed once a majority of the coordinators approve each of two files that is not in use. It asks
+// confirmApprovals calls succeed once a majority of the tally's nodes approve each of two files that is not in use. It asks
 // them anew, because this node may have missed a withdrawal while it was down, paused or cut off.
 func (t *Tally) confirmApprovals(measurementDigest, rosterDigest codec.Digest, timing ledger.Timing, fail func(error), succeed func()) {
 	measurementInUse, rosterInUse := t.ledger.GetFilesInUse()
 	isNewMeasurement, isNewRoster := measurementDigest != measurementInUse.Digest, rosterDigest != rosterInUse.Digest
 	var siblings []network.Collector
-	slots := listCoordinatorSlots(t.countUsableNodes())
+	slots := listSlots(t.countUsableNodes())
 	for _, sibling := range t.listSiblings() {
 		if slices.Contains(slots, sibling.Slot) {
 			siblings = append(siblings, sibling.Collector)

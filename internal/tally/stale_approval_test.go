@@ -35,26 +35,26 @@ func TestTallyChoosesNoOlderMeasurementOnAStaleStatus(t *testing.T) {
 	}
 }
 
-// Every keeper approves a measurement that node 0 of the tally still approves, and that its siblings have withdrawn.
+// Every keeper approves a measurement that the tally's first nodes still approve, and that the others have withdrawn.
 func TestTallyNodeUsesNoFileThatItsSiblingsHaveWithdrawn(t *testing.T) {
-	for _, isWithdrawn := range []bool{true, false} {
-		c := newCluster(t, 3)
+	for _, test := range []struct{ nodeCount, approvingCount int }{{3, 1}, {3, 2}, {4, 2}, {4, 3}} {
+		c, isWithdrawn := newCluster(t, test.nodeCount), 2*test.approvingCount <= test.nodeCount
 		c.describeRound()
 		newer, stale := *c.Measurement, *c.settings
 		newer.Schedule.PublishTimeout += time.Second
 		stale.Measurements = append(slices.Clone(stale.Measurements), node.ApproveMeasurement(&newer))
 		c.settings = &stale
 		for slot, n := range c.nodes {
-			if slot == 0 || !isWithdrawn {
+			if slot < test.approvingCount {
 				c.startNode(slot, n.store)
 			}
 		}
 		c.advanceTo(roundID.Time().Add(10 * time.Second))
 		entry := c.findRunningNode().GetLedger().Get(protocol.RoundID(c.round.Times.End))
 		if entry == nil {
-			t.Errorf("isWithdrawn is %t: the next round has no descriptor", isWithdrawn)
+			t.Errorf("%+v: the next round has no descriptor", test)
 		} else if isUsed := entry.Round.MeasurementDigest == newer.ComputeDigest(); isUsed == isWithdrawn {
-			t.Errorf("isWithdrawn is %t, and isUsed is %t", isWithdrawn, isUsed)
+			t.Errorf("%+v: isUsed is %t, expected %t", test, isUsed, !isWithdrawn)
 		}
 	}
 }
