@@ -66,7 +66,7 @@ type HeldRound struct {
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round in the request, and then for each
-// other round in which the tally asks for its consent.
+// other round that has ended, and in which the tally may ask for its consent.
 type Status struct {
 	Token uint64 `cbor:"token"`
 	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.

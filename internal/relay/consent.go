@@ -149,8 +149,12 @@ func (r *Relay) startConsentUpdate() {
 // relay's consent, and a silent node would hold its long poll past the expiry. A round that closes on time causes no probe.
 func (l *link) pollConsentHeartbeat(alarm *node.Alarm) time.Duration {
 	for _, round := range l.rounds {
-		grace := round.Measurement.Schedule.ReportGrace
-		if alarm.PollDeadline(round.GetReportDeadline().Add(time.Duration((1 + round.delayFraction) * float64(grace/8)))) {
+		grace, deadline := round.Measurement.Schedule.ReportGrace, round.GetReportDeadline()
+		// The schedule of a held round stands for that of an earlier one without a descriptor.
+		if l.closingRound != 0 && l.closingRound < round.ID {
+			deadline = deadline.Add(l.closingRound.Time().Sub(round.ID.Time()))
+		}
+		if alarm.PollDeadline(deadline.Add(time.Duration((1 + round.delayFraction) * float64(grace/8)))) {
 			return max(grace/4, time.Second)
 		}
 	}

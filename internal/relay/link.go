@@ -23,6 +23,8 @@ type link struct {
 	rounds []*roundState
 	// unheldRounds lists the other rounds in which the relay has consented, while this tally shows a commitment for them.
 	unheldRounds []protocol.RoundID
+	// closingRound is the first open round that the latest status names and the relay does not hold, or 0.
+	closingRound protocol.RoundID
 	// token, incarnation, awaitsApproval and answeredAt are those of the latest status.
 	token, incarnation uint64
 	awaitsApproval     bool
@@ -191,12 +193,15 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 		l.poll = nil
 	}
 	l.token, l.incarnation, l.answeredAt, l.awaitsApproval = status.Token, status.Incarnation, r.env.Now(), status.AwaitsApproval
-	l.isStatusAwaited = false
+	l.isStatusAwaited, l.closingRound = false, 0
 	isChanged := r.adoptNetworkUpdate(protocol.NetworkUpdate{Successors: status.Successors, Memberships: status.Memberships})
 	for _, roundStatus := range status.Rounds {
 		switch round := r.findLinkRound(l, roundStatus.Round); {
 		case round == nil:
 			r.applyUnheldStatus(l, roundStatus)
+			if !roundStatus.Closed && (l.closingRound == 0 || roundStatus.Round < l.closingRound) {
+				l.closingRound = roundStatus.Round
+			}
 		case !roundStatus.Closed:
 		case l.answeredAt.Before(round.Times.GetEndTime()):
 			r.giveUp(round, roundRejected, "the collectors have closed it")

@@ -149,3 +149,31 @@ func TestRelayGivesNoConsentInAFutureRoundWithoutADescriptor(t *testing.T) {
 		t.Errorf("the consents are %v, expected none", consents)
 	}
 }
+
+func TestRelayProbesItsNodeWhileARoundThatItDoesNotHoldIsOverdue(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	f.advanceTo(61)
+	// The round is open, and has no commitment yet.
+	f.tally.commitments = map[protocol.RoundID]protocol.Commitment{roundID: {}}
+	f.tally.announce(f.rounds[1].Signed)
+	countProbesUntil := func(seconds float64) (count int) {
+		node := f.tally.nodes[0]
+		node.requests = nil
+		f.advanceTo(seconds)
+		for _, request := range node.requests {
+			if status, isStatus := request.(*protocol.StatusRequest); isStatus && status.Token == 0 {
+				count++
+			}
+		}
+		return count
+	}
+	countProbesUntil(66)
+	if onTimeCount, overdueCount := countProbesUntil(71), countProbesUntil(80); onTimeCount != 0 || overdueCount < 3 {
+		t.Errorf("the relay has sent %d probes around the deadline and %d in the next grace period, expected 0 and at least 3", onTimeCount, overdueCount)
+	}
+	f.tally.commitments = nil
+	countProbesUntil(85)
+	if count := countProbesUntil(95); count != 0 {
+		t.Errorf("the relay has sent %d probes after the round has closed, expected none", count)
+	}
+}

@@ -203,6 +203,13 @@ func TestRelaysThatConsentTwiceGetNoSumsOfDisjointSets(t *testing.T) {
 	knownissue.ExpectFailure(t, "disjoint-sets-give-two-sums", violation)
 }
 
+func TestStatusNamesAnEndedRoundThatTheRelayDoesNotHold(t *testing.T) {
+	f := newEnrolledFixture(t)
+	if rounds := nodetest.RequireAnswer[protocol.Status](t, f.sendFromRelay(0, new(protocol.StatusRequest))).Rounds; len(rounds) != 1 || rounds[0].Round != roundID {
+		t.Errorf("the rounds of the status are %+v, expected only the ended one", rounds)
+	}
+}
+
 func TestTallyAsksForTheConsentOfARelayThatDoesNotHoldTheRound(t *testing.T) {
 	c := newReportingCluster(t, 1)
 	c.sendReports(allRelays)

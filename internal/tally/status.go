@@ -43,12 +43,13 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 	for _, held := range request.Rounds {
 		status.Rounds = append(status.Rounds, t.buildRoundStatus(peer, held.Round))
 	}
-	// A relay that has missed a round, or lost it in a crash, can consent too.
+	// A relay that has missed a round, or lost it in a crash, can consent too. It must know that the round is open, to leave a silent node.
 	for _, r := range t.rounds {
-		if r.consents.offered == (protocol.Commitment{}) || slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool { return held.Round == r.id }) {
+		isClosing := r.consents.offered != (protocol.Commitment{}) || r.collection != nil && !now.Before(r.collection.round.Times.GetEndTime())
+		if r.collection == nil || !isClosing || slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool { return held.Round == r.id }) {
 			continue
 		}
-		if roundStatus := t.buildRoundStatus(peer, r.id); roundStatus.Commitment != (protocol.Commitment{}) && len(status.Rounds) < protocol.MaxHeldRoundCount {
+		if roundStatus := t.buildRoundStatus(peer, r.id); !roundStatus.Closed && !roundStatus.IsUnlisted && len(status.Rounds) < protocol.MaxHeldRoundCount {
 			status.Rounds = append(status.Rounds, roundStatus)
 		}
 	}
