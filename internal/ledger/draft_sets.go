@@ -7,20 +7,33 @@ import (
 )
 
 // The tally sends its draft sets in every poll, and the other nodes return them in every answer. Each keeps the first of a
-// round, in memory only. No invariant depends on them. See journal/bugs/restored-tally-drafts-another-set.md.
+// round, or one with more conflicts, in memory only. See journal/bugs/restored-tally-drafts-another-set.md.
 
-// AnnounceDraftSet signs the set of a draft and sends it to the other nodes at once, unless the round has one already.
-func (l *Ledger) AnnounceDraftSet(round *protocol.Round, inclusions []protocol.Inclusion) {
+// AnnounceDraftSet signs the set of a draft, unless the round has one already, and adds conflicts to it. It sends a change to
+// the other nodes at once, and returns all of the set's conflicts.
+func (l *Ledger) AnnounceDraftSet(round *protocol.Round, inclusions []protocol.Inclusion, conflicts []int) []int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if findDraftSet(l.draftSets, round) != nil {
-		return
+	set := findDraftSet(l.draftSets, round)
+	if set == nil {
+		set = round.NewDraftSet(inclusions)
 	}
-	l.draftSets = append(l.draftSets, round.SignDraftSet(l.env.Key, inclusions))
+	conflicts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(conflicts, set.Conflicts))))
+	if set.Signature != nil && len(conflicts) == len(set.Conflicts) {
+		return conflicts
+	}
+	set.Conflicts = conflicts
+	round.SignDraftSet(l.env.Key, set)
+	l.storeDraftSet(set)
 	for _, p := range l.peers {
 		p.isSyncRequested = true
 	}
 	l.env.Wake()
+	return conflicts
+}
+
+func (l *Ledger) storeDraftSet(set *protocol.DraftSet) {
+	l.draftSets = append(slices.DeleteFunc(l.draftSets, func(other protocol.DraftSet) bool { return other.Descriptor == set.Descriptor }), *set)
 }
 
 // GetDraftSet returns the set for which any run of the tally has asked for consent, or nil if none is known.
@@ -44,15 +57,15 @@ func findDraftSet(sets []protocol.DraftSet, round *protocol.Round) *protocol.Dra
 	return nil
 }
 
-// adoptDraftSet keeps the set that offered has for round, if the ledger lacks one. It returns false if that set is invalid.
-// The caller holds mutex.
+// adoptDraftSet keeps the set that offered has for round, if the ledger lacks one with as many conflicts. It returns false
+// if that set is invalid. The caller holds mutex.
 func (l *Ledger) adoptDraftSet(round *protocol.Round, offered []protocol.DraftSet) (isValid bool) {
-	set := findDraftSet(offered, round)
-	if set == nil || findDraftSet(l.draftSets, round) != nil {
+	set, known := findDraftSet(offered, round), findDraftSet(l.draftSets, round)
+	if set == nil || known != nil && len(set.Conflicts) <= len(known.Conflicts) {
 		return true
 	}
 	if isValid = round.VerifyDraftSet(set) == nil; isValid {
-		l.draftSets = append(l.draftSets, *set)
+		l.storeDraftSet(set)
 	}
 	return isValid
 }

@@ -12,7 +12,9 @@ import (
 type DraftSet struct {
 	Descriptor codec.Digest `cbor:"descriptor"`
 	// Relays has one bit per listed relay, from the least significant bit of the first byte.
-	Relays    []byte    `cbor:"relays"`
+	Relays []byte `cbor:"relays"`
+	// Conflicts has the ascending indexes of the relays of which the tally has had a ConflictNotice.
+	Conflicts []int     `cbor:"conflicts,omitempty"`
 	Signature Signature `cbor:"signature"`
 }
 
@@ -22,19 +24,23 @@ func (s *DraftSet) HasRelay(relayIndex int) bool {
 }
 
 func (s *DraftSet) computeDigest() codec.Digest {
-	return codec.HashValue([]any{s.Descriptor, s.Relays})
+	return codec.HashValue([]any{s.Descriptor, s.Relays, append([]int{}, s.Conflicts...)})
 }
 
-// SignDraftSet returns the set of the relays that inclusions includes, signed with the tally's key.
-func (r *Round) SignDraftSet(key identity.PrivateKey, inclusions []Inclusion) DraftSet {
-	set := DraftSet{Descriptor: r.Digest, Relays: make([]byte, (len(inclusions)+7)/8)}
+// NewDraftSet returns the unsigned set of the relays that inclusions includes.
+func (r *Round) NewDraftSet(inclusions []Inclusion) *DraftSet {
+	set := &DraftSet{Descriptor: r.Digest, Relays: make([]byte, (len(inclusions)+7)/8)}
 	for index, inclusion := range inclusions {
 		if inclusion == Included {
 			set.Relays[index/8] |= 1 << (index % 8)
 		}
 	}
-	set.Signature = r.sign(key, purposeDraftSet, set.computeDigest())
 	return set
+}
+
+// SignDraftSet signs set with the tally's key.
+func (r *Round) SignDraftSet(key identity.PrivateKey, set *DraftSet) {
+	set.Signature = r.sign(key, purposeDraftSet, set.computeDigest())
 }
 
 // VerifyDraftSet checks that the tally has signed set for this descriptor.

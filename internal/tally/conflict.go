@@ -27,12 +27,20 @@ func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.C
 		respond(refusal)
 		return
 	}
+	// A rejected run never repeats its notice, which the tally could still lose with its disks.
+	respondUntilSigned := func(answer protocol.Message) {
+		refusal, isRefusal := answer.(*protocol.Refusal)
+		if entry := t.ledger.Get(notice.Round); isRefusal && refusal.Code == protocol.Rejected && entry != nil && entry.NeedsMasks() && entry.Proposal == nil {
+			answer = protocol.Refuse(protocol.Unavailable, "round %s has neither excluded this relay nor signed its proposal yet", notice.Round)
+		}
+		respond(answer)
+	}
 	record := relayRecord{inclusion: protocol.Conflicted}
 	if answer := t.findEarlyAnswer(s, relayIndex, record); answer != nil {
-		respond(answer)
+		respondUntilSigned(answer)
 		return
 	}
-	s.submitRecord(relayIndex, record, vector.Vector{}, respond)
+	s.submitRecord(relayIndex, record, vector.Vector{}, respondUntilSigned)
 }
 
 // deferConflict logs a relay's first conflict notice, because its sender may be gone before a shard can take it.
@@ -69,7 +77,7 @@ func (c *collection) listDisputed(draft *protocol.Proposal, conflicts map[int]bo
 }
 
 // submitDeferredConflicts repeats each deferred notice from the round's start on, until its shard has committed it.
-func (c *collection) submitDeferredConflicts(alarm *node.Alarm, timing ledger.Timing) {
+func (t *Tally) submitDeferredConflicts(c *collection, alarm *node.Alarm, timing ledger.Timing) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.deferredConflicts) == 0 || !alarm.PollDeadline(c.round.ID.Time()) {
@@ -77,7 +85,7 @@ func (c *collection) submitDeferredConflicts(alarm *node.Alarm, timing ledger.Ti
 	}
 	for _, relayIndex := range slices.Sorted(maps.Keys(c.deferredConflicts)) {
 		retry, s := c.deferredConflicts[relayIndex], c.findShard(relayIndex)
-		if s == nil || !retry.Begin(alarm) {
+		if s == nil || !t.ledger.IsCaughtUp(c.round.ID) || t.contradictsDraftSet(c.round, relayIndex, protocol.Conflicted) || !retry.Begin(alarm) {
 			continue
 		}
 		finish := func(answer protocol.Message) {

@@ -18,7 +18,7 @@ func TestConflictExcludesRelayUnlessItHasReported(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	notice := &protocol.ConflictNotice{Round: roundID}
 	c.sendReports(0x7f)
-	c.requireRefusalCode(c.sendToNode(c.listRunningSlots(0)[1], 0, notice), protocol.Rejected)
+	c.requireRefusalCode(c.sendToNode(c.listRunningSlots(0)[1], 0, notice), protocol.Unavailable)
 	slots := c.listRunningSlots(7)
 	nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slots[1], 7, notice))
 	c.stopNode(slots[1])

@@ -2,6 +2,8 @@ package tally
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -78,6 +80,9 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 		return
 	}
 	if p.isChanged {
+		for _, relayIndex := range t.ledger.AnnounceDraftSet(c.round, p.proposal.Inclusions, slices.Collect(maps.Keys(p.conflicts))) {
+			p.conflicts[relayIndex] = true
+		}
 		thresholds, err := c.round.GetThresholds(c.roster.Roster)
 		t.env.ExitOnError(err)
 		p.isChanged, p.missingCount = false, protocol.CountMissingConsents(thresholds[0], p.proposal.Inclusions, p.hasConsented)
@@ -87,7 +92,6 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	}
 	if p.firstPoll.IsZero() {
 		t.env.Logger.Info("asking the relays for their consent", "round", c.round.ID, "needed", p.missingCount)
-		t.ledger.AnnounceDraftSet(c.round, p.proposal.Inclusions)
 	}
 	if p.firstPoll.IsZero() || p.firstPoll.After(alarm.Now) {
 		p.firstPoll = alarm.Now

@@ -15,14 +15,14 @@ func getDraftSetDeadline(round *protocol.Round) time.Time {
 	return round.Times.GetExpiryTime().Add(-round.Measurement.Schedule.ReportGrace / 2)
 }
 
-// isOutsideDraftSet reports whether the relay's report would keep the tally from rebuilding an earlier draft. The refused
-// relays get a quarter of a grace period before the closing, which bounds their delay before a retry.
-func (t *Tally) isOutsideDraftSet(round *protocol.Round, relayIndex int) bool {
+// contradictsDraftSet reports whether a record with the given inclusion would keep the tally from rebuilding an earlier draft.
+// The refused relays get a quarter of a grace period before the closing, which bounds their delay before a retry.
+func (t *Tally) contradictsDraftSet(round *protocol.Round, relayIndex int, inclusion protocol.Inclusion) bool {
 	if !t.env.Now().Before(getDraftSetDeadline(round).Add(-round.Measurement.Schedule.ReportGrace / 4)) {
 		return false
 	}
 	set := t.ledger.GetDraftSet(round)
-	return set != nil && !set.HasRelay(relayIndex)
+	return set != nil && set.HasRelay(relayIndex) != (inclusion == protocol.Included)
 }
 
 // compareWithDraftSet sets isFinal if s includes exactly the relays of set, and otherwise awaitsDraftSet.

@@ -1,15 +1,19 @@
 package tally_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // newForgottenDraftFixture returns a tally that has lost its reports after it has drafted a set without relay 7, for which all but
 // silentRelays have given their consent. The keepers hide any proposal from that run, and return the draft sets to the next.
-func newForgottenDraftFixture(t *testing.T, silentRelays uint8, editSet func(*protocol.DraftSet)) *fixture {
+// A copy of each of copiedRelays has sent its notice after the draft.
+func newForgottenDraftFixture(t *testing.T, silentRelays uint8, editSet func(*protocol.DraftSet), copiedRelays ...int) *fixture {
 	f := newEnrolledFixture(t)
 	reverted := f.store.Clone()
 	var sets []protocol.DraftSet
@@ -25,6 +29,10 @@ func newForgottenDraftFixture(t *testing.T, silentRelays uint8, editSet func(*pr
 	f.advanceTo(f.round.GetReportDeadline())
 	if len(sets) != 1 {
 		t.Fatalf("the keepers have %d draft sets at the deadline, expected 1", len(sets))
+	}
+	for _, relayIndex := range copiedRelays {
+		f.sendFromRelay(relayIndex, &protocol.ConflictNotice{Round: roundID})
+		f.advanceTo(f.runtime.Now().Add(time.Second))
 	}
 	editSet(&sets[0])
 	f.store, f.onRequest, f.silentRelays = reverted, nil, 0
@@ -79,4 +87,58 @@ func TestForgedDraftSetExcludesNoRelay(t *testing.T) {
 	f := newForgottenDraftFixture(t, allRelays, func(set *protocol.DraftSet) { set.Relays = []byte{0xef} })
 	f.sendReports(allRelays)
 	f.requireTotal(allRelays)
+}
+
+func (f *fixture) requireDisputedTotal(expected int64, relayIndex int) {
+	f.t.Helper()
+	if f.requireTotal(expected); !slices.Equal(f.readResult().Proposal.Disputed, []int{relayIndex}) {
+		f.t.Errorf("the result disputes %v, expected relay %d", f.readResult().Proposal.Disputed, relayIndex)
+	}
+}
+
+// The copy of relay 6 has told only the run that has lost its disk.
+func TestDraftSetKeepsAConflictNotice(t *testing.T) {
+	f := newForgottenDraftFixture(t, 0xf0, keepSet, 6)
+	f.sendReports(0x7f)
+	f.requireDisputedTotal(0x7f, 6)
+}
+
+// Excluding relay 6 would give another commitment.
+func TestConflictNoticeFlagsARelayOfTheDraftSet(t *testing.T) {
+	for _, earlierRelays := range []uint8{0, 0x40} {
+		f := newForgottenDraftFixture(t, 0xf0, keepSet)
+		f.sendReports(earlierRelays)
+		f.requireRefusalCode(f.sendFromRelay(6, &protocol.ConflictNotice{Round: roundID}), protocol.Unavailable)
+		f.advanceTo(f.runtime.Now().Add(2 * time.Second))
+		f.sendReports(0x7f &^ earlierRelays)
+		f.requireDisputedTotal(0x7f, 6)
+	}
+}
+
+func TestConflictNoticeIsRepeatedUntilTheProposalIsSigned(t *testing.T) {
+	f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
+	f.sendReports(allRelays)
+	f.hideProposals()
+	f.silentRelays = allRelays
+	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
+	f.closeRound()
+	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
+	f.silentRelays = 0
+	f.advanceTo(f.runtime.Now().Add(8 * time.Second))
+	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Rejected)
+}
+
+// The copy of relay 7 stops after its notice, and the tally loses its disk before any draft.
+func TestConflictNoticeOutlivesItsSenderAndTheTally(t *testing.T) {
+	f := newEnrolledFixture(t)
+	reverted := f.store.Clone()
+	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
+	f.store = reverted
+	f.restartTally()
+	f.repeatReports(allRelays)
+	var violation error
+	if f.closeRound() == allRelays && len(f.readResult().Proposal.Disputed) == 0 {
+		violation = errors.New("the result includes relay 7, and does not flag it")
+	}
+	knownissue.ExpectFailure(t, "restored-tally-forgets-dispute", violation)
 }

@@ -72,8 +72,8 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 	if known.isFinal() && known.merge(requested) == known && !isRepetitionNeeded || isClosed || !entry.NeedsMasks() {
 		return c.answerWithRecord(requested, known)
 	}
-	if requested.inclusion == protocol.Included && !known.isFinal() && t.isOutsideDraftSet(c.round, relayIndex) {
-		return protocol.Refuse(protocol.Unavailable, "round %s has had a draft without this relay, which the tally is rebuilding", c.round.ID)
+	if t.contradictsDraftSet(c.round, relayIndex, requested.inclusion) {
+		return protocol.Refuse(protocol.Unavailable, "round %s has had a draft that this request would change, and the tally is rebuilding it", c.round.ID)
 	}
 	if t.isCutOffFrom(s.register.Slots) {
 		return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard, or too few for a majority")

@@ -10,7 +10,7 @@
 
 **First attempt.** The refusals lasted until the closing. An independent model showed that running relays were then excluded if the set stayed incomplete.
 
-**Not chosen.** A conflict notice still excludes a relay of the set, which can cost the round: an exact total ranks higher. Relays could return the set with their consents, but the late report can arrive first, and the tally stores only the sum.
+**Not chosen.** Relays could return the set with their consents, but the late report can arrive first, and the tally stores only the sum.
 
 **Cost.** One more poll of each node per round, and a bit per relay in each poll until the result. If the tally loses its disks before many relays have consented, and an included relay is gone, the result comes half a grace period before the expiry.
 
