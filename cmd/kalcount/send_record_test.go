@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -164,7 +165,9 @@ func TestPipeThatEndsEarlyIsRecorded(t *testing.T) {
 			stop()
 		}
 		assert.RequireNoError(t, writer.Close())
-		if err, records := <-result, listFailedBatches(t, directory); len(records) != test.expectedCount {
+		// The goodbye of a source that the record names would complete the batch.
+		err, records := <-result, listFailedBatches(t, directory)
+		if len(records) != test.expectedCount || len(records) > 0 && slices.Contains(relay.GetRecord().Sources, records[0].Source) {
 			t.Errorf("%+v: the records are %v with error %v", test, records, err)
 		}
 		stop()
