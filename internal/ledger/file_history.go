@@ -69,7 +69,7 @@ func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
 
 func (l *Ledger) hasHistoryAfter(id protocol.RoundID) bool {
 	chain, ownKey := l.GetChain(), l.env.Key.Public()
-	return slices.ContainsFunc(chain[slices.Index(chain, chain.At(l.env.Now().Unix())):], func(generation *network.Generation) bool {
+	return l.hasHistory() && slices.ContainsFunc(chain[slices.Index(chain, chain.At(l.env.Now().Unix())):], func(generation *network.Generation) bool {
 		tallyKey := generation.Tally.PublicKey
 		hasTally := tallyKey == ownKey || slices.ContainsFunc(l.peersByCollector[tallyKey], func(p *peer) bool { return p.isCaughtUp(id) })
 		others := slices.DeleteFunc(slices.Clone(generation.Keepers), func(keeper network.Collector) bool { return keeper.PublicKey == ownKey })

@@ -23,11 +23,13 @@ func (l *Ledger) updateLacksHistory() {
 func (l *Ledger) HasHistory() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return !l.lacksHistory || l.hasFetchedHistory()
+	return l.hasHistory()
 }
 
+func (l *Ledger) hasHistory() bool { return !l.lacksHistory || l.hasFetchedHistory() }
+
 // hasFetchedHistory reports whether the ledger has caught up, since it was opened, with a read quorum of collectors that
-// have the history. A new network has none, so it otherwise needs every collector, and any of the previous generation
+// have the history. A new network has none, so it otherwise needs every collector, its own too, and any of the previous generation
 // that answers.
 func (l *Ledger) hasFetchedHistory() bool {
 	if l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, (*peer).hasSuppliedHistory) }) {
@@ -35,7 +37,11 @@ func (l *Ledger) hasFetchedHistory() bool {
 	}
 	generation, ownKey := l.GetChain().At(l.env.Now().Unix()), l.env.Key.Public()
 	isAwaitedCollector := func(collector network.Collector) bool {
-		return collector.PublicKey != ownKey && !l.hasCaughtUpWith(collector.PublicKey, 0)
+		if collector.PublicKey != ownKey {
+			return !l.hasCaughtUpWith(collector.PublicKey, 0)
+		}
+		siblings := l.peersByCollector[ownKey]
+		return l.lacksHistory && network.CountUsableNodes(len(siblings)+1) > 1 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.isCaughtUp(0) })
 	}
 	isAwaitedPeer := func(p *peer) bool {
 		return p.PublicKey != ownKey && !generation.HasCollector(p.PublicKey) && !p.isCaughtUp(0) && p.sync.LastError == nil

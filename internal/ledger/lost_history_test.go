@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,6 +83,28 @@ func TestNewCollectorsFetchTheHistoryAfterTheirGenerationHasStarted(t *testing.T
 			if _, err := c.findNode(collector.Address).ReadResult(publishedID); !errors.Is(err, expected) {
 				t.Errorf("%s returns the error %v for a round of the previous generation, expected %v", collector.Address, err, expected)
 			}
+		}
+	}
+}
+
+func TestWipedNodeAwaitsItsSiblingsIfNoOtherCollectorHasTheHistory(t *testing.T) {
+	const publishedID = roundID - 600
+	c := newCluster(t, 3)
+	c.publishRound(publishedID)
+	siblings := []*clusterNode{c.findNode("tally/1"), c.findNode("tally/2")}
+	for _, collector := range c.peers.Chain[0].ListCollectors() {
+		for slot, address := range collector.ListAddresses() {
+			if !slices.Contains(siblings, c.findNode(address)) {
+				c.startNode(collector.At(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
+			}
+		}
+	}
+	for _, expected := range []error{ledger.ErrCatchingUp, nil} {
+		siblings[0].isDown, siblings[1].isDown = expected != nil, expected != nil
+		c.runFor(5 * time.Second)
+		wiped := c.findNode("tally/0")
+		if _, err := wiped.ReadResult(publishedID); !errors.Is(err, expected) || wiped.HasHistoryAfter(0) != (expected == nil) {
+			t.Errorf("the error is %v, expected %v, and HasHistoryAfter is %t", err, expected, wiped.HasHistoryAfter(0))
 		}
 	}
 }
