@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
@@ -55,6 +56,10 @@ func (h *history) writeRounds() error {
 	settings.Rosters = append(settings.Rosters, node.ApproveRoster(h.builder.Roster))
 	env, _ := nodetest.NewEnvironment(protocoltest.NewKey(name), store, settings, time.Now())
 	env.Logger = slog.New(slog.DiscardHandler)
+	// Without this file the keepers would count as restored, and list no round until the tally has run.
+	if err := store.Write(ledger.FilesInUseName, codec.Encode(map[string]any{"measurement": h.builder.Measurement, "roster": settings.Rosters[0].Digest})); err != nil {
+		return errors.Join(err, store.Close())
+	}
 	rounds := ledger.Open(env)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -81,6 +86,9 @@ func (h *history) linkRounds() (err error) {
 				err = errors.Join(err, os.Link(path, filepath.Join(getDirectory(index, name), filepath.Base(path))))
 			}
 		}
+	}
+	for index := 2; index <= h.KeeperCount && err == nil; index++ {
+		err = os.Link(getDirectory(1, ledger.FilesInUseName), getDirectory(index, ledger.FilesInUseName))
 	}
 	return err
 }
