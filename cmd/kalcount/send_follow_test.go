@@ -71,16 +71,19 @@ func TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss(t *testing.T) {
 func TestLogKeepsItsRunAfterAStopWhetherOrNotItExists(t *testing.T) {
 	t.Parallel()
 	l, directory := startFollowingWithRunDirectory(t)
-	for _, changeLog := range []func() error{
+	for stepIndex, changeLog := range []func() error{
 		func() error { return nil },
 		func() error { return os.WriteFile(l.path, nil, 0o600) },
 		func() error { return os.Remove(l.path) },
 		func() error { return nil },
 	} {
 		assert.RequireNoError(t, changeLog())
-		_, _ = l.stop() // It reports a change of the log's directory.
-		if runs, err := directory.ListAllLogRuns(); err != nil || len(runs) != 1 {
-			t.Errorf("the log runs are %+v with error %v, expected 1", runs, err)
+		_, stopErr := l.stop() // It reports a change of the log's directory.
+		pause := runfile.BuildPauseHello(l.path, directory.GetMarkTime(runfile.GetPauseMark(l.path)))
+		// A writer may go on in the removed file, so that stop leaves the follower's own run, as a crash does.
+		isAborted := stepIndex == 2
+		if runs, err := directory.ListAllLogRuns(); err != nil || len(runs) != 1 || (runs[0] == pause) == isAborted {
+			t.Errorf("step %d: the log runs are %+v with errors %v and %v, and the pause is %s", stepIndex, runs, stopErr, err, pause.Source)
 		}
 		l = startFollowing(t, l.relay, l.path)
 	}

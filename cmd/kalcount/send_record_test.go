@@ -273,8 +273,13 @@ func TestPartialBatchIsRecordedOnBothSidesOfABoundary(t *testing.T) {
 	boundary := time.Now().Truncate(time.Second)
 	writer.CloseWithError(io.ErrUnexpectedEOF)
 	err = <-result
-	records := listFailedBatches(t, directory)
-	if err == nil || len(records) != 1 || !records[0].StartedAt.Before(boundary) || records[0].EndedAt.Before(boundary) {
-		t.Errorf("the records are %v with error %v, expected one that spans %v", records, err, boundary)
+	// A record without an end would last until the time of this listing.
+	records, listErr := directory.ListBatchRecords(boundary.Add(time.Hour), time.Time{})
+	assert.RequireNoError(t, listErr)
+	if err == nil || len(records) != 1 || !records[0].StartedAt.Before(boundary) || records[0].EndedAt.Before(boundary) || records[0].EndedAt.After(time.Now()) {
+		t.Fatalf("the records are %v with error %v, expected one that spans %v and has ended", records, err, boundary)
+	}
+	if sources := relay.GetRecord().Sources; slices.Contains(sources, records[0].Source) {
+		t.Errorf("the record is %v, expected none of the sources %q, whose goodbye would complete it", records[0], sources)
 	}
 }

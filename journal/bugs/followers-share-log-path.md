@@ -14,6 +14,7 @@ Without a match it prefers a slot without a log run, so that the relay goes on w
 **Two executions.** A follower stops, and one starts with the same path and an unknown file. In one execution its container has been created again. In the other it is a second container's first start.
 
 **Cost.** With two such logs, a follower whose file is new can end the other's pause instead of its own. The relay is then excluded until both run.
+A rolling update, in which the new container starts before the old one stops, looks like two containers of which one is stopped. So it needs `reset-sources`, like any retired log.
 
 **Test.** `TestFollowersOfTwoLogsWithOnePathKeepTheirOwnRuns`, `TestFollowerFindsItsSlotInAnyOrderOfStarts`, `TestFollowersThatPrecedeTheRunDirectoryGetDifferentSlots`. `TestFirstFollowerOfASecondLogLeavesThePauseOfTheFirst` is expected to fail.
 

@@ -11,7 +11,7 @@ The same happened to a connected daemon, which has no run file, while the keeper
 
 **Not chosen.** Keeping the run file instead. Its source is taken to run for as long as it exists, which would cost later rounds.
 
-**Cost.** Two writes when a daemon runs in a round that is not yet enrolled, and none otherwise.
+**Cost.** Two writes when a daemon runs in a round that is not yet enrolled, and none otherwise, with one exception. While the relay has no descriptor for the current time, a stopped follower's entry is a second instead of a round, and is written once a second.
 
 **Still open.** A connected daemon is forgotten if both crash before that write has ended, or while the disk is full. The next run then finds what it would after a time without a daemon, and the error stays within `max_source_gap`.
 The remedy is that a source keeps its run file until its first acknowledgment instead of its `welcome`, which has not been tried.
