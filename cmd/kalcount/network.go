@@ -73,7 +73,10 @@ withdrawn, and then passes the successor on to relays.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, arguments []string) error {
-		return admin.EndorseSuccessor(command.Context(), command.OutOrStdout(), cfg, arguments[0], time.Now())
+		if err := admin.EndorseSuccessor(command.Context(), command.OutOrStdout(), cfg, arguments[0], time.Now()); err != nil {
+			return err
+		}
+		return admin.WaitForNetworkCopies(command.OutOrStdout(), cfg)
 	})
 }
 
@@ -87,7 +90,10 @@ The file may add generations and change addresses, but not change a generation t
 		Args:    cobra.ExactArgs(1),
 	}
 	return runWithConfig(command, config.AllRoles, func(cfg *config.Config, arguments []string) error {
-		return admin.InstallNetwork(command.Context(), command.OutOrStdout(), cfg, arguments[0], time.Now())
+		if err := admin.InstallNetwork(command.Context(), command.OutOrStdout(), cfg, arguments[0], time.Now()); err != nil {
+			return err
+		}
+		return admin.WaitForNetworkCopies(command.OutOrStdout(), cfg)
 	})
 }
 

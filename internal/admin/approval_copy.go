@@ -14,17 +14,14 @@ import (
 	approvallog "github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // textFetchTimeout bounds a command's transfer of one file from a sibling that has answered.
 const textFetchTimeout = time.Minute
-
-// siblingCopyTimeout covers a reload and a sibling's poll, with the largest roster. Tests shorten it.
-var siblingCopyTimeout = 20 * time.Second
-
-var errNotCopied = errors.New("the approval is stored at this node, but is missing")
 
 // FetchFile sends a request to one sibling, and returns the text of its answer.
 type FetchFile func(*protocol.FileRequest) ([]byte, error)
@@ -187,7 +184,7 @@ func loadSiblings(cfg *config.Config) (*collectorNodes, error) {
 }
 
 // callSiblings calls call for each other node of the collector, concurrently. errs is indexed like addresses.
-func callSiblings(cfg *config.Config, call func(FetchFile) error) (addresses []string, errs []error, _ error) {
+func callSiblings(cfg *config.Config, call func(identity.PrivateKey, network.Collector) error) (addresses []string, errs []error, _ error) {
 	nodes, err := loadSiblings(cfg)
 	if nodes == nil || err != nil {
 		return nil, nil, err
@@ -199,25 +196,27 @@ func callSiblings(cfg *config.Config, call func(FetchFile) error) (addresses []s
 		if slot == cfg.NodeIndex {
 			continue
 		}
-		requests.Go(func() {
-			errs[slot] = call(func(request *protocol.FileRequest) ([]byte, error) {
-				timeout := textFetchTimeout
-				if *request == (protocol.FileRequest{Kind: request.Kind}) {
-					timeout = probeTimeout
-				}
-				return fetchFromNode(nodes.key, nodes.collector.At(address), request, timeout)
-			})
-		})
+		requests.Go(func() { errs[slot] = call(nodes.key, nodes.collector.At(address)) })
 	}
 	requests.Wait()
 	return addresses, errs, nil
 }
 
+func newFileFetcher(key identity.PrivateKey, sibling network.Collector) FetchFile {
+	return func(request *protocol.FileRequest) ([]byte, error) {
+		timeout := textFetchTimeout
+		if *request == (protocol.FileRequest{Kind: request.Kind}) {
+			timeout = probeTimeout
+		}
+		return fetchFromNode(key, sibling, request, timeout)
+	}
+}
+
 // copyFromSiblings makes the next command follow those at the collector's other nodes.
 func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) {
 	// WaitForSiblings reports a file that hides the siblings.
-	addresses, errs, _ := callSiblings(cfg, func(fetch FetchFile) error {
-		_, err := CopyApprovals(cfg, kind, fetch, cfg.WithLock)
+	addresses, errs, _ := callSiblings(cfg, func(key identity.PrivateKey, sibling network.Collector) error {
+		_, err := CopyApprovals(cfg, kind, newFileFetcher(key, sibling), cfg.WithLock)
 		return err
 	})
 	for slot, err := range errs {
@@ -227,40 +226,17 @@ func copyFromSiblings(output io.Writer, cfg *config.Config, kind config.Kind) {
 	}
 }
 
-// WaitForSiblings waits until the collector's other nodes have copied this node's approvals of the kind of the file at
-// path. It fails if one that answers has not done so after siblingCopyTimeout, and names those that do not answer.
+// WaitForSiblings is waitForCopies for this node's approvals of the kind of the file at path.
 func WaitForSiblings(output io.Writer, cfg *config.Config, path string) error {
 	kind := getApprovalKind(path)
 	log, err := cfg.LoadApprovalLog(kind)
 	if err != nil {
 		return err
 	}
-	addresses, errs, err := callSiblings(cfg, func(fetch FetchFile) error {
-		for start := time.Now(); ; time.Sleep(probeRetryInterval) {
-			offer, err := fetchOffer(kind, fetch)
-			isLacking := func(entry approvallog.Entry) bool {
-				return entry.Origin == approvallog.Command && !offer.Entries.Contains(entry.Version)
-			}
-			if err != nil || !slices.ContainsFunc(log.Entries, isLacking) {
-				return err
-			} else if time.Since(start) >= siblingCopyTimeout {
-				return errNotCopied
-			}
-		}
+	return waitForCopies(output, cfg, "approval", func(key identity.PrivateKey, sibling network.Collector) (bool, error) {
+		offer, err := fetchOffer(kind, newFileFetcher(key, sibling))
+		return !slices.ContainsFunc(log.Entries, func(entry approvallog.Entry) bool {
+			return entry.Origin == approvallog.Command && !offer.Entries.Contains(entry.Version)
+		}), err
 	})
-	if err != nil {
-		return fmt.Errorf("the approval is stored, but any other node of this collector copies it only after a correction: %w", err)
-	}
-	var lacking []string
-	for slot, err := range errs {
-		if errors.Is(err, errNotCopied) {
-			lacking = append(lacking, addresses[slot])
-		} else if err != nil {
-			fmt.Fprintf(output, "Node %d (%s) does not answer, and keeps its earlier approvals until it reaches a node that has this one.\n", slot, addresses[slot])
-		}
-	}
-	if len(lacking) > 0 {
-		return fmt.Errorf("%w at %q after %s, so rounds may go by the earlier ones. Nodes copy only from a node that runs, has valid settings and is not replaced: repeat the command at one of those", errNotCopied, lacking, siblingCopyTimeout)
-	}
-	return nil
 }

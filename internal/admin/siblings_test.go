@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,7 +13,9 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const siblingAddress = "127.0.0.10:1"
@@ -56,6 +59,65 @@ func TestApprovalThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
 	assert.RequireNoError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster))
 	configtest.WriteFile(t, cfg.Network, "[[keeper")
 	assert.ExpectError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster), "after a correction")
+}
+
+func TestCommandFailsIfTheUnreachableNodesCanSignARound(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, nodeIndex, answeringCount int
+		isError                              bool
+	}{{1, 0, 0, false}, {2, 0, 0, false}, {2, 1, 0, true}, {2, 1, 1, false}, {3, 2, 0, true}, {3, 2, 1, false}, {4, 3, 1, false}, {5, 4, 1, true}, {5, 4, 2, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			cfg := configtest.NewNode(t, config.Tally, 0)
+			var addresses []string
+			for slot := range test.nodeCount {
+				if addresses = append(addresses, fmt.Sprintf("127.0.0.%d:1", 10+slot)); slot < test.answeringCount {
+					startNode(t, cfg, addresses[slot])
+				}
+			}
+			assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(configtest.NewKey(0), 1, addresses)))
+			cfg.NodeIndex = test.nodeIndex
+			// The set-up and a restore precede the creation of the siblings.
+			assert.RequireNoError(t, errors.Join(WaitForSiblings(io.Discard, cfg, cfg.Roster), WaitForNetworkCopies(io.Discard, cfg)))
+			for _, path := range []string{cfg.GetStatusSocket(), filepath.Join(cfg.StateDirectory, ledger.FilesInUseName)} {
+				configtest.WriteFile(t, path, "")
+				for _, err := range []error{WaitForSiblings(io.Discard, cfg, cfg.Roster), WaitForNetworkCopies(io.Discard, cfg)} {
+					if test.isError {
+						assert.ExpectError(t, err, "can sign rounds without it")
+					} else {
+						assert.RequireNoError(t, err)
+					}
+				}
+				assert.RequireNoError(t, os.Remove(path))
+			}
+		})
+	}
+}
+
+// Node 0 runs, and a partition separates it from node 1, which has a new state directory.
+func TestWithdrawalBeforeTheFirstStartReachesTheSigningNodeOrFails(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
+	added := addSibling(t, cfg)
+	assert.RequireNoError(t, approveText(t, added, config.RosterKind, configtest.FormatRoster(configtest.RelayCount)))
+	settings, err := cfg.LoadSettings()
+	assert.RequireNoError(t, err)
+	var violation error
+	if WaitForSiblings(io.Discard, added, added.Roster) == nil && len(settings.Rosters) > 1 {
+		violation = errors.New("the withdrawal has succeeded, and node 0 approves the withdrawn roster")
+	}
+	knownissue.ExpectFailure(t, "withdrawal-before-first-start", violation)
+}
+
+func TestNetworkFileThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
+	defer func(original time.Duration) { siblingCopyTimeout = original }(siblingCopyTimeout)
+	siblingCopyTimeout = 0
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	replaced := addSibling(t, s.keeperB)
+	assert.RequireNoError(t, s.install(replaced, s.originalPath))
+	assert.ExpectError(t, WaitForNetworkCopies(io.Discard, replaced), "network file is stored at this node, but is missing")
+	s.mergeNetworkFile(s.keeperB, replaced)
+	assert.RequireNoError(t, WaitForNetworkCopies(io.Discard, replaced))
 }
 
 func (s *succession) mergeNetworkFile(target, source *config.Config) {

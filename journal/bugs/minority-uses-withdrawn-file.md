@@ -8,7 +8,7 @@
 
 **Fix.** After its start, a node signs only the latest round's files until it has tried to copy each sibling's approvals. The tally needs a majority of all its nodes.
 
-**Limit.** Node 0 of two that is paused or cut off keeps its approvals until it reaches node 1, as `approve` says. Two nodes are only a step toward three.
+If node 0 of two is paused or cut off, [the withdrawal fails](withdrawal-without-quorum.md).
 
 **Cost.** A silent sibling delays a change of files by up to one poll interval after a start.
 

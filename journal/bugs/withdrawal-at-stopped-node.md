@@ -10,7 +10,7 @@
 
 **Not chosen.** Pushing the entry would let a replaced disk approve files from any address. Refusing to store it would leave no way to correct a file with which the node does not start.
 
-**Limit.** If no sibling answers, the command says so and exits with 0, since a restored or upgraded collector approves before its start.
+Siblings that do not answer have [their own rule](withdrawal-without-quorum.md).
 
 **Cost.** With several nodes, `approve` takes up to about 2 s longer.
 
