@@ -69,11 +69,16 @@ func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
 
 func (l *Ledger) hasHistoryAfter(id protocol.RoundID) bool {
 	chain, ownKey := l.GetChain(), l.env.Key.Public()
+	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector.
+	hasFetchedHistory := l.hasFetchedHistory()
+	isCaughtUp := func(p *peer) bool {
+		return p.isCaughtUp(id) && (hasFetchedHistory || p.hasHistory && p.isFetchedAfter(p.historyBacklog, id))
+	}
 	return l.hasHistory() && slices.ContainsFunc(chain[slices.Index(chain, chain.At(l.env.Now().Unix())):], func(generation *network.Generation) bool {
 		tallyKey := generation.Tally.PublicKey
-		hasTally := tallyKey == ownKey || slices.ContainsFunc(l.peersByCollector[tallyKey], func(p *peer) bool { return p.isCaughtUp(id) })
+		hasTally := tallyKey == ownKey || slices.ContainsFunc(l.peersByCollector[tallyKey], isCaughtUp)
 		others := slices.DeleteFunc(slices.Clone(generation.Keepers), func(keeper network.Collector) bool { return keeper.PublicKey == ownKey })
-		pending := slices.DeleteFunc(slices.Clone(others), func(keeper network.Collector) bool { return l.hasCaughtUpWith(keeper.PublicKey, id) })
+		pending := slices.DeleteFunc(slices.Clone(others), func(keeper network.Collector) bool { return l.hasEnoughNodes(keeper.PublicKey, isCaughtUp) })
 		return hasTally && len(others)-len(pending) >= node.ComputeMajority(len(others))
 	})
 }

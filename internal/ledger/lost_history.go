@@ -51,10 +51,17 @@ func (l *Ledger) hasFetchedHistory() bool {
 
 func (p *peer) hasSuppliedHistory() bool { return p.hasHistory && len(p.historyBacklog) == 0 }
 
-// awaitsPreviousGeneration reports whether only collectors that have left can have the earlier rounds. The node then keeps
-// polling them, and denies no round before its generation.
+// awaitsPreviousGeneration reports whether only collectors that have left can have the earlier rounds: none of theirs has
+// stayed, and the ledger has no such round or is fetching them. The node then keeps polling them, denies no round before its
+// generation, and lists no rounds. Otherwise it does not wait for them, since they normally stop for good.
 func (l *Ledger) awaitsPreviousGeneration() bool {
-	generation, ownKey := l.GetChain().At(l.env.Now().Unix()), l.env.Key.Public()
-	hasLeft := func(p *peer) bool { return p.PublicKey != ownKey && !generation.HasCollector(p.PublicKey) }
-	return l.lacksHistory && generation != l.GetChain()[0] && slices.ContainsFunc(l.peers, hasLeft) && !slices.ContainsFunc(l.peers, (*peer).hasSuppliedHistory)
+	chain := l.GetChain()
+	generation := chain.At(l.env.Now().Unix())
+	if !l.lacksHistory || generation == chain[0] || slices.ContainsFunc(l.peers, (*peer).hasSuppliedHistory) {
+		return false
+	}
+	hasStayed := func(collector network.Collector) bool { return generation.HasCollector(collector.PublicKey) }
+	hasEarlierRound := len(l.entries) > 0 && int64(l.entries[0].ID) < generation.Start
+	isFetching := slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasHistory })
+	return isFetching || !hasEarlierRound && !slices.ContainsFunc(chain.At(generation.Start-1).ListCollectors(), hasStayed)
 }

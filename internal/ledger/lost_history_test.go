@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,15 +10,27 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func (c *cluster) publishRound(id protocol.RoundID) {
 	published := c.peers.BuildPublication(c.t, id, protocoltest.Outcome{})
 	assert.RequireNoError(c.t, c.nodes[0].Merge(&protocol.Evidence{Round: id, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 	c.runFor(5 * time.Second)
+}
+
+// rekeyCollectors appends a successor in which the last count collectors have new keys and addresses.
+func (c *cluster) rekeyCollectors(count int) *network.Generation {
+	return c.appendSuccessor(func(g *network.Generation) {
+		for _, collector := range []*network.Collector{&g.Tally, &g.Keepers[0], &g.Keepers[1], &g.Keepers[2]}[4-count:] {
+			key := protocoltest.NewKey("new " + collector.Name)
+			collector.PublicKey, collector.Address, c.peers.Keys[key.Public()] = key.Public(), "new "+collector.Address, key
+		}
+	})
 }
 
 func TestCollectorsWithoutHistoryDoNotEndEachOthersCatchUp(t *testing.T) {
@@ -63,12 +76,7 @@ func TestCollectorsWithoutHistoryDoNotEndEachOthersCatchUp(t *testing.T) {
 func TestNewCollectorsFetchTheHistoryAfterTheirGenerationHasStarted(t *testing.T) {
 	const publishedID = roundID - 600
 	c := newCluster(t, 1)
-	successor := c.appendSuccessor(func(g *network.Generation) {
-		for _, collector := range []*network.Collector{&g.Tally, &g.Keepers[0], &g.Keepers[1], &g.Keepers[2]} {
-			key := protocoltest.NewKey("new " + collector.Name)
-			collector.PublicKey, collector.Address, c.peers.Keys[key.Public()] = key.Public(), "new "+collector.Address, key
-		}
-	})
+	successor := c.rekeyCollectors(4)
 	c.publishRound(publishedID)
 	c.runFor(time.Minute)
 	for _, collector := range successor.ListCollectors() {
@@ -82,6 +90,9 @@ func TestNewCollectorsFetchTheHistoryAfterTheirGenerationHasStarted(t *testing.T
 		for _, collector := range successor.ListCollectors() {
 			if _, err := c.findNode(collector.Address).ReadResult(publishedID); !errors.Is(err, expected) {
 				t.Errorf("%s returns the error %v for a round of the previous generation, expected %v", collector.Address, err, expected)
+			}
+			if rounds, err := c.findNode(collector.Address).ListRounds(); !errors.Is(err, expected) {
+				t.Errorf("%s lists %d rounds with the error %v, expected %v", collector.Address, len(rounds), err, expected)
 			}
 		}
 	}
@@ -106,5 +117,111 @@ func TestWipedNodeAwaitsItsSiblingsIfNoOtherCollectorHasTheHistory(t *testing.T)
 		if _, err := wiped.ReadResult(publishedID); !errors.Is(err, expected) || wiped.HasHistoryAfter(0) != (expected == nil) {
 			t.Errorf("the error is %v, expected %v, and HasHistoryAfter is %t", err, expected, wiped.HasHistoryAfter(0))
 		}
+	}
+}
+
+func TestCollectorsThatAllLackTheHistoryAwaitNoDepartedOneForever(t *testing.T) {
+	for name, test := range map[string]struct {
+		rekeyedCount int
+		hasRound     bool
+	}{"one keeper re-keyed before the first round": {1, false}, "restored after every collector was re-keyed": {4, true}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			successor := c.rekeyCollectors(test.rekeyedCount)
+			if test.hasRound {
+				c.publishRound(roundID - 600)
+			}
+			c.runFor(time.Minute)
+			for _, collector := range successor.ListCollectors() {
+				c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+			}
+			if test.hasRound {
+				c.runFor(5 * time.Second)
+			}
+			stores := map[string]node.Store{}
+			for _, n := range c.nodes {
+				stores[n.address], n.isDown = n.store, true
+			}
+			for _, collector := range successor.ListCollectors() {
+				assert.RequireNoError(t, stores[collector.Address].Remove(ledger.FilesInUseName))
+				c.startNode(collector, 0, c.peers.BuildSettings(), stores[collector.Address])
+			}
+			c.runFor(5 * time.Second)
+			c.findNode(successor.Keepers[2].Address).isDown = true
+			restarted := c.startNode(successor.Tally, 0, c.peers.BuildSettings(), stores[successor.Tally.Address])
+			c.runFor(5 * time.Second)
+			_, err := restarted.ListRounds()
+			assert.RequireNoError(t, err)
+		})
+	}
+}
+
+func TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied(t *testing.T) {
+	const publishedID = roundID - 600
+	c := newCluster(t, 1)
+	successor := c.rekeyCollectors(1)
+	c.publishRound(publishedID)
+	c.runFor(time.Minute)
+	c.findNode("keeper-2/0").isDown = true
+	for _, collector := range successor.ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	c.runFor(5 * time.Second)
+	var violation error
+	if _, err := c.findNode("tally/0").ReadResult(publishedID); errors.Is(err, ledger.ErrNotPublished) {
+		violation = fmt.Errorf("a published round gives the error %w", err)
+	}
+	knownissue.ExpectFailure(t, "only-departed-collector-has-round", violation)
+}
+
+// The tally's disk is reverted to before a round that only keeper 2 still has.
+func TestPeersWithoutHistoryDoNotEndTheReplayOfApprovals(t *testing.T) {
+	const missedID = roundID - 600
+	c := newCluster(t, 1)
+	generation := c.peers.Chain[0]
+	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: missedID - 600, Descriptor: &c.peers.BuildRound(t, missedID-600).Signed}))
+	c.runFor(5 * time.Second)
+	oldStore := c.findNode("tally/0").store.(*nodetest.Store).Clone()
+	c.publishRound(missedID)
+	reverted := c.startNode(generation.Tally, 0, c.peers.BuildSettings(), oldStore)
+	for _, keeper := range generation.Keepers[:2] {
+		c.startNode(keeper, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	for _, isHolderDown := range []bool{true, false} {
+		c.findNode("keeper-2/0").isDown = isHolderDown
+		c.runFor(5 * time.Second)
+		if hasHistory := reverted.HasHistoryAfter(missedID - 600); hasHistory == isHolderDown || (reverted.GetLatestID() == missedID) == isHolderDown {
+			t.Errorf("with isHolderDown %t, HasHistoryAfter is %t and the latest round is %s", isHolderDown, hasHistory, reverted.GetLatestID())
+		}
+	}
+}
+
+// The restarted node has the history up to its stop, so only the catch-up of this run decides.
+func TestRestartedNodeCatchesUpOnlyByFetchingFromTheTallyAndMostKeepers(t *testing.T) {
+	const missedID = roundID - 600
+	for name, test := range map[string]struct {
+		downAddress                         string
+		cannotFetch, isCaughtUp, hasHistory bool
+	}{
+		"all answer":     {isCaughtUp: true, hasHistory: true},
+		"fetches fail":   {cannotFetch: true},
+		"tally is down":  {downAddress: "tally/0", isCaughtUp: true},
+		"keeper is down": {downAddress: "keeper-1/0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			c.publishRound(missedID - 600)
+			assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID + 60, Descriptor: &c.peers.BuildRound(t, roundID+60).Signed}))
+			c.runFor(5 * time.Second)
+			stopped := c.findNode("keeper-0/0")
+			stopped.isDown = true
+			c.publishRound(missedID)
+			restarted := c.startNode(c.peers.Chain[0].Keepers[0], 0, c.peers.BuildSettings(), stopped.store)
+			restarted.cannotFetch, c.findNode(test.downAddress).isDown = test.cannotFetch, true
+			c.runFor(5 * time.Second)
+			if isCaughtUp, hasHistory := restarted.IsCaughtUp(missedID), restarted.HasHistoryAfter(0); isCaughtUp != test.isCaughtUp || hasHistory != test.hasHistory {
+				t.Errorf("IsCaughtUp is %t and HasHistoryAfter is %t, expected %t and %t", isCaughtUp, hasHistory, test.isCaughtUp, test.hasHistory)
+			}
+		})
 	}
 }

@@ -89,7 +89,12 @@ func (p *peer) removePending(id protocol.RoundID) {
 // isCaughtUp reports whether the ledger has fetched what the peer held, at first contact, of the rounds that
 // end after the given time.
 func (p *peer) isCaughtUp(after protocol.RoundID) bool {
-	return p.isSynced && (len(p.backlog) == 0 || p.inventories[p.backlog[len(p.backlog)-1]].Times.End <= int64(after))
+	return p.isSynced && p.isFetchedAfter(p.backlog, after)
+}
+
+// isFetchedAfter reports whether no round of backlog ends after the given time.
+func (p *peer) isFetchedAfter(backlog []protocol.RoundID, after protocol.RoundID) bool {
+	return len(backlog) == 0 || p.inventories[backlog[len(backlog)-1]].Times.End <= int64(after)
 }
 
 func (p *peer) isReachable(now time.Time, timing Timing) bool {

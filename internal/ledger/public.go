@@ -55,6 +55,9 @@ func (l *Ledger) ListRounds() ([]RoundInfo, error) {
 	}
 	l.addGapReasons(rounds)
 	if l.isReadable() {
+		if l.awaitsPreviousGeneration() {
+			return rounds, fmt.Errorf("%w, and is waiting for one of the previous generation, which has the earlier rounds", ErrCatchingUp)
+		}
 		return rounds, nil
 	}
 	if l.lacksSuccessor() {

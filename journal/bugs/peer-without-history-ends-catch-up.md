@@ -9,7 +9,7 @@
 **Fix.** A node with a new or restored state directory says in each poll's answer that it lacks the history, and keeps that in `files-in-use` until it has fetched it. Only other nodes count toward the quorum.
 Without such a quorum, as in a new network, a node waits for every collector, and for a sibling. Until then it also retires no approvals by the rounds, and signs no new file. While it lacks the history it also polls the previous generation, and waits for the nodes of it that answer.
 
-**Limits.** An old disk cannot tell that it lacks rounds. If only collectors that have left have the history and none answers, the new ones list only their own rounds. They answer 503 for an earlier one, and poll the previous generation until it supplies them.
+**Limits.** An old disk cannot tell that it lacks rounds. The wait for collectors that have left has [its own rule](history-is-lacking-for-good.md).
 
 **Cost.** One field of protocol 3. A new network answers 503 until every collector has run. So do collectors that were restored together, until one with the history returns or a successor removes it.
 
