@@ -1,6 +1,8 @@
 package keeper_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -8,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
@@ -56,6 +59,31 @@ func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
 			if id, err := keeper.FindReleasedRound(env, test.expected); id != 0 || err != nil {
 				t.Errorf("the round after %d is %d with the error %v, expected 0", test.expected, id, err)
 			}
+		})
+	}
+}
+
+// v0.2.0 stores the marker and the share of a join separately, in either order. The node has stopped between the two.
+func TestReleasedPartLogShowsTheShareOfAnInterruptedJoin(t *testing.T) {
+	for name, hasShare := range map[string]bool{"only the marker": false, "only the share": true} {
+		t.Run(name, func(t *testing.T) {
+			peers, store := nodetest.NewPeersWithKeepers(t, keeperCount), nodetest.NewStore()
+			env, _ := nodetest.NewEnvironment(peers.GetKeeperKey(0), store, peers.BuildSettings(), roundID.Time())
+			env.NodeIndex = 1
+			env.SaveOrExit("first-split-round", roundID)
+			log, err := store.OpenLog(keeper.ReleasedPartDirectory+"/"+roundID.String(), nil)
+			assert.RequireNoError(t, err)
+			if !hasShare {
+				_, err = log.Append([][]byte{codec.Encode(true)})
+			}
+			assert.RequireNoError(t, errors.Join(err, log.Close()))
+			id, err := keeper.FindReleasedRound(env, 0)
+			assert.RequireNoError(t, err)
+			var violation error
+			if isAwaited := id == roundID; isAwaited != hasShare {
+				violation = fmt.Errorf("isAwaited is %t, and hasShare is %t", isAwaited, hasShare)
+			}
+			knownissue.ExpectFailure(t, "upgrade-during-join", violation)
 		})
 	}
 }

@@ -9,7 +9,7 @@ Found by an independent model, testing the operator's tools.
 **Fix.** A log counts only at a holder of its round's key. Before `first-split-round` that is node 0 alone. From then on it is a node whose log has the completeness marker, which v0.2.0 writes before it stores a new key's share, and as it joins through both siblings.
 The added nodes keep the stored announcement, so they create no second key for a round that node 0 runs alone.
 
-**Limit.** v0.2.0 records no key. A node that it stops within such a join may have only one of the share and the marker. With only the marker it waits, as before.
+**Limit.** [A node that was stopped within such a join](upgrade-during-join.md) is misjudged.
 
 **Cost.** The first start reads the logs of split rounds that are later than its latest key.
 
