@@ -69,12 +69,16 @@ func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
 
 func (l *Ledger) hasHistoryAfter(id protocol.RoundID) bool {
 	chain, ownKey := l.GetChain(), l.env.Key.Public()
-	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector.
-	hasFetchedHistory := l.hasFetchedHistory()
+	generations := chain[slices.Index(chain, chain.At(l.env.Now().Unix())):]
+	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector. Those
+	// of a successor suffice, since its first round is described before its start, without a collector that it replaces.
+	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(generations[1:], func(successor *network.Generation) bool {
+		return successor.HasCollector(ownKey) && l.hasCaughtUpWithGeneration(successor)
+	})
 	isCaughtUp := func(p *peer) bool {
 		return p.isCaughtUp(id) && (hasFetchedHistory || p.hasHistory && p.isFetchedAfter(p.historyBacklog, id))
 	}
-	return l.hasHistory() && slices.ContainsFunc(chain[slices.Index(chain, chain.At(l.env.Now().Unix())):], func(generation *network.Generation) bool {
+	return (!l.lacksHistory || hasFetchedHistory) && slices.ContainsFunc(generations, func(generation *network.Generation) bool {
 		tallyKey := generation.Tally.PublicKey
 		hasTally := tallyKey == ownKey || slices.ContainsFunc(l.peersByCollector[tallyKey], isCaughtUp)
 		others := slices.DeleteFunc(slices.Clone(generation.Keepers), func(keeper network.Collector) bool { return keeper.PublicKey == ownKey })

@@ -29,13 +29,16 @@ func (l *Ledger) HasHistory() bool {
 func (l *Ledger) hasHistory() bool { return !l.lacksHistory || l.hasFetchedHistory() }
 
 // hasFetchedHistory reports whether the ledger has caught up, since it was opened, with a read quorum of collectors that
-// have the history. A new network has none, so it otherwise needs every collector, its own too, and any of the previous generation
-// that answers.
+// have the history. A new network has none, so it otherwise needs every collector of the present generation.
 func (l *Ledger) hasFetchedHistory() bool {
-	if l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, (*peer).hasSuppliedHistory) }) {
-		return true
-	}
-	generation, ownKey := l.GetChain().At(l.env.Now().Unix()), l.env.Key.Public()
+	return l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, (*peer).hasSuppliedHistory) }) ||
+		l.hasCaughtUpWithGeneration(l.GetChain().At(l.env.Now().Unix()))
+}
+
+// hasCaughtUpWithGeneration reports whether the ledger has caught up with every collector of generation. While it lacks the
+// history, that includes a sibling, and any node of another generation that answers.
+func (l *Ledger) hasCaughtUpWithGeneration(generation *network.Generation) bool {
+	ownKey := l.env.Key.Public()
 	isAwaitedCollector := func(collector network.Collector) bool {
 		if collector.PublicKey != ownKey {
 			return !l.hasCaughtUpWith(collector.PublicKey, 0)

@@ -174,6 +174,25 @@ func TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied(t *testing.T) {
 	knownissue.ExpectFailure(t, "only-departed-collector-has-round", violation)
 }
 
+func TestCollectorsWithoutHistoryMaySignTheFirstRoundOfASuccessor(t *testing.T) {
+	c := newCluster(t, 1)
+	successor := c.rekeyCollectors(1)
+	c.findNode("keeper-2/0").isDown = true
+	collectors := successor.ListCollectors()
+	for index, collector := range collectors {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+		c.findNode(collector.Address).isDown = index == len(collectors)-1
+	}
+	for _, expected := range []bool{false, true} {
+		c.findNode(successor.Keepers[2].Address).isDown = !expected
+		c.runFor(5 * time.Second)
+		tally := c.findNode("tally/0")
+		if tally.HasHistoryAfter(0) != expected || tally.HasHistory() || c.now.Unix() >= successor.Start {
+			t.Errorf("HasHistoryAfter is %t and HasHistory is %t, expected %t and false before the start", tally.HasHistoryAfter(0), tally.HasHistory(), expected)
+		}
+	}
+}
+
 // The tally's disk is reverted to before a round that only keeper 2 still has.
 func TestPeersWithoutHistoryDoNotEndTheReplayOfApprovals(t *testing.T) {
 	const missedID = roundID - 600

@@ -2,7 +2,7 @@
 
 **Found by** a model, fixing [a wait without end](history-is-lacking-for-good.md).
 
-**How it showed.** After a change of collectors, all present ones lose their state, and their backups lack a round of the previous generation. A departed collector has it, and is down at their start. They answer 404 for that round, and do not fetch it later. The same holds if a wholly new generation restarts in its first fetch, and the previous one is then down.
+**How it showed.** After a change of collectors, all present ones lose their state, and their backups lack a round of the previous generation. A departed collector has it, and is down at their start. They answer 404 for that round, and do not fetch it later, so it retires none of their approvals. The same holds if a wholly new generation restarts in its first fetch, and the previous one is then down.
 
 **Cause.** Once every present collector has answered, a node stops waiting for departed ones that do not, unless none has stayed and it has no earlier round.
 
