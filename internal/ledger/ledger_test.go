@@ -192,6 +192,9 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 	if empty.IsCaughtUp(roundID) {
 		t.Fatal("the ledger has caught up from one keeper of three")
 	}
+	if _, err := empty.ReadResult(roundID + 60); !errors.Is(err, ledger.ErrCatchingUp) {
+		t.Fatalf("ReadResult returned %v for a round without a descriptor, expected ErrCatchingUp", err)
+	}
 	requireResult(ledger.ErrCatchingUp)
 	empty.pullFrom(t, source, "keeper-2")
 	if !empty.IsCaughtUp(roundID) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -44,12 +45,15 @@ func (c *cluster) measureTakeover(start time.Time, latency time.Duration, isTask
 }
 
 // measureProposalTakeover is measureTakeover from the report deadline to the first request for a register of the round.
-func measureProposalTakeover(t *testing.T, latency time.Duration, isCutOffFromKeepers bool) time.Duration {
+func measureProposalTakeover(t *testing.T, latency time.Duration, slotsWithoutKeepers ...int) time.Duration {
 	c := newReportingCluster(t, 3)
 	c.sendReports(allRelays)
 	c.silentRelays = allRelays
-	c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool {
-		return isCutOffFromKeepers && peer.PublicKey != c.Chain[0].Tally.PublicKey
+	for _, slot := range slotsWithoutKeepers {
+		// Node 1 keeps a majority of the keepers, without which it would wait for the end of its outage.
+		c.nodes[slot].isPeerUnreachable = func(peer network.Collector) bool {
+			return peer.Name == "keeper-2" || slot == 0 && peer.PublicKey != c.Chain[0].Tally.PublicKey
+		}
 	}
 	c.advanceTo(c.round.GetReportDeadline().Add(-30 * time.Second))
 	return c.measureTakeover(c.round.GetReportDeadline(), latency, func(request protocol.Message) bool {
@@ -61,15 +65,18 @@ func measureProposalTakeover(t *testing.T, latency time.Duration, isCutOffFromKe
 
 func TestTakeoverOfAProposalAllowsForSlowWrites(t *testing.T) {
 	const latency = time.Second
-	if delay := measureProposalTakeover(t, latency, false); delay < 10*latency || delay > 20*latency {
-		t.Errorf("node 1 takes over after %s, expected 10 to 20 writes of %s", delay, latency)
+	// A node that lacks a keeper itself could do no better than node 0.
+	for _, slotsWithoutKeepers := range [][]int{nil, {0, 1}} {
+		if delay := measureProposalTakeover(t, latency, slotsWithoutKeepers...); delay < 10*latency || delay > 20*latency {
+			t.Errorf("slotsWithoutKeepers %v: node 1 takes over after %s, expected 10 to 20 writes of %s", slotsWithoutKeepers, delay, latency)
+		}
 	}
 }
 
 func TestTakeoverAwaitsNoWritesOfANodeWithoutKeepers(t *testing.T) {
 	const latency = time.Second
-	if delay := measureProposalTakeover(t, latency, true); delay < 0 || delay >= 10*latency {
-		t.Errorf("node 1 takes over after %s, expected less than 10 writes of %s", delay, latency)
+	if delay := measureProposalTakeover(t, latency, 0); delay < 2*time.Second || delay >= 10*latency {
+		t.Errorf("node 1 takes over after %s, expected at least 2 s and less than 10 writes of %s", delay, latency)
 	}
 }
 
@@ -81,8 +88,30 @@ func TestTakeoverOfRequestsToKeepersAwaitsNoWrites(t *testing.T) {
 		_, isKeyRequest := request.(*protocol.RoundKeyRequest)
 		return isKeyRequest
 	})
-	if delay < 0 || delay >= 10*latency {
-		t.Errorf("node 1 takes over after %s, expected less than 10 writes of %s", delay, latency)
+	if delay < 2*time.Second || delay >= 10*latency {
+		t.Errorf("node 1 takes over after %s, expected at least 2 s and less than 10 writes of %s", delay, latency)
+	}
+}
+
+// Node 0 has signed the proposal and has keeper 0's vote. No later request for a vote arrives.
+func TestTakeoverOfTheVotesAwaitsNoWrites(t *testing.T) {
+	const latency = time.Second
+	c := newReportingCluster(t, 3)
+	c.hideProposals()
+	c.sendReports(allRelays)
+	c.runUntil(time.Minute, func() bool { return len(c.proposals) > 0 })
+	start := c.runtime.Now()
+	c.nodes[1].disk.Store = slowStore{c.nodes[1].store, c.nodes[1], latency, start.Add(30 * latency)}
+	for digest, proposal := range c.proposals {
+		evidence := &protocol.Evidence{Round: roundID, Proposal: proposal, Votes: c.SignVotes(c.round.Scope, digest, 1)}
+		assert.RequireNoError(t, c.nodes[1].tally.GetLedger().Merge(evidence))
+	}
+	delay := c.measureTakeover(start, latency, func(request protocol.Message) bool {
+		advance, isAdvance := request.(*protocol.AdvanceRequest)
+		return isAdvance && advance.Inventory.Times.ID == roundID && advance.Inventory.Votes != 0
+	})
+	if delay < 2*time.Second || delay >= 10*latency {
+		t.Errorf("node 1 takes over after %s, expected at least 2 s and less than 10 writes of %s", delay, latency)
 	}
 }
 

@@ -14,4 +14,4 @@
 
 **Cost.** A node with a slow disk takes over a proposal later, by at most 30 s, from a sibling that answers and makes no progress. With 0.5 s per fsync, a round takes nearly all of a `publish_timeout` of 22 s without a cut, and is still lost with one.
 
-**Test.** `TestTakeoverOfAProposalAllowsForSlowWrites`, `TestTakeoverAwaitsNoWritesOfANodeWithoutKeepers`, `TestTakeoverOfRequestsToKeepersAwaitsNoWrites`.
+**Test.** `TestTakeoverOfAProposalAllowsForSlowWrites`, `TestTakeoverAwaitsNoWritesOfANodeWithoutKeepers`, `TestTakeoverOfRequestsToKeepersAwaitsNoWrites`, `TestTakeoverOfTheVotesAwaitsNoWrites`.
