@@ -85,7 +85,7 @@ func (t *Tally) submitDeferredConflicts(c *collection, alarm *node.Alarm, timing
 	}
 	for _, relayIndex := range slices.Sorted(maps.Keys(c.deferredConflicts)) {
 		retry, s := c.deferredConflicts[relayIndex], c.findShard(relayIndex)
-		if s == nil || !t.ledger.IsCaughtUp(c.round.ID) || t.contradictsDraftSet(c.round, relayIndex, protocol.Conflicted) || !retry.Begin(alarm) {
+		if s == nil || !t.ledger.IsCaughtUp(c.round.ID) || t.contradictsDraftSet(c, relayIndex, protocol.Conflicted) || !retry.Begin(alarm) {
 			continue
 		}
 		finish := func(answer protocol.Message) {

@@ -10,18 +10,20 @@ import (
 // which those are. It waits for them until getDraftSetDeadline, and takes no others until shortly before.
 // See journal/bugs/restored-tally-drafts-another-set.md.
 
-// getDraftSetDeadline leaves the usual voting time to another set, which can succeed if few relays have consented.
-func getDraftSetDeadline(round *protocol.Round) time.Time {
-	return round.Times.GetExpiryTime().Add(-round.Measurement.Schedule.ReportGrace / 2)
+// getDraftSetDeadline leaves another set, which can succeed if few relays have consented, as much time as a collector's latest
+// return would. A tally that is restored about then has half a grace period, outside the usual voting time.
+func (c *collection) getDraftSetDeadline() time.Time {
+	halfGrace, openedAt := c.round.Measurement.Schedule.ReportGrace/2, c.env.Now().Add(c.openedAt-c.env.GetUptime())
+	return findLatest(getPartialJoinTime(c.round), findEarliest(openedAt.Add(halfGrace), c.round.Times.GetExpiryTime().Add(-halfGrace)))
 }
 
 // contradictsDraftSet reports whether a record with the given inclusion would keep the tally from rebuilding an earlier draft.
 // The refused relays get a quarter of a grace period before the closing, which bounds their delay before a retry.
-func (t *Tally) contradictsDraftSet(round *protocol.Round, relayIndex int, inclusion protocol.Inclusion) bool {
-	if !t.env.Now().Before(getDraftSetDeadline(round).Add(-round.Measurement.Schedule.ReportGrace / 4)) {
+func (t *Tally) contradictsDraftSet(c *collection, relayIndex int, inclusion protocol.Inclusion) bool {
+	if !t.env.Now().Before(c.getDraftSetDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / 4)) {
 		return false
 	}
-	set := t.ledger.GetDraftSet(round)
+	set := t.ledger.GetDraftSet(c.round)
 	return set != nil && set.HasRelay(relayIndex) != (inclusion == protocol.Included)
 }
 

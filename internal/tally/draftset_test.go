@@ -61,18 +61,30 @@ func TestRestoredTallyTakesOnlyTheReportsOfItsDraftSet(t *testing.T) {
 	f.requireTotal(0x7f)
 }
 
+func TestTallyThatIsRestoredOneGracePeriodBeforeTheExpiryRebuildsItsDraftSet(t *testing.T) {
+	f := newForgottenDraftFixture(t, 0xf0, keepSet)
+	f.startTally(f.round.Times.GetExpiryTime().Add(-f.Measurement.Schedule.ReportGrace))
+	f.runUntilIdle()
+	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Unavailable)
+	f.sendReports(0x7f)
+	f.requireTotal(0x7f)
+}
+
 // No relay has consented. Relay 6 is gone, or reports a quarter of a grace period after relay 7.
 func TestIncompleteDraftSetYieldsBeforeTheExpiry(t *testing.T) {
 	for _, slowRelays := range []uint8{0, 0x40} {
 		f := newForgottenDraftFixture(t, allRelays, keepSet)
-		grace, expiry := f.Measurement.Schedule.ReportGrace, f.round.Times.GetExpiryTime()
+		grace, deadline := f.Measurement.Schedule.ReportGrace, f.round.Times.GetExpiryTime().Add(-12*time.Second)
 		f.sendReports(0x3f)
-		f.advanceTo(expiry.Add(-grace * 3 / 4))
+		f.advanceTo(deadline.Add(-grace / 4))
 		f.sendReports(0x80)
-		f.advanceTo(expiry.Add(-grace/2 - time.Millisecond))
+		f.advanceTo(deadline.Add(-time.Millisecond))
 		f.sendReports(slowRelays)
 		for range 4 {
 			f.advanceTo(f.runtime.Now().Add(time.Second))
+		}
+		if f.readResult() == nil {
+			t.Error("the round is not published 8 s before its expiry")
 		}
 		f.requireTotal(int64(0xbf | slowRelays))
 	}

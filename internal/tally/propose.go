@@ -91,7 +91,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		return
 	}
 	if latest != nil && latest.awaitsDraftSet {
-		deadline = findLatest(deadline, getDraftSetDeadline(c.round))
+		deadline = findLatest(deadline, c.getDraftSetDeadline())
 	}
 	if !isOutageOver || c.isWaitingForKeeper() {
 		state.retryDeadline = time.Time{}
@@ -176,7 +176,7 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 	defer t.mutex.Unlock()
 	if state.scan == s {
 		if latest.awaitsDraftSet && (state.snapshot == nil || !state.snapshot.awaitsDraftSet) {
-			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", getDraftSetDeadline(c.round))
+			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", c.getDraftSetDeadline())
 		}
 		state.scan, state.snapshot = nil, latest
 		if latest.hasLostRecords {

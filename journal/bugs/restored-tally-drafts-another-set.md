@@ -6,13 +6,13 @@
 
 **Cause.** The restored tally took the late relay's report, or closed the shards before an included relay had repeated its own. Either gives another commitment, and a relay consents to only one.
 
-**Fix.** With its first request for consent, the tally signs the draft's set of relays and sends it in its polls. The other nodes return it in their answers, so a restored tally has it when it has caught up, before it takes a report. It refuses the other relays' reports until three quarters of a grace period before the expiry, closes the shards as soon as the set is complete, and otherwise waits until half a grace period before the expiry. Then any set will do, as before. The consent rule is unchanged, so a keeper that withholds the set can cost only the round.
+**Fix.** With its first request for consent, the tally signs the draft's set of relays and sends it in its polls. The other nodes return it in their answers, so a restored tally has it when it has caught up, before it takes a report. It refuses the other relays' reports until a quarter of a grace period before the end of its wait, closes the shards as soon as the set is complete, and otherwise waits until one grace period before the expiry, at least 12 s. Then any set will do, as before. The consent rule is unchanged, so a keeper that withholds the set can cost only the round.
 
-**First attempt.** The refusals lasted until the closing. An independent model showed that running relays were then excluded if the set stayed incomplete.
+**First attempt.** The refusals lasted until the closing. An independent model showed that running relays were then excluded if the set stayed incomplete. Waiting until half a grace period before the expiry then lost the round with a grace period of 8 s and slow links.
 
 **Not chosen.** Relays could return the set with their consents, but the late report can arrive first, and the tally stores only the sum.
 
-**Cost.** One more poll of each node per round, and a bit per relay in each poll until the result. If the tally loses its disks before many relays have consented, and an included relay is gone, the result comes half a grace period before the expiry.
+**Cost.** One more poll of each node per round, and a bit per relay in each poll until the result. If the tally loses its disks before many relays have consented, and an included relay is gone, the result comes about one grace period before the expiry.
 
 **Still open.** The set is in memory only. It is lost if every node of the keepers restarts while the tally is down, and the tally does not wait for their acknowledgment before it asks for consent. Storing it at keeper 0 first would add a write and a round trip to each round.
 
