@@ -20,6 +20,7 @@ import logging
 import os
 import secrets
 import signal
+import socket
 import stat
 import sys
 import threading
@@ -128,6 +129,7 @@ class Stream:
         self.stepped_at = 0.0  # The latest time that the clock showed before or after one of them.
         self.closed_at = 0.0
         self.is_delivered = False  # The goodbye has been written to the current connection.
+        self.connection: socket.socket | None = None  # It has sent the hello, and no task serves it yet.
 
     def compute_time(self) -> float:
         """Return the current time, had the clock not stepped since the stream began."""
@@ -195,10 +197,15 @@ class Source:
         return self._all_counted
 
     def _start_stream(self) -> None:
-        self._streams.append(Stream())
-        self.source_id = self._streams[-1].source_id
-        self._save_run_file(self._streams[-1])  # The task connects only at the caller's next await.
-        task = asyncio.create_task(self._run_connections(self._streams[-1]))
+        self._streams.append(stream := Stream())
+        self.source_id = stream.source_id
+        # The task starts only at the caller's next await, and the relay must learn of a crash before that.
+        if len(self._streams) == 1:
+            with contextlib.suppress(OSError):  # The task tries again, and logs the cause.
+                stream.connection = self._open_connection(stream)
+        if not stream.connection:
+            self._save_run_file(stream)
+        task = asyncio.create_task(self._run_connections(stream))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
@@ -269,9 +276,8 @@ class Source:
         if not self._is_batch:
             create_empty_file(self._format_run_path(stream))  # It exists, unless a relay has read and removed it.
 
-    async def _run_connection(self, stream: Stream) -> bool:
-        """Serve one connection, and return whether stream has ended and was removed."""
-        reader, writer = await asyncio.open_unix_connection(self._socket_path)
+    def _open_connection(self, stream: Stream) -> socket.socket:
+        """Connect and send the hello of stream without blocking."""
         hello = {
             "version": 1,
             "source": stream.source_id,
@@ -283,7 +289,20 @@ class Source:
             "batch": self._is_batch,
             **stream.get_step_fields(),
         }
-        writer.write(encode_line(["hello", hello]))
+        connection = socket.socket(socket.AF_UNIX)
+        try:
+            connection.setblocking(False)
+            connection.connect(self._socket_path)
+            connection.sendall(encode_line(["hello", hello]))
+        except OSError:
+            connection.close()
+            raise
+        return connection
+
+    async def _run_connection(self, stream: Stream) -> bool:
+        """Serve one connection, and return whether stream has ended and was removed."""
+        connection, stream.connection = stream.connection or self._open_connection(stream), None
+        reader, writer = await asyncio.open_unix_connection(sock=connection)
         writing: asyncio.Task[None] | None = None
         try:
             while (line := await reader.readline()).endswith(b"\n"):

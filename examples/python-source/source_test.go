@@ -238,15 +238,24 @@ async def run_source() -> None:
     os._exit(0)
 asyncio.run(run_source())`
 
-func TestSourceThatCrashesBeforeItsFirstAwaitLeavesARunFile(t *testing.T) {
+// A run file beside a running relay would stand for a disconnected source, and block the other sources until the first await.
+func TestSourceConnectsOrLeavesARunFileBeforeItsFirstAwait(t *testing.T) {
 	t.Parallel()
-	relay := ticktest.StartRelay(t, ticktest.Behavior{})
-	directory := runfile.FindDirectory(relay.SocketPath)
-	assert.RequireNoError(t, directory.Create(-1))
-	command, stderr := newSourceCommand(t, relay)
-	command.Args = []string{"python3", "-B", "-c", earlyCrashScript, relay.SocketPath}
-	runErr := command.Run()
-	if runs, err := directory.ListRuns(); runErr != nil || err != nil || len(runs) != 1 {
-		t.Errorf("the runs are %+v with errors %v and %v and stderr %q, expected 1", runs, runErr, err, stderr)
+	for isRelayRunning, expectedRunCount := range map[bool]int{false: 1, true: 0} {
+		relay := ticktest.StartRelay(t, ticktest.Behavior{})
+		directory := runfile.FindDirectory(relay.SocketPath)
+		assert.RequireNoError(t, directory.Create(-1))
+		if !isRelayRunning {
+			relay.Stop()
+		}
+		command, stderr := newSourceCommand(t, relay)
+		command.Args = []string{"python3", "-B", "-c", earlyCrashScript, relay.SocketPath}
+		runErr := command.Run()
+		if runs, err := directory.ListRuns(); runErr != nil || err != nil || len(runs) != expectedRunCount {
+			t.Fatalf("the runs are %+v with errors %v and %v and stderr %q, expected %d", runs, runErr, err, stderr, expectedRunCount)
+		}
+		if isRelayRunning {
+			relay.WaitUntil(func(r ticktest.Record) bool { return r.HelloCount == 1 })
+		}
 	}
 }
