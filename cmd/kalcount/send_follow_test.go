@@ -36,19 +36,38 @@ func (l *followedLog) waitForLogRunCount(directory runfile.Directory, expected i
 	})
 }
 
-// Nothing shows that the crashed follower has read the heartbeat, so the ticks up to that line may be lost, but no later one.
-func TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss(t *testing.T) {
-	t.Parallel()
+// rotateAfterFollowerCrash returns a rotated log with one heartbeat, a relay with its crashed follower's run directory, and the heartbeat's tick.
+func rotateAfterFollowerCrash(t *testing.T) (l *followedLog, relay *ticktest.Relay, writtenTick int64) {
 	l, directory := startFollowingWithRunDirectory(t)
 	l.waitForLogRunCount(directory, 1)
 	l.appendLines(heartbeatLine)
-	writtenTick := time.Now().Unix()
+	writtenTick = time.Now().Unix()
 	l.waitForLogRunCount(directory, 0)
 	// A crash would leave the run directory as it is now.
-	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay = ticktest.StartRelay(t, ticktest.Behavior{})
 	assert.RequireNoError(t, os.Rename(string(directory), string(runfile.FindDirectory(relay.SocketPath))))
 	_, err := l.stop()
 	assert.RequireNoError(t, errors.Join(err, os.Rename(l.path, l.path+".1"), os.WriteFile(l.path, nil, 0o600)))
+	return l, relay, writtenTick
+}
+
+func TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss(t *testing.T) {
+	t.Parallel()
+	l, relay, _ := rotateAfterFollowerCrash(t)
+	// The last line has the time of the read mark, and only the rotation follows it.
+	readAt := runfile.FindDirectory(relay.SocketPath).GetMarkTime(runfile.GetReadMark(l.path))
+	if readAt.IsZero() {
+		t.Fatal("the follower has left no read mark")
+	}
+	assert.RequireNoError(t, os.Chtimes(l.path+".1", readAt, readAt))
+	_, err := startFollowing(t, relay, l.path).stop()
+	assert.RequireNoError(t, err)
+}
+
+// Nothing shows that the crashed follower has read the heartbeat, so the ticks up to that line may be lost, but no later one.
+func TestLineAfterTheReadMarkOfACrashedFollowerLosesNoLaterTick(t *testing.T) {
+	t.Parallel()
+	l, relay, writtenTick := rotateAfterFollowerCrash(t)
 	var lines sync.Map
 	sender := &eventSender{inputName: l.path, stderr: io.Discard, timeout: time.Minute, maxLag: time.Hour, interrupted: t.Context()}
 	sender.dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
