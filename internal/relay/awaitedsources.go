@@ -2,21 +2,29 @@ package relay
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/tick"
 )
 
 // awaitedSourcesName is the state file with the sources that have run in a round whose enrollment the keepers do not hold.
 // A run that follows a crash may count that round anew, and would take such a source's crash for a gap.
 const awaitedSourcesName = "awaited-sources"
 
-// awaitedSourceStore is the content and the state of that file. Each map has, by source ID, a tick of the round.
+// forgottenSourceID is the key of the entry for the sources that have left sourceTable.Known. No hello has that ID.
+const forgottenSourceID = ""
+
+// awaitedSourceStore is the content and the state of that file. Each map has, by source ID, a tick of the round, or an upper
+// bound of the last tick if the round had no descriptor.
 type awaitedSourceStore struct {
 	// inherited has the sources of earlier runs that this one does not know. latest is the content of the latest update, and
 	// stored that of the latest one that has succeeded.
 	inherited, latest, stored map[string]int64
 	file                      stateFile
+	// isClamped is set once clampInheritedTicks has changed inherited.
+	isClamped bool
 }
 
 func (r *Relay) loadAwaitedSources() {
@@ -25,31 +33,59 @@ func (r *Relay) loadAwaitedSources() {
 	a.latest, a.stored, a.file.isCurrent = maps.Clone(a.inherited), maps.Clone(a.inherited), true
 }
 
-// findAwaitedTick returns the source's entry, if it needs one. Only its last round matters, since no run takes an ended one.
-// A batch needs none unless it has failed, because its sender keeps a record.
-func (r *Relay) findAwaitedTick(source *sourceState, now time.Time) (tick int64, isAwaited bool) {
-	tick, hasFailed := source.computeLastTick(), source.session == nil && !source.HasSaidGoodbye
-	if source.isRunning() {
-		tick = max(tick, now.Unix())
+// findAwaitedTick returns the entry of a source whose last tick is lastTick, and whether it needs one. Only its last round matters,
+// since no run takes an ended one. A round without a descriptor counts as not held by the keepers.
+func (r *Relay) findAwaitedTick(lastTick int64, isRunning bool) (entry int64, isAwaited bool) {
+	if round := r.findRound(lastTick); round != nil {
+		return int64(round.ID), round.Phase.awaitsKeepers() && len(r.chains.records[round.ID].Held) == 0
 	}
-	round := r.findRound(tick)
-	if round == nil || tick < source.Start || source.IsBatch && !hasFailed {
-		return tick, hasFailed
+	if !isRunning {
+		return lastTick, true
 	}
-	return int64(round.ID), round.Phase.awaitsKeepers() && len(r.chains.records[round.ID].Held) == 0
+	// An upper bound avoids a write per tick.
+	if index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return lastTick < int64(round.ID) }); index >= 0 {
+		return int64(r.rounds[index].ID) - 1, true
+	}
+	return tick.MaxTick, true
+}
+
+// computeStartTick returns the latest tick in which this run can have started.
+func (r *Relay) computeStartTick(now time.Time) int64 {
+	return (r.clock.computeLatestTime(now) - r.env.GetUptime().Milliseconds()) / 1000
+}
+
+// clampInheritedTicks limits the entries of earlier runs to the start of this one, once the collectors' time has confirmed that.
+func (r *Relay) clampInheritedTicks(now time.Time) {
+	a := &r.awaitedSources
+	if a.isClamped || !r.clock.isChecked {
+		return
+	}
+	a.isClamped = true
+	for id, entry := range a.inherited {
+		a.inherited[id] = min(entry, r.computeStartTick(now))
+	}
 }
 
 // saveAwaitedSources writes nothing while each round is enrolled before its start.
 func (r *Relay) saveAwaitedSources(now time.Time) {
 	a := &r.awaitedSources
+	r.clampInheritedTicks(now)
 	isOutdated := func(tick int64) bool { return len(r.rounds) > 0 && tick < r.computeOldestTick(now) }
 	maps.DeleteFunc(a.inherited, func(id string, tick int64) bool { return r.findSource(id) != nil || isOutdated(tick) })
 	entries := map[string]int64{}
 	maps.Copy(entries, a.inherited)
-	for _, source := range r.sources.Known {
-		if tick, isAwaited := r.findAwaitedTick(source, now); isAwaited && !isOutdated(tick) {
-			entries[source.ID] = tick
+	addEntry := func(id string, firstTick, lastTick int64, isRunning bool) {
+		if entry, isAwaited := r.findAwaitedTick(lastTick, isRunning); isAwaited && lastTick >= firstTick && !isOutdated(entry) {
+			entries[id] = max(entries[id], entry)
 		}
+	}
+	addEntry(forgottenSourceID, 1, r.sources.ForgottenThrough, false)
+	for _, source := range r.sources.Known {
+		lastTick := source.computeLastTick()
+		if source.isRunning() {
+			lastTick = max(lastTick, now.Unix())
+		}
+		addEntry(source.ID, source.Start, lastTick, source.isRunning())
 	}
 	if !maps.Equal(entries, a.latest) {
 		a.latest = entries
@@ -78,6 +114,9 @@ func (a *awaitedSourceStore) isUnsaved(id string) bool {
 // lacksAwaitedSource reports whether a source that an earlier run has known in the round has not connected since.
 func (r *Relay) lacksAwaitedSource(round *roundState) bool {
 	for id, tick := range r.awaitedSources.inherited {
+		if !r.awaitedSources.isClamped {
+			tick = min(tick, r.computeStartTick(r.env.Now()))
+		}
 		if round.Phase.isCounting() && round.overlaps(tick, tick) && r.findSource(id) == nil {
 			return true
 		}

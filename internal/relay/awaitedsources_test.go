@@ -1,10 +1,12 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
@@ -60,4 +62,71 @@ func TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk(t *testing.T) {
 	f.tally.areKeepersDown, f.isDiskFull = false, false
 	f.startRelay()
 	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(60))
+}
+
+func TestBatchWithoutAByeSurvivesARelayCrashOnlyIfItConnectsAgain(t *testing.T) {
+	for _, hasDescriptor := range []bool{false, true} {
+		for _, hasSaidGoodbye := range []bool{false, true} {
+			for isKilled, expected := range map[bool]int64{false: 35, true: noReport} {
+				t.Run(fmt.Sprintf("descriptor %t, goodbye %t, killed %t", hasDescriptor, hasSaidGoodbye, isKilled), func(t *testing.T) {
+					f := newFixture(t, relay.BatchMode)
+					if hasDescriptor {
+						f.announceRounds()
+					}
+					f.isCutOff = true
+					f.advanceTo(1)
+					job := f.startDaemon()
+					job.hello.Batch, job.eventCounts[job.open] = true, 30
+					if hasSaidGoodbye {
+						job.stop()
+					}
+					f.advanceTo(1.3)
+					if f.startRelay(); isKilled {
+						job.kill()
+					}
+					job.stop()
+					f.isCutOff = false
+					f.announceRounds()
+					f.advanceTo(20)
+					f.sendBatch(5)
+					f.requireCounts(expected, 0)
+				})
+			}
+		}
+	}
+}
+
+func TestRelayWithoutADescriptorRemembersItsDaemonsAfterACrash(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The first daemon runs from startSecond, and the relay crashes 0.8 s later.
+		startSecond float64
+		endDaemon   func(*fixture, *daemon)
+		expected    int64
+	}{
+		"crash of both":                  {0, func(_ *fixture, d *daemon) { d.kill() }, noReport},
+		"goodbye":                        {0, func(f *fixture, d *daemon) { d.stop(); f.advanceBy(timeStep) }, noReport},
+		"crash of both before the round": {-4, func(_ *fixture, d *daemon) { d.kill() }, 60},
+		"goodbye before the round":       {-4, func(f *fixture, d *daemon) { d.stop(); f.advanceBy(timeStep) }, 60},
+		"daemon that has been forgotten": {0, func(f *fixture, d *daemon) {
+			d.stop()
+			f.advanceTo(1.1)
+			f.connectSource(formatLine(tick.Hello{Version: tick.Version, Source: "poll", Batch: true, Start: startTick + 1, Acknowledged: startTick}) + goodbye)
+			f.advanceBy(timeStep)
+		}, noReport},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, relay.ContinuousMode)
+			f.useTimedDaemons()
+			f.isCutOff = true
+			f.advanceTo(test.startSecond)
+			first := f.startDaemon()
+			f.advanceTo(test.startSecond + 0.8)
+			test.endDaemon(f, first)
+			f.startRelay()
+			f.isCutOff = false
+			f.announceRounds()
+			f.startDaemon()
+			f.requireCounts(test.expected, 60)
+		})
+	}
 }
