@@ -130,3 +130,14 @@ func TestRelayWithoutADescriptorRemembersItsDaemonsAfterACrash(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.tally.areKeepersDown, f.isDiskFull = true, true
+	f.advanceTo(1)
+	f.sendBatch(30).kill()
+	f.tally.areKeepersDown, f.isDiskFull = false, false
+	f.startRelay()
+	f.sendBatch(5)
+	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(35))
+}

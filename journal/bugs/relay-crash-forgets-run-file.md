@@ -18,4 +18,4 @@ The first fix left out [batches and rounds without a descriptor](relay-crash-for
 **Still open.** A connected source is forgotten if both crash before that write has ended, or while the disk is full. The next run then finds what it would after a time without a daemon, and the error stays within `max_source_gap`, except for a batch without a record.
 The remedy is that a source keeps its run file until its first acknowledgment instead of its `welcome`, which has not been tried.
 
-**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`; expected to fail: `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`.
+**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`; expected to fail: `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`.
