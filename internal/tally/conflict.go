@@ -27,10 +27,11 @@ func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.C
 		respond(refusal)
 		return
 	}
-	// A rejected run never repeats its notice, which the tally could still lose with its disks.
+	// A rejected run never repeats its notice, which the tally could still lose with its disks. One that repeats it acknowledges
+	// nothing, so it does that only while another run's report is included.
 	respondUntilSigned := func(answer protocol.Message) {
 		refusal, isRefusal := answer.(*protocol.Refusal)
-		if entry := t.ledger.Get(notice.Round); isRefusal && refusal.Code == protocol.Rejected && entry != nil && entry.NeedsMasks() && entry.Proposal == nil {
+		if entry := t.ledger.Get(notice.Round); isRefusal && *refusal == *s.c.refuseSecondRun() && entry != nil && entry.NeedsMasks() && entry.Proposal == nil {
 			answer = protocol.Refuse(protocol.Unavailable, "round %s has neither excluded this relay nor signed its proposal yet", notice.Round)
 		}
 		respond(answer)

@@ -1,8 +1,10 @@
 package tally_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -18,7 +20,9 @@ func TestConflictExcludesRelayUnlessItHasReported(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	notice := &protocol.ConflictNotice{Round: roundID}
 	c.sendReports(0x7f)
-	c.requireRefusalCode(c.sendToNode(c.listRunningSlots(0)[1], 0, notice), protocol.Unavailable)
+	answer := c.sendToNode(c.listRunningSlots(0)[1], 0, notice)
+	c.requireRefusalCode(answer, protocol.Unavailable)
+	assert.ExpectText(t, answer.(*protocol.Refusal).Reason, "neither excluded this relay nor signed")
 	slots := c.listRunningSlots(7)
 	nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slots[1], 7, notice))
 	c.stopNode(slots[1])
@@ -26,8 +30,8 @@ func TestConflictExcludesRelayUnlessItHasReported(t *testing.T) {
 	if !c.getRoundStatus(slots[0], 7).Conflicted {
 		t.Error("the status does not show the conflict")
 	}
-	if inclusion := c.requireTotal(0x7f).Proposal.Inclusions[7]; inclusion != protocol.Conflicted {
-		t.Errorf("the relay is %s, expected %s", inclusion, protocol.Conflicted)
+	if proposal := c.requireTotal(0x7f).Proposal; proposal.Inclusions[7] != protocol.Conflicted || !slices.Equal(proposal.Disputed, []int{0}) {
+		t.Errorf("relay 7 is %s and %v are disputed, expected %s and relay 0", proposal.Inclusions[7], proposal.Disputed, protocol.Conflicted)
 	}
 }
 

@@ -140,6 +140,18 @@ func TestConflictNoticeIsRepeatedUntilTheProposalIsSigned(t *testing.T) {
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Rejected)
 }
 
+// Relay 7 has crashed, and acknowledges no tick of a later round until its notice has a final answer.
+func TestConflictNoticeOfAnExcludedRelayAwaitsNoSignature(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x7f)
+	f.silentRelays = allRelays
+	f.advanceTo(f.round.GetReportDeadline().Add(2 * time.Second))
+	if len(f.proposals) > 0 {
+		t.Fatal("the proposal is signed without consents")
+	}
+	f.requireRefusalCode(f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID}), protocol.Rejected)
+}
+
 // The copy of relay 7 stops after its notice, and the tally loses its disk before any draft.
 func TestConflictNoticeOutlivesItsSenderAndTheTally(t *testing.T) {
 	f := newEnrolledFixture(t)

@@ -109,13 +109,17 @@ func (s *shard) submitRecord(relayIndex int, record relayRecord, masked vector.V
 	}
 }
 
+func (c *collection) refuseSecondRun() *protocol.Refusal {
+	return protocol.Refuse(protocol.Rejected, "round %s includes another report of this relay", c.round.ID)
+}
+
 // answerWithRecord answers a request for a relay's record, given the one that the relay has for good.
 func (c *collection) answerWithRecord(requested, final relayRecord) protocol.Message {
 	switch {
 	case final == requested || final.includes(requested):
 		return &protocol.Confirmation{Incarnation: c.incarnation}
 	case final.inclusion == protocol.Included:
-		return protocol.Refuse(protocol.Rejected, "round %s includes another report of this relay", c.round.ID)
+		return c.refuseSecondRun()
 	case final.inclusion == protocol.Conflicted:
 		return protocol.Refuse(protocol.Conflict, "another run of this relay has had a source in round %s", c.round.ID)
 	}
