@@ -14,4 +14,4 @@ That median also replaces a clock that is behind, once over twice as many relays
 
 **Cost.** A relay's status request carries its wall clock.
 
-**Test.** `TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal`, `TestTallyWhoseClockIsBehindPublishesTheReportsOfDeadRelays`.
+**Test.** `TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal`. The test of a tally whose clock is behind went with the proposal without consent.

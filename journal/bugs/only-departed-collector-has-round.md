@@ -10,4 +10,6 @@
 
 **Workaround.** Back up after a change of collectors, or let the departed one run while the others are restored.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied`, expected to fail.

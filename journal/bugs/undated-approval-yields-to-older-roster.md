@@ -1,6 +1,6 @@
 # An older signed roster overrode an approval whose file was dated 1970
 
-Suspected by an independent model, and reproduced by another.
+**Found by** an independent model as a lead, and reproduced by another.
 
 **How it showed.** A person approved a roster. The node's directory was then unpacked with `tar` from a backup of v0.2.0, or copied by a tool that resets times. The node followed a roster that was signed before the approval, and so approved relays that the person had removed.
 

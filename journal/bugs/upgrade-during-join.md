@@ -10,4 +10,6 @@
 
 **Workaround.** Upgrade a node while `status` shows no problem, with its volume mounted. A node that waits names the directory to delete.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `TestReleasedPartLogShowsTheShareOfAnInterruptedJoin`, expected to fail.

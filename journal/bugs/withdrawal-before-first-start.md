@@ -10,4 +10,6 @@
 
 **Workaround.** Withdraw at a running node.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `TestWithdrawalBeforeTheFirstStartReachesTheSigningNodeOrFails`, expected to fail.
