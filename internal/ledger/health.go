@@ -77,6 +77,13 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 			Action:      "Wait a moment; if this persists, restore the connections to the keepers.",
 		})
 	}
+	if l.isAwaitingPreviousGeneration() {
+		problems = append(problems, node.Problem{
+			Kind:        node.CatchingUp,
+			Description: "Only collectors of the previous generation have the earlier rounds, so this node does not list any rounds.",
+			Action:      "Start one of those collectors, or restore a present one from a backup that has the earlier rounds.",
+		})
+	}
 	if l.LacksSuccessor() {
 		problems = append(problems, node.Problem{
 			Kind:        node.SettingsInvalid,

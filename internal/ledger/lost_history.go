@@ -68,3 +68,10 @@ func (l *Ledger) awaitsPreviousGeneration() bool {
 	isFetching := slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasHistory })
 	return isFetching || !hasEarlierRound && !slices.ContainsFunc(chain.At(generation.Start-1).ListCollectors(), hasStayed)
 }
+
+// isAwaitingPreviousGeneration is awaitsPreviousGeneration for callers that do not hold mutex.
+func (l *Ledger) isAwaitingPreviousGeneration() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.awaitsPreviousGeneration()
+}

@@ -244,3 +244,37 @@ func TestRestartedNodeCatchesUpOnlyByFetchingFromTheTallyAndMostKeepers(t *testi
 		})
 	}
 }
+
+// startGenerationWithoutPredecessors returns the new tally of a wholly re-keyed network, whose previous collectors are down.
+func (c *cluster) startGenerationWithoutPredecessors() *ledger.Ledger {
+	successor := c.rekeyCollectors(4)
+	c.publishRound(roundID - 600)
+	c.runFor(time.Minute)
+	for _, n := range c.nodes {
+		n.isDown = true
+	}
+	for _, collector := range successor.ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	c.runFor(10 * time.Minute)
+	return c.findNode(successor.Tally.Address).Ledger
+}
+
+func TestWaitForThePreviousGenerationIsAProblem(t *testing.T) {
+	c := newCluster(t, 1)
+	tally := c.startGenerationWithoutPredecessors()
+	for _, isHolderDown := range []bool{true, false} {
+		c.findNode("keeper-0/0").isDown = isHolderDown
+		c.runFor(time.Minute)
+		problems := tally.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
+		hasProblem := slices.ContainsFunc(problems, func(problem node.Problem) bool { return problem.Kind == node.CatchingUp })
+		if _, err := tally.ListRounds(); hasProblem != isHolderDown || (err != nil) != isHolderDown {
+			t.Errorf("with isHolderDown %t, the list has the error %v, and the problems are %v", isHolderDown, err, problems)
+		}
+	}
+}
+
+func TestRoundsAreListedAfterThePreviousGenerationHasStoppedPermanently(t *testing.T) {
+	_, violation := newCluster(t, 1).startGenerationWithoutPredecessors().ListRounds()
+	knownissue.ExpectFailure(t, "round-list-awaits-departed-collectors", violation)
+}
