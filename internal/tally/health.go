@@ -134,8 +134,12 @@ func describeClosing(entry *ledger.Entry, state *closing) string {
 		return state.failure.Error()
 	case entry.Inventory.HasResult():
 		return listWaiting("receipt", entry.Inventory.Receipts.Has)
-	case entry.IsCertified():
+	case entry.IsCertified() && (state.releases == nil || slices.Contains(state.releases, nil)):
 		return listWaiting("release", func(index int) bool { return index < len(state.releases) && state.releases[index] != nil })
+	case entry.IsCertified() && entry.Roster == nil:
+		return "waiting for the round's roster from another collector"
+	case entry.IsCertified():
+		return "assembling and storing the result"
 	case entry.Inventory.Votes != 0:
 		return listWaiting("vote", entry.Inventory.Votes.Has)
 	case entry.Proposal != nil:

@@ -178,3 +178,14 @@ func TestHealthShowsNodeAtANewAddressBeforeItsFirstPoll(t *testing.T) {
 	first.Handle(c.GetTallyKey().Public(), &protocol.SyncRequest{Membership: membership}, func(protocol.Message) {})
 	requireProblem(t, first.GetHealth(), node.RedundancyLost, "Node 2 at new.example:1")
 }
+
+func TestHealthNamesNoKeeperWhileTheResultIsStored(t *testing.T) {
+	c, detail := newReportingCluster(t, 1), ""
+	c.sendReports(allRelays)
+	c.nodes[0].disk.prefix = "results/"
+	c.nodes[0].disk.duringWrite = func() { detail = c.nodes[0].tally.GetHealth().Rounds[0].Detail }
+	c.requireTotal(allRelays)
+	if expected := "assembling and storing the result"; detail != expected {
+		t.Errorf("the round's detail is %q, expected %q", detail, expected)
+	}
+}
