@@ -99,7 +99,7 @@ A replaced node used to retry its joins from 5 ms on, in up to 25 registers: ove
 ## Two proposers
 
 Relays prefer one node of a shard, but turn to the next when it is slow, so two nodes can propose for a long time. A node that promises another's ballot waits four to eight
-phases before it prepares, and longer after each failure. Three proposers that never pause make 750 to 790 commits in the time of 1,000 undisturbed ones, each at least 230
+phases before it prepares, and longer after each failure, or until the other has [committed and is idle](bugs/slow-disks-delay-proposal.md). Three proposers that never pause make 750 to 800 commits in the time of 1,000 undisturbed ones, each at least 230
 (`TestCompetingProposersAllMakeProgress`). The random schedules found two wrong guesses:
 
 - Each foreign ballot restarted the wait, so two nodes that alternated starved the third for a minute. An attempt now yields at most twice.
@@ -112,7 +112,7 @@ because a proposer accepts its own value before it sends it. The exhaustively se
 ## Coordination
 
 There is no election. Slots 0 to 2 store the drafts and each proposal. A node does a coordinator's task if every earlier slot is unreachable, or has had two poll intervals
-(2 to 30 s) for it. Two coordinators find the same draft and the same proposal in the registers. Placing those registers by hashing would gain nothing: a round needs every shard, so
+(2 to 30 s) for it. For a proposal it also gets ten writes, counted again from each closed shard, the draft and the approval. Two coordinators find the same draft and the same proposal in the registers. Placing those registers by hashing would gain nothing: a round needs every shard, so
 it is lost with any two nodes of one anyway.
 
 The thresholds are checked on a committed read, taken with the forecast, which also takes the ballots. We first assumed that included sets only grow. A shard that lost two disks during the closing

@@ -15,13 +15,12 @@ type MonitoredStore struct {
 	Store
 	runtime Runtime
 	timeout atomic.Int64
+	latency atomic.Int64
 
 	mutex sync.Mutex
 	// writeStarts holds the uptime at which each running write began, oldest first, and lastWriteStart that of the latest.
 	writeStarts    []time.Duration
 	lastWriteStart time.Duration
-	// latency is the duration of the write that has ended last.
-	latency time.Duration
 }
 
 // NewMonitoredStore measures the writes of store by the uptime of runtime.
@@ -36,7 +35,11 @@ func (s *MonitoredStore) SetTimeout(timeout time.Duration) { s.timeout.Store(int
 // a write may hold.
 func (s *MonitoredStore) FindStall() (_ time.Duration, isStalled bool) {
 	duration, _ := s.GetDurations()
-	return duration.Round(time.Second), duration >= max(time.Duration(s.timeout.Load()), minStorageTimeout)
+	return duration.Round(time.Second), s.isStall(duration)
+}
+
+func (s *MonitoredStore) isStall(duration time.Duration) bool {
+	return duration >= max(time.Duration(s.timeout.Load()), minStorageTimeout)
 }
 
 // BeginWrite returns the function that ends the write.
@@ -49,16 +52,12 @@ func (s *MonitoredStore) BeginWrite() (endWrite func()) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		index := slices.Index(s.writeStarts, start)
-		s.writeStarts, s.latency = slices.Delete(s.writeStarts, index, index+1), s.runtime.GetUptime()-start
+		s.writeStarts = slices.Delete(s.writeStarts, index, index+1)
 	}
 }
 
-// GetLatency returns the duration of the write that has ended last.
-func (s *MonitoredStore) GetLatency() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.latency
-}
+// GetLatency returns the duration of the latest Write that has not stalled. The other operations have fewer fsyncs, or none.
+func (s *MonitoredStore) GetLatency() time.Duration { return time.Duration(s.latency.Load()) }
 
 // GetDurations returns how long the oldest running write has taken or, if none is running, how long ago the latest began.
 func (s *MonitoredStore) GetDurations() (writeDuration, idleDuration time.Duration) {
@@ -73,7 +72,12 @@ func (s *MonitoredStore) GetDurations() (writeDuration, idleDuration time.Durati
 // Write implements Store.
 func (s *MonitoredStore) Write(name string, data []byte) error {
 	defer s.BeginWrite()()
-	return s.Store.Write(name, data)
+	start := s.runtime.GetUptime()
+	err := s.Store.Write(name, data)
+	if duration := s.runtime.GetUptime() - start; !s.isStall(duration) {
+		s.latency.Store(int64(duration))
+	}
+	return err
 }
 
 // Remove implements Store.

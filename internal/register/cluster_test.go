@@ -31,6 +31,8 @@ type cluster struct {
 	drawDelay func(from, to int) time.Duration
 	// taskDelay is the time that a node takes to start a task, such as a write.
 	taskDelay func() time.Duration
+	// writeLatency is the result of Options.GetWriteLatency.
+	writeLatency time.Duration
 	// reachesPredecessor reports whether a request goes to the target's predecessor, if it has one.
 	reachesPredecessor func(from, to int) bool
 	// onStart is called for each run of a node.
@@ -117,6 +119,7 @@ func (c *cluster) startNode(slot int) {
 			return network.Collector{Address: strconv.Itoa(slot)}, c.nodes[slot].run != nil
 		},
 		AllowsPartialJoin: func(hasJoined bool) bool { return hasJoined || n.isDiskOlder },
+		GetWriteLatency:   func() time.Duration { return c.writeLatency },
 	})
 	r.Wake()
 	c.onStart(r)

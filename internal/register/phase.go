@@ -70,10 +70,11 @@ func (r *Register) runPhase(nodes nodeList, request *protocol.RegisterRequest, v
 	})
 }
 
+// getTimeout allows for a peer's running write and the one that stores its grant, even before any phase has ended.
 func (r *Register) getTimeout() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.timeout
+	return min(max(r.timeout, minTimeout+2*r.GetWriteLatency()), maxTimeout)
 }
 
 // recordDuration adapts the timeout to the disks and links. It does not grow while the nodes are unreachable, because

@@ -3,6 +3,7 @@ package register
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -53,6 +54,9 @@ type proposer struct {
 	backoffStart               time.Time
 	backoff                    time.Duration
 	backoffCount, failureCount int
+	// If the promised ballot is another proposer's, the backoff also ends idleTimeout after its latest commit has arrived.
+	lastAccept  time.Time
+	idleTimeout time.Duration
 	// latency is the duration of the latest phase that succeeded.
 	latency, timeout time.Duration
 }
@@ -80,7 +84,7 @@ func (r *Register) Step(alarm *node.Alarm) {
 }
 
 func (r *Register) beginAttempt(alarm *node.Alarm) bool {
-	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !alarm.PollElapsed(r.backoffStart, r.backoff) {
+	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !r.pollBackoff(alarm) {
 		return false
 	}
 	isBlocked := !r.isVoter && !r.canJoin()
@@ -108,24 +112,45 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 	return true
 }
 
+// pollBackoff reports whether the backoff has elapsed, or the proposer that it protects has committed and sends no more.
+func (r *Register) pollBackoff(alarm *node.Alarm) bool {
+	hasPeerCommitted := r.isVoter && r.promise.Proposer != r.proposerID && r.accepted.Ballot == r.promise
+	return alarm.PollElapsed(r.backoffStart, r.backoff) || hasPeerCommitted && alarm.PollElapsed(r.lastAccept, r.idleTimeout)
+}
+
+// recordPeerCommit leaves another proposer the time to finish the commit that has arrived, and to send its next one.
+// The slots' timeouts differ, so that two waiting nodes do not prepare at once.
+func (r *Register) recordPeerCommit() {
+	offset := maxBackoff * time.Duration(slices.Index(r.Slots, r.env.NodeIndex)) / time.Duration(len(r.Slots))
+	r.lastAccept, r.idleTimeout = r.env.Now(), max(r.latency, r.GetWriteLatency())*5/4+maxBackoff+offset
+	if r.change != nil {
+		r.env.Wake()
+	}
+}
+
 // backOffAfterPreemption follows a promise to another proposer.
-func (r *Register) backOffAfterPreemption() {
+func (r *Register) backOffAfterPreemption(isJoin bool) {
 	if !r.isVoter || r.change != nil {
 		r.backoffCount++
 	}
 	if r.backoffCount <= maxBackoffCount {
-		r.startBackoff(minBackoff)
+		r.startBackoff(minBackoff, !isJoin)
 	}
 }
 
-// startBackoff delays the next attempt, so that another proposer can prepare and commit undisturbed.
-func (r *Register) startBackoff(minimum time.Duration) {
+// startBackoff delays the next attempt, so that another proposer can prepare and commit undisturbed. If
+// awaitsCommit is set, a phase counts as at least one write, whatever this node's own phases have taken.
+func (r *Register) startBackoff(minimum time.Duration, awaitsCommit bool) {
+	latency := r.latency
+	if awaitsCommit && r.isVoter {
+		latency = max(latency, r.GetWriteLatency())
+	}
 	// All nodes join all registers of a round at once, so their requests grow with the square of the number of nodes.
 	var joinDelay time.Duration
 	if !r.isVoter {
 		joinDelay = time.Duration(max(len(r.Slots)-3, 0)) * minRetryDelay
 	}
-	backoff := max(joinDelay, backoffPhaseCount*r.latency, min(max(backoffPhaseCount*r.latency, minimum)<<min(r.failureCount, 10), maxBackoff))
+	backoff := max(joinDelay, backoffPhaseCount*latency, min(max(backoffPhaseCount*latency, minimum)<<min(r.failureCount, 10), maxBackoff))
 	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.Random()%uint64(backoff))
 }
 
@@ -206,7 +231,7 @@ func (r *Register) failAttempt(err error) {
 	if !errors.Is(err, errPreempted) {
 		done, minimum = r.takeUpdate(), minRetryDelay
 	}
-	r.startBackoff(minimum)
+	r.startBackoff(minimum, errors.Is(err, errPreempted))
 	r.version, r.base, r.isAttempting = protocol.RegisterVersion{}, Value{}, false
 	r.failureCount++
 	r.endDeletedUpdate()

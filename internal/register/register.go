@@ -40,6 +40,9 @@ type Options struct {
 	Sender protocol.NodeRun
 	// Pacer is shared by the registers of the node. It may be nil.
 	Pacer *Pacer
+	// GetWriteLatency returns the duration of a write to this node's disk, which stands for the peers' too. It must not call
+	// the register.
+	GetWriteLatency func() time.Duration
 }
 
 // Register is one node's replica and proposer. It is safe for concurrent use, and holds no lock while it calls the
@@ -145,7 +148,7 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 		r.promise = ballot
 		r.revision++
 		if ballot.Proposer != r.proposerID {
-			r.backOffAfterPreemption()
+			r.backOffAfterPreemption(request.IsJoin)
 		}
 	}
 	response := &protocol.RegisterResponse{Slot: r.env.NodeIndex, IsVoter: r.isVoter, Proposer: r.proposerID, Joins: r.joins, Promise: r.promise, Accepted: r.accepted}
@@ -164,6 +167,9 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 		}
 		r.accepted, r.value = request.Version, value
 		r.revision++
+		if ballot.Proposer != r.proposerID {
+			r.recordPeerCommit()
+		}
 	}
 	return response, true
 }

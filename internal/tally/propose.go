@@ -78,7 +78,10 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	hasProposal := len(c.proposal.GetValue().Head) > 0
 	// Shortly before the expiry there is no time to wait for an earlier coordinator after the deadline.
 	lastWait := findLatest(c.round.Times.GetExpiryTime().Add(-2*c.round.Measurement.Schedule.ReportGrace), c.round.GetReportDeadline())
-	state.isActive = state.isActive || state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r), alarm, timing)
+	if !state.isActive {
+		state.standby.recordProgress(c.countCompletedSteps(), alarm.Now)
+		state.isActive = state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r), alarm, timing)
+	}
 	// The attempts of a node that is cut off would only preempt the one that has taken over.
 	if !state.isActive || t.isCutOffFrom(c.proposal.Slots) {
 		return
@@ -113,6 +116,18 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		s.isComplete = true
 		t.env.Go(func() { t.finishScan(c, state, s, timing) })
 	}
+}
+
+// countCompletedSteps counts what this node's replicas have accepted from any coordinator: the closing of each shard, the
+// draft and its approval.
+func (c *collection) countCompletedSteps() (stepCount int) {
+	for _, s := range c.shards {
+		if s != nil && s.isReplicaClosed() {
+			stepCount++
+		}
+	}
+	proposal := c.proposal.GetValue()
+	return stepCount + min(len(proposal.Head), 1) + min(len(proposal.ReadLog()), 1)
 }
 
 // estimateWriteTimes returns by slot how long the writes of a proposal may take. It omits the nodes that lack a keeper while

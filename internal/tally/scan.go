@@ -15,9 +15,14 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// shardHedgeDelay is how long a shard's node may be silent before the next is asked too. It exceeds a preparation and
-// a commit across continents, because two nodes that propose at once delay each other.
-const shardHedgeDelay = time.Second
+// Two nodes that propose at once preempt each other, so a shard's node has the time of a preparation and a commit before
+// the next is asked too.
+const (
+	// shardHedgeDelay exceeds their round trips across continents.
+	shardHedgeDelay = time.Second
+	// shardWriteCount covers their three writes in sequence, each of which may wait for one that is running.
+	shardWriteCount = 6
+)
 
 // scan is one read of every shard, which may close them. The tally's mutex guards it.
 type scan struct {
@@ -75,13 +80,12 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 			continue
 		}
 		isAnswered = false
-		isWaiting := slices.ContainsFunc(query.retries[:], func(retry node.Retry) bool { return retry.IsRunning() && retry.LastError == nil })
-		if isWaiting && !alarm.PollElapsed(query.lastSent, shardHedgeDelay) {
-			continue
-		}
 		slots := c.round.ListShardNodes(index)
 		if own := slices.Index(slots, t.env.NodeIndex); own > 0 && own < network.ReplicaCount && s.prefersOwnReplica {
 			slots[0], slots[own] = slots[own], slots[0]
+		}
+		if delay := t.computeHedgeDelay(query, slots, siblings); delay > 0 && !alarm.PollElapsed(query.lastSent, delay) {
+			continue
 		}
 		for rank, slot := range slots {
 			retry := &query.retries[rank]
@@ -106,6 +110,21 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 		}
 	}
 	return isAnswered
+}
+
+// computeHedgeDelay returns how long after query.lastSent no further node of slots is asked. It is 0 unless a request is
+// running at a node that has not failed before. A node that fails its polls gets no time for writes.
+func (t *Tally) computeHedgeDelay(query *shardQuery, slots []int, siblings []ledger.PeerStatus) (delay time.Duration) {
+	for rank, slot := range slots {
+		if retry := &query.retries[rank]; !retry.IsRunning() || retry.LastError != nil {
+			continue
+		}
+		if slot == t.env.NodeIndex || findSibling(siblings, slot).IsReachable {
+			return min(shardHedgeDelay+shardWriteCount*t.outages.store.GetLatency(), maxTakeoverDelay)
+		}
+		delay = shardHedgeDelay
+	}
+	return delay
 }
 
 // buildSnapshot combines the responses of a complete scan, and releases them.

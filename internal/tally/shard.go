@@ -32,6 +32,8 @@ type shard struct {
 	isClosed  bool
 	// isLoaded is set once this run has committed, or has found nothing to learn.
 	isLoaded bool
+	// lastOpenValue is the latest value in which isReplicaClosed has found no closingRecord.
+	lastOpenValue register.Value
 
 	// waiting holds the operations that no commit has taken, and group those of the commit that is running.
 	waiting, group []*operation
@@ -72,6 +74,23 @@ func (s *shard) getRecord(relayIndex int) (_ relayRecord, isClosed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.records[relayIndex], s.isClosed
+}
+
+// isReplicaClosed reports whether this node has accepted the closing, which need not be committed.
+func (s *shard) isReplicaClosed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	value := s.register.GetValue()
+	log, isExtension := value.ReadLogAfter(s.lastOpenValue)
+	if !isExtension {
+		log = value.ReadLog()
+	}
+	isClosed, err := readRecords(log, len(s.c.roster.Relays), func(int, relayRecord) {})
+	s.c.env.ExitOnError(err)
+	if !isClosed {
+		s.lastOpenValue = value
+	}
+	return isClosed
 }
 
 // submit reports whether there is memory for o. It does not retain the memory of o.report.

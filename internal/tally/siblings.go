@@ -83,7 +83,10 @@ func (t *Tally) openRegister(name string, slots []int, allowsPartialJoin func(ha
 		sibling := findSibling(t.listSiblings(), slot)
 		return sibling.Collector, sibling.IsReachable
 	}
-	return register.Open(t.env, register.Options{Name: name, Slots: slots, FindNode: findNode, AllowsPartialJoin: allowsPartialJoin, Sender: t.ledger.GetRun(), Pacer: &t.pacer})
+	return register.Open(t.env, register.Options{
+		Name: name, Slots: slots, FindNode: findNode, AllowsPartialJoin: allowsPartialJoin, Sender: t.ledger.GetRun(), Pacer: &t.pacer,
+		GetWriteLatency: t.outages.store.GetLatency,
+	})
 }
 
 // announceJoins calls Register.AnnounceJoins for each sibling that has returned, or whose slot has a new holder.
@@ -199,10 +202,19 @@ func (t *Tally) findRegister(name string) *register.Register {
 type standby struct {
 	// dueSince is when the task became due, and zero while it is not.
 	dueSince time.Time
+	// completedCount is the greatest number of the task's steps that have been seen completed, and lastProgress when it grew.
+	completedCount int
+	lastProgress   time.Time
+}
+
+func (s *standby) recordProgress(completedCount int, now time.Time) {
+	if completedCount > s.completedCount {
+		s.completedCount, s.lastProgress = completedCount, now
+	}
 }
 
 // pollTakeover reports whether every earlier coordinator is unreachable or cut off, or has had its time since the task became due.
-// writeTimes extends that time by slot, and may be nil.
+// writeTimes extends that time by slot, and also counts from lastProgress. It may be nil.
 func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Duration, alarm *node.Alarm, timing ledger.Timing) bool {
 	if !isDue {
 		s.dueSince = time.Time{}
@@ -212,12 +224,13 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Dur
 	if t.env.NodeIndex >= max(protocol.CountReplicas(t.countUsableNodes()), network.ReplicaCount) {
 		return false
 	}
-	delay := time.Duration(0)
+	var delay, progressTimeout time.Duration
 	for _, sibling := range t.listSiblings() {
 		// A sibling that this run has not polled yet may well be running.
 		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable && !sibling.IsCutOff || sibling.LastContact.IsZero() && sibling.LastError == nil) {
 			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot], maxTakeoverDelay)
+			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
 		}
 	}
-	return delay == 0 || isDue && alarm.PollElapsed(s.dueSince, delay)
+	return delay == 0 || isDue && alarm.PollElapsed(s.dueSince, delay) && alarm.PollElapsed(s.lastProgress, progressTimeout)
 }

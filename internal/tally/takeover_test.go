@@ -135,3 +135,37 @@ func TestJoiningNodesArePolledAtABoundedRate(t *testing.T) {
 		t.Errorf("node 0 has sent %d polls in 0.9 s, expected 1 or 2 per sibling", pollCount)
 	}
 }
+
+// Node 0 reaches the shards from 1 s after the deadline. No request for the proposal's register arrives.
+func TestTakeoverOfAProposalCountsWritesFromTheLatestProgress(t *testing.T) {
+	const latency = time.Second
+	c := newCluster(t, 3)
+	c.describeRound()
+	c.stopNode(2)
+	c.enrollRelays()
+	c.advanceTo(c.round.Times.GetEndTime())
+	c.sendReports(allRelays)
+	deadline := c.round.GetReportDeadline()
+	c.advanceTo(deadline.Add(-30 * time.Second))
+	var closingTime, takenOverAt time.Time
+	for slot, n := range c.nodes {
+		n.isCallLost = func(request protocol.Message) bool {
+			_, isScan := request.(*protocol.ShardRequest)
+			update, isUpdate := request.(*protocol.RegisterRequest)
+			if !isUpdate || !strings.HasPrefix(update.Name, roundID.String()) {
+				return isScan
+			}
+			if slot == 1 && takenOverAt.IsZero() {
+				takenOverAt = c.runtime.Now()
+			} else if slot == 0 && update.Value != nil && takenOverAt.IsZero() {
+				closingTime = c.runtime.Now()
+			}
+			return strings.HasSuffix(update.Name, "proposal") || c.runtime.Now().Before(deadline.Add(time.Second))
+		}
+	}
+	c.nodes[1].disk.Store = slowStore{c.nodes[1].store, c.nodes[1], latency, deadline.Add(30 * latency)}
+	c.runUntil(2*time.Minute, func() bool { return !takenOverAt.IsZero() })
+	if delay := takenOverAt.Sub(closingTime); delay < 10*latency || delay > 20*latency {
+		t.Errorf("node 1 takes over %s after the closing, expected 10 to 20 writes of %s", delay, latency)
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** Node 1 took over after two poll intervals, which were 4 s, while node 0 needed up to ten writes in sequence to close the shards and store the draft and its approval. Each preemption cost a backoff and a new preparation. The consent's approval had added one more step at which they met.
 
-**Fix.** For the proposal, a node also leaves each earlier coordinator the time of ten writes of its own disk, unless that one lacks a keeper and this one reaches all. With a fixed delay of that size, 30 rounds took 7 to 26 s, with a median of 13 s.
+**Fix.** For the proposal, a node also leaves each earlier coordinator the time of ten writes of its own disk, unless that one lacks a keeper and this one reaches all. With a fixed delay of that size, 30 rounds took 7 to 26 s, with a median of 13 s. The remaining tail had [further causes](slow-disks-delay-proposal.md).
 
 **First attempt.** The wait applied to descriptions and votes too, and to nodes without a keeper. An independent model showed that it then lost rounds with a `publish_timeout` of 22 s, writes of 0.8 s, and node 0 cut off from a keeper.
 

@@ -1,0 +1,54 @@
+package register_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/register"
+)
+
+const slowWriteLatency = 2100 * time.Millisecond
+
+// newSlowCluster returns nodes that have joined on fast disks, so that no phase has measured slowWriteLatency.
+func newSlowCluster(t *testing.T) *cluster {
+	c := newRunningCluster(t, 3, []byte("entry"))
+	c.writeLatency = slowWriteLatency
+	c.taskDelay = func() time.Duration { return slowWriteLatency }
+	return c
+}
+
+func TestFirstUpdateAllowsForSlowWrites(t *testing.T) {
+	_, err := newSlowCluster(t).update(1, keepValue)
+	assert.RequireNoError(t, err)
+}
+
+func TestFirstBackoffAllowsForSlowWrites(t *testing.T) {
+	c, isCommitted := newSlowCluster(t), false
+	c.nodes[0].run = nil
+	c.sentCount = 0
+	c.nodes[1].run.register.Update(keepValue, func(_ register.Value, err error) { isCommitted = err == nil })
+	c.runUntil(time.Minute, func() bool { return c.sentCount > 0 })
+	c.runFor(2 * oneWayDelay)
+	// Node 2 begins its preparation without delay, unless it is in a backoff.
+	c.runFor(slowWriteLatency / 2)
+	c.taskDelay = func() time.Duration { return 0 }
+	c.nodes[2].run.register.Update(keepValue, func(register.Value, error) {})
+	c.taskDelay = func() time.Duration { return slowWriteLatency }
+	if !c.runUntil(2*slowWriteLatency, func() bool { return isCommitted }) {
+		t.Error("node 2 has preempted the commit of node 1")
+	}
+}
+
+// An update takes four tasks: its start and three writes. The nodes alternate, so each begins in a backoff.
+func TestBackoffEndsAfterTheOtherProposersCommit(t *testing.T) {
+	c := newSlowCluster(t)
+	for index := range 12 {
+		start := c.now
+		_, err := c.update(index%2, keepValue)
+		assert.RequireNoError(t, err)
+		if duration := c.now - start; duration > 5*slowWriteLatency {
+			t.Errorf("update %d has taken %s, expected at most 5 writes of %s", index, duration, slowWriteLatency)
+		}
+	}
+}
