@@ -51,6 +51,22 @@ func rotateAfterFollowerCrash(t *testing.T) (l *followedLog, relay *ticktest.Rel
 	return l, relay, writtenTick
 }
 
+// After a crash, an earlier mark would cost rounds that precede the follower's start, and a later one could hide unread lines.
+func TestReadMarkOfARunningFollowerIsItsStartTime(t *testing.T) {
+	t.Parallel()
+	earliest := time.Now().Truncate(time.Second) // A file system may store whole seconds.
+	l, directory := startFollowingWithRunDirectory(t)
+	latest := time.Now()
+	l.waitForLogRunCount(directory, 1)
+	l.appendLines(heartbeatLine)
+	l.waitForLogRunCount(directory, 0)
+	if readAt := directory.GetMarkTime(runfile.GetReadMark(l.path)); readAt.Before(earliest) || readAt.After(latest) {
+		t.Errorf("readAt is %v, expected a time from %v to %v", readAt, earliest, latest)
+	}
+	_, err := l.stop()
+	assert.RequireNoError(t, err)
+}
+
 func TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss(t *testing.T) {
 	t.Parallel()
 	l, relay, _ := rotateAfterFollowerCrash(t)
