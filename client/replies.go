@@ -107,6 +107,7 @@ func (c *Client) handleWelcome(current *session, m tick.Welcome) {
 	defer c.notifyWaiters()
 	defer s.wakeWriter()
 	current.welcomed, c.isReachable = true, true
+	s.welcomeCount++
 	if c.attemptCount++; current.hasLostFrom {
 		s.lostFrom = 0
 	}

@@ -57,6 +57,7 @@ func (c *Client) runSessions(s *stream) {
 			return
 		}
 		nextAttempt := time.After(reconnectInterval)
+		c.scheduleRunFile(s)
 		current, cause := c.runSession(s)
 		// The time of errResynchronizing depends on the volume of events, so it must not reach a log.
 		hasFailedToConnect := (current == nil || !current.welcomed) && !errors.Is(cause, errResynchronizing)
@@ -106,6 +107,37 @@ func (c *Client) hasHeldConnection() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.ContainsFunc(c.streams, func(s *stream) bool { return s.heldTick != 0 && s.session != nil && s.session.welcomed })
+}
+
+// scheduleRunFile saves the run file of s unless the attempt that now begins is welcomed in time. A connection proves nothing, because
+// it may be in the listen backlog of a relay that never accepts it. The write begins before Open times out, and runs in the
+// background, because a slow fsync must not become a forwarder's lag.
+func (c *Client) scheduleRunFile(s *stream) {
+	c.mutex.Lock()
+	welcomeCount, delay := s.welcomeCount, min(reconnectInterval, c.options.ConnectTimeout/2)
+	if c.isForwarder() && !c.options.Batch && c.attemptCount == 0 {
+		delay = 0 // The writer of its input does not wait for Open.
+	}
+	c.mutex.Unlock()
+	isWelcomed := func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return s.welcomeCount > welcomeCount
+	}
+	c.goroutines.Go(func() {
+		select {
+		case <-c.background.Done():
+		case <-time.After(delay):
+		}
+		s.runFileMutex.Lock()
+		defer s.runFileMutex.Unlock()
+		if isWelcomed() {
+			return
+		}
+		if c.saveRunFile(s); isWelcomed() {
+			c.removeRunFile(s)
+		}
+	})
 }
 
 // saveRunFile tells a relay that may not know s to wait for it. Otherwise a crash would pass for time without a daemon.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
@@ -26,6 +27,10 @@ type stream struct {
 	announced  bool     // a hello, or a run file, may have reached the relay
 	hasRunFile bool
 	finished   bool // goodbye follows the open tick
+	// welcomeCount is the number of connections that the relay has welcomed.
+	welcomeCount int
+	// runFileMutex keeps scheduleRunFile from removing the file of a later attempt. It is locked before Client.mutex.
+	runFileMutex sync.Mutex
 	// heldTick is the first tick that may not be closed on a connection, or 0. See Client.HoldTicks.
 	heldTick int64
 	// isWaiting is set for a batch job until it has an event or the relay counts. It has nothing to lose, so it sends no tick.

@@ -203,8 +203,8 @@ class Source:
         if len(self._streams) == 1:
             with contextlib.suppress(OSError):  # The task tries again, and logs the cause.
                 stream.connection = self._open_connection(stream)
-        if not stream.connection:
-            self._save_run_file(stream)
+        # The relay may never accept the connection. The file alone would stand for a disconnected source.
+        self._save_run_file(stream)
         task = asyncio.create_task(self._run_connections(stream))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -276,6 +276,12 @@ class Source:
         if not self._is_batch:
             create_empty_file(self._format_run_path(stream))  # It exists, unless a relay has read and removed it.
 
+    async def _maintain_run_file(self, stream: Stream) -> None:
+        """Save the run file until cancelled. A connection without a welcome may be in the listen backlog."""
+        while True:
+            await asyncio.sleep(RECONNECT_SECONDS)
+            self._save_run_file(stream)
+
     def _open_connection(self, stream: Stream) -> socket.socket:
         """Connect and send the hello of stream without blocking."""
         hello = {
@@ -304,11 +310,13 @@ class Source:
         connection, stream.connection = stream.connection or self._open_connection(stream), None
         reader, writer = await asyncio.open_unix_connection(sock=connection)
         writing: asyncio.Task[None] | None = None
+        run_file_task = asyncio.create_task(self._maintain_run_file(stream))
         try:
             while (line := await reader.readline()).endswith(b"\n"):
                 name, body = json.loads(line)
                 if name == "welcome":
                     self._is_in_outage = False
+                    run_file_task.cancel()
                     with contextlib.suppress(OSError):
                         os.remove(self._format_run_path(stream))
                     # The rest of a lost tick is lost too. In the next tick, it could count in the next round.
@@ -340,6 +348,7 @@ class Source:
                 raise
             return False  # The next connection attempt has the cause of an outage, if there is one.
         finally:
+            run_file_task.cancel()
             stream.is_delivered = False
             if writing:
                 writing.cancel()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -238,10 +239,11 @@ async def run_source() -> None:
     os._exit(0)
 asyncio.run(run_source())`
 
-// A run file beside a running relay would stand for a disconnected source, and block the other sources until the first await.
-func TestSourceConnectsOrLeavesARunFileBeforeItsFirstAwait(t *testing.T) {
+// The relay may never accept the connection, so the run file is always required. Without the hello, that file would stand for a
+// disconnected source, and block the other sources of a running relay until the first await.
+func TestSourceSendsItsHelloAndLeavesARunFileBeforeItsFirstAwait(t *testing.T) {
 	t.Parallel()
-	for isRelayRunning, expectedRunCount := range map[bool]int{false: 1, true: 0} {
+	for _, isRelayRunning := range []bool{false, true} {
 		relay := ticktest.StartRelay(t, ticktest.Behavior{})
 		directory := runfile.FindDirectory(relay.SocketPath)
 		assert.RequireNoError(t, directory.Create(-1))
@@ -251,11 +253,55 @@ func TestSourceConnectsOrLeavesARunFileBeforeItsFirstAwait(t *testing.T) {
 		command, stderr := newSourceCommand(t, relay)
 		command.Args = []string{"python3", "-B", "-c", earlyCrashScript, relay.SocketPath}
 		runErr := command.Run()
-		if runs, err := directory.ListRuns(); runErr != nil || err != nil || len(runs) != expectedRunCount {
-			t.Fatalf("the runs are %+v with errors %v and %v and stderr %q, expected %d", runs, runErr, err, stderr, expectedRunCount)
+		runs, err := directory.ListRuns()
+		if runErr != nil || err != nil || len(runs) != 1 {
+			t.Fatalf("isRelayRunning %t: the runs are %+v with errors %v and %v and stderr %q, expected 1", isRelayRunning, runs, runErr, err, stderr)
 		}
 		if isRelayRunning {
-			relay.WaitUntil(func(r ticktest.Record) bool { return r.HelloCount == 1 })
+			relay.WaitUntil(func(r ticktest.Record) bool { return slices.Equal(r.Sources, []string{runs[0].Source}) })
 		}
 	}
+}
+
+const idleDaemonScript = `import asyncio, sys
+from kalcount_source import Source
+async def run_source() -> None:
+    source = Source(sys.argv[1])
+    await asyncio.sleep(3600)
+    await source.close()
+asyncio.run(run_source())`
+
+func TestSourceKeepsARunFileWhileItsReconnectionHasNoWelcome(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay.Stop()
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, directory.Create(-1))
+	waitForRunCount := func(expected int) (runs []tick.Hello) {
+		t.Helper()
+		relay.WaitUntil(func(ticktest.Record) bool {
+			var err error
+			runs, err = directory.ListRuns()
+			return err == nil && len(runs) == expected
+		})
+		return runs
+	}
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: relay.SocketPath})
+	assert.RequireNoError(t, err)
+	defer listener.Close()
+	command, _ := newSourceCommand(t, relay)
+	command.Args = []string{"python3", "-B", "-c", idleDaemonScript, relay.SocketPath}
+	assert.RequireNoError(t, errors.Join(listener.SetDeadline(time.Now().Add(time.Minute)), command.Start()))
+	t.Cleanup(func() { _ = command.Wait() }) // The end of t.Context kills it.
+	first, err := listener.Accept()
+	assert.RequireNoError(t, err)
+	first.Close()
+	second, err := listener.Accept()
+	assert.RequireNoError(t, err)
+	// The file of the first attempt is removed, as by a relay that then stops.
+	assert.RequireNoError(t, directory.RemoveRun(waitForRunCount(1)[0]))
+	waitForRunCount(1)
+	assert.RequireNoError(t, errors.Join(second.Close(), listener.Close()))
+	relay.Start()
+	waitForRunCount(0)
 }

@@ -65,7 +65,7 @@ func (d Directory) formatRunPath(hello tick.Hello) string {
 	return d.formatPath(formatRunName(hello))
 }
 
-// SaveRun records a source that is running, but cannot connect. hello.Source must be valid in a file name.
+// SaveRun records a source that is running, but has no welcome. hello.Source must be valid in a file name.
 func (d Directory) SaveRun(hello tick.Hello) error {
 	return d.saveFile(d.formatRunPath(hello), time.Time{})
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A regression of [the fix for a crash in that time](unseen-run-passes-for-downtime.md). The relay took the run file for a disconnected source, and the other daemon's acknowledgment could wait only so long for it.
 
-**Fix.** `Source()` connects and sends its hello without blocking, and creates the run file only if that fails.
+**Fix.** `Source()` connects and sends its hello without blocking, and the relay ignores the run file of a connected ID. At first it created the file only if the connection failed, which [hid a crash](unaccepted-connection-hides-crash.md).
 
 **Cost.** None. If the relay is down at `Source()` and returns before the first `await`, the source counts as disconnected until then, like one that stalls in an outage.
 
-**Test.** `TestSourceConnectsOrLeavesARunFileBeforeItsFirstAwait`, which replaces a test that expected the file beside a running relay.
+**Test.** `TestSourceSendsItsHelloAndLeavesARunFileBeforeItsFirstAwait`.

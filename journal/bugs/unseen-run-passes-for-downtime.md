@@ -17,4 +17,4 @@ and takes an unknown ID for a source that has just disconnected without a goodby
 
 **Tests.** `TestRecordedRunThatNeverConnectsIsACrash`, `TestRunIsRecordedUntilTheRelayKnowsIt`.
 
-**Second find,** from an independent model's lead. The Python `Source` tried to connect only at its caller's first `await`, so a crash before that left no file. It now [connects or creates the file](python-startup-blocks-other-source.md) before it returns.
+**Second find,** from an independent model's lead. The Python `Source` tried to connect only at its caller's first `await`, so a crash before that left no file. It now [connects and creates the file](python-startup-blocks-other-source.md) before it returns.
