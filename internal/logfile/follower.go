@@ -272,7 +272,7 @@ func (f *Follower) checkLine(file *openFile, line []byte) {
 		f.loss = cmp.Or(f.loss, errIncompleteLine)
 	case isHeartbeat(line):
 		f.checkHeartbeat(line)
-	case beginsObject(line):
+	case isEvent(line):
 		f.loss = cmp.Or(f.loss, f.chain.addEvent())
 	}
 	f.handleLine(line)

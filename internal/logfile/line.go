@@ -6,12 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 )
 
 // maxBraceCount bounds the quadratic search for an event at the end of an invalid line.
 const maxBraceCount = 1024
 
 var errIncompleteLine = fmt.Errorf("%w: a writer has left an incomplete line", ErrLinesLost)
+
+var (
+	// eventStartPattern matches a brace that may begin an event: any that is not closed before a quote or the next one, unlike that of "{main}".
+	eventStartPattern = regexp.MustCompile(`\{[^{}"]*([{"]|$)`)
+	// trailerPattern matches a separator or an indented comment. Other text after an object may be the next line, after a cut before the newline.
+	trailerPattern = regexp.MustCompile(`^(\s*[,;]|\s+(#|//))`)
+)
 
 // isTorn reports whether line is what a partial write leaves: the start of an object, or any text with the next writer's event
 // appended. Any other invalid line is the relay's to reject.
@@ -20,7 +28,7 @@ func isTorn(line []byte) bool {
 		return false
 	}
 	isObject := beginsObject(line)
-	if isObject && (line[len(line)-1] != '}' || errors.Is(json.NewDecoder(bytes.NewReader(line)).Decode(&struct{}{}), io.ErrUnexpectedEOF)) {
+	if isObject && isCutShort(line) {
 		return true
 	}
 	for end, braceCount := len(line), 0; braceCount < maxBraceCount; braceCount++ {
@@ -32,6 +40,24 @@ func isTorn(line []byte) bool {
 		}
 	}
 	return isObject
+}
+
+// isCutShort reports whether an invalid line that begins with a brace may hold a part of an event's line.
+func isCutShort(line []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	err := decoder.Decode(&struct{}{})
+	if line[len(line)-1] == '}' {
+		return errors.Is(err, io.ErrUnexpectedEOF)
+	}
+	if err == nil && trailerPattern.Match(line[decoder.InputOffset():]) {
+		line = line[decoder.InputOffset():]
+	}
+	return eventStartPattern.Match(line)
+}
+
+// isEvent reports whether a heartbeat's event_count includes line, which need not be valid.
+func isEvent(line []byte) bool {
+	return beginsObject(line) && (line[len(line)-1] == '}' || eventStartPattern.Match(line))
 }
 
 func beginsObject(line []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(line, " \t"), []byte("{")) }
