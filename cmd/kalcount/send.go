@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"log"
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/logfile"
-	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
@@ -60,6 +58,12 @@ func newSendCommand() *cobra.Command {
 	var socketPath string
 	var isFollowing, isContinuous bool
 	s := &eventSender{inputName: "stdin", dial: unixsocket.Dial}
+	recordUsageError := func(command *cobra.Command, paths []string, err error) error {
+		if err != nil {
+			recordUnsentInputs(command, sendArguments{socketPath: socketPath, paths: paths, isFollowing: isFollowing, isContinuous: isContinuous})
+		}
+		return err
+	}
 	command := &cobra.Command{
 		Use:   "send --socket PATH [--follow | --continuous] [FILE]",
 		Short: "Send JSON Lines events from a file, a pipe or a log to a relay",
@@ -90,11 +94,14 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
   echo '{"type":"exit_circuit"}' | kalcount send --socket myrelay/events.sock
   kalcount send --socket myrelay/events.sock --follow /run/kalvane/events.jsonl`,
 		Args: func(command *cobra.Command, arguments []string) error {
-			err := cmp.Or(cobra.MaximumNArgs(1)(command, arguments), s.validateDurations())
-			if err != nil && !isFollowing && !isContinuous {
-				recordUnsentInputs(command, socketPath, arguments)
+			return recordUsageError(command, arguments, cobra.MaximumNArgs(1)(command, arguments))
+		},
+		PreRunE: func(command *cobra.Command, arguments []string) error {
+			err := cmp.Or(command.ValidateFlagGroups(), s.validateDurations())
+			if err == nil && isFollowing && (len(arguments) == 0 || arguments[0] == "-") {
+				err = errors.New("--follow needs the path of a log file")
 			}
-			return err
+			return recordUsageError(command, arguments, err)
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("timeout") {
@@ -117,21 +124,20 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 				return s.followLog(ctx, socketPath)
 			}
 			if err := s.inspectInput(); err != nil {
-				if !isContinuous {
-					recordUnsentInputs(command, socketPath, arguments)
-				}
-				return err
+				return recordUsageError(command, arguments, err)
 			}
-			if isContinuous {
-				return s.forwardPipe(ctx, socketPath)
+			if !isContinuous {
+				return s.sendBatch(ctx, socketPath)
 			}
-			return s.sendBatch(ctx, socketPath)
+			err := s.forwardPipe(ctx, socketPath)
+			if s.source == nil {
+				return recordUsageError(command, arguments, err)
+			}
+			return err
 		},
 	}
 	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		if !isFollowing && !isContinuous {
-			recordInvalidCommandLine(command, socketPath)
-		}
+		recordInvalidCommandLine(command, socketPath)
 		if command.HasParent() {
 			return command.Parent().FlagErrorFunc()(command, err)
 		}
@@ -148,44 +154,6 @@ a limit, unless --timeout is given. A further SIGINT gives up the round.`,
 	return command
 }
 
-// recordInvalidCommandLine records a batch whose arguments do not parse. Its input is unknown, so no repetition removes the record.
-func recordInvalidCommandLine(command *cobra.Command, parsedSocketPath string) {
-	socketPath, isBatch := findBatchSocketPath(os.Args)
-	if socketPath = cmp.Or(socketPath, parsedSocketPath); isBatch && socketPath != "" && !isTerminal(command.ErrOrStderr()) {
-		saveUnsentBatch(socketPath, rand.Text(), false)
-	}
-}
-
-// findBatchSocketPath returns the value of --socket in arguments that do not parse, and whether they are those of a batch.
-func findBatchSocketPath(arguments []string) (socketPath string, isBatch bool) {
-	for index, argument := range arguments {
-		name, value, hasValue := strings.Cut(argument, "=")
-		switch isEnabled, _ := strconv.ParseBool(value); strings.Replace(name, "--", "-", 1) {
-		case "-socket":
-			if socketPath = value; !hasValue && index+1 < len(arguments) {
-				socketPath = arguments[index+1]
-			}
-		case "-follow", "-continuous":
-			if isEnabled || !hasValue {
-				return "", false
-			}
-		}
-	}
-	return socketPath, true
-}
-
-// saveUnsentBatch records a batch that cannot start. The exit status shows the failure even if that fails.
-func saveUnsentBatch(socketPath, inputID string, isRepeatable bool) {
-	directory, now := runfile.FindDirectory(socketPath), time.Now()
-	if isRepeatable {
-		_ = directory.SaveFailedBatch(inputID, now)
-		return
-	}
-	record := directory.NewBatch(inputID, now)
-	defer record.Close()
-	_ = record.MarkFailed(now)
-}
-
 func (s *eventSender) validateDurations() error {
 	if s.timeout <= 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", s.timeout)
@@ -194,27 +162,6 @@ func (s *eventSender) validateDurations() error {
 		return fmt.Errorf("--max-lag is %v, expected at least %v", s.maxLag, defaultMaxLag)
 	}
 	return nil
-}
-
-// recordUnsentInputs records each batch of a command that cannot start. On a terminal that is a typing error, which its user sees.
-func recordUnsentInputs(command *cobra.Command, socketPath string, paths []string) {
-	if isTerminal(command.ErrOrStderr()) {
-		return
-	}
-	if len(paths) == 0 {
-		paths = []string{"-"}
-	}
-	for _, path := range paths {
-		input := &eventSender{inputName: path}
-		if path == "-" {
-			input.stdin = command.InOrStdin()
-		}
-		if input.inspectInput() != nil {
-			saveUnsentBatch(socketPath, input.formatPathID(), true)
-		} else {
-			saveUnsentBatch(socketPath, input.inputID, input.isRegularFile)
-		}
-	}
 }
 
 // inspectInput sets isRegularFile, inputID and inputInfo. It does not open the input, because opening a FIFO blocks until it has a writer.

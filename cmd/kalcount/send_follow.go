@@ -21,9 +21,6 @@ const idleLogTimeout = 2 * time.Second
 // followLog sends the lines that are appended to a log, and covers the time between its heartbeats. It stores no
 // position, which would be the relay's event count. See journal/log-files.md.
 func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
-	if s.stdin != nil {
-		return errors.New("--follow needs the path of a log file")
-	}
 	var sendErr error
 	hasLines := false
 	follower, err := logfile.Open(s.inputName, func(line []byte) {
@@ -50,7 +47,7 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	options.Batch, options.OnRejected, options.OnWarning = true, nil, nil // The numbers of a log's lines are unknown.
 	options.StopTimeout = idleLogTimeout + time.Second
 	if err := s.openForwarder(socketPath, options); err != nil {
-		return err
+		return record.recordFailedStart(err)
 	}
 	follower.MaxLineDuration, follower.HandleWriterExit = s.maxLag, s.source.EndCoverage
 	follower.HandleHeartbeat = func(writtenAt time.Time) int64 {

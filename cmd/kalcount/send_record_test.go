@@ -225,7 +225,7 @@ func TestInvalidFlagBeforeTheSocketIsRecorded(t *testing.T) {
 		"send --bad --socket SOCKET --follow=false log":  1,
 		"send --socket SOCKET --bad --follow log":        0,
 		"send --bad --socket SOCKET --follow=true log":   0,
-		"--quiet send --socket SOCKET --continuous":      0,
+		"--quiet send --socket SOCKET --continuous":      1,
 		"send --quiet --socket":                          0,
 	} {
 		socketPath := filepath.Join(t.TempDir(), "events.sock")
