@@ -87,6 +87,7 @@ Two forms run for as long as a daemon does, and cover that time:
                 At a clean exit, a further one has "last":true. A bare {"type":"heartbeat"} proves less.
                 If it may have missed a line, as after copytruncate or its own restart, the round does not count.
   --continuous  covers the time in which a pipe is open. Its writer must be the daemon itself, not tail -f.
+                It needs no heartbeats, and checks numbered ones as --follow does.
 
 With both, the daemon must flush each event. After SIGTERM, SIGINT or SIGHUP they wait for it to stop: without
 a limit, unless --timeout is given. A further SIGINT gives up the round.`,

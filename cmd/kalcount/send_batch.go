@@ -124,7 +124,7 @@ func (s *eventSender) waitForNextSecond() {
 func (s *eventSender) waitForInput(ctx context.Context, record *runfile.Batch) error {
 	markRunning := func() { _ = record.MarkRunning(cmp.Or(s.source.GetStatus().SourceID, "refused")) }
 	markRunning()
-	for result := s.startInput(); ; {
+	for result := startInput(s.sendInput); ; {
 		select {
 		case err := <-result:
 			return err
@@ -222,26 +222,27 @@ func (s *eventSender) waitUntilCounting(ctx context.Context) error {
 	return err
 }
 
-// startInput sends the input from a goroutine, which the caller may abandon: a read from a pipe cannot be interrupted.
-func (s *eventSender) startInput() <-chan error {
+// startInput calls sendInput from a goroutine, which the caller may abandon: a read from a pipe cannot be interrupted.
+func startInput(sendInput func() error) <-chan error {
 	result := make(chan error, 1)
-	go func() { result <- s.sendInput() }()
+	go func() { result <- sendInput() }()
 	return result
 }
 
 func (s *eventSender) sendInput() error {
 	if s.stdin != nil {
-		return s.sendLines(s.stdin)
+		return s.sendLines(s.stdin, nil)
 	}
 	file, err := os.Open(s.inputName)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return s.sendLines(file)
+	return s.sendLines(file, nil)
 }
 
-func (s *eventSender) sendLines(input io.Reader) error {
+// sendLines calls checkLine, unless that is nil, before it sends a line.
+func (s *eventSender) sendLines(input io.Reader, checkLine func(line []byte)) error {
 	// The decoder's buffers are not erased, so it serves only events that are on a disk anyway.
 	if s.isRegularFile {
 		input = transform.NewReader(bufio.NewReaderSize(input, logfile.ReadBytes), unicode.BOMOverride(transform.Nop))
@@ -258,6 +259,9 @@ func (s *eventSender) sendLines(input io.Reader) error {
 		if eventIndex == 0 || lineNumber != previousLineNumber+1 {
 			status := s.source.GetStatus()
 			s.lines.addRun(lineRun{eventIndex, lineNumber}, status.SentCount-status.PendingCount)
+		}
+		if checkLine != nil {
+			checkLine(line)
 		}
 		sendErr = s.sendLine(line)
 		eventIndex, previousLineNumber = eventIndex+1, lineNumber

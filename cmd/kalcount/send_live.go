@@ -22,7 +22,7 @@ func computePollDelay() time.Duration {
 }
 
 // waitForBacklog lets the reader of a pipe pass on the backlog of a stall since markedAt, which then lasts until the end of this wait.
-// A full pipe takes a few milliseconds. A shorter delay than minPipeStall is not declared to the relay in any case.
+// A daemon that a full pipe has blocked has a backlog of its own. A shorter delay than minPipeStall is not declared to the relay in any case.
 func waitForBacklog(markedAt time.Time) {
 	const minPipeStall = 500 * time.Millisecond
 	if time.Since(markedAt) > minPipeStall {
@@ -75,6 +75,11 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 		return errors.New("--continuous reads standard input: redirect a FIFO with <")
 	}
 	backlogSince, hasBacklog := findBacklog(s.stdin)
+	drainedAt := time.Now()
+	if hasBacklog && !backlogSince.IsZero() {
+		drainedAt = drainedAt.Add(min(backlogSince.Sub(drainedAt), 0)) // Add keeps the monotonic reading.
+	}
+	pipe := newDaemonPipe(s, drainedAt)
 	if err := s.openForwarder(socketPath, s.buildOptions()); err != nil {
 		return err
 	}
@@ -86,15 +91,15 @@ func (s *eventSender) forwardPipe(ctx context.Context, socketPath string) error 
 	// A service manager signals the whole pipeline, and the daemon may still write its last events.
 	var waitExpired <-chan struct{}
 	markedAt := time.Now()
-	for inputDone, signaled := s.startInput(), ctx.Done(); ; {
+	for inputDone, signaled := startInput(pipe.sendLines), ctx.Done(); ; {
 		select {
 		case <-time.After(computePollDelay()):
 			waitForBacklog(markedAt)
 			markedAt = time.Now()
-			s.markCaughtUp()
+			pipe.markCaughtUp()
 			s.source.RecordHeartbeat()
 		case err := <-inputDone:
-			s.markCaughtUp()
+			pipe.markCaughtUp()
 			if err != nil {
 				s.source.ReportLoss()
 			} else if file, isFile := s.stdin.(*os.File); isFile {
@@ -132,9 +137,5 @@ func findBacklog(input io.Reader) (since time.Time, hasBacklog bool) {
 	if unix.Fstat(int(file.Fd()), &status) == nil && status.Atim.Sec > 0 { // A socket may have no times.
 		since = time.Unix(status.Atim.Unix())
 	}
-	for descriptors := []unix.PollFd{{Fd: int32(file.Fd()), Events: unix.POLLIN}}; ; {
-		if _, err := unix.Poll(descriptors, 0); !errors.Is(err, unix.EINTR) {
-			return since, err != nil || descriptors[0].Revents&unix.POLLIN != 0
-		}
-	}
+	return since, pollInput(int(file.Fd()), 0)
 }

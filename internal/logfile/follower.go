@@ -267,30 +267,20 @@ func (f *Follower) readFile(file *openFile, isNewest bool) error {
 // checkLine passes on a line of file, and records the loss that its content shows.
 func (f *Follower) checkLine(file *openFile, line []byte) {
 	file.incompleteLine = readTime{}
-	switch {
-	case isTorn(line):
-		f.loss = cmp.Or(f.loss, errIncompleteLine)
-	case isHeartbeat(line):
-		f.checkHeartbeat(line)
-	case isEvent(line):
-		f.loss = cmp.Or(f.loss, f.chain.addEvent())
+	isHeartbeat, loss := f.chain.checkLine(line, f.now.tick, f.lastPollAt, f.MaxLineDuration)
+	if f.loss = cmp.Or(f.loss, loss); isHeartbeat {
+		f.handleHeartbeat()
 	}
 	f.handleLine(line)
 }
 
-func (f *Follower) checkHeartbeat(line []byte) {
-	next, err := parseHeartbeat(line)
-	f.loss = cmp.Or(f.loss, err, f.chain.addHeartbeat(next, f.now.tick, splitClocks(f.lastPollAt), splitClocks(time.Now()), f.MaxLineDuration))
+func (f *Follower) handleHeartbeat() {
 	f.hasHeartbeats = true
-	var writtenAt time.Time
-	if f.chain.isNumbered {
-		writtenAt = time.UnixMilli(f.chain.milliseconds)
-	}
 	if f.HandleHeartbeat != nil {
-		f.now.tick = f.HandleHeartbeat(writtenAt)
+		f.now.tick = f.HandleHeartbeat(f.chain.getTime())
 		f.chain.tick = f.now.tick
 	}
-	if f.chain.isNumbered && next.IsLast && f.HandleWriterExit != nil {
+	if f.chain.isLast && f.HandleWriterExit != nil {
 		f.HandleWriterExit()
 	}
 }

@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -49,8 +50,8 @@ func parseHeartbeat(line []byte) (parsed heartbeat, err error) {
 
 // heartbeatChain checks a log against its numbered heartbeats, which prove that no event is missing or repeated.
 type heartbeatChain struct {
-	// isNumbered is set if the last heartbeat was. isRunning is set if another one must follow it.
-	isNumbered, isRunning bool
+	// isNumbered is set if the last heartbeat was. isRunning is set if another one must follow it, and isLast if it had "last".
+	isNumbered, isRunning, isLast bool
 	// These belong to the last heartbeat: its fields, the tick of its poll, and the events since.
 	sequence, milliseconds, tick, eventCount int64
 	// polledAt is that of addHeartbeat.
@@ -67,6 +68,30 @@ var monotonicOrigin = time.Now()
 
 func splitClocks(at time.Time) clockReading {
 	return clockReading{at.Round(0), at.Sub(monotonicOrigin)}
+}
+
+// checkLine returns the loss that the content of line shows. The other parameters are those of addHeartbeat.
+func (c *heartbeatChain) checkLine(line []byte, tick int64, polledAt time.Time, maxAge time.Duration) (isHeartbeatLine bool, loss error) {
+	switch {
+	case isTorn(line):
+		return false, errIncompleteLine
+	case isHeartbeat(line):
+		next, err := parseHeartbeat(line)
+		loss = cmp.Or(err, c.addHeartbeat(next, tick, splitClocks(polledAt), splitClocks(time.Now()), maxAge))
+		c.isLast = next.IsLast
+		return true, loss
+	case isEvent(line):
+		return false, c.addEvent()
+	}
+	return false, nil
+}
+
+// getTime returns the time of the last heartbeat, or zero unless that was numbered.
+func (c *heartbeatChain) getTime() time.Time {
+	if !c.isNumbered {
+		return time.Time{}
+	}
+	return time.UnixMilli(c.milliseconds)
 }
 
 func (c *heartbeatChain) addEvent() error {
