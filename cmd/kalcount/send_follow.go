@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/logfile"
@@ -40,7 +41,14 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	if err := record.slot.selectSlot(follower.AdoptFiles); err != nil {
 		return record.recordFailedStart(err)
 	}
-	record.openedAt = time.Now()
+	runStartedAt, err := follower.RewindToNewRun(s.maxLag)
+	if err != nil {
+		return record.recordFailedStart(err)
+	}
+	// A read mark must precede the lines that are still to be read.
+	if record.openedAt = time.Now(); !runStartedAt.IsZero() {
+		record.openedAt = runStartedAt.Add(-markMargin)
+	}
 	modifiedAt, changedAt := follower.GetModificationTime(), follower.GetChangeTime()
 	isBeingWritten := time.Since(modifiedAt) <= idleLogTimeout
 	options := s.buildOptions()
@@ -48,6 +56,9 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	options.StopTimeout = idleLogTimeout + time.Second
 	if err := s.openForwarder(socketPath, options); err != nil {
 		return record.recordFailedStart(err)
+	}
+	if !runStartedAt.IsZero() && runStartedAt.Unix() < s.source.GetTick() {
+		s.source.ReportBacklog(runStartedAt.Truncate(time.Second)) // Any delay counts, because a crashed follower may have read these lines.
 	}
 	follower.MaxLineDuration, follower.HandleWriterExit = s.maxLag, s.source.EndCoverage
 	follower.HandleHeartbeat = func(writtenAt time.Time) int64 {
@@ -58,6 +69,9 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	record.reportMissedLines(modifiedAt, changedAt)
 	if isBeingWritten {
 		s.reportLoss("the log was already being written; start this command before the daemon")
+	}
+	if err := notifyServiceManager(); err != nil {
+		fmt.Fprintf(s.stderr, "cannot report readiness to NOTIFY_SOCKET: %v\n", err)
 	}
 	record.update(follower)
 	lastPollAt, err := s.pollUntilIdle(ctx, follower, func() error {
@@ -98,6 +112,24 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	}
 	defer connection.Close()
 	return s.finishRun(ctx, record.savePauseRun(hello))
+}
+
+// notifyServiceManager lets systemd start the units that are ordered after one with Type=notify.
+func notifyServiceManager() error {
+	socketPath := os.Getenv("NOTIFY_SOCKET")
+	if socketPath == "" {
+		return nil
+	}
+	connection, err := net.DialUnix("unixgram", nil, &net.UnixAddr{Name: socketPath})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err := connection.SetWriteDeadline(time.Now().Add(time.Second)); err != nil {
+		return err
+	}
+	_, err = connection.Write([]byte("READY=1"))
+	return err
 }
 
 // announceSource returns a connection on which the relay has welcomed hello.

@@ -66,6 +66,8 @@ type openFile struct {
 	watchID              int
 	// hasInitialLines is set if the file was not empty at Open. isWrittenUnseen is set if a later one was written without events.
 	hasInitialLines, isWrittenUnseen bool
+	// rewoundRun is set by RewindToNewRun.
+	rewoundRun *numberedRun
 }
 
 // fileID identifies a file under all of its names.
@@ -201,8 +203,13 @@ func (f *openFile) skipToEnd() (err error) {
 	}
 	f.marker.clear()
 	f.marker.set(f.file, f.info.Size())
-	start := max(f.info.Size()-fingerprintBytes, 0)
-	data, err := f.readAt(make([]byte, f.info.Size()-start), start)
+	return f.setOffset(f.info.Size())
+}
+
+// setOffset continues with the first line that begins at offset or later.
+func (f *openFile) setOffset(offset int64) error {
+	start := max(offset-fingerprintBytes, 0)
+	data, err := f.readAt(make([]byte, offset-start), start)
 	defer clear(data)
 	f.advanceOffset(start+int64(len(data)), data)
 	f.incompleteLine = readTime{}

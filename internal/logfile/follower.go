@@ -112,11 +112,15 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 }
 
 // GetModificationTime returns the time of the last write to a file of the log, rotated or not, as of Open, AdoptFiles or Poll. It is
-// zero if all are empty.
+// zero if all are empty, and omits the lines that RewindToNewRun has made unread.
 func (f *Follower) GetModificationTime() (modifiedAt time.Time) {
 	for _, file := range f.files {
-		if file.info.Size() > 0 && file.info.ModTime().After(modifiedAt) {
-			modifiedAt = file.info.ModTime()
+		writtenAt := file.info.ModTime()
+		if file.rewoundRun != nil {
+			writtenAt = file.rewoundRun.previousEndedAt
+		}
+		if file.info.Size() > 0 && writtenAt.After(modifiedAt) {
+			modifiedAt = writtenAt
 		}
 	}
 	return modifiedAt

@@ -1,0 +1,43 @@
+package logfile
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestFollowerRewindsOnlyToANewUnfinishedRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		oldStart, oldEnd, endedAt := formatHeartbeat(0, 0, false)+"{}\n", formatHeartbeat(1, 1, true), time.Now()
+		time.Sleep(time.Minute)
+		newStart := formatHeartbeat(0, 0, false) + "{}\n"
+		for name, test := range map[string]struct {
+			contents           string
+			isRewound          bool
+			expectedModifiedAt time.Time
+		}{
+			"new file":           {newStart, true, time.Time{}},
+			"after text":         {"starting\n" + newStart, true, time.Time{}},
+			"after a clean exit": {strings.Repeat("{}\n", ReadBytes) + oldEnd + newStart, true, endedAt},
+			"after a crash":      {contents: oldStart + newStart},
+			"after an event":     {contents: oldStart + oldEnd + "{}\n" + newStart},
+			"old run":            {contents: oldStart},
+			"finished run":       {contents: newStart + formatHeartbeat(1, 1, true)},
+			"rotated run":        {contents: formatHeartbeat(1, 1, false)},
+		} {
+			l := openTestLog(t, test.contents)
+			if startedAt, err := l.follower.RewindToNewRun(time.Second); err != nil || startedAt.IsZero() == test.isRewound {
+				t.Fatalf("%s: startedAt is %v with error %v", name, startedAt, err)
+			}
+			if !test.isRewound {
+				l.expectPoll(nil)
+				continue
+			}
+			if modifiedAt := l.follower.GetModificationTime(); !modifiedAt.Equal(test.expectedModifiedAt) {
+				t.Errorf("%s: modifiedAt is %v, expected %v", name, modifiedAt, test.expectedModifiedAt)
+			}
+			l.expectPoll(nil, strings.Fields(newStart)...)
+		}
+	})
+}
