@@ -80,6 +80,12 @@ func (s *MonitoredStore) Write(name string, data []byte) error {
 	return err
 }
 
+// Overwrite implements Store.
+func (s *MonitoredStore) Overwrite(name string, data []byte) error {
+	defer s.BeginWrite()()
+	return s.Store.Overwrite(name, data)
+}
+
 // Remove implements Store.
 func (s *MonitoredStore) Remove(name string) error {
 	defer s.BeginWrite()()

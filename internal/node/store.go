@@ -18,6 +18,9 @@ type Store interface {
 	Read(name string) ([]byte, error)
 	// Write replaces a file atomically and durably.
 	Write(name string, data []byte) error
+	// Overwrite durably replaces a file whose data has the same length, in its own blocks, so that it needs no free space.
+	// It is not atomic: a power loss can leave the file corrupt.
+	Overwrite(name string, data []byte) error
 	// Remove durably deletes a file or log. A missing one is no error.
 	Remove(name string) error
 	// List returns the sorted file names in a directory, without the directory. A missing directory is empty.

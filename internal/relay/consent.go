@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -18,6 +19,10 @@ import (
 // consentsName is the state file with the latest protocol.MaxHeldRoundCount consents. They outlive their rounds, because a run
 // with a wrong clock can take an ended round again.
 const consentsName = "consents"
+
+// consentsSize is the length of that file's data, so that a full disk has the blocks for every later consent.
+// Lengths from minPaddingSize to 65,535 have CBOR headers of one size.
+const consentsSize, minPaddingSize = 64 * protocol.MaxHeldRoundCount, 256
 
 const lostConsentReason = "its state file " + consentsName + " was corrupt, so it cannot consent to the round's result; check the disk"
 
@@ -37,6 +42,20 @@ type consentHistory struct {
 	LostThrough protocol.RoundID `cbor:"lost_through"`
 	// IsLossUnbounded is set from the discovery of a corrupt file until the collectors' time has made LostThrough final.
 	IsLossUnbounded bool `cbor:"is_loss_unbounded"`
+	// Padding extends the encoding to consentsSize.
+	Padding []byte `cbor:"padding"`
+}
+
+// writeFile gives up atomicity only on a full disk. A file that a power loss then tears is corrupt, which loadConsents handles.
+func (h consentHistory) writeFile(store node.Store) error {
+	h.Padding = make([]byte, minPaddingSize)
+	h.Padding = make([]byte, minPaddingSize+consentsSize-len(codec.Encode(h)))
+	data := codec.Encode(h)
+	err := store.Write(consentsName, data)
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && store.Overwrite(consentsName, data) == nil {
+		return nil
+	}
+	return err
 }
 
 // consentStore is the content and the state of the file consentsName.
@@ -137,7 +156,7 @@ func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitm
 
 func (r *Relay) startConsentUpdate() {
 	c, history := &r.consents, r.consents.consentHistory
-	update := r.prepareFileUpdate(&c.file, func() error { return r.env.Store.Write(consentsName, codec.Encode(history)) })
+	update := r.prepareFileUpdate(&c.file, func() error { return history.writeFile(r.env.Store) })
 	r.startFileUpdate(&c.file, update, func() {
 		if c.file.isCurrent {
 			c.stored = history.Given

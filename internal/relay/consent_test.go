@@ -49,7 +49,7 @@ func TestRelayConsentsToOneCommitmentPerRound(t *testing.T) {
 
 func TestRelayShowsOnlyAStoredConsent(t *testing.T) {
 	f := newReportedFixture(t)
-	f.isDiskFull = true
+	f.isDiskFull, f.isDiskCopyOnWrite = true, true
 	if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{}) {
 		t.Fatalf("the consent is %+v with a full disk", consent)
 	}
@@ -57,6 +57,33 @@ func TestRelayShowsOnlyAStoredConsent(t *testing.T) {
 	f.advanceTo(85)
 	if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
 		t.Errorf("the consent is %+v, expected the first commitment", consent)
+	}
+}
+
+func TestRelayWithAFullDiskConsentsToOneCommitment(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.isDiskFull = true
+	f.startDaemon()
+	f.requireCounts(60)
+	for _, commitment := range []protocol.Commitment{{1}, {2}} {
+		if consent := f.offerCommitments(commitment, roundID)[roundID]; consent != (protocol.Commitment{1}) {
+			t.Fatalf("the consent is %v after the offer %v, expected the first commitment", consent, commitment)
+		}
+		f.startRelay()
+	}
+}
+
+func TestFullDiskHoldsTheLongestConsentHistory(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.stopRelay()
+	f.advanceBy(24 * time.Hour)
+	f.isDiskFull = true
+	f.startRelay()
+	f.advanceBy(time.Second) // The stored rounds expire.
+	for index := range protocol.RoundID(protocol.MaxHeldRoundCount + 1) {
+		if id := roundID + 60*index; f.offerCommitments(protocol.Commitment{1}, id)[id] != (protocol.Commitment{1}) {
+			t.Fatalf("round %d has no consent", index)
+		}
 	}
 }
 

@@ -44,6 +44,7 @@ type machine struct {
 	// corruptFile names a state file that the next runs cannot read.
 	corruptFile                string
 	isDiskFull, isDiskReadOnly bool
+	isDiskCopyOnWrite          bool
 	fixture                    *fixture
 	options                    relay.Options
 	settings                   *node.Settings
@@ -108,6 +109,15 @@ func (s faultyStore) Write(name string, data []byte) error {
 		return syscall.EROFS
 	}
 	return s.Store.Write(name, data)
+}
+
+func (s faultyStore) Overwrite(name string, data []byte) error {
+	if s.machine.isDiskReadOnly {
+		return syscall.EROFS
+	} else if s.machine.isDiskFull && s.machine.isDiskCopyOnWrite {
+		return syscall.ENOSPC
+	}
+	return s.Store.Overwrite(name, data)
 }
 
 func (s faultyStore) Remove(name string) error {

@@ -65,7 +65,7 @@ func (r *Relay) GetHealth() node.Health {
 		addProblem(node.NoDescriptor, "Install the current network file and the current release of kalcount.", "The tally's latest descriptor was refused: %v.", r.descriptorError)
 	}
 	if err := r.findStorageError(); err != nil {
-		addProblem(node.StorageFailing, "Free space or repair the disk. Until then, a restart costs the round.", "The relay's state cannot be written: %v.", err)
+		addProblem(node.StorageFailing, r.adviseOnStorage(), "The relay's state cannot be written: %v.", err)
 	}
 	return health
 }

@@ -1,10 +1,13 @@
 package relay_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/tests/knownissue"
@@ -105,4 +108,16 @@ func TestForwardClockStepWithinTheAllowance(t *testing.T) {
 	f.stepClock(1500 * time.Millisecond)
 	f.startDaemon()
 	knownissue.ExpectFailure(t, "clock-step-charged-twice", f.checkReported())
+}
+
+func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.isDiskReadOnly = true
+	f.startDaemon()
+	var violation error
+	if f.checkReported() == nil && f.offerCommitment(protocol.Commitment{1}) == (protocol.Commitment{}) {
+		f.requireHealth("stop this relay", node.StorageFailing)
+		violation = errors.New("the relay has reported, and shows no consent")
+	}
+	knownissue.ExpectFailure(t, "unwritable-relay-disk-costs-rounds", violation)
 }

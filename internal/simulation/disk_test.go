@@ -109,6 +109,10 @@ func (s store) Write(name string, data []byte) error {
 	return s.commit(name, file{append([]byte{}, data...)})
 }
 
+func (s store) Overwrite(name string, data []byte) error {
+	return s.commit(name, file{nil}, file{append([]byte{}, data...)})
+}
+
 func (s store) Remove(name string) error {
 	if s.simulator.defects.skipsErasure && strings.HasPrefix(name, keyDirectory) {
 		return nil

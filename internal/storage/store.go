@@ -169,6 +169,29 @@ func (s *Store) Write(name string, data []byte) error {
 	})
 }
 
+// Overwrite implements node.Store.
+func (s *Store) Overwrite(name string, data []byte) error {
+	return s.withPath(name, func(path string) error {
+		previous, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if size := RecordHeaderSize + len(data); len(previous) != size {
+			return fmt.Errorf("overwrite %s: the file has %d bytes, expected %d", path, len(previous), size)
+		}
+		// The next process must not read data that is only in the page cache. O_SYNC leaves no crash point before the sync.
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
+		if err != nil {
+			return err
+		}
+		if _, err = file.WriteAt(AppendRecord(nil, data), 0); err != nil {
+			_, _ = file.WriteAt(previous, 0) // This restores the page cache even if its sync fails too.
+		}
+		// The rename of an earlier Write that has failed may not be durable.
+		return errors.Join(err, file.Close(), SyncDirectory(filepath.Dir(path)))
+	})
+}
+
 // Remove implements node.Store.
 func (s *Store) Remove(name string) error {
 	return s.withPath(name, func(path string) error {

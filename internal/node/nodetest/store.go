@@ -66,6 +66,18 @@ func (s *Store) Write(name string, data []byte) error {
 	return nil
 }
 
+// Overwrite implements node.Store.
+func (s *Store) Overwrite(name string, data []byte) error {
+	previous, err := s.Read(name)
+	if err != nil {
+		return err
+	}
+	if len(previous) != len(data) {
+		return fmt.Errorf("%s has %d bytes, expected %d", name, len(previous), len(data))
+	}
+	return s.Write(name, data)
+}
+
 // Remove implements node.Store.
 func (s *Store) Remove(name string) error {
 	s.mutex.Lock()

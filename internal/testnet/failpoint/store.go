@@ -32,6 +32,10 @@ func (s *store) Write(name string, data []byte) error {
 	return s.injector.applyWrite(name, true, func() error { return s.Store.Write(name, data) })
 }
 
+func (s *store) Overwrite(name string, data []byte) error {
+	return s.injector.applyWrite(name, false, func() error { return s.Store.Overwrite(name, data) })
+}
+
 func (s *store) Remove(name string) error {
 	return s.injector.applyWrite(name, false, func() error { return s.Store.Remove(name) })
 }

@@ -1,0 +1,13 @@
+# Open: a relay that cannot store its consent still reports, and can cost rounds
+
+**Found by** an independent model, testing the closing of rounds under disk faults. This remains after [the fix for a full disk](full-relay-disk-loses-rounds.md).
+
+**How it shows.** A relay's disk is read-only, stalled or failing, or it is full and either copy-on-write or without the file `consents`. The relay is included and shows no consent. Unless the others are a quorum, each round expires with `consents: 1 missing`.
+After the first failed consent, the relay's `status` says to repair the disk or stop the relay.
+
+**Cause.** The tally includes a report without knowing whether its relay can consent, and the relay does not know whether there will be a quorum.
+
+**Remedies.** None has been built. Showing an unstored consent allows a second one after a restart. Withholding the report excludes every relay with such a disk, also in the usual case of a quorum, which `TestRelayCountsAndReportsWhileItsDiskIsStalled` forbids.
+A protocol change is left to try: the relay marks its report, and the tally takes a marked one only once a quorum can consent.
+
+**Test.** `TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent`, expected to fail.
