@@ -136,9 +136,13 @@ func (r *Relay) stepLink(l *link, alarm *node.Alarm) {
 	}
 }
 
+func (r *Relay) buildStatusRequest(l *link) *protocol.StatusRequest {
+	return &protocol.StatusRequest{Rounds: r.listHeldRounds(l), Network: r.chain.GetLatest().ComputeDigest()}
+}
+
 func (r *Relay) requestStatus(l *link, address string, isProbe bool) *protocol.StatusRequest {
-	l.heldRounds = r.listHeldRounds(l)
-	request := &protocol.StatusRequest{Rounds: l.heldRounds, Network: r.chain.GetLatest().ComputeDigest()}
+	request := r.buildStatusRequest(l)
+	l.heldRounds = request.Rounds
 	timeout, holdTimeout, sentAt := idlePollTimeout, idlePollTimeout, r.env.GetUptime()
 	if len(l.rounds) > 0 {
 		// The tally's status changes at least once per round.
@@ -202,11 +206,8 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 			if !roundStatus.Closed && (l.closingRound == 0 || roundStatus.Round < l.closingRound) {
 				l.closingRound = roundStatus.Round
 			}
-		case !roundStatus.Closed:
-		case l.answeredAt.Before(round.Times.GetEndTime()):
-			r.giveUp(round, roundRejected, "the collectors have closed it")
-		default:
-			r.dropRound(round)
+		case roundStatus.Closed:
+			r.closeRound(round)
 		}
 	}
 	if r.adoptDescriptors(status.Descriptors, status.Roles) || isChanged {
@@ -215,6 +216,15 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 	r.inheritChains(status.Time)
 	r.boundLostConsents(status.Time)
 	l.Admission = *cmp.Or(status.Admission, &protocol.Admission{})
+}
+
+// closeRound handles a round that has an outcome. The relay holds it until its end, so that it cannot adopt it again.
+func (r *Relay) closeRound(round *roundState) {
+	if r.env.Now().Before(round.Times.GetEndTime()) {
+		r.giveUp(round, roundRejected, "the collectors have closed it")
+	} else {
+		r.dropRound(round)
+	}
 }
 
 // applyRoundStatuses applies the status of each open round whose requests may go to address. A node outside the round's shard

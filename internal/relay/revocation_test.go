@@ -66,3 +66,30 @@ func TestByeShowsWhetherAClosedRoundHadTheReport(t *testing.T) {
 		})
 	}
 }
+
+func TestRejectionOfARepeatedReportRevokesOnlyAnOpenRound(t *testing.T) {
+	for name, isClosed := range map[string]bool{"round with a result": true, "open round": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newReportedFixture(t)
+			d, tallyNode := f.daemons[0], f.tally.nodes[0]
+			clear(f.tally.reports)
+			tallyNode.restart()
+			tallyNode.reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
+			f.advanceTo(72)
+			f.requireHealth("reporting")
+			if isClosed {
+				// The token does not change, so the rejection precedes the answer to the long poll.
+				f.tally.closed = append(f.tally.closed, roundID)
+			}
+			tallyNode.reportRefusal = protocol.Refuse(protocol.Rejected, "the included set is fixed")
+			f.advanceTo(80)
+			d.stop()
+			if f.advanceTo(81); !d.hasEnded || findReply[tick.Bye](d).Counted != isClosed {
+				t.Errorf("the bye is %+v and the daemon has ended: %t, expected counted to be %t", findReply[tick.Bye](d), d.hasEnded, isClosed)
+			}
+			if names, _ := f.store.List("reports"); len(names) > 0 {
+				t.Errorf("the relay has kept the reports %v, expected none", names)
+			}
+		})
+	}
+}

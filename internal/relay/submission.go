@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/failover"
@@ -12,6 +13,8 @@ import (
 const (
 	// minRequestTimeout keeps a short grace period from cutting off an upload that is making progress.
 	minRequestTimeout = 30 * time.Second
+
+	rejectionFormat = "the tally answered %v"
 
 	conflictReason = "another run has enrolled for it: this relay has crashed, lost its disk or been reverted to a snapshot since, or a copy of it is running"
 )
@@ -25,6 +28,7 @@ const (
 	reportRequest
 	conflictRequest
 	sequenceRequest
+	outcomeRequest
 )
 
 // requestTarget identifies a request to one run of one node.
@@ -48,6 +52,9 @@ type submission struct {
 	needsEnrollment bool
 	// confirmedBy is the incarnation that confirmed the report or the conflict.
 	confirmedBy uint64
+	// rejection is the tally's refusal to take again a report that it may have confirmed. A round with a result rejects
+	// included relays too, so it shows an exclusion only if a later status has the round open.
+	rejection error
 }
 
 // computeRequestTimeout also sets how soon the transport gives up a dead connection.
@@ -68,6 +75,8 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 	case phase == refused && (r.sources.hasSourceIn(round) || alarm.Now.Before(round.ID.Time()) && r.sources.countCovering() > 0):
 		return conflictRequest
 	case round.enrollment == nil:
+	case phase == sealed && round.submission.rejection != nil:
+		return outcomeRequest
 	case (phase.isCounting() || phase == unverified) && round.timeRequestCount > 0 && r.pollClockReadingTime(round, alarm):
 		return timeRequest
 	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
@@ -138,13 +147,22 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 			s.confirmedBy, l.isStatusStale = confirmation.Incarnation, l.isStatusStale || confirmation.Incarnation != l.incarnation
 			confirm(round)
 		})
+	case outcomeRequest:
+		rejection := s.rejection
+		callTally(r, l, round, r.buildStatusRequest(l), timeout, func(status *protocol.Status) {
+			if slices.ContainsFunc(status.Rounds, func(other protocol.RoundStatus) bool { return other.Round == round.ID && other.Closed }) {
+				r.closeRound(round)
+			} else {
+				r.giveUp(round, roundRejected, rejectionFormat, rejection)
+			}
+		})
 	case noRequest:
 	}
 }
 
 func (r *Relay) confirmReport(round *roundState) {
 	if round.applyTransition(reportConfirmed) {
-		round.isUnconfirmed = false
+		round.isUnconfirmed, round.submission.rejection = false, nil
 		r.env.Logger.Info("report confirmed", "round", round.ID)
 	}
 }
@@ -175,8 +193,11 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 			r.giveUp(round, chainRefused, conflictReason)
 			// The notice is no retry, and acknowledgments wait for it.
 			s.retry = node.Retry{}
+		case protocol.HasRefusalCode(err, protocol.Rejected) && round.Phase == sealed && !round.isUnconfirmed && s.rejection == nil:
+			// The request for the status is no retry, and the round may close during a backoff.
+			s.rejection, s.retry = err, node.Retry{}
 		case protocol.HasRefusalCode(err, protocol.Rejected):
-			r.giveUp(round, roundRejected, "the tally answered %v", err)
+			r.giveUp(round, roundRejected, rejectionFormat, err)
 		case failover.GetRetryAfter(err) > 0:
 			// Both times are from one reading, so that submit notices any backward step after it.
 			s.sentAt = r.env.Now()
