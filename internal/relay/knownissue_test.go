@@ -121,3 +121,16 @@ func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "unwritable-relay-disk-costs-rounds", violation)
 }
+
+func TestBatchBeforeTheFirstDaemonIsUncountedOnlyIfItIsNotReported(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.advanceTo(0)
+	batch := f.sendBatch(100)
+	f.advanceTo(1)
+	f.startDaemon()
+	var violation error
+	if f.checkReported() == nil && !findReply[tick.Bye](batch).Counted {
+		violation = errors.New("the relay has reported a batch whose bye was uncounted")
+	}
+	knownissue.ExpectFailure(t, "batch-before-first-daemon", violation)
+}
