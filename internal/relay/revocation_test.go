@@ -73,9 +73,11 @@ func TestRejectionOfARepeatedReportRevokesOnlyAnOpenRound(t *testing.T) {
 			f := newReportedFixture(t)
 			d, tallyNode := f.daemons[0], f.tally.nodes[0]
 			clear(f.tally.reports)
-			tallyNode.restart()
-			tallyNode.reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
-			f.advanceTo(72)
+			// A restart of the node would cause the repetition too, but after a random backoff.
+			f.tally.news.Rounds, f.tally.news.Token = []protocol.RoundStatus{{Round: roundID, NeedsReport: true}}, f.tally.news.Token+1
+			// The repeated report is answered before the round is overdue, from when the relay probes.
+			tallyNode.reportLatency = time.Second
+			f.advanceTo(69.9)
 			f.requireHealth("reporting")
 			if isClosed {
 				// The token does not change, so the rejection precedes the answer to the long poll.
