@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"io"
 	"os"
 	"testing"
 
@@ -62,4 +63,41 @@ func TestRunningCollectorThatCannotCatchUpAsksThoseThatRemain(t *testing.T) {
 	assert.ExpectError(t, s.install(s.keeperA, s.path), "less than 5 rounds ahead")
 	knownRound = 0
 	assert.RequireNoError(t, s.install(s.keeperA, s.path))
+}
+
+// newReplacedSuccession returns a restored keeper-a that has an abandoned successor, and a proposal of another in s.path.
+func newReplacedSuccession(t *testing.T) (s *succession, restored *config.Config) {
+	s, restored = newSuccession(t), configtest.NewNode(t, config.Keeper, 1)
+	path, proposal := t.TempDir()+"/abandoned.toml", Proposal{Entries: []config.Entry{newKeeperEntry("keeper-x", 4)}, RoundsAhead: MinRoundsAhead}
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, restored, path, proposal, proposalTime))
+	assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, restored, path, s.now))
+	t.Cleanup(func() { knownRound = 0 })
+	return s, restored
+}
+
+func TestEndorsedGenerationReplacesAStartedSuccessorThatNoCollectorRuns(t *testing.T) {
+	s, restored := newReplacedSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	clear(runningNodes)
+	abandoned := s.loadChain(restored.Network).GetLatest()
+	incoming := configtest.NewNode(t, config.Keeper, 4)
+	assert.RequireNoError(t, s.install(incoming, restored.Network))
+	startNode(t, incoming, abandoned.Keepers[2].Address)
+	s.now, knownRound = proposalTime.AddDate(0, 0, 9), protocol.RoundID(abandoned.Start)
+	assert.ExpectError(t, s.install(restored, s.path), "which has started")
+	knownRound = 0
+	assert.ExpectError(t, s.install(restored, s.originalPath), "which has started")
+	assert.RequireNoError(t, s.install(restored, s.path))
+}
+
+func TestUnendorsedGenerationReplacesAStartedSuccessorOnceItHasARound(t *testing.T) {
+	s, restored := newReplacedSuccession(t)
+	clear(runningNodes)
+	replacement, incoming := s.loadChain(s.path).GetLatest(), configtest.NewNode(t, config.Keeper, 3)
+	assert.RequireNoError(t, s.install(incoming, s.path))
+	startNode(t, incoming, replacement.Keepers[1].Address)
+	s.now = proposalTime.AddDate(0, 0, 9)
+	assert.ExpectError(t, s.install(restored, s.path), "which has started")
+	knownRound = protocol.RoundID(replacement.Start)
+	assert.RequireNoError(t, s.install(restored, s.path))
 }

@@ -21,6 +21,9 @@ import (
 // clock is ahead.
 const safeRoundsAhead = protocol.MaxRoundsAhead + 1
 
+// restoreAdvice ends the errors that a restored collector gets for an outdated file.
+const restoreAdvice = "after a restore, run kalcount network install on the current network file"
+
 // networkChange is one run of a command that replaces a node's network file. Its methods run under the node's lock.
 type networkChange struct {
 	output io.Writer
@@ -55,7 +58,7 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 	}
 	previousCount := len(proposed) - 1
 	if previousCount == 0 || config.CountCommonGenerations(installed, proposed) < previousCount {
-		return fmt.Errorf("%s does not end in a successor of a generation in %s", c.path, c.config.Network)
+		return fmt.Errorf("%s does not end in a successor of a generation in %s; %s", c.path, c.config.Network, restoreAdvice)
 	}
 	// Only the successor is taken from the file, because only the successor is shown to the operator.
 	successor := proposed.GetLatest()
@@ -171,7 +174,7 @@ func (c networkChange) checkReplacement(ctx context.Context, installed, chain ne
 	switch {
 	case len(installed) == 1:
 	case isWithdrawal && c.config.Role != config.Relay:
-		return checkWithdrawal(c.output, c.config, c.key, installed, c.now)
+		return c.checkWithdrawal(installed, chain)
 	case isWithdrawal && installed.GetLatest().Start <= c.now.Unix():
 		return checkRelayHasNoRound(ctx, c.config, installed)
 	case isEndorsed && c.config.Role == config.Tally && installed.GetLatest().Start > c.now.Unix() && len(listMissingEndorsers(chain[:len(installed)])) > 0:
@@ -220,11 +223,8 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain 
 		if err != nil || isInForce || isRunning && confirmsNoRound(answers, successor) {
 			return err
 		}
-		// The previous collectors may all have left. An incoming one may hold an abandoned successor, but no round of it.
-		answers, err = askOtherCollectors(c.config, c.key, wholeChain.At(c.now.Unix()))
-		if err != nil || slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
-			return answer.hasGeneration(successor) && int64(answer.LatestRound) >= successor.Start
-		}) {
+		// The previous collectors may all have left.
+		if hasRound, err := c.hasReportedRound(wholeChain, successor); err != nil || hasRound {
 			return err
 		}
 	}
@@ -248,8 +248,8 @@ func (c networkChange) checkLeadTime(settings *node.Settings, successor *network
 	if c.now.Add(safeRoundsAhead*findLongestRound(settings)).Unix() <= successor.Start {
 		return nil
 	}
-	return fmt.Errorf("the successor's start, %s, is less than %d rounds ahead: start this %s and let it catch up, or propose the change again",
-		config.FormatStart(successor), safeRoundsAhead, c.config.Role)
+	return fmt.Errorf("the successor's start, %s, is less than %d rounds ahead: start this %s and let it catch up, or propose the change again; %s",
+		config.FormatStart(successor), safeRoundsAhead, c.config.Role, restoreAdvice)
 }
 
 // checkNodeAccepts checks an installed successor, which may have been copied there without a command's checks.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -101,9 +100,9 @@ func askOtherCollectors(cfg *config.Config, key identity.PrivateKey, generation 
 	return askCollectors(key, memberships, collectors), nil
 }
 
-// checkWithdrawal checks that a collector may drop the latest generation of installed.
-func checkWithdrawal(output io.Writer, cfg *config.Config, key identity.PrivateKey, installed network.Chain, now time.Time) error {
-	answers, err := askPreviousCollectors(cfg, key, installed)
+// checkWithdrawal checks that a collector may drop the latest generation of installed, which replacement lacks.
+func (c networkChange) checkWithdrawal(installed, replacement network.Chain) error {
+	answers, err := askPreviousCollectors(c.config, c.key, installed)
 	if err != nil {
 		return err
 	}
@@ -115,14 +114,18 @@ func checkWithdrawal(output io.Writer, cfg *config.Config, key identity.PrivateK
 			return sibling.node.PublicKey == answer.node.PublicKey && sibling.hasGeneration(successor)
 		})
 	}
-	if successor.Start <= now.Unix() && !slices.ContainsFunc(answers, isLacking) {
-		return fmt.Errorf("the file changes or omits generation %d, which has started, and no other collector answers that it lacks that generation", len(installed))
+	if successor.Start <= c.now.Unix() && !slices.ContainsFunc(answers, isLacking) {
+		if isSuperseded, err := c.isSuccessorSuperseded(installed, replacement); err != nil {
+			return err
+		} else if !isSuperseded {
+			return fmt.Errorf("the file changes or omits generation %d, which has started, and no other collector answers that it lacks that generation; %s", len(installed), restoreAdvice)
+		}
 	}
 	for _, answer := range answers {
 		switch {
 		case answer.node.PublicKey != tallyKey:
 		case answer.err != nil:
-			fmt.Fprintf(output, "The tally does not answer at %s. It can no longer endorse generation %d, but ask its operator whether it already has.\n", answer.node.Address, len(installed))
+			fmt.Fprintf(c.output, "The tally does not answer at %s. It can no longer endorse generation %d, but ask its operator whether it already has.\n", answer.node.Address, len(installed))
 		case answer.IsBusy:
 			return fmt.Errorf("the network file of the tally at %s is being changed or is invalid: repeat this command later", answer.node.Address)
 		case answer.hasGeneration(successor) && answer.IsEndorsed:
@@ -130,6 +133,29 @@ func checkWithdrawal(output io.Writer, cfg *config.Config, key identity.PrivateK
 		}
 	}
 	return nil
+}
+
+// isSuccessorSuperseded reports whether replacement has a final generation at the index of the latest one of installed: one
+// that has a round, or one that is fully endorsed while no collector reports a round of the installed one.
+func (c networkChange) isSuccessorSuperseded(installed, replacement network.Chain) (bool, error) {
+	if len(replacement) < len(installed) {
+		return false, nil
+	}
+	prefix := replacement[:len(installed)]
+	if hasRound, err := c.hasReportedRound(replacement, prefix.GetLatest()); err != nil || hasRound || !isFullyEndorsed(prefix) {
+		return hasRound, err
+	}
+	hasRound, err := c.hasReportedRound(installed, installed.GetLatest())
+	return !hasRound, err
+}
+
+// hasReportedRound reports whether another present collector of chain has generation, and a round from its start on. An
+// incoming collector may hold an abandoned successor, but no round of it.
+func (c networkChange) hasReportedRound(chain network.Chain, generation *network.Generation) (bool, error) {
+	answers, err := askOtherCollectors(c.config, c.key, chain.At(c.now.Unix()))
+	return slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
+		return answer.hasGeneration(generation) && int64(answer.LatestRound) >= generation.Start
+	}), err
 }
 
 // checkRelayHasNoRound refuses to drop a generation of which the running relay has a round.
