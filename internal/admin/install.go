@@ -196,9 +196,11 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain 
 	if roundSeconds := int64(findLongestRound(settings) / time.Second); successor.Start-c.now.Unix() > (maxRoundsAhead+1)*roundSeconds {
 		return fmt.Errorf("the successor starts at %s, more than %d rounds ahead: check the clocks, and propose the change again", config.FormatStart(successor), maxRoundsAhead)
 	}
-	previous, next := chain[:len(chain)-1].FindCollector(c.key.Public(), successor.Start), chain.FindCollector(c.key.Public(), successor.Start)
-	if m := settings.Membership; m != nil && m.Version > 0 && !slices.Equal(next.ListAddresses(), previous.ListAddresses()) && !slices.Contains(m.Addresses, next.Address) && !mayHaveStarted {
-		return fmt.Errorf("the successor moves %s to %q, but its nodes %q would stay: move them with kalcount node replace, or propose the change again", next.Name, next.ListAddresses(), m.Addresses)
+	if !mayHaveStarted {
+		own := chain[:len(chain)-1].FindCollector(c.key.Public(), successor.Start)
+		if err := checkAddressChanges(c.config, settings.Membership, successor, own); err != nil {
+			return err
+		}
 	}
 	report, err := status.Fetch(ctx, c.config)
 	if err != nil {

@@ -141,6 +141,9 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if slices.EqualFunc(successor.ListCollectors(), unchanged, network.Collector.Equal) {
 		return errors.New("successor has the same collectors as the latest generation")
 	}
+	if err := checkAddressChanges(cfg, settings.Membership, successor, unchanged...); err != nil {
+		return err
+	}
 	chain, err := settings.Chain.Append(successor)
 	if err != nil {
 		return err
@@ -152,6 +155,34 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 		return err
 	}
 	describeSuccessor(output, chain)
+	return nil
+}
+
+// checkAddressChanges refuses a successor that changes the addresses of one of collectors to a list that the collector's
+// membership would override. installed is this node's own record, or nil.
+func checkAddressChanges(cfg *config.Config, installed *network.Membership, successor *network.Generation, collectors ...network.Collector) error {
+	stored, err := loadStoredMemberships(cfg)
+	if err != nil {
+		return err
+	}
+	for _, previous := range collectors {
+		index := successor.FindCollector(previous.PublicKey)
+		if index < 0 {
+			continue
+		}
+		// Without another record, running nodes spread the present addresses as version 0.
+		membership := &network.Membership{Addresses: previous.ListAddresses()}
+		for _, record := range []*network.Membership{installed, stored[previous.PublicKey]} {
+			if record.Supersedes(membership) && record.Verify(previous.PublicKey) == nil {
+				membership = record
+			}
+		}
+		next := successor.ListCollectors()[index]
+		if !slices.Equal(next.ListAddresses(), previous.ListAddresses()) && !next.WithMembership(membership).Equal(next) {
+			return fmt.Errorf("the successor moves %s to %q, but its nodes %q would stay: move them with kalcount node replace, or propose the change again at a running node, with those addresses",
+				next.Name, next.ListAddresses(), membership.Addresses)
+		}
+	}
 	return nil
 }
 
