@@ -29,7 +29,7 @@ type WaitingError struct {
 
 func (e *WaitingError) Error() string { return e.Reason }
 
-var errFollowedAlready = errors.New("the signed roster is the latest approval")
+var errFollowedAlready = errors.New("the signed roster is the latest approval or in use")
 
 // FollowRoster approves the signed roster with the given text if it is newer than the latest approval, and within the
 // collector's limits of change from the last roster that a person approved. See journal/followed-rosters.md.
@@ -76,7 +76,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	case signed.ComputeDigest() == latest.ComputeDigest():
 		return errFollowedAlready
 	default:
-		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", signed.ComputeDigest(), formatTime(signedAt), formatTime(latest.Time))
+		return handleEarlierRoster(cfg, latest, signed, signedAt)
 	}
 	if sightedAt, version := loadEarlySighting(cfg); sightedAt == signedAt.UnixNano() && version != latest.Version && latest.Record == nil {
 		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", signed.ComputeDigest(), formatTime(signedAt))
@@ -104,6 +104,20 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	}
 	entry := latest.Log.Entries.NewFollowed(signed.ComputeDigest(), baseline.ComputeDigest(), signedAt.UnixNano())
 	return latest.Log.AddEntry(entry, text, others...)
+}
+
+// handleEarlierRoster returns why a roster that was signed before the latest approval is not approved. That is errFollowedAlready
+// if rounds use it and no later one was followed, as when a person has repeated an approval after a restore.
+func handleEarlierRoster(cfg *config.Config, latest *config.LatestRoster, signed *roster.Roster, signedAt time.Time) error {
+	if err := cfg.SupplyRosterInUse(signed); err != nil {
+		return err
+	}
+	if inUse, _, err := latest.Log.ListInForce(); err != nil {
+		return err
+	} else if inUse == signed.ComputeDigest() && latest.Record == nil {
+		return errFollowedAlready
+	}
+	return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", signed.ComputeDigest(), formatTime(signedAt), formatTime(latest.Time))
 }
 
 // recordEarlySighting stores the position of the approval log at which the node has first seen a roster that is dated

@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // signer dates each roster an hour after the previous one.
@@ -137,4 +138,44 @@ func TestSiblingSuppliesTheRosterInUseAfterManyLaterApprovals(t *testing.T) {
 	assert.RequireNoError(t, stopped.ReplayUsage(config.RosterKind, []config.Usage{{Round: 180, Digest: inUse.ComputeDigest()}}, nil))
 	mergeApprovals(t, stopped, running)
 	expectRosters(t, stopped, listRosterSizes(t, running)...)
+}
+
+// The rounds have used the rosters in used, of which the last was followed.
+func TestApprovalRepeatedAfterARestoreRevivesNoRosterThatAFollowedOneHasRetired(t *testing.T) {
+	for name, test := range map[string]struct{ approved, used, expected []int }{
+		"approval":                        {[]int{13}, []int{12, 13, 14}, []int{14}},
+		"withdrawal":                      {[]int{13, 15, 13}, []int{13, 14}, []int{14}},
+		"withdrawal to the backup's file": {[]int{15, 12}, []int{14}, []int{14}},
+		"two followed rosters":            {[]int{13}, []int{13, 16, 14}, []int{14}},
+		"approval that no round has used": {[]int{13, 15}, []int{13, 14}, []int{14, 15}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := newFollowingNode(t)
+			assert.RequireNoError(t, cfg.RecordRestore())
+			for _, size := range test.approved {
+				approveRoster(t, cfg, size, time.Now())
+			}
+			var missed []config.Usage
+			for index, size := range test.used {
+				content := parseRoster(t, size)
+				missed = append(missed, config.Usage{Round: protocol.RoundID(120 + 60*index), Digest: content.ComputeDigest(), Content: content})
+			}
+			assert.RequireNoError(t, cfg.ReplayUsage(config.RosterKind, missed, nil))
+			expectRosters(t, cfg, test.expected...)
+			approveRoster(t, cfg, 13, time.Now())
+			expectRosters(t, cfg, 14, 13)
+		})
+	}
+}
+
+func TestSignedRosterInUseIsAcceptedAfterARepeatedApproval(t *testing.T) {
+	inUse := parseRoster(t, 14)
+	for _, content := range []config.Content{inUse, nil} {
+		cfg, s := newFollowingNode(t), &signer{t, time.Now().AddDate(0, 0, -1)}
+		assert.RequireNoError(t, cfg.RecordRestore())
+		approveRoster(t, cfg, 12, time.Now())
+		assert.RequireNoError(t, cfg.ReplayUsage(config.RosterKind, []config.Usage{{Round: 120, Digest: inUse.ComputeDigest(), Content: content}}, nil))
+		s.publishRoster(14, cfg)
+		expectRosters(t, cfg, 14)
+	}
 }

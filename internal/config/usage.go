@@ -139,7 +139,7 @@ func (l *ApprovalLog) LoadContentInUse() (Content, error) {
 // SupplyRosterInUse stores content if it is the roster in use that the node lacks. The caller holds the lock.
 func (c *Config) SupplyRosterInUse(content Content) error {
 	record, _, err := c.loadUsage(RosterKind)
-	if err != nil || record.UnknownDigest != content.ComputeDigest() {
+	if err != nil || record.Roster != nil || record.UnknownDigest != content.ComputeDigest() {
 		return err
 	}
 	record.setContent(content)
@@ -242,6 +242,10 @@ func (c *Config) ReplayUsage(kind Kind, missed []Usage, startVersions []int64) e
 				}
 			}
 			for _, usage := range missed {
+				// An operator repeats the commands since the backup, but not the followed approvals that have retired them.
+				if inUse := cmp.Or(record.Digest, record.UnknownDigest); kind == RosterKind && c.FollowRoster != nil && usage.Digest != inUse {
+					laterVersions = log.excludeCommands(laterVersions, inUse)
+				}
 				// As in the ledger, a descriptor that was withheld brings back no retired file. It was signed before that of the file
 				// in use, and so is at most MaxRoundsAhead later. An old disk may instead lack the approval that has brought the
 				// file back, and withdrawn the others.
@@ -259,6 +263,15 @@ func (c *Config) ReplayUsage(kind Kind, missed []Usage, startVersions []int64) e
 		return err
 	}
 	return errors.Join(os.Remove(c.GetRestoredPath(kind)), storage.SyncDirectory(c.ApprovedDirectory))
+}
+
+// excludeCommands returns a copy of versions without those of the commands that approve the file with the given digest.
+func (l *ApprovalLog) excludeCommands(versions []int64, digest codec.Digest) []int64 {
+	return slices.DeleteFunc(slices.Clone(versions), func(version int64) bool {
+		return slices.ContainsFunc(l.Entries, func(entry approval.Entry) bool {
+			return entry.Version == version && entry.Origin == approval.Command && entry.Digest == digest
+		})
+	})
 }
 
 // RecordUsage applies a round that has just been described.

@@ -9,7 +9,7 @@ Found by three independent models in turn, each testing the previous fix.
 **Fix.** Every round that the collector has signed retires approvals, in order, whether or not this node saw it happen. At each start a node fetches the rounds since the last one that it has applied, and applies them.
 Until then it signs only the files of the latest round. A file that the log lacks was approved after all of the log, so it retires all of it. This also covers an old disk and a stale sibling, which have no mark of a restore.
 
-- Commands between a restore and the start are exempt, since no node can tell whether they followed the missed approval.
+- Commands between a restore and the start are exempt, since no node can tell whether they followed the missed approval. With `[follow_roster]`, those for a [roster that the rounds have replaced](repeated-approve-revives-retired-roster.md) are not.
 - Each command records the last round that its node had applied. The model test showed that a second stale node could otherwise supply an older approval afterwards.
 - A roster that is followed after the start is exempt too, and a sibling that has applied the same round confirms what still counts.
   An independent model showed that without these, a node that had missed one roster retired the next, and the loss of another node then stopped all rounds. Another showed the same after a missed rollback.
