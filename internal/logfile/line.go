@@ -14,12 +14,8 @@ const maxBraceCount = 1024
 
 var errIncompleteLine = fmt.Errorf("%w: a writer has left an incomplete line", ErrLinesLost)
 
-var (
-	// eventStartPattern matches a brace that may begin an event: any that is not closed before a quote or the next one, unlike that of "{main}".
-	eventStartPattern = regexp.MustCompile(`\{[^{}"]*([{"]|$)`)
-	// trailerPattern matches a separator or an indented comment. Other text after an object may be the next line, after a cut before the newline.
-	trailerPattern = regexp.MustCompile(`^(\s*[,;]|\s+(#|//))`)
-)
+// eventStartPattern matches a brace that may begin an event: any that is not closed before a quote or the next one, unlike that of "{main}".
+var eventStartPattern = regexp.MustCompile(`\{[^{}"]*([{"]|$)`)
 
 // isTorn reports whether line is what a partial write leaves: the start of an object, or any text with the next writer's event
 // appended. Any other invalid line is the relay's to reject.
@@ -44,13 +40,8 @@ func isTorn(line []byte) bool {
 
 // isCutShort reports whether an invalid line that begins with a brace may hold a part of an event's line.
 func isCutShort(line []byte) bool {
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	err := decoder.Decode(&struct{}{})
 	if line[len(line)-1] == '}' {
-		return errors.Is(err, io.ErrUnexpectedEOF)
-	}
-	if err == nil && trailerPattern.Match(line[decoder.InputOffset():]) {
-		line = line[decoder.InputOffset():]
+		return errors.Is(json.NewDecoder(bytes.NewReader(line)).Decode(&struct{}{}), io.ErrUnexpectedEOF)
 	}
 	return eventStartPattern.Match(line)
 }

@@ -96,7 +96,7 @@ func TestEventAfterAnIncompleteLineFromBeforeTheStartCounts(t *testing.T) {
 
 func TestCompleteInvalidLineIsTornOnlyWithAPartOfAnEvent(t *testing.T) {
 	const event = `{"type":"a","n":1}`
-	for _, line := range []string{event + ",", event + " # comment", "{main} configuration reloaded", `{main} "a" is {b} now`} {
+	for _, line := range []string{"{main} configuration reloaded", `{main} "a" is {b} now`} {
 		for length := range len(event) + 1 {
 			if text := line + event[:length]; isTorn([]byte(text)) != (length > 0) {
 				t.Errorf("isTorn(%s) is %t", text, length == 0)
@@ -104,7 +104,7 @@ func TestCompleteInvalidLineIsTornOnlyWithAPartOfAnEvent(t *testing.T) {
 		}
 	}
 	for length := 1; length <= len(event); length++ {
-		for _, next := range []string{"panic: out of memory", "# A fatal error", "\tat main", "{main} configuration reloaded", `unexpected "}" in line 1`} {
+		for _, next := range []string{"panic: out of memory", "# A fatal error", ",", " # comment", "\tat main", "{main} configuration reloaded", `unexpected "}" in line 1`} {
 			if line := event[:length] + next; !isTorn([]byte(line)) {
 				t.Errorf("%s is not torn", line)
 			}
@@ -115,7 +115,7 @@ func TestCompleteInvalidLineIsTornOnlyWithAPartOfAnEvent(t *testing.T) {
 func TestTextThatBeginsWithABraceIsNotInTheEventCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := openTestLog(t, "")
-		l.appendOnce(formatHeartbeat(0, 0, false) + "{main} configuration reloaded\n" + `{"type":"a"},` + "\n" + formatHeartbeat(1, 1, true))
+		l.appendOnce(formatHeartbeat(0, 0, false) + "{main} configuration reloaded\n" + `{"type":"a","n":NaN}` + "\n" + formatHeartbeat(1, 1, true))
 		assert.RequireNoError(t, l.poll())
 	})
 }
