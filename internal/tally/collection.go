@@ -39,6 +39,8 @@ type collection struct {
 	// substituteSlots has one bit per node that reaches every keeper while this one does not.
 	substituteSlots atomic.Uint32
 	sequences       sequenceTable
+	// acceptsAnySet is set while this node takes records that contradict the round's draft set.
+	acceptsAnySet atomic.Bool
 
 	// fileMutex is held for reading while the log is in use, and for writing to close it. It is taken
 	// before mutex. log is nil once it is closed.

@@ -1,26 +1,37 @@
 package tally
 
 import (
-	"time"
-
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // Relays consent to one commitment, so a tally that has forgotten its draft needs the same reports again. The keepers tell it
-// which those are. It waits for them until getDraftSetDeadline, and takes no others until shortly before.
+// which those are. It waits for them until draftSetDeadline, and takes no others until shortly before.
 // See journal/bugs/restored-tally-drafts-another-set.md.
 
-// getDraftSetDeadline leaves another set, which can succeed if few relays have consented, as much time as a collector's latest
-// return would. A tally that is restored about then has half a grace period, outside the usual voting time.
-func (c *collection) getDraftSetDeadline() time.Time {
-	halfGrace, openedAt := c.round.Measurement.Schedule.ReportGrace/2, c.env.Now().Add(c.openedAt-c.env.GetUptime())
-	return findLatest(getPartialJoinTime(c.round), findEarliest(openedAt.Add(halfGrace), c.round.Times.GetExpiryTime().Add(-halfGrace)))
+// stepDraftSet sets the deadline, which leaves another set as much time as a collector's latest return would. That set can
+// succeed if few relays have consented. After an outage that ends about then, the draft set has half a grace period, outside the
+// usual voting time, so no outage moves this deadline beyond that of computeDeadline.
+func (t *Tally) stepDraftSet(r *round, alarm *node.Alarm, timing ledger.Timing) {
+	c := r.collection
+	if t.ledger.GetDraftSet(c.round) == nil {
+		return
+	}
+	outageEnd, isOver := t.findOutageEnd(r, timing)
+	if !isOver {
+		outageEnd = findLatest(outageEnd, alarm.Now)
+	}
+	grace, waitStart := c.round.Measurement.Schedule.ReportGrace, findLatest(outageEnd, alarm.Now.Add(c.openedAt-t.env.GetUptime()))
+	deadline := findLatest(getPartialJoinTime(c.round), findEarliest(waitStart.Add(grace/2), c.round.Times.GetExpiryTime().Add(-grace/2)))
+	r.coordinator.draftSetDeadline = deadline
+	// The refused relays get a quarter of a grace period before the closing, which bounds their delay before a retry.
+	c.acceptsAnySet.Store(alarm.PollDeadline(deadline.Add(-grace / 4)))
 }
 
 // contradictsDraftSet reports whether a record with the given inclusion would keep the tally from rebuilding an earlier draft.
-// The refused relays get a quarter of a grace period before the closing, which bounds their delay before a retry.
 func (t *Tally) contradictsDraftSet(c *collection, relayIndex int, inclusion protocol.Inclusion) bool {
-	if !t.env.Now().Before(c.getDraftSetDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / 4)) {
+	if c.acceptsAnySet.Load() {
 		return false
 	}
 	set := t.ledger.GetDraftSet(c.round)

@@ -70,6 +70,37 @@ func TestTallyThatIsRestoredOneGracePeriodBeforeTheExpiryRebuildsItsDraftSet(t *
 	f.requireTotal(0x7f)
 }
 
+// The tally has lost the enrollments too, and confirms none until keeper 2 returns. If relay 6 is gone, no relay has consented.
+func TestKeeperOutageExtendsTheWaitForTheDraftSet(t *testing.T) {
+	for _, test := range []struct{ silentRelays, earlyRelays, lateRelays uint8 }{{0xf0, 0x7f, 0}, {allRelays, 0x3f, 0x80}} {
+		f := newForgottenDraftFixture(t, test.silentRelays, keepSet)
+		for _, name := range f.env.ListFilesOrExit("enrollments") {
+			f.env.DeleteOrExit("enrollments/" + name)
+		}
+		f.onRequest = func(keeperIndex int, _ protocol.Message) protocol.Message {
+			if keeperIndex == 2 {
+				return protocol.Refuse(protocol.Unavailable, "the keeper is down")
+			}
+			return nil
+		}
+		f.restartTally()
+		for index, contribution := range f.contributions {
+			f.sendEnrollment(index, contribution.Enrollment)
+		}
+		grace := f.Measurement.Schedule.ReportGrace
+		returnTime := f.round.Times.GetExpiryTime().Add(-grace * 3 / 2)
+		f.advanceTo(returnTime)
+		f.requireRefusalCode(f.sendFromRelay(0, f.contributions[0].Report), protocol.EnrollFirst)
+		f.onRequest = nil
+		f.advanceTo(returnTime.Add(grace / 5))
+		f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Unavailable)
+		f.sendReports(test.earlyRelays)
+		f.advanceTo(returnTime.Add(grace / 2))
+		f.sendReports(test.lateRelays)
+		f.requireTotal(int64(test.earlyRelays | test.lateRelays))
+	}
+}
+
 // No relay has consented. Relay 6 is gone, or reports a quarter of a grace period after relay 7.
 func TestIncompleteDraftSetYieldsBeforeTheExpiry(t *testing.T) {
 	for _, slowRelays := range []uint8{0, 0x40} {

@@ -37,6 +37,8 @@ type coordinator struct {
 	extendedDeadline time.Time
 	// retryDeadline is set once per outage, when the shards could first be closed.
 	retryDeadline time.Time
+	// draftSetDeadline ends the wait for the reports of an earlier draft.
+	draftSetDeadline time.Time
 	// lastJoinWait is when this node was last seen catching up or waiting to join a register.
 	lastJoinWait time.Time
 	// lastRecordLoss is when a scan last found that a shard has lost records. Their relays need time to report again.
@@ -94,7 +96,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		return
 	}
 	if latest != nil && latest.awaitsDraftSet {
-		deadline = findLatest(deadline, c.getDraftSetDeadline())
+		deadline = findLatest(deadline, state.draftSetDeadline)
 	}
 	if !isOutageOver || c.isWaitingForKeeper() {
 		state.retryDeadline = time.Time{}
@@ -191,7 +193,7 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 	defer t.mutex.Unlock()
 	if state.scan == s {
 		if latest.awaitsDraftSet && (state.snapshot == nil || !state.snapshot.awaitsDraftSet) {
-			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", c.getDraftSetDeadline())
+			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", state.draftSetDeadline)
 		}
 		state.scan, state.snapshot = nil, latest
 		if latest.hasLostRecords {

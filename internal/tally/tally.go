@@ -116,6 +116,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 	if !t.isSuperseded.Load() {
 		if r.collection != nil {
 			t.forwardParts(r.collection, entry, alarm, timing)
+			t.stepDraftSet(r, alarm, timing)
 			t.submitDeferredConflicts(r.collection, alarm, timing)
 			t.stepCoordinator(r, entry, alarm, timing)
 			r.collection.stepRegisters(alarm)
