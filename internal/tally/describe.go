@@ -91,16 +91,26 @@ func (t *Tally) describeRound(drafts *register.Register, approvals node.Settings
 		done(errors.New("the tally is catching up"))
 		return
 	}
-	t.confirmApprovals(chosen.measurement.Digest, descriptor.Roster, timing, done, func() {
+	t.confirmApprovals(approvals.Chain.At(int64(chosen.id)), chosen.measurement.Digest, descriptor.Roster, timing, done, func() {
 		t.draftRound(drafts, approvals, descriptor, chosen.measurement.Digest, refusedDraft, timing, done)
 	})
 }
 
-// confirmApprovals calls succeed once a majority of the tally's nodes approve each of two files that is not in use. It asks
+// isNewSuccessor reports whether generation has a predecessor and no result yet. Its descriptors do not prevent a withdrawal.
+func (t *Tally) isNewSuccessor(generation *network.Generation) bool {
+	if generation.Previous == (codec.Digest{}) {
+		return false
+	}
+	published, _ := t.ledger.LoadLatestSummary()
+	return published == nil || int64(published.ID) < generation.Start
+}
+
+// confirmApprovals calls succeed once a majority of the tally's nodes approve each of three files that is not in use. It asks
 // them anew, because this node may have missed a withdrawal while it was down, paused or cut off.
-func (t *Tally) confirmApprovals(measurementDigest, rosterDigest codec.Digest, timing ledger.Timing, fail func(error), succeed func()) {
+func (t *Tally) confirmApprovals(generation *network.Generation, measurementDigest, rosterDigest codec.Digest, timing ledger.Timing, fail func(error), succeed func()) {
 	measurementInUse, rosterInUse := t.ledger.GetFilesInUse()
 	isNewMeasurement, isNewRoster := measurementDigest != measurementInUse.Digest, rosterDigest != rosterInUse.Digest
+	isNewGeneration := t.isNewSuccessor(generation)
 	var siblings []network.Collector
 	slots := listSlots(t.countUsableNodes())
 	for _, sibling := range t.listSiblings() {
@@ -108,11 +118,14 @@ func (t *Tally) confirmApprovals(measurementDigest, rosterDigest codec.Digest, t
 			siblings = append(siblings, sibling.Collector)
 		}
 	}
-	if len(slots) == 1 || !isNewMeasurement && !isNewRoster {
+	if len(slots) == 1 || !isNewGeneration && !isNewMeasurement && !isNewRoster {
 		succeed()
 		return
 	}
 	check := func(_ int, response *protocol.SyncResponse) error {
+		if isNewGeneration && !slices.Contains(response.Keeper.Generations, generation.ComputeDigest()) {
+			return fmt.Errorf("another node's network file lacks generation %.16s", generation.ComputeDigest())
+		}
 		if isNewMeasurement && !slices.Contains(response.Keeper.Measurements, measurementDigest) || isNewRoster && !slices.Contains(response.Keeper.Rosters, rosterDigest) {
 			return fmt.Errorf("another node does not approve measurement %.16s with roster %.16s", measurementDigest, rosterDigest)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -54,6 +55,40 @@ func TestTallyNodeUsesNoFileThatItsSiblingsHaveWithdrawn(t *testing.T) {
 		if entry == nil {
 			t.Errorf("%+v: the next round has no descriptor", test)
 		} else if isUsed := entry.Round.MeasurementDigest == newer.ComputeDigest(); isUsed == isWithdrawn {
+			t.Errorf("%+v: isUsed is %t, expected %t", test, isUsed, !isWithdrawn)
+		}
+	}
+}
+
+// The tally's first nodes still have a successor that the others have withdrawn. The others answer, or are down.
+func TestTallyNodeUsesNoSuccessorThatItsSiblingsHaveWithdrawn(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, approvingCount int
+		stopsOthers               bool
+	}{{3, 1, false}, {3, 2, true}, {4, 2, false}, {4, 2, true}, {4, 3, true}, {5, 2, false}, {5, 2, true}, {5, 3, true}} {
+		c, isWithdrawn := newCluster(t, test.nodeCount), 2*test.approvingCount <= test.nodeCount
+		c.describeRound()
+		successor, stale := *c.Chain[0], *c.settings
+		successor.Start, successor.Previous = c.round.Times.End, c.Chain[0].ComputeDigest()
+		c.Chain = append(slices.Clone(c.Chain), &successor)
+		stale.Chain, c.settings = c.Chain, &stale
+		isUsed := false
+		c.onRequest = func(_ int, request protocol.Message) protocol.Message {
+			if describe, isDescribe := request.(*protocol.DescribeRequest); isDescribe {
+				round, err := protocol.ParseDescriptor(c.Chain, protocol.SignedDescriptor{Body: describe.Draft.Body})
+				assert.RequireNoError(t, err)
+				isUsed = isUsed || round.Network == &successor && slices.Equal(describe.Draft.Signatures[0], round.SignDescriptor(c.GetTallyKey()))
+			}
+			return nil
+		}
+		for slot := range test.approvingCount {
+			c.startNode(slot, c.nodes[slot].store)
+		}
+		c.advanceBy(time.Second)
+		for slot := test.approvingCount; slot < test.nodeCount && test.stopsOthers; slot++ {
+			c.stopNode(slot)
+		}
+		if c.advanceTo(roundID.Time().Add(30 * time.Second)); isUsed == isWithdrawn {
 			t.Errorf("%+v: isUsed is %t, expected %t", test, isUsed, !isWithdrawn)
 		}
 	}
