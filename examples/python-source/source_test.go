@@ -234,8 +234,13 @@ func TestProgramIsRecordedUntilItsBye(t *testing.T) {
 
 const earlyCrashScript = `import asyncio, os, sys
 from kalcount_source import Source
+class CheckedSource(Source):
+    def _save_run_file(self, stream) -> None:
+        is_connected = stream.connection is not None and stream.connection.fileno() >= 0
+        assert is_connected == os.path.exists(sys.argv[1]), f"is_connected is {is_connected} when the run file is saved"
+        super()._save_run_file(stream)
 async def run_source() -> None:
-    Source(sys.argv[1]).send_event({"n": 1})
+    CheckedSource(sys.argv[1]).send_event({"n": 1})
     os._exit(0)
 asyncio.run(run_source())`
 
