@@ -80,8 +80,8 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 	if l.isAwaitingPreviousGeneration() {
 		problems = append(problems, node.Problem{
 			Kind:        node.CatchingUp,
-			Description: "Only collectors of the previous generation have the earlier rounds, so this node does not list any rounds.",
-			Action:      "Start one of those collectors, or restore a present one from a backup that has the earlier rounds.",
+			Description: "This node lacks rounds from before its generation's start, so it does not list any rounds.",
+			Action:      "Wait while it fetches them. If this persists, start a present or former collector that has them. Only if none is left, restore one from a backup that has them.",
 		})
 	}
 	if l.LacksSuccessor() {

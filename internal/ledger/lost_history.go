@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // A node with a new or restored state directory is no evidence that a round does not exist, until it has fetched the
@@ -65,7 +66,13 @@ func (l *Ledger) awaitsPreviousGeneration() bool {
 	}
 	hasStayed := func(collector network.Collector) bool { return generation.HasCollector(collector.PublicKey) }
 	hasEarlierRound := len(l.entries) > 0 && int64(l.entries[0].ID) < generation.Start
-	isFetching := slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasHistory })
+	isFetching := slices.ContainsFunc(l.peers, func(p *peer) bool {
+		isMissing := func(id protocol.RoundID) bool {
+			entry := l.findEntry(id)
+			return int64(id) < generation.Start && (entry == nil || p.inventories[id].HasResult() && !entry.IsPublished())
+		}
+		return p.hasHistory || slices.ContainsFunc(p.pending, isMissing)
+	})
 	return isFetching || !hasEarlierRound && !slices.ContainsFunc(chain.At(generation.Start-1).ListCollectors(), hasStayed)
 }
 

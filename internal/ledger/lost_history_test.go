@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -277,4 +278,47 @@ func TestWaitForThePreviousGenerationIsAProblem(t *testing.T) {
 func TestRoundsAreListedAfterThePreviousGenerationHasStoppedPermanently(t *testing.T) {
 	_, violation := newCluster(t, 1).startGenerationWithoutPredecessors().ListRounds()
 	knownissue.ExpectFailure(t, "round-list-awaits-departed-collectors", violation)
+}
+
+// The keeper is restored, so it does not claim the history. The tally has fetched only the latest of its rounds.
+func TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied(t *testing.T) {
+	c := newCluster(t, 1)
+	latest := c.peers.BuildRound(t, roundID-300)
+	tally := c.startGenerationWithoutPredecessors()
+	for _, n := range c.nodes {
+		n.cannotFetch = true
+	}
+	store := c.findNode("keeper-0/0").store
+	assert.RequireNoError(t, store.Remove(ledger.FilesInUseName))
+	restored := c.startNode(c.peers.Chain.GetLatest().Keepers[0], 0, c.peers.BuildSettings(), store)
+	restored.cannotDial = true
+	c.runFor(5 * time.Second)
+	assert.RequireNoError(t, tally.Merge(&protocol.Evidence{Round: latest.ID, Descriptor: &latest.Signed}))
+	for _, expected := range []error{ledger.ErrCatchingUp, nil} {
+		for _, n := range c.nodes {
+			n.cannotFetch = expected != nil
+		}
+		c.runFor(5 * time.Second)
+		if _, err := tally.ReadResult(roundID - 600); !errors.Is(err, expected) {
+			t.Errorf("the published round gives the error %v, expected %v", err, expected)
+		}
+		if _, err := tally.ListRounds(); !errors.Is(err, expected) {
+			t.Errorf("the list gives the error %v, expected %v", err, expected)
+		}
+	}
+}
+
+func TestNodeThatFetchesEarlierRoundsAdvisesWaiting(t *testing.T) {
+	c := newCluster(t, 1)
+	successor := c.rekeyCollectors(1)
+	c.publishRound(roundID - 600)
+	c.runFor(time.Minute)
+	restored := c.startNode(successor.Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	restored.cannotFetch = true
+	c.runFor(5 * time.Second)
+	problems := restored.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Problems
+	problems = slices.DeleteFunc(problems, func(problem node.Problem) bool { return problem.Kind != node.CatchingUp })
+	if len(problems) == 0 || slices.ContainsFunc(problems, func(problem node.Problem) bool { return !strings.HasPrefix(problem.Action, "Wait") }) {
+		t.Errorf("the problems are %v, expected only the advice to wait", problems)
+	}
 }
